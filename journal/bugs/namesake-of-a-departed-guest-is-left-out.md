@@ -1,13 +1,15 @@
 # An import leaves out the namesake of a guest who has left
 
-Status: open, not tried
+Status: fixed
 
 **How it showed.** An independent test of the imports checked out a man with no age, and imported a sheet that had been saved before then. Its row for a woman of the same name, in another bed, was left out by name as his.
 
 **Cause.** A row is now compared with what a departed guest was last known as, so that nobody is checked in again. That comparison ignores the sex.
 
-**Fix.** None yet. We kept that comparison, since a row that is left out is named, and a false check-in was silent.
+**First attempt.** None yet. We kept that comparison, since a row that is left out is named, and a false check-in was silent.
 
 **Cost.** None.
 
-**Test.** `known_bug_a_namesake_of_another_sex_is_not_taken_for_a_guest_who_has_left` in `crates/lab/tests/desk/sheets.rs` is expected to fail.
+**Fix.** [Imports no longer guess](../imports-that-do-not-guess.md). A row of another sex is another person. A row that could be the guest who left is asked about, and `--namesakes new` checks it in.
+
+**Test.** `a_guest_who_has_left_is_checked_in_again_only_at_a_persons_word`, in `crates/lab/tests/desk/imports.rs`.

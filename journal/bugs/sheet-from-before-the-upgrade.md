@@ -1,13 +1,13 @@
 # An undated stocktake from before the upgrade replaces later changes, once
 
-Status: open, tried
+Status: fixed
 
 **How it showed.** It is what remains of [importing again](csv-again-undoes-the-desks-work.md), and was found by reading that fix. A sheet that an
 earlier release had imported undid hand-outs, moves and check-outs when it was imported again.
 
 **Cause.** That release did not store what a row said, so an old row can be known only by the traces that it left.
 
-**Fix.** Rosters are mended. A guest's field was named for the row's name and age, so the guest is known again, even after checking out, and a bed or a sex
+**First attempt.** Rosters are mended. A guest's field was named for the row's name and age, so the guest is known again, even after checking out, and a bed or a sex
 that differs becomes a dispute. So does a stocktake that is dated before a recount or a hand-out.
 
 A stocktake with no date now goes by the time at which its file was saved, so a later hand-out or recount is kept beside it, as a dispute.
@@ -18,5 +18,6 @@ since a record does not say which release or command set its count. The row is a
 
 **Cost.** A bed that has really changed in a roster sheet from before the upgrade makes a dispute, once. So does any undated stocktake that was saved a minute or more before the count here last changed.
 
-**Test.** `a_roster_sheet_from_before_the_upgrade_undoes_no_move_and_no_check_out` and `a_stocktake_that_was_saved_before_a_hand_out_or_a_recount_keeps_it` show the fixes. `known_bug_a_fresh_copy_of_a_sheet_from_before_the_upgrade_replaces_later_changes_once` and
-`known_bug_a_fresh_copy_of_a_stocktake_from_before_the_upgrade_replaces_a_recount_once` are expected to fail. All are in `crates/lab/tests/desk/sheets.rs`.
+**Fix.** [Imports no longer guess](../imports-that-do-not-guess.md). A row with no date never replaces a count. If it is the count from which the hand-outs started, it changes nothing, and otherwise it stands beside the recount as a dispute.
+
+**Test.** `records_that_the_first_importers_made_are_known_again`, in `crates/desk/src/exchange/sheets/tests.rs`.

@@ -140,7 +140,10 @@ fn plan(progress: &Progress) -> String {
             progress.disputed
         );
     }
-    text + &counts(progress) + if progress.dry_run { " (a dry run: nothing was written)" } else { "" }
+    // The desk isolates text that may run from right to left, with marks that terminals show as boxes.
+    text.replace(['\u{2068}', '\u{2069}'], "")
+        + &counts(progress)
+        + if progress.dry_run { " (a dry run: nothing was written)" } else { "" }
 }
 
 fn layout(Layout { columns, answers, .. }: &Layout) -> String {

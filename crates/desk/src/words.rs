@@ -21,26 +21,27 @@ macro_rules! say {
 }
 
 #[derive(Debug, thiserror::Error)]
-pub enum BadWording {
-    #[error("it is not valid TOML: {0}")]
-    Syntax(#[from] toml::de::Error),
-    #[error("the desk has no wording called {0}: compare it with what `floodline words` prints")]
-    UnknownKey(String),
-    #[error("{0} has a {{blank}} that the original lacks: leave the names of blanks untranslated")]
-    UnknownBlank(String),
-}
+#[error("it is not valid TOML: {0}")]
+pub struct BadWording(#[from] toml::de::Error);
 
 /// Puts this process's desk into another language. What the translation leaves out stays in English.
 pub fn translate(text: &str) -> Result<(), BadWording> {
-    let wording = parse(text)?;
-    for (key, text) in &wording {
-        let original = ORIGINAL.get(key).ok_or_else(|| BadWording::UnknownKey(key.clone()))?;
-        if blanks(text).difference(&blanks(original)).any(|blank| *blank != "n") {
-            return Err(BadWording::UnknownBlank(key.clone()));
-        }
+    let (wording, unusable) = usable(parse(text)?);
+    if !unusable.is_empty() {
+        let keys = unusable.into_keys().collect::<Vec<_>>().join(", ");
+        tracing::warn!(
+            "words.toml has keys or {{blanks}} that `floodline words` does not print, and these are not used: {keys}"
+        );
     }
     TRANSLATION.get_or_init(|| wording);
     Ok(())
+}
+
+/// Splits off the entries that do not fit the desk's wording. They must not stop the device, because a translation that
+/// was made for an earlier release has some.
+fn usable(wording: Wording) -> (Wording, Wording) {
+    let fits = |text: &str, original: &str| blanks(text).difference(&blanks(original)).all(|blank| *blank == "n");
+    wording.into_iter().partition(|(key, text)| ORIGINAL.get(key).is_some_and(|original| fits(text, original)))
 }
 
 fn parse(text: &str) -> Result<Wording, toml::de::Error> {
@@ -153,8 +154,11 @@ mod tests {
     }
 
     #[test]
-    fn a_mistaken_translation_is_refused() {
-        assert!(matches!(translate("time.agoo = 'x'"), Err(BadWording::UnknownKey(_))));
-        assert!(matches!(translate("time.ago = 'hace {tiempo}'"), Err(BadWording::UnknownBlank(_))));
+    fn what_does_not_fit_in_a_translation_is_set_aside_and_the_rest_is_used() {
+        let (used, unused) =
+            usable(parse("time.agoo = 'x'\ntime.ago = 'hace {tiempo}'\ntime.just_now = 'ahora'").unwrap());
+        assert_eq!(Vec::from_iter(used.keys()), ["time.just_now"]);
+        assert_eq!(Vec::from_iter(unused.keys()), ["time.ago", "time.agoo"]);
+        assert!(translate("damaged").is_err());
     }
 }

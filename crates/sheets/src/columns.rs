@@ -14,6 +14,7 @@ pub const MAX_PREAMBLE: usize = 25;
 const MAX_HEADING_CHARS: usize = 100;
 /// Words that do not change what a heading or a hashtag means.
 const NEUTRAL_WORDS: &str = "the of in s de del du label text en es fr pt ar ru uk zh hi bn ne sw";
+const UNITS_OF_TIME: [&str; 6] = ["months", "month", "meses", "mois", "weeks", "days"];
 /// A file with one of these columns is an export from KoboToolbox or ODK.
 const FORM_MARKERS: &str = "_id _uuid _index _submission_time submissiondate meta-instanceid meta/instanceid";
 /// What those tools record of each submission, besides the columns that begin with an underscore.
@@ -130,12 +131,21 @@ impl Column {
         self.hashtags.iter().enumerate().filter_map(fit).min()
     }
 
+    /// Whether a heading says more than this column's hashtags can, as "Age in months" does over `#beneficiary+age`.
+    fn has_other_unit(&self, heading: &[String]) -> bool {
+        let is_own = |word: &String| self.headings.iter().any(|own| own.split(' ').any(|it| it == word));
+        self.holds == Holds::Text && heading.iter().any(|word| UNITS_OF_TIME.contains(&&**word) && !is_own(word))
+    }
+
     fn fit(&self, label: &Label) -> Option<Fit> {
         let in_a_group = self.fit_of_heading(&label.last_part).map(|fit| fit.max(Fit::InAGroup));
         let by_heading = self.fit_of_heading(&label.words).into_iter().chain(in_a_group).min();
         match (label.hashtag.is_empty(), self.fit_of_hashtag(&label.hashtag)) {
             (true, _) => by_heading,
             // A hashtag that says something else casts doubt on the heading.
+            (false, Some(_)) if self.need == Need::Important && self.has_other_unit(&label.words) => {
+                Some(Fit::Possible)
+            }
             (false, by_hashtag) => by_hashtag.or(by_heading.map(|_| Fit::Possible)),
         }
     }

@@ -13,7 +13,7 @@ pub enum Sex {
 }
 
 const FEMALE: &str = "f w female woman girl mujer femenino femenina nina femme feminin fille mulher feminino weiblich";
-const MALE: &str = "h v male man boy hombre varon masculino nino homme masculin garcon homem mannlich";
+const MALE: &str = "h male man boy hombre varon masculino nino homme masculin garcon homem mannlich";
 const OTHER: &str = "x other otro autre outro nonbinary";
 
 /// Nothing for a cell that is not understood, or for `M` if its meaning is not given.
@@ -32,8 +32,12 @@ pub fn is_m(cell: &str) -> bool {
 pub fn meaning_of_m<'a>(cells: impl Iterator<Item = &'a str>, heading: &str) -> Option<Sex> {
     let (mut has_letter_for_women, mut has_letter_for_men) = (false, false);
     for cell in cells {
+        // V is varón (man) in Spanish and vrouw (woman) in Dutch, so it is not read, and leaves M in doubt too.
+        if words(cell) == ["v"] {
+            return None;
+        }
         has_letter_for_women |= matches!(&*words(cell).concat(), "f" | "w");
-        has_letter_for_men |= matches!(&*words(cell).concat(), "h" | "v" | "hombre" | "varon" | "homem");
+        has_letter_for_men |= matches!(&*words(cell).concat(), "h" | "hombre" | "varon" | "homem");
     }
     let is_english = words(heading).iter().any(|word| word == "sex" || word == "gender");
     match (has_letter_for_women, has_letter_for_men) {

@@ -14,27 +14,12 @@ use crate::{Answers, Flaw, MAX_FILE_BYTES, Question, Unreadable, csv};
 /// What people write for "the same as in the row above".
 const DITTO_MARKS: [&str; 12] =
     ["\"", "''", "“", "”", "„", "〃", ",,", "ditto", "-do-", "idem", "ídem", "same as above"];
-/// A row is a sum if one of its required cells has only these words, one of which is among the first seven.
-const TOTAL_WORDS: [&str; 18] = [
-    "total",
-    "totals",
-    "subtotal",
-    "totales",
-    "totaux",
-    "итого",
-    "合计",
-    "sum",
-    "grand",
-    "sub",
-    "sous",
-    "general",
-    "geral",
-    "all",
-    "items",
-    "stock",
-    "guests",
-    "people",
-];
+const TOTAL_WORDS: &str =
+    "total totals subtotal totales totaux totale summe gesamt jumlah итого всего المجموع 合计 合計";
+/// Words that go with one of those, and name no guest or item.
+const WORDS_BESIDE_A_TOTAL: &str = "sum grand sub sous general geral all of number items stock guests people";
+/// Bounds the work for a file in which every item's name has the word "total".
+const MAX_ROWS_SUMMED: usize = 500;
 const ERROR_VALUES: [&str; 7] = ["#REF!", "#N/A", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!"];
 
 #[derive(Debug)]
@@ -158,12 +143,24 @@ impl Sheet {
         required.filter_map(|column| Some((column.name, row.cell(*self.layout.positions.get(column.name)?))))
     }
 
+    /// A row is a total if one of its required cells says only that. So is one such as "Total food", if it is the sum of
+    /// the rows since the last line that was not data.
     fn is_a_total(&self, row: &RawRow) -> bool {
+        let is_among = |list: &str, word: &str| list.split(' ').any(|known| known == word);
+        let is_plain = |word: &String| {
+            is_among(TOTAL_WORDS, word) || is_among(WORDS_BESIDE_A_TOTAL, word) || word.parse::<u64>().is_ok()
+        };
+        let is_the_sum = || {
+            let column = self.columns.iter().find(|column| column.holds == Holds::Count)?;
+            let at = *self.layout.positions.get(column.name)?;
+            let count = |row: &RawRow| row.cell(at).replace([',', '.', ' '], "").parse::<i64>().ok();
+            let above = self.rows.iter().rev().take_while(|it| Some(&it.line) > self.not_data.last());
+            Some(count(row)? == above.take(MAX_ROWS_SUMMED).filter_map(count).fold(0, i64::saturating_add))
+        };
         let says_total = |cell: &str| {
             let words = words(cell);
-            let is_among = |known: &[&str], word: &String| known.contains(&&**word);
-            words.iter().any(|word| is_among(&TOTAL_WORDS[..7], word))
-                && words.iter().all(|it| is_among(&TOTAL_WORDS, it))
+            words.iter().any(|word| is_among(TOTAL_WORDS, word))
+                && (words.iter().all(is_plain) || is_the_sum() == Some(true))
         };
         let first = row.cells().find(|cell| !cell.is_empty());
         self.required_cells(row).map(|(_, cell)| cell).chain(first).any(says_total)

@@ -15,9 +15,15 @@ fn is_invisible(letter: char) -> bool {
     is_format || (letter.is_control() && !letter.is_whitespace())
 }
 
+/// East Asian keyboards can type Latin letters and digits at full width.
+fn narrow(letter: char) -> char {
+    let is_wide = matches!(letter, '０'..='９' | 'Ａ'..='Ｚ' | 'ａ'..='ｚ');
+    if is_wide { letter.nfkc().next().unwrap_or(letter) } else { letter }
+}
+
 /// Text as it is stored: composed (NFC), with nothing invisible, single plain spaces, and no blank lines.
 pub fn normalise(text: &str) -> String {
-    let visible: String = text.chars().filter(|&letter| !is_invisible(letter)).nfc().collect();
+    let visible: String = text.chars().filter(|&letter| !is_invisible(letter)).map(narrow).nfc().collect();
     let lines: Vec<_> = visible.split(['\r', '\n']).map(one_line).filter(|line| !line.is_empty()).collect();
     lines.join("\n")
 }
@@ -66,7 +72,8 @@ mod tests {
 
     #[test]
     fn text_that_looks_the_same_is_stored_the_same() {
-        for pasted in ["Joa\u{303}o Silva", " João\u{a0}Silva\0", "\u{200e}João \t Sil\u{ad}va\u{200b}\r\n"] {
+        for pasted in ["Joa\u{303}o Ｓｉｌｖａ", " João\u{a0}Silva\0", "\u{200e}João \t Sil\u{ad}va\u{200b}\r\n"]
+        {
             assert_eq!(normalise(pasted), "João Silva");
         }
         assert_eq!(normalise("72 ℃\r\n\r\n👩\u{200d}🔬"), "72 ℃\n👩\u{200d}🔬");

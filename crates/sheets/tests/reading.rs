@@ -69,6 +69,14 @@ fn lines_that_are_not_data_are_listed_and_other_columns_are_handed_over() {
 }
 
 #[test]
+fn a_row_that_is_called_a_total_of_something_is_one_if_it_is_the_sum() {
+    let sheet = read(
+        "place,name,count\nMill,Rice,30\nMill,Oil,4\nMill,Total food,34\nMill,Total Care wipes,9\nMill,Total: 3 items,43",
+    );
+    assert_eq!(guests(&sheet), ["Mill/Rice", "Mill/Oil", "Mill/Total Care wipes"]);
+}
+
+#[test]
 fn a_row_that_cannot_be_trusted_has_a_flaw() {
     let sheet = read(b"place,name\nMill,Bo,Chen\nMill,\nMill,#REF!\nMill,Zo\xeb\nMill,Li\nname,place\nBo,Mill\n");
     let flaws = [Flaw::ExtraCells, Flaw::Lacks("name"), Flaw::ErrorValue("name"), Flaw::NotUtf8].map(Some);
@@ -138,6 +146,7 @@ fn a_convention_is_taken_from_the_other_cells_or_from_the_person_and_never_guess
         ("date", &["05/01/27"][..], Question::Dates { line: 2, cell: "05/01/27".into() }),
         ("date", &["20/12/26", "12/20/26", "5/1/27"], Question::Dates { line: 4, cell: "5/1/27".into() }),
         ("count", &["7", "1.250"], Question::Decimal { line: 3, cell: "1.250".into() }),
+        ("sex", &["M", "V"], Question::MIs { line: 2 }),
         ("sexo", &["M"], Question::MIs { line: 2 }),
         ("sex", &["F", "H", "M"], Question::MIs { line: 4 }),
     ] {

@@ -144,7 +144,7 @@ impl Input {
             Shape::Prose | Shape::Line | Shape::Code => {
                 return Err(Problem::invalid(say!("problem.too_long", field = field)));
             }
-            Shape::Number(most) => match text.parse::<u32>() {
+            Shape::Number(most) => match floodline_sheets::ascii_digits(text).parse::<u32>() {
                 Ok(number) if number <= most => number.into(),
                 _ => return Err(Problem::invalid(say!("problem.not_a_number", field = field, most = most))),
             },

@@ -71,6 +71,11 @@ impl List {
                 rows.push((key, view));
             }
         }
+        let twins = crate::exchange::redundant_entries(rows.iter().map(|(_, view)| view), device.now());
+        rows.retain(|(_, view)| {
+            let redundant = twins.iter().filter(|twin| twin.record == view.id).count();
+            redundant == 0 || redundant < view.guests() + view.departed.len()
+        });
         let scope = scope.expect("there has been a reply");
         Ok(Self { rows, previous: window.after, next, scope, held_back, lacks_links: false })
     }

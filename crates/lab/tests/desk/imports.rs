@@ -199,6 +199,12 @@ fn a_file_that_two_shelters_import_while_apart_is_listed_once() {
         }
         assert_eq!(rows(laptop, "rosters", &["name"]), ["Ana Ruiz"]);
         assert_eq!(rows(laptop, "supplies", &["quantity"]), ["20", "470"]);
+        let stock = laptop.page("/supplies").text();
+        assert!(
+            stock.matches("Rice").count() == 1 && stock.matches("Water").count() == 1 && stock.contains("470"),
+            "{stock}"
+        );
+        assert!(laptop.kiosk("Ana Ruiz").matches("School").count() == 1 && !laptop.kiosk("Bo Chen").contains("School"));
     }
 }
 
@@ -218,6 +224,38 @@ fn a_hall_of_guests_takes_few_writes_and_a_file_that_was_cut_short_is_completed(
         serde_json::from_str(&laptop.says(&["read", ids[0].split('.').next().unwrap(), "--json"])).unwrap();
     assert_eq!(ids.len(), 2000);
     assert!(roster["version"]["updates"].as_u64().unwrap() < 40, "{}", roster["version"]);
+}
+
+#[test]
+fn an_import_that_is_killed_is_finished_by_importing_the_file_again() {
+    const ITEMS: usize = 6000;
+    let mut laptop = Laptop::start();
+    let stock: String = (0..ITEMS).map(|n| format!("Hall {},Item {n},{n}\n", n % 7)).collect();
+    let stock = format!("place,item,quantity\n{stock}");
+    std::thread::scope(|scope| {
+        scope.spawn(|| run(&laptop, "supplies", &stock, &[]));
+        until("some rows have been written", || {
+            let progress: Value =
+                serde_json::from_reader(laptop.client().download("/exchange/progress").unwrap()).unwrap();
+            progress["added"].as_u64() > Some(0)
+        });
+        laptop.signal("KILL");
+    });
+    laptop.start_again();
+    assert!(counts(&laptop, "supplies", &stock)[2].as_u64() > Some(0));
+    let mut expected: Vec<_> = (0..ITEMS).map(|n| format!("Item {n}|{n}")).collect();
+    expected.sort();
+    assert_eq!(rows(&laptop, "supplies", &["item", "quantity"]), expected);
+}
+
+#[test]
+fn an_age_in_another_scripts_digits_is_read_in_a_sheet_and_in_a_form() {
+    let laptop = Laptop::start();
+    counts(&laptop, "rosters", "place,name,age\nGym,Sita Rai,३४\n");
+    laptop
+        .page("/sighting")
+        .send("/sighting", &[("name", "Hari Thapa"), ("age", "٣٤"), ("status", "alive"), ("place", "Gym")]);
+    assert!(["Sita Rai", "Hari Thapa"].iter().all(|name| laptop.kiosk(name).contains("34 years old")));
 }
 
 #[test]

@@ -52,7 +52,8 @@ const FAMILY_NAME: Column = Column {
 };
 const AGE: Column = Column {
     hashtags: &["#beneficiary+age", "#affected+age", "#indicator+age", "#age"],
-    headings: &["edad", "idade"],
+    headings: &["edad", "idade", "alter", "umur", "umri", "возраст", "العمر", "उम्र", "年龄"],
+    synonyms: &["how old are you", "years old"],
     qualifiers: &["years", "year", "yrs", "yr", "anos", "ans", "approx", "estimated", "guest", "child", "num"],
     ..Column::new("age", Important)
 };
@@ -61,6 +62,11 @@ const MONTHS: Column = Column {
     headings: &["age months", "age month", "age mo", "age mths", "age mois", "edad meses", "idade meses"],
     qualifiers: &["guest", "child", "num"],
     ..Column::new("age in months", Important)
+};
+const AGE_UNIT: Column = Column {
+    hashtags: &["#beneficiary+age+unit"],
+    headings: &["age units", "age type"],
+    ..Column::new("age unit", Important)
 };
 const BORN: Column = Column {
     holds: Holds::Date,
@@ -124,6 +130,7 @@ pub const GUESTS: &[Column] = &[
     FAMILY_NAME,
     AGE,
     MONTHS,
+    AGE_UNIT,
     BORN,
     SEX,
     BED,
@@ -176,6 +183,7 @@ pub const PEOPLE: &[Column] = &[
     FAMILY_NAME,
     AGE,
     MONTHS,
+    AGE_UNIT,
     BORN,
     SEX,
     Column { need: Important, ..STATUS },

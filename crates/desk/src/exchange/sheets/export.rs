@@ -7,7 +7,8 @@ use floodline_sheets::csv_line;
 
 use super::cells::{Cell, Version};
 use super::columns::{GUESTS, SUPPLIES};
-use super::stored::{Stored, Twins};
+use super::stored::Stored;
+use super::twins::Twins;
 use crate::device::Device;
 use crate::entry::{Entry, has_expired, rfc_3339};
 use crate::exchange::download::{Download, Lack};

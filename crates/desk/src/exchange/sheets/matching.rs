@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{GUEST, Kind};
-use floodline_names::{Agreement, compare};
+use floodline_names::{Agreement, compare, fold};
 use floodline_sheets::comparable;
 
 use super::cells::Cell::{self, *};
 use super::rows::Row;
-use super::stored::{Stored, Twins};
+use super::stored::Stored;
+use super::twins::Twins;
 use super::{Context, Namesakes};
 use crate::fingerprint;
 
@@ -31,7 +32,7 @@ enum Relation {
     Respelt,
     /// The same name and age, in another bed.
     Moved,
-    /// The same name, and too little else to tell a namesake from the guest.
+    /// Much the same name, and too little else to tell a namesake from the guest.
     Doubtful,
 }
 
@@ -82,13 +83,18 @@ fn relation(stored: &Stored, row: &Row, context: &Context) -> Option<Relation> {
     let has_same_id = row.digests[Id] != 0 && same(Id);
     let has_other_id = row.digests[Id] != 0 && !has_same_id && stored.marks.iter().any(|mark| mark.digests[Id] != 0);
     let is_own_export = row.version.as_ref().is_some_and(|version| version.fleet == context.fleet);
-    if (has_other_id && context.kind == Kind::Roster) || (is_own_export && !has_same_id) || !same(Place) {
+    if (is_own_export && !has_same_id) || !same(Place) {
         return None;
     }
     let is_known_to_both = |cell| row.digests[cell] != 0 && stored.digests[cell] != 0;
     let differs = |cell| is_known_to_both(cell) && !same(cell);
     let details: &[Cell] = if context.kind == Kind::Supply { &[Unit] } else { &[Age, Sex, Bed] };
+    let is_of_same_age = is_known_to_both(Age) && same(Age) && !differs(Sex);
     let relation = match same(Name) {
+        // A list can be numbered afresh, but an export's ids are for good.
+        true if has_other_id && context.kind == Kind::Roster => {
+            (is_of_same_age && !differs(Bed) && row.version.is_none()).then_some(Doubtful)?
+        }
         true if has_same_id && !differs(Unit) => SameIdAndName,
         true if details.iter().all(|&cell| same(cell)) => Alike,
         true if !details.iter().any(|&cell| differs(cell)) => Compatible,
@@ -100,13 +106,16 @@ fn relation(stored: &Stored, row: &Row, context: &Context) -> Option<Relation> {
         {
             Respelt
         }
+        false if is_of_same_age && !has_other_id && loosely(&row.texts[Name]) == loosely(&stored.texts[Name]) => {
+            Doubtful
+        }
         false => return None,
         true if differs(Sex) && !(is_known_to_both(Age) && same(Age) && is_known_to_both(Bed) && same(Bed)) => {
             return None;
         }
         // A parent and a child can share a name and a bed, but an age can also be corrected.
         true if differs(Age) && !(is_known_to_both(Bed) && same(Bed)) => return None,
-        true if is_known_to_both(Age) && !differs(Age) && !differs(Sex) => Moved,
+        true if is_of_same_age => Moved,
         true => Doubtful,
     };
     // A list that never had a guest before may be from before they left, or may say that they are back.
@@ -117,6 +126,12 @@ fn relation(stored: &Stored, row: &Row, context: &Context) -> Option<Relation> {
         _ => relation,
     };
     (relation < Moved || context.options.namesakes != Some(Namesakes::New)).then_some(relation)
+}
+
+/// A name without its accents, its punctuation or the order of its words.
+fn loosely(name: &str) -> String {
+    let folded = fold(&comparable(name));
+    folded.split(' ').collect::<BTreeSet<_>>().into_iter().collect::<Vec<_>>().join(" ")
 }
 
 /// Finds the few entries that a row could be related to.
@@ -141,7 +156,7 @@ impl Index {
     }
 
     fn name_key(place: &str, name: &str) -> String {
-        format!("{}\n{}", comparable(place), comparable(name))
+        format!("{}\n{}", comparable(place), loosely(name))
     }
 
     fn digest_key(digests: &super::cells::Digests, cell: Cell) -> Option<String> {

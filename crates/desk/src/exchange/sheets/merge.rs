@@ -190,8 +190,7 @@ impl Merge<'_> {
         if gone.is_empty() && stay.iter().any(|value| self.order(value) == Order::Earlier) {
             return self.merged.passed_over.push(what);
         }
-        let is_awaited = self.stored.view.pending.iter().any(|pending| pending == field);
-        if is_awaited || !stay.iter().all(is_new_value) {
+        if !stay.iter().all(is_new_value) {
             self.merged.disputed.push(what);
         } else if !is_known || !gone.iter().all(is_new_value) {
             self.merged.replaced.push(what);

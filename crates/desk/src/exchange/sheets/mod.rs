@@ -15,11 +15,12 @@ mod rows;
 mod stored;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod wording;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Kind, RecordView};
+use floodline_api::{Kind, RecordId};
 use floodline_sheets::{Answers, Column, Heading, Question, Sheet, comparable};
 use serde::{Deserialize, Serialize};
 
@@ -27,10 +28,15 @@ use self::cells::Cell;
 use self::plan::Decision;
 use self::rows::Rows;
 pub use self::stored::IMPORTED;
-use self::stored::Stored;
+use self::stored::Mark;
+pub use self::twins::redundant_entries;
 use super::{Fate, Import, ROWS_AHEAD, Subject, pfif, pfif_in};
 use crate::device::Device;
+use crate::fields::field;
 use crate::problem::{Outcome, Problem};
+
+/// A large file is planned a few places at a time, with about this many rows, since their records take 5 KB a row.
+const ROWS_A_PLAN: usize = 5000;
 
 /// What a person has said about a sheet.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -98,16 +104,25 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Vec<u8>, opt
         Subject::Rosters => Kind::Roster,
         Subject::Supplies => Kind::Supply,
     };
-    let context = Context { kind, options, camp, fleet: pfif::fleet_mark(&import.device), now };
+    let mut context = Context { kind, options, camp, fleet: pfif::fleet_mark(&import.device), now };
     let rows = rows::read(&sheet, kind, &context.fleet, now);
     drop(sheet);
     if let Some(row) = rows.good.iter().find(|row| row.as_of.is_none() && !row.texts[Cell::Updated].is_empty()) {
         import.remark(row.line, say!("exchange.date_is_unused", date = row.texts[Cell::Updated]));
     }
-    let records = records_for(&import.device, &rows, &context).await?;
-    // A record's age is as of when it was read, so an earlier time would make its last change seem earlier than it was.
-    let context = Context { now: import.device.now(), ..context };
-    apply::apply(import, &context.camp, plan::plan(rows, &records, &context)).await
+    let records = records_by_place(&import.device, &rows, kind).await?;
+    for rows in rows.split_by_place(ROWS_A_PLAN) {
+        let ids: BTreeSet<_> = rows.good.iter().filter_map(|row| records.get(&row.place_key())).flatten().collect();
+        let mut views = Vec::new();
+        for &id in ids {
+            // Going on without a record that is known to exist could write a second one.
+            views.push(import.device.read(id).await?.ok_or_else(Problem::no_answer)?);
+        }
+        // A record's age is as of when it was read, so an earlier time would make its last change seem earlier than it was.
+        context.now = import.device.now();
+        apply::apply(import, &context.camp, plan::plan(rows, &views, &context)).await?;
+    }
+    Ok(())
 }
 
 fn read(file: &[u8], subject: Subject, answers: &Answers, now: i64) -> Outcome<(Sheet, &'static [Column])> {
@@ -152,25 +167,23 @@ async fn as_pfif(import: &Import, sheet: Sheet) -> Outcome<()> {
     pfif_in::import(import, elements).await
 }
 
-/// The records that the rows could be about: those that they name, and those that have or once had one of their places.
-async fn records_for(device: &Device, rows: &Rows, context: &Context) -> Outcome<Vec<RecordView>> {
-    let named: BTreeSet<_> = rows.good.iter().filter_map(|row| Some(row.entry_id()?.record)).collect();
-    let places: BTreeSet<_> = rows.good.iter().map(|row| (&row.texts[Cell::Place], row.digests[Cell::Place])).collect();
-    let (names, digests): (BTreeSet<_>, BTreeSet<_>) =
-        places.into_iter().map(|(name, it)| (comparable(name), it)).unzip();
-    let (mut records, mut all) = (Vec::new(), device.every(context.kind));
+/// For each of the file's places, the records that its rows could be about: those that they name, and those that have or
+/// once had that place.
+async fn records_by_place(device: &Device, rows: &Rows, kind: Kind) -> Outcome<BTreeMap<String, BTreeSet<RecordId>>> {
+    let named: BTreeSet<_> =
+        rows.good.iter().filter_map(|row| Some((row.entry_id()?.record, row.place_key()))).collect();
+    let by_digest: BTreeMap<_, _> = rows.good.iter().map(|row| (row.digests[Cell::Place], row.place_key())).collect();
+    let mut records: BTreeMap<_, BTreeSet<_>> =
+        by_digest.values().map(|place| (place.clone(), BTreeSet::new())).collect();
+    let mut all = device.every(kind);
     while let Some(summary) = all.next().await? {
         let view = device.filled_in(summary, |field| field == "place").await?;
-        let had_a_place = || {
-            let stored = Stored::all_in(&view, context.now);
-            stored.iter().flat_map(|it| &it.marks).any(|mark| digests.contains(&mark.digests[Cell::Place]))
-        };
-        if named.contains(&view.id)
-            || names.contains(&comparable(&crate::fields::field(&view, "place")))
-            || had_a_place()
-        {
-            // A list gives only summaries, which lack long notes.
-            records.push(device.filled_in(view, |_| true).await?);
+        let naming =
+            named.range((view.id, String::new())..).take_while(|(id, _)| *id == view.id).map(|(_, place)| place);
+        let marks = view.fields.iter().flat_map(|(field, values)| values.iter().filter_map(|it| Mark::read(field, it)));
+        let former = marks.filter_map(|mark| by_digest.get(&mark.digests[Cell::Place]));
+        for place in naming.chain(former).chain([&comparable(&field(&view, "place"))]) {
+            records.get_mut(place).map(|ids| ids.insert(view.id));
         }
     }
     Ok(records)

@@ -76,7 +76,9 @@ pub fn plan<'a>(
     let key = |place: Place| (comparable(&place.camp), comparable(&place.name));
     let rosters = records().rev().map(|view| (key(Place::of(view)), Roster::Existing(view.id))).collect();
     let taken = stored.iter().filter_map(|it| Some((Roster::Existing(it.id.record), it.id.guest_field()?))).collect();
-    let mut planner = Planner { context, note_fields: rows.note_fields, rosters, taken, untried: BTreeMap::new() };
+    let spellings = stored.iter().rev().map(|it| (comparable(&it.place.name), it.place.name.clone())).collect();
+    let mut planner =
+        Planner { context, note_fields: rows.note_fields, spellings, rosters, taken, untried: BTreeMap::new() };
     let matches = match_rows(&rows.good, &stored, context);
     let good = rows.good.into_iter().zip(matches).map(move |(row, found)| match found {
         Match::New => planner.add(&row),
@@ -90,6 +92,8 @@ pub fn plan<'a>(
 struct Planner<'a> {
     context: &'a Context,
     note_fields: Vec<String>,
+    /// How each place was first written, so that "MILL" and "Mill." are listed together.
+    spellings: BTreeMap<String, String>,
     /// By camp and place.
     rosters: BTreeMap<(String, String), Roster>,
     /// The guests' fields that are in use.
@@ -109,7 +113,7 @@ impl Planner<'_> {
         let filled =
             |(cell, name): (Cell, &str)| (!row.texts[cell].is_empty()).then(|| (name.into(), value_of(row, cell)));
         let marks = row.notes.iter().map(|(field, note)| (field.clone(), note.clone().into())).chain([Mark::of(row)]);
-        let place = &row.texts[Cell::Place];
+        let place = &self.spellings.entry(row.place_key()).or_insert_with(|| row.texts[Cell::Place].clone()).clone();
         let write = if self.context.kind == Kind::Supply {
             let own = [(Cell::Name, "item"), (Cell::Quantity, "quantity"), (Cell::Unit, "unit")]
                 .into_iter()
@@ -153,6 +157,8 @@ impl Planner<'_> {
             return Decision::left_out(row.line, say!("exchange.fits_several", name = name));
         } else if has_news && is_absent && row.left_by.is_none() {
             return Decision::left_out(row.line, say!("exchange.not_on_the_roster"));
+        } else if stored.view.pending.iter().any(|field| edit.set.contains_key(field) || edit.unset.contains(field)) {
+            return Decision::left_out(row.line, say!("exchange.notes_on_their_way"));
         }
         let remarks = [
             (!replaced.is_empty()).then(|| say!("exchange.changes", name = name, changes = replaced.join(", "))),
@@ -167,7 +173,9 @@ impl Planner<'_> {
             (true, false) => Fate::AlreadyHere,
         };
         // With the version, a hand-out that is made between the plan and the write is not taken to have been counted.
-        edit.version = stored.id.guest.is_none().then_some(stored.view.version);
+        // An edit that names values needs it to fill in a field that was cleared.
+        let names_values = edit.seen.as_ref().is_some_and(|seen| !seen.is_empty());
+        edit.version = (stored.id.guest.is_none() || names_values).then_some(stored.view.version);
         let write = (!edit.set.is_empty() && is_sure).then_some(Write::Edit(stored.id.record, edit));
         Decision { line: row.line, fate: Ok(fate), remark, write }
     }

@@ -1,5 +1,7 @@
 //! What a sheet's rows say of guests and supplies.
 
+use std::collections::BTreeMap;
+
 use floodline_api::{EntryId, Kind};
 use floodline_sheets::{Flaw, Sex, Sheet, Usage, ascii_digits, comparable, one_line};
 use serde_json::Value;
@@ -25,6 +27,8 @@ const HAS_LEFT: [&str; 11] = [
     "deceased",
 ];
 const HAS_NOT_LEFT: [&str; 11] = ["", "no", "n", "false", "0", "-", "n/a", "na", "none", "here", "still here"];
+/// What a list of beds has for a name where a bed is free.
+const NOBODY: [&str; 5] = ["vacant", "empty", "unoccupied", "n/a", "none"];
 /// Leaves room in a field's name for the guest's id.
 const MAX_HEADING_BYTES: usize = 60;
 
@@ -72,6 +76,30 @@ impl Row {
     pub fn entry_id(&self) -> Option<EntryId> {
         self.texts[Id].parse().ok()
     }
+
+    pub fn place_key(&self) -> String {
+        comparable(&self.texts[Place])
+    }
+}
+
+impl Rows {
+    /// Parts that each have all the rows of some places, and at least `least` rows if there are so many left.
+    pub fn split_by_place(self, least: usize) -> Vec<Self> {
+        let (mut part_of, mut sizes, mut size) = (BTreeMap::new(), BTreeMap::<_, usize>::new(), 0);
+        self.good.iter().for_each(|row| *sizes.entry(row.place_key()).or_default() += 1);
+        let part = |bad| Self { good: Vec::new(), bad, note_fields: self.note_fields.clone(), file: self.file.clone() };
+        let mut parts = vec![part(self.bad)];
+        for (place, rows) in sizes {
+            if size >= least {
+                parts.push(part(Vec::new()));
+                size = 0;
+            }
+            size += rows;
+            part_of.insert(place, parts.len() - 1);
+        }
+        self.good.into_iter().for_each(|row| parts[part_of[&row.place_key()]].good.push(row));
+        parts
+    }
 }
 
 /// Each column has a field of its own, so that one sheet's notes never take the place of another's.
@@ -117,7 +145,7 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
     let text = |column| one_line(from.text(column));
     let mut row =
         Row { line: from.line(), camp: text("camp"), version: Version::parse(&text("version")), ..Row::default() };
-    (row.texts[Id], row.texts[Place], row.texts[Updated]) = (text("id"), text("place"), text("updated"));
+    (row.texts[Id], row.texts[Place], row.texts[Updated]) = (plain(from, "id"), text("place"), text("updated"));
     let date = from.date("updated").filter(|date| date.first <= now);
     row.as_of = date.map(|date| AsOf { first: date.first, last: date.last.min(now) });
     let mut noted: Vec<_> = from.others().map(|(heading, cell)| (heading, one_line(cell))).collect();
@@ -127,7 +155,7 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         let count = from.count("quantity").ok_or_else(|| say!("exchange.not_a_count", cell = text("quantity")))?;
         (row.texts[Name], row.texts[Unit], row.texts[Quantity]) = (text("item"), text("unit"), count.to_string());
     } else {
-        (row.texts[Name], row.texts[Age], row.texts[Bed]) = (name(from)?, age(from, now), ascii_digits(&text("bed")));
+        (row.texts[Name], row.texts[Age], row.texts[Bed]) = (name(from)?, age(from, now), plain(from, "bed"));
         row.texts[Sex] = sex(from).into();
         row.left_by = left_by(from, now)?;
         ["born", "left", "status"].into_iter().chain(sex(from).is_empty().then_some("sex")).for_each(&mut keep_as_note);
@@ -173,17 +201,30 @@ pub fn name(row: floodline_sheets::Row) -> Result<String, String> {
         _ => [None, Some(row.text("name")), part("middle name"), part("family name")],
     };
     let name = one_line(&parts.into_iter().flatten().collect::<Vec<_>>().join(" "));
-    if name.contains(char::is_alphanumeric) { Ok(name) } else { Err(wording::flaw(Flaw::Lacks("name"))) }
+    if name.contains(char::is_alphanumeric) && !NOBODY.contains(&&*comparable(&name)) {
+        Ok(name)
+    } else {
+        Err(wording::flaw(Flaw::Lacks("name")))
+    }
+}
+
+/// A cell that may be a number, without the `.0` that some programs write after one.
+fn plain(row: floodline_sheets::Row, column: &str) -> String {
+    let text = ascii_digits(&one_line(row.text(column)));
+    let whole = text
+        .split_once(['.', ','])
+        .filter(|(whole, zeros)| whole.parse::<u64>().is_ok() && matches!(*zeros, "0" | "00"));
+    whole.map_or(text.clone(), |(whole, _)| whole.into())
 }
 
 /// An age as the desk stores it, from years, or else months, or else a date of birth.
 pub fn age(row: floodline_sheets::Row, now: i64) -> String {
-    let plain = |column| {
-        let text = ascii_digits(&one_line(row.text(column)));
-        text.replace(',', ".").parse::<f64>().ok().filter(|it| it.is_finite()).map_or(text, |number| number.to_string())
-    };
+    let plain = |column| plain(row, column);
     match (plain("age"), plain("age in months")) {
-        (years, months) if matches!(&*years, "" | "0") && months.parse::<f64>().is_ok() => format!("{months} months"),
+        (years, months) if matches!(&*years, "" | "0") && months.ends_with(char::is_numeric) => {
+            format!("{months} months")
+        }
+        (number, _) if !number.is_empty() && !plain("age unit").is_empty() => format!("{number} {}", plain("age unit")),
         (years, months) if years.is_empty() && !months.is_empty() => months,
         (years, _) if years.is_empty() => {
             let born = row.date("born").map_or_else(|| plain("born"), |born| born.day.to_string());

@@ -1,6 +1,6 @@
 //! A guest or a supply as the device has it, in the terms of a sheet.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use floodline_api::{EntryId, GUEST, Kind, Place, RecordView, UpdateId, ValueView};
 use floodline_sheets::{normalise, one_line};
@@ -36,7 +36,7 @@ impl<'a> Mark<'a> {
         (format!("{IMPORTED}/{}", row.key), value)
     }
 
-    fn read(field: &'a str, stored: &ValueView) -> Option<Self> {
+    pub fn read(field: &'a str, stored: &ValueView) -> Option<Self> {
         let digests = Digests::parse(stored.value[0].as_str()?)?;
         let first = stored.value[1].as_i64().filter(|_| digests[Cell::Updated] != 0);
         Some(Self {
@@ -167,7 +167,7 @@ impl<'a> Stored<'a> {
     }
 
     /// The key of the row that made it, if nothing has happened to it since.
-    fn untouched_since(&self) -> Option<&'a str> {
+    pub fn untouched_since(&self) -> Option<&'a str> {
         let [Mark { key, by, .. }] = self.marks[..] else { return None };
         let is_untouched = match self.id.guest_field() {
             None => self.view.version.updates == 1,
@@ -177,24 +177,5 @@ impl<'a> Stored<'a> {
             }
         };
         key.filter(|_| is_untouched)
-    }
-}
-
-/// Devices that import one file while they are apart each make an entry of every row. An entry that nobody has touched
-/// since adds nothing to its twin. Every device keeps the same one: any that has been touched, or else the first.
-#[derive(Default)]
-pub struct Twins(BTreeMap<String, (bool, EntryId)>);
-
-impl Twins {
-    pub fn note(&mut self, stored: &Stored) {
-        let rank = (stored.untouched_since().is_some(), stored.id.clone());
-        for key in stored.marks.iter().filter_map(|mark| mark.key) {
-            let kept = self.0.entry(key.into()).or_insert_with(|| rank.clone());
-            *kept = kept.clone().min(rank.clone());
-        }
-    }
-
-    pub fn is_redundant(&self, stored: &Stored) -> bool {
-        stored.untouched_since().and_then(|key| self.0.get(key)).is_some_and(|(_, kept)| *kept != stored.id)
     }
 }

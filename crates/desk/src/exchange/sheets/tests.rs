@@ -1,9 +1,10 @@
 //! Plans, made from sheets and carried out on records in memory.
 
-use floodline_api::{Edit, RecordId, UpdateId, ValueView};
+use floodline_api::{Edit, RecordView, UpdateId, ValueView};
 use serde_json::{Value, json};
 
 use super::plan::{Fields, Roster, Write};
+use super::stored::Stored;
 use super::*;
 use crate::entry::instant;
 
@@ -418,6 +419,9 @@ fn ids_keep_namesakes_apart_and_follow_their_own_guest() {
     assert_eq!(desk.import(&list("3,Gym,Kwame Mensah,6\n")), "a");
     assert_eq!(desk.shown("name"), ["Helen Brandt", "Kwame Mensah", "Maria Garcia", "Maria Garcia"]);
     assert_eq!(desk.shown("bed"), ["4", "40", "5", "6"]);
+
+    let list = |id: &str| format!("id,place,name,age,bed\n{id},Mill,Bo Chen,50,7\n");
+    assert_eq!(["1", "1.0", "2"].map(|id| desk.import(&list(id))), ["a", "h", "x"]);
 }
 
 #[test]
@@ -436,7 +440,11 @@ fn two_namesakes_in_one_bed_stay_two_guests_when_a_list_fills_in_both_ages() {
 
 #[test]
 fn a_row_that_could_be_a_guest_or_a_namesake_is_asked_about() {
-    for (first, second) in [("Omar Haddad,9,4", "Omar Haddad,40,4"), ("Omar Haddad,,1", "Omar Haddad,,2")] {
+    for (first, second) in [
+        ("Omar Haddad,9,4", "Omar Haddad,40,4"),
+        ("Omar Haddad,,1", "Omar Haddad,,2"),
+        ("João Silva,40,1", "\"Silva, Joao\",40,1"),
+    ] {
         for (namesakes, fate, guests) in
             [(None, "x", 1), (Some(Namesakes::Same), "d", 1), (Some(Namesakes::New), "a", 2)]
         {
@@ -501,6 +509,7 @@ fn names_and_ages_are_put_together_from_the_columns_that_a_sheet_has() {
             "22 months",
         ),
         ("Guest name,Age,Age in months", "Thandi Mokoena,0,7", "Thandi Mokoena", "7 months"),
+        ("name,age,age_unit", "Thandi Mokoena,22,months", "Thandi Mokoena", "22 months"),
         ("name,DOB", "Thandi Mokoena,25/12/2019", "Thandi Mokoena", "7"),
     ] {
         let (mut desk, sheet) = (Desk::new(Kind::Roster), format!("place,{headings}\nGym,{cells}\n"));
@@ -518,7 +527,7 @@ fn of_two_imports_of_one_file_the_entry_that_has_been_used_is_kept() {
     assert_eq!([&mut desk, &mut other].map(|it| it.import(&stocktake(500, ""))), ["a", "a"]);
     desk.records.append(&mut other.records);
     let kept = |desk: &Desk| {
-        let (stored, mut twins) = (desk.stored(), stored::Twins::default());
+        let (stored, mut twins) = (desk.stored(), twins::Twins::default());
         stored.iter().for_each(|it| twins.note(it));
         stored.iter().filter(|it| !twins.is_redundant(it)).map(|it| it.id.record.seq).collect::<Vec<_>>()
     };
@@ -526,4 +535,23 @@ fn of_two_imports_of_one_file_the_entry_that_has_been_used_is_kept() {
     desk.hand_out(30);
     assert_eq!(kept(&desk), [51]);
     assert_eq!((desk.replace(&stocktake(9, "")), desk.counts(), kept(&desk)), ("c".into(), "500 9".into(), vec![51]));
+}
+
+#[test]
+fn an_age_that_may_not_be_in_years_is_asked_about() {
+    for headings in ["Age (weeks)", "Age group", "Age in months\n#loc+name,#beneficiary+name,#beneficiary+age"] {
+        let (sheet, _) =
+            read(format!("place,name,{headings}").as_bytes(), Subject::Rosters, &Answers::default(), 0).unwrap();
+        assert!(matches!(&sheet.questions()[0], Question::Column { column, .. } if column == "age"), "{headings}");
+    }
+}
+
+#[test]
+fn a_large_file_is_split_between_places_and_never_within_one() {
+    let file = "place,item,quantity\nA,Oil,1\nB,Oil,1\nC,Oil,1\na,Tea,1\nD,Oil,1\nA,Rice,1\nA,,1\n";
+    let (sheet, _) = read(file.as_bytes(), Subject::Supplies, &Answers::default(), 0).unwrap();
+    let parts = rows::read(&sheet, Kind::Supply, "ours", 0).split_by_place(2);
+    let lines =
+        |part: &Rows| part.good.iter().map(|row| row.line).chain(part.bad.iter().map(|bad| bad.0)).collect::<Vec<_>>();
+    assert_eq!(parts.iter().map(lines).collect::<Vec<_>>(), [vec![2, 5, 7, 8], vec![3, 4], vec![6]]);
 }
