@@ -88,6 +88,11 @@ impl Beacon {
         (self.fit, self.role == Role::Shelter)
     }
 
+    /// A device of that camp joins the hub that has the most.
+    pub fn suitability(&self, camp: Option<CampId>) -> impl Ord + use<> {
+        (self.camp == camp, self.rank(), std::cmp::Reverse(self.hops))
+    }
+
     /// Of two hubs that hear each other, the one with less steps down.
     pub fn rank(&self) -> impl Ord + use<> {
         (self.merit(), self.attended, std::cmp::Reverse(self.device))

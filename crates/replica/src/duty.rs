@@ -14,7 +14,7 @@ use rand_chacha::rand_core::RngCore;
 use crate::beacon::Beacon;
 use crate::fault::Fault;
 use crate::hearing::{Neighbour, SECOND_DIALLER_WAITS};
-use crate::join_queue::{Crowd, LISTEN_FOR};
+use crate::join_queue::{LISTEN_FOR, time_to_clear};
 use crate::link::message::Bond;
 use crate::link::{LOCAL, Link, PONG_WITHIN};
 use crate::repeater::HUB_ANSWERS_WITHIN;
@@ -54,11 +54,9 @@ struct Dial {
     at: Millis,
 }
 
-/// The hubs among some neighbours that are heard directly, as seen from the `present` hub.
-fn crowd_around<'a>(present: &Beacon, neighbours: impl Iterator<Item = (Address, &'a Neighbour)>) -> Crowd {
-    let hubs = neighbours.map(|(_, heard)| &heard.beacon).filter(|it| it.hops == 0 && !it.role.is_vehicle());
-    let outrank: Vec<bool> = hubs.map(|hub| hub.rank() > present.rank()).collect();
-    Crowd { hubs: outrank.len(), ahead: outrank.into_iter().filter(|&is_ahead| is_ahead).count() }
+/// How many of these neighbours are hubs that are heard directly.
+fn count_hubs<'a>(neighbours: impl Iterator<Item = (Address, &'a Neighbour)>) -> usize {
+    neighbours.filter(|(_, heard)| heard.beacon.hops == 0 && !heard.beacon.role.is_vehicle()).count()
 }
 
 impl Replica {
@@ -124,7 +122,7 @@ impl Replica {
     }
 
     fn preference(&self, hub: &Neighbour) -> impl Ord + use<> {
-        (!hub.is_doubted(), hub.beacon.camp == self.me.camp, hub.beacon.rank(), Reverse(hub.beacon.hops))
+        (!hub.is_doubted(), hub.beacon.suitability(self.me.camp))
     }
 
     /// Those who would make the best hub wait least.
@@ -154,10 +152,9 @@ impl Replica {
         self.far_dials().into_iter().for_each(|dial| self.dial(dial));
         self.aside_dials().into_iter().for_each(|dial| self.dial(dial));
         let hears_a_vehicle = self.audible().any(|(_, heard)| heard.beacon.role.is_vehicle());
+        let is_silenced = self.join_queue.calls_for_silence(self.cx.now, hears_a_vehicle);
         let beacon = match self.duty {
-            Duty::Hub if self.join_queue.calls_for_silence(self.cx.now, hears_a_vehicle) && !self.hub.has_members() => {
-                None
-            }
+            Duty::Hub if is_silenced && !self.hub.has_members() && !self.better_hubs().is_empty() => None,
             Duty::Hub | Duty::Carrier => Some(self.beacon()),
             Duty::Searching { .. } | Duty::Member { .. } => self.repeated_beacon(),
         };
@@ -169,10 +166,11 @@ impl Replica {
 
     fn join_or_claim(&mut self, until: Millis) {
         let best = self.hubs().filter(|(_, hub)| !hub.is_doubted()).max_by_key(|(_, hub)| self.preference(hub));
-        match best.map(|(address, hub)| (address, hub.next_try)) {
+        match best.map(|(address, hub)| (address, hub.next_try.max(self.join_queue.turn()))) {
             Some((address, next_try)) if next_try <= self.cx.now => {
                 self.attach(None);
                 let link = self.open_link(Some((address, Bond::Camp)));
+                self.join_queue.note_dial(self.cx.now, &mut self.cx.rng);
                 self.duty = Duty::Member { link, address };
                 self.cx.timers.set(Timer::Unanswered(link), self.cx.now + HUB_ANSWERS_WITHIN);
             }
@@ -233,32 +231,36 @@ impl Replica {
     /// Dials a better hub, and carries on as it is until that one answers.
     fn try_a_better_hub(&mut self) {
         let is_due = self.better_hubs().iter().any(|&(_, _, when)| when <= self.cx.now);
-        let present =
-            is_due.then(|| if self.duty == Duty::Hub { Some(self.beacon()) } else { self.hub_beacon().cloned() });
-        let crowd = present.flatten().map(|present| crowd_around(&present, self.audible()));
-        self.join_queue.review(self.cx.now, crowd);
-        if let Some(until) = self.join_queue.queued_until(self.cx.now) {
+        let hubs = is_due.then(|| count_hubs(self.audible()));
+        self.join_queue.review(self.cx.now, hubs, &mut self.cx.rng);
+        let queued_until = self.join_queue.queued_until(self.cx.now);
+        if let Some(until) = queued_until {
             self.cx.timers.set(Timer::Duty, until);
         }
 
+        // In a crowd, a dial that is slow or has failed says more about the radio than about the hub.
         let is_trial = |link: &&Link| link.is_joining() && link.certified.is_none();
-        if self.links.values().filter(is_trial).any(|link| self.expected_peer(link).is_some()) {
+        if self.links.values().filter(is_trial).any(|link| queued_until.is_some() || self.expected_peer(link).is_some())
+        {
             return;
         }
         let mut better = self.better_hubs();
         better.retain(|&(address, ..)| !self.links.values().any(|it| it.is_joining() && it.address == Some(address)));
-        // A hub that has just been heard is worth waiting for, if it is better than those that may be dialled now.
-        let (soon, turn) = (self.cx.now + LISTEN_FOR, self.join_queue.turn());
+        if queued_until.is_some() {
+            better = Vec::from_iter(better.into_iter().max_by_key(|(_, hub, _)| hub.beacon.suitability(self.me.camp)));
+        }
+        let turn = self.join_queue.turn();
         let timed = better.into_iter().map(|(address, hub, when)| (address, hub, when.max(hub.next_try).max(turn)));
+        // A hub that has only just been heard is worth waiting for, if it is better than those that may be dialled now.
+        let soon = self.cx.now + LISTEN_FOR;
         let next = timed.min_by_key(|&(_, hub, at)| {
-            (
-                at.max(if hub.has_failed() && at > self.cx.now { soon + Millis(1) } else { soon }),
-                Reverse(self.preference(hub)),
-            )
+            let is_backing_off = hub.has_failed() && at > self.cx.now;
+            (at.max(soon), is_backing_off, Reverse(self.preference(hub)))
         });
         match next.map(|(address, _, at)| (address, at)) {
             Some((address, at)) if at <= self.cx.now => {
                 self.open_link(Some((address, Bond::Camp)));
+                self.join_queue.note_dial(self.cx.now, &mut self.cx.rng);
                 self.reconsider();
             }
             Some((_, at)) => self.cx.timers.set(Timer::Duty, at),
@@ -292,7 +294,8 @@ impl Replica {
 
     /// The hubs and vehicles that a hub or a vehicle should link to, each by the best way that is left.
     fn far_dials(&self) -> Vec<Dial> {
-        if !self.is_sequencing() || self.join_queue.queued_until(self.cx.now).is_some() {
+        let is_queued = self.join_queue.queued_until(self.cx.now).is_some() && !self.better_hubs().is_empty();
+        if !self.is_sequencing() || is_queued {
             return Vec::new();
         }
         // A hub that is going to step down links only to its successor, so that n hubs make n links and not n².
@@ -325,11 +328,11 @@ impl Replica {
                 self.expected_peer(link) == Some(heard.beacon.device) && !is_shorter(link) && !is_stale(link)
             })
         };
-        let crowd = crowd_around(&own, self.audible());
+        let crowd_clears_in = time_to_clear(count_hubs(self.audible())).unwrap_or_default();
         let when = |heard: &Neighbour| {
             let is_rival = !is_vehicle && own.camp.is_some() && heard.beacon.camp == own.camp;
             let wait = match heard.beacon.hops {
-                _ if is_rival => STEP_DOWN_WITHIN + crowd.time_to_clear(),
+                _ if is_rival => STEP_DOWN_WITHIN + crowd_clears_in,
                 0 => Millis(0),
                 _ => DIRECT_FIRST,
             };
