@@ -6,6 +6,7 @@
 //! has. Session tokens go on protecting the clients that saw more.
 
 use floodline_disk::{Disk, Table};
+use floodline_record::DeviceId;
 
 use crate::Millis;
 use crate::rows::Rows;
@@ -34,7 +35,10 @@ pub(crate) struct CatchUp {
     pledged: Vector,
     /// What its camp said that it has just after the start. That is worth a short wait, but is no reason to refuse.
     suspected: Vector,
-    /// When it last went from being neither behind nor suspect to being one of those.
+    /// The part of `suspected` that some neighbour had from another device. The rest may only be what lone phones
+    /// numbered for themselves, and a shelter can be their hub while it fetches that.
+    shared: Vector,
+    /// When it last began to lack what it had pledged, or what its camp has shared.
     behind_since: Millis,
     /// When a neighbour in its camp first said what it has, in this run.
     camp_first_heard: Option<Millis>,
@@ -50,6 +54,7 @@ impl CatchUp {
             started: now,
             pledged: disk.load(Table::Retries, PLEDGED).unwrap_or_default(),
             suspected: Vector::default(),
+            shared: Vector::default(),
             behind_since: now,
             camp_first_heard: None,
             elsewhere: Vector::default(),
@@ -70,9 +75,13 @@ impl CatchUp {
         now - self.started < SUSPECT_AFTER_START && !log.covers(&self.suspected)
     }
 
+    fn lacks_its_camps_past(&self, log: &Vector, now: Millis) -> bool {
+        self.is_behind(log) || (self.is_suspect(log, now) && !log.covers(&self.shared))
+    }
+
     /// Whether it has been behind for long enough that another device should be the hub.
     pub fn is_lagging(&self, log: &Vector, now: Millis) -> bool {
-        (self.is_behind(log) || self.is_suspect(log, now)) && now - self.behind_since >= CAMP_GATHERS_WITHIN
+        self.lacks_its_camps_past(log, now) && now - self.behind_since >= CAMP_GATHERS_WITHIN
     }
 
     /// The next time at which the answers here can change with no other input.
@@ -84,17 +93,20 @@ impl CatchUp {
     }
 
     fn fall_behind(&mut self, log: &Vector, now: Millis) {
-        if !self.is_behind(log) && !self.is_suspect(log, now) {
+        if !self.lacks_its_camps_past(log, now) {
             self.behind_since = now;
         }
     }
 
     /// A neighbour in the camp has said what its log has. Only a shelter suspects its own disk because of that.
-    pub fn note_camp_log(&mut self, theirs: &Vector, log: &Vector, is_shelter: bool, now: Millis) {
+    pub fn note_camp_log(&mut self, peer: DeviceId, theirs: &Vector, log: &Vector, is_shelter: bool, now: Millis) {
         self.camp_first_heard.get_or_insert(now);
         if is_shelter && now - self.started < SUSPECT_AFTER_START && !log.covers(theirs) {
             self.fall_behind(log, now);
-            self.suspected.merge(&theirs.beyond(log));
+            let mut lacked = theirs.beyond(log);
+            self.suspected.merge(&lacked);
+            lacked.retain(|stream, _| stream.0.device != peer);
+            self.shared.merge(&lacked);
         }
     }
 
@@ -132,7 +144,7 @@ impl CatchUp {
             self.stop_waiting(disk);
         }
         if !self.is_suspect(log, now) {
-            self.suspected = Vector::default();
+            (self.suspected, self.shared) = Default::default();
         }
     }
 
@@ -147,7 +159,7 @@ impl CatchUp {
 #[cfg(test)]
 mod tests {
     use floodline_disk::MemoryDisk;
-    use floodline_record::{DeviceId, Writer};
+    use floodline_record::Writer;
 
     use super::*;
     use crate::vector::Stream;
@@ -164,7 +176,7 @@ mod tests {
     fn wiped() -> (CatchUp, MemoryDisk) {
         let mut disk = MemoryDisk::new(1 << 20);
         let mut shelter = CatchUp::open(&disk, Millis(0));
-        shelter.note_camp_log(&up_to(80), &up_to(0), true, Millis(0));
+        shelter.note_camp_log(DeviceId(2), &up_to(80), &up_to(0), true, Millis(0));
         shelter.note_receipt(&mut disk, &up_to(100), &up_to(0), Millis(0));
         (shelter, disk)
     }
@@ -181,6 +193,16 @@ mod tests {
     fn it_waits_for_what_its_camp_has_and_no_more() {
         assert!(is_behind_after_review(wiped(), 79, (80, true), GATHERED));
         assert!(!is_behind_after_review(wiped(), 80, (80, true), GATHERED));
+    }
+
+    #[test]
+    fn it_stays_the_hub_while_it_lacks_only_what_a_lone_phone_numbered_for_itself() {
+        for (peer, steps_down) in [(DeviceId(1), false), (DeviceId(2), true)] {
+            let mut shelter = CatchUp::open(&MemoryDisk::new(1 << 20), Millis(0));
+            shelter.note_camp_log(peer, &up_to(80), &up_to(0), true, Millis(0));
+            assert!(shelter.is_suspect(&up_to(0), GATHERED));
+            assert_eq!(shelter.is_lagging(&up_to(0), GATHERED), steps_down);
+        }
     }
 
     #[test]

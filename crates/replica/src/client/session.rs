@@ -187,8 +187,8 @@ impl Replica {
 
     /// A peer has said what it has.
     pub(crate) fn suspect_past(&mut self, id: LinkId, theirs: &Vector) {
-        if self.peer(id).is_some_and(|peer| peer.bond == Bond::Camp) {
-            self.past.note_camp_log(theirs, self.log.vector(), self.me.role == Role::Shelter, self.cx.now);
+        if let Some(peer) = self.peer(id).filter(|peer| peer.bond == Bond::Camp) {
+            self.past.note_camp_log(peer.device, theirs, self.log.vector(), self.me.role == Role::Shelter, self.cx.now);
         } else {
             self.past.note_far_log(theirs, self.log.vector());
         }
