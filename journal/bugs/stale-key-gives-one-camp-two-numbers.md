@@ -8,7 +8,7 @@ without the `fleet catch-up` that the guide asks for. The camp was listed twice,
 **Cause.** Earlier releases numbered a later camp by its position, and this one draws the number from its name. A copy of the key that has not heard of the camp cannot know that it has a number.
 
 **Fix.** Enrolment cannot prevent it, since the stale key has no way to learn of the first number. But the camp's first laptop knows its own camp's name, and so can work out the second number.
-It announces that name in a notice (`Topic::CampName`), and every device then takes the two numbers for one site and one camp. Only shelters of camps that were added later and numbered by position send the notice, so no fleet of a later release has any.
+It announces that name in a notice (`Topic::CampName`), and every device then takes the two numbers for one site and one camp. The same notice tells earlier devices the name of any camp that was added later.
 
 Counting a camp with a positional number as "perhaps the same" as every later camp would need no notice. It was rejected because a write in a fleet of one founding camp, one such camp and one new camp could then never be lasting.
 

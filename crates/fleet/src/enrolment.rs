@@ -42,10 +42,13 @@ impl Fleet {
         self.members.values().filter_map(|certificate| certificate.claims.camp).collect()
     }
 
+    pub fn is_founding_camp(&self, camp: CampId) -> bool {
+        self.members.range(..=DeviceId(self.founders)).any(|(_, founder)| founder.claims.camp == Some(camp))
+    }
+
     /// Whether this is the number of a camp that was added after the founders, and was numbered by its position.
     pub fn is_later_position(&self, camp: CampId) -> bool {
-        let mut founders = self.members.range(..=DeviceId(self.founders));
-        camp.0 < FIRST_LATER_CAMP && !founders.any(|(_, founder)| founder.claims.camp == Some(camp))
+        camp.0 < FIRST_LATER_CAMP && !self.is_founding_camp(camp)
     }
 
     /// Those camps, as far as this list has devices in them, with their names.

@@ -34,7 +34,7 @@ pub(crate) enum Topic {
     Anchor,
     /// Its author has been declared lost, and is running all the same. It has no content.
     Found,
-    /// The name of a shelter's camp, if that camp's number does not follow from its name.
+    /// The name of its author's camp, if that was added after the founders set out.
     CampName,
 }
 
@@ -126,7 +126,8 @@ impl Notice {
                 (Topic::Ruling(Ruling::Annulled(_)), _) => {
                     decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&roll.fleet.root))
                 }
-                (Topic::Ruling(_) | Topic::CampName, role) => role == Role::Shelter,
+                (Topic::Ruling(_), role) => role == Role::Shelter,
+                (Topic::CampName, _) => true,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
             };
             if !entitled || self.content.len() > MAX_NOTICE_BYTES {

@@ -74,8 +74,7 @@ impl Replica {
             certificates.push(self.enrolment.certificate.clone());
             self.publish(Topic::Enrolled, &self.certificates_with(certificates));
         }
-        let camp = self.me.camp.filter(|_| self.me.role == Role::Shelter);
-        if let Some(name) = camp.and_then(|camp| self.roll.fleet.later_camps_numbered_by_position().remove(&camp)) {
+        if let Some(name) = self.roll.camp_name_to_announce(&self.me) {
             self.publish(Topic::CampName, &name);
         }
     }

@@ -35,7 +35,9 @@ pub(crate) struct Roll {
     /// The names of the camps that were added later and numbered by position, as release `0d8df1a` did. A copy of the
     /// fleet's key that has not heard of such a camp gives it a second number, which is drawn from the name.
     positional_camps: BTreeMap<CampId, String>,
-    /// From each of those second numbers to the camp's first.
+    /// The names that other later camps have announced. Each agrees with its camp's number.
+    announced_camps: BTreeMap<CampId, String>,
+    /// From the second number of each of the `positional_camps` to its first.
     camp_aliases: BTreeMap<CampId, CampId>,
     /// Devices enrolled after this one.
     later: BTreeMap<DeviceId, Certificate>,
@@ -57,6 +59,7 @@ impl Roll {
             checks,
             camps: enrolment.fleet.camp_numbers(),
             positional_camps: enrolment.fleet.later_camps_numbered_by_position(),
+            announced_camps: BTreeMap::new(),
             camp_aliases: BTreeMap::new(),
             later: BTreeMap::new(),
             twins: BTreeMap::new(),
@@ -136,17 +139,32 @@ impl Roll {
         self.count_sites();
     }
 
-    /// A shelter has announced the name of its camp. Returns whether that is news. Only a camp that can have a second
-    /// number is named in this way, and only once.
-    pub fn name_camp_of(&mut self, shelter: DeviceId, name: String) -> bool {
-        let is_unnamed =
-            |camp: &CampId| self.fleet.is_later_position(*camp) && !self.positional_camps.contains_key(camp);
-        let Some(camp) = self.camp_of(shelter).filter(|camp| is_unnamed(camp) && is_good_name(&name)) else {
+    /// Devices that were enrolled earlier know only the number of a later camp. So its shelters announce its name, or if
+    /// it has none, one other device does.
+    pub fn camp_name_to_announce(&self, me: &Claims) -> Option<String> {
+        let camp = me.camp.filter(|&camp| !self.fleet.is_founding_camp(camp))?;
+        let neighbours = self.fleet.members.values().map(|it| &it.claims).filter(|it| it.camp == Some(camp));
+        let first = neighbours.min_by_key(|it| (it.role != Role::Shelter, it.device))?;
+        self.fleet.camp_name(camp).filter(|_| me.role == Role::Shelter || first.device == me.device).cloned()
+    }
+
+    /// A device has announced the name of its camp. Returns whether two sites may have become one.
+    pub fn name_camp_of(&mut self, author: DeviceId, name: String) -> bool {
+        let Some(&Claims { camp: Some(camp), role, .. }) = self.get(author).filter(|_| is_good_name(&name)) else {
             return false;
         };
-        self.positional_camps.insert(camp, name);
-        self.count_sites();
-        true
+        if later_camp_number(&name) == camp {
+            self.announced_camps.entry(camp).or_insert(name);
+            return false;
+        }
+        // Nothing proves the name of a camp that is numbered by position, so only a shelter's word is taken for it.
+        let is_news =
+            role == Role::Shelter && self.fleet.is_later_position(camp) && !self.positional_camps.contains_key(&camp);
+        if is_news {
+            self.positional_camps.insert(camp, name);
+            self.count_sites();
+        }
+        is_news
     }
 
     fn first_number(&self, camp: CampId) -> CampId {
@@ -247,7 +265,7 @@ impl Roll {
 
     pub fn camp_name(&self, camp: CampId) -> String {
         let name = self.positional_camps.get(&self.first_number(camp)).or_else(|| self.fleet.camp_name(camp));
-        name.cloned().unwrap_or_else(|| format!("camp {}", camp.0))
+        name.or_else(|| self.announced_camps.get(&camp)).cloned().unwrap_or_else(|| format!("camp {}", camp.0))
     }
 
     /// The name of the camp in which a device is enrolled.

@@ -93,6 +93,19 @@ fn a_camp_that_a_stale_key_has_given_a_second_number_is_still_one_camp() {
 }
 
 #[test]
+fn a_founder_learns_the_names_of_camps_that_were_added_later() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    site.run("", "enrol west --role shelter --camp West");
+    site.run("", "enrol hill-1 --camp Hill");
+    site.tune(&["north", "west", "hill-1"], radio());
+    ["north", "west", "hill-1"].into_iter().for_each(|device| site.serve(device));
+    until("it names them", || {
+        let news = site.json("north", "status")["news"].to_string();
+        news.contains("\"West\"") && news.contains("\"Hill\"")
+    });
+}
+
+#[test]
 fn a_camp_whose_name_draws_anothers_number_is_refused() {
     let (site, mut drawn) = (Site::with(&["north,shelter,North"]), BTreeMap::new());
     let mut names = (0..).map(|n| format!("camp-{n}"));
