@@ -1,5 +1,6 @@
 //! The `floodline` program: it runs a device, sets up a fleet, and is a client of a running device.
 
+mod cautions;
 mod connection;
 mod desk;
 mod drive;

@@ -8,6 +8,7 @@ use floodline_api::{Kind, List, Listing, Reading, RecordId, Reply, Request, Scop
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
+use crate::cautions::Cautions;
 use crate::connection::{Connection, unexpected};
 use crate::output::Output;
 use crate::showing;
@@ -103,11 +104,14 @@ impl Command {
             }
         };
         match &reply {
-            Reply::Found(found) => output.show(found, || showing::found(found)),
+            Reply::Found(found) => output.show(found, || showing::found(found, &Cautions::of_hits(device, found))),
             Reply::Reading(reading) => {
-                output.show(reading, || showing::reading(reading, matches!(self, Self::Fetch { .. })))
+                let warning = || reading.view().map(|view| Cautions::heading(device, view)).unwrap_or_default();
+                output.show(reading, || warning() + &showing::reading(reading, matches!(self, Self::Fetch { .. })))
             }
-            Reply::Listing(listing) => output.show(listing, || showing::listing(listing)),
+            Reply::Listing(listing) => {
+                output.show(listing, || showing::listing(listing, &Cautions::of_listing(device, listing)))
+            }
             Reply::Stage(stage) => output.show(&json!({"stage": stage}), || showing::stage(*stage).into()),
             _ => unexpected(),
         }?;

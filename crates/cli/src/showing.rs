@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use floodline_api::{
     Coverage, Edit, EntryId, Found, Hit, Kind, Listing, PendingValues, Reading, RecordView, Scope, Stage, UpdateId,
-    ValueView, WITHHELD,
+    ValueView,
 };
 use floodline_desk::Seen;
 use floodline_names::LIKELY;
 
+use crate::cautions::Cautions;
 use crate::output::{count, plain, span, table};
 
 pub fn stage(stage: Stage) -> &'static str {
@@ -77,11 +78,6 @@ fn brief(view: &RecordView, field: &str) -> String {
         return "(read the record for this)".into();
     }
     view.fields.get(field).into_iter().flatten().map(value).collect::<Vec<_>>().join(" or ")
-}
-
-/// Warns of an entry that is itself marked. Only the desk works out who else a mark covers.
-fn with_mark(status: String, view: &RecordView, entry: &EntryId) -> String {
-    if view.withheld.contains_key(&entry.mark(WITHHELD)) { status + ", DO NOT DISCLOSE" } else { status }
 }
 
 pub fn changes(edit: &Edit) -> String {
@@ -165,7 +161,7 @@ pub fn reading(reading: &Reading, sent_for: bool) -> String {
     text
 }
 
-pub fn found(found: &Found) -> String {
+pub fn found(found: &Found, cautions: &Cautions) -> String {
     let row = |hit: &Hit| {
         let (name, record) = (hit.name.clone(), hit.record.to_string());
         let Some(view) = &hit.summary else {
@@ -180,7 +176,7 @@ pub fn found(found: &Found) -> String {
             None if view.kind == Some(Kind::Roster) => ("on a roster".into(), String::new()),
             None => (brief(view, "status"), brief(view, "age")),
         };
-        let status = with_mark(status, view, &EntryId::of_field(hit.record, &hit.field));
+        let status = cautions.add_to(status, view, &EntryId::of_field(hit.record, &hit.field));
         [
             name,
             status,
@@ -210,22 +206,22 @@ pub fn found(found: &Found) -> String {
     if found.sent_out {
         text += "The search is on its way to a shelter. Search again after a vehicle has been there and back.\n";
     }
-    text + &coverage(&found.coverage)
+    text + cautions.caveat() + &coverage(&found.coverage)
 }
 
-pub fn listing(listing: &Listing) -> String {
+pub fn listing(listing: &Listing, cautions: &Cautions) -> String {
     let row = |view: &RecordView| {
         let (what, state) = match view.kind {
             Some(Kind::Roster) => (String::new(), count(view.guests() as u64, "guest")),
             Some(Kind::Supply) => (brief(view, "item"), brief(view, "quantity")),
-            _ => (brief(view, "name"), with_mark(brief(view, "status"), view, &view.id.into())),
+            _ => (brief(view, "name"), cautions.add_to(brief(view, "status"), view, &view.id.into())),
         };
         [what, state, brief(view, "place"), when(view), view.id.to_string()]
     };
     let mut text =
         if listing.records.is_empty() { "None here yet.\n".into() } else { table(listing.records.iter().map(row)) };
     text.extend(listing.next.map(|next| format!("For more, add --after {next}\n")));
-    text + &coverage(&listing.coverage)
+    text + cautions.caveat() + &coverage(&listing.coverage)
 }
 
 fn coverage(coverage: &Coverage) -> String {

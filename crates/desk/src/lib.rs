@@ -36,6 +36,7 @@ use floodline_node::Handle;
 
 pub use entry::{check_in_note, settlement_notes};
 pub use exchange::{BadRow, Exported, Layout, Progress};
+pub use privacy::Caution;
 pub use seen::Seen;
 pub use words::{BadWording, ENGLISH, translate};
 

@@ -10,12 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{Coverage, Place, Scope};
 use floodline_fleet::Role;
 use floodline_names::{Agreement, Lookalikes, compare};
+use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, MarkLists};
 use crate::entry::{Entry, EntryId};
 use crate::news::Person;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::problem::{Outcome, Problem};
+use crate::seen::Seen;
 
 /// The kiosk does not answer to initials or to one part of a name, so it cannot be used to browse. Nor does it guess.
 const KIOSK_AGREEMENT: Agreement = Agreement::Likely;
@@ -126,7 +128,8 @@ impl Screen {
 }
 
 /// Why staff must not tell a searcher of an entry.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Caution {
     /// It could be of a marked person, though nobody has linked them.
     Alike,
@@ -165,7 +168,7 @@ pub enum PublicNews {
     Safe {
         age: u32,
         /// Each place with its time. There are several if it is not known which is the latest.
-        places: Vec<(Place, i64)>,
+        places: Vec<(Place, Seen)>,
     },
     Missing {
         at: i64,
@@ -223,10 +226,10 @@ fn public_news(person: &Person, around: &Around) -> PublicNews {
         ("missing", _) if only_missing && !around.lacks_their_news => PublicNews::Missing { at: person.latest()[0].at },
         _ if person.latest().iter().any(|entry| entry.place_is_stale) => PublicNews::AskAtTheDesk,
         ("alive" | "sheltered", Some(age)) if !around.has_a_child && around.is_complete => {
-            let mut places: Vec<(Place, i64)> = Vec::new();
+            let mut places: Vec<(Place, Seen)> = Vec::new();
             for entry in person.latest() {
                 if places.iter().all(|(place, _)| place.key() != entry.place.key()) {
-                    places.push((entry.place.clone(), entry.at));
+                    places.push((entry.place.clone(), entry.span()));
                 }
             }
             PublicNews::Safe { age, places }

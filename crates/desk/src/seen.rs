@@ -21,8 +21,9 @@ pub struct Seen {
 
 impl Seen {
     /// Reads a time in RFC 3339, or a local day or time such as `2027-01-05` or `2027-01-05 14:30`.
+    /// A time before 1970 is a mistake: a browser's date input turns the year "27" into 0027.
     pub fn parse(text: &str) -> Option<Self> {
-        Self::parse_in(text, TimeZone::system())
+        Self::parse_in(text, TimeZone::system()).filter(|seen| seen.from >= 0)
     }
 
     fn parse_in(text: &str, zone: TimeZone) -> Option<Self> {

@@ -11,6 +11,7 @@ use super::icons::icon;
 use super::parts::{self, status};
 use crate::privacy::{PublicNews, PublicPerson, PublicResults, kiosk_search};
 use crate::problem::{Outcome, Problem};
+use crate::seen::Seen;
 use crate::stash::TOKEN;
 use crate::visit::Visit;
 use crate::words::since;
@@ -65,6 +66,14 @@ pub async fn page(visit: &Visit) -> Outcome<Markup> {
     Ok(visit.show(Page::new("", say!("kiosk.title"), body)).await)
 }
 
+/// A day with no time is given as that day, since a count of hours would be made up.
+fn when(seen: Seen, now: i64) -> String {
+    match seen.day_and_time() {
+        (day, time) if time.is_empty() => say!("person.sighted_on", date = day),
+        _ => since(seen.from, now),
+    }
+}
+
 fn card(person: &PublicPerson, now: i64) -> Markup {
     html! {
         article.card.person {
@@ -74,10 +83,10 @@ fn card(person: &PublicPerson, now: i64) -> Markup {
             }
             @match &person.news {
                 PublicNews::Safe { places, .. } => {
-                    @for (place, at) in places { div.entry {
+                    @for (place, seen) in places { div.entry {
                         span.standing { (status("alive")) }
                         span.where { strong { (parts::place(place)) } }
-                        span.when { (since(*at, now)) }
+                        span.when { (when(*seen, now)) }
                     } }
                     @if places.len() > 1 { p.aside { (say!("person.unknown_order")) } }
                 }

@@ -1,8 +1,10 @@
 //! What staff decide about a person: who else they are, "do not disclose", and "reunited".
 
+use std::collections::BTreeMap;
+
 use axum::http::StatusCode;
 use axum::response::Redirect;
-use axum::{Extension, Form};
+use axum::{Extension, Form, Json};
 use floodline_api::{RecordView, UpdateId, WITHHELD_AS, Written};
 use floodline_fleet::Role;
 use maud::{Markup, html};
@@ -17,6 +19,7 @@ use crate::fields::{seen, setting};
 use crate::fingerprint;
 use crate::news::Person;
 use crate::people::{self, Graph, verdicts_seen};
+use crate::privacy::{self, Caution};
 use crate::problem::{Outcome, Problem};
 use crate::visit::Visitor;
 
@@ -79,6 +82,14 @@ pub async fn withhold(
         Some(written) => visit.wrote(&written, id.clone(), what, &address(&id)).await,
         None => Redirect::to(&address(&id)),
     })
+}
+
+/// Tells the command line which of these entries a mark covers, so that it warns by the same rule as the pages.
+pub async fn cautions(
+    Extension(visit): Visitor,
+    Json(entries): Json<Vec<EntryId>>,
+) -> Outcome<Json<BTreeMap<EntryId, Caution>>> {
+    Ok(Json(privacy::cautions(&visit.device, &mut Graph::new(visit.device.now()), entries).await?))
 }
 
 /// The marked entries that cover an entry through its links, expired ones included.

@@ -54,6 +54,7 @@ pub fn routes() -> Router {
         .route("/records/{entry}/withhold", post(marks::withhold))
         .route("/records/{entry}/reunite", post(marks::reunite))
         .route("/records/{entry}/check-out", post(rosters::check_out))
+        .route("/cautions", post(marks::cautions))
         .route("/waiting", get(waiting::page).post(waiting::start))
         .route("/waiting/{watch}/decide", post(waiting::decide))
         .route("/waiting/{watch}/reconsider", post(waiting::reconsider))

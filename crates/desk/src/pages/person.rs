@@ -119,10 +119,8 @@ pub async fn sighting_form(Extension(visit): Visitor) -> Outcome<Markup> {
 /// Asks before a form that was opened for one person gives them the news of another.
 fn doubt(typed: &Typed, subject: &Person) -> Option<Question> {
     let differences = contradictions(typed, &subject.entries);
-    // People are known by several names, so another name is no surprise if the age bears it out.
-    let is_borne_out = differences.is_name_only() && !typed.get("age").is_empty() && subject.age().is_some();
     let name = subject.principal().title();
-    (differences.count() > 0 && !is_borne_out).then(|| Question {
+    (differences.count() > 0).then(|| Question {
         text: say!("sighting.doubt", subject = described(subject), typed = differences.typed),
         answers: vec![(SOMEBODY_ELSE, say!("sighting.log_apart")), ("same", say!("sighting.log_as", name = name))],
         back: address(&subject.principal().id),

@@ -34,10 +34,6 @@ impl Contradictions {
     pub fn count(&self) -> usize {
         [self.name, self.age, self.sex].into_iter().filter(|&differs| differs).count()
     }
-
-    pub fn is_name_only(&self) -> bool {
-        self.name && self.count() == 1
-    }
 }
 
 pub fn contradictions(typed: &Typed, entries: &[Entry]) -> Contradictions {

@@ -66,7 +66,12 @@ fn a_form_that_is_about_somebody_says_so_and_questions_a_stranger() {
     let form = laptop.page(&format!("/sighting?about={tomas}"));
     assert!(form.text().contains("Tomas Keller (58 years old"), "{}", form.text());
     let dead = |name, age, sex| [("name", name), ("age", age), ("sex", sex), ("status", "dead"), ("place", "Weir")];
-    for stranger in [dead("Peter Brandt", "", ""), dead("Tomas Keller", "9", ""), dead("Tomas Keller", "58", "f")] {
+    for stranger in [
+        dead("Peter Brandt", "55", "m"),
+        dead("Peter Brandt", "", ""),
+        dead("Tomas Keller", "9", ""),
+        dead("Tomas Keller", "58", "f"),
+    ] {
         form.question("/sighting", &stranger);
     }
     let question = form.question("/sighting", &dead("Unknown woman", "25", "f"));

@@ -100,8 +100,14 @@ fn every_list_warns_of_a_protected_person_and_a_check_in_can_set_the_mark() {
     let warns = |path: &str, name| row(&laptop, path, name).contains("data-status=\"withheld\"");
     assert!(warns(&roster, "Kathy Walsh") && warns(&roster, "Ana Ruiz") && !warns(&roster, "Helen Brandt"));
     assert!(warns("/missing", "Ana Ruiz") && warns("/missing", "Katherine Walsh"));
-    for command in [["search", "Ana Ruiz"], ["list", "person"]] {
-        assert_eq!(laptop.says(&command).matches("DO NOT DISCLOSE").count(), 1, "{command:?}");
-    }
+    let sent = laptop.page("/sent").text();
+    assert!(sent.contains("Kathy Walsh in May be a person marked"), "{sent}");
+    assert!(sent.contains("Katherine Walsh missing Do not disclose") && sent.contains("Helen Brandt in Command"));
+
+    let kate = laptop.create(Kind::Sighting, json!({ "name": "Kate Walsh", "age": 40, "status": "alive" })).to_string();
+    let warnings = |command: [&str; 2]| laptop.says(&command).matches("DO NOT DISCLOSE").count();
+    assert_eq!([["search", "Ana Ruiz"], ["list", "person"]].map(warnings), [2, 2]);
+    assert_eq!([["list", "sighting"], ["read", &kate], ["search", "Helen Brandt"]].map(warnings), [1, 1, 0]);
+    assert_eq!(warnings(["read", roster.trim_start_matches("/rosters/")]), 2);
     assert!(!laptop.kiosk("Ana Ruiz").contains("Gym") && laptop.kiosk("Helen Brandt").contains("Gym"));
 }

@@ -75,9 +75,18 @@ fn a_sighting_from_before_a_report_leaves_the_person_missing_unless_it_is_of_a_d
 }
 
 #[test]
+fn the_kiosk_makes_up_no_hour_for_a_sighting_that_gave_only_its_day() {
+    let (laptop, day) = (Laptop::start(), hours_ago(0, "%F"));
+    let fields = json!({ "name": "Bo Chen", "age": 40, "status": "alive", "place": "Mill", "seen_at": day });
+    laptop.create(Kind::Sighting, fields);
+    let kiosk = laptop.kiosk("Bo Chen");
+    assert!(kiosk.contains(&format!("Mill (North) Seen on {day}")), "{kiosk}");
+}
+
+#[test]
 fn a_date_that_cannot_be_right_is_refused_or_decides_nothing() {
     let laptop = Laptop::start();
-    for date in [&*hours_ago(-72, "%F"), "05/01/27"] {
+    for date in [&*hours_ago(-72, "%F"), "05/01/27", "0027-01-05"] {
         let typed = [("name", "Ana Ruiz"), ("status", "alive"), ("place", "Mill"), ("seen_day", date)];
         assert_eq!(laptop.page("/sighting").post("/sighting", &typed).status(), 422);
         assert!(!laptop.run(&["sighting", "Ana Ruiz", "--seen-at", date]).status.success());
