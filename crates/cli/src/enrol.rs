@@ -11,7 +11,7 @@ use floodline_api::DeviceId;
 use floodline_fleet::{Applicant, Enrolment, Fleet, Role, is_good_name, later_camp_number};
 use floodline_node::stamped::FileError;
 use floodline_node::{Config, Folder, random};
-use floodline_sheets::{Answers, Column, Need, Row, Sheet, Usage, comparable, normalise};
+use floodline_sheets::{Answers, Column, Heading, Need, Row, Sheet, Usage, comparable, normalise};
 use indicatif::ProgressIterator;
 use serde_json::json;
 
@@ -22,11 +22,32 @@ use crate::output::{Output, count};
 const MIN_CAPACITY: ByteSize = ByteSize::mb(1);
 
 const COLUMNS: &[Column] = &[
-    Column { synonyms: &["device"], qualifiers: &["device"], ..Column::new("name", Need::Required) },
-    Column { qualifiers: &["device"], ..Column::new("role", Need::Required) },
-    Column { qualifiers: &["home", "name"], ..Column::new("camp", Need::Important) },
-    Column { qualifiers: &["bytes", "disk"], ..Column::new("capacity", Need::Important) },
+    Column {
+        hashtags: &["#meta+name"],
+        headings: &["device"],
+        qualifiers: &["device"],
+        ..Column::new("name", Need::Required)
+    },
+    Column { hashtags: &["#meta+role"], qualifiers: &["device"], ..Column::new("role", Need::Required) },
+    Column { hashtags: &["#loc+camp"], qualifiers: &["home", "name"], ..Column::new("camp", Need::Important) },
+    Column {
+        hashtags: &["#meta+capacity"],
+        qualifiers: &["bytes", "disk"],
+        ..Column::new("capacity", Need::Important)
+    },
 ];
+/// Headings that may mean the camp. A device's camp cannot be changed later, so such a column is not passed over.
+const PLACE_HEADINGS: &[&str] = &["location", "site", "shelter", "base", "place"];
+/// What people type in a cell to say that it does not apply.
+const PLACEHOLDERS: &[&str] = &["n/a", "na", "none", "null", "-", "--", "–", "—", "?"];
+
+/// Refuses a number such as 1.500, whose mark could separate thousands or decimals.
+fn read_capacity(text: &str) -> Result<ByteSize> {
+    let digits_after_mark =
+        text.split_once(['.', ',']).map(|(_, rest)| rest.chars().take_while(char::is_ascii_digit).count());
+    ensure!(digits_after_mark != Some(3), "the mark in {text:?} could separate thousands or decimals: leave it out");
+    text.parse().map_err(|_| anyhow!("write a capacity as in 64 MB"))
+}
 
 #[derive(Args)]
 pub struct Enrol {
@@ -69,7 +90,10 @@ impl Newcomer {
             bail!("{flaw}");
         }
         let cell = |column| Some(row.text(column)).filter(|text| !text.is_empty());
-        let capacity = cell("capacity").map(|text| text.parse().map_err(|_| anyhow!("write a capacity as in 64 MB")));
+        let capacity = cell("capacity").map(read_capacity);
+        if let Some(camp) = cell("camp").filter(|camp| PLACEHOLDERS.contains(&&*camp.to_lowercase())) {
+            bail!("{camp:?} would become a camp: leave the cell empty for a device that has none");
+        }
         Ok(Self {
             name: row.text("name").into(),
             role: row.text("role").parse()?,
@@ -90,6 +114,12 @@ fn read_list(path: &Path) -> Result<Sheet> {
         "nobody was enrolled; {} must be one sheet with the headings name,role,camp and perhaps capacity:{questions}",
         path.display()
     );
+    let is_a_place = |heading: &&Heading| PLACE_HEADINGS.contains(&&*heading.text.to_lowercase());
+    if let Some(Heading { text, .. }) = sheet.headings().iter().find(is_a_place).filter(|_| !sheet.has("camp")) {
+        bail!(
+            "nobody was enrolled; the column {text:?} could be the camp: rename it \"camp\", or add an empty column of that name"
+        );
+    }
     Ok(sheet)
 }
 

@@ -113,6 +113,7 @@ fn a_list_of_devices_means_the_same_however_a_spreadsheet_saves_it() {
     for saved in [
         plain.to_owned(),
         plain.replace(',', ";"),
+        plain.replacen('\n', "\n#meta+name,#meta+role,#loc+camp\n", 1),
         plain.replace(',', "\t"),
         format!("\u{feff}{},,\r\n", plain.replace('\n', "\r\n")),
         format!("Our devices,,\n{}", plain.replace("name", "Device name")),
@@ -138,4 +139,17 @@ fn a_column_of_capacities_is_used_or_asked_about_and_never_passed_over() {
     std::fs::write(site.path("list"), "name,role,Disk capacity\nphone,handheld,16 MB\n").unwrap();
     site.run("", "enrol --csv list");
     assert_eq!(site.folder("phone").config().unwrap().capacity, Some(bytesize::ByteSize::mb(16)));
+}
+
+#[test]
+fn a_list_that_could_mean_two_things_enrols_nobody() {
+    for (list, cause) in [
+        ("name,role,camp\nt1,truck,N/A\n", "would become a camp"),
+        ("name,role,location\nphone,handheld,North\n", "could be the camp"),
+        ("Name,Device,Role,Camp\nAna Ruiz,phone-1,handheld,North\n", "not clear which column"),
+        ("name,role,camp,capacity\nphone,handheld,North,1.500 MB\n", "thousands or decimals"),
+    ] {
+        let complaint = enrol_from(list).unwrap_err();
+        assert!(complaint.contains(cause), "{complaint}");
+    }
 }
