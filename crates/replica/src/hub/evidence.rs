@@ -53,6 +53,22 @@ impl Ledger {
         self.awaited.keys().map(|&(lane, place, _)| Lot { lane, span: place.into() })
     }
 
+    fn first_after(&self, key: Option<Key>) -> Option<Key> {
+        let start = key.map_or(Bound::Unbounded, Bound::Excluded);
+        self.awaited.range((start, Bound::Unbounded)).next().map(|(&key, _)| key)
+    }
+
+    /// The writes, with who awaits them, all of whose places are among these.
+    fn held_at_no_place(&self, unheld: &BTreeSet<Key>) -> BTreeSet<(UpdateId, LinkId)> {
+        let mut writes: BTreeSet<_> = unheld.iter().map(|key @ &(.., writer)| (self.awaited[key].0, writer)).collect();
+        if !writes.is_empty() {
+            for (&(.., writer), &(id, _)) in self.awaited.iter().filter(|(key, _)| !unheld.contains(key)) {
+                writes.remove(&(id, writer));
+            }
+        }
+        writes
+    }
+
     fn awaits(&self, stream: Stream) -> bool {
         let key = |lane, n, writer| (lane, Place { stream, n }, LinkId(writer));
         let within = |lane| self.awaited.range(key(lane, 0, 0)..=key(lane, u32::MAX, u64::MAX)).next();
@@ -263,11 +279,11 @@ impl Replica {
 
     /// A writer remembers one place for a write, and its third holder may have it only at another.
     pub(crate) fn await_other_places(&mut self) {
-        let unmarked = self.hub.ledger.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved);
-        let unmarked: BTreeMap<_, _> = unmarked.map(|(&(lane, _, writer), &(id, _))| (id, (lane, writer))).collect();
-        if unmarked.is_empty() {
+        if self.hub.ledger.awaited.is_empty() || self.log.repeats().next().is_none() {
             return;
         }
+        let unmarked = self.hub.ledger.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved);
+        let unmarked: BTreeMap<_, _> = unmarked.map(|(&(lane, _, writer), &(id, _))| (id, (lane, writer))).collect();
         let mut places: Vec<_> = self.log.repeats().filter(|(_, id)| unmarked.contains_key(id)).collect();
         // First places are slow to find. With enough shelters, every place of a write gets its three holders in the end.
         if self.roll.has_few_shelters() {
@@ -335,37 +351,42 @@ impl Replica {
             entrusted.insert(place, since);
             self.hub.last_news - since < STUCK_AFTER
         };
-        let mut is_held = |id, lane, place: Place, told| {
-            let (lot, (holders, _)) = (Lot { lane, span: place.into() }, self.holders_at(lane, place));
-            let mut is_safe = if told == Standing::Saved {
-                holders.is_custodied()
-            } else {
-                !holders.sites().is_empty() && holders.count() >= COPIES - 1
-            };
-            let in_camp = self.hold.held().covers(lot)
-                || (self.log.vector().has(lot.span) && self.members_holding(lot).next().is_some());
-            let mut will_do = self.is_full() && (self.log.vector().has(lot.span) || holders.has_firm());
-            if will_do && !in_camp && holders.sites().is_empty() {
-                will_do = still_trusts(place);
+        let (ledger, mut unheld, mut last_run) = (&self.hub.ledger, BTreeSet::new(), None);
+        // Writes are weighed a run at a time, so those that are safely held cost nothing, however many they are.
+        while let Some(first @ (lane, place, _)) = ledger.first_after(last_run) {
+            let (lot, (holders, mut until)) = (Lot { lane, span: place.into() }, self.holders_at(lane, place));
+            let is_in_log = self.log.vector().has(lot.span);
+            if is_in_log {
+                until = until.min(self.log.vector().get(place.stream));
             }
-            // A vehicle is taking it to further holders, so a second place in the camp would only double its cost.
-            if !will_do && !is_safe && holders.has_firm() && !self.roll.has_few_shelters() {
-                will_do = still_trusts(place);
+            let last = *last_run.insert((lane, Place { n: until, ..place }, LinkId(u64::MAX)));
+            let in_camp = self.hold.held().covers(lot) || (is_in_log && self.members_holding(lot).next().is_some());
+            let (has_site, is_becalmed) = (!holders.sites().is_empty(), holders.is_becalmed());
+            if in_camp || (is_in_log && holders.is_custodied() && !is_becalmed) {
+                continue;
             }
-            // So may all those whose receipts speak of a write whose summary never comes.
-            let has_come = self.log.vector().has(lot.span) || self.log.heads().has(id) || self.waiting.has_unplaced(id);
-            if is_safe && !has_come && !self.is_full() {
-                is_safe = still_trusts(place);
-            }
-            in_camp || ((is_safe || will_do) && !holders.is_becalmed())
-        };
-        let awaited = &self.hub.ledger.awaited;
-        let mut unheld: BTreeSet<_> = awaited.iter().map(|(&(.., writer), &(id, _))| (id, writer)).collect();
-        for (&(lane, place, writer), &(id, told)) in awaited {
-            if is_held(id, lane, place, told) {
-                unheld.remove(&(id, writer));
+            for (&key @ (_, place, _), &(id, told)) in ledger.awaited.range(first..=last) {
+                let mut is_safe = match told {
+                    Standing::Saved => holders.is_custodied(),
+                    _ => has_site && holders.count() >= COPIES - 1,
+                };
+                let mut will_do = self.is_full() && (is_in_log || holders.has_firm());
+                if will_do && !has_site {
+                    will_do = still_trusts(place);
+                }
+                // A vehicle is taking it to further holders, so a second place in the camp would only double its cost.
+                if !will_do && !is_safe && holders.has_firm() && !self.roll.has_few_shelters() {
+                    will_do = still_trusts(place);
+                }
+                // So may all those whose receipts speak of a write whose summary never comes.
+                let has_come = is_in_log || self.log.heads().has(id) || self.waiting.has_unplaced(id);
+                if is_safe && !has_come && !self.is_full() {
+                    is_safe = still_trusts(place);
+                }
+                unheld.extend((!(is_safe || will_do) || is_becalmed).then_some(key));
             }
         }
+        let unheld = ledger.held_at_no_place(&unheld);
         self.hub.ledger.entrusted = entrusted;
         let mut resends = BTreeMap::<_, Vec<_>>::new();
         unheld.into_iter().for_each(|(id, writer)| resends.entry(writer).or_default().push(id));
