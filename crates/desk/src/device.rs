@@ -18,8 +18,8 @@ use crate::rows::Rows;
 
 /// Small enough that reading a page does not hold up the device's other work.
 const LIST_PAGE: u32 = 250;
-/// A rare name costs only a search this small.
-const FIRST_TRY: u32 = 30;
+/// A rare name costs only a search of the first size, and most others one of the second.
+const FIRST_TRIES: [u32; 2] = [30, 250];
 /// Pages of hits overlap by this much, in case some are withdrawn between one and the next.
 const OVERLAP: u32 = 20;
 const MAX_PAGES_OF_HITS: usize = 16;
@@ -178,7 +178,11 @@ impl Device {
     async fn search_pages(&self, name: &str, floor: f32, departed: bool) -> Outcome<Found> {
         let page = |skip, limit| self.search_for(Search { name: name.into(), limit, send_out: false, skip, departed });
         let goes_on = |page: &Found| page.more && page.hits.last().is_none_or(|last| last.score >= floor);
-        let mut found = page(0, FIRST_TRY).await?;
+        let mut found = page(0, FIRST_TRIES[0]).await?;
+        if goes_on(&found) {
+            let larger = page(0, FIRST_TRIES[1]).await?;
+            found = if larger.coverage.scope == found.coverage.scope { larger } else { found };
+        }
         let (mut more, mut skip, mut pages) = (goes_on(&found), 0, 0);
         while more && pages < MAX_PAGES_OF_HITS {
             let page = page(skip, MAX_RESULTS).await?;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use floodline_disk::{Disk, Table};
 use floodline_record::RecordId;
 
-use crate::likeness::{Sought, THRESHOLD};
+use crate::likeness::{Likeness, Sought, THRESHOLD};
 use crate::name::Name;
 use crate::pages::Pages;
 use crate::postings::{Block, Tail};
@@ -144,7 +144,7 @@ impl NameIndex {
         }
     }
 
-    /// Best first, and last added first among equals. A mention that was added twice is listed once.
+    /// Best first by `Likeness::rank`, and last added first among equals. A mention that was added twice is listed once.
     ///
     /// A score is as `similarity` gives it, except that the query's rarer words count for more.
     pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<(Mention, f32)> {
@@ -172,9 +172,9 @@ impl NameIndex {
                 }
                 let Some(mention) = self.pages.get(disk, number) else { continue };
                 if listed.insert((mention.record, mention.field.clone(), mention.name.clone())) {
-                    let score = sought.likeness(&mention.name);
+                    let Likeness { score, rank } = sought.likeness(&mention.name);
                     namesakes += (score == 1.0) as usize;
-                    found.extend((score >= THRESHOLD).then_some((score, number, mention)));
+                    found.extend((score >= THRESHOLD).then_some((rank, number, mention, score)));
                 }
             }
             if candidates.len() < room {
@@ -183,6 +183,6 @@ impl NameIndex {
             (read, room) = (room, room.saturating_mul(16));
         }
         found.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
-        found.into_iter().take(limit).map(|(score, _, mention)| (mention, score)).collect()
+        found.into_iter().take(limit).map(|(_, _, mention, score)| (mention, score)).collect()
     }
 }

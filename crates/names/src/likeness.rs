@@ -23,7 +23,14 @@ pub(crate) fn similarity_to(query: &str) -> impl Fn(&str) -> f32 + use<> {
     let words = words(query);
     let weights = words.iter().map(|word| (word.len().min(8) + 8) as f32).collect();
     let sought = Sought::new(query, words, weights);
-    move |name| sought.likeness(name)
+    move |name| sought.likeness(name).score
+}
+
+pub(crate) struct Likeness {
+    pub score: f32,
+    /// Decides which names make a page of results. A query that was cut short or badly mistyped is `Different` from the
+    /// name that was meant, so this goes by spelling, except that a likely name counts as at least `LIKELY`.
+    pub rank: f32,
 }
 
 /// A name, ready to be compared with many others.
@@ -50,23 +57,26 @@ impl Sought {
         }
     }
 
-    pub fn likeness(&self, name: &str) -> f32 {
+    pub fn likeness(&self, name: &str) -> Likeness {
         let written = as_written(name);
         if written == self.as_written {
-            return 1.0;
+            return Likeness { score: 1.0, rank: 1.0 };
         }
         let theirs = words(name);
         let in_plain_letters = self.part_by_part(&theirs).max(self.ignoring_spaces(&theirs));
         // Plain letters lose accents, and make one of many Chinese characters. Those break ties.
         let shared = self.as_written.iter().filter(|letter| written.contains(letter)).count();
         let score = in_plain_letters * (0.97 + 0.02 * shared as f32 / self.as_written.len().max(written.len()) as f32);
-        match self.name.compare(&Name::new(name)) {
+        let agreement = self.name.compare(&Name::new(name));
+        let rank = if agreement >= Agreement::Likely { score.max(LIKELY) } else { score };
+        let score = match agreement {
             Agreement::Different if score > SQUEEZED_FROM => {
                 SQUEEZED_FROM + (score - SQUEEZED_FROM) * (LIKELY - SQUEEZED_FROM) / (1.0 - SQUEEZED_FROM)
             }
             Agreement::Different | Agreement::OnePart => score,
             _ => LIKELY + score * (1.0 - LIKELY),
-        }
+        };
+        Likeness { score, rank }
     }
 
     /// Pairs off the words, the most alike first.

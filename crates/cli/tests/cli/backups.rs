@@ -452,7 +452,8 @@ fn an_older_backup_of_the_desk_does_not_pass_for_a_damaged_later_one() {
     fs::write(files.filter(|path| path.extension().is_some_and(|it| it == "box")).max().unwrap(), "damaged").unwrap();
     site.empty("north");
     site.refuses("north", "drive take usb", "the drive is damaged");
-    assert!(site.page("north", "/waiting").contains("Ana Ruiz") && !site.page("north", "/staff").contains("Marta"));
+    crate::site::until("the search is listed", || site.page("north", "/waiting").contains("Ana Ruiz"));
+    assert!(!site.page("north", "/staff").contains("Marta"));
 }
 
 #[test]
