@@ -81,7 +81,7 @@ impl Replica {
     pub(crate) fn publish_anchor(&mut self) {
         let is_needed = match self.me.role {
             Role::Shelter => self.board.on(Topic::Anchor).next().is_some(),
-            _ => self.room != Room::Ample || self.hollow.is_some() || self.is_saving_room_for_transit(),
+            _ => self.room != Room::Ample || self.hollow.is_some(),
         };
         if is_needed && self.roll.has_few_shelters() {
             self.publish(Topic::Anchor, &self.anchor());

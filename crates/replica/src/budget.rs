@@ -65,6 +65,9 @@ const MOST_PROMISED: u64 = 38;
 /// would never hear of anything.
 const LEAST_SLICES: u64 = 4;
 const LEAST_NOTICES: u64 = 2;
+/// The percentage that even own writes leave for copies in transit, and the most that those may take of what is unused.
+/// The first is enough for the largest parcel on a disk of 8 MB.
+const TRANSIT: (u64, u64) = (3, 25);
 
 /// A disk's figures at one moment, in bytes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,6 +78,7 @@ pub(crate) struct Budget {
     promised: u64,
     /// Others' writes may borrow that room.
     is_lending: bool,
+    is_handheld: bool,
     /// The part of [`LOG_SHARE`] that slices have yet to take.
     for_the_log: u64,
     /// What the index has in memory, and has yet to store.
@@ -93,6 +97,7 @@ impl Budget {
             free: disk.room(),
             promised: 0,
             is_lending: false,
+            is_handheld: false,
             for_the_log: 0,
             owed: 0,
             outbox: disk.bytes(Table::Outbox),
@@ -113,9 +118,23 @@ impl Budget {
         Self { is_lending: self.promised > self.share(MOST_WITHHELD) && will_get_it_back(), ..self }
     }
 
-    /// Sets aside the log's share, for a device that may have to let go of slices.
-    pub fn with_log_share(self) -> Self {
-        Self { for_the_log: self.share(LOG_SHARE).saturating_sub(self.slices), ..self }
+    /// Copies in transit are dropped for anything else, so their room counts as free.
+    pub fn with_transit(self, bytes: u64) -> Self {
+        Self { free: self.free + bytes, ..self }
+    }
+
+    /// How much may be in transit.
+    pub fn for_transit(&self) -> u64 {
+        // A handheld's index goes by what is really free.
+        let spares = self.share(if self.is_handheld { FULL_BELOW } else { Use::Notice.leaves() });
+        let beyond = |kept: u64| self.free.saturating_sub(kept + self.promised + self.owed);
+        let least = self.share(TRANSIT.0).min(beyond(self.share(Use::Refresh.leaves())));
+        beyond(spares).clamp(least, self.share(TRANSIT.1))
+    }
+
+    /// Sets aside the log's share.
+    pub fn on_a_handheld(self) -> Self {
+        Self { is_handheld: true, for_the_log: self.share(LOG_SHARE).saturating_sub(self.slices), ..self }
     }
 
     /// For deciding how many slices to drop, since dropping them only to set their room aside would gain nothing.
@@ -151,7 +170,7 @@ impl Budget {
             Use::Refresh => (self.free, self.share(what.leaves())),
             Use::OwnWrite if self.promised > self.share(MOST_PROMISED) && !self.is_lending => return false,
             // Parity costs them nothing. It lives in what they leave, and is trimmed to that.
-            Use::OwnWrite => (self.free + self.parity, self.share(what.leaves()) + self.promised),
+            Use::OwnWrite => (self.free + self.parity, self.share(Use::Refresh.leaves() + TRANSIT.0) + self.promised),
             Use::Spare => (self.free, self.share(what.leaves()) + self.promised),
             Use::Carry => (self.free, self.left_by_bodies(what.leaves())),
             // Most of what summaries leave is for own writes, and some of those may be here already.
@@ -259,9 +278,19 @@ mod tests {
 
     #[test]
     fn bodies_leave_the_log_its_share_until_slices_have_taken_it() {
-        let young = Budget { slices: (LOG_SHARE - 6) * PERCENT, ..with_free(29) }.with_log_share();
+        let young = Budget { slices: (LOG_SHARE - 6) * PERCENT, ..with_free(29) }.on_a_handheld();
         assert!(!young.fits(Use::Carry, 1) && young.fits(Use::Summaries, 6 * PERCENT));
-        assert!(Budget { slices: LOG_SHARE * PERCENT, ..young }.with_log_share().fits(Use::Carry, PERCENT));
+        assert!(Budget { slices: LOG_SHARE * PERCENT, ..young }.on_a_handheld().fits(Use::Carry, PERCENT));
+    }
+
+    #[test]
+    fn own_writes_and_pledged_copies_always_leave_room_for_transit() {
+        for budget in (0..=100).map(with_free).flat_map(|budget| [budget, budget.on_a_handheld()]) {
+            let is_taken = budget.fits(Use::OwnWrite, PERCENT) || budget.fits(Use::Carry, PERCENT);
+            let after = Budget { free: budget.free.saturating_sub(PERCENT), ..budget };
+            assert!(!is_taken || after.for_transit() >= 200_000);
+            assert!(budget.for_transit() <= budget.free);
+        }
     }
 
     #[test]

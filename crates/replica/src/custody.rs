@@ -118,11 +118,6 @@ impl<'a> Holders<'a> {
         self.has_shelter() && self.devices.get(COPIES - 1).is_some_and(|device| device.role > role)
     }
 
-    /// Whether a vehicle that has pledged nothing of it, and so is not among these, may let go of its copy.
-    pub fn can_do_without_a_carrier(&self) -> bool {
-        self.is_custodied() && self.is_spread()
-    }
-
     /// A writer's own copy is the least firm of all, whatever its role: its log has another.
     pub fn standing(&self) -> Standing {
         match (self.is_custodied(), self.is_spread(), self.relieve(Role::Handheld)) {

@@ -8,7 +8,6 @@ use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
 use crate::board::{Board, Content, Notice, Pin, Topic, Versions};
-use crate::cargo::PLEDGES_COME_WITHIN;
 use crate::custody::COPIES;
 use crate::fault::Fault;
 use crate::holdings::Holdings;
@@ -42,9 +41,6 @@ impl Replica {
 
     pub(crate) fn publish_holdings(&mut self) {
         self.cx.timers.cancel(Timer::PublishHoldings);
-        if self.awaits_pledges() {
-            self.cx.timers.set(Timer::PublishHoldings, self.cx.now + PLEDGES_COME_WITHIN);
-        }
         self.publish_anchor();
         let published = self.board.volumes_of(self.me.device).map(|((topic, _), _)| (topic, Holdings::default()));
         let pledged = self.pledged_volumes().into_iter().filter(|(_, holdings)| holdings.streams().next().is_some());
@@ -164,7 +160,6 @@ impl Replica {
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
             Content::Holdings(old) => {
                 self.learn_of_past(&old);
-                self.pledge_again(self.hold.parcels.keys().copied().filter(|&lot| old.touches(lot)).collect());
                 let pledged = self.pledged_volumes().into_iter().find(|&(volume, _)| Topic::Holdings(volume) == topic);
                 self.publish_above(version, topic, &pledged.unwrap_or_default().1);
             }
@@ -178,12 +173,7 @@ impl Replica {
         if is_own || pin.0.is_about_the_roll() || self.fits(Use::Notice, notice.bytes() as u64) {
             Board::save(&mut *self.cx.disk, &notice);
         }
-        let is_first_anchor = pin.0 == Topic::Anchor && self.board.get(pin).is_none();
         let is_setback = self.board.pin(&mut self.roll, notice, content);
-        if is_first_anchor && self.pledges_for_transit() {
-            // Its vehicle may be loading now, and waits only seconds for pledges.
-            self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
-        }
         if is_setback {
             self.hold.note_setback(&mut *self.cx.disk);
         }

@@ -81,7 +81,7 @@ impl Replica {
         self.rewind_feeds();
         self.review_remains_soon();
         self.cargo_changed();
-        if self.has_contact() || self.pledges_for_transit() {
+        if self.has_contact() {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
     }

@@ -97,17 +97,17 @@ impl Replica {
     }
 
     /// With room again, and few shelters to leave them to, it fills its holes, and fetches the summaries of bodies
-    /// that need another holder. It also fetches those that a peer which has fallen behind lacks.
+    /// that need another holder.
     pub(crate) fn wants_again(&self, span: Span) -> bool {
         let is_short =
             || self.room == Room::Ample && self.roll.has_few_shelters() && !self.is_safe_elsewhere(span, self.me.role);
-        self.log.vector().has(span) && !self.log.retains(span) && (is_short() || self.would_backfill(span))
+        self.log.vector().has(span) && !self.log.retains(span) && is_short()
     }
 
     /// Returns whether there was room.
     pub(crate) fn keep_again(&mut self, slice: &Slice, bytes: &[u8]) -> bool {
         let length = bytes.len() as u64;
-        let fits = self.make_room_for(Use::Summaries, length) || self.can_backfill_from_reserve(length);
+        let fits = self.make_room_for(Use::Summaries, length);
         if fits {
             self.log.put_back(&mut *self.cx.disk, slice, bytes);
             self.review_holes();

@@ -121,11 +121,6 @@ impl IndexedLog {
         self.log.drop_slices(&mut *cx.disk, positions);
     }
 
-    /// Lets go of slices that are under the floor already.
-    pub fn remove_slices(&mut self, disk: &mut dyn Disk, positions: impl Iterator<Item = Position>) {
-        self.log.remove_slices(disk, positions);
-    }
-
     /// Keeps a slice from below the floor. It brings no new update.
     pub fn put_back(&mut self, disk: &mut dyn Disk, slice: &Slice, bytes: &[u8]) {
         assert!(self.log.vector().has(slice.span), "a slice that is put back is already in the vector");

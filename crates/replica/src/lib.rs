@@ -52,6 +52,7 @@ pub mod staging;
 #[cfg(test)]
 mod testbed;
 mod timers;
+mod transit;
 mod undoing;
 mod vector;
 mod volumes;
@@ -74,7 +75,7 @@ pub use crate::client::key_prefix;
 use crate::client::{Clients, History, Loss, Moment, SentFor, Tally};
 use crate::context::Context;
 use crate::duty::Duty;
-use crate::exchange::{Backfill, Exchange, Partials};
+use crate::exchange::{Exchange, Partials};
 use crate::fault::Fault;
 use crate::foundering::Foundering;
 pub use crate::freight::{Bookmark, BoxId, Consignment, Freight, Loaded, Source, Unloaded};
@@ -191,8 +192,6 @@ pub struct Replica {
     incoming_since: Millis,
     rescue: Rescue,
     recovery: Recovery,
-    /// The parcels that `pledge_again` is putting in this vehicle's notices.
-    once_pledged: BTreeSet<holdings::Lot>,
 
     // Its neighbours.
     duty: Duty,
@@ -209,7 +208,7 @@ pub struct Replica {
     exchanges: BTreeMap<LinkId, Exchange>,
     handovers: Handovers,
     partials: Partials,
-    backfill: Backfill,
+    transit: transit::Transit,
     /// Contacts in a row that ended before their summaries did.
     starved_contacts: u32,
     tally: Tally,
@@ -260,7 +259,7 @@ impl Replica {
             loss: Loss::default(),
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
-            backfill: Backfill::open(&*disk),
+            transit: transit::Transit::open(&*disk, started),
             hollow: disk.load(Table::State, hollow::KEY),
             room: Room::default(),
             sheltered: None,
@@ -284,7 +283,6 @@ impl Replica {
             incoming_since: started,
             rescue: Rescue::default(),
             recovery: Recovery::open(&*disk),
-            once_pledged: BTreeSet::new(),
             duty: Duty::Carrier,
             keeper: false,
             hearing: Hearing::default(),
@@ -473,6 +471,11 @@ impl Replica {
             let has_room = self.fits(room::Use::Notice, bytes);
             self.recorder().save_long_past(has_room);
         }
+        // Whatever has been stored counted the room that is in transit as free.
+        while self.transit.bytes() > 0 && !self.is_read_only && self.transit.bytes() > self.budget().for_transit() {
+            let allowance = self.budget().for_transit();
+            self.transit.trim(&mut *self.cx.disk, &self.log, allowance);
+        }
         self.cx.disk.commit()?;
         self.placed_from_waiting = 0;
         let sendable = self.take_sendable();
@@ -584,6 +587,7 @@ impl Replica {
         self.review_holes();
         self.review_anchored();
         self.reunite_bodies();
+        self.pledge_summaries();
         self.publish_holdings();
         self.question_empty_pledgers();
         self.review_wishes();

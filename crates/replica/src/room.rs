@@ -37,14 +37,16 @@ pub(crate) struct Eviction {
 impl Replica {
     pub(crate) fn budget(&self) -> Budget {
         let promised = if self.has_pocket() { self.outbox.beyond_bytes() } else { 0 };
-        let budget = Budget::of(&*self.cx.disk).owing(promised, self.log.index().owed_bytes());
+        let budget = Budget::of(&*self.cx.disk)
+            .with_transit(self.transit.bytes())
+            .owing(promised, self.log.index().owed_bytes());
         // Own writes that have no place cannot enter the pocket yet, and trucks will take the borrowed copies on.
         let budget = budget.lending_if(|| {
             let is_firm = |it: &&Claims| it.role > self.me.role.max(Role::Drone) && !self.roll.is_lost(it.device);
             let mut firm = self.roll.certificates().map(|it| &it.claims).filter(is_firm);
             self.outbox.unplaced().next().is_some() && firm.nth(COPIES - 1).is_some()
         });
-        if self.me.role == Role::Handheld { budget.with_log_share() } else { budget }
+        if self.me.role == Role::Handheld { budget.on_a_handheld() } else { budget }
     }
 
     /// Whether there is room as things are.
@@ -154,7 +156,6 @@ impl Replica {
         self.drop_answers(low || self.me.role.is_vehicle());
         if self.me.role != Role::Shelter {
             self.evict_parcels(low);
-            self.drop_backfilled();
             for (table, most, least) in SHARES {
                 let (used, budget) = (self.cx.disk.bytes(table), self.budget());
                 let budget = if table == Table::Slices { budget.without_log_share() } else { budget };
@@ -209,7 +210,7 @@ impl Replica {
                 holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))
             }
         };
-        let lots: Vec<_> = self.hold.parcels.keys().copied().filter(unneeded).chain(self.delivered()).collect();
+        let lots: Vec<_> = self.hold.parcels.keys().copied().filter(unneeded).collect();
         self.hold.evict(&mut *self.cx.disk, &self.log, &lots);
     }
 }

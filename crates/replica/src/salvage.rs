@@ -62,9 +62,7 @@ const LOG: [Table; 10] = [
 ];
 /// How the keys start of the rows of `Table::State` that must agree with the log too. The others say what the device
 /// has written, shown and cached, which on a handheld does not depend on its log: most have none.
-const LOG_ROWS: [&[u8]; 12] = [
-    b"backfill",
-    b"behind",
+const LOG_ROWS: [&[u8]; 10] = [
     crate::forks::COMPARED,
     b"floor",
     b"folded",
@@ -340,8 +338,6 @@ impl Replica {
         for &lot in &strays {
             bytes += if bytes < BATCH_BYTES { self.reclaim_parcel(lot).unwrap_or(0) } else { 0 };
         }
-        // The damage may have taken the notices in which they were pledged.
-        self.pledge_again(strays.difference(&self.strays.parcels).copied().collect());
         if bytes > 0 {
             self.cargo_changed();
             self.review_strays();

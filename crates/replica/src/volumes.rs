@@ -3,7 +3,7 @@
 //! A shelter's receipt grows for as long as the fleet runs. In volumes, only the latest changes and is sent again, and
 //! a handheld can forget those that speak of nothing that it still has.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
@@ -48,9 +48,7 @@ impl Replica {
         if self.me.role == Role::Handheld {
             return bounded([(Volume::default(), self.stopgaps())].into());
         }
-        let in_transit: BTreeSet<_> = self.in_transit().collect();
-        let parcels = self.hold.parcels.iter().filter(|(lot, _)| !in_transit.contains(lot));
-        let parcels = parcels.map(|(&lot, manifest)| (manifest.arrived, lot));
+        let parcels = self.hold.parcels.iter().map(|(&lot, manifest)| (manifest.arrived, lot));
         let loose = self.log.loose_spans().flat_map(Lot::both).map(|lot| (self.cx.now, lot));
         let mut volumes = BTreeMap::<_, Holdings>::new();
         parcels.chain(loose).for_each(|(arrived, lot)| volumes.entry(Volume::at(arrived)).or_default().insert(lot));

@@ -195,7 +195,7 @@ impl Replica {
             Load::Report(asker, number) => {
                 self.board.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number))
             }
-            Load::Slice(_) | Load::Parcel(_) => false,
+            Load::Slice(_) | Load::Relayed(_) | Load::Parcel(_) => false,
         }
     }
 

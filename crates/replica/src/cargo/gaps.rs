@@ -1,5 +1,7 @@
 //! Third copies that fall to small devices, in a fleet with too few shelters and trucks to make them.
 
+use floodline_fleet::Role;
+
 use super::{Hold, Parcel, Provenance};
 use crate::Replica;
 use crate::custody::COPIES;
@@ -66,6 +68,24 @@ impl Replica {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
         Ok(())
+    }
+
+    /// Pledges the updates that have no body, and so are whole in the log, wherever they are short of holders. Their
+    /// parcels may never be offered here, since other updates' bodies make those too large for a full carrier.
+    pub(crate) fn pledge_summaries(&mut self) {
+        if self.me.role == Role::Shelter || !self.roll.has_few_shelters() || self.room == Room::Ample {
+            return;
+        }
+        let is_short = |&lot: &Lot| {
+            let holders = self.holders_of(lot);
+            !self.hold.held().covers(lot) && !holders.sites().is_empty() && !holders.is_custodied()
+        };
+        let lots = self.log.items_from(0).filter(|(_, item)| item.sealed).flat_map(|(_, item)| Lot::both(item.span));
+        for lot in lots.filter(is_short).collect::<Vec<_>>() {
+            if self.fits(Use::Notice, 0) {
+                self.hold.stow_bodiless(&mut *self.cx.disk, &self.log, lot, self.cx.now);
+            }
+        }
     }
 
     /// Then it deals with vehicles itself, since its hub may have no room.

@@ -7,7 +7,6 @@ mod parcel;
 mod remains;
 mod reuniting;
 mod routing;
-mod transit;
 mod unpacked;
 mod wishes;
 
@@ -15,5 +14,5 @@ pub(crate) use self::answers::Answers;
 pub(crate) use self::hold::{Hold, Provenance};
 pub(crate) use self::parcel::Parcel;
 pub(crate) use self::remains::is_light;
-pub(crate) use self::transit::PLEDGES_COME_WITHIN;
+pub(crate) use self::routing::is_due_somewhere;
 pub(crate) use self::wishes::{GIVE_UP_AFTER, Wishes};

@@ -15,12 +15,14 @@ use rand_chacha::rand_core::RngCore;
 
 use super::hold::{Manifest, Provenance};
 use super::remains::is_light;
+use crate::board::Board;
 use crate::custody::{COPIES, Holders};
 use crate::duty::Duty;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::Peer;
 use crate::link::message::{Bond, Load, Offer, Urgency};
-use crate::roll::Site;
+use crate::roll::{Roll, Site};
+use crate::room::Use;
 use crate::score::Reach;
 use crate::{LinkId, Millis, Policy, Replica};
 
@@ -43,6 +45,17 @@ struct Case<'a> {
     manifest: &'a Manifest,
     holders: Holders<'a>,
     sites: BTreeSet<Site>,
+}
+
+/// Whether a parcel has yet to reach the holders that make it lasting. One of edits is also due at any shelter among the
+/// `waiting` peers, which have no other carrier that can bring it.
+pub(crate) fn is_due_somewhere(lot: Lot, board: &Board, roll: &Roll, waiting: &[DeviceId]) -> bool {
+    let lacks = |&device: &DeviceId| {
+        roll.get(device).is_some_and(|it| it.role == Role::Shelter) && !board.holders(lot).any(|it| it == device)
+    };
+    let holders = Holders::new(roll, board.holders(lot));
+    (lot.lane != Lane::Remains && !(holders.is_spread() && holders.is_custodied()))
+        || (lot.lane != Lane::Creates && waiting.iter().any(lacks))
 }
 
 impl Replica {
@@ -99,11 +112,51 @@ impl Replica {
                 age,
             }));
         }
+        for (lot, bytes, source) in self.transit.parcels().filter(|_| peer.bond != Bond::Camp) {
+            let holders = self.holders_of(lot);
+            let sites = holders.sites();
+            // With few shelters, its third copy may have to be a handheld's.
+            let is_short = holders.is_spread() && !holders.is_custodied();
+            let (worth, own_worth) = (self.worth(&peer.reach, &sites), self.worth(&own_reach, &sites));
+            let travels = worth > own_worth || (!self.me.role.is_vehicle() && source != Some(peer.device));
+            if (peer.role == Role::Shelter || travels || is_short) && !theirs.is_some_and(|theirs| theirs.covers(lot)) {
+                let urgency = if sites.is_empty() { Urgency::Custody } else { Urgency::Delivery };
+                offers.push(Offer::new(urgency, Load::Parcel(lot), bytes));
+            }
+        }
         for lot in lasting {
             self.hold.parcels.entry(lot).and_modify(|manifest| manifest.is_lasting = true);
         }
         offers.sort_by_key(|offer| (offer.rank(), Reverse(offer.age)));
         offers
+    }
+
+    /// What an offered parcel is worth carrying in transit, on top of the bytes that are `expected`. It is nothing if the
+    /// hold can take it, or will be able to soon, or if it has got where it was going.
+    pub(crate) fn worth_in_transit(&self, id: LinkId, lot: Lot, offer: Offer, expected: u64) -> Option<f32> {
+        let is_far = self.peer(id).is_some_and(|peer| peer.bond == Bond::Far) && !self.is_on_foot(id);
+        let carries = self.me.role.is_vehicle() || (self.me.role == Role::Handheld && is_far);
+        let (bytes, budget) = (u64::from(offer.bytes) + expected, self.budget());
+        // With three shelters, what is pledged is let go in the end, and so makes room.
+        let stays_full = || {
+            self.roll.has_few_shelters()
+                && !budget.fits(if offer.urgency < Urgency::Spare { Use::Carry } else { Use::Spare }, bytes)
+        };
+        let is_new = !self.hold.held().covers(lot) && !self.transit.has_parcel(lot);
+        if !carries || !is_new || (self.log.retains(lot.span) && !stays_full()) {
+            return None;
+        }
+        let holders = self.holders_of(lot);
+        let worth = match holders.sites() {
+            // This is more than any sum of scores, and the next is less.
+            sites if sites.is_empty() => 1.0 + COPIES as f32,
+            _ if holders.is_spread() && !holders.is_custodied() => -0.5,
+            sites => self.worth(&self.scores.reach(self.cx.now), &sites),
+        };
+        let waiting = Vec::from_iter(self.transit.needs.peers());
+        (is_due_somewhere(lot, &self.board, &self.roll, &waiting)
+            && self.transit.has_room_for_parcel(bytes, worth, budget.for_transit()))
+        .then_some(worth)
     }
 
     /// The sites that a handheld hub is better placed to reach than this device is. Two routes may meet only in its camp.
@@ -236,11 +289,11 @@ impl Replica {
 
     /// What a handheld pledges to the whole valley: only the parcels whose custody may hang on its copy.
     pub(crate) fn stopgaps(&self) -> Holdings {
-        let (at_once, mut census) = (self.pledges_for_transit(), self.board.census());
+        let mut census = self.board.census();
         let is_short = |&(&lot, manifest): &(&Lot, &Manifest)| {
-            (at_once || self.cx.now - manifest.arrived >= SHORT_AFTER) && {
+            self.cx.now - manifest.arrived >= SHORT_AFTER && {
                 let holders = Holders::new(&self.roll, census.holders(lot));
-                (at_once || !holders.sites().is_empty()) && !holders.relieve(Role::Handheld)
+                !holders.sites().is_empty() && !holders.relieve(Role::Handheld)
             }
         };
         self.pledgeable(&self.hold.parcels.iter().filter(is_short).map(|(&lot, _)| lot).collect())

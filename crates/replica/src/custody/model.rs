@@ -19,10 +19,6 @@ struct State {
     unsynced: Set,
     synced: Set,
     receipted: Set,
-    /// Vehicles that have given a writer a receipt that is in no notice. It counts only towards a mark.
-    told_writer: Set,
-    /// Vehicles that have lost a disk since they pledged, and so may not know that they have.
-    forgot_pledge: Set,
     /// Those that have lost a disk, and those of them that had the update on it.
     wiped: Set,
     wiped_holding: Set,
@@ -37,7 +33,6 @@ enum Step {
     Sync(usize),
     PowerCut(usize),
     SignReceipt(usize),
-    TellWriter(usize),
     LetGo(usize),
     Wipe(usize),
     Mark(Stage),
@@ -49,8 +44,6 @@ enum Rules {
     /// The trap: a device lets go once any 3 others have signed, one of them a shelter.
     AnyThreeOthers,
     ReceiptBeforeSync,
-    /// A vehicle drops what it has delivered, even if it has pledged it.
-    DropPledgedInTransit,
 }
 
 struct Valley {
@@ -89,22 +82,8 @@ impl Valley {
         let role = self.members[at].certificate.claims.role;
         match self.rules {
             Rules::AnyThreeOthers => self.may_believe(state, state.receipted & !(1 << at), |them| them.is_custodied()),
-            _ => {
-                self.may_believe(state, state.receipted, |holders| holders.relieve(role))
-                    || self.may_drop_in_transit(state, at)
-            }
+            _ => self.may_believe(state, state.receipted, |holders| holders.relieve(role)),
         }
-    }
-
-    fn carries_in_transit(&self, at: usize) -> bool {
-        self.members[at].certificate.claims.role.is_vehicle() && self.sheltered_camps(!0) < COPIES
-    }
-
-    fn may_drop_in_transit(&self, state: &State, at: usize) -> bool {
-        let is_pledged = state.receipted & !state.forgot_pledge & 1 << at != 0;
-        self.carries_in_transit(at)
-            && (!is_pledged || self.rules == Rules::DropPledgedInTransit)
-            && self.may_believe(state, state.receipted & !(1 << at), |others| others.can_do_without_a_carrier())
     }
 
     fn sheltered_camps(&self, set: Set) -> usize {
@@ -130,18 +109,13 @@ impl Model for Valley {
                 (Step::Sync(at), is(state.unsynced)),
                 (Step::PowerCut(at), is(state.unsynced)),
                 (Step::SignReceipt(at), is(signable) && !is(state.receipted)),
-                (
-                    Step::TellWriter(at),
-                    is(state.synced) && !is(state.receipted | state.told_writer) && self.carries_in_transit(at),
-                ),
                 (Step::LetGo(at), is(state.synced) && self.may_let_go(state, at)),
                 (Step::Wipe(at), is(state.wiped) || state.wiped.count_ones() < 2),
             ];
             steps.extend(possible.into_iter().filter_map(|(step, is_possible)| is_possible.then_some(step)));
         }
         for (stage, marked) in [(Stage::Custodied, state.custodied), (Stage::Lasting, state.lasting)] {
-            let signers = state.receipted | state.told_writer;
-            if !marked && self.may_believe(state, signers, |holders| holders.standing().stage() >= stage) {
+            if !marked && self.may_believe(state, state.receipted, |holders| holders.standing().stage() >= stage) {
                 steps.push(Step::Mark(stage));
             }
         }
@@ -153,16 +127,10 @@ impl Model for Valley {
             Step::Receive(at) => next.unsynced |= 1 << at,
             Step::Sync(at) => (next.unsynced, next.synced) = (state.unsynced & !(1 << at), state.synced | 1 << at),
             Step::PowerCut(at) => next.unsynced &= !(1 << at),
-            Step::SignReceipt(at) => {
-                (next.receipted, next.told_writer) = (state.receipted | 1 << at, state.told_writer & !(1 << at));
-            }
-            Step::TellWriter(at) => next.told_writer |= 1 << at,
+            Step::SignReceipt(at) => next.receipted |= 1 << at,
             Step::LetGo(at) => (next.synced, next.someone_let_go) = (state.synced & !(1 << at), true),
             Step::Wipe(at) => {
                 next.wiped |= 1 << at;
-                if self.carries_in_transit(at) {
-                    next.forgot_pledge |= state.receipted & 1 << at;
-                }
                 next.wiped_holding |= state.synced & 1 << at;
                 (next.synced, next.unsynced) = (state.synced & !(1 << at), state.unsynced & !(1 << at));
             }
@@ -211,11 +179,6 @@ fn no_order_of_events_breaks_custody() {
 #[test]
 fn devices_that_count_on_each_other_would_break_it() {
     explore("ha ha ha sa", Rules::AnyThreeOthers).assert_any_discovery(THREE_HOLDERS);
-}
-
-#[test]
-fn a_vehicle_that_dropped_what_it_had_pledged_would_break_it() {
-    explore("ha d sa sb", Rules::DropPledgedInTransit).assert_any_discovery(THREE_HOLDERS);
 }
 
 #[test]

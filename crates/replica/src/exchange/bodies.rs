@@ -279,7 +279,9 @@ impl Replica {
         let (mut wanted, mut expected) = (Vec::new(), Vec::new());
         for (index, offer) in offers.into_iter().enumerate() {
             let is_spread = in_camp && matches!(offer.load, Load::Parcel(lot) if self.leaves_to_members(lot, offer));
-            if is_spread || !self.lacks(offer.load) {
+            let relays =
+                matches!(offer.load, Load::Parcel(lot) if self.worth_in_transit(id, lot, offer, promised).is_some());
+            if is_spread || !(relays || self.lacks(offer.load)) {
                 continue;
             }
             if must_defer && offer.urgency > Urgency::Asked {
@@ -290,7 +292,10 @@ impl Replica {
                 self.exchanges.entry(id).and_modify(|it| _ = it.loading.left_to_others.insert(offer.load));
                 continue;
             }
-            if self.make_room_for_offer(offer, promised) || (promised == 0 && self.would_keep_part(offer.load)) {
+            if relays
+                || self.make_room_for_offer(offer, promised)
+                || (promised == 0 && self.would_keep_part(offer.load))
+            {
                 promised += u64::from(offer.bytes);
                 wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
                 expected.push((offer.load, offer));
@@ -414,7 +419,7 @@ impl Replica {
         match load {
             Load::Parcel(lot) => self.log.retains(lot.span) && !self.hold.held().covers(lot),
             Load::Body(_) | Load::Report(..) => self.lacks_answer(load),
-            Load::Slice(_) => false,
+            Load::Slice(_) | Load::Relayed(_) => false,
         }
     }
 
@@ -423,6 +428,7 @@ impl Replica {
         loading.next_wanted()?;
         let (Offer { load, bytes: length, .. }, offset) = loading.wanted.pop_front()?;
         let bytes = match load {
+            Load::Parcel(lot) if self.transit.has_parcel(lot) => self.transit.send_parcel(&*self.cx.disk, lot),
             Load::Parcel(lot) => self.cx.disk.get(Table::Parcels, &encode(&lot)),
             _ => self.answer_bytes(load),
         };
@@ -444,17 +450,20 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let offer = exchange.loading.expected.remove(&load).ok_or(Fault::OutOfTurn)?;
         exchange.loading.offered.insert(load);
-        if !self.lacks(load) {
-            return Ok(false);
-        }
-        if !self.make_room_for_offer(Offer { bytes: bytes.len() as u32, ..offer }, 0) {
+        let offer = Offer { bytes: bytes.len() as u32, ..offer };
+        let has_no_room = self.lacks(load) && !self.make_room_for_offer(offer, 0);
+        if has_no_room {
             self.keep_part(load, bytes)?;
             self.refuse_load(id, offer);
-            return Ok(false);
         }
         // Making room may have let go of its summaries.
-        if !self.lacks(load) {
-            return Ok(false);
+        if has_no_room || !self.lacks(load) {
+            let (Load::Parcel(lot), Some(source)) = (load, self.peer(id).map(|peer| peer.device)) else {
+                return Ok(false);
+            };
+            let Some(worth) = self.worth_in_transit(id, lot, offer, 0) else { return Ok(false) };
+            self.transit.put_parcel(&mut *self.cx.disk, lot, bytes, (source, worth), self.cx.now);
+            return Ok(true);
         }
         if let Load::Parcel(lot) = load {
             let bodies = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, bytes)?;
@@ -472,7 +481,6 @@ impl Replica {
             // A writer may be waiting for this receipt, and the carrier may leave at any moment.
             let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now + delay);
-            self.call_for_pledges();
             self.send(id, Trade::Got(load));
             if lot.lane == Lane::Edits {
                 self.review_remains_soon();
@@ -491,6 +499,7 @@ impl Replica {
     pub(super) fn note_got(&mut self, id: LinkId, load: Load) {
         if let Load::Parcel(lot) = load {
             self.note_handed(id, lot);
+            self.transit.note_delivered(lot);
             self.ask_for_receipts_soon(id);
         }
     }

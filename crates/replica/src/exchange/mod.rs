@@ -3,7 +3,6 @@
 //! A contact can end at any byte. Asks and their answers are small, and go first. Then summaries, then receipts,
 //! then bodies. `next_bulk` has that order, and the little that may jump it in an overloaded valley.
 
-mod backfill;
 mod blocked;
 mod bodies;
 mod carrying;
@@ -16,22 +15,23 @@ mod turns;
 use std::collections::{BTreeSet, VecDeque};
 
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, UpdateId};
+use floodline_record::UpdateId;
 
-pub(crate) use self::backfill::Backfill;
 use self::blocked::Unblocking;
 use self::bodies::Loading;
 pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
 use self::summaries::{Feeding, Following};
 use crate::board::{Pin, Topic, Versions};
+use crate::cargo::is_due_somewhere;
 use crate::fault::Fault;
 use crate::link::Shared;
-use crate::link::message::{Bond, Message, Trade, Urgency};
+use crate::link::message::{Bond, Load, Message, Trade, Urgency};
 use crate::log::{Handed, Verifying};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::pasts::{Need, Pasts};
 use crate::timers::Timer;
+use crate::transit::{Relaying, Transit};
 use crate::vector::{Place, Span, Stream, Vector};
 use crate::{LinkId, Millis, Replica};
 
@@ -71,6 +71,7 @@ enum Stuck {
     /// The same, for one that had no place. It may be given one before its turn comes.
     Unplaced(u64),
     Waiting(UpdateId),
+    InTransit(UpdateId),
 }
 
 pub(crate) struct Exchange {
@@ -113,12 +114,14 @@ pub(crate) struct Exchange {
     pub receipts_wanted: BTreeSet<Stream>,
     /// Something that the peer sent could not be used.
     has_skipped: bool,
-    /// The devices for whose sake the peer has been asked to send slices again.
-    backfilling_for: BTreeSet<DeviceId>,
-    /// The peer sent no news while it was being asked that, so it is not asked again on this link.
-    cannot_backfill: bool,
-    /// The places from which the peer has asked to be sent slices again.
-    wanted_again: Vec<Place>,
+    /// Slices travel from one camp to another by this link.
+    is_on_route: bool,
+    /// A handheld or a drone that is behind skips ahead once it has had no slice for a while. A trickle of the old ones
+    /// that were fetched for others would keep it from that, so it is given those only if this log has stalled.
+    takes_from_transit: bool,
+    /// This device has asked the peer for slices to carry in transit, and the other way round.
+    has_asked_to_relay: bool,
+    relaying: Option<Relaying>,
     /// Known once the summaries are through.
     stuck: Option<VecDeque<Stuck>>,
     /// When the peer last sent a batch of its own.
@@ -158,6 +161,11 @@ impl Exchange {
     /// Whether the peer has brought all its summaries, or contacts have lately been too short to wait for that.
     pub fn has_had_its_chance(&self) -> bool {
         self.peer_drained || self.overdue
+    }
+
+    /// The next slice in transit that the peer's log can take.
+    fn next_in_transit(&self, transit: &Transit) -> Option<Span> {
+        transit.next_slice(self.feeding.as_ref().filter(|_| self.takes_from_transit)?.sent())
     }
 
     fn has_pasts_due(&self) -> bool {
@@ -200,6 +208,9 @@ impl Replica {
         let Some(bond) = self.peer(id).map(|peer| peer.bond).filter(|_| !self.exchanges.contains_key(&id)) else {
             return;
         };
+        let is_stop = self.me.role.is_vehicle() && self.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
+        let is_on_route = is_stop || (bond == Bond::Far && !self.is_on_foot(id));
+        let is_firm = self.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
         let exchange = Exchange {
             bond,
             shared,
@@ -225,9 +236,10 @@ impl Replica {
             receipts_asked: BTreeSet::new(),
             receipts_wanted: BTreeSet::new(),
             has_skipped: false,
-            backfilling_for: BTreeSet::new(),
-            cannot_backfill: false,
-            wanted_again: Vec::new(),
+            is_on_route,
+            takes_from_transit: is_on_route && (is_firm || self.transit.needs.is_stalled(self.cx.now)),
+            has_asked_to_relay: false,
+            relaying: None,
             stuck: None,
             last_batch: None,
             unblocking: Unblocking::default(),
@@ -283,7 +295,18 @@ impl Replica {
         self.keep_partial(id);
         self.sound_blockage(id);
         self.hub.forget_far_receipts(id);
-        let Some(exchange) = self.exchanges.remove(&id) else { return false };
+        let Some(mut exchange) = self.exchanges.remove(&id) else { return false };
+        let peer = self.peer(id).map(|peer| (peer.device, peer.role));
+        if let Some(peer) = peer.filter(|_| exchange.is_on_route && self.me.role != Role::Shelter) {
+            // A contact that ended early may not have shown what the peer has, or what it wants for others.
+            if exchange.feeding.is_some() || !exchange.confirmed.is_empty() {
+                let others = exchange.relaying.take().into_iter().flat_map(Relaying::into_needs).collect();
+                self.transit.needs.note_contact(peer, exchange.confirmed.clone(), others, &self.log, self.cx.now);
+            }
+            let (board, roll, waiting) = (&self.board, &self.roll, Vec::from_iter(self.transit.needs.peers()));
+            let has_arrived = |lot| !is_due_somewhere(lot, board, roll, &waiting);
+            self.transit.review(&mut *self.cx.disk, &self.log, self.cx.now, has_arrived);
+        }
         if exchange.bond == Bond::Far {
             // Another phone that is a hub for a moment, during an election, brings no news.
             if exchange.peer_drained && self.peer(id).is_some_and(|peer| peer.role > Role::Handheld) {
@@ -340,12 +363,19 @@ impl Replica {
             Trade::SendWholeVector => {}
             Trade::Have(grown) => {
                 self.note_confirmed(id, &grown)?;
-                self.note_progress(id);
             }
             Trade::Drained => {
                 exchange.peer_drained = true;
                 exchange.loading.look_again();
-                self.ask_for_withheld_news(id);
+                // This device's own news has come first.
+                let is_on_route = exchange.is_on_route;
+                let source = self.peer(id).filter(|_| is_on_route).map(|peer| peer.device);
+                let request = source.and_then(|it| self.transit.request(it, &self.log, self.budget().for_transit()));
+                if let Some(mut request) = request {
+                    request.partial = self.partials.slices(true);
+                    self.exchanges.entry(id).and_modify(|exchange| exchange.has_asked_to_relay = true);
+                    self.send(id, Trade::Relay(request));
+                }
                 let unshown = self.log.heads().of(self.me.device).beyond(self.view_heads());
                 if !self.outbox.pen.written.covers(&unshown) {
                     // The records that it wrote on a lost disk get their room before the bodies that are offered next.
@@ -362,9 +392,15 @@ impl Replica {
             Trade::Waiting(handed) => self.take_waiting(id, *handed)?,
             Trade::Stuck(writes) => {
                 exchange.last_batch = Some(self.cx.now);
-                writes.into_iter().try_for_each(|handed| self.take_waiting(id, handed))?;
+                for handed in writes {
+                    if !self.take_handed(id, handed.clone())? && self.me.role.is_vehicle() {
+                        let allowance = self.budget().for_transit();
+                        self.transit.put_write(&mut *self.cx.disk, &handed, allowance, self.cx.now);
+                    }
+                }
                 self.cx.timers.set(Timer::Seal, self.cx.now + SEAL_BATCHES_AFTER);
             }
+            Trade::Relay(request) => exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone())?),
             Trade::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
             Trade::Blocked(writes) => self.answer_blocked(id, writes),
             Trade::Lacking(writes) => exchange.unblocking.take_want(writes),
@@ -401,7 +437,10 @@ impl Replica {
         for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
             self.confirm(id);
             let has_waiting = !self.exchanges[&id].waiting_due.is_empty();
-            let more = has_waiting || self.next_item(id).is_some() || self.due_notice(id).is_some();
+            let more = has_waiting
+                || self.next_item(id).is_some()
+                || self.exchanges[&id].next_in_transit(&self.transit).is_some()
+                || self.due_notice(id).is_some();
             let Some(exchange) =
                 self.exchanges.get_mut(&id).filter(|exchange| exchange.joined && exchange.knows_what_peer_has())
             else {
@@ -428,6 +467,7 @@ impl Replica {
                 || exchange.loading.next_wanted().is_some()
                 || !exchange.carried_due.is_empty()
                 || exchange.has_pasts_due()
+                || exchange.relaying.as_ref().is_some_and(|relaying| !relaying.is_done())
                 || exchange.has_leftovers_due()
             {
                 self.sendable.insert(id);
@@ -468,6 +508,11 @@ impl Replica {
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
         let backlog = backlog.or_else(|| self.say_drained(id)).or_else(|| self.next_pasts(id));
+        let backlog = backlog.or_else(|| {
+            let relaying = self.exchanges.get_mut(&id)?.relaying.as_mut()?;
+            let (span, bytes, offset) = relaying.next(&*self.cx.disk, &self.log, &self.transit)?;
+            self.start_load(id, Load::Relayed(span), bytes, offset)
+        });
         backlog.or_else(|| self.next_leftover(id)).or_else(|| self.next_load(id))
     }
 
@@ -495,6 +540,7 @@ impl Replica {
         if exchange.bond == Bond::Aside && self.me.role.is_vehicle() && self.is_linked_to_a_shelter() {
             return;
         }
+        let Some((device, role)) = self.peer(id).map(|peer| (peer.device, peer.role)) else { return };
         let sent = exchange.feeding.as_ref().filter(|_| self.is_sequencing()).map(Feeding::sent);
         let unsettled = self.outbox.unsettled();
         let last_placed = unsettled.values().map_while(|&placed| placed).last();
@@ -517,11 +563,15 @@ impl Replica {
         let stuck = stuck
             .map(|(number, place)| if place.is_some() { Stuck::Own(number) } else { Stuck::Unplaced(number) })
             .chain(self.stuck_waiting().map(Stuck::Waiting))
+            .chain(self.transit.writes().filter(|_| role >= Role::Truck).map(Stuck::InTransit))
             .collect();
         if self.me.role.is_vehicle() && exchange.paused.is_some() {
             self.pass_waiting_ahead(id);
         }
         self.exchanges.entry(id).and_modify(|exchange| exchange.stuck = Some(stuck));
+        for (write, place) in self.transit.take_places(&mut *self.cx.disk, device) {
+            self.send(id, Trade::Placed(write, place));
+        }
     }
 
     fn is_linked_to_a_shelter(&self) -> bool {
@@ -541,6 +591,7 @@ impl Replica {
                 Stuck::Unplaced(number) if !self.outbox.is_unplaced(number) => None,
                 Stuck::Own(number) | Stuck::Unplaced(number) => Outbox::row(&*self.cx.disk, number),
                 Stuck::Waiting(write) => self.waiting.load(&*self.cx.disk, write),
+                Stuck::InTransit(write) => self.transit.write(&*self.cx.disk, write),
             };
             bytes += handed.as_ref().map_or(0, |handed| handed.write.bytes());
             batch.extend(handed);

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use crate::fault::Fault;
 use crate::link::FRAME_BYTES;
 use crate::link::message::{Load, Message, Piece, Trade};
-use crate::log::{Verification, Verifying};
+use crate::log::{Slice, Verification, Verifying};
 use crate::vector::Span;
 use crate::{LinkId, Replica};
 
@@ -44,9 +44,11 @@ pub(super) struct Incoming {
 pub(crate) struct Partials(VecDeque<Incoming>);
 
 impl Partials {
-    pub(super) fn slices(&self) -> Vec<(Span, u32)> {
+    /// Those that were for the log, or those that were `relayed`.
+    pub(super) fn slices(&self, relayed: bool) -> Vec<(Span, u32)> {
         let slice = |partial: &Incoming| match partial.load {
-            Load::Slice(span) => Some((span, partial.bytes.len() as u32)),
+            Load::Slice(span) if !relayed => Some((span, partial.bytes.len() as u32)),
+            Load::Relayed(span) if relayed => Some((span, partial.bytes.len() as u32)),
             _ => None,
         };
         self.0.iter().filter_map(slice).collect()
@@ -111,6 +113,15 @@ impl Replica {
                 let verification = Verifying::begin(&incoming.bytes, &self.roll);
                 return self.take_if_verified(id, incoming, verification);
             }
+            Load::Relayed(span) => {
+                let is_asked_for = self.exchanges[&id].has_asked_to_relay;
+                match Slice::verify(&incoming.bytes, &self.roll) {
+                    Ok(slice) if slice.span != span || !is_asked_for => return Err(Fault::OutOfTurn),
+                    Ok(_) => self.transit.put_slice(&mut *self.cx.disk, span, &incoming.bytes, self.cx.now),
+                    Err(fault) => return self.ask_again_if_resumed(id, &incoming, fault),
+                }
+                true
+            }
             load => match self.take_load(id, load, &incoming.bytes) {
                 Err(fault) => return self.ask_again_if_resumed(id, &incoming, fault),
                 Ok(useful) => useful,
@@ -171,7 +182,7 @@ impl Replica {
         let traffic = self.traffic(id);
         *match incoming.load {
             _ if !useful => &mut traffic.duplicates,
-            Load::Slice(_) => &mut traffic.summaries,
+            Load::Slice(_) | Load::Relayed(_) => &mut traffic.summaries,
             _ => &mut traffic.bodies,
         } += incoming.cost;
     }

@@ -27,6 +27,7 @@ impl Replica {
             return Err(Fault::Forged);
         }
         self.note_placed_afar(write, place);
+        self.transit.note_placed(&mut *self.cx.disk, write, place, self.cx.now);
         if let Some(device) = self.peer(link).map(|peer| peer.device) {
             self.hub.relay.note_held(link, device, write, true);
             self.hub.relay.review_soon(&mut self.cx);

@@ -24,7 +24,7 @@ const SKIP_AFTER: Millis = Millis::hours(48);
 const PASS_OVER_AFTER: Millis = Millis::hours(24);
 /// A new keeper is sent about this much, which takes half a minute of the camp's radio.
 const NEW_KEEPER_BYTES: u64 = 8 << 20;
-/// In a contact, this much news goes ahead of the slices that the peer wants again, which may only be for another.
+/// In a contact, this much news goes ahead of the slices that the peer wants again.
 const NEWS_FIRST_BYTES: u64 = 96 << 10;
 
 pub(super) struct Feeding {
@@ -52,6 +52,11 @@ impl Feeding {
     /// Whether the log, at this version, has nothing more that the peer can be sent.
     pub fn is_idle(&self, log_version: u64) -> bool {
         self.idle_at == Some(log_version)
+    }
+
+    /// How much of a slice the peer has from an earlier contact.
+    fn offset(&self, span: Span) -> u32 {
+        self.partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset)
     }
 
     /// Turns to the slices that the peer wants again. Returns whether there are any.
@@ -88,11 +93,8 @@ pub(super) struct Following {
 
 impl Replica {
     pub(super) fn follow(&mut self, id: LinkId) -> Follow {
-        let (full, mut again, vector) = (self.is_full(), self.wanted_again(), self.log.vector().clone());
-        let (helped, backfill): (_, Vec<_>) = self.backfill_from(id).into_iter().unzip();
+        let (full, again, vector) = (self.is_full(), self.wanted_again(), self.log.vector().clone());
         let exchange = self.exchanges.get_mut(&id).expect("only an exchange is followed");
-        exchange.backfilling_for = helped;
-        again.extend(backfill);
         let at_most = match self.me.role {
             Role::Shelter | Role::Truck => None,
             _ if self.upstream == Some(id) || self.log.vector().is_empty() => Some(
@@ -109,9 +111,14 @@ impl Replica {
         });
         exchange.paused = None;
         let vector = (exchange.shared.vector.as_ref() != Some(&vector)).then_some(vector);
-        // Outside a camp, `lean` only puts the slices that are wanted again first. The shelter can use no news without them.
-        let lean = full || self.is_catching_up_a_shelter();
-        Follow { vector, partial: self.partials.slices(), at_most, lean, again, hollow: self.hollow.is_some() }
+        Follow {
+            vector,
+            partial: self.partials.slices(false),
+            at_most,
+            lean: full,
+            again,
+            hollow: self.hollow.is_some(),
+        }
     }
 
     /// Starts or stops following, as this device's duty and room now call for.
@@ -162,6 +169,9 @@ impl Replica {
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             (exchange.following, exchange.paused) = (None, Some(bytes));
         }
+        if self.me.role.is_vehicle() {
+            self.transit.needs.note_stall(self.cx.now);
+        }
         self.send(id, Trade::Unfollow);
         self.refuse_carry();
     }
@@ -170,13 +180,11 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
         exchange.is_hollow = follow.hollow;
-        exchange.wanted_again.clone_from(&follow.again);
         if exchange.bond == Bond::Camp && exchange.feeding.is_none() {
             // While it was not following, it declined bodies for want of their summaries.
             exchange.loading.start_afresh();
         }
         self.note_confirmed(id, &sent)?;
-        self.note_progress(id);
         self.suspect_past(id, &sent);
         if follow.lean && self.exchanges[&id].bond == Bond::Camp {
             self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
@@ -217,7 +225,7 @@ impl Replica {
         let overtakers = if is_first { self.find_overtakers(id, &sent) } else { Default::default() };
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.overtakers = overtakers;
-            // A lean peer is catching up a shelter, or is full and may refuse the news, and with it all that follows.
+            // A lean peer is full and may refuse the news, and with it all that follows.
             let takes_news_first = is_first && exchange.bond != Bond::Camp && !follow.lean;
             exchange.feeding = Some(Feeding {
                 sent,
@@ -311,7 +319,9 @@ impl Replica {
 
     /// Whether the peer has yet to be sent anything but loose entries, which no parcel can have.
     pub(super) fn has_slices_due(&mut self, id: LinkId) -> bool {
-        let Some(next) = self.next_item(id) else { return false };
+        let Some(next) = self.next_item(id) else {
+            return self.exchanges[&id].next_in_transit(&self.transit).is_some();
+        };
         let sent = self.exchanges[&id].feeding.as_ref().map(Feeding::sent);
         self.log.items_from(next).any(|(_, item)| item.sealed && sent.is_some_and(|sent| !sent.has(item.span)))
     }
@@ -325,7 +335,15 @@ impl Replica {
     }
 
     pub(super) fn next_summaries(&mut self, id: LinkId) -> Option<Message> {
-        let position = self.next_item(id)?;
+        let Some(position) = self.next_item(id) else {
+            let exchange = self.exchanges.get_mut(&id)?;
+            let (span, feeding) = (exchange.next_in_transit(&self.transit)?, exchange.feeding.as_mut()?);
+            feeding.sent.raise(span.stream, span.last);
+            // It may be what some of the log was waiting for.
+            feeding.idle_at = None;
+            let offset = feeding.offset(span);
+            return self.start_load(id, Load::Slice(span), self.transit.slice(&*self.cx.disk, span)?, offset);
+        };
         let (_, item) = self.log.items_from(position).next()?;
         let (span, key) = (item.span, position.to_be_bytes());
         let feeding = self.exchanges.get_mut(&id)?.feeding.as_mut()?;
@@ -338,7 +356,7 @@ impl Replica {
             }
             return Some(Trade::Entry(entry).into());
         }
-        let offset = feeding.partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset);
+        let offset = feeding.offset(span);
         let rows: Vec<_> = self.pasts.within(span).filter_map(|row| Some((row, self.needs_pasts(id, row)?))).collect();
         let exchange = self.exchanges.get_mut(&id)?;
         for (row, need) in rows {
@@ -396,13 +414,7 @@ impl Replica {
     /// Returns whether it brought anything.
     pub(super) fn take_slice(&mut self, id: LinkId, slice: &Slice, bytes: &[u8]) -> Result<bool, Fault> {
         if self.log.vector().has(slice.span) {
-            let is_wanted = self.wants_again(slice.span);
-            let is_kept = is_wanted && self.keep_again(slice, bytes);
-            if is_wanted && !is_kept && !self.exchanges[&id].backfilling_for.is_empty() {
-                self.refuse_carry();
-            }
-            self.review_backfill(id);
-            return Ok(is_kept);
+            return Ok(self.wants_again(slice.span) && self.keep_again(slice, bytes));
         }
         let on_disk = slice.bytes_on_disk(bytes, self.log.index().is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.

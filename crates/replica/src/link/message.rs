@@ -150,6 +150,7 @@ pub(crate) enum Trade {
     Waiting(Box<Handed>),
     /// My hub cannot place these writes. Place them, or keep them until you can.
     Stuck(Vec<Handed>),
+    Relay(crate::transit::Request),
     /// What a slice that I have sent you leaves out.
     Pasts(Span, pasts::Row, pasts::Need),
     /// These writes are in slices that nobody can take.
@@ -216,6 +217,8 @@ pub(crate) enum Load {
     Body(UpdateId),
     /// A shelter's answer to a device's inquiry.
     Report(DeviceId, u32),
+    /// A slice that the receiver has asked for, to carry in transit.
+    Relayed(Span),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -165,12 +165,7 @@ impl Log {
         let Some(last) = positions.last() else { return };
         self.floor = self.base_before(disk, last + 1);
         self.save_floor(disk);
-        self.remove_slices(disk, positions.iter().copied());
-    }
-
-    /// Lets go of slices that are under the floor already.
-    pub fn remove_slices(&mut self, disk: &mut dyn Disk, positions: impl Iterator<Item = Position>) {
-        for (position, item) in positions.filter_map(|position| self.items.remove_entry(&position)) {
+        for (position, item) in positions.iter().filter_map(|position| self.items.remove_entry(position)) {
             disk.delete(Table::Shelf, &position.to_be_bytes());
             disk.delete(Table::Slices, &position.to_be_bytes());
             self.by_end.remove(&Place { stream: item.span.stream, n: item.span.last });

@@ -12,6 +12,7 @@
 //!   whose layout changes moves to a new key, and the old key is deleted.
 //! - It guesses nothing. Where old data lacks a fact, it leaves a dispute or a refusal for a person to settle.
 
+mod backfill;
 mod cancelled_amounts;
 mod departed;
 mod early_grip;
@@ -38,6 +39,7 @@ const STEPS: &[Step] = &[
     departed::restore_departed_guests,
     repair_wait::convert_repair_wait,
     cancelled_amounts::note_cancelled_amounts,
+    backfill::drop_backfill,
     // Add new steps above this line.
 ];
 

@@ -1,4 +1,3 @@
-# fails: Broken (Remade)
 # The third shelter is wiped. Its one truck is small, has let go of the old summaries, and so takes none of their bodies.
 camp a0 s0
 camp a1 s1

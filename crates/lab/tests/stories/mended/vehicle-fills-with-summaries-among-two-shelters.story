@@ -1,4 +1,3 @@
-# fails: "expect s1 finds Ana Ruiz"
 # With two shelters, the truck's copy of each summary is the third for good. They come to more than its disk.
 camp c0 s0
 camp c1 s1

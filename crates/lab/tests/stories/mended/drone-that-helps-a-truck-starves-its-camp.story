@@ -1,4 +1,3 @@
-# fails: "expect h0 finds N30x"
 # A small drone serves a camp of phones, and at each tour briefly meets a truck that never catches up.
 camp a0 s0
 camp a1 s1

@@ -1,4 +1,3 @@
-# fails: Broken (Remade)
 # With two shelters and no truck, the drone makes the third copy of all that a camp of two writes, until it is full.
 camp north s0 h0
 camp south s1 h3 h4 h5

@@ -1,4 +1,3 @@
-# fails: "expect s3 finds Ana Ruiz"
 # The two routes meet only in a camp whose phones are full of their own text, so they fetch no old slices for t1.
 camp a0 s0
 camp a1 s1

@@ -1,0 +1,74 @@
+use floodline_disk::MemoryDisk;
+use floodline_fleet::Role;
+use floodline_record::Writer;
+
+use super::*;
+use crate::holdings::Lane;
+use crate::vector::Stream;
+
+const NOW: Millis = Millis(0);
+
+fn span(stream: u32, n: u32) -> Span {
+    Place { stream: Stream(Writer { device: DeviceId(stream), incarnation: 0 }), n }.into()
+}
+
+fn lot(n: u32) -> Lot {
+    Lot { lane: Lane::Creates, span: span(1, n) }
+}
+
+/// A stalled vehicle with ten slices of 100 bytes in each of two streams. Each of two shelters lacks one stream.
+fn with_two_needs(disk: &mut dyn Disk, log: &Log) -> Transit {
+    let mut transit = Transit::default();
+    transit.needs.note_stall(NOW);
+    for (shelter, other) in [(1, 2), (2, 1)] {
+        let has = [(span(other, 10).stream, 10)].into_iter().collect();
+        transit.needs.note_contact((DeviceId(shelter), Role::Shelter), has, Vec::new(), log, NOW);
+        (1..=10).for_each(|n| transit.put_slice(disk, span(shelter, n), &[0xff; 100], NOW));
+    }
+    transit
+}
+
+#[test]
+fn peers_share_the_room_equally_and_keep_the_slices_that_they_need_first() {
+    let (mut disk, log) = (MemoryDisk::new(1 << 20), Log::default());
+    let mut transit = with_two_needs(&mut disk, &log);
+    transit.trim(&mut disk, &log, 600);
+    let kept: Vec<_> = transit.slices().map(|(span, _)| span).collect();
+    assert_eq!(kept, [span(1, 1), span(1, 2), span(1, 3), span(2, 1), span(2, 2), span(2, 3)]);
+}
+
+#[test]
+fn slices_go_once_their_peer_has_them_or_has_left_the_route() {
+    let (mut disk, log) = (MemoryDisk::new(1 << 20), Log::default());
+    let mut transit = with_two_needs(&mut disk, &log);
+    let (later, has) = (Millis::hours(24), [1, 2].map(|stream| (span(stream, 1).stream, 10)).into_iter().collect());
+    transit.needs.note_contact((DeviceId(1), Role::Shelter), has, Vec::new(), &log, later);
+    transit.review(&mut disk, &log, later, |_| false);
+    assert_eq!(Transit::open(&disk, later).bytes(), 1000);
+    assert_eq!(Transit::open(&disk, later).needs.peers().count(), 2);
+    transit.review(&mut disk, &log, KEEP_FOR + Millis(1), |_| false);
+    assert_eq!(Transit::open(&disk, later).bytes(), 0);
+}
+
+#[test]
+fn a_parcel_takes_the_room_of_those_that_are_worth_less() {
+    let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
+    (1..=2).for_each(|n| transit.put_parcel(&mut disk, lot(n), &[0; 100], (DeviceId(1), 0.5), NOW));
+    assert!(!transit.has_room_for_parcel(100, 0.5, 200));
+    transit.note_delivered(lot(1));
+    assert!(transit.has_room_for_parcel(100, 0.5, 200));
+    transit.put_parcel(&mut disk, lot(3), &[0; 100], (DeviceId(1), 0.5), NOW);
+    transit.trim(&mut disk, &log, 200);
+    assert_eq!(transit.parcels().map(|(lot, ..)| lot).collect::<Vec<_>>(), [lot(2), lot(3)]);
+}
+
+#[test]
+fn a_parcel_that_no_peer_confirms_is_dropped() {
+    let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
+    transit.put_parcel(&mut disk, lot(1), b"garbled", (DeviceId(1), 0.5), NOW);
+    for _ in 0..MAX_SENDS {
+        assert!(transit.send_parcel(&disk, lot(1)).is_some());
+        transit.review(&mut disk, &log, NOW, |_| false);
+    }
+    assert!(!transit.has_parcel(lot(1)));
+}
