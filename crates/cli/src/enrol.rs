@@ -20,6 +20,10 @@ use crate::output::{Output, count};
 
 /// Leaves a store room to work beside the list of a large fleet.
 const MIN_CAPACITY: ByteSize = ByteSize::mb(1);
+/// With less, a busy camp fills the device within a day or two of being cut off.
+const ADVISED_CAPACITY: ByteSize = ByteSize::mb(16);
+/// A write is lasting at shelters in this many camps, and only then can every other device let go of it.
+const ADVISED_SHELTERS: usize = 3;
 
 const COLUMNS: &[Column] = &[
     Column {
@@ -254,6 +258,31 @@ impl<'a> Staging<'a> {
     }
 }
 
+/// What the coordinator should know about the fleet, now that these devices are in it.
+fn warnings(fleet: &Fleet, newcomers: &[Newcomer]) -> Vec<String> {
+    let mut warnings = Vec::new();
+    let mut small = newcomers.iter().filter(|it| it.capacity.is_some_and(|capacity| capacity < ADVISED_CAPACITY));
+    if let Some(Newcomer { name, .. }) = small.next() {
+        let who = match small.count() {
+            0 => format!("{name} has"),
+            others => format!("{name} and {} have", count(others as u64, "other device")),
+        };
+        warnings.push(format!(
+            "{who} a capacity of under 16 MB. Such a device fills soon when its camp is cut off, and then refuses writes."
+        ));
+    }
+    let shelters = fleet.members.values().filter(|member| member.claims.role == Role::Shelter);
+    let camps: BTreeSet<_> = shelters.map(|shelter| shelter.claims.camp).collect();
+    if camps.len() < ADVISED_SHELTERS {
+        warnings.push(format!(
+            "this fleet has shelters in {}. Until three camps have one, phones and vehicles must keep the third copy of \
+             each write for good, and can fill up.",
+            count(camps.len() as u64, "camp")
+        ));
+    }
+    warnings
+}
+
 impl Enrol {
     pub fn run(self, output: Output) -> Result<()> {
         let Self { name, role, camp, capacity, csv, out, first, key } = self;
@@ -296,6 +325,7 @@ impl Enrol {
             let claims = enrolments.iter().map(|enrolment| &enrolment.certificate.claims);
             numbers.extend(claims.map(|claims| (claims.name.clone(), claims.device)));
         }
+        warnings(&authority.fleet, &listed).iter().for_each(|warning| eprintln!("Warning: {warning}"));
         let row =
             |Newcomer { name, .. }: &Newcomer| json!({"device": numbers[name], "name": name, "data": out.join(name)});
         let made: Vec<_> = listed.iter().map(row).collect();
@@ -309,5 +339,32 @@ impl Enrol {
                 out.display()
             )
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Authority;
+
+    use super::*;
+
+    fn warned(shelter_camps: &[&str], megabytes: u64) -> Vec<String> {
+        let mut authority = Authority::found("valley", floodline_node::wall_clock(), [1; 32]);
+        let shelter = |(number, camp): (usize, &&str)| Applicant {
+            name: format!("desk{number}"),
+            role: Role::Shelter,
+            camp: Some(camp.to_string()),
+            seed: random(),
+        };
+        authority.enrol(shelter_camps.iter().enumerate().map(shelter));
+        let capacity = Some(ByteSize::mb(megabytes));
+        warnings(&authority.fleet, &[Newcomer { name: "phone".into(), role: Role::Handheld, camp: None, capacity }])
+    }
+
+    #[test]
+    fn small_disks_and_too_few_shelters_are_warned_of() {
+        assert_eq!(warned(&["North", "South", "East"], 16), [""; 0]);
+        assert!(matches!(&warned(&["North", "South", "East"], 8)[..], [only] if only.starts_with("phone has")));
+        assert!(matches!(&warned(&["North", "South", "South"], 64)[..], [only] if only.contains("in 2 camps")));
     }
 }
