@@ -289,7 +289,6 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 
 ## What is still so
 
-- In a fleet with fewer than three shelters and vehicles, a handheld [does not lend the room](bugs/room-set-aside-takes-no-third-copy.md) that its own waiting writes will take in its pocket.
 - A wiped handheld's receipt is counted until it joins a hub that has that receipt.
 - A stray slice is taken back by copying it, so on a disk with less room than that slice it stays a stray.
 - Survivors of such a flood wait until somebody declares the witnesses lost.
@@ -303,10 +302,8 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
   Seed 90084093 is one: a laptop and two trucks were lost, and the only log that still has the record's create is a revoked drone's. In 93023010, after five losses, a handheld shows one update more than the shelter. In 97072557 it shows one fewer, and has caught up eight days later.
 - The writes of a slice behind a lost place stay where they are if three or more losses leave it only on a damaged vehicle or in other camps, or are held back if they name their past by places. [More](blocked-slices.md#what-it-does-not-mend).
   Seed 97078010 waits those 7 days, after a laptop crashed just after a write, its only keeper was destroyed, and its store was cut short. Played eight days longer, its write is marked without the lost one, which breaks `Survives`. Seed 90009641 is one too: a truck's contact was cut between three slices and their pasts, its disk was damaged, and all three devices of the camp lost theirs.
-- A wiped laptop's next write depends on all that it wrote before, even in a new session, so [its mark can be withheld](bugs/writes-on-three-disks-stay-saved.md).
 - With one laptop and full handhelds, a write can take days to find a third disk, and hours more to be marked. Seed 97044874 ends in between, and passes with a second healing. In 98016734, after a handheld is wiped, one stays *saved* through that too. We have not traced it.
 - A sighting depends on its subject if its device had a copy, shown or not. So where no third device has room for the subject, its mark is withheld.
-- A drone lets go of what it has pledged only when three trucks or shelters have it. In a fleet with fewer, it [can still fill up](bugs/drone-fills-for-good.md).
 - Writes stranded behind one that even its parity cannot rebuild wait for a person. Once written again, the old ones still take room on their device and at its hub.
 - A shelter that edits another camp's record does not send for the rest of it.
 - Worlds drawn with only tiny disks and many losses still fail, far more often than ordinary ones. We have not traced all of those.
