@@ -1,0 +1,54 @@
+# Draining a camp that has filled
+
+## The problem
+
+In a scenario of 139 devices, a camp of 16 phones of 8 and 16 MB, with no laptop, is cut off for four days and makes 34,000
+writes. Three trucks and a drone then pass 79 times in a week, with room for about 140 MB. The bodies come to about 25 MB.
+At `d0c3401`, 3,215 writes were still not custodied at the end, and five clauses were broken.
+
+We logged every device's tables each half hour, and every link's bytes by kind of message. The camp was full by hour 35, with
+about eight copies of each body. The passes then carried 65 MB of parcels, and the log ended with about 33,000 repeated places.
+
+## The causes
+
+Nothing may be evicted before custody, so in a camp that is cut off every needless copy is permanent.
+
+1. **Each new hub copied old parcels that three members held,** because they had been "left too long", and so filled at once.
+   It now does that only if a vehicle has come lately.
+2. **Every holder offered every vehicle the same parcels as the first copy,** and the first three members to link took the whole
+   pass. A holder now goes by vehicles' receipts. A vehicle puts off further copies while any member has first ones.
+3. **Writes with no place went last, one by one and uncompressed, to every vehicle.** They now go first, in compressed batches, and
+   a long backlog goes only to a vehicle that can place it.
+4. **A hub with no room read past slices.** Nothing after such a hole can be pledged, so the next hub found no holder for
+   thousands of writes and had them placed again. Vehicles could not take what came after the hole, so hubs concluded that
+   their floor had given way and started their logs again. A hub now waits a day for room first, unless the slice is safe
+   elsewhere or the fleet has few shelters. Bodies also leave room for the log to grow to 22% of a phone.
+5. **A new hub asked for writes again before its members' receipts had come,** since its two minutes of patience ran from the
+   device's start and not from its election. It also asked again for writes that a vehicle was already carrying.
+6. **Keepers were chosen by device number,** so an 8 MB phone was among the first, and had no room for its own writes by hour 50.
+   They are now chosen by free room.
+
+## What each step gave
+
+Each is one run with seed 1. The changes within a step were not measured apart.
+
+| | never custodied | never lasting | writes refused | carries refused | clauses broken |
+| --- | --- | --- | --- | --- | --- |
+| `d0c3401` | 3,215 | 6,363 | 4,209 | 894,416 | 5 |
+| 1 to 3 | 0 | 1,211 | 2,696 | 1,044,717 | 2 |
+| 1 to 6 | 0 | 0 | 1,482 | 220,345 | 0 |
+| With [transit](transit.md), and the new way of making third copies | 0 | 0 | 1,158 | 476,524 | 0 |
+
+In the last run every write was custodied within 150 hours of being made, of which up to 96 were the cut-off.
+
+## Wrong guesses
+
+We expected to need fixed shares of the disk. The room was there, and was being spent on repeats. We also tried to give a wiped
+phone's own records their room by declining parcels, which two other paths bypassed. It now lists those records before it answers offers.
+
+## What is still so
+
+- Phones still refuse writes once the whole camp is full. A write takes four copies there: three compressed, and the writer's own.
+- When only the hub has room, it seals each write into a slice of its own, which takes about ten times the bytes.
+- Four links share a pass, and each is cut in the middle of a parcel. With passes of 500 KB and parcels of 100 KB, a story like
+  `cut-off-camp-drains-through-three-trucks` had not drained after 33 passes with room for about five times its bodies. We did not trace that further.
