@@ -240,7 +240,13 @@ mod tests {
     const PERCENT: u64 = CAPACITY / 100;
 
     fn with_free(percent: u64) -> Budget {
-        Budget { capacity: CAPACITY, free: percent * PERCENT, slices: 10 * PERCENT, ..Budget::default() }
+        Budget {
+            capacity: CAPACITY,
+            free: percent * PERCENT,
+            slices: 10 * PERCENT,
+            notices: 2 * PERCENT,
+            ..Budget::default()
+        }
     }
 
     #[test]
