@@ -8,7 +8,7 @@ use floodline_api::{Age, DeviceId, Kind, RecordId, Scope, Stage, UpdateId, Versi
 use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
 
-const FORMAT: &[u8] = b"floodline history 2\n";
+const FORMAT: &[u8] = b"floodline history 3\n";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -54,7 +54,7 @@ pub enum What {
         view: Option<Box<View>>,
         /// The device's own edits that came with "unavailable here".
         #[serde(default)]
-        own_writes: Vec<UpdateId>,
+        own_writes: Vec<OwnWrite>,
     },
     Searched(Box<Search>),
     Listed(Vec<View>),
@@ -138,6 +138,14 @@ pub enum Change {
 pub enum Value {
     Count(i64),
     Hashed(u64),
+}
+
+/// One of a device's own edits, as it listed it with "unavailable here".
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OwnWrite {
+    pub id: UpdateId,
+    pub age: Age,
+    pub changes: Vec<(Box<str>, Change)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

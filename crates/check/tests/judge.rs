@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use floodline_api::{Age, DeviceId, Kind, Stage, UpdateId, VersionView};
-use floodline_check::history::{Change, Event, Extent, Part, Piece, Shown, Value, View, What, Write};
+use floodline_check::history::{Change, Event, Extent, OwnWrite, Part, Piece, Shown, Value, View, What, Write};
 use floodline_check::{Clause, Device, Fate, History, judge};
 use floodline_fleet::Role;
 use floodline_record::Writer;
@@ -121,11 +121,17 @@ impl Tale {
         number
     }
 
+    fn listed(&self, write: usize) -> OwnWrite {
+        let (write, at) = &self.writes[write];
+        let age = Age { seconds: (self.now() - at) as u64, clock_suspect: false, at: *at };
+        OwnWrite { id: write.id, age, changes: write.changes.clone() }
+    }
+
     fn say_unavailable(&mut self, device: DeviceId, create: usize, lists_own_edits: bool) {
         let record = self.writes[create].0.id;
-        let writes = self.writes.iter().map(|(write, _)| write);
-        let own = writes.filter(|write| lists_own_edits && write.record == record && write.id.writer.device == device);
-        let own_writes = own.map(|write| write.id).collect();
+        let is_own = |write: &Write| lists_own_edits && write.record == record && write.id.writer.device == device;
+        let own = (0..self.writes.len()).filter(|&write| is_own(&self.writes[write].0));
+        let own_writes = own.map(|write| self.listed(write)).collect();
         self.tell(device, What::Read { record, view: None, own_writes });
     }
 
@@ -317,7 +323,7 @@ fn an_unavailable_record_must_list_every_edit_even_after_a_lost_disk() {
             tale.tell(ANA, What::Befell(Fate::DiskLost));
         }
         let edits = [tale.write_blind(ANA, report), tale.write_blind(ANA, report)];
-        let own_writes = edits[..listed].iter().map(|&edit| tale.writes[edit].0.id).collect();
+        let own_writes = edits[..listed].iter().map(|&edit| tale.listed(edit)).collect();
         tale.tell(ANA, What::Read { record: tale.writes[report].0.id, view: None, own_writes });
         assert_eq!(tale.broken() == [Clause::OwnWrites], listed < 2, "{loses_disk} {listed}");
     }
@@ -429,5 +435,40 @@ fn a_new_session_may_be_refused_in_the_end_only_after_damage_that_took_the_last_
         tale.tell(SHELTER, What::Closing);
         tale.tell(ANA, What::RefusedAsCatchingUp { with_session: false });
         assert_eq!(tale.broken().contains(&Clause::Running), !is_excused);
+    }
+}
+
+#[test]
+fn a_listed_edit_has_its_own_values_and_age() {
+    type Alteration = fn(&mut Vec<OwnWrite>, OwnWrite);
+    let alterations: [(Alteration, &[Clause]); 5] = [
+        (|_, _| {}, &[]),
+        (|listed, _| listed[0].changes.clear(), &[Clause::OwnWrites]),
+        (|listed, _| listed[0].changes[0].1 = Change::Set(Value::Hashed(99), None), &[Clause::OwnWrites]),
+        (|listed, anothers| listed.push(anothers), &[Clause::OwnWrites]),
+        (|listed, _| listed[0].age.seconds += 60, &[Clause::Age]),
+    ];
+    for (alter, broken) in alterations {
+        let mut tale = Tale::new();
+        let report = tale.write(SHELTER, None);
+        let edit = tale.write_blind(ANA, report);
+        let mut own_writes = vec![tale.listed(edit)];
+        alter(&mut own_writes, tale.listed(report));
+        tale.tell(ANA, What::Read { record: tale.writes[report].0.id, view: None, own_writes });
+        assert_eq!(tale.broken(), broken);
+    }
+}
+
+#[test]
+fn a_record_that_a_lost_disk_created_may_be_unavailable_only_to_a_new_session() {
+    for is_new_session in [false, true] {
+        let mut tale = Tale::new();
+        let report = tale.write(ANA, None);
+        tale.store(SHELTER, report);
+        tale.tell(ANA, What::Befell(Fate::DiskLost));
+        is_new_session.then(|| tale.tell(ANA, What::NewSession));
+        tale.write_blind(ANA, report);
+        tale.say_unavailable(ANA, report, true);
+        assert_eq!(tale.broken().contains(&Clause::OwnWrites), !is_new_session);
     }
 }

@@ -1,6 +1,6 @@
 //! Holds a view's age against the clocks that the lab set.
 
-use floodline_api::DeviceId;
+use floodline_api::{Age, DeviceId};
 
 use super::Judge;
 use super::ledger::Chronicle;
@@ -16,6 +16,25 @@ const FUTURE_SECONDS: i64 = 3600;
 const ANCIENT_SECONDS: i64 = 365 * 86_400;
 
 impl Judge<'_> {
+    /// Whether one of the `readers` could rightly give this age to a write that is stamped between those two times.
+    pub(super) fn is_honest_age(
+        &self,
+        age: Age,
+        (earliest, latest): (i64, i64),
+        readers: &[DeviceId],
+        writers: impl IntoIterator<Item = DeviceId>,
+    ) -> bool {
+        if age.clock_suspect {
+            return readers.iter().copied().chain(writers).any(|device| self.standing(device).ever_skewed);
+        }
+        readers.iter().any(|&reader| {
+            let clock = self.history.start + self.now.as_secs() as i64 + self.standing(reader).skew;
+            let evidently_wrong = earliest > clock + FUTURE_SECONDS || latest < self.history.start - ANCIENT_SECONDS;
+            let ages = (clock - latest - SLACK_SECONDS)..=(clock - earliest + SLACK_SECONDS).max(0);
+            !evidently_wrong && ages.contains(&(age.seconds as i64))
+        })
+    }
+
     pub(super) fn check_age(
         &self,
         device: DeviceId,
@@ -32,18 +51,8 @@ impl Judge<'_> {
         let earliest = surely.iter().map(|entry| entry.clock.0).max().unwrap_or(i64::MIN / 2);
         let readers = [device, view.copy_of.unwrap_or(device)];
 
-        let honest = if view.age.clock_suspect {
-            let mut clocks = readers.into_iter().chain(perhaps.iter().map(|entry| entry.device));
-            clocks.any(|device| self.standing(device).ever_skewed)
-        } else {
-            readers.into_iter().any(|reader| {
-                let clock = self.history.start + self.now.as_secs() as i64 + self.standing(reader).skew;
-                let evidently_wrong =
-                    earliest > clock + FUTURE_SECONDS || latest < self.history.start - ANCIENT_SECONDS;
-                let ages = (clock - latest - SLACK_SECONDS)..=(clock - earliest + SLACK_SECONDS).max(0);
-                !evidently_wrong && ages.contains(&(view.age.seconds as i64))
-            })
-        };
+        let honest =
+            self.is_honest_age(view.age, (earliest, latest), &readers, perhaps.iter().map(|entry| entry.device));
         verdict.expect(Clause::Age, honest, || {
             let last = perhaps.iter().max_by_key(|entry| entry.clock.1).map(|entry| record.writes[entry.slot]);
             let mut story: Vec<_> = last.map(|number| self.tell_write(number)).into_iter().collect();

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use floodline_api::{DeviceId, RecordId, UpdateId};
+use floodline_api::{DeviceId, RecordId};
 
 use super::Judge;
 use super::ledger::{Chronicle, Entry, WriteNo};
 use super::versions::Bounds;
-use crate::history::View;
+use crate::history::{Change, OwnWrite, View};
 use crate::{Clause, Verdict};
 
 /// A shelter in range sends a copy of a record that was edited blind within this long.
@@ -36,16 +36,54 @@ impl Judge<'_> {
     /// The exception to reading one's own writes: a handheld or a vehicle edited a record that it had no copy of, and
     /// no shelter has yet had the time to send one.
     pub(super) fn may_await_a_copy(&self, device: DeviceId, id: RecordId) -> bool {
-        let edited = self.standing(device).uncopied.get(&id);
-        !self.is_shelter(device) && edited.is_some_and(|&edited| !self.is_copy_overdue(device, id, edited))
+        let standing = self.standing(device);
+        // A lost disk does not end the duty to keep a record that it created. Only a release or a new session does.
+        let is_its_own = id.writer.device == device
+            && !standing.released.contains(&id)
+            && self.ledger.by_id.get(&id).is_some_and(|&create| self.is_owed(device, create));
+        let edited = standing.uncopied.get(&id);
+        !self.is_shelter(device)
+            && !is_its_own
+            && edited.is_some_and(|&edited| !self.is_copy_overdue(device, id, edited))
     }
 
     /// Whether an "unavailable here" lists each of the device's writes to the record that it must keep readable.
-    pub(super) fn lists_all_own_writes(&self, device: DeviceId, id: RecordId, listed: &[UpdateId]) -> bool {
+    pub(super) fn lists_all_own_writes(&self, device: DeviceId, id: RecordId, listed: &[OwnWrite]) -> bool {
         let entries = self.ledger.records.get(&id).into_iter().flat_map(|record| self.ledger.entries_of(record));
         let mut own = entries
             .filter(|&(number, entry)| entry.device == device && entry.event <= self.event && self.must_keep(number));
-        own.all(|(_, entry)| listed.contains(&entry.write.id))
+        own.all(|(_, entry)| listed.iter().any(|it| it.id == entry.write.id))
+    }
+
+    /// An edit that comes with "unavailable here" is the device's own, with its age and with the changes that it made.
+    /// A value may be left out only once a later edit of the device's has replaced it, or after a lost disk.
+    pub(super) fn check_listed(&self, device: DeviceId, id: RecordId, listed: &OwnWrite, verdict: &mut Verdict) {
+        let ending =
+            |words: &str| self.line(self.now, device, format!("lists {} as its edit to {id}{words}", listed.id));
+        let is_its_own = |&number: &WriteNo| {
+            let entry = &self.ledger.entries[number];
+            (entry.device, entry.write.record) == (device, id) && self.is_made(number)
+        };
+        let Some(number) = self.ledger.by_id.get(&listed.id).copied().filter(is_its_own) else {
+            let was_unanswered = self.ledger.interrupted.contains(&device)
+                || self.ledger.records.get(&id).is_some_and(|record| record.uncertain);
+            return verdict.expect(Clause::OwnWrites, was_unanswered, || vec![ending(", which it never made")]);
+        };
+        let (entry, record) = (&self.ledger.entries[number], &self.ledger.records[&id]);
+        let is_replaced = |field: &str| {
+            let touches = record.fields[field].iter().filter(|touch| touch.slot == entry.slot);
+            let mut later = touches.flat_map(|touch| &touch.replaced_by).map(|&slot| record.writes[slot]);
+            record.uncertain || later.any(|by| is_its_own(&by))
+        };
+        let may_be_left_out = |(field, change): &(Box<str>, Change)| {
+            !self.must_keep(number) || (matches!(change, Change::Set(..)) && is_replaced(field))
+        };
+        let is_exact = listed.changes.iter().all(|change| entry.write.changes.contains(change))
+            && entry.write.changes.iter().all(|change| listed.changes.contains(change) || may_be_left_out(change));
+        verdict.expect(Clause::OwnWrites, is_exact, || vec![self.tell_write(number), ending(", with other changes")]);
+        verdict.expect(Clause::Age, self.is_honest_age(listed.age, entry.clock, &[device], [device]), || {
+            vec![self.tell_write(number), ending(&format!(", with {:?}", listed.age))]
+        });
     }
 
     /// The run has ended within reach of a shelter that may show the record, or the device has had 2 minutes beside

@@ -13,7 +13,7 @@ mod values;
 mod versions;
 mod writes;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
@@ -95,6 +95,7 @@ struct Standing<'h> {
     keeps: HashMap<RecordId, WriteNo>,
     /// Each record that it edited with no copy that it must have had, and when, until it shows a copy from its own disk.
     uncopied: HashMap<RecordId, Duration>,
+    released: HashSet<RecordId>,
 }
 
 struct Ruling {
@@ -144,6 +145,7 @@ impl<'h> Judge<'h> {
             What::Reached(update, stage) => self.reached(*update, *stage),
             What::Released(record) => {
                 self.standing_mut(device).keeps.remove(record);
+                self.standing_mut(device).released.insert(*record);
                 self.sights.release(device, *record);
             }
             &What::Ruled { on, revoked } => self.rulings.push(Ruling { at: self.now, by: device, on, revoked }),

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use floodline_api::{DeviceId, RecordId, Scope, UpdateId};
+use floodline_api::{DeviceId, RecordId, Scope};
 
 use super::Judge;
 use super::ledger::{Chronicle, WriteNo};
 use super::sights::Sight;
 use super::versions::Bounds;
-use crate::history::{Extent, Search, View, index};
+use crate::history::{Extent, OwnWrite, Search, View, index};
 use crate::{Clause, Verdict};
 
 /// Following a link from one record to another takes no longer than this.
@@ -41,7 +41,7 @@ impl<'h> Judge<'h> {
         &mut self,
         device: DeviceId,
         record: RecordId,
-        own_writes: &[UpdateId],
+        own_writes: &[OwnWrite],
         verdict: &mut Verdict,
     ) {
         let ending = |judge: &Self| judge.line(judge.now, device, format!("says that {record} is unavailable here"));
@@ -50,6 +50,7 @@ impl<'h> Judge<'h> {
         {
             verdict.broken(Clause::OwnWrites, || self.tell_past(device, own, ending(self)));
         }
+        own_writes.iter().for_each(|listed| self.check_listed(device, record, listed, verdict));
         if let Some((at, view)) = self.expected_subject(device, record) {
             verdict.broken(Clause::About, || {
                 vec![self.tell_view(at, device, view, format!(", about {record}")), ending(self)]

@@ -110,7 +110,7 @@ impl Recorder {
                 let view = reading.view().map(|view| Box::new(self.view(view, extent)));
                 let own_writes = match reading {
                     Reading::UnavailableHere { own_edits: Some(_), own_writes } => {
-                        own_writes.iter().map(|own| own.update).collect()
+                        own_writes.iter().map(reduce::own_write).collect()
                     }
                     _ => Vec::new(),
                 };

@@ -6,7 +6,7 @@ use floodline_api::{Create, DeviceId, Edit, RecordId, RecordView, UpdateId, Valu
 use floodline_record::{Action, Body, Json, Update};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::history::{Change, Extent, Part, Piece, Shown, Value, View, Write};
+use crate::history::{Change, Extent, OwnWrite, Part, Piece, Shown, Value, View, Write};
 
 pub fn hash(bytes: &[u8]) -> u64 {
     xxh3_64(bytes)
@@ -47,10 +47,18 @@ pub fn create(create: &Create, id: RecordId) -> Write {
     }
 }
 
-pub fn edit(record: RecordId, edit: &Edit, written: &Written) -> Write {
+fn changes(edit: &Edit) -> Vec<(Box<str>, Change)> {
     let unsets = edit.unset.iter().map(|field| (field.as_str().into(), Change::Unset));
     let adds = edit.add.iter().map(|(field, amount)| (field.as_str().into(), Change::Add(*amount)));
-    let changes: Vec<_> = edit.set.iter().map(set).chain(unsets).chain(adds).collect();
+    edit.set.iter().map(set).chain(unsets).chain(adds).collect()
+}
+
+pub fn own_write(own: &floodline_api::OwnWrite) -> OwnWrite {
+    OwnWrite { id: own.update, age: own.age, changes: own.edit.as_ref().map(changes).unwrap_or_default() }
+}
+
+pub fn edit(record: RecordId, edit: &Edit, written: &Written) -> Write {
+    let changes = changes(edit);
     Write {
         id: written.update,
         record,
