@@ -26,6 +26,7 @@ A keeper gives a new hub only the first 2 MB of the writes that it holds without
 - Writers take turns, weighted by the square of a write's age. The oldest gets most of the radio, which is best when all can be in time, and no writer gets none when they cannot.
 - A burst of 4 MB is bulk. It is left to the log, which compresses it in batches, and is relayed only if the log makes no progress for 30 seconds.
   So is the rest of a burst whose first writes have already waited their 2 minutes.
+- An import can fill every phone in a camp that no vehicle reaches. A full phone therefore still takes fresh writes from the relay, in 2% of its disk that no other bodies may use.
 - A vehicle, or a hub with too few members, forwards its own requests to a camp's hub that it has been linked to for 30 seconds.
 
 One part of the hush had to stay. All links share the radio, so priority on one link is not enough, and bulk pauses on the others while late writes are being relayed.

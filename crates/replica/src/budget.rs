@@ -13,6 +13,8 @@ pub(crate) enum Use {
     Spare,
     /// A body that needs this device, or a row of a small device's index.
     Carry,
+    /// The third copy of a write that has just been made. It has a little room that no backlog of bodies can take.
+    FreshCopy,
     Summaries,
     Notice,
     /// What slices leave out. It has a small share of its own.
@@ -28,7 +30,7 @@ impl Use {
         match self {
             Self::Spare => 40,
             Self::Carry => 24,
-            Self::Summaries => 22,
+            Self::FreshCopy | Self::Summaries => 22,
             Self::Notice => 8,
             Self::Pasts | Self::OwnWrite => 3,
             Self::Refresh => 1,
@@ -172,7 +174,7 @@ impl Budget {
             // Parity costs them nothing. It lives in what they leave, and is trimmed to that.
             Use::OwnWrite => (self.free + self.parity, self.share(Use::Refresh.leaves() + TRANSIT.0) + self.promised),
             Use::Spare => (self.free, self.share(what.leaves()) + self.promised),
-            Use::Carry => (self.free, self.left_by_bodies(what.leaves())),
+            Use::Carry | Use::FreshCopy => (self.free, self.left_by_bodies(what.leaves())),
             // Most of what summaries leave is for own writes, and some of those may be here already.
             Use::Summaries if least(self.slices, LEAST_SLICES) => {
                 (self.free, last_of_the_room.max(self.share(what.leaves()).saturating_sub(self.outbox + self.pocket)))

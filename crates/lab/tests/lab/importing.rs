@@ -81,3 +81,15 @@ fn a_phone_finds_what_the_camp_had_throughout_an_import_and_while_its_bodies_are
     });
     assert_eq!(Vec::from_iter(missed), [0; 0], "these searches found nothing");
 }
+
+#[test]
+fn sightings_survive_when_the_import_is_on_the_camps_second_laptop() {
+    let story = format!("{}{}", CAMPS.replace("north s0", "north s0 s9"), import("s9", SIGHTING));
+    assert_sightings_survive(&story, 96);
+}
+
+#[test]
+fn sightings_survive_when_the_import_has_filled_every_phone() {
+    let camps = CAMPS.replace("wait 1m", "capacity 8MB h0 h1 h2 h3 h4 h5\nwait 1m");
+    assert_sightings_survive(&format!("{camps}{}wait 10m\nrepeat 9\n{SIGHTING}\nend\n", import("s0", "")), 696);
+}

@@ -49,8 +49,12 @@ pub(crate) enum Copying {
     Fetched(Box<Handed>),
     /// In place of that: the write needs no more copies.
     Withdrawn(UpdateId),
-    /// From a hub to a holder: keep this write, which has this place, until it is safe elsewhere.
-    Hold(Box<Handed>, Option<Place>),
+    /// From a hub to a holder: keep this write until it is safe elsewhere.
+    Hold {
+        handed: Box<Handed>,
+        place: Option<Place>,
+        is_urgent: bool,
+    },
     /// Whether it is on the holder's disk.
     Held(UpdateId, bool),
     /// Send no bulk for this long. Late writes need the radio. Zero ends a pause.

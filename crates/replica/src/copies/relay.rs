@@ -41,6 +41,8 @@ pub(crate) struct Candidate {
     pub device: DeviceId,
     /// It is another camp's hub, and finds holders among its own members for this device's writes.
     pub can_relay: bool,
+    /// It has room only for a few urgent writes that have their places.
+    pub is_full: bool,
 }
 
 struct Request {
@@ -120,6 +122,8 @@ pub(crate) struct Relay {
     /// The writers that have been told that some write could not get its copies, and the candidates at that time.
     turned_down: BTreeSet<LinkId>,
     known_candidates: BTreeSet<LinkId>,
+    /// The peers that have refused a write since they last said that they had room.
+    refusing: BTreeSet<LinkId>,
     paused_until: Millis,
     last_urgent: Millis,
     next_review: Millis,
@@ -193,6 +197,7 @@ impl Relay {
         if let Some(request) = self.request(id) {
             request.answers.insert(device, has_it);
         }
+        self.refusing.extend((!has_it).then_some(from));
         self.unanswered.remove(&(from, id)).is_some()
     }
 
@@ -209,6 +214,7 @@ impl Relay {
     /// A peer may take now what it refused, or may have found holders.
     pub fn note_room(&mut self, link: LinkId, device: DeviceId) {
         self.known_candidates.remove(&link);
+        self.refusing.remove(&link);
         for request in self.writers.values_mut().flat_map(|writer| writer.requests.values_mut()) {
             request.answers.retain(|&other, has_it| *has_it || other != device);
             request.forwarded.retain(|&other, pending| other != link || pending.is_some());
@@ -230,6 +236,7 @@ impl Relay {
     pub fn forget(&mut self, link: LinkId) {
         self.unanswered.retain(|&(to, _), _| to != link);
         self.turned_down.remove(&link);
+        self.refusing.remove(&link);
         self.recent_places.remove(&link);
         let requests = self.writers.remove(&link).into_iter().flat_map(|writer| writer.requests.into_values());
         self.kept_bytes -= requests.filter(|it| it.whole.is_some()).map(|it| u64::from(it.write.bytes)).sum::<u64>();
@@ -246,7 +253,8 @@ impl Relay {
         let mut review = Review::default();
         let overdue = self.unanswered.iter().filter(|(_, (sent, _))| now - *sent >= ANSWER_WITHIN);
         let silent: BTreeSet<_> = overdue.map(|(&(to, _), _)| to).collect();
-        let candidates: Vec<_> = candidates.iter().copied().filter(|it| !silent.contains(&it.link)).collect();
+        let is_able = |it: &Candidate| !(silent.contains(&it.link) || (it.is_full && self.refusing.contains(&it.link)));
+        let candidates: Vec<_> = candidates.iter().copied().filter(is_able).collect();
         self.invite_retries(&candidates, &mut review);
 
         let (mut ready, mut finished, mut count) = (Vec::new(), Vec::new(), 0);
@@ -347,7 +355,14 @@ impl Relay {
                     for to in holders {
                         in_flight += cost;
                         self.unanswered.insert((to, id), (now, cost));
-                        review.messages.push((to, Copying::Hold(whole.clone(), request.write.place)));
+                        review.messages.push((
+                            to,
+                            Copying::Hold {
+                                handed: whole.clone(),
+                                place: request.write.place,
+                                is_urgent: request.is_urgent,
+                            },
+                        ));
                     }
                     (self.turn, writer.turn) = (self.turn.max(turn), turn + request.turn_length(now));
                     self.paused_until = request.extend_pause(self.paused_until, now);
@@ -377,7 +392,8 @@ fn next_step(
 ) -> Step {
     let is_relay = |it: &&Candidate| is_own && it.can_relay;
     let is_new = |it: &&Candidate| !holders.contains(&it.device) && !request.answers.contains_key(&it.device);
-    let others = || candidates.iter().filter(|it| !is_relay(it)).filter(is_new);
+    let has_room = |it: &&Candidate| !it.is_full || (request.is_urgent && request.write.place.is_some());
+    let others = || candidates.iter().filter(|it| !is_relay(it)).filter(is_new).filter(has_room);
     let missing = COPIES.saturating_sub(holders.len() + others().filter(|it| is_sent(it)).count());
     let unsent: Vec<_> = others().filter(|it| !is_sent(it)).take(missing).map(|it| it.link).collect();
     let mut relays = candidates.iter().filter(is_relay).map(|it| (it.link, request.forwarded.get(&it.link)));
@@ -403,7 +419,7 @@ mod tests {
     use crate::log::Write;
 
     const HUB: DeviceId = DeviceId(100);
-    const HOLDER: Candidate = Candidate { link: LinkId(101), device: DeviceId(101), can_relay: false };
+    const HOLDER: Candidate = Candidate { link: LinkId(101), device: DeviceId(101), can_relay: false, is_full: false };
     const NOW: Millis = Millis::minutes(10);
 
     /// Each writer's link has the number of its device.
@@ -435,7 +451,7 @@ mod tests {
 
     fn sent(review: &Review) -> Vec<UpdateId> {
         let id = |(_, message): &(_, Copying)| match message {
-            Copying::Hold(handed, _) => Some(handed.write.update.id),
+            Copying::Hold { handed, .. } => Some(handed.write.update.id),
             _ => None,
         };
         review.messages.iter().filter_map(id).collect()

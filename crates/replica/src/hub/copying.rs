@@ -71,10 +71,12 @@ impl Replica {
                     self.send(from, Copying::Done(id, Vec::new()));
                 }
             }
-            Copying::Hold(handed, place) if is_from_hub || is_far => {
+            Copying::Hold { handed, place, is_urgent } if is_from_hub || is_far => {
                 let id = handed.write.update.id;
                 let has_it = match place.filter(|_| is_from_hub) {
-                    Some(place) => self.hold_placed(*handed, place)?,
+                    Some(place) => {
+                        self.hold_placed(*handed, place, if is_urgent { Use::FreshCopy } else { Use::Carry })?
+                    }
                     None => self.take_handed(from, *handed)?,
                 };
                 self.send(from, Copying::Held(id, has_it));
@@ -98,19 +100,19 @@ impl Replica {
                     self.pause_bulk(span);
                 }
             }
-            Copying::Request(..) | Copying::Fetch(_) | Copying::Hold(..) => return Err(Fault::OutOfTurn),
+            Copying::Request(..) | Copying::Fetch(_) | Copying::Hold { .. } => return Err(Fault::OutOfTurn),
         }
         self.hub.relay.review_soon(&mut self.cx);
         Ok(())
     }
 
     /// Keeps a write that has a place already, without giving it another. Returns whether there was room.
-    fn hold_placed(&mut self, handed: Handed, place: Place) -> Result<bool, Fault> {
+    fn hold_placed(&mut self, handed: Handed, place: Place, what: Use) -> Result<bool, Fault> {
         handed.write.verify(&self.roll)?;
         if self.log.loose_place(handed.write.update.id).is_some() {
             return Ok(true);
         }
-        let has_room = self.make_room_for(Use::Carry, handed.write.bytes());
+        let has_room = self.make_room_for(what, handed.write.bytes());
         if has_room {
             self.waiting.put(&mut *self.cx.disk, handed, Some(place));
         } else {
@@ -124,7 +126,7 @@ impl Replica {
         let review = relay.review(&candidates, |write, is_urgent| self.known_holders(write, is_urgent), self.cx.now);
         self.hub.relay = relay;
         for (to, message) in review.messages {
-            if let Copying::Hold(handed, place) = &message
+            if let Copying::Hold { handed, place, .. } = &message
                 && let Some(member) = self.hub.members.get_mut(&to)
             {
                 let (id, lane) = (handed.write.update.id, Lane::of(&handed.write.update));
@@ -156,10 +158,11 @@ impl Replica {
         }
     }
 
-    /// Who could take a copy, the best first: this device, its members, and then a hub or a vehicle that has stayed.
+    /// Who could take a copy, the best first: this device, its members, a hub or a vehicle that has stayed, and last
+    /// the members that are full.
     fn copy_candidates(&self) -> Vec<Candidate> {
         let hub = &self.hub;
-        let mut members: Vec<_> = hub.neighbours().filter(|(_, member)| !member.is_full()).collect();
+        let mut members: Vec<_> = hub.neighbours().collect();
         // A keeper that has stalled may be gone, or may only be unable to follow this log.
         members.sort_by_key(|&(id, it)| {
             let is_absent = self.roll.is_lost(it.device) || self.is_silent(id, PONG_WITHIN);
@@ -170,10 +173,19 @@ impl Replica {
         let links = members.into_iter().map(|(id, _)| id).chain(others.map(|(&id, _)| id));
         let peers = links.filter(|&link| self.has_compared_rolls(link)).filter_map(|link| {
             let peer = self.peer(link)?;
-            Some(Candidate { link, device: peer.device, can_relay: peer.bond == Bond::Far && !peer.role.is_vehicle() })
+            let can_relay = peer.bond == Bond::Far && !peer.role.is_vehicle();
+            let is_full = hub.members.get(&link).is_some_and(|member| member.is_full());
+            Some(Candidate { link, device: peer.device, can_relay, is_full })
         });
-        let own = (!self.is_full()).then_some(Candidate { link: LOCAL, device: self.me.device, can_relay: false });
-        own.into_iter().chain(peers).collect()
+        let own = (!self.is_full()).then_some(Candidate {
+            link: LOCAL,
+            device: self.me.device,
+            can_relay: false,
+            is_full: false,
+        });
+        let mut candidates: Vec<_> = own.into_iter().chain(peers).collect();
+        candidates.sort_by_key(|candidate| candidate.is_full);
+        candidates
     }
 
     /// The devices that have a write by way of the log. Notices may be out of date, so an urgent write counts none.

@@ -308,7 +308,7 @@ impl Replica {
                 Trade::Entry(_) | Trade::Waiting(_) | Trade::Stuck(_) | Trade::Carried(_) | Trade::Overtaking(_),
             ) => traffic.bodies += bytes,
             Message::Ping | Message::Pong | Message::Received(_) | Message::TurnedAway => traffic.bookkeeping += bytes,
-            Message::Handover(_) | Message::Copying(Copying::Hold(..)) => traffic.bodies += bytes,
+            Message::Handover(_) | Message::Copying(Copying::Hold { .. }) => traffic.bodies += bytes,
             Message::Copying(_) => traffic.lookups += bytes,
             // Its bytes are counted on the link that they make.
             Message::Tunnel(_) => {}
