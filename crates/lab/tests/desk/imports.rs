@@ -259,6 +259,33 @@ fn an_age_in_another_scripts_digits_is_read_in_a_sheet_and_in_a_form() {
 }
 
 #[test]
+fn a_list_that_asks_for_a_guest_to_be_withheld_keeps_them_off_the_kiosk() {
+    let laptop = Laptop::start();
+    counts(&laptop, "rosters", "place,name,age\nGym,Wilma Hartog,44\n");
+    let list = "place,name,age,Do not share,Consent to share\n\
+                Gym,Wilma Hartog,44,yes,\nGym,Rosa Quintero,33,,No\nGym,Tom Arden,30,no,yes\n";
+    assert_eq!(counts(&laptop, "rosters", list), json!([2, 1, 0]));
+    assert_eq!(counts(&laptop, "rosters", list), json!([0, 0, 3]));
+    let is_shown = ["Wilma Hartog", "Rosa Quintero", "Tom Arden"].map(|name| laptop.kiosk(name).contains("Gym"));
+    assert_eq!(is_shown, [false, false, true]);
+}
+
+#[test]
+fn a_person_whose_row_is_renumbered_or_has_other_details_is_not_reported_again() {
+    let laptop = Laptop::start();
+    let list = |number: u32, phone: u32| {
+        format!("No,Name,Age,Status,Place,Phone\n{number},Tom Arden,30,Missing,Quay,{phone}\n")
+    };
+    for (file, expected) in
+        [(list(1, 555), [1, 0, 0]), (list(2, 555), [0, 0, 1]), (list(2, 777), [0, 1, 0]), (list(3, 777), [0, 0, 1])]
+    {
+        assert_eq!(counts(&laptop, "people", &file), json!(expected), "{file}");
+    }
+    let exported = laptop.says(&["export", "people"]);
+    assert_eq!((laptop.hits("Tom Arden"), exported.matches("<pfif:person>").count()), (1, 1));
+}
+
+#[test]
 fn a_sheet_of_people_makes_one_report_or_sighting_of_each_row() {
     let laptop = Laptop::start();
     let sheet = "First name,Last name,Age,Status,Last seen location,Date last seen,Contact,Confidential\n\

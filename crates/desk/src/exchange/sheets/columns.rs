@@ -50,6 +50,10 @@ const FAMILY_NAME: Column = Column {
     qualifiers: &["name", "guest", "paterno", "primer"],
     ..Column::new("family name", Important)
 };
+const SECOND_FAMILY_NAME: Column = Column {
+    headings: &["second surname", "apellido materno", "segundo apellido"],
+    ..Column::new("second family name", Optional)
+};
 const AGE: Column = Column {
     hashtags: &["#beneficiary+age", "#affected+age", "#indicator+age", "#age"],
     headings: &["edad", "idade", "alter", "umur", "umri", "возраст", "العمر", "उम्र", "年龄"],
@@ -121,6 +125,17 @@ const STATUS: Column = Column {
     ..Column::new("status", Optional)
 };
 
+const WITHHOLD: Column = Column {
+    headings: &["do not share", "do not publish", "withhold", "withheld", "confidential", "protected", "restricted"],
+    qualifiers: &["location", "details", "information", "y", "n", "yes", "no"],
+    ..Column::new("do not disclose", Important)
+};
+const CONSENT: Column = Column {
+    headings: &["consent share", "consent publish", "consent disclose", "may share", "can share", "ok share", "public"],
+    qualifiers: &["to", "given", "location", "details", "information", "y", "n", "yes", "no"],
+    ..Column::new("consent", Important)
+};
+
 pub const GUESTS: &[Column] = &[
     PLACE,
     CAMP,
@@ -128,6 +143,7 @@ pub const GUESTS: &[Column] = &[
     GIVEN_NAME,
     MIDDLE_NAME,
     FAMILY_NAME,
+    SECOND_FAMILY_NAME,
     AGE,
     MONTHS,
     AGE_UNIT,
@@ -135,6 +151,8 @@ pub const GUESTS: &[Column] = &[
     SEX,
     BED,
     LEFT,
+    WITHHOLD,
+    CONSENT,
     STATUS,
     ID,
     NOTES,
@@ -155,7 +173,7 @@ pub const SUPPLIES: &[Column] = &[
     Column {
         holds: Holds::Count,
         hashtags: &["#item+num", "#item+quantity", "#item+stock", "#quantity", "#capacity"],
-        synonyms: &["qty", "count", "amount", "stock", "on hand", "balance", "cantidad", "quantite"],
+        synonyms: &["qty", "pieces", "pcs", "count", "amount", "stock", "on hand", "balance", "cantidad", "quantite"],
         qualifiers: &["stock", "on", "hand", "available", "current", "counted", "remaining", "closing"],
         ..Column::new("quantity", Required)
     },
@@ -181,6 +199,7 @@ pub const PEOPLE: &[Column] = &[
     GIVEN_NAME,
     MIDDLE_NAME,
     FAMILY_NAME,
+    SECOND_FAMILY_NAME,
     AGE,
     MONTHS,
     AGE_UNIT,
@@ -192,9 +211,10 @@ pub const PEOPLE: &[Column] = &[
     Column {
         holds: Holds::Date,
         hashtags: &["#date+seen", "#date"],
-        synonyms: &["date", "found", "fecha"],
-        qualifiers: &["date", "last", "on", "at", "time"],
-        ..Column::new("seen", Optional)
+        // "Last seen" alone could as well be a place, so it is asked about.
+        synonyms: &["date", "date last seen", "last seen on", "date found", "fecha"],
+        qualifiers: &["date", "on", "time"],
+        ..Column::new("seen", Important)
     },
     Column {
         hashtags: &["#contact", "#contact+phone", "#contact+name"],
@@ -204,7 +224,9 @@ pub const PEOPLE: &[Column] = &[
     },
     Column { hashtags: &["#description"], ..Column::new("description", Optional) },
     NOTES,
-    Column { headings: &["withheld", "confidential"], ..Column::new("do not disclose", Important) },
+    WITHHOLD,
+    CONSENT,
+    Column { synonyms: &["no", "number", "s n", "sr no", "serial", "row"], ..ID },
 ];
 
 /// Person Finder's CSV has PFIF's fields as its headings. These two show that a file is one, and the rest are read by name.

@@ -92,7 +92,7 @@ fn relation(stored: &Stored, row: &Row, context: &Context) -> Option<Relation> {
     let is_of_same_age = is_known_to_both(Age) && same(Age) && !differs(Sex);
     let relation = match same(Name) {
         // A list can be numbered afresh, but an export's ids are for good.
-        true if has_other_id && context.kind == Kind::Roster => {
+        true if has_other_id && (context.kind == Kind::Roster || row.version.is_some()) => {
             (is_of_same_age && !differs(Bed) && row.version.is_none()).then_some(Doubtful)?
         }
         true if has_same_id && !differs(Unit) => SameIdAndName,
@@ -225,11 +225,10 @@ pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Mat
         }
     }
 
-    let (by_id, mut lines): (BTreeMap<_, _>, _) =
-        ((0..stored.len()).map(|at| (&stored[at].texts[Id], at)).collect(), BTreeMap::new());
+    let by_id: BTreeMap<_, _> = (0..stored.len()).map(|at| (&stored[at].texts[Id], at)).collect();
     let unnamed = stored.iter().filter(|it| it.texts[Name].is_empty() && it.is_incomplete());
     let incomplete: BTreeSet<_> = unnamed.map(|it| Index::name_key(&it.texts[Place], &it.place.camp)).collect();
-    let unmatched = |row: &Row, earlier_line: Option<u64>| {
+    let unmatched = |row: &Row| {
         let is_supply = context.kind == Kind::Supply;
         let lost_to = || {
             related(row)
@@ -238,7 +237,7 @@ pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Mat
                 .find_map(|it| taken.get(&it.1).copied())
         };
         let is_own_export = row.version.as_ref().is_some_and(|version| version.fleet == context.fleet);
-        Match::LeftOut(match (earlier_line.or_else(lost_to), by_id.get(&row.texts[Id])) {
+        Match::LeftOut(match (lost_to(), by_id.get(&row.texts[Id])) {
             (Some(line), _) => say!("exchange.listed_twice", line = line),
             (_, None) if is_own_export && !context.options.replace => say!("exchange.record_has_not_arrived"),
             (_, Some(&at)) if !taken.contains_key(&at) => say!("exchange.id_of_another", name = stored[at].texts[Name]),
@@ -248,14 +247,24 @@ pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Mat
             _ => return Match::New,
         })
     };
-    let finish = |(row, found): (&Row, Option<Match>)| {
-        // Namesakes are two guests, but a second row for one item could be a recount or a second pile.
-        let detail =
-            if context.kind == Kind::Supply { Some(Unit) } else { Some(Id).filter(|&id| row.digests[id] != 0) };
-        let key = detail
-            .map(|cell| [&row.camp, &row.texts[Place], &row.texts[Name], &row.texts[cell]].map(|it| comparable(it)));
-        let first_line = key.map(|key| *lines.entry(key).or_insert(row.line));
-        found.unwrap_or_else(|| unmatched(row, first_line.filter(|&line| line != row.line)))
+    let finish = |((row, found), repeat): ((&Row, Option<Match>), Option<u64>)| match repeat {
+        Some(line) => Match::LeftOut(say!("exchange.listed_twice", line = line)),
+        None => found.unwrap_or_else(|| unmatched(row)),
     };
-    rows.iter().zip(matches).map(finish).collect()
+    rows.iter().zip(matches).zip(repeats(rows, context.kind)).map(finish).collect()
+}
+
+/// For each row, the line of another that is about the same supply, or has the same id and name. Two rows for one item
+/// could be a recount or a second pile, so neither is the stock. Namesakes are simply two guests.
+fn repeats(rows: &[Row], kind: Kind) -> Vec<Option<u64>> {
+    let key = |row: &Row| {
+        let detail = if kind == Kind::Supply && row.version.is_none() { Unit } else { Id };
+        let cells = [&row.camp, &row.texts[Place], &row.texts[Name], &row.texts[detail]];
+        (kind == Kind::Supply || row.digests[Id] != 0).then(|| cells.map(|cell| comparable(cell)))
+    };
+    let mut lines = BTreeMap::<_, Vec<_>>::new();
+    rows.iter()
+        .filter_map(|row| Some((key(row)?, row.line)))
+        .for_each(|(key, line)| lines.entry(key).or_default().push(line));
+    rows.iter().map(|row| lines[&key(row)?].iter().copied().find(|&line| line != row.line)).collect()
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use floodline_api::{Edit, UpdateId, ValueView};
+use floodline_api::{Edit, UpdateId, ValueView, WITHHELD, WITHHELD_AS};
 use floodline_sheets::comparable;
 use serde_json::Value;
 
@@ -64,6 +64,11 @@ pub fn value_of(row: &Row, cell: Cell) -> Value {
     number.map_or_else(|| text.clone().into(), Value::from)
 }
 
+/// The marks that keep a guest off the kiosk.
+pub fn withholding(row: &Row) -> [(String, Value); 2] {
+    [(WITHHELD.into(), true.into()), (WITHHELD_AS.into(), vec![row.texts[Name].clone()].into())]
+}
+
 /// `note_fields` are those of all the file's columns, since a blank cell under a heading takes its note away.
 pub fn merge(stored: &Stored, row: &Row, note_fields: &[String], context: &Context) -> Merged {
     let exported = row.version.as_ref().filter(|_| is_export_of(stored, row));
@@ -75,6 +80,14 @@ pub fn merge(stored: &Stored, row: &Row, note_fields: &[String], context: &Conte
         None => merge.supply(),
     }
     merge.notes(note_fields);
+    // The mark is set once, so that importing the file again does not undo a decision to lift it.
+    if row.is_withheld
+        && !stored.view.fields.contains_key(&stored.id.mark(WITHHELD_AS))
+        && !stored.view.withheld.contains_key(&stored.id.mark(WITHHELD))
+    {
+        merge.merged.edit.set.extend(withholding(row).map(|(mark, value)| (stored.id.mark(&mark), value)));
+        merge.merged.replaced.push(say!("record.withheld"));
+    }
     let is_noted = exported.is_some() || merge.is_noted();
     let Merge { mut merged, replaces, keeps, .. } = merge;
     // An edit replaces all that an update wrote in its fields, or none of it.

@@ -20,17 +20,16 @@ mod wording;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Kind, RecordId};
+use floodline_api::{Kind, MAX_LINKS_ASKED, RecordId};
 use floodline_sheets::{Answers, Column, Heading, Question, Sheet, comparable};
 use serde::{Deserialize, Serialize};
 
 use self::cells::Cell;
-use self::plan::Decision;
 use self::rows::Rows;
 pub use self::stored::IMPORTED;
 use self::stored::Mark;
 pub use self::twins::redundant_entries;
-use super::{Fate, Import, ROWS_AHEAD, Subject, pfif, pfif_in};
+use super::{Import, ROWS_AHEAD, Subject, pfif, pfif_in};
 use crate::device::Device;
 use crate::fields::field;
 use crate::problem::{Outcome, Problem};
@@ -93,13 +92,16 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Vec<u8>, opt
     let kind = match subject {
         Subject::People if columns[0].name == columns::PERSON_FINDER[0].name => return as_pfif(import, sheet).await,
         Subject::People => {
-            let keys = people::plan(&sheet, &options, now).filter_map(|it| people::import_key(&it)).collect();
-            let imported = people::already_imported(&import.device, keys).await?;
-            let once = |it: Decision| match people::import_key(&it).is_some_and(|key| imported.contains(&key)) {
-                true => Decision { fate: Ok(Fate::AlreadyHere), remark: None, write: None, ..it },
-                false => it,
-            };
-            return apply::apply(import, &camp, people::plan(&sheet, &options, now).map(once)).await;
+            if !sheet.has("seen") && options.status.as_deref() != Some("missing") {
+                import.remark(1, say!("exchange.undated_sightings"));
+            }
+            let mut plan = people::plan(&sheet, &options, now).peekable();
+            while plan.peek().is_some() {
+                let part =
+                    people::check(&import.device, plan.by_ref().take(MAX_LINKS_ASKED).collect(), options.replace);
+                apply::apply(import, &camp, part.await?.into_iter()).await?;
+            }
+            return Ok(());
         }
         Subject::Rosters => Kind::Roster,
         Subject::Supplies => Kind::Supply,

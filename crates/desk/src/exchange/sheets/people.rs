@@ -1,18 +1,19 @@
-//! People from a sheet. A row of an ordinary sheet is one report or one sighting, and never changes another record.
+//! People from a sheet. A row of an ordinary sheet is one report or one sighting, and changes no other news.
 //! Person Finder's CSV has PFIF's fields and ids, so its rows are imported as PFIF is.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use floodline_api::{CAMP, EntryId, IMPORT_KEY, Kind, MAX_LINKS_ASKED, SEEN_AT, WITHHELD};
+use floodline_api::{CAMP, Edit, EntryId, IMPORT_KEY, Kind, RecordView, SEEN_AT, WITHHELD};
 use floodline_sheets::{Row, Sheet, comparable, one_line};
 use serde_json::Value;
 
 use super::plan::{Decision, Fields, Write};
-use super::{Options, rows, wording};
+use super::{IMPORTED, Options, rows, wording};
 use crate::device::Device;
 use crate::entry::rfc_3339;
 use crate::exchange::Fate;
 use crate::exchange::pfif::{Element, our_status};
+use crate::fields::{field, seen, text, values_here};
 use crate::fingerprint;
 use crate::problem::{Outcome, Problem};
 
@@ -24,34 +25,61 @@ const STATUSES: [(&str, &[&str]); 5] = [
     ("dead", &["dead", "deceased", "died", "found dead", "fallecido", "fallecida"]),
     ("reunited", &["reunited", "reunified"]),
 ];
-const NO: [&str; 6] = ["", "no", "n", "false", "0", "-"];
+/// What a row says that is not news of its person. A later list may have other texts here for the same row.
+const DETAILS: [&str; 3] = ["text", "contact", "description"];
 
 /// Each row's decision, given that none of the file is here yet.
 pub fn plan<'a>(sheet: &'a Sheet, options: &'a Options, now: i64) -> impl Iterator<Item = Decision> + 'a {
     let mut alike = BTreeMap::<String, u32>::new();
     sheet.rows().map(move |row| {
-        match row.flaw().map_or_else(|| record(row, options, now), |it| Err(wording::flaw(it))) {
-            Err(reason) => Decision::left_out(row.line(), reason),
-            Ok((mut fields, what)) => {
-                // An age that comes from a date of birth changes, but the date is in the text.
-                let is_lasting = |(name, _): &(&String, &Value)| {
-                    *name != "age" || !row.text("age").is_empty() || row.text("born").is_empty()
-                };
-                let contents: String =
-                    fields.iter().filter(is_lasting).map(|(name, value)| format!("{name}={value}")).collect();
-                let contents = fingerprint([&*comparable(&contents)]);
-                let nth = alike.entry(contents.clone()).and_modify(|nth| *nth += 1).or_default();
-                fields.insert(IMPORT_KEY.into(), fingerprint(["row", &contents, &nth.to_string()]).into());
-                let kind = if fields["status"] == "missing" { Kind::Person } else { Kind::Sighting };
-                Decision {
-                    line: row.line(),
-                    fate: Ok(Fate::Added),
-                    remark: Some(what),
-                    write: Some(Write::Create(kind, fields)),
-                }
-            }
+        let (mut fields, what) = match row.flaw().map_or_else(|| record(row, options, now), |it| Err(wording::flaw(it)))
+        {
+            Ok(record) => record,
+            Err(reason) => return Decision::left_out(row.line(), reason),
+        };
+        let digest = |names: &[&str]| {
+            let texts: Vec<_> =
+                names.iter().map(|&name| comparable(&fields.get(name).map(text).unwrap_or_default())).collect();
+            fingerprint(texts.iter().map(String::as_str))
+        };
+        // An age that comes from a date of birth changes every year.
+        let born = row.date("born").filter(|_| row.text("age").is_empty());
+        let age = born.map_or_else(|| digest(&["age"]), |born| born.day.to_string());
+        let news = age + &digest(&["name", "sex", "status", "place", CAMP, SEEN_AT, WITHHELD]);
+        let mark = format!("{IMPORTED}/{}", &digest(&DETAILS)[..8]);
+        let nth = alike.entry(news.clone()).and_modify(|nth| *nth += 1).or_default();
+        fields.extend([(IMPORT_KEY.into(), fingerprint(["row", &news, &nth.to_string()]).into()), (mark, true.into())]);
+        let kind = if fields["status"] == "missing" { Kind::Person } else { Kind::Sighting };
+        Decision {
+            line: row.line(),
+            fate: Ok(Fate::Added),
+            remark: Some(what),
+            write: Some(Write::Create(kind, fields)),
         }
     })
+}
+
+/// The decision for a row whose record is here. Details that no import has brought before stand beside the record's.
+fn plan_again(decision: Decision, view: &RecordView, replace: bool) -> Decision {
+    let Some(Write::Create(_, mut set)) = decision.write else { return decision };
+    let is_known = set.keys().any(|field| field.starts_with(IMPORTED) && view.fields.contains_key(field));
+    set.retain(|field, new| {
+        let is_new = DETAILS.contains(&&**field) && values_here(view, field).iter().all(|it| it.value != *new);
+        is_new || field.starts_with(IMPORTED)
+    });
+    let changes: Vec<_> = DETAILS.iter().filter_map(|&field| set.get(field).map(text)).collect();
+    let (name, replaced) = (field(view, "name"), seen(view, |field| set.contains_key(field)));
+    let (fate, remark) = match changes.join(", ") {
+        changes if changes.is_empty() || (is_known && !replace) => {
+            return Decision { fate: Ok(Fate::AlreadyHere), remark: None, write: None, ..decision };
+        }
+        changes if replace || replaced.is_empty() => {
+            (Fate::Changed, say!("exchange.changes", name = name, changes = changes))
+        }
+        changes => (Fate::Disputed, say!("exchange.disputes", name = name, changes = changes)),
+    };
+    let edit = Edit { set, seen: replace.then_some(replaced), version: Some(view.version), ..Edit::default() };
+    Decision { line: decision.line, fate: Ok(fate), remark: Some(remark), write: Some(Write::Edit(view.id, edit)) }
 }
 
 /// A row's fields, and how to describe it.
@@ -71,7 +99,9 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
         Some(date) => rfc_3339(date.first),
     };
     let (name, age, sex) = (rows::name(row)?, rows::age(row, now), rows::sex(row));
-    let unused = [("born", row.text("born")), ("sex", if sex.is_empty() { row.text("sex") } else { "" })];
+    // A plain number is only the row's place in its list.
+    let id = Some(row.text("id")).filter(|id| id.parse::<f64>().is_err()).unwrap_or_default();
+    let unused = [("id", id), ("born", row.text("born")), ("sex", if sex.is_empty() { row.text("sex") } else { "" })];
     let others = row.others().chain(unused).filter(|(_, cell)| !cell.is_empty());
     let mut text: Vec<_> = others.map(|(heading, cell)| format!("{heading}: {}", one_line(cell))).collect();
     text.sort();
@@ -90,7 +120,7 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
     let filled = texts.into_iter().chain(copied).filter(|(_, text)| !text.is_empty());
     let mut fields: Fields = filled.map(|(field, text)| (field.into(), text.into())).collect();
     fields.extend((!age.is_empty()).then(|| ("age".into(), age.parse::<u32>().map_or(age.into(), Value::from))));
-    fields.extend((!NO.contains(&&*comparable(row.text("do not disclose")))).then(|| (WITHHELD.into(), true.into())));
+    fields.extend(rows::is_withheld(row).then(|| (WITHHELD.into(), true.into())));
     if fields.contains_key("place") {
         // A list's places may be anywhere, so they are not taken to be in the importer's camp.
         fields.entry(CAMP.into()).or_insert("".into());
@@ -98,22 +128,26 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
     Ok((fields, what))
 }
 
-pub fn import_key(decision: &Decision) -> Option<EntryId> {
-    let Some(Write::Create(_, fields)) = &decision.write else { return None };
-    Some(EntryId::imported_as(fields.get(IMPORT_KEY)?.as_str()?))
-}
-
-/// Those of these keys under which something has been imported, anywhere.
-pub async fn already_imported(device: &Device, keys: Vec<EntryId>) -> Outcome<BTreeSet<EntryId>> {
-    let mut found = BTreeSet::new();
-    for keys in keys.chunks(MAX_LINKS_ASKED) {
-        let links = device.links(keys.to_vec()).await?;
-        if links.cut_short {
-            return Err(Problem::no_answer());
-        }
-        found.extend(links.pairs.into_iter().map(|(key, _)| key));
+/// Looks up which of at most `MAX_LINKS_ASKED` rows have been imported before, anywhere, and decides those again.
+pub async fn check(device: &Device, decisions: Vec<Decision>, replace: bool) -> Outcome<Vec<Decision>> {
+    let key = |decision: &Decision| match &decision.write {
+        Some(Write::Create(_, fields)) => Some(EntryId::imported_as(&text(&fields[IMPORT_KEY]))),
+        _ => None,
+    };
+    let links = device.links(decisions.iter().filter_map(key).collect()).await?;
+    if links.cut_short {
+        return Err(Problem::no_answer());
     }
-    Ok(found)
+    let (imported, mut checked): (BTreeMap<_, _>, _) = (links.pairs.into_iter().rev().collect(), Vec::new());
+    for decision in decisions {
+        checked.push(match key(&decision).and_then(|key| imported.get(&key)) {
+            Some(entry) => {
+                plan_again(decision, &device.read(entry.record).await?.ok_or_else(Problem::no_answer)?, replace)
+            }
+            None => decision,
+        });
+    }
+    Ok(checked)
 }
 
 /// A row of Person Finder's CSV is a person, a note, or both. In a file of both, each heading begins `person_` or `note_`.

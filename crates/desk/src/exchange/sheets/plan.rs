@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 
 use super::cells::{Cell, GUEST_PARTS};
 use super::matching::{Match, fields_for, match_rows};
-use super::merge::{Merged, merge, value_of};
+use super::merge::{Merged, merge, value_of, withholding};
 use super::rows::{Row, Rows};
 use super::stored::{Mark, Stored};
 use super::{Context, wording};
@@ -125,6 +125,7 @@ impl Planner<'_> {
         } else {
             let new = || Roster::New { place: place.clone(), camp: row.camp.clone() };
             let roster = self.rosters.entry((comparable(&row.camp), comparable(place))).or_insert_with(new).clone();
+            let marks = marks.chain(withholding(row).into_iter().filter(|_| row.is_withheld));
             let field = self.free_field(&roster, row);
             let id = EntryId::of_field(RecordId::default(), &field);
             let guest: Map<_, _> = GUEST_PARTS.into_iter().filter_map(filled).collect();
@@ -134,9 +135,8 @@ impl Planner<'_> {
         };
         let place = Place { name: place.clone(), camp: row.camp.clone() };
         let mut remark = say!("exchange.adds", what = wording::summary(&row.texts), place = place);
-        if row.left_by.is_some() {
-            remark = format!("{remark} ({})", say!("exchange.checks_out"));
-        }
+        remark.extend(row.left_by.map(|_| format!(" ({})", say!("exchange.checks_out"))));
+        remark.extend(row.is_withheld.then(|| format!(" ({})", say!("record.withheld"))));
         Decision { line: row.line, fate: Ok(Fate::Added), remark: Some(remark), write: Some(write) }
     }
 
@@ -155,7 +155,7 @@ impl Planner<'_> {
         let is_absent = stored.id.guest.is_some() && stored.guest().is_none();
         if has_news && !is_sure {
             return Decision::left_out(row.line, say!("exchange.fits_several", name = name));
-        } else if has_news && is_absent && row.left_by.is_none() {
+        } else if has_news && is_absent && stored.id.guest_field().is_some_and(|field| edit.set.contains_key(&field)) {
             return Decision::left_out(row.line, say!("exchange.not_on_the_roster"));
         } else if stored.view.pending.iter().any(|field| edit.set.contains_key(field) || edit.unset.contains(field)) {
             return Decision::left_out(row.line, say!("exchange.notes_on_their_way"));

@@ -12,23 +12,16 @@ use super::wording;
 use crate::entry::NOTES;
 use crate::{age, fingerprint};
 
-/// What a cell under `left` or `status` says of a guest who has gone, or under `left` of one who has not.
-const HAS_LEFT: [&str; 11] = [
-    "yes",
-    "y",
-    "true",
-    "x",
-    "left",
-    "checked out",
-    "checked-out",
-    "departed",
-    "discharged",
-    "transferred",
-    "deceased",
-];
-const HAS_NOT_LEFT: [&str; 11] = ["", "no", "n", "false", "0", "-", "n/a", "na", "none", "here", "still here"];
+/// Lists of what a cell may say, with bars between the texts.
+const YES: &str = "yes|y|true|1|x|si|sí|oui";
+const NO: &str = "no|n|false|0|non";
+const NOTHING: &str = "|-|n/a|na|none";
+/// How a status begins if its guest has gone. Any status that is in neither this list nor the next is asked about.
+const GONE: &str = "left|checked out|departed|discharged|transferred|moved|returned home|went home|deceased|dead|died";
+const PRESENT: &str = "here|still here|present|in|checked in|active|staying|sheltered|registered|arrived|new|ok|safe|\
+    well|alive|injured|resident|evacuee|displaced|idp|refugee|presente|activo|présent";
 /// What a list of beds has for a name where a bed is free.
-const NOBODY: [&str; 5] = ["vacant", "empty", "unoccupied", "n/a", "none"];
+const NOBODY: &str = "vacant|empty|unoccupied|n/a|none";
 /// Leaves room in a field's name for the guest's id.
 const MAX_HEADING_BYTES: usize = 60;
 
@@ -58,6 +51,8 @@ pub struct Row {
     pub disputed: String,
     /// The latest time at which the guest can have left, if the row says that they have.
     pub left_by: Option<i64>,
+    /// The row asks for the mark "do not disclose".
+    pub is_withheld: bool,
 }
 
 #[derive(Debug, Default)]
@@ -158,7 +153,12 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         (row.texts[Name], row.texts[Age], row.texts[Bed]) = (name(from)?, age(from, now), plain(from, "bed"));
         row.texts[Sex] = sex(from).into();
         row.left_by = left_by(from, now)?;
-        ["born", "left", "status"].into_iter().chain(sex(from).is_empty().then_some("sex")).for_each(&mut keep_as_note);
+        row.is_withheld = is_withheld(from);
+        let unread_sex = sex(from).is_empty().then_some("sex");
+        ["born", "left", "status", "do not disclose", "consent"]
+            .into_iter()
+            .chain(unread_sex)
+            .for_each(&mut keep_as_note);
     }
     match &row.version {
         // Another system's sheet may have columns of its own with these headings.
@@ -181,6 +181,7 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
     row.digests = row.texts.digests();
     if kind == Kind::Roster
         && text("age").is_empty()
+        && row.texts[Age] != "?"
         && let Some(born) = from.date("born")
     {
         // The row says the same after the guest's birthday.
@@ -200,8 +201,9 @@ pub fn name(row: floodline_sheets::Row) -> Result<String, String> {
         }
         _ => [None, Some(row.text("name")), part("middle name"), part("family name")],
     };
-    let name = one_line(&parts.into_iter().flatten().collect::<Vec<_>>().join(" "));
-    if name.contains(char::is_alphanumeric) && !NOBODY.contains(&&*comparable(&name)) {
+    let name =
+        one_line(&parts.into_iter().flatten().chain([row.text("second family name")]).collect::<Vec<_>>().join(" "));
+    if name.contains(char::is_alphanumeric) && !is_among(NOBODY, &comparable(&name)) {
         Ok(name)
     } else {
         Err(wording::flaw(Flaw::Lacks("name")))
@@ -227,7 +229,9 @@ pub fn age(row: floodline_sheets::Row, now: i64) -> String {
         (number, _) if !number.is_empty() && !plain("age unit").is_empty() => format!("{number} {}", plain("age unit")),
         (years, months) if years.is_empty() && !months.is_empty() => months,
         (years, _) if years.is_empty() => {
-            let born = row.date("born").map_or_else(|| plain("born"), |born| born.day.to_string());
+            // A birthday with no year gives no age.
+            let has_year = plain("born").matches(char::is_numeric).count() > 2;
+            let born = row.date("born").filter(|_| has_year).map_or_else(|| plain("born"), |born| born.day.to_string());
             age::Age::born(&born, now).to_text()
         }
         (years, _) => years,
@@ -243,13 +247,33 @@ pub fn sex(row: floodline_sheets::Row) -> &'static str {
     }
 }
 
+fn is_among(list: &str, text: &str) -> bool {
+    list.split('|').any(|listed| listed == text)
+}
+
+/// Whatever is not plainly permission counts as a refusal, since a mark can be lifted and a disclosure cannot.
+pub fn is_withheld(row: floodline_sheets::Row) -> bool {
+    let says_other_than = |column, list| {
+        let cell = comparable(row.text(column));
+        !is_among(list, &cell) && !is_among(NOTHING, &cell)
+    };
+    says_other_than("do not disclose", NO) || says_other_than("consent", YES)
+}
+
 /// A date in the future is only a plan.
 fn left_by(row: floodline_sheets::Row, now: i64) -> Result<Option<i64>, String> {
     let [left, status] = ["left", "status"].map(|column| comparable(row.text(column)));
+    let is_gone = |cell: &str| {
+        GONE.split('|').any(|gone| format!("{} ", cell.replace(['-', '_'], " ")).starts_with(&format!("{gone} ")))
+    };
+    let is_present = |cell: &str| is_among(NOTHING, cell) || is_among(PRESENT, &cell.replace(['-', '_'], " "));
     match row.date("left") {
         Some(date) if date.first <= now => Ok(Some(date.last)),
-        _ if HAS_LEFT.contains(&&*left) || left == "1" || HAS_LEFT[4..].contains(&&*status) => Ok(Some(i64::MIN)),
-        None if !HAS_NOT_LEFT.contains(&&*left) => Err(say!("exchange.unclear_check_out", cell = row.text("left"))),
+        _ if is_among(YES, &left) || is_gone(&left) || is_gone(&status) => Ok(Some(i64::MIN)),
+        None if !is_among(NO, &left) && !is_present(&left) => {
+            Err(say!("exchange.unclear_check_out", cell = row.text("left")))
+        }
+        _ if !is_present(&status) => Err(say!("exchange.unclear_presence", cell = row.text("status"))),
         _ => Ok(None),
     }
 }

@@ -3,10 +3,11 @@
 use floodline_api::{Edit, RecordView, UpdateId, ValueView};
 use serde_json::{Value, json};
 
-use super::plan::{Fields, Roster, Write};
+use super::plan::{Decision, Fields, Roster, Write};
 use super::stored::Stored;
 use super::*;
 use crate::entry::instant;
+use crate::exchange::Fate;
 
 /// One device's records. An edit replaces the values that it has `seen`, and stands beside any others.
 struct Desk {
@@ -248,7 +249,8 @@ fn undated_stocktakes_undo_nothing_and_a_person_can_make_any_of_them_stand() {
 #[test]
 fn a_stocktake_finds_its_stock_with_no_unit_and_counts_it_once() {
     let mut desk = water(500);
-    assert_eq!(desk.replace("place,item,quantity\nGym,Water,420\ngym,water,5\nGym,Oil,1\nGym,Oil,2\n"), "cxax");
+    assert_eq!(desk.replace("place,item,quantity\nGym,Water,420\ngym,water,5\nGym,Oil,1\nGym,Oil,2\n"), "xxxx");
+    assert_eq!(desk.replace("place,item,quantity\nGym,Water,420\nGym,Oil,1\n"), "ca");
     assert_eq!(desk.import("place,item,quantity,unit\nGym,Water,8,crates\n"), "a");
     assert_eq!(desk.counts(), "1 420 8");
 
@@ -412,7 +414,8 @@ fn another_fleets_exports_keep_their_order_and_its_camps_apart() {
 fn ids_keep_namesakes_apart_and_follow_their_own_guest() {
     let mut desk = Desk::new(Kind::Roster);
     let list = |rows: &str| format!("id,place,name,bed\n{rows}");
-    assert_eq!(desk.import(&list("003,Gym,Maria Garcia,3\n004,Gym,Helen Brant,4\n004,Gym,Helen Brant,6\n")), "aax");
+    assert_eq!(desk.import(&list("003,Gym,Maria Garcia,3\n004,Gym,Helen Brant,4\n004,Gym,Helen Brant,6\n")), "axx");
+    assert_eq!(desk.import(&list("004,Gym,Helen Brant,4\n")), "a");
     assert_eq!(desk.import(&list("9,Gym,Maria Garcia,40\n")), "a");
     assert_eq!(desk.replace(&list("3,Gym,Maria Garcia,5\n4,Gym,Helen Brandt,4\n")), "cc");
     // Another list, which is numbered from the start again.
@@ -510,6 +513,7 @@ fn names_and_ages_are_put_together_from_the_columns_that_a_sheet_has() {
         ),
         ("Guest name,Age,Age in months", "Thandi Mokoena,0,7", "Thandi Mokoena", "7 months"),
         ("name,age,age_unit", "Thandi Mokoena,22,months", "Thandi Mokoena", "22 months"),
+        ("Nombre,Apellido paterno,Apellido materno,DOB", "Juana,Pérez,Luna,14-Mar", "Juana Pérez Luna", "?"),
         ("name,DOB", "Thandi Mokoena,25/12/2019", "Thandi Mokoena", "7"),
     ] {
         let (mut desk, sheet) = (Desk::new(Kind::Roster), format!("place,{headings}\nGym,{cells}\n"));
@@ -543,6 +547,38 @@ fn an_age_that_may_not_be_in_years_is_asked_about() {
         let (sheet, _) =
             read(format!("place,name,{headings}").as_bytes(), Subject::Rosters, &Answers::default(), 0).unwrap();
         assert!(matches!(&sheet.questions()[0], Question::Column { column, .. } if column == "age"), "{headings}");
+    }
+}
+
+#[test]
+fn a_status_checks_a_guest_in_only_if_it_says_that_they_are_here() {
+    for (status, has_left) in [
+        ("", Some(false)),
+        ("Checked-in", Some(false)),
+        ("Transferred to hospital", Some(true)),
+        ("Deceased", Some(true)),
+        ("Missing", None),
+        ("Expected", None),
+    ] {
+        let file = format!("place,name,status\nGym,Ana Ruiz,{status}");
+        let (sheet, _) = read(file.as_bytes(), Subject::Rosters, &Answers::default(), 0).unwrap();
+        assert_eq!(
+            rows::read(&sheet, Kind::Roster, "ours", 0).good.first().map(|row| row.left_by.is_some()),
+            has_left,
+            "{status}"
+        );
+    }
+}
+
+#[test]
+fn a_column_that_could_be_money_or_a_place_is_asked_about() {
+    for (subject, headings, asked) in [
+        (Subject::Supplies, "Site,Item,Pieces,Unit price,Amount", "quantity"),
+        (Subject::People, "Name,Status,Date of report", "seen"),
+        (Subject::People, "Name,Status,Last seen", "seen"),
+    ] {
+        let (sheet, _) = read(headings.as_bytes(), subject, &Answers::default(), 0).unwrap();
+        assert!(matches!(sheet.questions(), [Question::Column { column, .. }] if column == asked), "{headings}");
     }
 }
 
