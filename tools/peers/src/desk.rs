@@ -68,7 +68,7 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         kind: create.kind,
         about: None,
         version: VersionView { updates: 1, digest: 0 },
-        age: Age { seconds: 0, clock_suspect: false },
+        age: Age { seconds: 0, at: 0, clock_suspect: false },
         news_age_s: None,
         news_from: None,
         copy_of: None,

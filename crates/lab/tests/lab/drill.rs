@@ -20,7 +20,7 @@ impl Drop for Running {
 }
 
 fn lab(folder: &Path, arguments: &str) -> Command {
-    let mut lab = Command::new(env!("CARGO_BIN_EXE_floodline-lab"));
+    let mut lab = crate::lab_command();
     lab.current_dir(folder).args(arguments.split(' '));
     lab
 }

@@ -10,7 +10,7 @@ use floodline_lab::scenario::{Fault, FaultKind, Move, Recipe};
 use floodline_lab::{Scenario, Time, find_program};
 
 fn lab(verb: &str, folder: &Path) -> Command {
-    let mut lab = Command::new(env!("CARGO_BIN_EXE_floodline-lab"));
+    let mut lab = crate::lab_command();
     lab.current_dir(folder).arg(verb).stdout(Stdio::piped()).stderr(Stdio::piped());
     if verb == "run" {
         lab.arg("--floodline").arg(find_program().unwrap());

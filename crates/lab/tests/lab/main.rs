@@ -25,3 +25,11 @@ mod valleys;
 /// As in the lab itself. The simulator spends much of its time allocating.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// `floodline-lab`, with `floodline` built beside it. Without `CARGO`, it does not build that again with other features.
+fn lab_command() -> std::process::Command {
+    floodline_lab::find_program().unwrap();
+    let mut lab = std::process::Command::new(env!("CARGO_BIN_EXE_floodline-lab"));
+    lab.env_remove("CARGO");
+    lab
+}

@@ -17,7 +17,7 @@ fn brook() -> Recipe {
 
 fn lab(verb: &str, scenario: &Scenario, folder: &Path) -> Command {
     scenario.write(&folder.join("scenario")).unwrap();
-    let mut lab = Command::new(env!("CARGO_BIN_EXE_floodline-lab"));
+    let mut lab = crate::lab_command();
     lab.arg(verb).arg(folder.join("scenario")).arg("--out").arg(folder);
     if verb == "run" {
         lab.arg("--floodline").arg(find_program().unwrap()).arg("--scratch").arg(folder.join("scratch"));
@@ -43,7 +43,7 @@ fn assert_everything_arrived(summary: &Summary, result: &Path) {
     let finds = summary.find.values().chain([&summary.find_without_laptop]).map(|timing| &timing.measured);
     assert!(finds.chain([&summary.open, &summary.custodied, &summary.lasting]).all(|it| it.never == 0), "{summary}");
     assert!(summary.disk[&Role::Handheld].peak_bytes <= 64_000_000, "{summary}");
-    succeed(Command::new(env!("CARGO_BIN_EXE_floodline-lab")).arg("check").arg(result));
+    succeed(crate::lab_command().arg("check").arg(result));
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn a_seed_replays_a_run_on_any_number_of_threads() {
 fn a_report_shows_results_side_by_side_and_against_load() {
     let runs = [500, 2000].map(|writes| play("sim", &Recipe { writes, ..brook() }.scenario("brook"), &[]));
     let out = runs[0].1.path();
-    let mut report = Command::new(env!("CARGO_BIN_EXE_floodline-lab"));
+    let mut report = crate::lab_command();
     report.current_dir(out).args(["report", "--svg", "plots"]).args(runs.iter().map(|(_, folder)| folder.path()));
     succeed(&mut report);
     let page = fs::read_to_string(out.join("report.html")).unwrap();
