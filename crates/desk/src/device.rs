@@ -144,10 +144,17 @@ impl Device {
 
     /// Every hit that could be of the person with this name, even if they have checked out.
     pub async fn matches(&self, name: &str) -> Outcome<Found> {
+        let (sought, mut found) = (Name::new(name), self.agreeing(name).await?);
+        found.hits.retain(|hit| is_worth_offering(&sought, sought.compare(&Name::new(&hit.name))));
+        Ok(found)
+    }
+
+    /// As `matches`, with those who were logged under only one part of the name.
+    pub async fn agreeing(&self, name: &str) -> Outcome<Found> {
         self.matches_down_to(name, if Name::new(name).is_one_word() { THRESHOLD } else { LOOK_DOWN_TO }).await
     }
 
-    /// As `matches`, but it stops after a page that ends in different names. It is for searching for thousands of people
+    /// As `agreeing`, but it stops after a page that ends in different names. It is for searching for thousands of people
     /// at once, and it may miss a name in a very different form among many near misses.
     pub async fn best_matches(&self, name: &str) -> Outcome<Found> {
         self.matches_down_to(name, LIKELY).await
@@ -156,7 +163,7 @@ impl Device {
     async fn matches_down_to(&self, name: &str, floor: f32) -> Outcome<Found> {
         let sought = Name::new(name);
         let mut found = self.search_pages(name, floor, true).await?;
-        found.hits.retain(|hit| is_worth_offering(&sought, sought.compare(&Name::new(&hit.name))));
+        found.hits.retain(|hit| sought.compare(&Name::new(&hit.name)) > Agreement::Different);
         Ok(found)
     }
 
@@ -272,7 +279,7 @@ fn overlapping(next: u32) -> u32 {
 }
 
 /// Somebody who is known by a single word could be anybody who has it.
-fn is_worth_offering(sought: &Name, agreement: Agreement) -> bool {
+pub fn is_worth_offering(sought: &Name, agreement: Agreement) -> bool {
     agreement >= Agreement::Possible || (agreement == Agreement::OnePart && sought.is_one_word())
 }
 

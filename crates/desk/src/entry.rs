@@ -339,6 +339,11 @@ impl Entry {
             self.ages = Age::born(&born.map(text).unwrap_or_default(), now);
             is_from_a_birth_date = born.is_some();
         }
+        // An adult's age beside a child's date of birth must not put a child on the kiosk.
+        let born = Age::born(&view.value(BORN).map(text).unwrap_or_default(), now);
+        if born.lowest().is_some() && born.suggests_a_child() && !self.ages.suggests_a_child() {
+            self.ages = Age::Unclear;
+        }
         self.sex = undisputed(texts("sex").map(sex));
         self.revoked |= view.revoked;
         self.disputed |= ["name", "status", "age", "sex"].iter().any(|field| is_disputed(view, field));

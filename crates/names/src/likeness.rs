@@ -73,7 +73,8 @@ impl Sought {
             Agreement::Different if score > SQUEEZED_FROM => {
                 SQUEEZED_FROM + (score - SQUEEZED_FROM) * (LIKELY - SQUEEZED_FROM) / (1.0 - SQUEEZED_FROM)
             }
-            Agreement::Different | Agreement::OnePart => score,
+            Agreement::Different => score,
+            Agreement::OnePart => score.max(SQUEEZED_FROM),
             _ => LIKELY + score * (1.0 - LIKELY),
         };
         Likeness { score, rank }

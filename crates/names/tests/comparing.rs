@@ -80,6 +80,7 @@ fn initials_and_near_names_are_only_possible() {
             "K. Walsh|Katherine Walsh",
             "Anil Kumar Sharma|AK Sharma",
             "Jamal Khan|Kamal Khan",
+            "Daniel Pruitt|Daniela Pruitt",
             "Amina Yusuf|Amira Yusuf",
             "Ana Maria Ruiz|Ana Ruiz Lopez",
             "Liz Carter|Beth Carter",

@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Reading, RecordView, Scope};
 use floodline_fleet::Role;
+use floodline_names::Name;
 
 use super::schedule::{Interests, Urgency};
 use super::{Match, Search, Sending, Sought, Watch};
-use crate::device::Device;
+use crate::device::{Device, is_worth_offering};
 use crate::entry::{Entry, EntryId, Source, Verdict};
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER, without_hidden_notes};
 use crate::problem::Outcome;
+
+/// One part of a name says little, so an entry with no more is offered only if its age is known to be this close.
+const YEARS_OUT_FOR_ONE_PART: u32 = 5;
 
 /// Whether this is a shelter, and a device of its camp made the record.
 pub fn is_of_this_camp(device: &Device, view: &RecordView) -> bool {
@@ -178,12 +182,25 @@ impl Search<'_> {
         };
         let (mut fitting, mut other_reports, mut leads) = (Vec::new(), Vec::new(), Vec::new());
         for name in names {
-            let found =
-                if urgency == Urgency::Imported { device.best_matches(name).await } else { device.matches(name).await };
+            let found = if urgency == Urgency::Imported {
+                device.best_matches(name).await
+            } else {
+                device.agreeing(name).await
+            };
+            let sought = Name::new(name);
             for hit in found?.hits {
                 let id = EntryId::of_field(hit.record, &hit.field);
                 findings.looked_at.insert(id.clone());
-                match Entry::of_hit(&hit, now).filter(|it| !it.expired && could_be(it) && !is_linked(it)) {
+                let entry = Entry::of_hit(&hit, now);
+                let is_of_their_age = |it: &Entry| {
+                    it.age.is_some() && ages.lowest().is_some() && it.ages.is_within(YEARS_OUT_FOR_ONE_PART, ages)
+                };
+                if !is_worth_offering(&sought, sought.compare(&Name::new(&hit.name)))
+                    && !entry.as_ref().is_some_and(is_of_their_age)
+                {
+                    continue;
+                }
+                match entry.filter(|it| !it.expired && could_be(it) && !is_linked(it)) {
                     Some(entry) if is_news(&entry) => fitting.push(entry),
                     Some(entry) => other_reports.push(entry),
                     // Of a lead only the name is known, and the name fits.

@@ -73,3 +73,16 @@ fn an_export_counts_those_that_it_withholds_and_the_file_does_not() {
         assert!(!file.contains("disclose") && !file.contains("Fatima"), "{file}");
     }
 }
+
+#[test]
+fn a_sighting_under_one_part_of_the_name_is_offered_if_its_age_is_close() {
+    let laptop = Laptop::start();
+    laptop.report(&[("name", "Beatrice Wanjiru"), ("age", "41")]);
+    for age in [json!(30), json!("")] {
+        laptop
+            .create(Kind::Sighting, json!({ "name": "Beatrice", "age": age, "status": "alive", "place": "The ford" }));
+    }
+    log_sighting(&laptop, "Mrs Wanjiru", "Stadium");
+    until("she is offered", || laptop.page("/waiting").text().contains("Stadium"));
+    assert!(!laptop.page("/waiting").text().contains("The ford"));
+}

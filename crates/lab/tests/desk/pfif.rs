@@ -737,3 +737,12 @@ fn a_later_export_counts_after_a_fast_clock_is_put_right_though_the_store_rememb
         }
     }
 }
+
+#[test]
+fn a_childs_date_of_birth_outweighs_an_adults_age() {
+    let laptop = Laptop::start();
+    let year = (1960 + std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 31_556_952).to_string();
+    let fields = [("full_name", "Ana Ruiz"), ("age", "35"), ("date_of_birth", &year)];
+    load(&laptop, &[person("x/1", 1, &fields), note("x/n", "x/1", 2, "believed_alive", "Refuge")]);
+    assert!(laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
+}
