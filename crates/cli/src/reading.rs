@@ -89,6 +89,8 @@ impl Command {
                     name: name.join(" "),
                     limit: *limit,
                     send_out: *send_out,
+                    // A program that reads the JSON takes each hit for somebody who is there now, as the API's are.
+                    departed: !output.json,
                     ..Search::default()
                 }))?,
                 true,

@@ -49,6 +49,11 @@ fn when(view: &RecordView) -> String {
     }
 }
 
+fn local_time(at: i64) -> String {
+    let (day, time) = Seen { from: at, until: at }.day_and_time();
+    format!("{day} {time}")
+}
+
 fn ago(age: floodline_api::Age) -> String {
     format!("{} ago{}", span(age.seconds), if age.clock_suspect { " (by a clock that is wrong)" } else { "" })
 }
@@ -173,6 +178,10 @@ pub fn found(found: &Found, cautions: &Cautions) -> String {
                 let status = if is_disputed { "on a roster or checked out" } else { "on a roster" };
                 (status.into(), guest.get("age").map(plain).unwrap_or_default())
             }
+            None if view.departed.contains_key(&hit.field) => {
+                let age = view.left_as.get(&hit.field).and_then(|values| values.first()?.get("age"));
+                ("checked out".into(), age.map(plain).unwrap_or_default())
+            }
             None if view.kind == Some(Kind::Roster) => ("on a roster".into(), String::new()),
             None => (brief(view, "status"), brief(view, "age")),
         };
@@ -182,7 +191,7 @@ pub fn found(found: &Found, cautions: &Cautions) -> String {
             status,
             format!("{years} {}", brief(view, "sex")).trim().into(),
             brief(view, "place"),
-            when(view),
+            view.departed.get(&hit.field).map_or_else(|| when(view), |left| format!("left {}", local_time(left.at))),
             record,
         ]
     };

@@ -5,13 +5,18 @@ use any_ascii::any_ascii;
 /// Lower-case ASCII words with one space between them: "Zoë O'Brien-Müller" becomes "zoe obrien muller".
 pub fn fold(text: &str) -> String {
     let word = |word: &str| {
-        let mut letters = if word.is_ascii() { word.to_owned() } else { any_ascii(word) };
+        let mut letters = if word.is_ascii() { word.to_owned() } else { any_ascii(&word.replace(is_vowel_point, "")) };
         letters.retain(|letter| letter.is_ascii_alphanumeric());
         letters.make_ascii_lowercase();
         letters
     };
     let words = text.split(crate::spelling::parts_words).map(word).filter(|word| !word.is_empty());
     words.collect::<Vec<_>>().join(" ")
+}
+
+/// The vowel marks of Hebrew and Arabic. Like accents, one writer gives them and the next does not.
+fn is_vowel_point(letter: char) -> bool {
+    matches!(letter, '\u{5b0}'..='\u{5bd}' | '\u{5c1}'..='\u{5c2}' | '\u{64b}'..='\u{65f}' | '\u{670}')
 }
 
 #[cfg(test)]
@@ -22,5 +27,6 @@ mod tests {
     fn accents_case_script_and_punctuation_are_folded_away() {
         let texts = ["Zoë O'Brien-Müller", "Zoe\u{308}  O’BRIEN müller", "Łukasz Straße", "Иван Петров", "?"];
         assert_eq!(texts.map(fold), ["zoe obrien muller", "zoe obrien muller", "lukasz strasse", "ivan petrov", ""]);
+        assert_eq!(["مُحَمَّد", "דָוִד"].map(fold), ["محمد", "דוד"].map(fold));
     }
 }

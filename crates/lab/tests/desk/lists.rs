@@ -89,6 +89,17 @@ fn a_row_gives_every_side_of_a_dispute_and_a_filter_finds_it_by_any() {
 }
 
 #[test]
+fn the_command_line_finds_a_guest_who_has_left_and_says_so() {
+    let laptop = Laptop::start();
+    let guest = json!({ "name": "Ana Ruiz", "age": 34 });
+    let roster = laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": guest }));
+    laptop.edit(roster, json!({ "unset": ["guest/1"] }));
+    let found = laptop.says(&["search", "Ana Ruiz"]);
+    assert!(found.contains("Ana Ruiz  checked out  34  Gym (North)  left 2"), "{found}");
+    assert_eq!(laptop.hits("Ana Ruiz"), 0);
+}
+
+#[test]
 fn every_list_warns_of_a_protected_person_and_a_check_in_can_set_the_mark() {
     let laptop = Laptop::start();
     let roster = format!("/rosters/{}", laptop.create(Kind::Roster, json!({ "place": "Gym" })));
