@@ -10,15 +10,21 @@ Single bugs are in [bugs/](bugs/README.md).
 - [A handheld that has shown what no log has](carrying-on.md)
 - [Changes to the fault tests, reviewed](checker-reviews.md)
 - [Checking the promises](checking-the-promises.md)
+- [Comparing names part by part](comparing-names.md)
+- [What the fixes between `0d8df1a` and `d0c3401` cost](costs-of-the-first-fixes.md)
 - [Custody, and who may let go](custody-and-eviction.md)
 - [The desk](desk.md)
 - [Finding each other, and noticing silence](discovery.md)
 - [What a USB drive is](drives.md)
+- [An edit to a record of which the device has no copy](edits-with-no-copy.md)
+- [Streams that have ended](ended-streams.md)
 - [Enrolling volunteers far from the coordinator](enrolment.md)
 - [Fixing in place](fixing-in-place.md)
 - [In what order summaries flood](flood-order.md)
 - [Forgetting old writers and old receipts](forgetting.md)
+- [Draining a camp that has filled](full-camps.md)
 - [What a handheld holds](hubs-keepers-and-pockets.md)
+- [Imports that do not guess](imports-that-do-not-guess.md)
 - [Folding summaries into the index](index-in-steps.md)
 - [Reading back an edit, with no hub](loans.md)
 - [One scenario on many machines](many-machines.md)
@@ -28,6 +34,8 @@ Single bugs are in [bugs/](bugs/README.md).
 - [A write that is on one disk only](only-copies.md)
 - [Overload](overload.md)
 - [Putting other stores in lockstep](peers.md)
+- [Phones that return together](phones-that-return-together.md)
+- [A place's camp, and the time of a sighting](places-and-times.md)
 - [What we took from earlier systems](prior-work.md)
 - [The promises, again](promises-again.md)
 - [Repairing in little room](repairing-in-little-room.md)
@@ -35,8 +43,13 @@ Single bugs are in [bugs/](bugs/README.md).
 - [A pocket that stands still](rescuing-pockets.md)
 - [Where bodies go, and whether the score earns its place](routing-bodies.md)
 - [The first and last bytes of a pass](short-contacts.md)
+- [Sorting a list as a whole](sorted-lists.md)
+- [Deriving standing searches from the reports](standing-searches.md)
 - [The storage engine](storage-engine.md)
 - [The log: streams of hubs, sealed into slices](streams-and-slices.md)
 - [The lab: one engine, with a clock for each camp](the-lab.md)
 - [Three disks in two minutes](three-disks-in-two-minutes.md)
+- [Copies in transit](transit.md)
+- [What a device waits for after a repair or a wipe](waiting-after-a-repair.md)
 - [Where the processor's time goes](where-the-time-goes.md)
+- [Each writer answers for its own copies](writers-own-their-copies.md)

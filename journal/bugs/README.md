@@ -1,59 +1,22 @@
 # Bugs
 
-Each bug that has been found since commit `0d8df1a` has a file here: how it showed, its cause, its fix and its test. [Earlier bugs](../bugs.md) are in one table.
+Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
 
-## Open: tried, and not wholly fixed
+## Open
 
-- [A sheet that gains a column while it changes a plain note leaves the old note](added-column-strands-a-note.md)
-- [A stocktake that is written again can miss amounts that cancelled before the upgrade](amounts-that-cancelled-before-the-upgrade.md)
-- [A vehicle, or a phone with no room, can be unable to read its own blind edit](blind-edit-exception-is-wider.md)
-- [A blind edit to a wiped device's new record can read as unavailable when it could be partial](blind-edit-to-a-wiped-devices-record.md)
+- [A phone whose own records have outgrown its disk cannot read its edit of another](blind-edit-exception-is-wider.md)
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bounds-on-exact-pasts.md)
-- [A burst on a crowded radio is late to its third disk when devices also fail](burst-on-a-crowded-radio-is-late.md)
-- [A camp's first laptop, or a group of its phones, takes the camp's name with it](camp-is-taken-to-be-with-its-first-laptop.md)
 - [A modified carrier can have a write shown without its past](carrier-strips-a-writes-past.md)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md)
-- [A drone in a small fleet fills for good](drone-fills-for-good.md)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md)
-- [A route that falls behind a camp of full phones gets no more news through it](far-route-falls-behind-full-phones.md)
-- [An export that a fast clock dated before the upgrade holds up later ones](fast-export-from-before-the-upgrade.md)
 - [A repaired device on a full drive cannot catch up with its camp](full-repaired-device-cannot-catch-up.md)
-- [A guest who left with no `left-as` is not known as a child, or found from another camp](guest-who-left-with-no-note.md)
+- [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md)
 - [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md)
-- [A large camp that was cut off for four days left writes unmarked](large-cut-off-camp-stays-unmarked.md)
-- [A vehicle's large burst is late to its third disk through a repeater on a slow radio](megabyte-through-a-repeater-on-a-slow-radio.md)
-- [A retry counts again once its key has been forgotten](old-retry-keys-are-forgotten.md)
-- [A restored shelter's own export doubles its records when another camp brings them back](own-export-doubles-records-that-return.md)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md)
 - [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md)
-- [A repaired device can show a new session an older version once it has stopped waiting](repaired-device-stops-waiting.md)
-- [A phone that is under half full takes no third copy](room-set-aside-takes-no-third-copy.md)
-- [An undated stocktake from before the upgrade replaces later changes, once](sheet-from-before-the-upgrade.md)
-- [A version of a sheet that was skipped undoes a later one](skipped-version-undoes-a-later-one.md)
-- [A small truck brings a wiped shelter its old summaries, but not all of their text](small-truck-brings-a-wiped-shelter-no-old-text.md)
-- [A stale edit that names no version can fill in a field that was cleared since](stale-edit-with-no-version.md)
-- [A stocktake that is imported on a phone can be disputed by an earlier hand-out](stocktake-on-a-phone-is-needlessly-disputed.md)
 - [A modified device that signs two histories splits the shelters for good](two-histories-split-the-shelters.md)
-- [An undated stocktake that goes back to an earlier count is misjudged both ways](undated-stocktakes-are-misjudged.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md)
-- [After heavy damage, a new session's write does not depend on what the device had shown](write-after-a-repair-forgets-what-was-shown.md)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md)
-- [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)
-
-## Open: not yet tried
-
-- [A phone cannot read its edit of a record that is held back](blind-edit-to-a-held-back-record.md)
-- [A small drone that keeps meeting a lagging truck brings its camp no news](drone-that-helps-a-truck-starves-its-camp.md)
-- [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md)
-- [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
-- [A write that has been written again stays saved on its writer](originals-stay-saved.md)
-- [A lone phone's partial record can become unavailable](partial-blind-edit-becomes-unavailable.md)
-- [A repaired phone marks its old stand-ins a second time](repair-repeats-a-late-marker.md)
-- [A person whose expiry another shelter has lifted loses her notes](revived-person-loses-her-notes.md)
-- [A ruling doubles an unmarked stand-in whose writer has not been upgraded](ruling-before-the-writer-is-upgraded.md)
-- [A second repair waits for a write that the first knew to be gone](second-repair-waits-for-a-write-that-is-gone.md)
-- [An old copy of the fleet's key can give one camp a second number](stale-key-gives-one-camp-two-numbers.md)
-- [With fewer than three shelters, a vehicle that is full of summaries carries no more news](vehicle-fills-with-summaries-among-two-shelters.md)
 
 ## Shown not to be bugs
 
@@ -62,10 +25,12 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 ## Fixed
 
 - [A guest's stay was taken for one moment](a-stay-is-taken-for-one-moment.md)
+- [A sheet that gains a column while it changes a plain note leaves the old note](added-column-strands-a-note.md)
 - [A correction that two desks had both made turned the next into a dispute](agreeing-desks-make-a-dispute.md)
 - [A mark that read as an amount was not in force](amount-on-a-lifted-mark.md)
 - [An amount that was added to an age exposed a protected person](amount-on-an-age-exposes.md)
 - [A hand-out was shown nowhere once its count had become text](amount-vanishes-under-a-text-count.md)
+- [A stocktake that is written again can miss amounts that cancelled before the upgrade](amounts-that-cancelled-before-the-upgrade.md)
 - [A thief's annulled rulings made an honest backup refuse to restore](annulled-rulings-block-a-drive.md)
 - [After an interrupted take, any other drive opened the kiosk](another-drive-ends-an-interrupted-take.md)
 - [A sighting did not answer a report whose status had been edited](answer-misses-an-edited-report.md)
@@ -80,10 +45,14 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Bed 012 was stored as 12](bed-loses-its-zero.md)
 - [A blind edit to a new record can read as unavailable when it could be partial](blind-edit-needlessly-unavailable.md)
 - [A lone edit was shown as a version of its record](blind-edit-shown-as-version.md)
+- [A phone cannot read its edit of a record that is held back](blind-edit-to-a-held-back-record.md)
+- [A blind edit to a wiped device's new record can read as unavailable when it could be partial](blind-edit-to-a-wiped-devices-record.md)
 - [A cookie, the history or another site betrayed a name](browser-betrays-a-name.md)
+- [A burst on a crowded radio is late to its third disk when devices also fail](burst-on-a-crowded-radio-is-late.md)
 - [After a flood, a count with many editors stayed stale on a phone](busy-count-stays-stale.md)
 - [A family in a camp with no laptop was never told of a guest whose name was corrected](camp-is-not-told-of-a-corrected-guest.md)
 - [A family in a camp with no laptop was never told of a guest who had left](camp-is-not-told-of-a-departed-guest.md)
+- [A camp's first laptop, or a group of its phones, takes the camp's name with it](camp-is-taken-to-be-with-its-first-laptop.md)
 - [A stolen device could not be revoked until it had been met](cannot-revoke-unmet-device.md)
 - [A power cut after `enrol` lost the device's capacity](capacity-lost-with-the-power.md)
 - [A device whose capacity was below what it held failed every request](capacity-lowered.md)
@@ -146,6 +115,8 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A dispute between dead and alive was shown and exported as dead](disputed-death-is-shown-as-a-death.md)
 - [A link on a drive destroyed the laptop's store](drive-link-overwrites-store.md)
 - [One odd file on a drive used all memory, or all of the drive](drive-odd-files.md)
+- [A drone in a small fleet fills for good](drone-fills-for-good.md)
+- [A small drone that keeps meeting a lagging truck brings its camp no news](drone-that-helps-a-truck-starves-its-camp.md)
 - [Another fleet's earlier roster export undid a later one](earlier-roster-export-undoes-a-later-one.md)
 - [The edit form rewrote a place that had a line break](edit-form-rewrites-an-untouched-place.md)
 - [An edit to the id of an edit was acknowledged and shown nowhere](edit-to-an-updates-id.md)
@@ -169,7 +140,9 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A false marker made replicas differ on one version of a record](false-marker-makes-replicas-differ.md)
 - [A modified program could make replicas differ by replacing a value that it never saw](false-replaces-makes-replicas-differ.md)
 - [A route that falls far behind a camp of phones gets no more news through it](far-route-falls-behind-a-camp-of-phones.md)
+- [A route that falls behind a camp of full phones gets no more news through it](far-route-falls-behind-full-phones.md)
 - [A fast clock made a silent camp's news look fresh](fast-clock-freshens-a-silent-camp.md)
+- [Cause.** Exports were ordered by when they were made, and by the time of the person's last change, which was capped at the exporter's present time. Both fell when the clock was put right. We first concluded that no fix could tell this from a shelter that had gone back to a backup. That overlooked the records, which still have the wrong time.](fast-export-from-before-the-upgrade.md)
 - [A sheet's row for a father replaced his child of the same name and bed](father-replaces-his-child.md)
 - [A fetch was lost if its phone restarted and had another hub](fetch-is-lost-at-a-restart.md)
 - [A drive lacked acknowledged writes](fill-leaves-out-writes.md)
@@ -202,6 +175,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A guessed date made a newer stocktake count as older](guessed-date-drops-a-stocktake.md)
 - [A guest who came and went between two passes left no news](guest-between-two-passes-alerts-nobody.md)
 - [Saving a guest's form erased a bed that it showed](guest-edit-drops-what-the-form-showed.md)
+- [A guest who left with no `left-as` is not known as a child, or found from another camp](guest-who-left-with-no-note.md)
 - [A handheld took protection away by writing a date of birth](handheld-birth-date-lifts-protection.md)
 - [A handheld that got no advice on a stand-in guessed](handheld-guesses-without-advice.md)
 - [Any handheld could lift a mark or hide a report, and the kiosk believed a revoked one](handheld-lifts-a-mark.md)
@@ -226,6 +200,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [The kiosk showed a stranger in place of the person sought](kiosk-hides-one-of-two-people.md)
 - [The kiosk left people out without saying so](kiosk-stops-short-silently.md)
 - [A wiped laptop said "catching up" for good](laptop-catching-up-for-good.md)
+- [A large camp that was cut off for four days left writes unmarked](large-cut-off-camp-stays-unmarked.md)
 - [A large store served no reads while its repair had no room](large-store-waits-for-room-to-repair.md)
 - [A small store's last block was not mended if it was cut off](last-block-cut-off.md)
 - [A write was called lasting at one shelter of three](lasting-at-one-of-three-shelters.md)
@@ -256,8 +231,10 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A valley that had had many runs of hubs stopped marking writes](many-streams-stop-the-marks.md)
 - [A mark on a guest who had left protected nobody, and invented a sighting](mark-on-a-departed-guest-covers-nobody.md)
 - [A standing search never sent for its matches beyond the first ten](matches-beyond-ten-are-never-fetched.md)
+- [A vehicle's large burst is late to its third disk through a repeater on a slow radio](megabyte-through-a-repeater-on-a-slow-radio.md)
 - [Mending the log corrupted a sound database](mending-the-log-spoils-the-database.md)
 - [The list of the missing was wrong in both directions](missing-list-is-wrong.md)
+- [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
 - [Namesakes exposed a protected person](namesakes-expose-the-withheld.md)
 - [A narrowed search denied a sighting](narrowed-search-denies-a-sighting.md)
 - [One deeply nested value stopped a shelter's searches and lists](nested-value-breaks-every-search.md)
@@ -267,6 +244,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A fill relied on unsigned boxes, which a take refuses after a revocation](old-drive-is-not-made-whole.md)
 - [An old copy of the fleet's key gave two shelters the same range of volunteers' numbers](old-key-gives-two-shelters-one-range.md)
 - [After the upgrade, a sheet's old note can stand beside its new one](old-note-stands-beside-the-new.md)
+- [A retry counts again once its key has been forgotten](old-retry-keys-are-forgotten.md)
 - [Old slices for a wiped shelter took the room of a truck's crew](old-slices-take-the-crews-room.md)
 - [A ruling doubled the writes that the first release had already written again](old-stand-ins-are-written-a-third-time.md)
 - [A token from nine restarts ago made a sound phone say "catching up"](old-token-makes-a-phone-catch-up.md)
@@ -284,17 +262,20 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Only JSON true counted as "do not disclose"](only-json-true-is-a-mark.md)
 - [The OpenAPI description was inexact](openapi-is-inexact.md)
 - [Ordinary stocktakes were refused, or made a dispute](ordinary-stocktakes-are-refused.md)
+- [A write that has been written again stays saved on its writer](originals-stay-saved.md)
 - [The desk's overlap of pages could skip all of a hub's hits](overlap-of-pages-skips-the-hubs-hits.md)
 - [A busy camp ended a returning phone's cached copies](own-edit-unavailable.md)
 - ["Unavailable here" did not give the id and age of each own edit](own-edits-have-no-ids-or-ages.md)
 - [An export that came ahead of its records left a twin who was missing for good](own-export-ahead-of-the-truck.md)
 - [A restored shelter's own export doubled other camps' stock and guests](own-export-doubles-other-camps.md)
+- [A restored shelter's own export doubles its records when another camp brings them back](own-export-doubles-records-that-return.md)
 - [An export that came ahead of its records doubled the guests and the stock](own-sheet-ahead-of-the-truck.md)
 - [A shelter that had lost its disk could not load its own export](own-sheet-cannot-restore-a-lost-shelter.md)
 - [A full phone stopped again and again after a repair](own-text-takes-the-room-of-parity.md)
 - [After a lost disk, a phone's own text can stay pending though its hub has it](own-text-waits-half-an-hour.md)
 - [A vehicle that stayed beside a shelter could not read a record that it had edited](parked-vehicle-never-gets-a-copy.md)
 - [A parked vehicle's write stayed on too few disks while the camp's hub hung](parked-vehicle-writes-beside-a-hung-hub.md)
+- [A lone phone's partial record can become unavailable](partial-blind-edit-becomes-unavailable.md)
 - [A desk that was left signed in gave away its account](password-changed-without-old.md)
 - [Corrections and verdicts never reached an importer](pfif-corrections-never-cross.md)
 - [An export gave "Alive" in place of notes that had not arrived](pfif-export-makes-up-absent-notes.md)
@@ -338,8 +319,10 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Repairing a large store that was over half full threw most of it away](repair-of-a-large-store.md)
 - [One lost block stopped a shelter whose drive was over half full](repair-on-a-tight-drive.md)
 - [After a repair, any visitor could become staff](repair-opens-the-desk.md)
+- [A repaired phone marks its old stand-ins a second time](repair-repeats-a-late-marker.md)
 - [A device with no room for its repair serves no reads](repair-without-room-serves-no-reads.md)
 - [After a repair that had waited for room, a phone's new writes were held back](repair-without-room-strands-new-writes.md)
+- [A repaired device can show a new session an older version once it has stopped waiting](repaired-device-stops-waiting.md)
 - [A repaired drone dropped a copy that phones had counted on](repaired-drone-drops-what-it-pledged.md)
 - [A repaired keeper showed a new session an older version of another device's record](repaired-keeper-shows-an-older-version.md)
 - [A repaired shelter's kiosk showed people whom it had been hiding](repaired-kiosk-tells-too-much.md)
@@ -361,11 +344,13 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [What came from a drive was not copied on](restore-makes-no-copies.md)
 - [A restore left out texts that had fitted before](restore-refuses-what-fitted.md)
 - [A handheld's expiry that had been put back could pass for a shelter's](restored-expiry-passes-for-a-shelters.md)
+- [A full phone that is alone says "catching up" for days after a restore](restored-full-phone-catches-up-for-days.md)
 - [A restart made a restored shelter forget that it was behind, and nothing else could](restored-shelter-forgets-that-it-is-behind.md)
 - [A restored shelter refused every request](restored-shelter-is-mute.md)
 - [A cut transfer could be finished only from identical compressed bytes](resumed-load-assumes-identical-bytes.md)
 - [A retry was told that a lost write existed](retry-of-a-lost-write.md)
 - [A different write with a used key was answered as a success](reused-key-drops-a-write.md)
+- [Fix.** An import no longer copies the expiry. A note is hidden, when it is read, if the person whom its file put it under has expired. The copies that earlier releases wrote are ignored.](revived-person-loses-her-notes.md)
 - [A stolen shelter could end the fleet for good](revocation-cannot-be-undone.md)
 - [A revocation at a restored laptop was voided by an old annulment](revoke-after-a-restore-is-void.md)
 - [After 32 repeats, a revocation made no new ruling](revoke-after-many-repeats-does-nothing.md)
@@ -379,6 +364,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A revoked laptop kept its members when only phones were in range of each other](revoked-hub-is-heard-only-through-its-members.md)
 - [A full phone showed a laptop's edit that no shelter could ever get](revoked-laptops-edit-stays-on-a-full-phone.md)
 - [Revoking a laptop silenced phones that were never revoked](revoking-a-laptop-silences-other-phones.md)
+- [A phone that is under half full takes no third copy](room-set-aside-takes-no-third-copy.md)
 - [Another fleet's newest roster export was refused after a restore](roster-export-after-a-restore-is-refused.md)
 - [An earlier roster export can undo a later one after a restore or a fast clock](roster-exports-in-the-wrong-order.md)
 - [A count of zero vanished when its amounts were written again](ruled-amounts-after-an-unset-vanish.md)
@@ -388,6 +374,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A stocktake whose earlier amounts came to zero was written again with a wrong count](ruled-stocktake-with-amounts-that-cancel.md)
 - [An unset that was written again swallowed an amount that its writer had not seen](ruled-unset-swallows-an-amount.md)
 - [A record that was written again stayed partial at a device that took it before its upgrade](ruling-before-the-upgrade-stays-partial.md)
+- [A ruling doubles an unmarked stand-in whose writer has not been upgraded](ruling-before-the-writer-is-upgraded.md)
 - [A ruling broke "same person" links](ruling-breaks-links.md)
 - [An expiry that was written again no longer hid its record](ruling-drops-an-expiry.md)
 - [A ruling gave a revoked phone's writes a shelter's authority](ruling-launders-a-revoked-phone.md)
@@ -409,6 +396,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A second damage during an unfinished repair stops it](second-damage-stops-a-repair.md)
 - [With laptops in only one or two camps, a record ended whole at fewer than three of them](second-laptops-never-get-the-text.md)
 - [A fixed link was not used if its laptop was not the hub](second-laptops-peer-is-unused.md)
+- [A second repair waits for a write that the first knew to be gone](second-repair-waits-for-a-write-that-is-gone.md)
 - [A second sheet's blank column of notes erased a note with a heading](second-sheet-erases-a-headed-note.md)
 - [A second sheet's blank column of notes erases a note with no heading](second-sheet-erases-a-plain-note.md)
 - [When one truck left in the middle of a transfer, a second with the same text did not finish it](second-truck-does-not-finish-a-transfer.md)
@@ -423,6 +411,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A row was called already here although its guest had not arrived](sheet-at-a-shelter-that-lacks-its-guest.md)
 - [A sheet cannot clear its own note after another sheet's blank column](sheet-cannot-clear-its-note.md)
 - [A sheet's column replaces a note with its heading that staff added before the upgrade](sheet-erases-a-note-from-before-the-upgrade.md)
+- [An undated stocktake from before the upgrade replaces later changes, once](sheet-from-before-the-upgrade.md)
 - [A sheet did not replace its own notes](sheet-keeps-its-own-replaced-notes.md)
 - [Sheets took a disputed or absent value for a plain one](sheets-hide-disputes-and-pending-values.md)
 - [A sheet erased notes that it never had](sheets-still-erase-added-notes.md)
@@ -435,14 +424,18 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A sighting waited for a lost update if its phone had shown over 256 writers](sighting-waits-after-reading-many-writers.md)
 - [A sighting waited for a lost update that its phone never showed](sighting-waits-for-unrelated-loss.md)
 - [Sightings did not get through, though radio links could carry them](sightings-stop-at-the-edge-of-a-camp.md)
+- [A version of a sheet that was skipped undoes a later one](skipped-version-undoes-a-later-one.md)
 - [A very slow link was reset while a phone's writes were still arriving](slow-link-is-reset-while-it-works.md)
 - [A slow link to a fixed peer was dropped again and again](slow-link-stalls-a-phone.md)
 - [A small device took in more than it could index, and then failed every request](small-device-overfills.md)
 - [A small drone's own write can stay on its one disk](small-drones-write-stays-on-one-disk.md)
+- [A small truck brings a wiped shelter its old summaries, but not all of their text](small-truck-brings-a-wiped-shelter-no-old-text.md)
 - [A truck that had been full brought a fourth shelter nothing](small-truck-starves-a-shelter.md)
 - [A device whose key was gone or unreadable did not start, though its spare was sound](spare-key-is-not-used.md)
 - [A cookie copied from the camp's Wi-Fi gave staff rights](staff-cookie-copied.md)
 - [A stale edit through the API can undo a check-out](stale-edit-undoes-a-check-out.md)
+- [A stale edit that names no version can fill in a field that was cleared since](stale-edit-with-no-version.md)
+- [An old copy of the fleet's key can give one camp a second number](stale-key-gives-one-camp-two-numbers.md)
 - [A verdict from an older page erased a colleague's](stale-verdict-replaces-a-colleagues.md)
 - [Sign-ins that were never finished took unbounded memory](stalled-sign-ins-eat-memory.md)
 - [One vanished browser blocked every import](stalled-upload-blocks-all-imports.md)
@@ -454,6 +447,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A status with a capital letter meant nothing to the desk](status-with-a-capital.md)
 - [A stocktake with an ordinary date erased later hand-outs](stocktake-dates-erase-hand-outs.md)
 - [A stocktake was disputed by a hand-out that came before it](stocktake-is-disputed-by-an-earlier-hand-out.md)
+- [A stocktake that is imported on a phone can be disputed by an earlier hand-out](stocktake-on-a-phone-is-needlessly-disputed.md)
 - [A stocktake on a phone with no copy takes old hand-outs off again](stocktake-with-no-copy.md)
 - [Revoking one laptop lost its volunteers' custodied writes](stolen-laptop-loses-custodied.md)
 - [A new enrolment ran on another fleet's store](store-of-another-fleet.md)
@@ -483,6 +477,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [Two lost blocks of the log cost every later commit](two-lost-blocks-of-the-log.md)
 - [Two shelters that ruled on one new record made two records](two-rulings-double-a-record.md)
 - [In two stories a small device ended with an older copy of a record](two-untraced-older-copies.md)
+- [An undated stocktake that goes back to an earlier count is misjudged both ways](undated-stocktakes-are-misjudged.md)
 - [Undoing a thief's edits gave the thief's own values a shelter's authority](undo-copies-a-forged-stamp.md)
 - [`revoke --undo-since` removed a count of zero that followed an unset](undo-erases-a-count-of-zero.md)
 - [`revoke --undo-since` removed a supply's count altogether](undo-erases-a-count.md)
@@ -507,6 +502,7 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [In one valley with faults, some records never became whole at three shelters](valley-100-faults-leaves-records-partial.md)
 - [Revoking a device repaired nothing that it had overwritten](vandalism-outlives-revocation.md)
 - [A vehicle could not read a record that its crew had edited, though its log had it](vehicle-cannot-read-what-it-edited.md)
+- [With fewer than three shelters, a vehicle that is full of summaries carries no more news](vehicle-fills-with-summaries-among-two-shelters.md)
 - [A vehicle's own held-back write stayed on two disks](vehicles-held-back-write-stays-on-two-disks.md)
 - [What a vehicle's crew wrote stayed on one or two disks in most company](vehicles-writes-miss-three-disks.md)
 - ["Not them" could not be undone, and "reunited" did not always end a search](verdicts-and-reunions-stick.md)
@@ -528,7 +524,9 @@ Each bug that has been found since commit `0d8df1a` has a file here: how it show
 - [A wiped phone's receipt counted for 30 minutes after it had rejoined](wiped-phones-receipt-counts-for-30-minutes.md)
 - [A very small phone that is wiped, and leaves its camp at once, goes on catching up](wiped-small-phone-walks-off.md)
 - [A truck that had lost its disk was not given a report's text again](wiped-truck-is-not-given-a-text-again.md)
+- [After heavy damage, a new session's write does not depend on what the device had shown](write-after-a-repair-forgets-what-was-shown.md)
 - [A phone lost its copy of its own text when the write reached the hub by a vehicle](write-overtakes-its-watch.md)
 - [A write could travel without its writer's certificate](write-travels-without-its-certificate.md)
+- [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)
 - [Writing a stranded write again swallowed hand-outs, and made old news the latest](written-again-changes-its-meaning.md)
 - [An amount that was written again counted twice when the original turned up](written-again-counts-twice.md)

@@ -8,7 +8,7 @@ bytes, in a straight line, and a keeper's from 4 KB to 36 KB. It was found by an
 **Cause.** Each start of a hub is a new stream, so that a disk which has been put back can never reuse a place. No stream is ever
 retired.
 
-**Fix.** None. We tried having a hub save the head of its stream with each entry, and go on from there after a restart. That failed in two ways:
+**Fix.** A contact [no longer pays for ended streams](../ended-streams.md). The rows on disk still grow. We tried having a hub save the head of its stream with each entry, and go on from there after a restart. That failed in two ways:
 
 - It lost data. A laptop that was put back by an hour, with nobody in range, gave a new sighting a place that it had used before. It took the old receipts for that place as the sighting's, and called it lasting.
   No other shelter ever got it. A disk cannot tell by itself that it has been put back, so a hub could go on only after hearing from every device that may have its stream.
