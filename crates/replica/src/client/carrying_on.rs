@@ -11,6 +11,7 @@ use floodline_record::{About, Body, Field, Origin, Original, Record, RecordId, S
 use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
+use super::values;
 use crate::Replica;
 use crate::link::message::Answer;
 use crate::link::message::Refresh;
@@ -242,11 +243,11 @@ impl Replica {
                 value.by == by && is_sound && (is_missing || (!same.is_empty() && !older.is_empty()))
             });
             field.added = if lost_origin.is_some() { 0 } else { surviving.added };
-            let is_restored = !field.values.is_empty() && self.values(ours, field, bodies).is_some();
+            let is_restored = !field.values.is_empty() && values::values(&self.roll, ours, field, bodies).is_some();
             replaced.extend(older.into_iter().chain(same).filter(|_| is_restored));
             is_restored
         });
-        let mut edit = (!restored.fields.is_empty()).then(|| self.as_edit(&restored, bodies))?;
+        let mut edit = (!restored.fields.is_empty()).then(|| values::as_edit(&self.roll, &restored, bodies))?;
         let at = restored.fields.values().flat_map(|field| &field.values).map(|value| value.at).next()?;
         edit.set.extend(Original { id: ours.original(by), at, amounts: Vec::new(), absorbed: Vec::new() }.markers());
         lost_origin.into_iter().for_each(|origin| add_lost_origin(&mut edit.set, *id, origin));

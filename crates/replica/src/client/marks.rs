@@ -2,10 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Doubt, EntryId, Links, MAX_LINKS_LISTED, MarkedEntry, Marks, is_explicit_false};
+use floodline_api::{Doubt, EntryId, Links, MAX_LINKS_LISTED, MarkedEntry, Marks};
 use floodline_disk::{Disk, Table};
-use floodline_fleet::Role;
-use floodline_record::{DeviceId, Field, Record, RecordId, Slot, UpdateId, Value};
 
 use crate::Replica;
 use crate::freight::BoxId;
@@ -55,45 +53,6 @@ pub(crate) fn review_drive_doubts(disk: &mut dyn Disk, whole: Option<&[BoxId]>) 
 }
 
 impl Replica {
-    /// A stolen shelter has no more say than a handheld.
-    pub(crate) fn is_trusted_shelter(&self, device: DeviceId) -> bool {
-        self.roll.get(device).is_some_and(|claims| claims.role == Role::Shelter) && !self.roll.is_revoked(device)
-    }
-
-    /// A stand-in has no more say than its original, and no more than the device that wrote it again.
-    pub(crate) fn is_by_shelter(&self, record: &Record, by: UpdateId) -> bool {
-        [by, record.original(by)].iter().all(|id| self.is_trusted_shelter(id.writer.device))
-    }
-
-    pub(crate) fn is_by_revoked(&self, record: &Record, by: UpdateId) -> bool {
-        [by, record.original(by)].iter().any(|id| self.roll.is_revoked(id.writer.device))
-    }
-
-    /// The stand-ins for the create of the record `id` that have that create's say: a shelter's, or its own writer's.
-    pub(super) fn created_again(&self, id: RecordId, record: &Record) -> Vec<UpdateId> {
-        let may_rule = |device| device == id.writer.device || self.is_trusted_shelter(device);
-        record.stand_ins_for_create(id).map(|(by, _)| by).filter(|by| may_rule(by.writer.device)).collect()
-    }
-
-    /// Whether a `withheld` field of the record `id` is in force. Only a shelter can lift a mark, and any other value
-    /// counts as one, since it may have replaced one. A create has replaced nothing.
-    pub(super) fn is_in_force(&self, id: RecordId, record: &Record, field: &Field) -> bool {
-        let lifts = |value: &Value| {
-            let says_no = match &value.slot {
-                Slot::Short(json) => is_explicit_false(&json.parse()),
-                Slot::Long { .. } | Slot::Restarted => false,
-                Slot::Removed => true,
-            };
-            // An amount that the value has not absorbed is shown with it, so the mark no longer reads as false.
-            says_no
-                && value.absorbed == field.added
-                && (value.by == id
-                    || self.is_by_shelter(record, value.by)
-                    || self.created_again(id, record).contains(&value.by))
-        };
-        field.values.is_empty() || !field.values.iter().all(lifts)
-    }
-
     /// Answers from this device's own index.
     pub(crate) fn links_in_index(&self, entries: &[EntryId]) -> Links {
         let pairs_of = |entry: &EntryId| {

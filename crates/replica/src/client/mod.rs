@@ -1,5 +1,6 @@
 //! Clients' requests. Most take a question to the hub first, and none waits long for it.
 
+pub(crate) mod authority;
 mod carrying_on;
 mod counts;
 mod gathered;
@@ -19,6 +20,7 @@ mod shown;
 mod sights;
 mod status;
 mod stranded;
+mod values;
 mod view;
 mod write;
 

@@ -7,31 +7,11 @@ use std::collections::BTreeMap;
 use floodline_api::{AwaitedValue, PendingValues};
 use floodline_record::{Body, Field, Record, RecordId, Slot, UpdateId, Value};
 
+use super::values;
 use crate::Replica;
+use crate::undoing::credit_first_writer;
 
 impl Replica {
-    /// For a long value that lacks its body, a twin that has one and is known to have the same text. Any device can write
-    /// a marker, so only an original and a ruling on it are known to.
-    pub(super) fn twin_with_body<'a>(
-        &self,
-        record: &Record,
-        field: &'a Field,
-        value: &Value,
-        bodies: &BTreeMap<UpdateId, Body>,
-    ) -> Option<&'a Value> {
-        if !matches!(value.slot, Slot::Long { .. }) || bodies.contains_key(&value.by) {
-            return None;
-        }
-        let original = record.original(value.by);
-        let is_true_copy = |it: &Value| {
-            let device = it.by.writer.device;
-            matches!(it.slot, Slot::Long { .. })
-                && record.original(it.by) == original
-                && (device == original.writer.device || self.is_trusted_shelter(device))
-        };
-        field.values.iter().find(|twin| is_true_copy(value) && bodies.contains_key(&twin.by) && is_true_copy(twin))
-    }
-
     /// The fields that lack a body. A field that is known to have changed in a later version shows only own values.
     pub(super) fn pending_values(
         &self,
@@ -43,7 +23,7 @@ impl Replica {
         let mut pending = BTreeMap::new();
         for (name, field) in record.fields.iter().filter(|(_, field)| field.values.iter().any(is_missing)) {
             let (mut awaited, mut values): (Vec<_>, Vec<_>) = field.values.iter().cloned().partition(is_missing);
-            awaited.retain(|value| self.twin_with_body(record, field, value, bodies).is_none());
+            awaited.retain(|value| values::twin_with_body(&self.roll, record, field, value, bodies).is_none());
             if awaited.is_empty() {
                 continue;
             }
@@ -51,8 +31,8 @@ impl Replica {
                 values.retain(|value| value.by.writer.device == self.me.device);
             }
             let rest = (!values.is_empty()).then_some(Field { values, added: field.added });
-            let mut here = rest.and_then(|rest| self.values(record, &rest, bodies)).unwrap_or_default();
-            here.iter_mut().for_each(|value| self.credit_first_writer(record, name, value));
+            let mut here = rest.and_then(|rest| values::values(&self.roll, record, &rest, bodies)).unwrap_or_default();
+            here.iter_mut().for_each(|value| credit_first_writer(&self.roll, record, name, value));
             let awaited = awaited.iter().map(|value| self.awaited_value(value)).collect();
             pending.insert(name.to_string(), PendingValues { here, awaited });
         }

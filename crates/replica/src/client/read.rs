@@ -8,6 +8,7 @@ use floodline_api::{
 use floodline_names::{Mention, NameList};
 use floodline_record::{Action, Body, Change, DeviceId, Digest, Record, RecordId, Update, UpdateId, is_note};
 
+use super::values;
 use crate::Replica;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
@@ -136,7 +137,7 @@ impl Replica {
         }
         let record = self.own_part(self.with_own_writes(id, Some(record)))?;
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
-        let edits = self.as_edit(&record, &bodies.collect());
+        let edits = values::as_edit(&self.roll, &record, &bodies.collect());
         if let Some(shown) = self.own_part(self.own_copy(id)) {
             self.recorder().note_version(id, &shown);
         }

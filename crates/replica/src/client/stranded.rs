@@ -10,8 +10,10 @@ use floodline_record::{
     original_in,
 };
 
+use super::authority::is_trusted_shelter;
 use super::retries::Retries;
 use super::rewritten::stand_in_within;
+use super::values;
 use crate::Replica;
 use crate::log::{Handed, Write};
 use crate::member::Outbox;
@@ -50,7 +52,7 @@ impl Replica {
         let own = Retries::earlier(&*self.cx.disk, &retry_key(original)).map(|written| written.update);
         own.or_else(|| self.stand_ins.get(original)).or_else(|| {
             let copy = self.pocket.get(&*self.cx.disk, self.outbox.get(original)?.record)?;
-            stand_in_within(&copy, original, |device| self.is_trusted_shelter(device))
+            stand_in_within(&copy, original, |device| is_trusted_shelter(&self.roll, device))
         })
     }
 
@@ -202,7 +204,8 @@ impl Replica {
         update.changes.iter_mut().for_each(|change| change.absorbed = 0);
         let mut alone = Record::default();
         alone.apply(&update);
-        let mut changes = self.as_edit(&alone, &body.map(|body| (update.id, body)).into_iter().collect());
+        let mut changes =
+            values::as_edit(&self.roll, &alone, &body.map(|body| (update.id, body)).into_iter().collect());
         // If it is a stand-in itself, its markers have counted, but it adds nothing of its own.
         changes.add.retain(|field, _| update.changes.iter().any(|change| *change.field == **field));
         let changes = Edit { seen: Some(update.replaces.clone()), key: Some(retry_key(update.id)), ..changes };

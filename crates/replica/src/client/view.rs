@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{
-    Age, CampNews, Coverage, Edit, EntryId, GUEST, RecordView, Scope, Stamp, ValueView, VersionView, WITHHELD,
+    Age, CampNews, Coverage, EntryId, GUEST, RecordView, Scope, Stamp, ValueView, VersionView, WITHHELD,
 };
-use floodline_record::{Body, Field, Record, RecordId, Slot, Timestamp, UpdateId, Value, is_note};
+use floodline_record::{Body, Field, Record, RecordId, Slot, Timestamp, UpdateId, is_note};
 
+use super::authority::{bears_on_revoked, created_again, is_in_force};
 use super::counts::Counts;
 use super::news::News;
+use super::values;
 use crate::Replica;
 use crate::log::{CLOCK_SLACK_S, is_in_the_future};
+use crate::undoing::credit_first_writer;
 use crate::vector::Stream;
 
 /// The coordinator's computer may have been in the wrong time zone when it founded the fleet.
@@ -59,9 +62,9 @@ impl Replica {
             let is_stale = outdated.is_some_and(|fields| fields.contains(name))
                 && field.values.iter().any(|value| value.slot != Slot::Removed)
                 && !field.values.iter().any(|value| value.by.writer.device == self.me.device);
-            match self.values(record, field, bodies).filter(|_| !is_stale) {
+            match values::values(&self.roll, record, field, bodies).filter(|_| !is_stale) {
                 Some(mut values) => {
-                    values.iter_mut().for_each(|value| self.credit_first_writer(record, name, value));
+                    values.iter_mut().for_each(|value| credit_first_writer(&self.roll, record, name, value));
                     fields.insert(name.to_string(), without_twins(record, values));
                 }
                 None => pending.push(name.to_string()),
@@ -69,7 +72,7 @@ impl Replica {
         }
         let marks = record.fields.iter().filter(|(name, _)| EntryId::with_mark(id, name, WITHHELD).is_some());
         let withheld = marks
-            .filter(|(_, field)| self.is_in_force(id, record, field))
+            .filter(|(_, field)| is_in_force(&self.roll, id, record, field))
             .map(|(name, field)| (name.to_string(), field.values.iter().map(|value| value.by).collect()))
             .collect();
         let gone = record.fields.iter().filter(|(name, field)| name.starts_with(GUEST) && field.is_gone());
@@ -101,100 +104,11 @@ impl Replica {
             withheld,
             departed,
             left_as,
-            created_again: self.created_again(id, record),
+            created_again: created_again(&self.roll, id, record),
             outdated: outdated.is_some(),
-            revoked: self.bears_on_revoked(record),
+            revoked: bears_on_revoked(&self.roll, record),
         }
         .with_camps(|device| self.roll.home_camp(device))
-    }
-
-    /// A record does not say who added each amount, so any of its editors may have, or anybody if it has too many to name.
-    fn bears_on_revoked(&self, record: &Record) -> bool {
-        let values = record.fields.values().flat_map(|field| &field.values).map(|value| value.by);
-        let is_counting = |field: &Field| field.added != field.values.first().map_or(0, |value| value.absorbed);
-        let editors = record.editors.iter().chain(&record.valueless).flatten().copied();
-        let has_amounts = record.fields.values().any(is_counting);
-        (has_amounts && record.last_edits().is_none() && self.roll.verdicts.has_revocations())
-            || values.chain(editors.filter(|_| has_amounts)).any(|by| self.is_by_revoked(record, by))
-    }
-
-    /// What the updates in a record did, as one edit.
-    pub(super) fn as_edit(&self, record: &Record, bodies: &BTreeMap<UpdateId, Body>) -> Edit {
-        let mut edit = Edit::default();
-        for (name, field) in record.fields.iter().filter(|(name, _)| !is_note(name)) {
-            let values = self.values(record, field, bodies).into_iter().flatten();
-            match values
-                .filter(|value| value.by.is_some() || field.values.is_empty())
-                .max_by_key(|value| (value.at, value.by))
-            {
-                Some(latest) if !latest.removed => _ = edit.set.insert(name.to_string(), latest.value),
-                _ if field.values.is_empty() => _ = edit.add.insert(name.to_string(), field.added),
-                _ => edit.unset.push(name.to_string()),
-            }
-        }
-        edit
-    }
-
-    /// Nothing if one of the field's values is still on its way. Twins are listed once each, and may be identical.
-    pub(super) fn values(
-        &self,
-        record: &Record,
-        field: &Field,
-        bodies: &BTreeMap<UpdateId, Body>,
-    ) -> Option<Vec<ValueView>> {
-        // Without the create, a count lacks its start.
-        if record.origin.is_none() && field.values.is_empty() {
-            return None;
-        }
-        let at = record.latest.0.0;
-        let amounts = |sum: i64| ValueView {
-            value: sum.into(),
-            counted: None,
-            stands_for: None,
-            removed: false,
-            by: None,
-            device: None,
-            camp: None,
-            at,
-            revoked: false,
-            by_shelter: false,
-        };
-        if field.values.is_empty() {
-            return Some(vec![amounts(field.added)]);
-        }
-        let view = |value: &Value| {
-            let shown = match (field.count(value), &value.slot) {
-                (Some(count), _) => Some(count.into()),
-                (_, Slot::Short(json)) => Some(json.parse()),
-                (_, Slot::Long { index, .. }) => {
-                    Some(bodies.get(&value.by)?.0.get(usize::from(*index)).map(|json| json.parse()).unwrap_or_default())
-                }
-                (_, Slot::Removed | Slot::Restarted) => None,
-            };
-            let device = value.by.writer.device;
-            let counted = match &value.slot {
-                Slot::Short(json) if field.added != value.absorbed => json.as_integer(),
-                Slot::Removed | Slot::Restarted if field.added != value.absorbed => Some(0),
-                _ => None,
-            };
-            Some(ValueView {
-                counted,
-                stands_for: Some(record.original(value.by)).filter(|original| {
-                    *original != value.by && (original.writer.device == device || self.is_trusted_shelter(device))
-                }),
-                removed: shown.is_none(),
-                value: shown.unwrap_or_default(),
-                by: Some(value.by),
-                device: Some(self.roll.name(device)),
-                camp: None,
-                at: value.at.0,
-                revoked: self.is_by_revoked(record, value.by),
-                by_shelter: self.is_by_shelter(record, value.by),
-            })
-        };
-        // A twin takes the position of the value that it is shown for, so the order does not depend on which bodies are here.
-        let shown = field.values.iter().map(|value| self.twin_with_body(record, field, value, bodies).unwrap_or(value));
-        shown.map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()
     }
 
     /// Whether a write is stamped in the future, or before the fleet was founded.
@@ -256,9 +170,9 @@ mod tests {
             let draft = Draft { add: [("quantity".into(), -1)].into(), ..Draft::default() };
             record.apply(&draft.into_update(id, Timestamp(0), Target::Edit(rice), &record).unwrap().0);
         }
-        assert!(!bed.devices[0].bears_on_revoked(&record));
+        assert!(!bears_on_revoked(&bed.devices[0].roll, &record));
         bed.ask(0, Request::Revoke(thief));
-        assert!(bed.devices[0].bears_on_revoked(&record), "a revoked editor cannot be flagged");
+        assert!(bears_on_revoked(&bed.devices[0].roll, &record), "a revoked editor cannot be flagged");
     }
 
     #[test]

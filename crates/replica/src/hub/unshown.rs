@@ -12,6 +12,7 @@ use floodline_record::{DeviceId, Update, UpdateId};
 
 use super::waiting::Wait;
 use crate::Replica;
+use crate::client::authority::is_trusted_shelter;
 use crate::log::Handed;
 use crate::rows::Rows;
 
@@ -48,7 +49,7 @@ impl Replica {
         for update in updates {
             let device = update.id.writer.device;
             for original in update.stands_for() {
-                if device == original.writer.device || self.is_trusted_shelter(device) {
+                if device == original.writer.device || is_trusted_shelter(&self.roll, device) {
                     self.stand_ins.note(&mut *self.cx.disk, original, update.stand_in_for(original));
                 }
             }

@@ -19,8 +19,10 @@ use serde_json::Value as JsonValue;
 use self::details::Details;
 use self::lineage::Lineage;
 use crate::Replica;
+use crate::client::authority::{is_by_revoked, is_by_shelter};
 use crate::link::message::Answer;
 use crate::log::Position;
+use crate::roll::Roll;
 
 /// The items of the log, or the records, that one step deals with.
 const STEP: usize = 32;
@@ -76,6 +78,24 @@ impl Undoing {
     pub fn new(device: DeviceId, since: Timestamp) -> Self {
         let (suspect, histories, collected, undone) = Default::default();
         Self { device, since, passes: [Some(0); 2], suspect, histories, collected, undone }
+    }
+}
+
+/// Gives a value that has been put back the standing of its first writer, in place of the shelter's.
+pub(crate) fn credit_first_writer(roll: &Roll, record: &Record, field: &str, value: &mut ValueView) {
+    let Some(stamps) = record.fields.get(&*format!("{RESTORED}{field}")).filter(|_| value.by_shelter) else {
+        return;
+    };
+    let first = stamps.values.iter().find(|it| Some(it.by) == value.by).and_then(|stamp| match &stamp.slot {
+        Slot::Short(stamp) => Stamp::deserialize(stamp.parse()).ok(),
+        _ => None,
+    });
+    if let Some(Stamp { by, .. }) = first {
+        value.by_shelter = is_by_shelter(roll, record, by);
+        value.revoked = is_by_revoked(roll, record, by);
+    } else if ["age", "sex", "expires"].contains(&field) || field.starts_with(GUEST) || field.contains(SAME) {
+        // A shelter's word in these can take protection away or hide a record, and a handheld may have overwritten the stamp.
+        value.by_shelter = stamps.values.iter().all(|stamp| is_by_shelter(roll, record, stamp.by));
     }
 }
 
@@ -135,11 +155,12 @@ impl Replica {
             }
         }
         let put_back = self.putting_back(&record, history, &suspect);
-        let is_thiefs = |by| put_back.contains(&by) || (suspect.contains(&by) && self.is_by_revoked(&record, by));
+        let is_thiefs =
+            |by| put_back.contains(&by) || (suspect.contains(&by) && is_by_revoked(&self.roll, &record, by));
         let amounts = history.iter().filter(|update| is_thiefs(update.id)).flat_map(amounts_in);
         undone.counts.extend(BTreeSet::from_iter(amounts.map(|(field, _)| (id, field))));
 
-        let copied = self.copied_details(history, |by| suspect.contains(&by) && self.is_by_revoked(&record, by));
+        let copied = self.copied_details(history, |by| suspect.contains(&by) && is_by_revoked(&self.roll, &record, by));
         for (name, lineage) in &lineages {
             // A mark may have been set in good faith, and only a person should lift it. A revoked device cannot have
             // lifted one, whereas anything that a shelter wrote in its place could.
@@ -153,7 +174,8 @@ impl Replica {
                 let is_unreadable = || value.slot != Slot::Removed && self.json_of(field, value).is_none();
                 is_thiefs(lineage.first_writer(value.by)) || (suspect.contains(&value.by) && is_unreadable())
             };
-            let mut earlier = lineage.to_bring_back(&field.values, is_void, |by| !self.is_by_revoked(&record, by));
+            let mut earlier =
+                lineage.to_bring_back(&field.values, is_void, |by| !is_by_revoked(&self.roll, &record, by));
             let mut originals = BTreeSet::new();
             earlier.retain(|value| originals.insert(record.original(lineage.first_writer(value.by))));
             // A count that comes back leaves out the thief's amounts since.
@@ -198,7 +220,7 @@ impl Replica {
     fn stamp_in(&self, record: &Record, update: &Update, field: &str) -> Option<Stamp> {
         let change = update.changes.iter().find(|change| change.field.strip_prefix(RESTORED) == Some(field))?;
         let Action::Set(stamp) = &change.action else { return None };
-        Stamp::deserialize(stamp.parse()).ok().filter(|_| self.is_by_shelter(record, update.id))
+        Stamp::deserialize(stamp.parse()).ok().filter(|_| is_by_shelter(&self.roll, record, update.id))
     }
 
     fn plan_field(&self, plan: FieldPlan, mut wanted: Vec<Value>, undone: &mut Undone) {
@@ -259,7 +281,7 @@ impl Replica {
         }
         if name.len() <= MAX_DATED_FIELD_BYTES {
             edit.set.insert(format!("{RESTORED}{name}"), self.first_writing(plan, value));
-        } else if value.slot != Slot::Removed && !self.is_by_shelter(record, value.by) {
+        } else if value.slot != Slot::Removed && !is_by_shelter(&self.roll, record, value.by) {
             return None;
         }
         Some(edit)
@@ -277,7 +299,9 @@ impl Replica {
         let mut edit = Edit { seen: Some(Vec::new()), ..Edit::default() };
         // A name travels in the summary, so it is not lost with the rest of a long value.
         let named = plan.void.iter().find_map(|&value| match &value.slot {
-            Slot::Long { name: Some(json), .. } if !self.is_by_revoked(record, value.by) => Some((value, json.parse())),
+            Slot::Long { name: Some(json), .. } if !is_by_revoked(&self.roll, record, value.by) => {
+                Some((value, json.parse()))
+            }
             _ => None,
         });
         if let Some((value, person)) = named {
@@ -288,7 +312,7 @@ impl Replica {
         } else {
             edit.unset.push(name.into());
             // Honest amounts count though nothing was there to add them to.
-            let honest = plan.history.iter().filter(|update| !self.is_by_revoked(record, update.id));
+            let honest = plan.history.iter().filter(|update| !is_by_revoked(&self.roll, record, update.id));
             let amounts = honest.filter(|update| update.original() == update.id).flat_map(amounts_in);
             let sum = amounts.filter(|(field, _)| field == name).fold(0, |sum, (_, amount)| amount.wrapping_add(sum));
             add_to_count(&mut edit, name, sum);
@@ -372,12 +396,12 @@ impl Replica {
 
     /// The updates that put a suspect value back when another stolen device's edits were undone, and those edits.
     fn putting_back(&self, record: &Record, history: &[Update], suspect: &BTreeSet<UpdateId>) -> BTreeSet<UpdateId> {
-        let is_revoked = |id: UpdateId| self.is_by_revoked(record, id);
+        let is_revoked = |id: UpdateId| is_by_revoked(&self.roll, record, id);
         // The revoked devices' updates so far, and those that put their values back.
         let (mut found, mut thieves) = (BTreeSet::new(), Vec::new());
         for update in history {
             let stamps = update.changes.iter().filter_map(|change| match &change.action {
-                Action::Set(stamp) if self.is_by_shelter(record, update.id) => {
+                Action::Set(stamp) if is_by_shelter(&self.roll, record, update.id) => {
                     Some((change.field.strip_prefix(RESTORED)?, Stamp::deserialize(stamp.parse()).ok()?.by))
                 }
                 _ => None,
@@ -391,24 +415,6 @@ impl Replica {
             thieves.extend((is_revoked(update.id) || !stamps.is_empty()).then_some(update.id));
         }
         found
-    }
-
-    /// Gives a value that has been put back the standing of its first writer, in place of the shelter's.
-    pub(crate) fn credit_first_writer(&self, record: &Record, field: &str, value: &mut ValueView) {
-        let Some(stamps) = record.fields.get(&*format!("{RESTORED}{field}")).filter(|_| value.by_shelter) else {
-            return;
-        };
-        let first = stamps.values.iter().find(|it| Some(it.by) == value.by).and_then(|stamp| match &stamp.slot {
-            Slot::Short(stamp) => Stamp::deserialize(stamp.parse()).ok(),
-            _ => None,
-        });
-        if let Some(Stamp { by, .. }) = first {
-            value.by_shelter = self.is_by_shelter(record, by);
-            value.revoked = self.is_by_revoked(record, by);
-        } else if ["age", "sex", "expires"].contains(&field) || field.starts_with(GUEST) || field.contains(SAME) {
-            // A shelter's word in these can take protection away or hide a record, and a handheld may have overwritten the stamp.
-            value.by_shelter = stamps.values.iter().all(|stamp| self.is_by_shelter(record, stamp.by));
-        }
     }
 
     fn json_of(&self, field: &Field, value: &Value) -> Option<JsonValue> {

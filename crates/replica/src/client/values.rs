@@ -1,0 +1,110 @@
+//! A field's values as a client sees them, given the bodies that are here.
+
+use std::collections::BTreeMap;
+
+use floodline_api::{Edit, ValueView};
+use floodline_record::{Body, Field, Record, Slot, UpdateId, Value, is_note};
+
+use super::authority::{is_by_revoked, is_by_shelter, is_trusted_shelter};
+use crate::roll::Roll;
+
+/// Nothing if one of the field's values is still on its way. Twins are listed once each, and may be identical.
+pub(super) fn values(
+    roll: &Roll,
+    record: &Record,
+    field: &Field,
+    bodies: &BTreeMap<UpdateId, Body>,
+) -> Option<Vec<ValueView>> {
+    // Without the create, a count lacks its start.
+    if record.origin.is_none() && field.values.is_empty() {
+        return None;
+    }
+    let at = record.latest.0.0;
+    let amounts = |sum: i64| ValueView {
+        value: sum.into(),
+        counted: None,
+        stands_for: None,
+        removed: false,
+        by: None,
+        device: None,
+        camp: None,
+        at,
+        revoked: false,
+        by_shelter: false,
+    };
+    if field.values.is_empty() {
+        return Some(vec![amounts(field.added)]);
+    }
+    let view = |value: &Value| {
+        let shown = match (field.count(value), &value.slot) {
+            (Some(count), _) => Some(count.into()),
+            (_, Slot::Short(json)) => Some(json.parse()),
+            (_, Slot::Long { index, .. }) => {
+                Some(bodies.get(&value.by)?.0.get(usize::from(*index)).map(|json| json.parse()).unwrap_or_default())
+            }
+            (_, Slot::Removed | Slot::Restarted) => None,
+        };
+        let device = value.by.writer.device;
+        let counted = match &value.slot {
+            Slot::Short(json) if field.added != value.absorbed => json.as_integer(),
+            Slot::Removed | Slot::Restarted if field.added != value.absorbed => Some(0),
+            _ => None,
+        };
+        Some(ValueView {
+            counted,
+            stands_for: Some(record.original(value.by)).filter(|original| {
+                *original != value.by && (original.writer.device == device || is_trusted_shelter(roll, device))
+            }),
+            removed: shown.is_none(),
+            value: shown.unwrap_or_default(),
+            by: Some(value.by),
+            device: Some(roll.name(device)),
+            camp: None,
+            at: value.at.0,
+            revoked: is_by_revoked(roll, record, value.by),
+            by_shelter: is_by_shelter(roll, record, value.by),
+        })
+    };
+    // A twin takes the position of the value that it is shown for, so the order does not depend on which bodies are here.
+    let shown = field.values.iter().map(|value| twin_with_body(roll, record, field, value, bodies).unwrap_or(value));
+    shown.map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()
+}
+
+/// What the updates in a record did, as one edit.
+pub(super) fn as_edit(roll: &Roll, record: &Record, bodies: &BTreeMap<UpdateId, Body>) -> Edit {
+    let mut edit = Edit::default();
+    for (name, field) in record.fields.iter().filter(|(name, _)| !is_note(name)) {
+        let values = self::values(roll, record, field, bodies).into_iter().flatten();
+        match values
+            .filter(|value| value.by.is_some() || field.values.is_empty())
+            .max_by_key(|value| (value.at, value.by))
+        {
+            Some(latest) if !latest.removed => _ = edit.set.insert(name.to_string(), latest.value),
+            _ if field.values.is_empty() => _ = edit.add.insert(name.to_string(), field.added),
+            _ => edit.unset.push(name.to_string()),
+        }
+    }
+    edit
+}
+
+/// For a long value that lacks its body, a twin that has one and is known to have the same text. Any device can write
+/// a marker, so only an original and a ruling on it are known to.
+pub(super) fn twin_with_body<'a>(
+    roll: &Roll,
+    record: &Record,
+    field: &'a Field,
+    value: &Value,
+    bodies: &BTreeMap<UpdateId, Body>,
+) -> Option<&'a Value> {
+    if !matches!(value.slot, Slot::Long { .. }) || bodies.contains_key(&value.by) {
+        return None;
+    }
+    let original = record.original(value.by);
+    let is_true_copy = |it: &Value| {
+        let device = it.by.writer.device;
+        matches!(it.slot, Slot::Long { .. })
+            && record.original(it.by) == original
+            && (device == original.writer.device || is_trusted_shelter(roll, device))
+    };
+    field.values.iter().find(|twin| is_true_copy(value) && bodies.contains_key(&twin.by) && is_true_copy(twin))
+}
