@@ -59,3 +59,9 @@ No independent set measures the nicknames or the Indic scripts, which only model
 - A search's score is now at least `LIKELY` exactly when the names agree. At first that score also chose the page of results, and recall in the first 10 fell from 0.994 to 0.983 for
   names that were cut short, and from 0.928 to 0.922 for three slips. Both were then below plain trigrams. A page is now chosen by spelling, with a floor for likely names, which gives 0.993 and 0.928.
 - `Lookalikes` takes about 0.2 ms a name against 10,000, on a busy machine. Most of that is the edit distance, between each new or joined word and the whole vocabulary.
+
+## Added after the measurements
+
+A tester found that the kiosk answered Daniel Pruitt with Danielle Pruitt's place. Two first parts that differ only by a feminine ending are now `Possible`
+at best, unless the lists give them as one name. Making their fit loose was rejected, because a name with two loose parts is `Different`, so a mark would have
+covered less. The rule leaves the mark and alert columns above as they are. It can lower the kiosk column, which was not measured again.

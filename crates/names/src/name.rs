@@ -192,11 +192,17 @@ fn judge(names: [&Name; 2], pairs: &[Pair]) -> Agreement {
         && names.iter().any(|it| it.is_one_word())
     {
         Agreement::OnePart
-    } else if loose == 0 && (close >= 2 || pairs.iter().all(|pair| pair.fit >= Fit::Close)) {
+    } else if loose == 0 && (close >= 2 || pairs.iter().all(|pair| pair.fit >= Fit::Close)) && !may_be_siblings(names) {
         Agreement::Likely
     } else {
         Agreement::Possible
     }
+}
+
+/// Only the first parts count, because one woman's surname is written both ways: Petrov and Petrova.
+fn may_be_siblings(names: [&Name; 2]) -> bool {
+    let [one, other] = names.map(|name| name.pieces().nth(name.own().trailing_zeros() as usize));
+    one.zip(other).is_some_and(|(one, other)| one.differs_by_gender(other))
 }
 
 /// Where a name's unpaired parts are: bit N is set if one comes after exactly N paired parts.

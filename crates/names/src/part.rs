@@ -95,6 +95,20 @@ impl Part {
         }
     }
 
+    /// Whether these could be a man's and a woman's form of one name: Nabil and Nabila, Renato and Renata, Noel and
+    /// Noelle. They are also just one slip apart.
+    pub fn differs_by_gender(&self, other: &Self) -> bool {
+        let is_feminine_of = |hers: &[u8], his: &[u8]| match (hers, his) {
+            ([stem @ .., b'a'], _) => stem == his.strip_suffix(b"o").unwrap_or(his),
+            ([stem @ .., doubled, b'e'], [.., last]) => stem == his && doubled == last,
+            _ => false,
+        };
+        let is_listed_as_one = self.known.zip(other.known).is_some_and(|(a, b)| a.relation(b) == Relation::SameName);
+        [self.script, other.script] == [Script::Alphabet; 2]
+            && (is_feminine_of(&self.spelt, &other.spelt) || is_feminine_of(&other.spelt, &self.spelt))
+            && !is_listed_as_one
+    }
+
     /// A quick test that most pairs of unrelated words fail.
     fn is_near(&self, other: &Self) -> bool {
         (self.families ^ other.families).count_ones() <= 2

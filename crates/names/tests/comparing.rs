@@ -143,3 +143,9 @@ fn any_text_can_be_compared() {
         texts.iter().for_each(|other| assert_eq!(compare(one, other), compare(other, one)));
     }
 }
+
+#[test]
+fn a_mans_and_a_womans_form_of_one_given_name_are_only_possible() {
+    check(Possible, &["Renato Lima|Renata Lima", "Noel Adler|Noelle Adler", "Mr Fabian Roth|Fabiana Roth"]);
+    check(Likely, &["Anna Petrov|Anna Petrova", "Renata Lima|Renatta Lima"]);
+}
