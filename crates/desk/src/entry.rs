@@ -16,7 +16,7 @@ use crate::age::Age;
 use crate::device::Device;
 use crate::fields::{distinct, is_disputed, text};
 use crate::imported::{
-    AS_FILED, BORN, FOREIGN_REST, Imported, NEWS, as_last_imported, has_copied_expiry, imports_of,
+    AS_FILED, BORN, FOREIGN_REST, FOREIGN_SEEN, Imported, NEWS, as_last_imported, has_copied_expiry, imports_of,
     is_from_a_superseded_import,
 };
 use crate::problem::{Outcome, Problem};
@@ -108,6 +108,8 @@ pub struct Entry {
     pub at: i64,
     /// When the status was seen, if its writer has said.
     pub seen: Option<Seen>,
+    /// What `FOREIGN_SEEN` says of its status.
+    foreign_seen: Option<Seen>,
     pub clock: Clock,
     /// The `at` and the `clock` of each concurrent status. Only an entry that is later than them all is later than this one.
     pub other_times: Vec<(i64, Clock)>,
@@ -237,6 +239,7 @@ impl Entry {
             sex: String::new(),
             at: now.saturating_sub_unsigned(view.age.seconds),
             seen: None,
+            foreign_seen: None,
             clock: Clock::Unknown,
             other_times: Vec::new(),
             left: guest.as_ref().and_then(|guest| view.departed.get(guest).copied()),
@@ -373,6 +376,7 @@ impl Entry {
         };
         self.is_as_filed = is_filed && self.status() == "missing";
         self.seen = Seen::of(view, Stamp { at, by }).filter(|_| !self.is_as_filed);
+        self.foreign_seen = written_with_it(FOREIGN_SEEN).find_map(|seen| Seen::parse(&text(&seen.value)));
         self.at = self.seen.filter(|seen| seen.is_known()).map_or(self.at, |seen| seen.from);
 
         // A place is where the person now is only if its writer had seen this status. An earlier release did not say
@@ -436,6 +440,11 @@ impl Entry {
     /// The first and the last second at which its status may have been true.
     pub fn span(&self) -> Seen {
         self.seen.unwrap_or(Seen { from: self.at, until: self.at })
+    }
+
+    /// When the person was seen, for showing, if anybody said so here or at the desk that exported the entry.
+    pub fn time_seen(&self) -> Option<Seen> {
+        self.seen.or(self.foreign_seen)
     }
 
     /// The labels that an entry lists in what it `follows`, if its writer has been shown this one.

@@ -27,6 +27,9 @@ pub const NEWS: &str = "pfif/news";
 pub const CAME_LATER: &str = "pfif/later";
 /// Written with the status of a note that says only that its author has no news yet.
 pub const AS_FILED: &str = "pfif/filed";
+/// Written with the status of a note that a desk exported: when the person was seen, as in `SEEN_AT`. It is only shown.
+/// The note's `source_date` orders it, since an export moves that to keep an order that times alone do not give.
+pub const FOREIGN_SEEN: &str = "pfif/seen";
 /// The `Digests` of the version that was last imported.
 pub const DIGESTS: &str = "pfif/digests";
 /// For a note: its person's foreign id.

@@ -229,7 +229,7 @@ fn public_news(person: &Person, around: &Around) -> PublicNews {
             let mut places: Vec<(Place, Seen)> = Vec::new();
             for entry in person.latest() {
                 if places.iter().all(|(place, _)| place.key() != entry.place.key()) {
-                    places.push((entry.place.clone(), entry.span()));
+                    places.push((entry.place.clone(), entry.time_seen().unwrap_or(entry.span())));
                 }
             }
             PublicNews::Safe { age, places }

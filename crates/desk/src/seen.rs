@@ -72,11 +72,15 @@ impl Seen {
         Some(if is_a_day { local(from).date().to_string() } else { local(from).strftime("%FT%T%:z").to_string() })
     }
 
+    /// Whether only the day is known.
+    pub fn is_a_day(self) -> bool {
+        local(self.from).time() == jiff::civil::Time::midnight() && self.until.saturating_sub(self.from) > 59
+    }
+
     /// The local day, and the local time unless only the day is known.
     pub fn day_and_time(self) -> (String, String) {
         let from = local(self.from);
-        let is_a_day = from.time() == jiff::civil::Time::midnight() && self.until - self.from > 59;
-        (from.date().to_string(), if is_a_day { String::new() } else { from.strftime("%H:%M").to_string() })
+        (from.date().to_string(), if self.is_a_day() { String::new() } else { from.strftime("%H:%M").to_string() })
     }
 }
 

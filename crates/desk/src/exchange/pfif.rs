@@ -122,6 +122,9 @@ pub struct Extra {
     /// A note's name, age and sex, where they are not its person's.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub seen_as: BTreeMap<String, String>,
+    /// When a note's person was seen, as a day or in RFC 3339, if its writer said.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seen_at: Option<String>,
     /// Some of its text had not reached the exporting device.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_partial: bool,

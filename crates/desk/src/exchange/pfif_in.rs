@@ -19,8 +19,8 @@ use crate::entry::{EXPIRES, SAME, SOURCE_DATE, has_expired, instant, rfc_3339};
 use crate::fields::{field, is_disputed, seen, text, values_here};
 use crate::fingerprint;
 use crate::imported::{
-    AS_FILED, BORN, CAME_LATER, COPY_OF, CORRECTABLE, DIGESTS, EDITION, FOREIGN_PERSON, FOREIGN_REST, LATEST_DATE,
-    NEWS, REVISED, Version, import_key, imports_of, is_as_imported,
+    AS_FILED, BORN, CAME_LATER, COPY_OF, CORRECTABLE, DIGESTS, EDITION, FOREIGN_PERSON, FOREIGN_REST, FOREIGN_SEEN,
+    LATEST_DATE, NEWS, REVISED, Version, import_key, imports_of, is_as_imported,
 };
 use crate::problem::{Outcome, Problem};
 
@@ -207,7 +207,7 @@ impl<'a> Incoming<'a> {
             name.starts_with(ALIAS)
                 || is_merger(name)
                 || name.strip_prefix(SAME).and_then(|id| id.parse().ok()).is_some_and(|id: EntryId| id.is_a_key())
-                || [REVISED, EDITION, AS_FILED, BORN, SOURCE_DATE].contains(&name.as_str())
+                || [REVISED, EDITION, AS_FILED, BORN, SOURCE_DATE, FOREIGN_SEEN].contains(&name.as_str())
         };
         let optional = view.fields.keys().chain(&view.pending).filter(is_optional).map(String::as_str);
         let mut unset: BTreeSet<_> = optional.chain(CORRECTABLE).filter(|name| has(view, name)).collect();
@@ -362,6 +362,7 @@ impl People<'_> {
         let prose = note.get("text");
         let heading = extra.heading.as_deref().unwrap_or_default();
         put(&mut fields, "text", prose.strip_prefix(heading).unwrap_or(prose).trim());
+        put(&mut fields, FOREIGN_SEEN, extra.seen_at.as_deref().unwrap_or_default());
         put(&mut fields, FOREIGN_PERSON, note.get("person_record_id"));
         for name in ["name", "age", "sex"] {
             put(&mut fields, name, extra.seen_as.get(name).map_or("", String::as_str));

@@ -390,13 +390,16 @@ impl Dossier {
         }
         // PFIF requires some text, and its statuses cannot say all that ours do.
         note.extra.is_partial = self.is_partial(entry);
-        if prose.is_empty() || is_disputed || note.extra.status.is_some() || note.extra.is_partial {
+        let seen = entry.time_seen().filter(|seen| seen.is_known());
+        note.extra.seen_at = seen.map(|seen| if seen.is_a_day() { seen.day_and_time().0 } else { rfc_3339(seen.from) });
+        if prose.is_empty() || is_disputed || note.extra.status.is_some() || note.extra.is_partial || seen.is_some() {
             let mut words: Vec<_> = entry.statuses.iter().map(|status| term("status", status)).collect();
             words.extend(may_have_left.then(|| term("status", CHECKED_OUT)));
             words.extend(words.is_empty().then(|| term("status", "unknown")));
             let doubts = [
                 (is_disputed || may_have_left, say!("exchange.accounts_differ")),
                 (note.extra.is_partial, say!("exchange.text_lacking")),
+                (seen.is_some(), say!("person.sighted_on", date = note.extra.seen_at.as_deref().unwrap_or_default())),
             ];
             let doubts = doubts.into_iter().filter(|doubt| doubt.0).map(|doubt| format!(" ({})", doubt.1));
             let heading = words.join(" / ") + &doubts.collect::<String>();

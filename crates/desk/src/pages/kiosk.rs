@@ -68,10 +68,7 @@ pub async fn page(visit: &Visit) -> Outcome<Markup> {
 
 /// A day with no time is given as that day, since a count of hours would be made up.
 fn when(seen: Seen, now: i64) -> String {
-    match seen.day_and_time() {
-        (day, time) if time.is_empty() => say!("person.sighted_on", date = day),
-        _ => since(seen.from, now),
-    }
+    if seen.is_a_day() { say!("person.sighted_on", date = seen.day_and_time().0) } else { since(seen.from, now) }
 }
 
 fn card(person: &PublicPerson, now: i64) -> Markup {

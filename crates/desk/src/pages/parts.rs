@@ -123,11 +123,12 @@ pub fn what_and_when(entry: &Entry, now: i64) -> String {
     let when = since(entry.at, now);
     match entry.source {
         _ if entry.seen.is_some_and(|seen| !seen.is_known()) => say!("person.undated", when = when),
-        _ if entry.seen.is_some() => {
-            let (day, time) = entry.span().day_and_time();
+        _ if entry.time_seen().is_some() => {
+            let (day, time) = entry.time_seen().unwrap_or(entry.span()).day_and_time();
             say!("person.sighted_on", date = format!("{day} {time}").trim())
         }
         Source::Report => say!("person.reported", when = when),
+        Source::Sighting if entry.is_as_filed => say!("person.reported", when = when),
         Source::Sighting => say!("person.sighted", when = when),
         Source::Guest => match entry.left {
             Some(left) => say!("person.left", when = since(left.at, now)),

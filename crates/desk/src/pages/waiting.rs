@@ -62,6 +62,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         }
         p #waiting-count .lead data-live role="status" {
             @if !are_open { (say!("waiting.ended_lead")) }
+            @else if alerts == 0 && is_a_vehicle(&visit) { (say!("waiting.lead_on_a_vehicle")) }
             @else if alerts == 0 { (say!("waiting.lead")) }
             @else { (say!("waiting.to_check", n = alerts)) }
         }
@@ -80,6 +81,11 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         }
     };
     Ok(visit.show(Page::new("waiting", title, body).live()).await)
+}
+
+/// A vehicle has no index of the news that it carries, so its searches see none of it.
+fn is_a_vehicle(visit: &Visit) -> bool {
+    matches!(visit.device.handle.claims().role, Role::Truck | Role::Drone)
 }
 
 fn search<'a>(visit: &'a Visit, id: &'a str) -> Search<'a> {
@@ -200,7 +206,8 @@ async fn open_card(visit: &Visit, family: &Family, cautions: &BTreeMap<EntryId, 
         article.card.watch.alert[to_check > 0] {
             (family.heading(is_withheld, now))
             @if let Some(person) = &person { (parts::unknown_order(person)) }
-            @if matches.is_empty() { p { (say!("waiting.still_looking")) } }
+            @if matches.is_empty() && is_a_vehicle(visit) { p { (say!("waiting.ask_at_a_shelter")) } }
+            @else if matches.is_empty() { p { (say!("waiting.still_looking")) } }
             @for found in matches { (found) }
             @if to_check > MATCHES_SHOWN { p { (say!("waiting.further", n = to_check - MATCHES_SHOWN)) } }
             // A report's verdicts are undone on its own page.

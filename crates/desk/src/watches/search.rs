@@ -16,11 +16,12 @@ use crate::problem::Outcome;
 /// One part of a name says little, so an entry with no more is offered only if its age is known to be this close.
 const YEARS_OUT_FOR_ONE_PART: u32 = 5;
 
-/// Whether this is a shelter, and a device of its camp made the record.
-pub fn is_of_this_camp(device: &Device, view: &RecordView) -> bool {
+/// Whether this is a shelter that searches for the reports of the record's writer. A writer with no camp, such as a
+/// vehicle, could have met the family anywhere, so every shelter searches for its reports.
+pub fn stands_here(device: &Device, view: &RecordView) -> bool {
     let claims = device.handle.claims();
     let camp = claims.camp.and_then(|camp| device.handle.fleet().camp_name(camp));
-    claims.role == Role::Shelter && camp.is_some() && view.camp.as_ref() == camp
+    claims.role == Role::Shelter && (view.camp.is_none() || view.camp.as_ref() == camp)
 }
 
 /// Whether a record is a report of somebody who is missing, or was when it was filed. A report that was imported is
@@ -93,9 +94,7 @@ impl Search<'_> {
         let mut findings =
             Findings { looked_at: watch.report.map(EntryId::from).into_iter().collect(), ..Findings::default() };
         let sought = match view.as_ref().zip(report.as_ref()) {
-            Some((view, report))
-                if row.is_some() || (is_of_this_camp(device, view) && is_searched_for(view, report)) =>
-            {
+            Some((view, report)) if row.is_some() || (stands_here(device, view) && is_searched_for(view, report)) => {
                 Some(Sought::of_report(view, report, device.handle.claims().device))
             }
             _ => row.as_ref().map(Sought::of_row),

@@ -11,7 +11,7 @@ use tokio::sync::broadcast::error::{RecvError, TryRecvError};
 use tokio::time::{Instant, sleep_until};
 
 use super::schedule::{Schedule, Urgency};
-use super::search::{is_of_this_camp, is_searched_for};
+use super::search::{is_searched_for, stands_here};
 use super::{Search, Sought, WATCH, Watch};
 use crate::Desk;
 use crate::device::Device;
@@ -36,7 +36,7 @@ struct Task {
     is_shelter: bool,
     schedule: Schedule,
     changes: VecDeque<Change>,
-    /// Whether each device that has filed a report is of this camp.
+    /// For each device that has filed a report, whether its reports stand here.
     is_local: BTreeMap<DeviceId, bool>,
     /// Changes may have been missed, so the rows and the reports must be read again.
     must_read_all: bool,
@@ -143,7 +143,7 @@ impl Task {
         }
     }
 
-    /// Queues the searches that a write may concern, and a new one if it files a report of this camp.
+    /// Queues the searches that a write may concern, and a new one if it files a report that stands here.
     async fn note(&mut self, device: &Device, change: &Change) -> Outcome<()> {
         let record = change.record();
         let is_missing = change.value("status").is_some_and(|status| status == "missing");
@@ -176,12 +176,12 @@ impl Task {
         if !self.is_local.contains_key(&writer)
             && let Some(view) = device.read(record).await?
         {
-            self.is_local.insert(writer, is_of_this_camp(device, &view));
+            self.is_local.insert(writer, stands_here(device, &view));
         }
         Ok(self.is_local.get(&writer) == Some(&true))
     }
 
-    /// Makes a card for every row and every open report of this camp, and queues them all.
+    /// Makes a card for every row and every open report that stands here, and queues them all.
     async fn read_all(&mut self, device: &Device) -> Outcome<()> {
         let cards = self.desk.cards.clone();
         let read_rows = device.rows(move |rows| {
@@ -193,7 +193,7 @@ impl Task {
         let mut next = self.is_shelter.then_some(None);
         while let Some(after) = next {
             let listing = device.list(Kind::Person, after).await?;
-            for view in listing.records.iter().filter(|view| is_of_this_camp(device, view)) {
+            for view in listing.records.iter().filter(|view| stands_here(device, view)) {
                 let Some(report) = Entry::even_if_expired(view.id.into(), view, device.now()) else { continue };
                 // Only a run can tell whether an imported person is still missing.
                 if report.imported.is_some() {
@@ -203,7 +203,7 @@ impl Task {
                 }
             }
             // Records are listed by their writers, so the rest of another camp's device can be skipped.
-            let foreign = listing.records.last().filter(|last| !is_of_this_camp(device, last));
+            let foreign = listing.records.last().filter(|last| !stands_here(device, last));
             next = listing.next.map(|next| Some(next).max(foreign.map(|last| last_of_device(last.id))));
         }
         imported.iter().for_each(|id| self.schedule.queue(id, Urgency::Imported));

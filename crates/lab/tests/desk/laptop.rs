@@ -39,14 +39,18 @@ impl Laptop {
 
     /// A laptop, and a handheld of its camp that is in range of it.
     pub fn with_phone() -> (Self, Self) {
+        Self::with_neighbour("phone", &["--role", "handheld", "--camp", "North"])
+    }
+
+    fn with_neighbour(name: &'static str, options: &[&str]) -> (Self, Self) {
         let mut laptop = Self::enrol();
-        laptop.says(&["enrol", "phone", "--role", "handheld", "--camp", "North"]);
+        laptop.says(&[&["enrol", name], options].concat());
         laptop.serve(&unused_address());
         let links = Folder::open(laptop.folder()).unwrap().addresses().unwrap().links.unwrap();
         let (scratch, peers) = (laptop.scratch.clone(), format!("peers = ['{links}']"));
-        let mut phone = Self { url: String::new(), scratch, name: "phone", peers, clock_ahead: 0, process: None };
-        phone.serve(&unused_address());
-        (laptop, phone)
+        let mut neighbour = Self { url: String::new(), scratch, name, peers, clock_ahead: 0, process: None };
+        neighbour.serve(&unused_address());
+        (laptop, neighbour)
     }
 
     pub fn with_a_phone_that_it_has_not_met() -> (Self, Self) {
@@ -70,6 +74,11 @@ impl Laptop {
         north.serve(&unused_address());
         south.serve(&unused_address());
         (north, south)
+    }
+
+    /// A laptop, and a truck with no camp that is in range of it.
+    pub fn with_truck() -> (Self, Self) {
+        Self::with_neighbour("truck", &["--role", "truck"])
     }
 
     pub fn meet(&mut self, other: &Self) {

@@ -746,3 +746,23 @@ fn a_childs_date_of_birth_outweighs_an_adults_age() {
     load(&laptop, &[person("x/1", 1, &fields), note("x/n", "x/1", 2, "believed_alive", "Refuge")]);
     assert!(laptop.kiosk("Ana Ruiz").contains("Ana Ruiz Ask at the desk"));
 }
+
+#[test]
+fn another_fleet_shows_when_a_person_was_seen_though_their_note_was_dated_later() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    let report = here.report(&[("name", "Ana Ruiz"), ("age", "34")]);
+    let slip = [("name", "Ana Ruiz"), ("status", "dead"), ("place", "Weir"), ("seen_day", "2024-03-02")];
+    let death = here.sighting_of(report, &slip);
+    here.sighting_of("", &[("name", "Bo Chen"), ("age", "40"), ("status", "alive"), slip[2], slip[3]]);
+    let file = export(&here);
+    assert!(file.contains("Dead (Seen on 2024-03-02)"), "{file}");
+    load_file(&there, &file);
+    let page = there.page("/?q=Ana Ruiz").text();
+    assert!(page.contains("Dead Weir (North) Seen on 2024-03-02") && page.matches("Seen ").count() == 1, "{page}");
+    assert!(!there.lists_as_missing("Ana Ruiz") && there.kiosk("Bo Chen").contains("Seen on 2024-03-02"));
+
+    correct(&here, death, &[("seen_day", "2024-03-01"), ("seen_time", "14:30")]);
+    load_file(&there, &export(&here));
+    assert!(there.page("/?q=Ana Ruiz").text().contains("Seen on 2024-03-01 14:30"));
+    assert!(export(&there).contains("Dead (Seen on 2024-03-0"));
+}

@@ -46,6 +46,19 @@ fn a_report_is_searched_for_at_its_camps_shelter_however_it_was_filed() {
 }
 
 #[test]
+fn a_report_that_is_filed_on_a_truck_is_searched_for_at_a_shelter() {
+    let (mut laptop, truck) = Laptop::with_truck();
+    truck.report(&[("name", "Helen Brandt"), ("age", "40")]);
+    let page = truck.page("/waiting").text();
+    assert!(page.contains("Ask at a shelter") && !page.contains("against all news"), "{page}");
+    for place in ["Field clinic", "Town hall"] {
+        log_sighting(&laptop, "Helen Brandt", place);
+        comes_to_say(&laptop, "/waiting", place);
+        laptop.start_again();
+    }
+}
+
+#[test]
 fn another_camps_report_is_not_searched_for() {
     let (north, mut south) = Laptop::two_camps();
     file_report(&north, "Helen Brandt");
