@@ -14,8 +14,9 @@ and competed with everything else that was.
 ## The rule
 
 **What a device only carries is outside its log and its hold, and no receipt speaks of it.** Since no device counts on such a
-copy, it can be dropped at any time. It has the standing of an answer to an ask, or of a box on a drive. Custody and eviction
-are untouched, and eviction has lost the one exception that it had.
+copy, dropping it changes no mark. It has the standing of an answer to an ask. Slices and parcels are dropped for room or for age,
+even before custody, since their sources keep pledged copies. That reads the promise on eviction as being about pledged copies.
+A write with no place may be the only copy outside its phone, so it is never dropped for room or for age.
 
 | in transit | taken when | dropped when |
 | --- | --- | --- |

@@ -3,8 +3,9 @@
 //! What a device pledges it must keep until three firmer devices have it, which in a small fleet is never. And what it
 //! has let go of, it cannot give to a peer that has fallen behind. Either way, news would stop at a small vehicle, or at
 //! the hub of the one camp where two routes meet. So such a device also carries copies *in transit*. They are outside its
-//! log and its hold, and no receipt speaks of them, so no device ever counts on one. They can be dropped at any time, and
-//! are as soon as anything else needs their room. [`Budget::for_transit`](crate::budget::Budget) says how much that leaves.
+//! log and its hold, and no receipt speaks of them, so no device ever counts on one. Slices and parcels have pledged
+//! copies where they came from, and are dropped as soon as anything else needs their room. A write may have no other copy
+//! than its writer's, so it stays until a shelter or a truck has placed it.
 
 mod needs;
 #[cfg(test)]
@@ -66,6 +67,7 @@ pub(crate) struct Transit {
     rows: BTreeMap<Key, Row>,
     slice_bytes: u64,
     other_bytes: u64,
+    write_bytes: u64,
     pub needs: Needs,
 }
 
@@ -104,12 +106,17 @@ impl Transit {
         transit
     }
 
+    /// The bytes that can be dropped, which leaves out the writes.
     pub fn bytes(&self) -> u64 {
         self.slice_bytes + self.other_bytes
     }
 
     fn total(&mut self, key: Key) -> &mut u64 {
-        if matches!(key, Key::Slice(_)) { &mut self.slice_bytes } else { &mut self.other_bytes }
+        match key {
+            Key::Slice(_) => &mut self.slice_bytes,
+            Key::Write(_) => &mut self.write_bytes,
+            _ => &mut self.other_bytes,
+        }
     }
 
     fn remember(&mut self, key: Key, value: &[u8], since: Millis) -> &mut Row {
@@ -228,12 +235,11 @@ impl Transit {
         self.rows.entry(Key::Parcel(lot)).and_modify(|row| (row.worth, row.sends) = (-1.0, 0));
     }
 
-    /// Keeps a verified write for the next shelter to place. It may be on no other disk but its writer's, so it takes
-    /// the room of any parcel.
+    /// Keeps a verified write for the next shelter to place, unless writes would then take over half of the `allowance`.
+    /// They cannot be dropped, so the rest of the room that they borrow from the crew must stay within reach.
     pub fn put_write(&mut self, disk: &mut dyn Disk, handed: &Handed, allowance: u64, now: Millis) {
         let (id, row) = (handed.write.update.id, encode(handed));
-        if !self.rows.contains_key(&Key::Placed(id)) && self.has_room_for_parcel(row.len() as u64, f32::MAX, allowance)
-        {
+        if !self.rows.contains_key(&Key::Placed(id)) && self.write_bytes + row.len() as u64 <= allowance / 2 {
             self.put(disk, Key::Write(id), &row, now);
         }
     }
@@ -284,6 +290,7 @@ impl Transit {
         let is_done = |key: Key, row: &Row| match key {
             Key::Slice(span) => !due.contains(&span),
             Key::Parcel(lot) if row.sends >= MAX_SENDS || has_arrived(lot) => true,
+            Key::Write(_) => false,
             _ => now - row.since >= KEEP_FOR,
         };
         let done: Vec<_> = self.rows.iter().filter(|&(&key, row)| is_done(key, row)).map(|(&key, _)| key).collect();
@@ -312,7 +319,8 @@ impl Transit {
         }
         if self.bytes() > allowance {
             let worth = |key: &Key| if matches!(key, Key::Parcel(_)) { self.rows[key].worth } else { f32::MAX };
-            let mut others: Vec<_> = self.rows.keys().copied().filter(|key| !matches!(key, Key::Slice(_))).collect();
+            let mut others: Vec<_> =
+                self.rows.keys().copied().filter(|key| !matches!(key, Key::Slice(_) | Key::Write(_))).collect();
             others.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
             while self.bytes() > allowance
                 && let Some(key) = others.pop()
@@ -320,6 +328,6 @@ impl Transit {
                 self.remove(disk, key);
             }
         }
-        assert!(self.bytes() <= allowance, "nothing in transit is pledged, so all of it can be dropped");
+        assert!(self.bytes() <= allowance, "all that `bytes` counts can be dropped");
     }
 }

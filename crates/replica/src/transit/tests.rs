@@ -1,9 +1,10 @@
 use floodline_disk::MemoryDisk;
 use floodline_fleet::Role;
-use floodline_record::Writer;
+use floodline_record::{RecordId, Target, Timestamp, Update, Writer};
 
 use super::*;
 use crate::holdings::Lane;
+use crate::log::{Tie, Write};
 use crate::vector::Stream;
 
 const NOW: Millis = Millis(0);
@@ -71,4 +72,26 @@ fn a_parcel_that_no_peer_confirms_is_dropped() {
         transit.review(&mut disk, &log, NOW, |_| false);
     }
     assert!(!transit.has_parcel(lot(1)));
+}
+
+#[test]
+fn a_write_stays_until_it_has_a_place_however_old_it_is_and_however_short_the_room() {
+    let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
+    let (id, target) = (UpdateId { seq: 1, ..UpdateId::default() }, Target::Edit(RecordId::default()));
+    let update = Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None };
+    let write = Write::sign(&[0; 32].into(), Tie::default(), update, None);
+    let (needs, witnesses, seen) = Default::default();
+    let handed = Handed { write, needs, witnesses, seen, after: None };
+    transit.put_write(&mut disk, &handed, 100, NOW);
+    assert_eq!(transit.writes().count(), 0, "it is refused while there is no room");
+
+    transit.put_write(&mut disk, &handed, 1000, NOW);
+    transit.review(&mut disk, &log, KEEP_FOR + KEEP_FOR, |_| true);
+    transit.trim(&mut disk, &log, 0);
+    assert!(Transit::open(&disk, NOW).write(&disk, id).is_some());
+
+    let place = Place { stream: span(1, 1).stream, n: 1 };
+    transit.note_placed(&mut disk, id, place, NOW);
+    assert_eq!(transit.writes().count(), 0);
+    assert_eq!(transit.take_places(&mut disk, id.writer.device), [(id, place)]);
 }
