@@ -63,11 +63,11 @@ Lines without tests, when this was written:
 
 | part | before | after |
 | --- | --- | --- |
-| Deciding and writing | 1,681 | 1,235 |
-| The desk's columns and cells | 507 | 527 |
-| Uploads, reports and exports | 449 | 645 |
-| People from a sheet | none | 138 |
-| The reader, which enrolment shares | none | 1,413 |
+| Deciding and writing | 1,681 | about 1,280 |
+| The desk's columns and cells | 507 | about 580 |
+| Uploads, reports and exports | 449 | about 650 |
+| People from a sheet | none | about 170 |
+| The reader, which enrolment shares | none | about 1,420 |
 
-The desk's share fell only from 2,637 to 2,545 lines. With the reader, which adds workbooks, questions and the many ways of writing
+The code that decides is a quarter smaller, but the desk's whole share is about the same size. With the reader, which adds workbooks, questions and the many ways of writing
 dates and numbers, the whole is half as large again.

@@ -15,6 +15,9 @@ const MAX_HEADING_CHARS: usize = 100;
 /// Words that do not change what a heading or a hashtag means.
 const NEUTRAL_WORDS: &str = "the of in s de del du label text en es fr pt ar ru uk zh hi bn ne sw";
 const UNITS_OF_TIME: [&str; 6] = ["months", "month", "meses", "mois", "weeks", "days"];
+/// A form's group with one of these words is about somebody other than the row's subject, as in `reporter/name`.
+const OTHER_PEOPLE: &str = "reporter enumerator interviewer respondent informant caregiver carer guardian parent mother \
+    father spouse contact head hoh kin relative staff volunteer focal";
 /// A file with one of these columns is an export from KoboToolbox or ODK.
 const FORM_MARKERS: &str = "_id _uuid _index _submission_time submissiondate meta-instanceid meta/instanceid";
 /// What those tools record of each submission, besides the columns that begin with an underscore.
@@ -163,8 +166,11 @@ struct Label {
 impl Label {
     fn new(heading: &str, hashtag: &str) -> Self {
         // Kobo joins groups with a slash and ODK with a hyphen. Without a space, they are seldom ordinary punctuation.
-        let last_part =
-            heading.rsplit_once(['/', '-']).filter(|(groups, _)| !groups.ends_with(' ')).map(|parts| parts.1);
+        let is_a_group = |groups: &str| {
+            let is_somebody_else = |word: &String| OTHER_PEOPLE.split_whitespace().any(|other| other == word);
+            !groups.ends_with(' ') && !words(groups).iter().any(is_somebody_else)
+        };
+        let last_part = heading.rsplit_once(['/', '-']).filter(|(groups, _)| is_a_group(groups)).map(|parts| parts.1);
         let parts =
             hashtag.split('+').map(comparable).filter(|part| !part.starts_with("i_") && !part.starts_with("v_"));
         Self {

@@ -89,7 +89,8 @@ fn a_column_that_is_in_doubt_is_asked_about() {
     for (headings, question) in [
         ("place,name,full name", column_question("name", &["name", "full name"])),
         ("site,location,name", column_question("place", &["site", "location"])),
-        ("place,carer/name,child/name", column_question("name", &["carer/name", "child/name"])),
+        ("place,adult/name,child/name", column_question("name", &["adult/name", "child/name"])),
+        ("place,reporter/name,mp_nm", column_question("name", &["reporter/name"])),
         ("place,Contact name", column_question("name", &["Contact name"])),
         ("place,Name\n#loc,#contact+name", column_question("name", &["Name"])),
         ("place,name,Needed\n#loc,#beneficiary,#item+num+needed", column_question("count", &["Needed"])),

@@ -189,7 +189,7 @@ fn choices(layout: &Layout, subject: Subject, options: &Options) -> Markup {
         } @else {
             (worded("replace", Some(options.replace.to_string()), &["false", "true"]))
         }
-        @if subject == Subject::Rosters { (worded("namesakes", text(serde_json::to_value(options.namesakes)), &["same", "new"])) }
+        @if subject != Subject::People { (worded("namesakes", text(serde_json::to_value(options.namesakes)), &["same", "new"])) }
     }
 }
 

@@ -12,7 +12,7 @@ use super::matching::{Match, fields_for, match_rows};
 use super::merge::{Merged, merge, value_of, withholding};
 use super::rows::{Row, Rows};
 use super::stored::{Mark, Stored};
-use super::{Context, wording};
+use super::{Context, Namesakes, wording};
 use crate::entry::has_expired;
 use crate::exchange::Fate;
 
@@ -77,10 +77,17 @@ pub fn plan<'a>(
     let rosters = records().rev().map(|view| (key(Place::of(view)), Roster::Existing(view.id))).collect();
     let taken = stored.iter().filter_map(|it| Some((Roster::Existing(it.id.record), it.id.guest_field()?))).collect();
     let spellings = stored.iter().rev().map(|it| (comparable(&it.place.name), it.place.name.clone())).collect();
+    let supplies = stored.iter().filter(|it| it.id.guest.is_none());
+    let items = supplies.map(|it| (key(it.place.clone()), comparable(&it.texts[Cell::Name]))).collect();
     let mut planner =
-        Planner { context, note_fields: rows.note_fields, spellings, rosters, taken, untried: BTreeMap::new() };
+        Planner { context, note_fields: rows.note_fields, spellings, items, rosters, taken, untried: BTreeMap::new() };
     let matches = match_rows(&rows.good, &stored, context);
     let good = rows.good.into_iter().zip(matches).map(move |(row, found)| match found {
+        Match::New
+            if planner.has_item(&row) && row.version.is_none() && context.options.namesakes != Some(Namesakes::New) =>
+        {
+            Decision::left_out(row.line, say!("exchange.other_unit", item = row.texts[Cell::Name]))
+        }
         Match::New => planner.add(&row),
         Match::Entry(at) => planner.change(&row, &stored[at], true),
         Match::OneOfSeveral(at) => planner.change(&row, &stored[at], false),
@@ -94,6 +101,8 @@ struct Planner<'a> {
     note_fields: Vec<String>,
     /// How each place was first written, so that "MILL" and "Mill." are listed together.
     spellings: BTreeMap<String, String>,
+    /// The camp and the place of each supply that is here, and its item.
+    items: BTreeSet<((String, String), String)>,
     /// By camp and place.
     rosters: BTreeMap<(String, String), Roster>,
     /// The guests' fields that are in use.
@@ -109,6 +118,10 @@ pub fn place_fields(place: &str, camp: &str, own_camp: &str) -> Fields {
 }
 
 impl Planner<'_> {
+    fn has_item(&self, row: &Row) -> bool {
+        self.items.contains(&((comparable(&row.camp), row.place_key()), comparable(&row.texts[Cell::Name])))
+    }
+
     fn add(&mut self, row: &Row) -> Decision {
         let filled =
             |(cell, name): (Cell, &str)| (!row.texts[cell].is_empty()).then(|| (name.into(), value_of(row, cell)));
@@ -164,6 +177,8 @@ impl Planner<'_> {
             (!replaced.is_empty()).then(|| say!("exchange.changes", name = name, changes = replaced.join(", "))),
             (!disputed.is_empty()).then(|| say!("exchange.disputes", name = name, changes = disputed.join(", "))),
             (!passed_over.is_empty()).then(|| say!("exchange.old_news", name = name, changes = passed_over.join(", "))),
+            (stored.place.camp != self.context.camp && !row.names_its_camp)
+                .then(|| say!("exchange.imported_elsewhere", camp = stored.place.camp)),
             (stored.left_at().is_some() && row.left_by.is_none()).then(|| say!("exchange.stays_checked_out")),
         ];
         let remark = remarks.into_iter().flatten().reduce(|all, one| all + " " + &one);

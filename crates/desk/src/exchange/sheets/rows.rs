@@ -40,6 +40,7 @@ pub struct Row {
     pub key: String,
     /// Empty if the file does not say.
     pub camp: String,
+    pub names_its_camp: bool,
     pub texts: Cells<String>,
     pub digests: Digests,
     /// Each note that is not blank, after the field that it goes in.
@@ -141,6 +142,7 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
     let mut row =
         Row { line: from.line(), camp: text("camp"), version: Version::parse(&text("version")), ..Row::default() };
     (row.texts[Id], row.texts[Place], row.texts[Updated]) = (plain(from, "id"), text("place"), text("updated"));
+    row.names_its_camp = !row.camp.is_empty() || row.version.is_some();
     let date = from.date("updated").filter(|date| date.first <= now);
     row.as_of = date.map(|date| AsOf { first: date.first, last: date.last.min(now) });
     let mut noted: Vec<_> = from.others().map(|(heading, cell)| (heading, one_line(cell))).collect();

@@ -166,16 +166,15 @@ impl<'a> Stored<'a> {
         others.map(account).collect::<Vec<_>>().join("; ")
     }
 
-    /// The key of the row that made it, if nothing has happened to it since.
-    pub fn untouched_since(&self) -> Option<&'a str> {
-        let [Mark { key, by, .. }] = self.marks[..] else { return None };
-        let is_untouched = match self.id.guest_field() {
+    /// Whether a row made it, and nothing has happened to it since.
+    pub fn is_untouched(&self) -> bool {
+        let [Mark { key: Some(_), by, .. }] = self.marks[..] else { return false };
+        match self.id.guest_field() {
             None => self.view.version.updates == 1,
             Some(guest) => {
                 let mut own = fields_under(self.view, self.id.mark("")).flat_map(|(_, values)| values);
                 matches!(values_here(self.view, &guest), [only] if only.by == by) && own.all(|value| value.by == by)
             }
-        };
-        key.filter(|_| is_untouched)
+        }
     }
 }

@@ -251,11 +251,15 @@ fn a_stocktake_finds_its_stock_with_no_unit_and_counts_it_once() {
     let mut desk = water(500);
     assert_eq!(desk.replace("place,item,quantity\nGym,Water,420\ngym,water,5\nGym,Oil,1\nGym,Oil,2\n"), "xxxx");
     assert_eq!(desk.replace("place,item,quantity\nGym,Water,420\nGym,Oil,1\n"), "ca");
-    assert_eq!(desk.import("place,item,quantity,unit\nGym,Water,8,crates\n"), "a");
+    let (crates, as_new) = (
+        "place,item,quantity,unit\nGym,Water,8,crates\n",
+        Options { namesakes: Some(Namesakes::New), ..Options::default() },
+    );
+    assert_eq!((desk.import(crates), desk.import_with(crates, as_new.clone())), ("x".into(), "a".into()));
     assert_eq!(desk.counts(), "1 420 8");
 
     let mut desk = water(500);
-    desk.import("place,item,quantity,unit\nGym,Water,8,crates\n");
+    desk.import_with(crates, as_new);
     assert_eq!((desk.import(&stocktake(7, "")), desk.counts()), ("x".into(), "500 8".into()));
 }
 
@@ -580,6 +584,17 @@ fn a_column_that_could_be_money_or_a_place_is_asked_about() {
         let (sheet, _) = read(headings.as_bytes(), subject, &Answers::default(), 0).unwrap();
         assert!(matches!(sheet.questions(), [Question::Column { column, .. }] if column == asked), "{headings}");
     }
+}
+
+#[test]
+fn equal_rows_of_two_versions_that_one_camp_imported_apart_are_one_guest() {
+    let (mut desk, mut other) = (Desk::new(Kind::Roster), Desk::new(Kind::Roster));
+    desk.writes = 50;
+    desk.import(&beds("Bo Chen,50,2;Bo Chen,50,2"));
+    other.import(&beds("Bo Chen,50,2;Bo Chen,50,2;Li Na,60,3"));
+    desk.records.append(&mut other.records);
+    let redundant = redundant_entries(desk.records.iter(), desk.now);
+    assert_eq!(redundant.iter().map(|id| id.record.seq).collect::<Vec<_>>(), [51, 51]);
 }
 
 #[test]

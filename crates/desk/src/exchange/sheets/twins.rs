@@ -12,21 +12,27 @@ use floodline_sheets::comparable;
 use super::stored::Stored;
 use crate::fields::field;
 
-/// For each row's key, the entry that is kept, after whether it is untouched.
+/// For each of the `keys`, the entry that is kept, after whether it is untouched.
 #[derive(Default)]
 pub struct Twins(BTreeMap<String, (bool, EntryId)>);
 
+/// What twins have in common: a row of one file, or in one camp, equal rows of two versions of a file.
+fn keys<'a>(stored: &'a Stored) -> impl Iterator<Item = String> + 'a {
+    let in_camp = |digests| format!("{digests} {:?} {}", stored.id.guest, comparable(&stored.place.camp));
+    stored.marks.iter().flat_map(move |mark| mark.key.map(String::from).into_iter().chain([in_camp(&mark.digests)]))
+}
+
 impl Twins {
     pub fn note(&mut self, stored: &Stored) {
-        let rank = (stored.untouched_since().is_some(), stored.id.clone());
-        for key in stored.marks.iter().filter_map(|mark| mark.key) {
-            let kept = self.0.entry(key.into()).or_insert_with(|| rank.clone());
+        let rank = (stored.is_untouched(), stored.id.clone());
+        for key in keys(stored) {
+            let kept = self.0.entry(key).or_insert_with(|| rank.clone());
             *kept = kept.clone().min(rank.clone());
         }
     }
 
     pub fn is_redundant(&self, stored: &Stored) -> bool {
-        stored.untouched_since().and_then(|key| self.0.get(key)).is_some_and(|(_, kept)| *kept != stored.id)
+        stored.is_untouched() && keys(stored).any(|key| self.0.get(&key).is_some_and(|(_, kept)| *kept != stored.id))
     }
 }
 
