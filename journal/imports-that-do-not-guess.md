@@ -35,6 +35,8 @@ Only the chosen design was built. The others were rejected by working through th
 - A date with no time was first taken to last until midnight. A sheet dated today then made every later stocktake of that day a dispute.
   A row's date now ends no later than its import.
 - Blank notes had one digest, so a sheet with a blank "zone" stopped another from clearing "risk". The digest now covers the headings.
+- An undated count was passed over if it had ever been imported, or was the one from which the hand-outs started. A shelf that had been
+  refilled to that number was then missed. Now only a repeat of the same file is passed over.
 - V was first read as *varón*. In a Dutch sheet it is *vrouw*, and M would then have been read as a woman. V now leaves M in doubt.
 
 ## Batches

@@ -18,6 +18,6 @@ since a record does not say which release or command set its count. The row is a
 
 **Cost.** A bed that has really changed in a roster sheet from before the upgrade makes a dispute, once. So does any undated stocktake that was saved a minute or more before the count here last changed.
 
-**Fix.** [Imports no longer guess](../imports-that-do-not-guess.md). A row with no date never replaces a count. If it is the count from which the hand-outs started, it changes nothing, and otherwise it stands beside the recount as a dispute.
+**Fix.** [Imports no longer guess](../imports-that-do-not-guess.md). A row with no date never replaces a count. It stands beside the hand-outs or the recount as a dispute, once.
 
 **Test.** `records_that_the_first_importers_made_are_known_again`, in `crates/desk/src/exchange/sheets/tests.rs`.

@@ -8,6 +8,6 @@ Status: fixed
 
 **First attempt.** None yet. Taking every sheet to be new [let an old copy undo later counts](older-copy-undoes-a-later-one.md), and leaving out every row that goes back [refused ordinary stocktakes](ordinary-stocktakes-are-refused.md). The present rule is between the two. A date in `updated` avoids both faults.
 
-**Fix.** [Imports no longer guess](../imports-that-do-not-guess.md). One row no longer decides anything for another. An undated count that has been imported before changes nothing, with a remark, and a new one is a dispute. `--replace` makes either stand.
+**Fix.** [Imports no longer guess](../imports-that-do-not-guess.md). One row no longer decides anything for another. An undated file that has been imported before changes nothing, with a remark, and a count that differs in any other is a dispute. `--replace` makes either stand.
 
 **Test.** `undated_stocktakes_undo_nothing_and_a_person_can_make_any_of_them_stand`, in `crates/desk/src/exchange/sheets/tests.rs`.

@@ -283,6 +283,19 @@ fn a_person_whose_row_is_renumbered_or_has_other_details_is_not_reported_again()
     }
     let exported = laptop.says(&["export", "people"]);
     assert_eq!((laptop.hits("Tom Arden"), exported.matches("<pfif:person>").count()), (1, 1));
+
+    for row in [
+        "Unknown,40,dead,red shirt",
+        "Unknown,40,dead,blue coat",
+        "Mohammed Ali,,missing,",
+        "Mohammed Ali,,missing,tall",
+    ] {
+        assert_eq!(
+            counts(&laptop, "people", &format!("Name,Age,Status,Description\n{row}\n")),
+            json!([1, 0, 0]),
+            "{row}"
+        );
+    }
 }
 
 #[test]

@@ -152,6 +152,10 @@ impl Merge<'_> {
     fn was_imported(&self, cell: Cell) -> bool {
         let is_same_occasion = |mark: &Mark| match self.exported {
             Some(exported) => mark.updates == exported.updates,
+            // With no date, only the file tells one stocktake from another.
+            None if cell == Quantity && self.row.digests[Updated] == 0 => {
+                mark.digests[Updated] == 0 && mark.key.is_none_or(|key| key == self.row.key)
+            }
             None => cell != Quantity || self.is_of_same_time(mark),
         };
         let has_cell = |mark: &Mark| mark.digests[cell] == self.row.digests[cell] && is_same_occasion(mark);
@@ -269,13 +273,6 @@ impl Merge<'_> {
             let (new, what) = (value_of(row, cell), change(field, &stored.texts[cell], &row.texts[cell]));
             let is_same_unit = cell == Unit && comparable(&row.texts[Unit]) == comparable(&stored.texts[Unit]);
             if is_same_unit || !self.is_news(cell, field, stored.values(field).next()) {
-                continue;
-            }
-            // With nothing to date it, the count from which the hand-outs started is that same count.
-            let started_from = |it: &ValueView| it.counted.is_some_and(|count| new == count && it.value != count);
-            let is_undated = self.exported.is_none() && !self.replace && row.as_of.is_none();
-            if is_undated && stored.values(field).any(started_from) {
-                self.merged.passed_over.push(what);
                 continue;
             }
             self.write(field, Some(new).filter(|new| new != ""), what, |merge, value| {

@@ -28,6 +28,8 @@ const STATUSES: [(&str, &[&str]); 5] = [
 /// What a row says that is not news of its person. A later list may have other texts here for the same row.
 const DETAILS: [&str; 3] = ["text", "contact", "description"];
 
+const UNNAMED: [&str; 4] = ["unknown", "unidentified", "unnamed", "desconocid"];
+
 /// Each row's decision, given that none of the file is here yet.
 pub fn plan<'a>(sheet: &'a Sheet, options: &'a Options, now: i64) -> impl Iterator<Item = Decision> + 'a {
     let mut alike = BTreeMap::<String, u32>::new();
@@ -46,6 +48,12 @@ pub fn plan<'a>(sheet: &'a Sheet, options: &'a Options, now: i64) -> impl Iterat
         let born = row.date("born").filter(|_| row.text("age").is_empty());
         let age = born.map_or_else(|| digest(&["age"]), |born| born.day.to_string());
         let news = age + &digest(&["name", "sex", "status", "place", CAMP, SEEN_AT, WITHHELD]);
+        // Two bodies called "Unknown", or two families' reports that give only a common name, are not one person.
+        let name = comparable(&text(&fields["name"]));
+        let is_vague =
+            !fields.contains_key("age") || !name.contains(' ') || UNNAMED.iter().any(|word| name.contains(word));
+        let id = Some(row.text("id")).filter(|id| id.parse::<f64>().is_err()).unwrap_or_default();
+        let news = news + id + &if is_vague { digest(&DETAILS) } else { String::new() };
         let mark = format!("{IMPORTED}/{}", &digest(&DETAILS)[..8]);
         let nth = alike.entry(news.clone()).and_modify(|nth| *nth += 1).or_default();
         fields.extend([(IMPORT_KEY.into(), fingerprint(["row", &news, &nth.to_string()]).into()), (mark, true.into())]);

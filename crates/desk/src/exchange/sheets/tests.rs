@@ -239,10 +239,10 @@ fn undated_stocktakes_undo_nothing_and_a_person_can_make_any_of_them_stand() {
     let mut desk = Desk::new(Kind::Supply);
     desk.import(&sheet(500, 900));
     assert_eq!((desk.replace(&sheet(20, 900)), desk.counts()), ("ch".into(), "20 900".into()));
-    // An old sheet with one cell corrected.
-    assert_eq!((desk.import(&sheet(500, 901)), desk.counts()), ("hd".into(), "20 900/901".into()));
+    assert_eq!((desk.import(&sheet(500, 900)), desk.counts()), ("hh".into(), "20 900".into()));
     assert!(desk.said.contains("imported before"), "{}", desk.said);
-    // A count that has come round again.
+    // Either an old sheet with one cell corrected, or a new one in which a count has come round again.
+    assert_eq!((desk.import(&sheet(500, 901)), desk.counts()), ("dd".into(), "20/500 900/901".into()));
     assert_eq!((desk.replace(&sheet(500, 900)), desk.counts()), ("cc".into(), "500 900".into()));
 }
 
@@ -320,7 +320,7 @@ fn records_that_the_first_importers_made_are_known_again() {
     assert_eq!((desk.import(&stocktake(500, "2026-03-04")), desk.counts()), ("h".into(), "12".into()));
     let (mut handed_out, mut recounted) = (water(500), water(12));
     handed_out.hand_out(30);
-    assert_eq!((handed_out.import(&stocktake(500, "")), handed_out.counts()), ("h".into(), "470".into()));
+    assert_eq!((handed_out.import(&stocktake(500, "")), handed_out.counts()), ("d".into(), "470/500".into()));
     assert_eq!((recounted.import(&stocktake(500, "")), recounted.counts()), ("d".into(), "12/500".into()));
 }
 
@@ -595,6 +595,24 @@ fn equal_rows_of_two_versions_that_one_camp_imported_apart_are_one_guest() {
     desk.records.append(&mut other.records);
     let redundant = redundant_entries(desk.records.iter(), desk.now);
     assert_eq!(redundant.iter().map(|id| id.record.seq).collect::<Vec<_>>(), [51, 51]);
+}
+
+#[test]
+fn a_sheet_that_is_imported_again_does_not_settle_a_count_that_it_never_saw() {
+    let mut desk = Desk::new(Kind::Supply);
+    desk.import(&stocktake(480, ""));
+    desk.edit(desk.records[0].id, Edit { seen: Some(Vec::new()), ..crate::fields::setting("quantity", 12) });
+    assert_eq!((desk.import(&stocktake(480, "")), desk.counts()), ("h".into(), "480/12".into()));
+}
+
+#[test]
+fn a_second_copy_of_an_export_keeps_the_edits_of_the_first() {
+    let mut desk = Desk::new(Kind::Roster);
+    desk.import(&beds("Ana Ruiz,34,1;Li Na,50,2"));
+    let export = desk.export();
+    desk.import(&export.replace(",1,", ",7,"));
+    desk.import(&export.replace(",2,", ",8,"));
+    assert_eq!(desk.shown("bed"), ["7", "8"]);
 }
 
 #[test]
