@@ -93,7 +93,9 @@ impl Replica {
 
         self.take_back_if_own(id);
         let copy = self.newest_copy(id, theirs);
-        if self.lacks_salvaged_write(id) || (copy.is_some() && self.may_be_rolled_back(id)) {
+        // A shelter lets go of nothing, so a record that it lacks after a repair may be one that it had shown.
+        let may_have_shown = copy.is_some() || !self.has_pocket();
+        if self.lacks_salvaged_write(id) || (may_have_shown && self.may_be_rolled_back(id)) {
             return Err(Refusal::CatchingUp);
         }
         let Some((record, copy_of)) = copy else {

@@ -678,3 +678,15 @@ fn a_phone_beside_its_hub_shows_no_older_count_while_it_gets_a_lost_write_back()
     bed.gather();
     assert_eq!(versions(&mut bed, rice), [2].into());
 }
+
+#[test]
+fn a_shelter_that_has_lost_all_of_a_record_says_that_it_is_catching_up() {
+    let (mut bed, _) = after_showing_an_edit(Shelter);
+    let bo = bed.create(DESK, json!({ "name": "Bo Chen" }));
+    bed.meet(DAMAGED, DESK);
+    assert!(bed.read(DAMAGED, bo).is_some());
+    lose_last_slice_and(&mut bed, &[Table::PocketJournal]);
+    assert_eq!(bed.try_to_ask(DAMAGED, Request::Read(bo)), Err(Refusal::CatchingUp));
+    bed.meet(DAMAGED, DESK);
+    assert!(bed.read(DAMAGED, bo).is_some());
+}
