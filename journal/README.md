@@ -16,6 +16,7 @@ Single bugs are in [bugs/](bugs/README.md).
 - [The desk](desk.md)
 - [Finding each other, and noticing silence](discovery.md)
 - [What a USB drive is](drives.md)
+- [Districts and editions](editions.md)
 - [An edit to a record of which the device has no copy](edits-with-no-copy.md)
 - [Streams that have ended](ended-streams.md)
 - [Enrolling volunteers far from the coordinator](enrolment.md)
