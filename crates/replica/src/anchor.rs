@@ -10,13 +10,13 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::Replica;
 use crate::board::{Content, Topic};
 use crate::custody::{COPIES, Holders, Standing};
 use crate::holdings::{Holdings, Lot};
 use crate::log::{Handed, Write};
 use crate::room::Room;
 use crate::vector::{Heads, Place, Span, Vector};
+use crate::{Replica, hollow};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Anchor {
@@ -74,7 +74,7 @@ impl Replica {
             vector: self.sound_vector().clone(),
             heads: self.sound_heads().clone(),
             marked,
-            held: self.whole(self.hold.held()).lots().chain(aside).collect(),
+            held: hollow::whole(&self.log, self.hold.held()).lots().chain(aside).collect(),
         }
     }
 

@@ -309,4 +309,18 @@ impl Board {
     pub fn asks(&self) -> &BTreeMap<DeviceId, Asks> {
         &self.asks
     }
+
+    pub fn content_of(&self, me: DeviceId, topic: Topic) -> Option<Content> {
+        self.get((topic, me))?.read()
+    }
+
+    /// The certificates that this device has announced, and `more`.
+    pub fn certificates_with(&self, me: DeviceId, mut more: Vec<Certificate>) -> Vec<Certificate> {
+        if let Some(Content::Enrolled(own)) = self.content_of(me, Topic::Enrolled) {
+            more.extend(own);
+        }
+        more.sort_by_key(|certificate| (certificate.claims.device, certificate.claims.link_key));
+        more.dedup();
+        more
+    }
 }

@@ -7,16 +7,16 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use floodline_fleet::Role;
+use floodline_fleet::{Claims, Role};
 use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
 use crate::beacon::Beacon;
 use crate::fault::Fault;
-use crate::hearing::{Neighbour, SECOND_DIALLER_WAITS};
+use crate::hearing::{Hearing, Neighbour, SECOND_DIALLER_WAITS};
 use crate::join_queue::{LISTEN_FOR, time_to_clear};
 use crate::link::message::Bond;
-use crate::link::{LOCAL, Link, PONG_WITHIN};
+use crate::link::{LOCAL, Link, PONG_WITHIN, refusal};
 use crate::repeater::HUB_ANSWERS_WITHIN;
 use crate::timers::Timer;
 use crate::{Action, Address, LinkId, Millis, Replica};
@@ -59,6 +59,22 @@ fn count_hubs<'a>(neighbours: impl Iterator<Item = (Address, &'a Neighbour)>) ->
     neighbours.filter(|(_, heard)| heard.beacon.hops == 0 && !heard.beacon.role.is_vehicle()).count()
 }
 
+impl Duty {
+    /// The beacon by which this member reaches its hub.
+    pub(crate) fn hub_beacon<'a>(&self, hearing: &'a Hearing) -> Option<&'a Beacon> {
+        let Duty::Member { address, .. } = self else { return None };
+        hearing.neighbours.get(address).map(|hub| &hub.beacon)
+    }
+
+    pub(crate) fn has_unfit_hub(&self, hearing: &Hearing) -> bool {
+        self.hub_beacon(hearing).is_some_and(|hub| !hub.fit)
+    }
+}
+
+fn preference(me: &Claims, hub: &Neighbour) -> impl Ord + use<> {
+    (!hub.is_doubted(), hub.beacon.suitability(me.camp))
+}
+
 impl Replica {
     pub(crate) fn reconsider(&mut self) {
         self.cx.timers.set(Timer::Duty, self.cx.now);
@@ -67,16 +83,6 @@ impl Replica {
     /// Whether this device gives writes their places.
     pub(crate) fn is_sequencing(&self) -> bool {
         matches!(self.duty, Duty::Hub | Duty::Carrier)
-    }
-
-    /// The beacon by which this member reaches its hub.
-    pub(crate) fn hub_beacon(&self) -> Option<&Beacon> {
-        let Duty::Member { address, .. } = self.duty else { return None };
-        self.hearing.neighbours.get(&address).map(|hub| &hub.beacon)
-    }
-
-    pub(crate) fn has_unfit_hub(&self) -> bool {
-        self.hub_beacon().is_some_and(|hub| !hub.fit)
     }
 
     pub(crate) fn welcomes(&self, bond: Bond, role: Role) -> bool {
@@ -95,34 +101,21 @@ impl Replica {
         let is_centre =
             |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
         let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_members() };
-        let shuns = self.revoked_in_range().map(|hub| hub.device);
-        let short_handed = !role.is_vehicle() && self.is_short_handed();
+        let shuns = self.hearing.revoked_in_range(&self.roll).map(|hub| hub.device);
+        let short_handed = !role.is_vehicle() && self.hub.is_short_handed(self.cx.now, &self.links);
         Beacon { device, role, camp, fit, attended, shuns, short_handed, linked: self.linked_hubs(), hops: 0 }
-    }
-
-    /// The beacon of a revoked device, if any is heard, and if possible of one that has members.
-    pub(crate) fn revoked_in_range(&self) -> Option<&Beacon> {
-        let heard = self.hearing.neighbours.values().map(|heard| &heard.beacon);
-        heard.filter(|hub| self.roll.is_revoked(hub.device)).min_by_key(|hub| !hub.attended)
     }
 
     fn linked_hubs(&self) -> Vec<DeviceId> {
         let is_vehicle = |device| self.roll.get(device).is_some_and(|claims| claims.role.is_vehicle());
         // The members of a hub that has hung do not notice while they are idle, unless a vehicle's beacon leaves it out.
-        let is_answering = |id| !(self.me.role.is_vehicle() && self.is_silent(id, PONG_WITHIN));
+        let is_answering = |id| !(self.me.role.is_vehicle() && self.links.is_silent(self.cx.now, id, PONG_WITHIN));
         let links = self.links.iter().filter(|&(&id, _)| is_answering(id)).map(|(_, link)| link);
         let links = links.filter(|link| link.address.is_some() || link.is_far());
-        let hubs = links.filter_map(|link| self.expected_peer(link)).filter(|&device| !is_vehicle(device));
+        let hubs = links
+            .filter_map(|link| self.hearing.expected_peer(self.cx.now, link))
+            .filter(|&device| !is_vehicle(device));
         hubs.collect::<BTreeSet<_>>().into_iter().take(MAX_LINKED).collect()
-    }
-
-    /// The hubs that this device could join.
-    fn hubs(&self) -> impl Iterator<Item = (Address, &Neighbour)> {
-        self.audible().filter(|(_, heard)| heard.beacon.admits(self.me.role, self.me.camp))
-    }
-
-    fn preference(&self, hub: &Neighbour) -> impl Ord + use<> {
-        (!hub.is_doubted(), hub.beacon.suitability(self.me.camp))
     }
 
     /// Those who would make the best hub wait least.
@@ -151,7 +144,7 @@ impl Replica {
         self.try_a_better_hub();
         self.far_dials().into_iter().for_each(|dial| self.dial(dial));
         self.aside_dials().into_iter().for_each(|dial| self.dial(dial));
-        let hears_a_vehicle = self.audible().any(|(_, heard)| heard.beacon.role.is_vehicle());
+        let hears_a_vehicle = self.hearing.audible(&self.roll).any(|(_, heard)| heard.beacon.role.is_vehicle());
         let is_silenced = self.join_queue.calls_for_silence(self.cx.now, hears_a_vehicle);
         let beacon = match self.duty {
             Duty::Hub if is_silenced && !self.hub.has_members() && !self.better_hubs().is_empty() => None,
@@ -165,7 +158,11 @@ impl Replica {
     }
 
     fn join_or_claim(&mut self, until: Millis) {
-        let best = self.hubs().filter(|(_, hub)| !hub.is_doubted()).max_by_key(|(_, hub)| self.preference(hub));
+        let best = self
+            .hearing
+            .hubs(&self.roll, &self.me)
+            .filter(|(_, hub)| !hub.is_doubted())
+            .max_by_key(|(_, hub)| preference(&self.me, hub));
         match best.map(|(address, hub)| (address, hub.next_try.max(self.join_queue.turn()))) {
             Some((address, next_try)) if next_try <= self.cx.now => {
                 self.attach(None);
@@ -189,14 +186,14 @@ impl Replica {
     fn watch_hub(&mut self, link: LinkId) {
         let is_its =
             |hub: &&Beacon| self.peer(link).is_none_or(|peer| (peer.device, peer.role) == (hub.device, hub.role));
-        let Some(hub) = self.hub_beacon().filter(is_its) else { return self.hang_up(link) };
+        let Some(hub) = self.duty.hub_beacon(&self.hearing).filter(is_its) else { return self.hang_up(link) };
         let (device, merit) = (hub.device, hub.merit());
         if let Some(dialled) = self.links.get(&link).filter(|link| link.received == 0).map(|link| link.opened) {
             if self.cx.now - dialled < FIRST_WORD_WITHIN {
                 return self.cx.timers.set(Timer::Duty, dialled + FIRST_WORD_WITHIN);
             }
             // The dial goes on, and the device still joins that hub if it answers after all.
-            self.doubt(device);
+            self.hearing.doubt(device);
             self.search_for_hub();
         } else if self.keeper && self.beacon().merit() > merit && self.has_caught_up_with(link) {
             self.hang_up_all();
@@ -207,7 +204,7 @@ impl Replica {
     /// The hubs that this device would rather have than what it has, each with the time from which it would.
     fn better_hubs(&self) -> Vec<(Address, &Neighbour, Millis)> {
         let own = (self.duty == Duty::Hub).then(|| self.beacon());
-        let present = own.as_ref().or_else(|| self.hub_beacon());
+        let present = own.as_ref().or_else(|| self.duty.hub_beacon(&self.hearing));
         let when = |heard: &Neighbour| {
             let (other, Some(present)) = (&heard.beacon, present) else {
                 return matches!(self.duty, Duty::Searching { .. }).then_some(heard.since);
@@ -225,13 +222,16 @@ impl Replica {
             (other.rank() > present.rank() && other.admits(present.role, present.camp))
                 .then_some(heard.since + grace + stay)
         };
-        self.hubs().filter_map(|(address, heard)| Some((address, heard, when(heard)?))).collect()
+        self.hearing
+            .hubs(&self.roll, &self.me)
+            .filter_map(|(address, heard)| Some((address, heard, when(heard)?)))
+            .collect()
     }
 
     /// Dials a better hub, and carries on as it is until that one answers.
     fn try_a_better_hub(&mut self) {
         let is_due = self.better_hubs().iter().any(|&(_, _, when)| when <= self.cx.now);
-        let hubs = is_due.then(|| count_hubs(self.audible()));
+        let hubs = is_due.then(|| count_hubs(self.hearing.audible(&self.roll)));
         self.join_queue.review(self.cx.now, hubs, &mut self.cx.rng);
         let queued_until = self.join_queue.queued_until(self.cx.now);
         if let Some(until) = queued_until {
@@ -240,7 +240,11 @@ impl Replica {
 
         // In a crowd, a dial that is slow or has failed says more about the radio than about the hub.
         let is_trial = |link: &&Link| link.is_joining() && link.certified.is_none();
-        if self.links.values().filter(is_trial).any(|link| queued_until.is_some() || self.expected_peer(link).is_some())
+        if self
+            .links
+            .values()
+            .filter(is_trial)
+            .any(|link| queued_until.is_some() || self.hearing.expected_peer(self.cx.now, link).is_some())
         {
             return;
         }
@@ -255,7 +259,7 @@ impl Replica {
         let soon = self.cx.now + LISTEN_FOR;
         let next = timed.min_by_key(|&(_, hub, at)| {
             let is_backing_off = hub.has_failed() && at > self.cx.now;
-            (at.max(soon), is_backing_off, Reverse(self.preference(hub)))
+            (at.max(soon), is_backing_off, Reverse(preference(&self.me, hub)))
         });
         match next.map(|(address, _, at)| (address, at)) {
             Some((address, at)) if at <= self.cx.now => {
@@ -300,9 +304,10 @@ impl Replica {
         }
         // A hub that is going to step down links only to its successor, so that n hubs make n links and not n².
         let successors = self.better_hubs().into_iter().map(|(_, hub, _)| hub).filter(|hub| !hub.is_doubted());
-        let successor = successors.max_by_key(|hub| self.preference(hub)).map(|hub| hub.beacon.device);
+        let successor = successors.max_by_key(|hub| preference(&self.me, hub)).map(|hub| hub.beacon.device);
         // Vehicles that wait together all link to one of them, and a newcomer to that one, so that nothing crosses twice.
-        let vehicles = self.audible().filter(|(_, heard)| heard.beacon.role.is_vehicle() && !heard.is_doubted());
+        let vehicles =
+            self.hearing.audible(&self.roll).filter(|(_, heard)| heard.beacon.role.is_vehicle() && !heard.is_doubted());
         let first_vehicle = vehicles.map(|(_, heard)| heard.beacon.rank()).max();
         let (own, is_vehicle) = (self.beacon(), self.me.role.is_vehicle());
         let is_wanted = |heard: &Neighbour| match (is_vehicle, heard.beacon.role.is_vehicle()) {
@@ -325,10 +330,12 @@ impl Replica {
                 heard.beacon.hops == 0 && link.is_far() && !link.is_relayed() && !is_theirs
             };
             links.any(|link| {
-                self.expected_peer(link) == Some(heard.beacon.device) && !is_shorter(link) && !is_stale(link)
+                self.hearing.expected_peer(self.cx.now, link) == Some(heard.beacon.device)
+                    && !is_shorter(link)
+                    && !is_stale(link)
             })
         };
-        let crowd_clears_in = time_to_clear(count_hubs(self.audible())).unwrap_or_default();
+        let crowd_clears_in = time_to_clear(count_hubs(self.hearing.audible(&self.roll))).unwrap_or_default();
         let when = |heard: &Neighbour| {
             let is_rival = !is_vehicle && own.camp.is_some() && heard.beacon.camp == own.camp;
             let wait = match heard.beacon.hops {
@@ -339,8 +346,8 @@ impl Replica {
             let wait = if dials_first(heard) { wait } else { wait + SECOND_DIALLER_WAITS };
             heard.next_try.max(heard.since + wait).max(self.cx.now)
         };
-        let mut ways: Vec<_> = self.audible().collect();
-        ways.retain(|&(address, heard)| is_wanted(heard) && !self.is_dialling(address) && !is_served(heard));
+        let mut ways: Vec<_> = self.hearing.audible(&self.roll).collect();
+        ways.retain(|&(address, heard)| is_wanted(heard) && !self.links.is_dialling(address) && !is_served(heard));
         ways.sort_by_key(|&(_, heard)| (when(heard), heard.has_failed(), heard.beacon.hops));
         let mut devices = BTreeSet::new();
         ways.retain(|(_, heard)| devices.insert(heard.beacon.device));
@@ -349,7 +356,7 @@ impl Replica {
 
     /// The vehicles that a member should deal with itself, and any hub that says that its own, or it, has been revoked.
     fn aside_dials(&self) -> Vec<Dial> {
-        let hears_a_vehicle = self.audible().any(|(_, heard)| heard.beacon.role.is_vehicle());
+        let hears_a_vehicle = self.hearing.audible(&self.roll).any(|(_, heard)| heard.beacon.role.is_vehicle());
         let has_business = || {
             let is_member = matches!(self.duty, Duty::Member { .. });
             self.must_stand_in_for_hub()
@@ -358,10 +365,10 @@ impl Replica {
         let aside = hears_a_vehicle && has_business();
         // The beacon proves nothing, but the greeting brings the signed ruling.
         let hub = self.upstream.and_then(|hub| self.peer(hub)).map(|hub| hub.device);
-        let wanted = self.audible().filter(|&(address, Neighbour { beacon, .. })| {
-            let has_word = || beacon.shuns == Some(self.me.device) && self.turned_away_by().is_none();
+        let wanted = self.hearing.audible(&self.roll).filter(|&(address, Neighbour { beacon, .. })| {
+            let has_word = || beacon.shuns == Some(self.me.device) && refusal::turned_away_by(&*self.cx.disk).is_none();
             ((beacon.role.is_vehicle() && aside) || (hub.is_some() && beacon.shuns == hub) || has_word())
-                && !self.is_dialling(address)
+                && !self.links.is_dialling(address)
         });
         wanted.map(|(address, heard)| Dial { address, bond: Bond::Aside, at: heard.next_try }).collect()
     }

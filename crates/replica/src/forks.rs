@@ -6,12 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::Fork;
-use floodline_disk::Table;
+use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId, Update};
 
+use crate::context::Context;
 use crate::fault::Fault;
+use crate::indexed_log::IndexedLog;
 use crate::log::{Chain, Sealed};
+use crate::roll::Roll;
 use crate::rows::{Rows, decode, encode};
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
@@ -25,6 +28,54 @@ const MAX_RECORDS: usize = 64;
 /// Each may have to be read from a slice of its own, and clients wait meanwhile.
 const REPEATS_A_STEP: usize = 256;
 const BETWEEN_STEPS: Millis = Millis::seconds(10);
+
+fn note_fork(disk: &mut dyn Disk, device: DeviceId, records: &[RecordId]) {
+    let key = [FORKED, &encode(&device)].concat();
+    let mut known: BTreeSet<RecordId> = disk.load(Table::State, &key).unwrap_or_else(|| {
+        tracing::warn!(device = device.0, "a device has signed two histories: see `floodline status`");
+        BTreeSet::new()
+    });
+    known.extend(records.iter().take(MAX_RECORDS.saturating_sub(known.len())));
+    disk.save(Table::State, &key, &known);
+}
+
+/// Compares some of the updates that the log took for repeats with those that it had under their ids.
+pub(crate) fn compare_repeats(cx: &mut Context, role: Role, log: &IndexedLog) {
+    if role != Role::Shelter {
+        return;
+    }
+    let mut compared: Vector = cx.disk.load(Table::State, COMPARED).unwrap_or_default();
+    let due = log.repeats().map(|(place, _)| place).filter(|place| place.n > compared.get(place.stream));
+    let due: Vec<_> = due.take(REPEATS_A_STEP).collect();
+    if due.is_empty() {
+        return;
+    }
+    let mut repeats: BTreeMap<_, Vec<Update>> = BTreeMap::new();
+    for &place in &due {
+        log.visit(&*cx.disk, place.into(), |_, it| repeats.entry(it.id).or_default().push(it.clone()));
+        compared.raise(place.stream, place.n);
+    }
+    let mut forks = Vec::new();
+    log.visit_originals(&*cx.disk, repeats.keys().copied().collect(), |original| {
+        let others = repeats[&original.id].iter().filter(|&repeat| repeat != original);
+        forks.extend(others.map(|other| (original.id.writer.device, [original.record(), other.record()])));
+    });
+    for (device, records) in forks {
+        note_fork(&mut *cx.disk, device, &records);
+    }
+    cx.disk.save(Table::State, COMPARED, &compared);
+    if due.len() == REPEATS_A_STEP {
+        cx.timers.set(Timer::CompareRepeats, cx.now + BETWEEN_STEPS);
+    }
+}
+
+pub(crate) fn known(disk: &dyn Disk, roll: &Roll) -> Vec<Fork> {
+    let mut forks = Vec::new();
+    disk.each(Table::State, FORKED, |key, records| {
+        forks.extend(decode(key).map(|it: DeviceId| Fork { device: it.0, name: roll.name(it), records }));
+    });
+    forks
+}
 
 impl Replica {
     /// Checks that a verified slice goes on from the entry that the log has at the place before it.
@@ -42,56 +93,8 @@ impl Replica {
         if let Some(earlier) = self.log.proof_at(&*self.cx.disk, previous)
             && earlier.verify_places(&self.roll, previous, proof.before) == Err(Fault::Forged)
         {
-            self.note_fork(span.stream.0.device, &[]);
+            note_fork(&mut *self.cx.disk, span.stream.0.device, &[]);
         }
-    }
-
-    /// Compares some of the updates that the log took for repeats with those that it had under their ids.
-    pub(crate) fn compare_repeats(&mut self) {
-        if self.me.role != Role::Shelter {
-            return;
-        }
-        let mut compared: Vector = self.cx.disk.load(Table::State, COMPARED).unwrap_or_default();
-        let due = self.log.repeats().map(|(place, _)| place).filter(|place| place.n > compared.get(place.stream));
-        let due: Vec<_> = due.take(REPEATS_A_STEP).collect();
-        if due.is_empty() {
-            return;
-        }
-        let mut repeats: BTreeMap<_, Vec<Update>> = BTreeMap::new();
-        for &place in &due {
-            self.log.visit(&*self.cx.disk, place.into(), |_, it| repeats.entry(it.id).or_default().push(it.clone()));
-            compared.raise(place.stream, place.n);
-        }
-        let mut forks = Vec::new();
-        self.log.visit_originals(&*self.cx.disk, repeats.keys().copied().collect(), |original| {
-            let others = repeats[&original.id].iter().filter(|&repeat| repeat != original);
-            forks.extend(others.map(|other| (original.id.writer.device, [original.record(), other.record()])));
-        });
-        for (device, records) in forks {
-            self.note_fork(device, &records);
-        }
-        self.cx.disk.save(Table::State, COMPARED, &compared);
-        if due.len() == REPEATS_A_STEP {
-            self.cx.timers.set(Timer::CompareRepeats, self.cx.now + BETWEEN_STEPS);
-        }
-    }
-
-    fn note_fork(&mut self, device: DeviceId, records: &[RecordId]) {
-        let key = [FORKED, &encode(&device)].concat();
-        let mut known: BTreeSet<RecordId> = self.cx.disk.load(Table::State, &key).unwrap_or_else(|| {
-            tracing::warn!(device = device.0, "a device has signed two histories: see `floodline status`");
-            BTreeSet::new()
-        });
-        known.extend(records.iter().take(MAX_RECORDS.saturating_sub(known.len())));
-        self.cx.disk.save(Table::State, &key, &known);
-    }
-
-    pub(crate) fn forks(&self) -> Vec<Fork> {
-        let mut forks = Vec::new();
-        self.cx.disk.each(Table::State, FORKED, |key, records| {
-            forks.extend(decode(key).map(|it: DeviceId| Fork { device: it.0, name: self.roll.name(it), records }));
-        });
-        forks
     }
 }
 

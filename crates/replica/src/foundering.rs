@@ -10,6 +10,7 @@ use floodline_record::Writer;
 use rand_chacha::rand_core::RngCore;
 
 use crate::cargo::Hold;
+use crate::indexed_log::IndexedLog;
 use crate::link::LOCAL;
 use crate::rows::Rows;
 use crate::salvage::Strays;
@@ -57,6 +58,13 @@ impl Foundering {
     }
 }
 
+/// Those of `places` that a peer with `theirs` lacks, and cannot get from this log.
+fn out_of_reach(log: &IndexedLog, places: &Vector, theirs: &Vector) -> Vector {
+    let mut lacked = places.beyond(theirs);
+    lacked.retain(|stream, n| !log.retains(Span { stream, first: theirs.get(stream) + 1, last: n }));
+    lacked
+}
+
 impl Replica {
     /// The ends of `floor` that no shelter is known to have.
     pub(crate) fn unsupported(&self, floor: &Vector) -> Vector {
@@ -68,17 +76,10 @@ impl Replica {
         floor.beyond(&pledged)
     }
 
-    /// Those of `places` that a peer with `theirs` lacks, and cannot get from this log.
-    fn out_of_reach(&self, places: &Vector, theirs: &Vector) -> Vector {
-        let mut lacked = places.beyond(theirs);
-        lacked.retain(|stream, n| !self.log.retains(Span { stream, first: theirs.get(stream) + 1, last: n }));
-        lacked
-    }
-
     /// A carrier has given all that it had, and has `theirs`.
     pub(crate) fn sound_floor(&mut self, theirs: &Vector) {
         self.foundering.floor = self.foundering.floor.sounded(self.cx.now, self.log.floor(), |floor| {
-            let lacked = self.out_of_reach(floor, theirs);
+            let lacked = out_of_reach(&self.log, floor, theirs);
             if lacked.is_empty() { lacked } else { self.unsupported(&lacked) }
         });
     }
@@ -88,7 +89,7 @@ impl Replica {
         if let Some(exchange) = self.exchanges.get(&id).filter(|it| it.peer_drained && self.feeds_a_firm_hub(id)) {
             let mut needed = self.strays.needs();
             needed.merge(self.log.floor());
-            let lacks = |places: &Vector| self.out_of_reach(places, &exchange.confirmed);
+            let lacks = |places: &Vector| out_of_reach(&self.log, places, &exchange.confirmed);
             self.foundering.blockage = self.foundering.blockage.sounded(self.cx.now, &needed, lacks);
         }
     }

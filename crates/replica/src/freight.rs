@@ -6,20 +6,22 @@
 use std::ops::{AddAssign, Bound};
 use std::sync::Arc;
 
-use floodline_disk::Table;
+use floodline_disk::{Disk, Table};
 use floodline_fleet::{PublicKey, Role};
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::board::{Content, Notice, Topic};
+use crate::board::{Board, Content, Notice, Topic};
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::{doubt_drive, review_drive_doubts};
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::hub::Waiting;
+use crate::indexed_log::IndexedLog;
 use crate::link::LOCAL;
 use crate::link::message::{Load, Offer, Urgency};
 use crate::log::{Entry, Handed, Position, Slice};
+use crate::roll::Roll;
 use crate::room::Use;
 use crate::rows::{Rows, decode, encode};
 use crate::rulings::{Ruled, Ruling};
@@ -185,6 +187,65 @@ enum Outcome {
     NoRoom,
 }
 
+/// The first row whose key is not less than `from`.
+fn row_from(disk: &dyn Disk, table: Table, from: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    let mut row = None;
+    disk.scan(table, from, &mut |key, value| {
+        row = Some((key.to_vec(), value.to_vec()));
+        false
+    });
+    row
+}
+
+fn has_logged(disk: &dyn Disk, log: &IndexedLog, hold: &Hold, handed: &Handed) -> bool {
+    let update = &handed.write.update;
+    log.heads().has(update.id) && (update.body.is_none() || hold.has_body(disk, update.id))
+}
+
+/// A device whose disk is full cannot seal its log, so each loose entry goes as a slice of its own.
+pub(crate) fn load_loose(disk: &dyn Disk, position: Position) -> Vec<Freight> {
+    let Some(entry) = disk.load::<Entry>(Table::Loose, &position.to_be_bytes()) else { return Vec::new() };
+    let (span, entries) = (entry.place.into(), [entry]);
+    let parcels = Parcel::wrap_entries(&entries).into_iter().map(|parcel| Piece::Parcel(parcel.lot, encode(&parcel)));
+    [Piece::Slice(span, Slice::seal_next(&entries).1)].into_iter().chain(parcels).map(Freight::from).collect()
+}
+
+pub(crate) fn load_slice(disk: &dyn Disk, position: Position, span: Span) -> Option<Freight> {
+    disk.get(Table::Slices, &position.to_be_bytes()).map(|bytes| Piece::Slice(span, bytes).into())
+}
+
+pub(crate) fn load_parcel(disk: &dyn Disk, lot: Lot) -> Option<Freight> {
+    disk.get(Table::Parcels, &encode(&lot)).map(|bytes| Piece::Parcel(lot, bytes).into())
+}
+
+/// Nothing, if its slice and its parcel will be loaded. Only a shelter is sure to keep both until then, with
+/// every slice that they depend on.
+fn load_write(disk: &dyn Disk, role: Role, log: &IndexedLog, hold: &Hold, handed: Handed) -> Option<Freight> {
+    let is_logged = role == Role::Shelter && has_logged(disk, log, hold, &handed);
+    (!is_logged).then(|| Freight::of_write(handed))
+}
+
+fn notices(board: &Board, about_the_roll: bool) -> impl Iterator<Item = Freight> {
+    let pins = board.versions(about_the_roll).into_keys();
+    pins.filter_map(|pin| Some(Piece::Notice(board.get(pin)?.clone()).into()))
+}
+
+/// Nothing if the piece is no slice, or cannot be verified.
+pub(crate) fn slice_in(roll: &Roll, piece: &Freight) -> Option<Arc<Slice>> {
+    let Piece::Slice(_, bytes) = decode(&piece.0)? else { return None };
+    Slice::verify(&bytes, roll).ok()
+}
+
+fn is_from_revoked(log: &IndexedLog, roll: &Roll, piece: &Piece) -> bool {
+    match piece {
+        // Summaries that have been accepted vouch for their bodies.
+        Piece::Parcel(lot, _) if log.vector().has(lot.span) => false,
+        // It has the coordinator's own signature.
+        Piece::Notice(notice) if matches!(notice.pin.0, Topic::Ruling(Ruling::Annulled(_))) => false,
+        _ => piece.signer().is_some_and(|signer| roll.is_revoked(signer)),
+    }
+}
+
 impl Replica {
     /// Some of what this device holds. Use it only after the next `poll` has succeeded.
     pub fn load(&mut self, from: Bookmark) -> Loaded {
@@ -204,39 +265,47 @@ impl Replica {
         let after = |last: Option<Lot>| (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         Some(match at {
             Next::Start => {
-                freight.extend(self.notices(true));
+                freight.extend(notices(&self.board, true));
                 Next::Outbox(Vec::new())
             }
             Next::Outbox(from) => {
-                let Some((key, row)) = self.row_from(Table::Outbox, &from) else {
+                let Some((key, row)) = row_from(&*self.cx.disk, Table::Outbox, &from) else {
                     return Some(Next::Waiting(Vec::new()));
                 };
-                freight.extend(decode(&row).and_then(|handed| self.load_write(handed)));
+                freight.extend(
+                    decode(&row)
+                        .and_then(|handed| load_write(&*self.cx.disk, self.me.role, &self.log, &self.hold, handed)),
+                );
                 Next::Outbox(successor(key))
             }
             Next::Waiting(from) => {
-                let Some((key, row)) = self.row_from(Table::Waiting, &from) else {
+                let Some((key, row)) = row_from(&*self.cx.disk, Table::Waiting, &from) else {
                     return Some(Next::StraySliceFrom(0));
                 };
-                freight.extend(Waiting::decode(&row).and_then(|handed| self.load_write(handed)));
+                freight.extend(
+                    Waiting::decode(&row)
+                        .and_then(|handed| load_write(&*self.cx.disk, self.me.role, &self.log, &self.hold, handed)),
+                );
                 Next::Waiting(successor(key))
             }
             Next::StraySliceFrom(from) => {
                 let Some((position, span)) = self.strays.slices().find(|&(position, _)| position >= from) else {
                     return Some(Next::StrayParcelAfter(None));
                 };
-                freight.extend(self.load_slice(position, span));
+                freight.extend(load_slice(&*self.cx.disk, position, span));
                 // The gap before the slice may never be filled.
                 let writes = self.slice_at(position).map(|slice| self.unseal(slice)).unwrap_or_default();
                 let whole = writes.into_iter().filter(|handed| !handed.write.lacks_its_body());
-                freight.extend(whole.filter_map(|handed| self.load_write(handed)));
+                freight.extend(
+                    whole.filter_map(|handed| load_write(&*self.cx.disk, self.me.role, &self.log, &self.hold, handed)),
+                );
                 Next::StraySliceFrom(position + 1)
             }
             Next::StrayParcelAfter(last) => {
                 let Some(&lot) = self.strays.parcels().find(|&&lot| Some(lot) > last) else {
                     return Some(Next::SliceFrom(0));
                 };
-                freight.extend(self.load_parcel(lot));
+                freight.extend(load_parcel(&*self.cx.disk, lot));
                 Next::StrayParcelAfter(Some(lot))
             }
             Next::SliceFrom(from) => {
@@ -247,20 +316,22 @@ impl Replica {
                     return Some(Next::ParcelAfter(None, self.log.vector().clone()));
                 };
                 if item.sealed {
-                    freight.extend(self.load_slice(position, item.span));
+                    freight.extend(load_slice(&*self.cx.disk, position, item.span));
                 } else {
-                    freight.extend(self.load_loose(position));
+                    freight.extend(load_loose(&*self.cx.disk, position));
                 }
                 Next::SliceFrom(position + 1)
             }
             Next::ParcelAfter(last, loaded) => {
                 let mut lots = self.hold.parcels.range(after(last)).map(|(&lot, _)| lot);
                 let Some(lot) = lots.find(|lot| loaded.has(lot.span)) else { return Some(Next::Bodies(Vec::new())) };
-                freight.extend(self.load_parcel(lot));
+                freight.extend(load_parcel(&*self.cx.disk, lot));
                 Next::ParcelAfter(Some(lot), loaded)
             }
             Next::Bodies(from) => {
-                let Some((key, row)) = self.row_from(Table::Answers, &from) else { return Some(Next::Receipts) };
+                let Some((key, row)) = row_from(&*self.cx.disk, Table::Answers, &from) else {
+                    return Some(Next::Receipts);
+                };
                 if let Some(Load::Body(id)) = decode(&key) {
                     freight.push(Piece::Body(id, row).into());
                 }
@@ -271,54 +342,10 @@ impl Replica {
                     self.publish_holdings();
                 }
                 // Devices may have joined since the start, and signed some of what has been loaded.
-                freight.extend(self.notices(true).chain(self.notices(false)));
+                freight.extend(notices(&self.board, true).chain(notices(&self.board, false)));
                 return None;
             }
         })
-    }
-
-    /// The first row whose key is not less than `from`.
-    fn row_from(&self, table: Table, from: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
-        let mut row = None;
-        self.cx.disk.scan(table, from, &mut |key, value| {
-            row = Some((key.to_vec(), value.to_vec()));
-            false
-        });
-        row
-    }
-
-    /// Nothing, if its slice and its parcel will be loaded. Only a shelter is sure to keep both until then, with
-    /// every slice that they depend on.
-    fn load_write(&self, handed: Handed) -> Option<Freight> {
-        let is_logged = self.me.role == Role::Shelter && self.has_logged(&handed);
-        (!is_logged).then(|| Freight::of_write(handed))
-    }
-
-    fn has_logged(&self, handed: &Handed) -> bool {
-        let update = &handed.write.update;
-        self.log.heads().has(update.id) && (update.body.is_none() || self.hold.has_body(&*self.cx.disk, update.id))
-    }
-
-    /// A device whose disk is full cannot seal its log, so each loose entry goes as a slice of its own.
-    pub(crate) fn load_loose(&self, position: Position) -> Vec<Freight> {
-        let Some(entry) = self.cx.disk.load::<Entry>(Table::Loose, &position.to_be_bytes()) else { return Vec::new() };
-        let (span, entries) = (entry.place.into(), [entry]);
-        let parcels =
-            Parcel::wrap_entries(&entries).into_iter().map(|parcel| Piece::Parcel(parcel.lot, encode(&parcel)));
-        [Piece::Slice(span, Slice::seal_next(&entries).1)].into_iter().chain(parcels).map(Freight::from).collect()
-    }
-
-    pub(crate) fn load_slice(&self, position: Position, span: Span) -> Option<Freight> {
-        self.cx.disk.get(Table::Slices, &position.to_be_bytes()).map(|bytes| Piece::Slice(span, bytes).into())
-    }
-
-    pub(crate) fn load_parcel(&self, lot: Lot) -> Option<Freight> {
-        self.cx.disk.get(Table::Parcels, &encode(&lot)).map(|bytes| Piece::Parcel(lot, bytes).into())
-    }
-
-    fn notices(&self, about_the_roll: bool) -> impl Iterator<Item = Freight> {
-        let pins = self.board.versions(about_the_roll).into_keys();
-        pins.filter_map(|pin| Some(Piece::Notice(self.board.get(pin)?.clone()).into()))
     }
 
     /// Takes in what it lacks and has room for. Nothing, if this is a handheld that keeps no log.
@@ -334,7 +361,9 @@ impl Replica {
             }
             let outcome = match piece {
                 Some(piece) if self.has_piece(&piece) => Ok(Outcome::Had),
-                Some(piece) if source == Source::Unknown && self.is_from_revoked(&piece) => Err(Fault::Revoked),
+                Some(piece) if source == Source::Unknown && is_from_revoked(&self.log, &self.roll, &piece) => {
+                    Err(Fault::Revoked)
+                }
                 Some(Piece::Notice(notice)) => self.unload_notice(notice),
                 Some(Piece::Slice(span, bytes)) => self.unload_slice(span, &bytes, source),
                 Some(Piece::Parcel(lot, bytes)) => self.unload_parcel(lot, &bytes, source),
@@ -375,12 +404,6 @@ impl Replica {
         }
     }
 
-    /// Nothing if the piece is no slice, or cannot be verified.
-    pub(crate) fn slice_in(&self, piece: &Freight) -> Option<Arc<Slice>> {
-        let Piece::Slice(_, bytes) = decode(&piece.0)? else { return None };
-        Slice::verify(&bytes, &self.roll).ok()
-    }
-
     fn note_unloaded(&mut self) {
         self.cargo_changed();
         self.review_wishes();
@@ -405,21 +428,14 @@ impl Replica {
             &Piece::Parcel(lot, _) => {
                 self.log.vector().has(lot.span) && (!self.log.retains(lot.span) || self.hold.held().covers(lot))
             }
-            Piece::Write(handed) => self.has_logged(handed) || self.waiting.has_unplaced(handed.write.update.id),
+            Piece::Write(handed) => {
+                has_logged(&*self.cx.disk, &self.log, &self.hold, handed)
+                    || self.waiting.has_unplaced(handed.write.update.id)
+            }
             &Piece::Body(id, _) => {
                 self.hold.has_body(&*self.cx.disk, id)
                     || self.cx.disk.get(Table::Answers, &encode(&Load::Body(id))).is_some()
             }
-        }
-    }
-
-    fn is_from_revoked(&self, piece: &Piece) -> bool {
-        match piece {
-            // Summaries that have been accepted vouch for their bodies.
-            Piece::Parcel(lot, _) if self.log.vector().has(lot.span) => false,
-            // It has the coordinator's own signature.
-            Piece::Notice(notice) if matches!(notice.pin.0, Topic::Ruling(Ruling::Annulled(_))) => false,
-            _ => piece.signer().is_some_and(|signer| self.roll.is_revoked(signer)),
         }
     }
 

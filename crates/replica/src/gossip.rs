@@ -11,7 +11,10 @@ use crate::board::{Board, Content, Notice, Pin, Topic, Versions};
 use crate::custody::COPIES;
 use crate::fault::Fault;
 use crate::holdings::Holdings;
+use crate::hub::asking_writers;
 use crate::link::message::Message;
+use crate::link::refusal;
+use crate::roll::Roll;
 use crate::room::Use;
 use crate::rulings::Ruling;
 use crate::timers::Timer;
@@ -20,6 +23,15 @@ use crate::{LinkId, Millis, Replica};
 /// Receipts come in bursts, and are looked at together.
 const EVIDENCE_DELAY: Millis = Millis::seconds(5);
 const MAX_UNSAVED_BYTES: usize = 2 << 20;
+
+/// Shelters that were enrolled after the founders, as far as they bring the number of sites up to three. A founder
+/// that did not know of them would call a write lasting at fewer.
+fn later_shelters(roll: &Roll) -> Vec<Certificate> {
+    let shelters = roll.fleet.members.values().filter(|it| it.claims.role == Role::Shelter);
+    let (founders, later): (Vec<_>, Vec<_>) = shelters.partition(|it| roll.is_founder(it.claims.device));
+    let mut sites: BTreeSet<_> = founders.iter().map(|it| roll.site_of(&it.claims)).collect();
+    later.into_iter().filter(|it| sites.len() < COPIES && sites.insert(roll.site_of(&it.claims))).cloned().collect()
+}
 
 impl Replica {
     /// Pins a notice of this device's, unless the last one says the same.
@@ -49,43 +61,16 @@ impl Replica {
         volumes.into_iter().for_each(|(topic, holdings)| self.publish(topic, &holdings));
     }
 
-    fn own(&self, topic: Topic) -> Option<Content> {
-        self.board.get((topic, self.me.device))?.read()
-    }
-
-    /// The certificates that this device has announced, and `more`.
-    pub(crate) fn certificates_with(&self, mut more: Vec<Certificate>) -> Vec<Certificate> {
-        if let Some(Content::Enrolled(own)) = self.own(Topic::Enrolled) {
-            more.extend(own);
-        }
-        more.sort_by_key(|certificate| (certificate.claims.device, certificate.claims.link_key));
-        more.dedup();
-        more
-    }
-
     /// A device that joined after the fleet set out tells everyone, since they must verify its writes.
     pub(crate) fn announce_self(&mut self) {
         if !self.roll.is_founder(self.me.device) {
-            let mut certificates = self.later_shelters();
+            let mut certificates = later_shelters(&self.roll);
             certificates.push(self.enrolment.certificate.clone());
-            self.publish(Topic::Enrolled, &self.certificates_with(certificates));
+            self.publish(Topic::Enrolled, &self.board.certificates_with(self.me.device, certificates));
         }
         if let Some(name) = self.roll.camp_name_to_announce(&self.me) {
             self.publish(Topic::CampName, &name);
         }
-    }
-
-    /// Shelters that were enrolled after the founders, as far as they bring the number of sites up to three. A founder
-    /// that did not know of them would call a write lasting at fewer.
-    fn later_shelters(&self) -> Vec<Certificate> {
-        let shelters = self.roll.fleet.members.values().filter(|it| it.claims.role == Role::Shelter);
-        let (founders, later): (Vec<_>, Vec<_>) = shelters.partition(|it| self.roll.is_founder(it.claims.device));
-        let mut sites: BTreeSet<_> = founders.iter().map(|it| self.roll.site_of(&it.claims)).collect();
-        later
-            .into_iter()
-            .filter(|it| sites.len() < COPIES && sites.insert(self.roll.site_of(&it.claims)))
-            .cloned()
-            .collect()
     }
 
     /// Admits a device. Two that have one number also have one place on the board, where only one certificate can
@@ -97,7 +82,10 @@ impl Replica {
         let is_good = self.roll.admit(certificate);
         if let Some(twin) = twin.filter(|_| is_good) {
             tracing::warn!(device = device.0, "two devices have been given this number: see `floodline status`");
-            self.publish(Topic::Enrolled, &self.certificates_with(vec![twin, certificate.clone()]));
+            self.publish(
+                Topic::Enrolled,
+                &self.board.certificates_with(self.me.device, vec![twin, certificate.clone()]),
+            );
         }
         is_good
     }
@@ -146,7 +134,9 @@ impl Replica {
     /// Others remember a notice of this device's that its disk does not. What is true now must replace it.
     fn outbid(&mut self, topic: Topic, version: u64, remembered: Content) {
         match remembered {
-            Content::Enrolled(old) => self.publish_above(version, topic, &self.certificates_with(old)),
+            Content::Enrolled(old) => {
+                self.publish_above(version, topic, &self.board.certificates_with(self.me.device, old))
+            }
             Content::Ruling(_, stamp) => {
                 match stamp.max(self.board.get((topic, self.me.device)).and_then(|own| own.stamp())) {
                     Some(later) => self.publish_above(version, topic, &later),
@@ -195,11 +185,11 @@ impl Replica {
             self.retry_skipped();
         }
         if let Topic::Ruling(ruling) = pin.0 {
-            self.review_refusal(ruling);
+            refusal::review_refusal(&mut *self.cx.disk, self.me.device, &self.roll, ruling);
             self.recount_anchored();
             self.await_again();
             self.review_wishes();
-            self.replace_lost_keepers();
+            self.hub.replace_lost_keepers(&mut self.cx, &self.roll);
         }
         if let Topic::Ruling(Ruling::Readmitted(..) | Ruling::Annulled(_)) = pin.0 {
             // A device that has been ignored until now may be in range.
@@ -207,7 +197,7 @@ impl Replica {
         }
         self.cargo_changed();
         if pin.0 == Topic::Asks {
-            self.ask_writers_soon();
+            asking_writers::ask_writers_soon(&mut self.cx, &self.board);
         } else {
             self.cx.timers.set(Timer::Evidence, self.cx.now + EVIDENCE_DELAY);
             self.cx

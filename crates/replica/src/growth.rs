@@ -77,7 +77,7 @@ impl Replica {
             return;
         }
         slices.iter().for_each(|entries| self.hold.wrap(&mut *self.cx.disk, entries, self.cx.now));
-        slices.iter().for_each(|entries| self.keep_pasts(entries));
+        slices.iter().for_each(|entries| self.pasts.keep(&mut *self.cx.disk, entries));
         self.rewind_feeds();
         self.review_remains_soon();
         self.cargo_changed();

@@ -18,6 +18,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
 
+use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
@@ -26,13 +27,14 @@ use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::freight::Freight;
 use crate::holdings::Lot;
+use crate::hub::Waiting;
 use crate::link::message::{Bond, Message};
 use crate::log::{Handed, Position};
 use crate::member::Outbox;
 use crate::salvage::View;
 use crate::timers::Timer;
 use crate::vector::{Span, Vector};
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis, Replica, freight};
 
 const MAX_OFFERED: usize = 256;
 /// About this much is sent between one offer and the next.
@@ -77,6 +79,18 @@ fn first_offer(queue: &VecDeque<Item>) -> Vec<Item> {
     queue.iter().copied().take_while(is_like_the_first).take(MAX_OFFERED).collect()
 }
 
+fn pieces_of(disk: &dyn Disk, outbox: &Outbox, waiting: &Waiting, item: Item) -> Vec<Freight> {
+    match item {
+        Item::Summaries(span, position) => freight::load_slice(disk, position, span)
+            .map_or_else(|| freight::load_loose(disk, position), |slice| vec![slice]),
+        Item::Parcel(lot) => freight::load_parcel(disk, lot).into_iter().collect(),
+        Item::Write { id, .. } => {
+            let handed = outbox.handed(disk, id).or_else(|| waiting.load(disk, id));
+            handed.map(Freight::of_write).into_iter().collect()
+        }
+    }
+}
+
 impl Replica {
     /// Keeps one link open to each hub and vehicle in range that is due a handover.
     pub(crate) fn review_handovers(&mut self) {
@@ -85,12 +99,15 @@ impl Replica {
         self.handovers.queues.retain(|id, _| self.links.contains_key(id));
         self.handovers.finished.retain(|_, when| self.cx.now - *when < AGAIN_AFTER);
 
-        let mut served: BTreeSet<_> = self.links.values().filter_map(|link| self.expected_peer(link)).collect();
-        let ways = self.audible().filter(|&(address, _)| !self.is_dialling(address)).map(|(address, heard)| {
-            let again = self.handovers.finished.get(&heard.beacon.device).map(|&when| when + AGAIN_AFTER);
-            let due = heard.next_try.max(again.unwrap_or_default()).max(self.cx.now);
-            (due, heard.has_failed(), heard.beacon.hops, heard.beacon.device, address)
-        });
+        let mut served: BTreeSet<_> =
+            self.links.values().filter_map(|link| self.hearing.expected_peer(self.cx.now, link)).collect();
+        let ways = self.hearing.audible(&self.roll).filter(|&(address, _)| !self.links.is_dialling(address)).map(
+            |(address, heard)| {
+                let again = self.handovers.finished.get(&heard.beacon.device).map(|&when| when + AGAIN_AFTER);
+                let due = heard.next_try.max(again.unwrap_or_default()).max(self.cx.now);
+                (due, heard.has_failed(), heard.beacon.hops, heard.beacon.device, address)
+            },
+        );
         for (due, _, _, device, address) in ways.collect::<BTreeSet<_>>() {
             if due > self.cx.now {
                 self.cx.timers.set(Timer::Duty, due);
@@ -123,7 +140,9 @@ impl Replica {
             (Handover::Piece(piece), false) => self.unload_handed_over(&piece),
             (Handover::Vector(theirs), false) => self.give_preview(id, theirs),
             (Handover::Piece(piece), true) => {
-                self.slice_in(&piece).iter().for_each(|slice| self.repair_wait.look_at(slice, &self.log));
+                freight::slice_in(&self.roll, &piece)
+                    .iter()
+                    .for_each(|slice| self.repair_wait.look_at(slice, &self.log));
             }
             (Handover::Offer(items), true) if items.is_empty() => self.hang_up(id),
             _ => return Err(Fault::OutOfTurn),
@@ -187,7 +206,9 @@ impl Replica {
         let mut bytes = 0;
         for &is_wanted in wanted {
             let Some(item) = queue.pop_front_if(|_| bytes < ROUND_BYTES) else { break };
-            for piece in if is_wanted { self.pieces_of(item) } else { Vec::new() } {
+            for piece in
+                if is_wanted { pieces_of(&*self.cx.disk, &self.outbox, &self.waiting, item) } else { Vec::new() }
+            {
                 bytes += piece.bytes().len();
                 self.send_packed(id, Message::Handover(Handover::Piece(piece)));
             }
@@ -202,26 +223,16 @@ impl Replica {
             if bytes < ROUND_BYTES && !theirs.has(item.span) && theirs.admits(item.span, &item.needs) {
                 theirs.raise(item.span.stream, item.span.last);
                 // A loose entry's slice comes ahead of its parcel, which is not needed.
-                let slice = self.pieces_of(Item::Summaries(item.span, position)).into_iter().next();
+                let slice =
+                    pieces_of(&*self.cx.disk, &self.outbox, &self.waiting, Item::Summaries(item.span, position))
+                        .into_iter()
+                        .next();
                 bytes += slice.as_ref().map_or(0, |slice| slice.bytes().len());
                 pieces.extend(slice);
             }
         }
         pieces.into_iter().for_each(|piece| self.send_packed(id, Message::Handover(Handover::Piece(piece))));
         self.send(id, Message::Handover(Handover::Offer(Vec::new())));
-    }
-
-    fn pieces_of(&self, item: Item) -> Vec<Freight> {
-        match item {
-            Item::Summaries(span, position) => {
-                self.load_slice(position, span).map_or_else(|| self.load_loose(position), |slice| vec![slice])
-            }
-            Item::Parcel(lot) => self.load_parcel(lot).into_iter().collect(),
-            Item::Write { id, .. } => {
-                let handed = self.outbox.handed(&*self.cx.disk, id).or_else(|| self.waiting.load(&*self.cx.disk, id));
-                handed.map(Freight::of_write).into_iter().collect()
-            }
-        }
     }
 
     fn lacks_item(&self, item: Item) -> bool {

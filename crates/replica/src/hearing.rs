@@ -12,7 +12,7 @@ use floodline_record::DeviceId;
 use crate::beacon::Beacon;
 use crate::duty::Duty;
 use crate::fault::Fault;
-use crate::link::{Link, WIRE_VERSION};
+use crate::link::{Link, Links, WIRE_VERSION};
 use crate::repeater::Call;
 use crate::roll::Roll;
 use crate::timers::Timer;
@@ -132,6 +132,49 @@ impl Hearing {
         });
         dialled.chain(unreadable).collect()
     }
+
+    /// The neighbour that a link was dialled at, if its beacon is still heard.
+    pub(crate) fn dialled_neighbour(&self, link: &Link) -> Option<&Neighbour> {
+        self.neighbours.get(&link.address?)
+    }
+
+    /// The device at the other end of a link: the one that has proved itself, or the one that is about to.
+    pub(crate) fn expected_peer(&self, now: Millis, link: &Link) -> Option<DeviceId> {
+        let is_hopeful = |heard: &&Neighbour| !heard.has_failed() && now - link.opened < ANSWER_WITHIN;
+        let dialled = || self.dialled_neighbour(link).filter(is_hopeful).map(|heard| heard.beacon.device);
+        link.certified.map(|(device, _)| device).or_else(dialled)
+    }
+
+    /// How long a peer has been in range. Its beacon may have been heard under an earlier hub.
+    pub(crate) fn stay(&self, now: Millis, links: &Links, id: LinkId) -> Millis {
+        let Some(link) = links.get(&id) else { return Millis(0) };
+        let is_its = |heard: &&Neighbour| link.peer.as_ref().is_some_and(|peer| peer.device == heard.beacon.device);
+        now - self.neighbours.values().filter(is_its).map(|heard| heard.since).fold(link.opened, Millis::min)
+    }
+
+    /// The device has stopped answering, so every way to it is doubted.
+    pub(crate) fn doubt(&mut self, device: DeviceId) {
+        for heard in self.neighbours.values_mut().filter(|heard| heard.beacon.device == device) {
+            heard.failures = heard.failures.max(MAX_FAILURES);
+        }
+    }
+
+    /// All but the revoked.
+    pub(crate) fn audible(&self, roll: &Roll) -> impl Iterator<Item = (Address, &Neighbour)> {
+        let heard = self.neighbours.iter().map(|(&address, neighbour)| (address, neighbour));
+        heard.filter(|(_, heard)| !roll.is_revoked(heard.beacon.device))
+    }
+
+    /// The beacon of a revoked device, if any is heard, and if possible of one that has members.
+    pub fn revoked_in_range(&self, roll: &Roll) -> Option<&Beacon> {
+        let heard = self.neighbours.values().map(|heard| &heard.beacon);
+        heard.filter(|hub| roll.is_revoked(hub.device)).min_by_key(|hub| !hub.attended)
+    }
+
+    /// The hubs that this device could join.
+    pub fn hubs(&self, roll: &Roll, me: &Claims) -> impl Iterator<Item = (Address, &Neighbour)> {
+        self.audible(roll).filter(|(_, heard)| heard.beacon.admits(me.role, me.camp))
+    }
 }
 
 impl Replica {
@@ -149,7 +192,7 @@ impl Replica {
             tracing::warn!("ignored a device in range: {}", Fault::Version(version));
         }
         // If there are too many, those in use stay, and repeaters are the first to go.
-        beacons.sort_by_key(|(address, beacon)| (!self.is_dialling(*address), beacon.hops));
+        beacons.sort_by_key(|(address, beacon)| (!self.links.is_dialling(*address), beacon.hops));
         for (address, beacon) in beacons.into_iter().take(MAX_HEARD) {
             let known = before.remove(&address).filter(|known| known.beacon.device == beacon.device);
             if known.is_none() && beacon.role.is_vehicle() && self.duty == Duty::Hub {
@@ -173,43 +216,5 @@ impl Replica {
             self.hearing.neighbours.insert(address, neighbour);
         }
         self.reconsider();
-    }
-
-    /// All but the revoked.
-    pub(crate) fn audible(&self) -> impl Iterator<Item = (Address, &Neighbour)> {
-        let heard = self.hearing.neighbours.iter().map(|(&address, neighbour)| (address, neighbour));
-        heard.filter(|(_, heard)| !self.roll.is_revoked(heard.beacon.device))
-    }
-
-    /// Whether a link that was dialled at this address is open, or is being opened.
-    pub(crate) fn is_dialling(&self, address: Address) -> bool {
-        self.links.values().any(|link| link.address == Some(address))
-    }
-
-    /// The neighbour that a link was dialled at, if its beacon is still heard.
-    pub(crate) fn dialled_neighbour(&self, link: &Link) -> Option<&Neighbour> {
-        self.hearing.neighbours.get(&link.address?)
-    }
-
-    /// The device at the other end of a link: the one that has proved itself, or the one that is about to.
-    pub(crate) fn expected_peer(&self, link: &Link) -> Option<DeviceId> {
-        let is_hopeful = |heard: &&Neighbour| !heard.has_failed() && self.cx.now - link.opened < ANSWER_WITHIN;
-        let dialled = || self.dialled_neighbour(link).filter(is_hopeful).map(|heard| heard.beacon.device);
-        link.certified.map(|(device, _)| device).or_else(dialled)
-    }
-
-    /// How long a peer has been in range. Its beacon may have been heard under an earlier hub.
-    pub(crate) fn stay(&self, id: LinkId) -> Millis {
-        let Some(link) = self.links.get(&id) else { return Millis(0) };
-        let is_its = |heard: &&Neighbour| link.peer.as_ref().is_some_and(|peer| peer.device == heard.beacon.device);
-        self.cx.now
-            - self.hearing.neighbours.values().filter(is_its).map(|heard| heard.since).fold(link.opened, Millis::min)
-    }
-
-    /// The device has stopped answering, so every way to it is doubted.
-    pub(crate) fn doubt(&mut self, device: DeviceId) {
-        for heard in self.hearing.neighbours.values_mut().filter(|heard| heard.beacon.device == device) {
-            heard.failures = heard.failures.max(MAX_FAILURES);
-        }
     }
 }

@@ -12,6 +12,7 @@ use crate::Replica;
 use crate::board::{Content, Topic};
 use crate::custody::COPIES;
 use crate::holdings::{Holdings, Lot};
+use crate::indexed_log::IndexedLog;
 use crate::log::Slice;
 use crate::room::{Room, Use};
 use crate::rows::Rows;
@@ -25,6 +26,11 @@ pub(crate) struct Hollow {
     sound: Vector,
     heads: Heads,
     holes: BTreeSet<Span>,
+}
+
+/// A small device may keep a parcel after it has let go of the slice.
+pub(crate) fn whole(log: &IndexedLog, held: &Holdings) -> Holdings {
+    held.lots().flat_map(|lot| log.retained(lot.span).map(move |span| Lot { span, ..lot })).collect()
 }
 
 impl Replica {
@@ -128,15 +134,10 @@ impl Replica {
     pub(crate) fn pledgeable(&self, held: &Holdings) -> Holdings {
         let sound = self.sound_vector();
         let cut = |span: Span| Span { last: span.last.min(sound.get(span.stream)), ..span };
-        self.whole(held)
+        whole(&self.log, held)
             .lots()
             .map(|lot| Lot { span: cut(lot.span), ..lot })
             .filter(|lot| lot.span.first <= lot.span.last)
             .collect()
-    }
-
-    /// A small device may keep a parcel after it has let go of the slice.
-    pub(crate) fn whole(&self, held: &Holdings) -> Holdings {
-        held.lots().flat_map(|lot| self.log.retained(lot.span).map(move |span| Lot { span, ..lot })).collect()
     }
 }

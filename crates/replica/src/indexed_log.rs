@@ -3,7 +3,7 @@
 //! The two change only together, so the index always has exactly the updates that the log has had, in the log's causal
 //! order. Anybody may read the log, through `Deref`, and the index, through [`IndexedLog::index`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use floodline_record::{Record, RecordId, Timestamp, Update};
 use crate::Checks;
 use crate::context::Context;
 use crate::fault::Fault;
-use crate::index::Index;
+use crate::index::{Index, MAX_ABOUT_DEPTH};
 use crate::log::{Base, Entry, Log, Position, Slice, needing_advice};
 use crate::port::Millis;
 use crate::roll::Roll;
@@ -159,5 +159,25 @@ impl IndexedLog {
 
     pub fn accept_marks(&mut self, disk: &mut dyn Disk) {
         self.index.accept_marks(disk);
+    }
+
+    /// The record as of the log's vector, with the records that it is about, if this device has them all.
+    pub fn copy_with_subjects(&self, disk: &dyn Disk, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
+        let record = self.index().exact(disk, self, id)?;
+        let mut copies = self.index().subjects(disk, &record).or_else(|| self.index().is_complete().then(Vec::new))?;
+        copies.push((id, record));
+        Some(copies)
+    }
+
+    /// Those of these records, and of their subjects, that the index has or that can be made again from the log.
+    pub fn remake(&self, disk: &dyn Disk, mut wanted: BTreeSet<RecordId>, recent: &Base) -> BTreeMap<RecordId, Record> {
+        let mut found = BTreeMap::new();
+        for _ in 0..=MAX_ABOUT_DEPTH {
+            found.extend(wanted.iter().filter_map(|&id| Some((id, self.index().exact(disk, self, id)?))));
+            wanted.retain(|id| !found.contains_key(id));
+            found.append(&mut self.replay(disk, recent, wanted));
+            wanted = found.values().filter_map(Record::subject).filter(|id| !found.contains_key(id)).collect();
+        }
+        found
     }
 }

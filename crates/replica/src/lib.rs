@@ -87,7 +87,7 @@ use crate::indexed_log::{Growth, IndexedLog};
 use crate::join_queue::JoinQueue;
 pub use crate::link::WIRE_VERSION;
 use crate::link::message::Message;
-use crate::link::{LOCAL, Link, Tunnels};
+use crate::link::{LOCAL, Links, Tunnels};
 use crate::member::{Outbox, Outdated, PendingReleases, Pocket, Recovery, Rescue, Spares};
 use crate::pasts::Pasts;
 pub use crate::port::*;
@@ -200,7 +200,7 @@ pub struct Replica {
     join_queue: JoinQueue,
     repeating: Repeating,
     hub: Hub,
-    links: BTreeMap<LinkId, Link>,
+    links: Links,
     last_link: LinkId,
     tunnels: Tunnels,
     /// The last is read first: it came through a tunnel in the one before.
@@ -288,7 +288,7 @@ impl Replica {
             hearing: Hearing::default(),
             join_queue: JoinQueue::default(),
             hub: Hub::default(),
-            links: BTreeMap::new(),
+            links: Links::default(),
             last_link: LOCAL,
             tunnels: Tunnels::default(),
             inboxes: Vec::new(),
@@ -338,7 +338,7 @@ impl Replica {
         self.outbox.cover_unplaced(&mut *self.cx.disk);
         self.mark_old_stand_ins();
         self.trim_parity(0);
-        self.clear_outbox_soon();
+        self.outbox.clear_soon(&mut self.cx);
         self.review_strays();
         self.announce_self();
         self.fold_soon();
@@ -358,7 +358,8 @@ impl Replica {
     /// forgotten. So that a short run costs little, the clock is saved each time that the run's length has doubled.
     fn count_short_run(&mut self) {
         let next = (self.cx.now - self.started).max(Millis::seconds(1));
-        if next < SAVE_CLOCK_EVERY && (self.is_recovering() || self.history.is_in_doubt(self.cx.now)) {
+        if next < SAVE_CLOCK_EVERY && (self.recovery.is_under_way(self.cx.now) || self.history.is_in_doubt(self.cx.now))
+        {
             self.cx.disk.save(Table::State, UNCOUNTED, &next);
             self.cx.timers.set(Timer::CountRun, self.cx.now + next);
         } else if self.cx.disk.get(Table::State, UNCOUNTED).is_some() {
@@ -547,7 +548,7 @@ impl Replica {
             // Exchanges are looked at in every poll.
             Timer::Offer => {}
             Timer::MakeRoom => self.make_room(),
-            Timer::CompareRepeats => self.compare_repeats(),
+            Timer::CompareRepeats => forks::compare_repeats(&mut self.cx, self.me.role, &self.log),
             Timer::Tidy => self.tidy(),
         }
     }
@@ -555,7 +556,7 @@ impl Replica {
     /// Tells every part that follows the log what it has gained.
     fn log_grew(&mut self, growth: Growth) {
         let new = &Vec::from_iter(&growth.updates);
-        self.note_stand_ins(new);
+        self.stand_ins.note_rulings(&mut *self.cx.disk, &self.roll, new);
         if growth.has_dropped_records {
             self.restart_subscriptions();
         }
@@ -598,7 +599,7 @@ impl Replica {
         self.list_unplaced_afresh();
         self.await_the_rest();
         self.review_pasts();
-        self.compare_repeats();
+        forks::compare_repeats(&mut self.cx, self.me.role, &self.log);
         self.waiting.note_time(self.cx.now);
         self.offer_afresh();
         self.make_room();

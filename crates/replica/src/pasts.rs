@@ -87,20 +87,20 @@ impl Pasts {
         let starting = self.spans.range(Span { last: 0, ..span }..=Span { first: span.last, ..span });
         starting.copied().filter(move |row| row.last <= span.last)
     }
-}
-
-impl Replica {
-    fn room_for_pasts(&self) -> u64 {
-        (self.cx.disk.capacity() / 50).min(MAX_BYTES)
-    }
 
     /// Even a full disk can, since the loose entries that had them took more. But the oldest stay when their own room
     /// is used up: a writer's later writes cannot be placed without them.
-    pub(crate) fn keep_pasts(&mut self, sealed: &[Entry]) {
-        let limit = self.room_for_pasts();
-        Pasts::of(sealed).for_each(|(span, row)| self.pasts.put(&mut *self.cx.disk, span, &row, limit));
+    pub(crate) fn keep(&mut self, disk: &mut dyn Disk, sealed: &[Entry]) {
+        let limit = room_for_pasts(disk);
+        Pasts::of(sealed).for_each(|(span, row)| self.put(disk, span, &row, limit));
     }
+}
 
+fn room_for_pasts(disk: &dyn Disk) -> u64 {
+    (disk.capacity() / 50).min(MAX_BYTES)
+}
+
+impl Replica {
     /// Whether a peer that is sent these places should have their pasts too, and how soon. The first to take a slice out
     /// of a camp may be left with the only copy. Damage to its own disk could then block it.
     pub(crate) fn needs_pasts(&self, peer: LinkId, span: Span) -> Option<Need> {
@@ -126,7 +126,7 @@ impl Replica {
             return Err(Fault::Garbled);
         }
         if self.log.retains(span) && self.fits(Use::Pasts, encode(row).len() as u64) {
-            let limit = self.room_for_pasts();
+            let limit = room_for_pasts(&*self.cx.disk);
             self.pasts.put(&mut *self.cx.disk, span, row, limit);
             let is_from_its_camp = self.peer(from).is_some_and(|peer| !peer.role.is_vehicle());
             if need == Need::AfterBodies && is_from_its_camp && self.pasts.spans.contains(&span) {
@@ -143,7 +143,7 @@ impl Replica {
 
     /// Once half their room is taken, lets go of those whose slices have got out, or are no longer here.
     pub(crate) fn review_pasts(&mut self) {
-        if self.cx.disk.bytes(Table::Pasts) > self.room_for_pasts() / 2 {
+        if self.cx.disk.bytes(Table::Pasts) > room_for_pasts(&*self.cx.disk) / 2 {
             self.find_sheltered();
             let is_here = |span| self.log.retains(span) || !self.strays.is_empty();
             let spare = self.pasts.spans.iter().copied().filter(|&span| !is_here(span) || self.has_got_out(span));

@@ -17,6 +17,7 @@ use floodline_fleet::Role;
 use rand_chacha::rand_core::RngCore;
 
 use crate::beacon::Beacon;
+use crate::context::Context;
 use crate::copies::FRESH_FOR;
 use crate::duty::Duty;
 use crate::hearing::Neighbour;
@@ -70,17 +71,47 @@ fn is_unserved(other: &Beacon, hub: &Beacon) -> bool {
     other.device != hub.device && !other.linked.contains(&hub.device) && !hub.linked.contains(&other.device)
 }
 
+fn random_part_of(cx: &mut Context, span: Millis) -> Millis {
+    Millis(cx.rng.next_u64() % span.0.max(1))
+}
+
+impl Repeating {
+    fn repeat_for(&mut self, now: Millis, span: Millis) {
+        self.until = self.until.max(now + span);
+    }
+
+    fn announce_if_due(&mut self, cx: &mut Context, hub: &Beacon) {
+        let pause = match self.announcement {
+            None => FIRST_ANNOUNCEMENT,
+            Some((due, _)) if cx.now < due => return cx.timers.set(Timer::Duty, due),
+            Some((_, pause)) => {
+                self.repeat_for(cx.now, ANNOUNCE_FOR);
+                match hub.role {
+                    Role::Shelter => LONGEST_QUIET.1,
+                    _ => Millis(pause.0 * ANNOUNCEMENT_BACKOFF).min(LONGEST_QUIET.0),
+                }
+            }
+        };
+        let due = cx.now + Millis(pause.0 / 2) + random_part_of(cx, pause);
+        self.announcement = Some((due, pause));
+        cx.timers.set(Timer::Duty, due);
+    }
+}
+
 impl Replica {
     /// The beacon of the hub that this device could put others through to.
     fn repeatable(&self) -> Option<&Beacon> {
-        self.hub_beacon().filter(|hub| self.upstream.is_some_and(|link| link != LOCAL) && hub.hops < MAX_HOPS)
+        self.duty
+            .hub_beacon(&self.hearing)
+            .filter(|hub| self.upstream.is_some_and(|link| link != LOCAL) && hub.hops < MAX_HOPS)
     }
 
     pub(crate) fn repeated_beacon(&self) -> Option<Beacon> {
         let hub = self.repeatable()?;
-        let shuns = self.revoked_in_range().filter(|it| it.attended).map(|it| it.device).or(hub.shuns);
+        let shuns =
+            self.hearing.revoked_in_range(&self.roll).filter(|it| it.attended).map(|it| it.device).or(hub.shuns);
         let is_needed =
-            hub.short_handed || shuns != hub.shuns || self.cx.now < self.repeating.until || self.has_pipes();
+            hub.short_handed || shuns != hub.shuns || self.cx.now < self.repeating.until || self.tunnels.has_pipes();
         is_needed.then(|| Beacon { hops: hub.hops + 1, shuns, ..hub.clone() })
     }
 
@@ -94,24 +125,16 @@ impl Replica {
         self.hearing.neighbours.values_mut().for_each(|heard| heard.call = None);
     }
 
-    fn random_part_of(&mut self, span: Millis) -> Millis {
-        Millis(self.cx.rng.next_u64() % span.0.max(1))
-    }
-
-    fn repeat_for(&mut self, span: Millis) {
-        self.repeating.until = self.repeating.until.max(self.cx.now + span);
-    }
-
     pub(crate) fn review_repeating(&mut self) {
         let Some(hub) = self.repeatable().cloned() else { return };
-        self.announce_if_due(&hub);
+        self.repeating.announce_if_due(&mut self.cx, &hub);
         self.announce_to_strangers();
-        let unserved = self.audible().filter(|(_, heard)| is_unserved(&heard.beacon, &hub));
+        let unserved = self.hearing.audible(&self.roll).filter(|(_, heard)| is_unserved(&heard.beacon, &hub));
         let unserved: Vec<_> = unserved.map(|(address, heard)| (address, heard.call)).collect();
         self.hearing.neighbours.values_mut().for_each(|heard| heard.call = None);
         for (address, call) in unserved {
             let call = match call {
-                None => Call { at: self.cx.now + FIRST_CALL.0 + self.random_part_of(FIRST_CALL.1), count: 0 },
+                None => Call { at: self.cx.now + FIRST_CALL.0 + random_part_of(&mut self.cx, FIRST_CALL.1), count: 0 },
                 Some(call) if call.at <= self.cx.now => self.call(address, call.count, &hub),
                 Some(call) => call,
             };
@@ -121,28 +144,11 @@ impl Replica {
         if self.cx.now < self.repeating.until {
             self.cx.timers.set(Timer::Duty, self.repeating.until);
         }
-        if let Some(late) = self.upstream.and_then(|link| self.silent_from(link, HUB_ANSWERS_WITHIN))
+        if let Some(late) = self.upstream.and_then(|link| self.links.silent_from(link, HUB_ANSWERS_WITHIN))
             && self.cx.now < late
         {
             self.cx.timers.set(Timer::Duty, late);
         }
-    }
-
-    fn announce_if_due(&mut self, hub: &Beacon) {
-        let pause = match self.repeating.announcement {
-            None => FIRST_ANNOUNCEMENT,
-            Some((due, _)) if self.cx.now < due => return self.cx.timers.set(Timer::Duty, due),
-            Some((_, pause)) => {
-                self.repeat_for(ANNOUNCE_FOR);
-                match hub.role {
-                    Role::Shelter => LONGEST_QUIET.1,
-                    _ => Millis(pause.0 * ANNOUNCEMENT_BACKOFF).min(LONGEST_QUIET.0),
-                }
-            }
-        };
-        let due = self.cx.now + Millis(pause.0 / 2) + self.random_part_of(pause);
-        self.repeating.announcement = Some((due, pause));
-        self.cx.timers.set(Timer::Duty, due);
     }
 
     pub(crate) fn announce_membership(&mut self) {
@@ -167,10 +173,10 @@ impl Replica {
             return;
         }
         let due = match self.repeating.for_stranger {
-            None => self.cx.now + STRANGER_WAIT + self.random_part_of(STRANGER_WAIT),
+            None => self.cx.now + STRANGER_WAIT + random_part_of(&mut self.cx, STRANGER_WAIT),
             Some(due) if self.cx.now < due => due,
             Some(_) => {
-                self.repeat_for(ANNOUNCE_FOR);
+                self.repeating.repeat_for(self.cx.now, ANNOUNCE_FOR);
                 self.cx.now + STRANGER_AGAIN
             }
         };
@@ -182,11 +188,15 @@ impl Replica {
     fn call(&mut self, address: Address, count: u32, hub: &Beacon) -> Call {
         // The neighbour may have no link to the hub because the hub has hung.
         self.check_on_hub();
-        let repeaters = self.audible().filter(|(_, it)| it.beacon.device == hub.device && it.beacon.hops > 0).count();
+        let repeaters = self
+            .hearing
+            .audible(&self.roll)
+            .filter(|(_, it)| it.beacon.device == hub.device && it.beacon.hops > 0)
+            .count();
         if self.cx.rng.next_u64() % (repeaters as u64 + 1) > ENOUGH_REPEATERS {
-            return Call { at: self.cx.now + FIRST_CALL.1 + self.random_part_of(CALL_AGAIN.0), count };
+            return Call { at: self.cx.now + FIRST_CALL.1 + random_part_of(&mut self.cx, CALL_AGAIN.0), count };
         }
-        self.repeat_for(CALL_FOR);
+        self.repeating.repeat_for(self.cx.now, CALL_FOR);
         // If the neighbour is a repeater too, neither hub can hear the other's beacon, so one of the two must dial.
         let is_ours_to_dial = |heard: &Neighbour| heard.beacon.hops > 0 && heard.beacon.device < hub.device;
         if count > 0 && self.hearing.neighbours.get(&address).is_some_and(is_ours_to_dial) {
@@ -196,7 +206,7 @@ impl Replica {
         let longest =
             if self.hearing.neighbours.get(&address).is_some_and(is_needy) { CALL_NEEDY_AGAIN } else { CALL_AGAIN.1 };
         let pause = Millis(CALL_AGAIN.0.0 << count.min(16)).min(longest);
-        Call { at: self.cx.now + pause + self.random_part_of(FIRST_CALL.1), count: count + 1 }
+        Call { at: self.cx.now + pause + random_part_of(&mut self.cx, FIRST_CALL.1), count: count + 1 }
     }
 
     /// Whether this device has no hub, or one that is not answering, and so should give a vehicle what it has itself.
@@ -208,7 +218,7 @@ impl Replica {
                     .links
                     .get(&link)
                     .is_some_and(|it| !it.greeted && self.cx.now - it.opened >= HUB_ANSWERS_WITHIN);
-                is_late || self.is_silent(link, HUB_ANSWERS_WITHIN)
+                is_late || self.links.is_silent(self.cx.now, link, HUB_ANSWERS_WITHIN)
             }
             Duty::Hub | Duty::Carrier => false,
         };
@@ -218,7 +228,7 @@ impl Replica {
     /// While writes are fresh, the silence may only be a crowded radio, and sending them twice would crowd it more. A
     /// vehicle that is parked will still be here afterwards.
     fn can_wait_for_hub(&self) -> bool {
-        let mut vehicles = self.audible().filter(|(_, heard)| heard.beacon.role.is_vehicle());
+        let mut vehicles = self.hearing.audible(&self.roll).filter(|(_, heard)| heard.beacon.role.is_vehicle());
         vehicles.all(|(_, heard)| self.cx.now - heard.since >= PARKED_AFTER)
             && self.outbox.writes().any(|own| own.made.is_some_and(|made| self.cx.now - made < FRESH_FOR))
     }

@@ -299,7 +299,7 @@ impl Replica {
         // The ruling names only a number and a key. If the volunteer's own announcement has not arrived, nothing else
         // would put its certificate on this disk, or carry it to other devices.
         if self.board.get((Topic::Enrolled, device)).is_none() {
-            self.publish(Topic::Enrolled, &self.certificates_with(vec![certificate.clone()]));
+            self.publish(Topic::Enrolled, &self.board.certificates_with(self.me.device, vec![certificate.clone()]));
         }
         self.publish(Topic::Ruling(Ruling::Readmitted(device, key_print(&certificate.claims))), &());
         Ok(())

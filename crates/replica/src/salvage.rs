@@ -294,6 +294,14 @@ impl Strays {
     pub fn end(&self) -> Position {
         self.slices.last_key_value().map_or(0, |(position, _)| position + 1)
     }
+
+    fn forget_slice(&mut self, disk: &mut dyn Disk, position: Position) {
+        let key = position.to_be_bytes();
+        disk.delete(Table::Slices, &key);
+        disk.delete(Table::State, &[STRAY_SLICE, &key].concat());
+        disk.delete(Table::State, &[STRAY_FRESH, &key].concat());
+        self.slices.remove(&position);
+    }
 }
 
 impl Replica {
@@ -385,17 +393,9 @@ impl Replica {
             let slice =
                 self.cx.disk.get(Table::Slices, &position.to_be_bytes()).and_then(|bytes| Slice::reopen(&bytes));
             if slice.is_some_and(|slice| slice.updates.iter().all(|update| is_lasting(update.id))) {
-                self.forget_stray_slice(position);
+                self.strays.forget_slice(&mut *self.cx.disk, position);
             }
         }
-    }
-
-    fn forget_stray_slice(&mut self, position: Position) {
-        let key = position.to_be_bytes();
-        self.cx.disk.delete(Table::Slices, &key);
-        self.cx.disk.delete(Table::State, &[STRAY_SLICE, &key].concat());
-        self.cx.disk.delete(Table::State, &[STRAY_FRESH, &key].concat());
-        self.strays.slices.remove(&position);
     }
 
     /// Whether the log has skipped a span, and this device need not hold it.
@@ -424,7 +424,7 @@ impl Replica {
                 self.log_grew(growth);
             }
         }
-        self.forget_stray_slice(position);
+        self.strays.forget_slice(&mut *self.cx.disk, position);
         Some(bytes.len())
     }
 

@@ -13,7 +13,7 @@ use crate::custody::{COPIES, Standing};
 use crate::duty::Duty;
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::link::message::Trade;
-use crate::{Millis, Replica};
+use crate::{Millis, Replica, hollow};
 
 const WEEK: Millis = Millis::hours(7 * 24);
 /// A lot takes at most 23 bytes, if it is the only one of its stream.
@@ -52,7 +52,7 @@ impl Replica {
         let loose = self.log.loose_spans().flat_map(Lot::both).map(|lot| (self.cx.now, lot));
         let mut volumes = BTreeMap::<_, Holdings>::new();
         parcels.chain(loose).for_each(|(arrived, lot)| volumes.entry(Volume::at(arrived)).or_default().insert(lot));
-        bounded(volumes.into_iter().map(|(volume, held)| (volume, self.whole(&held))).collect())
+        bounded(volumes.into_iter().map(|(volume, held)| (volume, hollow::whole(&self.log, &held))).collect())
     }
 
     /// A handheld forgets the volumes that are wholly below its floor, and vehicles' that shelters have taken over. If

@@ -16,7 +16,8 @@ use crate::Replica;
 use crate::link::message::Answer;
 use crate::link::message::Refresh;
 use crate::log::Handed;
-use crate::member::{LostEdits, Outbox};
+use crate::member::{LostEdits, Outbox, refresh};
+use crate::roll::Roll;
 use crate::room::Use;
 use crate::rows::encode;
 use crate::vector::{Heads, Span, Vector};
@@ -110,6 +111,50 @@ fn add_lost_origin(set: &mut BTreeMap<String, serde_json::Value>, id: RecordId, 
     add_origin(set, id, kind, about.map(|about| About { seen: false, ..about }));
 }
 
+/// A lost create that has no value left to write again must still give the record its kind.
+fn edit_restoring_origin(
+    outbox: &Outbox,
+    LastCopy { id, record: ours, .. }: &LastCopy,
+    theirs: &Record,
+) -> Option<Edit> {
+    let origin = ours.origin.filter(|_| theirs.origin.is_none() && outbox.get(*id).is_none())?;
+    let mut set = Original { id: *id, at: origin.at, amounts: Vec::new(), absorbed: Vec::new() }.markers();
+    add_lost_origin(&mut set, *id, origin);
+    Some(Edit { set, seen: Some(Vec::new()), ..Edit::default() })
+}
+
+/// Writes an update's values again if it was lost, or if what they replaced was, so that older ones have come back.
+/// It replaces only what the last copy had seen replaced, so a value that was written meanwhile stays beside it.
+fn edit_restoring(outbox: &Outbox, roll: &Roll, last: &LastCopy, by: UpdateId, theirs: &Record) -> Option<Edit> {
+    let LastCopy { id, record: ours, bodies, lost } = last;
+    // Those in the outbox are written again from there.
+    let is_lost = theirs.includes(*id, by) != Some(true) && outbox.get(by).is_none();
+    let lost_origin = ours.origin.filter(|_| is_lost && ours.original(by) == *id);
+    let (mut restored, mut replaced) = (ours.clone(), Vec::new());
+    restored.fields.retain(|name, field| {
+        let surviving = theirs.fields.get(name).cloned().unwrap_or_default();
+        let writes = surviving.values.iter().map(|value| value.by);
+        // Another device may have written it again already.
+        let (same, mut older): (Vec<_>, Vec<_>) = writes.partition(|&it| theirs.original(it) == ours.original(by));
+        older.retain(|&old| ours.includes(*id, old) == Some(true) && field.values.iter().all(|it| it.by != old));
+        field.values.retain(|value| {
+            let is_missing = is_lost && same.is_empty() && surviving.values.iter().all(|it| it.slot != value.slot);
+            // A stocktake may have absorbed amounts that have not been written again.
+            let is_sound = value.absorbed == 0 || lost.are_all;
+            value.by == by && is_sound && (is_missing || (!same.is_empty() && !older.is_empty()))
+        });
+        field.added = if lost_origin.is_some() { 0 } else { surviving.added };
+        let is_restored = !field.values.is_empty() && values::values(roll, ours, field, bodies).is_some();
+        replaced.extend(older.into_iter().chain(same).filter(|_| is_restored));
+        is_restored
+    });
+    let mut edit = (!restored.fields.is_empty()).then(|| values::as_edit(roll, &restored, bodies))?;
+    let at = restored.fields.values().flat_map(|field| &field.values).map(|value| value.at).next()?;
+    edit.set.extend(Original { id: ours.original(by), at, amounts: Vec::new(), absorbed: Vec::new() }.markers());
+    lost_origin.into_iter().for_each(|origin| add_lost_origin(&mut edit.set, *id, origin));
+    Some(Edit { seen: Some(replaced), ..edit })
+}
+
 impl Replica {
     pub(super) fn carry_on(&mut self) -> Result<Reply, Refusal> {
         if self.waits_after_repair() && self.loss.places.is_empty() {
@@ -136,9 +181,10 @@ impl Replica {
             let (last, mut next) = (self.last_copy(*id, copy), copy.clone());
             let unplaced = self.outbox.beyond().filter(|own| own.record() == *id && !refresh.heads.has(own.id));
             unplaced.for_each(|own| next.apply(own));
-            let values = last.writes().into_iter().filter_map(|by| self.edit_restoring(&last, by, &next));
+            let values =
+                last.writes().into_iter().filter_map(|by| edit_restoring(&self.outbox, &self.roll, &last, by, &next));
             let edits = values.chain(last.edits_restoring_amounts(&next)).chain(last.edit_disputing_counts(&next));
-            let edits = edits.chain(self.edit_restoring_origin(&last, &next));
+            let edits = edits.chain(edit_restoring_origin(&self.outbox, &last, &next));
             // Each takes room in the outbox and in the pocket.
             let more: usize = edits.map(|edit| 2 * encode(&edit.set).len() + 1024).sum();
             last_copies.extend((more > 0).then_some(last));
@@ -147,7 +193,8 @@ impl Replica {
         }
         last_copies.sort_by_key(|last| !self.pocket.owns(last.id));
         // The refresh takes its room first.
-        self.loss.is_accepted = bytes == 0 || self.make_room_for(Use::OwnWrite, bytes as u64 + self.room_for(refresh));
+        self.loss.is_accepted =
+            bytes == 0 || self.make_room_for(Use::OwnWrite, bytes as u64 + refresh::room_for(&*self.cx.disk, refresh));
         self.loss.is_accepted.then(|| Parting { own: refresh.heads.clone(), last_copies })
     }
 
@@ -172,9 +219,15 @@ impl Replica {
         self.write_own_again();
         for last in &last_copies {
             for by in last.writes() {
-                self.restore(last.id, self.edit_restoring(last, by, &self.own_copy(last.id).unwrap_or_default()));
+                self.restore(
+                    last.id,
+                    edit_restoring(&self.outbox, &self.roll, last, by, &self.own_copy(last.id).unwrap_or_default()),
+                );
             }
-            self.restore(last.id, self.edit_restoring_origin(last, &self.own_copy(last.id).unwrap_or_default()));
+            self.restore(
+                last.id,
+                edit_restoring_origin(&self.outbox, last, &self.own_copy(last.id).unwrap_or_default()),
+            );
             self.restore(last.id, last.edit_disputing_counts(&self.own_copy(last.id).unwrap_or_default()));
         }
         self.subscribe_afresh();
@@ -212,45 +265,5 @@ impl Replica {
         lost.edits.retain(|edit| self.outbox.get(edit.id).is_none());
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
         LastCopy { id, bodies: bodies.collect(), record, lost }
-    }
-
-    /// A lost create that has no value left to write again must still give the record its kind.
-    fn edit_restoring_origin(&self, LastCopy { id, record: ours, .. }: &LastCopy, theirs: &Record) -> Option<Edit> {
-        let origin = ours.origin.filter(|_| theirs.origin.is_none() && self.outbox.get(*id).is_none())?;
-        let mut set = Original { id: *id, at: origin.at, amounts: Vec::new(), absorbed: Vec::new() }.markers();
-        add_lost_origin(&mut set, *id, origin);
-        Some(Edit { set, seen: Some(Vec::new()), ..Edit::default() })
-    }
-
-    /// Writes an update's values again if it was lost, or if what they replaced was, so that older ones have come back.
-    /// It replaces only what the last copy had seen replaced, so a value that was written meanwhile stays beside it.
-    fn edit_restoring(&self, last: &LastCopy, by: UpdateId, theirs: &Record) -> Option<Edit> {
-        let LastCopy { id, record: ours, bodies, lost } = last;
-        // Those in the outbox are written again from there.
-        let is_lost = theirs.includes(*id, by) != Some(true) && self.outbox.get(by).is_none();
-        let lost_origin = ours.origin.filter(|_| is_lost && ours.original(by) == *id);
-        let (mut restored, mut replaced) = (ours.clone(), Vec::new());
-        restored.fields.retain(|name, field| {
-            let surviving = theirs.fields.get(name).cloned().unwrap_or_default();
-            let writes = surviving.values.iter().map(|value| value.by);
-            // Another device may have written it again already.
-            let (same, mut older): (Vec<_>, Vec<_>) = writes.partition(|&it| theirs.original(it) == ours.original(by));
-            older.retain(|&old| ours.includes(*id, old) == Some(true) && field.values.iter().all(|it| it.by != old));
-            field.values.retain(|value| {
-                let is_missing = is_lost && same.is_empty() && surviving.values.iter().all(|it| it.slot != value.slot);
-                // A stocktake may have absorbed amounts that have not been written again.
-                let is_sound = value.absorbed == 0 || lost.are_all;
-                value.by == by && is_sound && (is_missing || (!same.is_empty() && !older.is_empty()))
-            });
-            field.added = if lost_origin.is_some() { 0 } else { surviving.added };
-            let is_restored = !field.values.is_empty() && values::values(&self.roll, ours, field, bodies).is_some();
-            replaced.extend(older.into_iter().chain(same).filter(|_| is_restored));
-            is_restored
-        });
-        let mut edit = (!restored.fields.is_empty()).then(|| values::as_edit(&self.roll, &restored, bodies))?;
-        let at = restored.fields.values().flat_map(|field| &field.values).map(|value| value.at).next()?;
-        edit.set.extend(Original { id: ours.original(by), at, amounts: Vec::new(), absorbed: Vec::new() }.markers());
-        lost_origin.into_iter().for_each(|origin| add_lost_origin(&mut edit.set, *id, origin));
-        Some(Edit { seen: Some(replaced), ..edit })
     }
 }

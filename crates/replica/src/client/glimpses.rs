@@ -73,7 +73,7 @@ impl Glimpses {
 impl Replica {
     /// The copies in a hub's answer, of records that the pocket does not keep.
     pub(super) fn glimpses_in(&self, answer: &Answer) -> Vec<Glimpse> {
-        let unkept = answer.copies().into_iter().filter(|(id, ..)| self.has_pocket() && !self.keeps(*id));
+        let unkept = answer.copies().into_iter().filter(|(id, ..)| self.has_pocket() && !self.pocket.keeps(*id));
         unkept.map(|(id, record, is_whole)| Glimpse { id, record: record.clone(), is_whole }).collect()
     }
 
@@ -88,7 +88,7 @@ impl Replica {
         for id in shown {
             if self.pocket.grip(id) == Some(Grip::Lent) && glimpses.iter().all(|glimpse| glimpse.id != id) {
                 // It came from the loan, so no answer has renewed that.
-                self.renew_loan(id);
+                self.pocket.renew_loan(&mut self.cx, id);
                 glimpses.extend(self.pocket.get(&*self.cx.disk, id).map(|record| Glimpse {
                     id,
                     record,

@@ -8,6 +8,7 @@ use floodline_disk::{Disk, Table};
 use crate::Replica;
 use crate::freight::BoxId;
 use crate::index::Mentions;
+use crate::indexed_log::IndexedLog;
 use crate::link::message::Answer;
 use crate::rows::{Rows, decode, encode};
 
@@ -52,17 +53,17 @@ pub(crate) fn review_drive_doubts(disk: &mut dyn Disk, whole: Option<&[BoxId]>) 
     }
 }
 
-impl Replica {
-    /// Answers from this device's own index.
-    pub(crate) fn links_in_index(&self, entries: &[EntryId]) -> Links {
-        let pairs_of = |entry: &EntryId| {
-            let linked = self.log.index().linked_to(&*self.cx.disk, entry);
-            linked.into_iter().map(|other| (entry.clone(), other)).collect::<Vec<_>>()
-        };
-        let mut pairs = entries.iter().flat_map(pairs_of);
-        Links { pairs: pairs.by_ref().take(MAX_LINKS_LISTED).collect(), cut_short: pairs.next().is_some() }
-    }
+/// Answers from this device's own index.
+pub(crate) fn links_in_index(disk: &dyn Disk, log: &IndexedLog, entries: &[EntryId]) -> Links {
+    let pairs_of = |entry: &EntryId| {
+        let linked = log.index().linked_to(disk, entry);
+        linked.into_iter().map(|other| (entry.clone(), other)).collect::<Vec<_>>()
+    };
+    let mut pairs = entries.iter().flat_map(pairs_of);
+    Links { pairs: pairs.by_ref().take(MAX_LINKS_LISTED).collect(), cut_short: pairs.next().is_some() }
+}
 
+impl Replica {
     /// Answers from this device's own index.
     pub(crate) fn marks_in_index(&mut self, known: Option<u32>) -> Marks {
         let unidentified: Vec<_> = self.log.index().unidentified_marks().take(MAX_SENT_FOR).collect();
@@ -85,7 +86,7 @@ impl Replica {
     /// Nothing if there are too many to list.
     fn held_back_marks(&self) -> Option<Vec<MarkedEntry>> {
         let (mut marked, mut bytes) = (BTreeMap::<EntryId, BTreeSet<String>>::new(), 0);
-        for handed in self.held_back_with_marks() {
+        for handed in self.waiting.held_back_with_marks(&*self.cx.disk, &self.log, &self.stand_ins) {
             let told = Mentions::in_update(&handed.write.update);
             let mut reached: Vec<_> = Mentions::newly_marked(&handed.write.update).collect();
             let mut visited = BTreeSet::new();

@@ -6,7 +6,7 @@ mod counts;
 mod gathered;
 mod glimpses;
 mod history;
-mod marks;
+pub(crate) mod marks;
 mod news;
 mod paging;
 mod pending;
@@ -46,7 +46,7 @@ pub(crate) use self::status::Tally;
 use crate::custody::Standing;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
-use crate::member::{Pocket, Settled};
+use crate::member::{Pocket, Settled, recovery};
 use crate::room::Use;
 use crate::rows::encode;
 use crate::timers::Timer;
@@ -165,7 +165,7 @@ impl Replica {
         }
         let unsure = !matches!(pending.request, Request::Status) && (behind || !self.clients.vouched_for);
         // A hub that has already been silent for as long as a request would wait is not waited for again.
-        let is_hub_silent = self.upstream.is_some_and(|hub| self.is_silent(hub, PATIENCE));
+        let is_hub_silent = self.upstream.is_some_and(|hub| self.links.is_silent(self.cx.now, hub, PATIENCE));
         match (query.or(unsure.then_some(Query::Nothing)), self.upstream) {
             (Some(query), hub) if self.cx.now < deadline && self.subscribed && !is_hub_silent => {
                 let was_kept =
@@ -181,13 +181,15 @@ impl Replica {
     }
 
     fn query_for(&self, request: &Request) -> Option<Query> {
-        let keep = |record| (!self.pocket.owns(record) && !self.has_loan_of(record)).then_some(Query::Keep(record));
+        let keep = |record| {
+            (!self.pocket.owns(record) && !self.pocket.has_loan_of(&self.cx, record)).then_some(Query::Keep(record))
+        };
         match request {
             Request::Create(_) | Request::Edit(..) if !self.has_pocket() => None,
             Request::Create(create) => create.about.and_then(keep),
             Request::Edit(record, _) => keep(*record),
             &(Request::Read(record) | Request::Fetch(record)) => {
-                let kept_with = self.keeps(record).then(|| {
+                let kept_with = self.pocket.keeps(record).then(|| {
                     self.pocket
                         .body_ids(&*self.cx.disk, record)
                         .into_iter()
@@ -258,7 +260,7 @@ impl Replica {
         {
             self.clients.gathered.pool(id, record.as_ref().map(|(_, record)| record), bodies);
         }
-        if was_kept.is_some_and(|id| !self.keeps(id)) {
+        if was_kept.is_some_and(|id| !self.pocket.keeps(id)) {
             // It has been released meanwhile.
             return self.pursue(number);
         }
@@ -274,7 +276,7 @@ impl Replica {
         let behind = self.is_behind(token.as_ref());
         let recovering = token.as_ref().is_some_and(|token| self.awaits_recovery(token));
         if recovering {
-            self.hurry_recovery();
+            recovery::hurry_recovery(&mut self.cx);
         }
         let asked = match request {
             Request::Read(record) | Request::Fetch(record) => Some(record),
@@ -371,7 +373,7 @@ impl Replica {
         } else if self.own_copy(record).is_none() && !self.has_known(record) {
             return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));
         }
-        self.note_released(record);
+        self.recovery.note_released(&mut self.cx, record);
         Ok(Reply::Done)
     }
 

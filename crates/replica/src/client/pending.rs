@@ -5,44 +5,45 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{AwaitedValue, PendingValues};
-use floodline_record::{Body, Field, Record, RecordId, Slot, UpdateId, Value};
+use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, UpdateId, Value};
 
 use super::values;
-use crate::Replica;
+use crate::member::Outdated;
+use crate::roll::Roll;
 use crate::undoing::credit_first_writer;
 
-impl Replica {
-    /// The fields that lack a body. A field that is known to have changed in a later version shows only own values.
-    pub(super) fn pending_values(
-        &self,
-        id: RecordId,
-        record: &Record,
-        bodies: &BTreeMap<UpdateId, Body>,
-    ) -> BTreeMap<String, PendingValues> {
-        let is_missing = |value: &Value| matches!(value.slot, Slot::Long { .. }) && !bodies.contains_key(&value.by);
-        let mut pending = BTreeMap::new();
-        for (name, field) in record.fields.iter().filter(|(_, field)| field.values.iter().any(is_missing)) {
-            let (mut awaited, mut values): (Vec<_>, Vec<_>) = field.values.iter().cloned().partition(is_missing);
-            awaited.retain(|value| values::twin_with_body(&self.roll, record, field, value, bodies).is_none());
-            if awaited.is_empty() {
-                continue;
-            }
-            if self.outdated.fields(id).is_some_and(|stale| stale.contains(name)) {
-                values.retain(|value| value.by.writer.device == self.me.device);
-            }
-            let rest = (!values.is_empty()).then_some(Field { values, added: field.added });
-            let mut here = rest.and_then(|rest| values::values(&self.roll, record, &rest, bodies)).unwrap_or_default();
-            here.iter_mut().for_each(|value| credit_first_writer(&self.roll, record, name, value));
-            let awaited = awaited.iter().map(|value| self.awaited_value(value)).collect();
-            pending.insert(name.to_string(), PendingValues { here, awaited });
-        }
-        pending
-    }
+fn awaited_value(roll: &Roll, value: &Value) -> AwaitedValue {
+    let device = value.by.writer.device;
+    AwaitedValue { by: value.by, device: roll.name(device), at: value.at.0, lost: roll.is_lost(device) }
+}
 
-    fn awaited_value(&self, value: &Value) -> AwaitedValue {
-        let device = value.by.writer.device;
-        AwaitedValue { by: value.by, device: self.roll.name(device), at: value.at.0, lost: self.roll.is_lost(device) }
+/// The fields that lack a body. A field that is known to have changed in a later version shows only own values.
+pub(super) fn pending_values(
+    roll: &Roll,
+    outdated: &Outdated,
+    me: DeviceId,
+    id: RecordId,
+    record: &Record,
+    bodies: &BTreeMap<UpdateId, Body>,
+) -> BTreeMap<String, PendingValues> {
+    let is_missing = |value: &Value| matches!(value.slot, Slot::Long { .. }) && !bodies.contains_key(&value.by);
+    let mut pending = BTreeMap::new();
+    for (name, field) in record.fields.iter().filter(|(_, field)| field.values.iter().any(is_missing)) {
+        let (mut awaited, mut values): (Vec<_>, Vec<_>) = field.values.iter().cloned().partition(is_missing);
+        awaited.retain(|value| values::twin_with_body(roll, record, field, value, bodies).is_none());
+        if awaited.is_empty() {
+            continue;
+        }
+        if outdated.fields(id).is_some_and(|stale| stale.contains(name)) {
+            values.retain(|value| value.by.writer.device == me);
+        }
+        let rest = (!values.is_empty()).then_some(Field { values, added: field.added });
+        let mut here = rest.and_then(|rest| values::values(roll, record, &rest, bodies)).unwrap_or_default();
+        here.iter_mut().for_each(|value| credit_first_writer(roll, record, name, value));
+        let awaited = awaited.iter().map(|value| awaited_value(roll, value)).collect();
+        pending.insert(name.to_string(), PendingValues { here, awaited });
     }
+    pending
 }
 
 #[cfg(test)]
@@ -149,7 +150,8 @@ mod tests {
             let desk = &mut bed.devices[DESK];
             let record = desk.own_copy(report).unwrap();
             let bodies = [(body, desk.body(body, record.bodies()[&body]).unwrap())].into();
-            let is_pending = !desk.pending_values(report, &record, &bodies).is_empty();
+            let is_pending =
+                !super::pending_values(&desk.roll, &desk.outdated, desk.me.device, report, &record, &bodies).is_empty();
             assert_eq!(desk.view(report, &record, &bodies, None).fields.contains_key("text"), !is_pending);
             !is_pending
         };

@@ -8,7 +8,7 @@ use floodline_api::{
 use floodline_names::{Mention, NameList};
 use floodline_record::{Action, Body, Change, DeviceId, Digest, Record, RecordId, Update, UpdateId, is_note};
 
-use super::values;
+use super::{pending, values, view};
 use crate::Replica;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
@@ -45,16 +45,30 @@ fn edit_in(update: &Update, body: Option<Body>) -> Edit {
     edit
 }
 
+/// A copy that has stopped following the log may have others' edits from before then.
+fn own_part(me: DeviceId, copy: Option<Record>) -> Option<Record> {
+    let mut record = copy.filter(|copy| copy.version.updates > 0)?;
+    let is_own = |update: &UpdateId| update.writer.device == me;
+    let has_only_own_amounts = record.last_edits().is_some_and(|edits| edits.iter().all(is_own));
+    record.fields.retain(|_, field| {
+        field.values.retain(|value| is_own(&value.by));
+        !field.values.is_empty() || (has_only_own_amounts && field.added != 0)
+    });
+    Some(record)
+}
+
+/// The records that this device must add to an answer: those with writes that the hub does not have
+/// yet, and, if the hub does not have every record, all that it keeps.
+fn own_records(pocket: &Pocket, outbox: &Outbox, scope: Scope) -> BTreeSet<RecordId> {
+    let kept = pocket.with_loans().filter(|_| scope != Scope::AllArrived);
+    outbox.beyond().map(|update| update.record()).chain(kept).collect()
+}
+
 impl Replica {
     /// The neighbour whose answers this device shows.
     fn source(&self) -> Option<String> {
         let hub = self.upstream.filter(|&hub| hub != LOCAL && self.has_pocket())?;
         self.peer(hub).map(|peer| self.roll.name(peer.device))
-    }
-
-    /// Whether the pocket's copy of a record is as good as a hub's.
-    pub(crate) fn keeps(&self, id: RecordId) -> bool {
-        matches!(self.pocket.grip(id), Some(Grip::Exact | Grip::Unconfirmed))
     }
 
     /// The record to show, given the hub's copy, and whose it is.
@@ -73,7 +87,7 @@ impl Replica {
         let copy = match (theirs, self.pocket.grip(id)) {
             (_, Some(Grip::Exact | Grip::Unconfirmed)) => (self.own_copy(id)?, None),
             (Some(theirs), _) => (self.with_own_writes(id, Some(theirs))?, self.source()),
-            (None, Some(Grip::Lent)) if self.has_loan_of(id) => (self.own_copy(id)?, None),
+            (None, Some(Grip::Lent)) if self.pocket.has_loan_of(&self.cx, id) => (self.own_copy(id)?, None),
             (None, _) => return None,
         };
         Some(copy).filter(|(record, _)| !has_only_edits_by(record, self.me.device))
@@ -111,7 +125,7 @@ impl Replica {
         };
         let needed = record.bodies();
         bodies.retain(|id, body| needed.get(id) == Some(&body.digest(*id)));
-        if self.keeps(id) && self.has_room_to_spare() {
+        if self.pocket.keeps(id) && self.has_room_to_spare() {
             bodies.iter().for_each(|(&by, body)| Pocket::put_body(&mut *self.cx.disk, id, by, body));
         }
         for (by, digest) in needed {
@@ -124,7 +138,7 @@ impl Replica {
             return Err(Refusal::CatchingUp);
         }
         let mut view = self.view(id, &record, &bodies, copy_of);
-        view.pending_values = self.pending_values(id, &record, &bodies);
+        view.pending_values = pending::pending_values(&self.roll, &self.outdated, self.me.device, id, &record, &bodies);
         let is_whole = view.kind.is_some() && view.pending.is_empty() && !view.outdated;
         Ok(if is_whole { Reading::Whole(view) } else { Reading::Partial(view) })
     }
@@ -137,25 +151,13 @@ impl Replica {
         for number in salvaged.filter_map(|write| Some(self.outbox.get(write)?.number)).collect::<BTreeSet<_>>() {
             Grip::Blind.apply(&mut record, &Outbox::row(&*self.cx.disk, number)?.write.update);
         }
-        let record = self.own_part(self.with_own_writes(id, Some(record)))?;
+        let record = own_part(self.me.device, self.with_own_writes(id, Some(record)))?;
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
         let edits = values::as_edit(&self.roll, &record, &bodies.collect());
-        if let Some(shown) = self.own_part(self.own_copy(id)) {
+        if let Some(shown) = own_part(self.me.device, self.own_copy(id)) {
             self.recorder().note_version(id, &shown);
         }
         Some(edits)
-    }
-
-    /// A copy that has stopped following the log may have others' edits from before then.
-    fn own_part(&self, copy: Option<Record>) -> Option<Record> {
-        let mut record = copy.filter(|copy| copy.version.updates > 0)?;
-        let is_own = |update: &UpdateId| update.writer.device == self.me.device;
-        let has_only_own_amounts = record.last_edits().is_some_and(|edits| edits.iter().all(is_own));
-        record.fields.retain(|_, field| {
-            field.values.retain(|value| is_own(&value.by));
-            !field.values.is_empty() || (has_only_own_amounts && field.added != 0)
-        });
-        Some(record)
     }
 
     /// The outbox has the edits that a repair has salvaged.
@@ -171,20 +173,17 @@ impl Replica {
             let update = blind_edits::summary(disk, id, by).or_else(in_outbox)?;
             Some(edit_in(&update, update.body.and_then(|digest| self.own_body(id, by, digest))))
         };
-        let age = |at| Age { seconds: self.age_of(at), at: at.0, clock_suspect: self.is_misdated(at) };
+        let age = |at| Age {
+            seconds: view::age_of(self.cx.wall, at),
+            at: at.0,
+            clock_suspect: view::is_misdated(self.cx.wall, &self.roll, at),
+        };
         writes.into_iter().map(|(update, at)| OwnWrite { update, age: age(at), edit: edit(update) }).collect()
     }
 
     pub(super) fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {
         let disk = &*self.cx.disk;
         Pocket::body(disk, record, by).or_else(|| self.body(by, digest)).or_else(|| self.outbox.body(disk, by))
-    }
-
-    /// The records that this device must add to an answer: those with writes that the hub does not have
-    /// yet, and, if the hub does not have every record, all that it keeps.
-    fn own_records(&self, scope: Scope) -> BTreeSet<RecordId> {
-        let kept = self.pocket.with_loans().filter(|_| scope != Scope::AllArrived);
-        self.outbox.beyond().map(|update| update.record()).chain(kept).collect()
     }
 
     /// Whether a copy that cannot be shown, such as a blind edit or an expired loan, has another name in that field.
@@ -217,7 +216,7 @@ impl Replica {
             own.extend(self.pocket.search(&*self.cx.disk, &search.name));
         }
         own.retain(|(own, _)| {
-            (self.pocket.owns(own.record) || !self.has_pocket() || self.has_loan_of(own.record))
+            (self.pocket.owns(own.record) || !self.has_pocket() || self.pocket.has_loan_of(&self.cx, own.record))
                 && self.own_copy(own.record).is_some()
         });
         own.sort_by(|a, b| b.1.total_cmp(&a.1));
@@ -269,8 +268,7 @@ impl Replica {
             Answer::Page { records, next, scope } => (records, next, scope),
             _ => (Vec::new(), None, Scope::OwnRecords),
         };
-        let own = self
-            .own_records(scope)
+        let own = own_records(&self.pocket, &self.outbox, scope)
             .into_iter()
             .filter(|&id| Some(id) > list.after && next.is_none_or(|next| id <= next));
         let page: BTreeMap<_, _> =

@@ -3,16 +3,18 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use floodline_api::{Doubt, Refusal, Session};
+use floodline_disk::Disk;
 use floodline_fleet::{Role, SecretKey};
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::counts::Counts;
 use super::sights::AND_MORE;
-use super::{Moment, Seen};
+use super::{History, Moment, Seen};
 use crate::catch_up::CampLogs;
 use crate::holdings::Holdings;
 use crate::link::message::Bond;
+use crate::member::Outbox;
 use crate::rows::{decode, encode};
 use crate::timers::Timer;
 use crate::vector::Vector;
@@ -74,6 +76,28 @@ impl Token {
     }
 }
 
+/// Another device's token says nothing.
+fn has_lived_through(disk: &dyn Disk, me: DeviceId, history: &History, token: &Token) -> bool {
+    token.device != me || token.moment.is_some_and(|moment| history.has_lived_through(disk, moment))
+}
+
+/// Whether the disk has recorded all that the client was shown.
+fn has_recorded(disk: &dyn Disk, me: DeviceId, history: &History, token: &Token) -> bool {
+    let is_from_read_only = token.device == me && token.moment.is_some_and(|it| it.1 & AND_MORE != 0);
+    has_lived_through(disk, me, history, token) && !is_from_read_only
+}
+
+/// The session's last write, if it was made on another disk and this one has yet to answer the session.
+fn forgotten_write(
+    disk: &dyn Disk,
+    outbox: &Outbox,
+    me: DeviceId,
+    history: &History,
+    token: &Token,
+) -> Option<UpdateId> {
+    token.last_write.filter(|&id| !outbox.pen.written.has(id) && !has_lived_through(disk, me, history, token))
+}
+
 impl Replica {
     pub(super) fn token(&self) -> Token {
         let (seen, frontier) = (self.history.seen(), self.view_frontier());
@@ -96,13 +120,9 @@ impl Replica {
 
     /// Whether the session's own writes may still lack their bodies here. A new session is shown such records as partial.
     pub(super) fn awaits_recovery(&self, token: &Token) -> bool {
-        let has_lost_writes = token.awaits_recovery || self.forgotten_write(token).is_some();
-        token.device == self.me.device && has_lost_writes && self.is_recovering()
-    }
-
-    /// The session's last write, if it was made on another disk and this one has yet to answer the session.
-    fn forgotten_write(&self, token: &Token) -> Option<UpdateId> {
-        token.last_write.filter(|&id| !self.outbox.pen.written.has(id) && !self.has_lived_through(token))
+        let has_lost_writes = token.awaits_recovery
+            || forgotten_write(&*self.cx.disk, &self.outbox, self.me.device, &self.history, token).is_some();
+        token.device == self.me.device && has_lost_writes && self.recovery.is_under_way(self.cx.now)
     }
 
     /// The token for a reply. A session goes on naming a write from a lost disk, in case this disk is lost too.
@@ -112,31 +132,20 @@ impl Replica {
         Token { last_write: writes.max_by_key(|id| id.seq), awaits_recovery, ..token }
     }
 
-    /// Another device's token says nothing.
-    fn has_lived_through(&self, token: &Token) -> bool {
-        token.device != self.me.device
-            || token.moment.is_some_and(|moment| self.history.has_lived_through(&*self.cx.disk, moment))
-    }
-
-    /// Whether the disk has recorded all that the client was shown.
-    fn has_recorded(&self, token: &Token) -> bool {
-        let is_from_read_only = token.device == self.me.device && token.moment.is_some_and(|it| it.1 & AND_MORE != 0);
-        self.has_lived_through(token) && !is_from_read_only
-    }
-
     /// What a client saw before the device lost its disk, the device has shown too, and its next write depends on.
     pub(super) fn inherit(&mut self, token: &Token, request: u64) {
         if !token.is_authentic {
             return;
         }
-        let forgot_write = self.forgotten_write(token).is_some();
+        let forgot_write =
+            forgotten_write(&*self.cx.disk, &self.outbox, self.me.device, &self.history, token).is_some();
         let forgot_moment = token.moment.is_some_and(|moment| !self.history.has_lived_through(&*self.cx.disk, moment));
         if token.device == self.me.device
             && (forgot_write || forgot_moment || token.shown > self.history.records_shown())
         {
             self.note_forgotten_records(request);
         }
-        if !self.has_recorded(token) {
+        if !has_recorded(&*self.cx.disk, self.me.device, &self.history, token) {
             if !self.is_read_only && token.moment.is_some() {
                 // This disk may be a backup from before the client was shown newer counts.
                 Counts::forget(&mut *self.cx.disk);
@@ -148,7 +157,7 @@ impl Replica {
 
     /// What the client has seen, if the view is not known to include it.
     pub(super) fn unproven(&self, token: &Token) -> Option<Seen> {
-        let is_proven = self.has_recorded(token)
+        let is_proven = has_recorded(&*self.cx.disk, self.me.device, &self.history, token)
             || token.seen == Seen::default()
             || self.view_vector().covers(&token.frontier)
             || (!self.has_pocket() && token.seen.is_in(&self.log));
@@ -167,7 +176,9 @@ impl Replica {
     /// Whether this device's view is behind what it is known to have had.
     pub(super) fn is_behind(&self, token: Option<&Token>) -> bool {
         let behind = |token: &Token| {
-            self.forgotten_write(token).is_some_and(|id| !self.has_recovered(id)) || self.unproven(token).is_some()
+            forgotten_write(&*self.cx.disk, &self.outbox, self.me.device, &self.history, token)
+                .is_some_and(|id| !self.has_recovered(id))
+                || self.unproven(token).is_some()
         };
         let forgotten = self.past.heads.lasts().any(|write| !self.remembers(write));
         forgotten || self.is_catching_up() || token.is_some_and(behind)

@@ -181,6 +181,6 @@ mod tests {
             bed.restart(0, false);
         }
         let phone = &bed.devices[0];
-        assert_eq!((phone.history.is_in_doubt(phone.cx.now), phone.is_recovering()), (true, true));
+        assert_eq!((phone.history.is_in_doubt(phone.cx.now), phone.recovery.is_under_way(phone.cx.now)), (true, true));
     }
 }

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 use floodline_api::{Contact, Neighbour, Status, Traffic};
 use floodline_disk::Table;
 
+use crate::client::view;
 use crate::custody::Standing;
 use crate::duty::Duty;
+use crate::link::refusal;
 use crate::lost_writes::LostWrites;
-use crate::{Millis, Replica};
+use crate::{Millis, Replica, forks};
 
 /// Counts since this start.
 #[derive(Default)]
@@ -79,9 +81,9 @@ impl Replica {
             catching_up: catching_up || self.is_rolled_back(),
             rolled_back: self.withholds_after_repair() || self.is_catching_up(),
             shared_numbers: self.roll.shared_numbers().map(|it| (it.to_string(), self.roll.name(it))).collect(),
-            forks: self.forks(),
+            forks: forks::known(&*self.cx.disk, &self.roll),
             has_shown_lost: !self.loss.places.is_empty() && !self.loss.is_accepted(),
-            turned_away_by: self.turned_away_by().map(|peer| self.roll.name(peer)),
+            turned_away_by: refusal::turned_away_by(&*self.cx.disk).map(|peer| self.roll.name(peer)),
             entries: self.log.vector().total(),
             neighbours: neighbours.collect(),
             failed_links: self.hearing.failed_links(self.cx.now, &self.roll, &linked.collect()),
@@ -89,10 +91,10 @@ impl Replica {
             room_bytes: self.cx.disk.room(),
             disk,
             uncustodied: short_of(Standing::Custodied).count() as u64,
-            oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| self.age_of(own.at)).max(),
+            oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| view::age_of(self.cx.wall, own.at)).max(),
             not_lasting: short_of(Standing::Lasting).count() as u64,
             stranded: self.stranded_numbers().difference(rewritten).count() as u64,
-            held_back: self.held_back(),
+            held_back: self.waiting.held_back(&self.log, &self.stand_ins, &self.roll),
             lost_writes: self.count_lost(&lost),
             may_have_lost_more: lost.are_uncounted,
             refused_writes: self.tally.refused_writes,
@@ -100,7 +102,7 @@ impl Replica {
             contact_traffic: self.tally.contact,
             camp_traffic: self.tally.camp,
             recent_contacts: self.tally.contacts.iter().map(ago).collect(),
-            news: self.camp_news(),
+            news: view::camp_news(self.cx.wall, &self.log, &self.pocket, &self.roll),
             scores: self
                 .scores
                 .reach(self.cx.now)

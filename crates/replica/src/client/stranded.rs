@@ -25,6 +25,24 @@ fn retry_key(original: UpdateId) -> String {
     format!("stranded {original}")
 }
 
+/// Refuses a stocktake that would give a wrong count if it were written again in `current`.
+fn check_stocktake(outbox: &Outbox, original: &Handed, current: &Record) -> Result<(), BadWrite> {
+    let (update, written) = (&original.write.update, &outbox.pen.written);
+    // A write does not name its device's earlier ones. After a repair, numbers alone do not tell which those are.
+    let is_own_and_earlier = |id: UpdateId| {
+        id.writer.device == update.id.writer.device
+            && id.seq < update.id.seq
+            && (written.has(update.id) || !written.has(id))
+    };
+    let (seen, record) = (&original.seen, update.record());
+    let may_have_had = |id: UpdateId| {
+        let before_edits = if id.writer == record.writer { record.seq } else { 0 };
+        let is_own = id.writer == update.id.writer || is_own_and_earlier(id);
+        is_own || !seen.base.is_empty() || seen.updates.get(id.writer) > before_edits
+    };
+    current.check_amounts_absorbed_by(update, |id| seen.updates.has(id) || is_own_and_earlier(id), may_have_had)
+}
+
 impl Replica {
     /// Its own writes that follow one lost to damage, and those that carrying on had no room to write again.
     pub(super) fn stranded_numbers(&self) -> BTreeSet<u64> {
@@ -42,7 +60,7 @@ impl Replica {
         if self.has_pocket() {
             return Err(Refusal::NotAShelter);
         }
-        let ids = self.held_back_in_order();
+        let ids = self.waiting.held_back_in_order(&self.log);
         let page = ids.iter().skip(from as usize).take(PAGE).filter_map(|&id| self.waiting.load(&*self.cx.disk, id));
         let next = Some(from.saturating_add(PAGE as u64)).filter(|&next| next < ids.len() as u64);
         Ok(Stranded { writes: page.map(|handed| self.describe(handed.write)).collect(), next })
@@ -115,7 +133,7 @@ impl Replica {
         let named: BTreeSet<_> = markers.filter_map(|name| original_in(name)).collect();
         let originals: Vec<_> = named.into_iter().filter_map(|id| self.load_stranded_or_held_back(id)).collect();
         for original in &originals {
-            self.check_stocktake(original, current)?;
+            check_stocktake(&self.outbox, original, current)?;
             draft.add.extend(current.counts_restarted_by(&original.write.update).map(|field| (field.into(), 0)));
         }
         let (mut update, body) = draft.into_update(id, self.cx.wall, target, current)?;
@@ -138,7 +156,7 @@ impl Replica {
             let mut fields = amounts.chain(update.amounts_written_again().map(|(field, _)| field));
             if let Some(field) = fields.find(|field| draft.recounted().any(|recounted| recounted == field))
                 && current.last_edits().is_some()
-                && self.check_stocktake(&original, &current).is_ok()
+                && check_stocktake(&self.outbox, &original, &current).is_ok()
             {
                 return Err(Refusal::Invalid(format!(
                     "an earlier amount for field {field:?} is stranded on this device, and would be added to the new \
@@ -147,24 +165,6 @@ impl Replica {
             }
         }
         Ok(())
-    }
-
-    /// Refuses a stocktake that would give a wrong count if it were written again in `current`.
-    fn check_stocktake(&self, original: &Handed, current: &Record) -> Result<(), BadWrite> {
-        let (update, written) = (&original.write.update, &self.outbox.pen.written);
-        // A write does not name its device's earlier ones. After a repair, numbers alone do not tell which those are.
-        let is_own_and_earlier = |id: UpdateId| {
-            id.writer.device == update.id.writer.device
-                && id.seq < update.id.seq
-                && (written.has(update.id) || !written.has(id))
-        };
-        let (seen, record) = (&original.seen, update.record());
-        let may_have_had = |id: UpdateId| {
-            let before_edits = if id.writer == record.writer { record.seq } else { 0 };
-            let is_own = id.writer == update.id.writer || is_own_and_earlier(id);
-            is_own || !seen.base.is_empty() || seen.updates.get(id.writer) > before_edits
-        };
-        current.check_amounts_absorbed_by(update, |id| seen.updates.has(id) || is_own_and_earlier(id), may_have_had)
     }
 
     /// The id under which a record is shown. Earlier releases gave a new one to a record that was written again.
@@ -182,9 +182,11 @@ impl Replica {
             Some(own) => Outbox::row(&*self.cx.disk, own.number),
             // Only a shelter rules on what it holds back.
             None if self.has_pocket() => None,
-            None => {
-                self.held_back_writes().find(|&held| held == id).and_then(|_| self.waiting.load(&*self.cx.disk, id))
-            }
+            None => self
+                .waiting
+                .held_back_writes(&self.log)
+                .find(|&held| held == id)
+                .and_then(|_| self.waiting.load(&*self.cx.disk, id)),
         }
     }
 
@@ -302,7 +304,11 @@ mod tests {
         let (mut bed, rice, ana) = written_again_with_no_markers();
         bed.restart(PHONE, false);
         settle(&mut bed);
-        let held_back = bed.devices[DESK].held_back();
+        let held_back = bed.devices[DESK].waiting.held_back(
+            &bed.devices[DESK].log,
+            &bed.devices[DESK].stand_ins,
+            &bed.devices[DESK].roll,
+        );
         rule_on_held_back(&mut bed);
         assert_eq!((quantity(&mut bed, rice), bed.read(DESK, ana), held_back), (json!(70), None, None));
         assert_eq!(bed.devices[DESK].stand_in_for(ana), bed.devices[PHONE].stand_in_for(ana));

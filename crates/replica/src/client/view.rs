@@ -12,7 +12,10 @@ use super::counts::Counts;
 use super::news::News;
 use super::values;
 use crate::Replica;
+use crate::indexed_log::IndexedLog;
 use crate::log::{CLOCK_SLACK_S, is_in_the_future};
+use crate::member::Pocket;
+use crate::roll::Roll;
 use crate::undoing::credit_first_writer;
 use crate::vector::Stream;
 
@@ -41,6 +44,24 @@ pub(super) fn add_twins(record: &Record, seen: &mut Vec<UpdateId>) {
     let writes: BTreeSet<_> = record.fields.values().flat_map(|field| &field.values).map(|value| value.by).collect();
     let twins = writes.into_iter().filter(|&by| originals.contains(&record.original(by)) && !seen.contains(&by));
     seen.extend(twins.collect::<Vec<_>>());
+}
+
+/// Whether a write is stamped in the future, or before the fleet was founded.
+pub(super) fn is_misdated(wall: Timestamp, roll: &Roll, at: Timestamp) -> bool {
+    let founded = roll.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S);
+    is_in_the_future(at, wall) || at.0 < founded.saturating_sub(CLOCK_SLACK_S)
+}
+
+pub(super) fn age_of(wall: Timestamp, time: Timestamp) -> u64 {
+    wall.0.saturating_sub(time.0).max(0) as u64
+}
+
+/// What the device has heard, which includes the news that it only carries: its view moves only when it is read.
+pub(super) fn camp_news(wall: Timestamp, log: &IndexedLog, pocket: &Pocket, roll: &Roll) -> Vec<CampNews> {
+    let mut written = log.written().clone();
+    let is_ahead = |stream: &&Stream| pocket.cut.vector.get(**stream) > log.vector().get(**stream);
+    written.extend(pocket.cut.written.iter().filter(|(stream, _)| is_ahead(stream)));
+    News::new(roll, wall, &written).by_camp()
 }
 
 impl Replica {
@@ -94,7 +115,7 @@ impl Replica {
             about: record.origin.and_then(|origin| origin.about).map(|about| about.record),
             camp: self.roll.camp_of(id.writer.device).map(|camp| self.roll.camp_name(camp)),
             version: VersionView { updates: record.version.updates, digest: record.version.digest },
-            age: Age { seconds: self.age_of(written), at: written.0, clock_suspect },
+            age: Age { seconds: age_of(self.cx.wall, written), at: written.0, clock_suspect },
             news_age_s,
             news_from,
             copy_of,
@@ -111,16 +132,6 @@ impl Replica {
         .with_camps(|device| self.roll.home_camp(device))
     }
 
-    /// Whether a write is stamped in the future, or before the fleet was founded.
-    pub(super) fn is_misdated(&self, at: Timestamp) -> bool {
-        let founded = self.roll.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S);
-        is_in_the_future(at, self.cx.wall) || at.0 < founded.saturating_sub(CLOCK_SLACK_S)
-    }
-
-    pub(super) fn age_of(&self, time: Timestamp) -> u64 {
-        self.cx.wall.0.saturating_sub(time.0).max(0) as u64
-    }
-
     /// As of this device's view, and so of what it shows.
     fn news(&self) -> News<'_> {
         News::new(
@@ -130,16 +141,12 @@ impl Replica {
         )
     }
 
-    /// What the device has heard, which includes the news that it only carries: its view moves only when it is read.
-    pub(super) fn camp_news(&self) -> Vec<CampNews> {
-        let mut written = self.log.written().clone();
-        let is_ahead = |stream: &&Stream| self.pocket.cut.vector.get(**stream) > self.log.vector().get(**stream);
-        written.extend(self.pocket.cut.written.iter().filter(|(stream, _)| is_ahead(stream)));
-        News::new(&self.roll, self.cx.wall, &written).by_camp()
-    }
-
     pub(super) fn coverage(&self, scope: Scope, source: Option<String>) -> Coverage {
-        let held_back = self.clients.held_back_at_hub.clone().or_else(|| self.held_back());
+        let held_back = self
+            .clients
+            .held_back_at_hub
+            .clone()
+            .or_else(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.roll));
         let scope = if scope == Scope::AllArrived && self.is_rolled_back() { Scope::Recent } else { scope };
         Coverage {
             scope,

@@ -1,13 +1,14 @@
 //! Making a write: signed, on this device's disk, and on its way to the hub.
 
 use floodline_api::{Create, Edit, Refusal, VersionView, Written};
-use floodline_record::{About, BadWrite, Draft, Record, RecordId, Target, Update, UpdateId, Version, Writer};
+use floodline_record::{About, BadWrite, DeviceId, Draft, Record, RecordId, Target, Update, UpdateId, Version, Writer};
 use rand_chacha::rand_core::RngCore;
 
 use super::counts::Counts;
 use super::retries::{Retries, digest_of};
 use super::view::add_twins;
 use crate::Replica;
+use crate::context::Context;
 use crate::link::message::{Answer, ToHub};
 use crate::log::{Handed, Tie, Write};
 use crate::member::{Grip, Outbox, blind_edits, pocket_bytes};
@@ -17,6 +18,10 @@ use crate::salvage::{AloneSince, name_lost_positions};
 
 /// A hub cannot use up a device's numbers by claiming that it has written more than this.
 const MAX_LEARNT_SEQ: u32 = 1 << 31;
+
+fn first_write_of_new_writer(cx: &mut Context, me: DeviceId, seq: u32) -> (UpdateId, Tie) {
+    (UpdateId { writer: Writer { device: me, incarnation: cx.rng.next_u32() }, seq }, Tie::default())
+}
 
 impl Replica {
     pub(crate) fn create(
@@ -54,16 +59,9 @@ impl Replica {
         let (writer, chain) = match pen.last.filter(|_| !chain.is_start()) {
             None => (self.writer, Tie::default()),
             Some(last) if last.seq == highest => (last.writer, *chain),
-            Some(_) => return self.first_write_of_new_writer(highest + 1),
+            Some(_) => return first_write_of_new_writer(&mut self.cx, self.me.device, highest + 1),
         };
         (UpdateId { writer, seq: highest + 1 }, chain)
-    }
-
-    fn first_write_of_new_writer(&mut self, seq: u32) -> (UpdateId, Tie) {
-        (
-            UpdateId { writer: Writer { device: self.me.device, incarnation: self.cx.rng.next_u32() }, seq },
-            Tie::default(),
-        )
     }
 
     fn has_no_copy(&self, id: RecordId) -> bool {
@@ -175,7 +173,11 @@ impl Replica {
             }
         };
         // A modified program can guess a writer's next ids, and claim to replace them. It cannot guess a new writer's.
-        let (id, chain) = if current.has_claim_on(id) { self.first_write_of_new_writer(id.seq) } else { (id, chain) };
+        let (id, chain) = if current.has_claim_on(id) {
+            first_write_of_new_writer(&mut self.cx, self.me.device, id.seq)
+        } else {
+            (id, chain)
+        };
         if let Some(seen) = &mut draft.seen {
             add_twins(&current, seen);
         }
@@ -186,7 +188,7 @@ impl Replica {
         })?;
         self.note_edited(&update, &current);
         let write = Write::sign(&self.enrolment.secret, chain, update, body);
-        rests_on.into_iter().for_each(|record| self.renew_loan(record));
+        rests_on.into_iter().for_each(|record| self.pocket.renew_loan(&mut self.cx, record));
         self.return_overdue_loans();
         let long_past = if self.history.seen().is_long() { encode(self.history.seen()).len() } else { 0 };
         let record = write.update.record();

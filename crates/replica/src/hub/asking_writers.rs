@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_record::{Body, UpdateId};
 
+use crate::board::Board;
+use crate::context::Context;
 use crate::fault::Fault;
 use crate::link::message::{ToHub, ToMember};
 use crate::member::Pocket;
@@ -23,14 +25,14 @@ pub(super) struct AskedOfWriter {
     is_unanswered: bool,
 }
 
-impl Replica {
-    /// An ask or a member has come.
-    pub(crate) fn ask_writers_soon(&mut self) {
-        if self.board.asks().values().any(|asks| !asks.bodies.is_empty()) {
-            self.cx.timers.set(Timer::AskWriters, self.cx.now);
-        }
+/// An ask or a member has come.
+pub(crate) fn ask_writers_soon(cx: &mut Context, board: &Board) {
+    if board.asks().values().any(|asks| !asks.bodies.is_empty()) {
+        cx.timers.set(Timer::AskWriters, cx.now);
     }
+}
 
+impl Replica {
     pub(crate) fn ask_writers(&mut self) {
         let mut by_writer = BTreeMap::<_, BTreeSet<_>>::new();
         for id in self.unanswered_bodies() {
@@ -69,6 +71,6 @@ impl Replica {
         for (id, body) in bodies {
             self.keep_as_answer(id, &body);
         }
-        self.ask_writers_soon();
+        ask_writers_soon(&mut self.cx, &self.board);
     }
 }

@@ -165,7 +165,7 @@ impl Replica {
         let mut members: Vec<_> = hub.neighbours().collect();
         // A keeper that has stalled may be gone, or may only be unable to follow this log.
         members.sort_by_key(|&(id, it)| {
-            let is_absent = self.roll.is_lost(it.device) || self.is_silent(id, PONG_WITHIN);
+            let is_absent = self.roll.is_lost(it.device) || self.links.is_silent(self.cx.now, id, PONG_WITHIN);
             (is_absent, hub.muster.stalled.contains(&id), !hub.is_keeper(id), !it.laden, it.room)
         });
         let has_stayed = |id| self.links.get(id).is_some_and(|link| self.cx.now - link.opened >= STAYS_AFTER);
@@ -214,7 +214,7 @@ impl Replica {
             Millis(0) => now < exchange.yields_until,
             _ => span >= SHORTEST_PAUSE && (until - exchange.yields_until).0 >= span.0 / 2,
         };
-        let stays = |id| self.is_on_foot(id) || self.stay(id) >= PARKED_AFTER;
+        let stays = |id| self.is_on_foot(id) || self.hearing.stay(self.cx.now, &self.links, id) >= PARKED_AFTER;
         let due = self.exchanges.iter().filter(|&(&id, exchange)| is_news(exchange) && stays(id));
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.exchanges.entry(id).and_modify(|exchange| exchange.yields_until = until);

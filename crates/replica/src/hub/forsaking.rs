@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use super::subscription::Subscription;
 use crate::custody::COPIES;
+use crate::hub::Hub;
+use crate::indexed_log::IndexedLog;
 use crate::link::message::ToMember;
+use crate::roll::Roll;
 use crate::rows::Rows;
 use crate::vector::{Span, Stream, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -49,32 +52,35 @@ impl Forsaken {
             disk.save(Table::State, KEY, self);
         }
     }
+
+    /// Whether the log has all of `needs` that is still worth waiting for.
+    pub(super) fn meets(&self, log: &IndexedLog, needs: &Vector) -> bool {
+        needs.iter().all(|(stream, n)| n <= log.vector().get(stream).max(self.vector.get(stream)))
+    }
+}
+
+impl Hub {
+    /// A witness that is here would have brought it by now.
+    fn may_yet_bring(&self, roll: &Roll, witness: DeviceId) -> bool {
+        !roll.is_lost(witness) && self.members.values().all(|member| member.device != witness)
+    }
 }
 
 impl Replica {
-    /// Whether the log has all of `needs` that is still worth waiting for.
-    pub(super) fn meets(&self, needs: &Vector) -> bool {
-        needs.iter().all(|(stream, n)| n <= self.log.vector().get(stream).max(self.forsaken.vector.get(stream)))
-    }
-
     /// A pocket is never taken back over what its device has shown. That is for a person to ask.
     pub(super) fn tell_of_loss(&mut self, member: LinkId, pocket: &Vector) {
         let log = self.log.vector();
         let lost: Vec<_> =
             pocket.beyond(log).iter().map(|(stream, last)| Span { stream, first: log.get(stream) + 1, last }).collect();
-        if self.is_sequencing() && !lost.is_empty() && self.meets(pocket) {
+        if self.is_sequencing() && !lost.is_empty() && self.forsaken.meets(&self.log, pocket) {
             self.send(member, ToMember::Forsaken(lost));
         }
     }
 
-    /// A witness that is here would have brought it by now.
-    fn may_yet_bring(&self, witness: DeviceId) -> bool {
-        !self.roll.is_lost(witness) && self.hub.members.values().all(|member| member.device != witness)
-    }
-
     /// Whether some receipt speaks of more of a stream than the log has.
     fn is_on_its_way(&self, stream: Stream) -> bool {
-        let mut pledges = self.board.holdings().iter().filter(|&(&holder, _)| self.may_yet_bring(holder));
+        let mut pledges =
+            self.board.holdings().iter().filter(|&(&holder, _)| self.hub.may_yet_bring(&self.roll, holder));
         pledges.any(|(_, holdings)| holdings.within(stream).lots().any(|lot| !self.log.vector().has(lot.span)))
     }
 
@@ -85,7 +91,9 @@ impl Replica {
         });
         let (mut absent, mut lost) = (BTreeMap::new(), Vector::default());
         for (needs, witnesses) in parked.filter(|_| self.is_sequencing()) {
-            if self.meets(needs) || witnesses.iter().any(|&witness| self.may_yet_bring(witness)) {
+            if self.forsaken.meets(&self.log, needs)
+                || witnesses.iter().any(|&witness| self.hub.may_yet_bring(&self.roll, witness))
+            {
                 continue;
             }
             let grace = if witnesses.len() >= COPIES { GRACE } else { LONG_GRACE };

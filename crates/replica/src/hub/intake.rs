@@ -7,12 +7,22 @@ use crate::client::Seen;
 use crate::custody::Standing;
 use crate::fault::Fault;
 use crate::holdings::Lane;
+use crate::indexed_log::IndexedLog;
 use crate::link::message::{Awaited, Bond, ToMember, Trade};
 use crate::log::{Entry, Handed, Slice};
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::vector::Place;
 use crate::{LinkId, Millis, Replica};
+
+/// Whether the log has all that a write depends on. No lapse of time makes up for that.
+pub(super) fn has_past_of(log: &IndexedLog, id: UpdateId, wait: &Wait) -> bool {
+    let (Wait { needs, seen, after, is_first, replaces, .. }, heads) = (wait, log.heads());
+    let in_turn = (*is_first || heads.get(id.writer) >= id.seq - 1) && after.is_none_or(|after| heads.has(after));
+    in_turn
+        && (log.vector().covers(needs) || seen.is_in(log))
+        && replaces.iter().all(|&replaced| log.writers().may_have(replaced))
+}
 
 impl Replica {
     pub(super) fn take_write(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
@@ -72,16 +82,7 @@ impl Replica {
     }
 
     fn can_place(&self, id: UpdateId, wait: &Wait) -> bool {
-        self.is_sequencing() && self.has_past_of(id, wait)
-    }
-
-    /// Whether the log has all that a write depends on. No lapse of time makes up for that.
-    pub(super) fn has_past_of(&self, id: UpdateId, wait: &Wait) -> bool {
-        let (Wait { needs, seen, after, is_first, replaces, .. }, heads) = (wait, self.log.heads());
-        let in_turn = (*is_first || heads.get(id.writer) >= id.seq - 1) && after.is_none_or(|after| heads.has(after));
-        in_turn
-            && (self.log.vector().covers(needs) || seen.is_in(&self.log))
-            && replaces.iter().all(|&replaced| self.log.writers().may_have(replaced))
+        self.is_sequencing() && has_past_of(&self.log, id, wait)
     }
 
     pub(crate) fn can_place_now(&self, handed: &Handed) -> bool {
@@ -114,7 +115,7 @@ impl Replica {
         let (slice, (_, sealed)) = (Slice::from(&entries[0]), Slice::seal_next(&entries));
         let growth = self.log.add_slice(&mut self.cx, &slice, &sealed, &self.roll);
         self.log_grew(growth.expect("a write that can be placed is next in its writer's order"));
-        self.keep_pasts(&entries);
+        self.pasts.keep(&mut *self.cx.disk, &entries);
         self.place_waiting();
         Ok(())
     }

@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
-use super::Member;
+use super::{Hub, Member};
+use crate::context::Context;
 use crate::custody::COPIES;
 use crate::exchange::Exchange;
 use crate::link::message::{Bond, ToMember};
-use crate::link::{Link, PONG_WITHIN, Shared};
+use crate::link::{Link, Links, PONG_WITHIN, Shared};
+use crate::roll::Roll;
 use crate::room::Room;
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
@@ -43,6 +45,42 @@ impl Muster {
     pub fn doubts(&self, device: DeviceId, now: Millis) -> bool {
         self.doubted.get(&device).is_some_and(|&until| until > now)
     }
+}
+
+impl Hub {
+    /// Whether this hub has too few running members to put a write on three disks. Full ones do not count while one
+    /// with room may only be behind a repeater that has hung, and in need of another.
+    pub(crate) fn is_short_handed(&self, now: Millis, links: &Links) -> bool {
+        let is_silent = |id| links.is_silent(now, id, PONG_WITHIN);
+        let is_cut_off = |id| is_silent(id) && links.get(&id).is_some_and(Link::is_relayed);
+        let misses_room = self.neighbours().any(|(id, member)| !member.is_full() && is_cut_off(id));
+        let counts = |&(id, member): &(LinkId, &Member)| !(is_silent(id) || (misses_room && member.is_full()));
+        self.neighbours().filter(counts).nth(COPIES - 2).is_none()
+    }
+
+    /// A peer that had not answered has spoken. A member may be of more use than those that were chosen meanwhile.
+    pub(crate) fn note_peer_awake(&mut self, cx: &mut Context, role: Role, id: LinkId) {
+        if self.has_member(id) || role.is_vehicle() {
+            cx.timers.set(Timer::RollCall, cx.now);
+        }
+    }
+
+    pub(crate) fn replace_lost_keepers(&mut self, cx: &mut Context, roll: &Roll) {
+        if self.keepers.iter().any(|id| roll.is_lost(self.members[id].device)) {
+            cx.timers.set(Timer::Appoint, cx.now);
+        }
+    }
+
+    /// Whether revoking one shelter would cut off this hub and all these keepers, with all that they have shown others.
+    pub(super) fn depend_on_one_shelter(&self, roll: &Roll, me: DeviceId, keepers: &BTreeSet<LinkId>) -> bool {
+        let mut members = keepers.iter().filter_map(|id| self.members.get(id));
+        !keepers.is_empty() && !members.any(|member| is_independent(roll, me, member))
+    }
+}
+
+fn is_independent(roll: &Roll, me: DeviceId, member: &Member) -> bool {
+    let sponsor = |device| roll.certificate(device).and_then(|it| it.sponsor()).unwrap_or(device);
+    sponsor(member.device) != sponsor(me)
 }
 
 impl Replica {
@@ -107,7 +145,7 @@ impl Replica {
 
     /// Adds one peer to the roll call, unless it has already failed to answer.
     pub(super) fn call_on(&mut self, id: LinkId) {
-        if !self.is_silent(id, PONG_WITHIN) {
+        if !self.links.is_silent(self.cx.now, id, PONG_WITHIN) {
             self.ping(id);
             self.cx.timers.set(Timer::RollCall, self.cx.now + PONG_WITHIN);
         }
@@ -122,45 +160,11 @@ impl Replica {
 
     /// The members that are running have had time to answer.
     pub(crate) fn end_roll_call(&mut self) {
-        if self.hub.keepers.iter().any(|&id| self.is_silent(id, PONG_WITHIN)) {
+        if self.hub.keepers.iter().any(|&id| self.links.is_silent(self.cx.now, id, PONG_WITHIN)) {
             self.appoint(true);
         }
         self.hub.relay.review_soon(&mut self.cx);
         self.reconsider();
-    }
-
-    /// Whether this hub has too few running members to put a write on three disks. Full ones do not count while one
-    /// with room may only be behind a repeater that has hung, and in need of another.
-    pub(crate) fn is_short_handed(&self) -> bool {
-        let is_silent = |id| self.is_silent(id, PONG_WITHIN);
-        let is_cut_off = |id| is_silent(id) && self.links.get(&id).is_some_and(Link::is_relayed);
-        let misses_room = self.hub.neighbours().any(|(id, member)| !member.is_full() && is_cut_off(id));
-        let counts = |&(id, member): &(LinkId, &Member)| !(is_silent(id) || (misses_room && member.is_full()));
-        self.hub.neighbours().filter(counts).nth(COPIES - 2).is_none()
-    }
-
-    /// A peer that had not answered has spoken. A member may be of more use than those that were chosen meanwhile.
-    pub(crate) fn note_peer_awake(&mut self, id: LinkId) {
-        if self.hub.has_member(id) || self.me.role.is_vehicle() {
-            self.cx.timers.set(Timer::RollCall, self.cx.now);
-        }
-    }
-
-    pub(crate) fn replace_lost_keepers(&mut self) {
-        if self.hub.keepers.iter().any(|id| self.roll.is_lost(self.hub.members[id].device)) {
-            self.cx.timers.set(Timer::Appoint, self.cx.now);
-        }
-    }
-
-    /// Whether revoking one shelter would cut off this hub and all these keepers, with all that they have shown others.
-    pub(super) fn depend_on_one_shelter(&self, keepers: &BTreeSet<LinkId>) -> bool {
-        let mut members = keepers.iter().filter_map(|id| self.hub.members.get(id));
-        !keepers.is_empty() && !members.any(|member| self.is_independent(member))
-    }
-
-    fn is_independent(&self, member: &Member) -> bool {
-        let sponsor = |device| self.roll.certificate(device).and_then(|it| it.sponsor()).unwrap_or(device);
-        sponsor(member.device) != sponsor(self.me.device)
     }
 
     /// Chooses the keepers: every shelter, enough others to make three with the hub, and a few walkers.
@@ -172,7 +176,7 @@ impl Replica {
         candidates.sort_by_key(|&(id, member)| {
             let doubted = hub.muster.doubts(member.device, self.cx.now);
             let is_far_off = self.links.get(&id).is_some_and(Link::is_relayed);
-            let is_absent = self.roll.is_lost(member.device) || self.is_silent(id, PONG_WITHIN);
+            let is_absent = self.roll.is_lost(member.device) || self.links.is_silent(self.cx.now, id, PONG_WITHIN);
             (
                 is_absent,
                 member.is_full(),
@@ -205,8 +209,10 @@ impl Replica {
             let ample = hub.neighbours().filter(|(_, member)| is_ample(member));
             chosen.extend(ample.max_by_key(|&(id, member)| (hub.is_keeper(id), member.laden)).map(|(id, _)| id));
         }
-        if self.depend_on_one_shelter(&chosen) {
-            let others = hub.neighbours().filter(|(_, it)| self.is_independent(it) && !self.roll.is_lost(it.device));
+        if self.hub.depend_on_one_shelter(&self.roll, self.me.device, &chosen) {
+            let others = hub
+                .neighbours()
+                .filter(|(_, it)| is_independent(&self.roll, self.me.device, it) && !self.roll.is_lost(it.device));
             let best = others.max_by_key(|&(id, member)| (!member.is_full(), hub.is_keeper(id), member.laden));
             chosen.extend(best.map(|(id, _)| id));
         }

@@ -1,6 +1,6 @@
 //! A hub's work for its camp: placing writes, appointing keepers, relaying receipts, and answering questions.
 
-mod asking_writers;
+pub(crate) mod asking_writers;
 mod copying;
 mod evidence;
 mod far_receipts;
@@ -12,7 +12,7 @@ mod last_copies;
 mod own_bodies;
 mod parts;
 mod questions;
-mod subscription;
+pub(crate) mod subscription;
 mod unshown;
 mod waiting;
 mod watchers;
@@ -20,7 +20,7 @@ mod written;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use floodline_fleet::Role;
+use floodline_fleet::{Claims, Role};
 use floodline_record::{DeviceId, UpdateId};
 
 use self::asking_writers::AskedOfWriter;
@@ -36,6 +36,7 @@ pub(crate) use self::unshown::StandIns;
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
 use self::written::{Gap, GapQueue};
+use crate::context::Context;
 use crate::copies::Relay;
 use crate::fault::Fault;
 use crate::holdings::Lot;
@@ -166,6 +167,32 @@ impl Hub {
     pub fn is_carrier(&self, id: LinkId) -> bool {
         self.is_keeper(id) && self.members.get(&id).is_some_and(|member| member.walker)
     }
+
+    pub(crate) fn admit_self(&mut self, me: &Claims) {
+        self.members.insert(LOCAL, Member::new(me.device, me.role));
+    }
+
+    pub(crate) fn dismiss_member(&mut self, cx: &mut Context, id: LinkId) {
+        self.relay.forget(id);
+        self.relay.review_soon(cx);
+        let Some(member) = self.members.remove(&id) else { return };
+        self.watchers.forget(id);
+        self.holding_back.remove(&id);
+        self.parked.remove(&id);
+        self.ledger.forget(id, member.device);
+        if member.laden {
+            // The camp may be a copy short now.
+            cx.timers.set(Timer::Recount, cx.now + evidence::ROUNDUP_DELAY);
+        }
+        if self.keepers.remove(&id) {
+            self.muster.doubt(member.device, cx.now);
+            cx.timers.set(Timer::Appoint, cx.now + APPOINT_DELAY);
+        }
+    }
+
+    pub fn has_room_at(&self, link: LinkId) -> bool {
+        self.members.get(&link).is_none_or(|member| !member.is_full())
+    }
 }
 
 impl Replica {
@@ -176,10 +203,6 @@ impl Replica {
         self.hub.informed = self.cx.now + evidence::ROUNDUP_DELAY;
         self.cx.timers.set(Timer::Roundup, self.hub.informed);
         self.cx.timers.set(Timer::Tidy, self.cx.now + crate::TIDY_EVERY);
-    }
-
-    pub(crate) fn admit_self(&mut self) {
-        self.hub.members.insert(LOCAL, Member::new(self.me.device, self.me.role));
     }
 
     pub(crate) fn admit_member(&mut self, id: LinkId, laden: bool, room: Room, free_mb: u32) {
@@ -194,14 +217,18 @@ impl Replica {
         if walker {
             self.scores.learn(&reach, self.cx.now);
         }
-        if laden || walker || role == Role::Shelter || self.depend_on_one_shelter(&self.hub.keepers) {
+        if laden
+            || walker
+            || role == Role::Shelter
+            || self.hub.depend_on_one_shelter(&self.roll, self.me.device, &self.hub.keepers)
+        {
             self.appoint(false);
         }
         if laden {
             self.start_exchange(id, Shared::default());
         }
         self.question_empty_pledgers();
-        self.ask_writers_soon();
+        asking_writers::ask_writers_soon(&mut self.cx, &self.board);
         if !self.hub.is_keeper(id) {
             self.send(id, ToMember::Appoint(false));
         }
@@ -222,24 +249,6 @@ impl Replica {
         }
     }
 
-    pub(crate) fn dismiss_member(&mut self, id: LinkId) {
-        self.hub.relay.forget(id);
-        self.hub.relay.review_soon(&mut self.cx);
-        let Some(member) = self.hub.members.remove(&id) else { return };
-        self.hub.watchers.forget(id);
-        self.hub.holding_back.remove(&id);
-        self.hub.parked.remove(&id);
-        self.hub.ledger.forget(id, member.device);
-        if member.laden {
-            // The camp may be a copy short now.
-            self.cx.timers.set(Timer::Recount, self.cx.now + evidence::ROUNDUP_DELAY);
-        }
-        if self.hub.keepers.remove(&id) {
-            self.hub.muster.doubt(member.device, self.cx.now);
-            self.cx.timers.set(Timer::Appoint, self.cx.now + APPOINT_DELAY);
-        }
-    }
-
     pub(crate) fn serve(&mut self, id: LinkId, message: ToHub) -> Result<(), Fault> {
         let member = self.hub.members.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         if member.held_back.len() > MAX_HELD_BACK {
@@ -249,9 +258,9 @@ impl Replica {
             ToHub::Hand(handed) => self.take_write(id, *handed)?,
             ToHub::Await(writes) => self.await_writes(id, writes),
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
-            ToHub::Watch(record) => self.watch(id, record)?,
+            ToHub::Watch(record) => self.hub.watch(id, record)?,
             ToHub::WatchNew(record) => self.watch_new(id, record)?,
-            ToHub::Return(loans) => self.take_back(id, loans)?,
+            ToHub::Return(loans) => self.hub.take_back(id, loans)?,
             ToHub::Fetch(record) => self.wish_for(record),
             ToHub::Query(number, query) => self.query(id, number, &query)?,
             ToHub::NextPart { wants_the_rest } => self.send_next_part(id, wants_the_rest),

@@ -9,7 +9,7 @@ use floodline_api::{MAX_LINKS_ASKED, Scope, Search};
 use floodline_record::{Record, RecordId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
-use crate::client::{Known, NO_REQUEST};
+use crate::client::{Known, NO_REQUEST, marks};
 use crate::fault::Fault;
 use crate::index::MAX_ANSWER_BYTES;
 use crate::link::LOCAL;
@@ -23,19 +23,21 @@ const MAX_SENT_PAGE_BYTES: usize = 128 << 10;
 
 impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
-        let live = matches!(self.subscription(id)?, Subscription::Live(_));
+        let live = matches!(self.hub.subscription(id)?, Subscription::Live(_));
         if let (NO_REQUEST, Query::Search(search)) = (number, query) {
             let answer = self.take_repeated_search(search);
             self.send(id, ToMember::Answer(Answered { number, answer, ..Answered::default() }));
             return Ok(());
         }
-        let held_back = matches!(query, Query::Search(_) | Query::List(_)).then(|| self.held_back()).flatten();
+        let held_back = matches!(query, Query::Search(_) | Query::List(_))
+            .then(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.roll))
+            .flatten();
         if !live || self.is_catching_up() {
             self.send(id, ToMember::Answer(Answered { number, held_back, ..Answered::default() }));
             return Ok(());
         }
         match query {
-            Query::Keep(record) if !self.is_an_edit(*record) => self.watch(id, *record)?,
+            Query::Keep(record) if !self.is_an_edit(*record) => self.hub.watch(id, *record)?,
             Query::Vouch(seen) if !seen.is_in(&self.log) => return Ok(()),
             _ => {}
         }
@@ -115,7 +117,11 @@ impl Replica {
                     search.send_out && !self.log.index().is_complete() && self.inquire_after_name(&search.name);
                 Answer::Matches { search: crate::rows::fingerprint(search), matches, scope, more, sent_out }
             }
-            Query::Links(entries) => Answer::Links(self.links_in_index(&entries[..entries.len().min(MAX_LINKS_ASKED)])),
+            Query::Links(entries) => Answer::Links(marks::links_in_index(
+                &*self.cx.disk,
+                &self.log,
+                &entries[..entries.len().min(MAX_LINKS_ASKED)],
+            )),
             Query::Marks { known } => Answer::Marks(self.marks_in_index(*known)),
             Query::Custody { record, writer, known } => {
                 if self.are_custodied(*record, *writer, known) {

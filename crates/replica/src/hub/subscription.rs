@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use floodline_disk::Disk;
 use floodline_record::{Record, RecordId, Update, UpdateId};
 
-use super::Member;
+use super::{Hub, Member};
 use crate::fault::Fault;
+use crate::indexed_log::IndexedLog;
 use crate::link::LOCAL;
 use crate::link::message::{Lack, Refresh, Subscribe, ToMember};
-use crate::member::{FIRM_LOANS, with_subjects};
+use crate::member::{FIRM_LOANS, rescue, with_subjects};
 use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
@@ -58,16 +60,91 @@ pub(super) struct Feed {
     lacking: BTreeSet<RecordId>,
 }
 
-impl Replica {
+/// Whether the log has all that a pocket has. It may have the member's own writes at other places than the
+/// pocket's, which were lost or are far away.
+pub(crate) fn includes(log: &IndexedLog, Subscribe { vector, frontier, own, .. }: &Subscribe) -> bool {
+    log.vector().covers(vector) || (log.vector().covers(frontier) && log.heads().covers(own))
+}
+
+/// The updates to a pocket's records at places that it lacks, but for those that it `has` from other places.
+/// Nothing if some of those places are below `floor`, or the log cannot tell.
+pub(crate) fn missed(
+    disk: &dyn Disk,
+    log: &IndexedLog,
+    subscribe: &Subscribe,
+    has: &Heads,
+    floor: &Vector,
+) -> Option<Vec<Update>> {
+    let wanted: BTreeSet<_> = subscribe.records().chain(subscribe.lent.iter().copied()).collect();
+    match subscribe.vector.covers(floor) {
+        false => None,
+        true if wanted.is_empty() => Some(Vec::new()),
+        true => log.since_to(disk, &subscribe.vector, &wanted, |update| !has.has(update.id)),
+    }
+}
+
+impl Hub {
     pub(super) fn subscription(&mut self, id: LinkId) -> Result<&mut Subscription, Fault> {
-        self.hub.members.get_mut(&id).map(|member| &mut member.subscription).ok_or(Fault::OutOfTurn)
+        self.members.get_mut(&id).map(|member| &mut member.subscription).ok_or(Fault::OutOfTurn)
     }
 
+    pub(super) fn watch(&mut self, id: LinkId, record: RecordId) -> Result<(), Fault> {
+        let crowded = self.watchers.len() >= MAX_WATCHED;
+        match self.subscription(id)? {
+            Subscription::Parked(parked) if parked.inexact.len() < MAX_WATCHED => parked.inexact.push(record),
+            Subscription::Live(feed) if !crowded => {
+                feed.owed.insert(record);
+                feed.lent.remove(&record);
+                self.watchers.insert((record, id));
+            }
+            _ => return Err(Fault::Overloaded),
+        }
+        Ok(())
+    }
+
+    pub(super) fn take_back(&mut self, id: LinkId, mut loans: Vec<(RecordId, u64)>) -> Result<(), Fault> {
+        if let Subscription::Live(feed) = self.subscription(id)? {
+            loans
+                .retain(|(record, answer)| feed.lent.get(record) == Some(answer) && feed.lent.remove(record).is_some());
+            loans.into_iter().for_each(|(record, _)| self.watchers.remove(&(record, id)));
+        }
+        Ok(())
+    }
+
+    /// An edit can get here before its record's create, and so before the creator has asked for that to be watched.
+    fn unwatching_creator(&self, log: &IndexedLog, record: RecordId) -> Option<LinkId> {
+        let mut members = log.is_early(record).then(|| self.members.iter())?;
+        let (&id, _) = members.find(|(_, member)| member.device == record.writer.device)?;
+        (!self.watchers.contains(&(record, id))).then_some(id)
+    }
+
+    /// Copies of records that the index lacks, made from the log. That is slow, so it is done only for the records that
+    /// a member created on a disk that it has lost, and for those that a vehicle's crew edits: it has no other hub.
+    fn remake_for(
+        &self,
+        disk: &dyn Disk,
+        log: &IndexedLog,
+        id: LinkId,
+        lacking: &[RecordId],
+    ) -> Vec<(RecordId, Record)> {
+        let Member { device, role, .. } = self.members[&id];
+        let own: BTreeSet<_> =
+            lacking.iter().copied().filter(|it| it.writer.device == device || role.is_vehicle()).collect();
+        if own.is_empty() {
+            return Vec::new();
+        }
+        let recent = rescue::recent_base(disk, log);
+        let found = log.remake(disk, own.clone(), &recent);
+        own.into_iter().filter_map(|record| with_subjects(&found, record)).flatten().collect()
+    }
+}
+
+impl Replica {
     pub(super) fn subscribe(&mut self, id: LinkId, subscribe: Subscribe) -> Result<(), Fault> {
         if self.hub.watchers.len() + subscribe.records().count() + subscribe.lent.len() > MAX_WATCHED {
             return Err(Fault::Overloaded);
         }
-        let Subscription::None = self.subscription(id)? else { return Err(Fault::OutOfTurn) };
+        let Subscription::None = self.hub.subscription(id)? else { return Err(Fault::OutOfTurn) };
         self.send(id, ToMember::Subscribed(crate::rows::fingerprint(&subscribe)));
         self.try_subscription(id, subscribe);
         Ok(())
@@ -83,49 +160,36 @@ impl Replica {
         is_sure
     }
 
-    /// Whether the log has all that a pocket has. It may have the member's own writes at other places than the
-    /// pocket's, which were lost or are far away.
-    pub(crate) fn includes(&self, Subscribe { vector, frontier, own, .. }: &Subscribe) -> bool {
-        let log = self.log.vector();
-        log.covers(vector) || (log.covers(frontier) && self.log.heads().covers(own))
-    }
-
-    /// The updates to a pocket's records at places that it lacks, but for those that it `has` from other places.
-    /// Nothing if some of those places are below `floor`, or the log cannot tell.
-    pub(crate) fn missed(&mut self, subscribe: &Subscribe, has: &Heads, floor: &Vector) -> Option<Vec<Update>> {
-        let wanted: BTreeSet<_> = subscribe.records().chain(subscribe.lent.iter().copied()).collect();
-        match subscribe.vector.covers(floor) {
-            false => None,
-            true if wanted.is_empty() => Some(Vec::new()),
-            true => self.log.since_to(&*self.cx.disk, &subscribe.vector, &wanted, |update| !has.has(update.id)),
-        }
-    }
-
     /// Whether the log has all that a pocket has, or at least, after a while, all that its device has shown.
     fn could_serve(&self, id: LinkId, subscribe: &Subscribe) -> bool {
         let has_waited = self.hub.parked.get(&id).is_some_and(|&since| self.cx.now - since >= AFRESH_AFTER);
         // A full vehicle's pocket is ahead of its log because a peer has brought it up to date.
         let stays_behind = self.me.role.is_vehicle() && self.is_full();
-        let is_due = (has_waited && !stays_behind && !self.log.vector().is_empty()) || self.meets(&subscribe.vector);
+        let is_due = (has_waited && !stays_behind && !self.log.vector().is_empty())
+            || self.forsaken.meets(&self.log, &subscribe.vector);
         let is_ready = is_due && self.is_sequencing() && !self.is_catching_up();
-        self.includes(subscribe) || (is_ready && subscribe.past.as_ref().is_some_and(|past| past.is_in(&self.log)))
+        includes(&self.log, subscribe)
+            || (is_ready && subscribe.past.as_ref().is_some_and(|past| past.is_in(&self.log)))
     }
 
     fn try_subscription(&mut self, id: LinkId, mut subscribe: Subscribe) {
         let is_sure = self.is_sure_of(id, &subscribe.beyond);
-        let may_replay = is_sure && !subscribe.needs_copies && self.includes(&subscribe);
-        let updates = may_replay.then(|| self.missed(&subscribe, &subscribe.own, &self.log.floor().clone())).flatten();
+        let may_replay = is_sure && !subscribe.needs_copies && includes(&self.log, &subscribe);
+        let updates = may_replay
+            .then(|| missed(&*self.cx.disk, &self.log, &subscribe, &subscribe.own, &self.log.floor().clone()))
+            .flatten();
         // A member that asks for a copy of a record may be unable to apply a stand-in that has no advice.
         let is_unusable = |update: &Update| {
             update.lacks_advice()
                 && subscribe.inexact.contains(&update.record())
-                && self.copy(update.record()).is_none()
+                && self.log.copy_with_subjects(&*self.cx.disk, update.record()).is_none()
         };
         let updates = updates.filter(|updates| !updates.iter().any(is_unusable));
         let (afresh, has_updates) = (!self.log.vector().covers(&subscribe.vector), updates.is_some());
         let is_ready = is_sure && self.could_serve(id, &subscribe);
         subscribe.needs_copies = is_ready && !has_updates;
-        let has_copies = || subscribe.records().all(|record| self.copy(record).is_some());
+        let has_copies =
+            || subscribe.records().all(|record| self.log.copy_with_subjects(&*self.cx.disk, record).is_some());
         let subscription = if is_ready && (has_updates || has_copies()) {
             let Subscribe { vector, exact, inexact, mut lent, .. } = subscribe;
             let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
@@ -135,7 +199,9 @@ impl Replica {
             if !has_updates {
                 // Copies are the only way up from below the floor.
                 feed.lapsed = lent.split_off(lent.len().min(MAX_RESENT_LOANS));
-                feed.lapsed.extend(lent.extract_if(.., |record| self.copy(*record).is_none()));
+                feed.lapsed.extend(
+                    lent.extract_if(.., |record| self.log.copy_with_subjects(&*self.cx.disk, *record).is_none()),
+                );
                 feed.owed = all.iter().chain(&lent).copied().collect();
             } else if feed.gathered.len() > MAX_REPLAYED && self.log.index().is_complete() {
                 // From far behind, copies of the records that have changed are the shorter way.
@@ -158,7 +224,7 @@ impl Replica {
             }
             Subscription::Parked(subscribe)
         };
-        if let Ok(slot) = self.subscription(id) {
+        if let Ok(slot) = self.hub.subscription(id) {
             *slot = subscription;
             self.refresh(id);
             self.recall_if_crowded(id);
@@ -188,7 +254,7 @@ impl Replica {
             let worth_trying = copies_too
                 || (self.could_serve(id, parked) && (!parked.needs_copies || parked.records().next().is_none()));
             if worth_trying
-                && let Ok(slot) = self.subscription(id)
+                && let Ok(slot) = self.hub.subscription(id)
                 && let Subscription::Parked(parked) = std::mem::replace(slot, Subscription::None)
             {
                 self.try_subscription(id, parked);
@@ -221,7 +287,11 @@ impl Replica {
                     unserved.push((id, Lack::Copy));
                 }
                 Subscription::Parked(parked) if parked.needs_copies => {
-                    lacking.extend(parked.records().filter(|&record| self.copy(record).is_none()));
+                    lacking.extend(
+                        parked
+                            .records()
+                            .filter(|&record| self.log.copy_with_subjects(&*self.cx.disk, record).is_none()),
+                    );
                     unserved.push((id, Lack::Updates));
                 }
                 Subscription::Parked(_) => unserved.push((id, Lack::Past)),
@@ -243,45 +313,15 @@ impl Replica {
         }
     }
 
-    pub(super) fn watch(&mut self, id: LinkId, record: RecordId) -> Result<(), Fault> {
-        let crowded = self.hub.watchers.len() >= MAX_WATCHED;
-        match self.subscription(id)? {
-            Subscription::Parked(parked) if parked.inexact.len() < MAX_WATCHED => parked.inexact.push(record),
-            Subscription::Live(feed) if !crowded => {
-                feed.owed.insert(record);
-                feed.lent.remove(&record);
-                self.hub.watchers.insert((record, id));
-            }
-            _ => return Err(Fault::Overloaded),
-        }
-        Ok(())
-    }
-
     /// A copy would hide the first edits in it, and a member may one day have to write those again one by one.
     pub(super) fn watch_new(&mut self, id: LinkId, record: RecordId) -> Result<(), Fault> {
-        self.watch(id, record)?;
+        self.hub.watch(id, record)?;
         let is_unheard_of = !self.log.is_early(record) && !self.log.writers().may_have(record);
-        if is_unheard_of && let Subscription::Live(feed) = self.subscription(id)? {
+        if is_unheard_of && let Subscription::Live(feed) = self.hub.subscription(id)? {
             feed.owed.remove(&record);
             self.send(id, ToMember::Confirmed(record));
         }
         Ok(())
-    }
-
-    pub(super) fn take_back(&mut self, id: LinkId, mut loans: Vec<(RecordId, u64)>) -> Result<(), Fault> {
-        if let Subscription::Live(feed) = self.subscription(id)? {
-            loans
-                .retain(|(record, answer)| feed.lent.get(record) == Some(answer) && feed.lent.remove(record).is_some());
-            loans.into_iter().for_each(|(record, _)| self.hub.watchers.remove(&(record, id)));
-        }
-        Ok(())
-    }
-
-    /// An edit can get here before its record's create, and so before the creator has asked for that to be watched.
-    fn unwatching_creator(&self, record: RecordId) -> Option<LinkId> {
-        let mut members = self.log.is_early(record).then(|| self.hub.members.iter())?;
-        let (&id, _) = members.find(|(_, member)| member.device == record.writer.device)?;
-        (!self.hub.watchers.contains(&(record, id))).then_some(id)
     }
 
     pub(crate) fn feed_watchers(&mut self, updates: &[&Arc<Update>]) {
@@ -290,7 +330,7 @@ impl Replica {
         let limit = if self.log.index().is_complete() { MAX_GATHERED_WEIGHT } else { MAX_GATHERED_WEIGHT.min(share) };
         let mut overflowing = BTreeSet::new();
         for update in updates {
-            let creator = self.unwatching_creator(update.record());
+            let creator = self.hub.unwatching_creator(&self.log, update.record());
             for id in self.hub.watchers.of(update.record()).chain(creator) {
                 if let Some(Subscription::Live(feed)) =
                     self.hub.members.get_mut(&id).map(|member| &mut member.subscription)
@@ -317,34 +357,8 @@ impl Replica {
         due.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.refresh(id));
     }
 
-    /// The record as of the log's vector, with the records that it is about, if this device has them all.
-    fn copy(&self, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
-        let record = self.log.index().exact(&*self.cx.disk, &self.log, id)?;
-        let mut copies = self
-            .log
-            .index()
-            .subjects(&*self.cx.disk, &record)
-            .or_else(|| self.log.index().is_complete().then(Vec::new))?;
-        copies.push((id, record));
-        Some(copies)
-    }
-
-    /// Copies of records that the index lacks, made from the log. That is slow, so it is done only for the records that
-    /// a member created on a disk that it has lost, and for those that a vehicle's crew edits: it has no other hub.
-    fn remake_for(&mut self, id: LinkId, lacking: &[RecordId]) -> Vec<(RecordId, Record)> {
-        let Member { device, role, .. } = self.hub.members[&id];
-        let own: BTreeSet<_> =
-            lacking.iter().copied().filter(|it| it.writer.device == device || role.is_vehicle()).collect();
-        if own.is_empty() {
-            return Vec::new();
-        }
-        let recent = self.recent_base();
-        let found = self.remake(own.clone(), &recent);
-        own.into_iter().filter_map(|record| with_subjects(&found, record)).flatten().collect()
-    }
-
     pub(super) fn refresh(&mut self, id: LinkId) {
-        let Ok(Subscription::Live(feed)) = self.subscription(id) else { return };
+        let Ok(Subscription::Live(feed)) = self.hub.subscription(id) else { return };
         let (mut copies, mut lacking) = (BTreeMap::new(), Vec::new());
         let mut owed = std::mem::take(&mut feed.owed);
         // A record that was kept before its create came needs its subject now. A writer has its own record's already.
@@ -355,12 +369,12 @@ impl Replica {
             }
         }
         for record in owed {
-            match self.copy(record) {
+            match self.log.copy_with_subjects(&*self.cx.disk, record) {
                 Some(group) => copies.extend(group),
                 None => lacking.push(record),
             }
         }
-        copies.extend(self.remake_for(id, &lacking));
+        copies.extend(self.hub.remake_for(&*self.cx.disk, &self.log, id, &lacking));
         self.hub.watchers.extend(copies.keys().map(|&record| (record, id)));
         let Some(member) = self.hub.members.get_mut(&id) else { return };
         let Subscription::Live(feed) = &mut member.subscription else { return };

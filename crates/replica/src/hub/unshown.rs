@@ -11,9 +11,11 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, Update, UpdateId};
 
 use super::waiting::Wait;
-use crate::Replica;
 use crate::client::authority::is_trusted_shelter;
+use crate::hub::{Waiting, intake};
+use crate::indexed_log::IndexedLog;
 use crate::log::Handed;
+use crate::roll::Roll;
 use crate::rows::Rows;
 
 const KEY: &[u8] = b"stand-in ";
@@ -41,42 +43,47 @@ impl StandIns {
             disk.save(Table::State, &[KEY, &original.to_key()].concat(), &stand_in);
         }
     }
-}
 
-impl Replica {
     /// Any device can write a marker, so only a shelter's or the original's own device's counts as a ruling.
-    pub(crate) fn note_stand_ins(&mut self, updates: &[&Arc<Update>]) {
+    pub(crate) fn note_rulings(&mut self, disk: &mut dyn Disk, roll: &Roll, updates: &[&Arc<Update>]) {
         for update in updates {
             let device = update.id.writer.device;
             for original in update.stands_for() {
-                if device == original.writer.device || is_trusted_shelter(&self.roll, device) {
-                    self.stand_ins.note(&mut *self.cx.disk, original, update.stand_in_for(original));
+                if device == original.writer.device || is_trusted_shelter(roll, device) {
+                    self.note(disk, original, update.stand_in_for(original));
                 }
             }
         }
     }
+}
 
-    fn held_back_waits(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
-        self.waiting.unplaced().filter(|&(id, wait)| !self.log.heads().has(id) && !self.has_past_of(id, wait))
+impl Waiting {
+    fn held_back_waits(&self, log: &IndexedLog) -> impl Iterator<Item = (UpdateId, &Wait)> {
+        self.unplaced().filter(|&(id, wait)| !log.heads().has(id) && !intake::has_past_of(log, id, wait))
     }
 
     /// In the order of their writers, and then their own.
-    pub(crate) fn held_back_writes(&self) -> impl Iterator<Item = UpdateId> {
-        self.held_back_waits().map(|(id, _)| id)
+    pub(crate) fn held_back_writes(&self, log: &IndexedLog) -> impl Iterator<Item = UpdateId> {
+        self.held_back_waits(log).map(|(id, _)| id)
     }
 
     /// Those that mark somebody "do not disclose", and have not been written again.
-    pub(crate) fn held_back_with_marks(&self) -> impl Iterator<Item = Handed> {
-        let marking = self.held_back_waits().filter(|&(id, wait)| wait.has_mark && self.stand_ins.get(id).is_none());
-        marking.filter_map(|(id, _)| self.waiting.load(&*self.cx.disk, id))
+    pub(crate) fn held_back_with_marks(
+        &self,
+        disk: &dyn Disk,
+        log: &IndexedLog,
+        stand_ins: &StandIns,
+    ) -> impl Iterator<Item = Handed> {
+        let marking = self.held_back_waits(log).filter(|&(id, wait)| wait.has_mark && stand_ins.get(id).is_none());
+        marking.filter_map(|(id, _)| self.load(disk, id))
     }
 
     /// Each after those that it depends on, since a write that is written again can replace only what is there.
     /// Otherwise creates come first: an edit does not depend on a record that its writer was never shown.
-    pub(crate) fn held_back_in_order(&self) -> Vec<UpdateId> {
-        let mut left: BTreeMap<_, _> = self.held_back_waits().collect();
+    pub(crate) fn held_back_in_order(&self, log: &IndexedLog) -> Vec<UpdateId> {
+        let mut left: BTreeMap<_, _> = self.held_back_waits(log).collect();
         let mut starts: Vec<_> = left.keys().copied().collect();
-        starts.sort_by_key(|&id| (!self.waiting.is_create(id), id.writer.device, id.seq));
+        starts.sort_by_key(|&id| (!self.is_create(id), id.writer.device, id.seq));
         let (mut ordered, mut path) = (Vec::new(), Vec::new());
         for start in starts {
             path.extend(left.remove_entry(&start));
@@ -93,24 +100,24 @@ impl Replica {
         ordered
     }
 
-    /// It leaves out the writes that have been written again, since what they said is now shown.
-    pub(crate) fn held_back(&self) -> Option<HeldBack> {
-        let (mut writes, mut awaited) = (0, BTreeSet::new());
-        for (id, wait) in self.held_back_waits() {
-            writes += u64::from(self.stand_ins.get(id).is_none());
-            awaited.extend(self.awaited_by(id, wait));
-        }
-        let waits_for = awaited.into_iter().take(MAX_NAMED).map(|device| self.roll.name(device));
-        (writes > 0).then(|| HeldBack { writes, waits_for: waits_for.collect() })
-    }
-
     /// The devices that wrote or placed what a write lacks, apart from other writes that are held back here.
-    fn awaited_by(&self, id: UpdateId, wait: &Wait) -> impl Iterator<Item = DeviceId> {
+    fn awaited_by(&self, log: &IndexedLog, id: UpdateId, wait: &Wait) -> impl Iterator<Item = DeviceId> {
         let previous = (!wait.is_first).then(|| UpdateId { seq: id.seq - 1, ..id });
         let updates = wait.seen.updates.lasts().chain(wait.after).chain(previous).chain(wait.replaces.iter().copied());
-        let missing = updates.filter(|&id| !self.log.heads().has(id) && !self.waiting.has_unplaced(id));
-        let streams = wait.seen.base.iter().filter(|&(stream, n)| self.log.vector().get(stream) < n);
+        let missing = updates.filter(|&id| !log.heads().has(id) && !self.has_unplaced(id));
+        let streams = wait.seen.base.iter().filter(|&(stream, n)| log.vector().get(stream) < n);
         missing.map(|id| id.writer.device).chain(streams.map(|(stream, _)| stream.0.device))
+    }
+
+    /// It leaves out the writes that have been written again, since what they said is now shown.
+    pub(crate) fn held_back(&self, log: &IndexedLog, stand_ins: &StandIns, roll: &Roll) -> Option<HeldBack> {
+        let (mut writes, mut awaited) = (0, BTreeSet::new());
+        for (id, wait) in self.held_back_waits(log) {
+            writes += u64::from(stand_ins.get(id).is_none());
+            awaited.extend(self.awaited_by(log, id, wait));
+        }
+        let waits_for = awaited.into_iter().take(MAX_NAMED).map(|device| roll.name(device));
+        (writes > 0).then(|| HeldBack { writes, waits_for: waits_for.collect() })
     }
 }
 
@@ -161,7 +168,13 @@ mod tests {
         let correction = bed.edit(SOUTH, ana, json!({"set": {"status": "alive"}})).update;
 
         hand_in_stripped(&mut bed, correction);
-        assert_eq!(bed.devices[BASE].held_back().map(|held| held.waits_for), Some(vec!["shelter-0".into()]));
+        assert_eq!(
+            bed.devices[BASE]
+                .waiting
+                .held_back(&bed.devices[BASE].log, &bed.devices[BASE].stand_ins, &bed.devices[BASE].roll)
+                .map(|held| held.waits_for),
+            Some(vec!["shelter-0".into()])
+        );
         bed.meet(NORTH, BASE);
         let [south, base] = [SOUTH, BASE].map(|shelter| bed.devices[shelter].own_copy(ana).unwrap().fields);
         assert_eq!(base, south);

@@ -193,10 +193,6 @@ impl Waiting {
 }
 
 impl Replica {
-    fn has_room_at(&self, link: LinkId) -> bool {
-        self.hub.members.get(&link).is_none_or(|member| !member.is_full())
-    }
-
     /// A shelter that lacks what this log has let go of can be sent no entries until a vehicle brings it the rest.
     fn is_straggler(&self, link: LinkId) -> bool {
         self.peer(link).is_some_and(|peer| peer.role == Role::Shelter)
@@ -204,7 +200,7 @@ impl Replica {
     }
 
     fn is_short_of_keepers(&self) -> bool {
-        let able = self.hub.keepers.iter().filter(|&&link| self.has_room_at(link) && !self.is_straggler(link));
+        let able = self.hub.keepers.iter().filter(|&&link| self.hub.has_room_at(link) && !self.is_straggler(link));
         self.duty == Duty::Hub && able.count() < COPIES - 1
     }
 
@@ -225,7 +221,7 @@ impl Replica {
 
     /// A waiting write is held by its camp's keepers, and by whomever a camp that has too few meets.
     pub(super) fn would_hold(&self, link: LinkId) -> bool {
-        self.has_room_at(link)
+        self.hub.has_room_at(link)
             && (self.hub.is_keeper(link) || self.upstream == Some(link) || self.is_short_of_keepers())
     }
 
@@ -249,7 +245,7 @@ impl Replica {
     /// place them.
     pub(crate) fn stuck_waiting(&self) -> impl Iterator<Item = UpdateId> {
         let is_old = |wait: &Wait| wait.since.is_some_and(|since| self.cx.now - since >= STUCK_AFTER);
-        let waiting = self.has_unfit_hub().then(|| self.waiting.unplaced());
+        let waiting = self.duty.has_unfit_hub(&self.hearing).then(|| self.waiting.unplaced());
         waiting.into_iter().flatten().filter(move |(_, wait)| is_old(wait)).map(|(id, _)| id)
     }
 

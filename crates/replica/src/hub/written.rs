@@ -5,8 +5,11 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use floodline_disk::Disk;
 use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
 
+use crate::hub::Hub;
+use crate::indexed_log::IndexedLog;
 use crate::link::message::{ToMember, WrittenPage};
 use crate::rows::encode;
 use crate::vector::Heads;
@@ -71,36 +74,45 @@ impl GapQueue {
     }
 }
 
+fn gap(log: &IndexedLog, device: DeviceId, listed: &Heads) -> Option<Gap> {
+    let below_floor = log.heads_below_floor().of(device);
+    (!listed.covers(&below_floor)).then(|| Gap { listed: listed.clone(), below_floor })
+}
+
+fn with_sizes(disk: &dyn Disk, log: &IndexedLog, records: impl IntoIterator<Item = RecordId>) -> Vec<(RecordId, u64)> {
+    let room = |id| encode(&log.index().get(disk, id)).len() as u64 + ROW_OVERHEAD_BYTES;
+    records.into_iter().map(|id| (id, room(id))).collect()
+}
+
+impl Hub {
+    pub(crate) fn written_page(
+        &mut self,
+        disk: &dyn Disk,
+        log: &IndexedLog,
+        device: DeviceId,
+        listed: &Heads,
+    ) -> WrittenPage {
+        let (mut records, mut through) = log.written_by(disk, device, listed);
+        let gap = gap(log, device, listed);
+        if let Some(gap) = &gap {
+            through.merge(&gap.below_floor);
+            self.gaps.add(gap);
+            records.extend(log.index().find(disk, |id, record| gap.has_write_to(id, record)));
+        }
+        WrittenPage { records: with_sizes(disk, log, records), through, has_gap: gap.is_some() }
+    }
+}
+
 impl Replica {
     pub(super) fn list_written(&mut self, id: LinkId, listed: &Heads) {
         let device = self.peer(id).map_or(self.me.device, |peer| peer.device);
-        let (page, gap) = (self.written_page(device, listed), self.gap(device, listed));
+        let (page, gap) =
+            (self.hub.written_page(&*self.cx.disk, &self.log, device, listed), gap(&self.log, device, listed));
         if let Some((member, gap)) = self.hub.members.get_mut(&id).zip(gap) {
             // The floor may have risen since an earlier page.
             member.gap = Some(Gap { listed: member.gap.take().map_or(gap.listed, |it| it.listed), ..gap });
         }
         self.send(id, ToMember::Written(page));
-    }
-
-    fn gap(&self, device: DeviceId, listed: &Heads) -> Option<Gap> {
-        let below_floor = self.log.heads_below_floor().of(device);
-        (!listed.covers(&below_floor)).then(|| Gap { listed: listed.clone(), below_floor })
-    }
-
-    pub(crate) fn written_page(&mut self, device: DeviceId, listed: &Heads) -> WrittenPage {
-        let (mut records, mut through) = self.log.written_by(&*self.cx.disk, device, listed);
-        let gap = self.gap(device, listed);
-        if let Some(gap) = &gap {
-            through.merge(&gap.below_floor);
-            self.hub.gaps.add(gap);
-            records.extend(self.log.index().find(&*self.cx.disk, |id, record| gap.has_write_to(id, record)));
-        }
-        WrittenPage { records: self.with_sizes(records), through, has_gap: gap.is_some() }
-    }
-
-    fn with_sizes(&self, records: impl IntoIterator<Item = RecordId>) -> Vec<(RecordId, u64)> {
-        let room = |id| encode(&self.log.index().get(&*self.cx.disk, id)).len() as u64 + ROW_OVERHEAD_BYTES;
-        records.into_iter().map(|id| (id, room(id))).collect()
     }
 
     /// A shelter that is asked for a write's id answers with the record that the write made or edited.
@@ -131,7 +143,7 @@ impl Replica {
             let Some(gap) = &member.gap else { continue };
             let is_theirs =
                 |&id: &RecordId| self.log.index().get(&*self.cx.disk, id).is_some_and(|it| gap.has_write_to(id, &it));
-            let theirs = self.with_sizes(records.iter().copied().filter(is_theirs));
+            let theirs = with_sizes(&*self.cx.disk, &self.log, records.iter().copied().filter(is_theirs));
             pages.extend((!theirs.is_empty()).then(|| (id, WrittenPage::supplement(theirs))));
         }
         pages.into_iter().for_each(|(id, page)| self.send(id, ToMember::Written(page)));

@@ -8,7 +8,7 @@
 //! | the other | Its hello, the opening of the exchange, and the first summaries |
 
 use super::message::{Bond, Credential, Fingerprints, Hello, Introduction, Message};
-use super::{Link, Peer};
+use super::{Link, Peer, refusal};
 use crate::board::{Topic, Versions};
 use crate::fault::Fault;
 use crate::rows::fingerprint;
@@ -58,7 +58,7 @@ impl Replica {
         };
         let claims = self.roll.all_numbered(device).find(|claims| claims.link_key == key && device != self.me.device);
         let claims = claims.ok_or(Fault::Stranger)?;
-        let (role, heard) = (claims.role, self.links.get(&id).and_then(|link| self.dialled_neighbour(link)));
+        let (role, heard) = (claims.role, self.links.get(&id).and_then(|link| self.hearing.dialled_neighbour(link)));
         if heard.is_some_and(|heard| !heard.beacon.agrees_with(claims)) {
             return Err(Fault::OutOfTurn);
         }
@@ -170,7 +170,7 @@ impl Replica {
         if !is_agreed {
             return Err(Fault::OutOfTurn);
         }
-        self.note_accepted(id);
+        refusal::note_accepted(&mut *self.cx.disk, &self.links, id);
         if !dialled {
             self.say_hello(id, bond);
         }

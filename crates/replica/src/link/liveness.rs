@@ -24,21 +24,11 @@ impl Replica {
         }
     }
 
-    /// Whether a peer has left a ping unanswered for this long.
-    pub(crate) fn is_silent(&self, id: LinkId, span: Millis) -> bool {
-        self.silent_from(id, span).is_some_and(|from| self.cx.now >= from)
-    }
-
-    /// When it will have, if a ping is unanswered now.
-    pub(crate) fn silent_from(&self, id: LinkId, span: Millis) -> Option<Millis> {
-        Some(self.links.get(&id)?.pinged? + span)
-    }
-
     /// Pings the hub, and leaves it unless it answers in time.
     pub(crate) fn check_on_hub(&mut self) {
         let Some(hub) = self.upstream else { return };
         self.ping(hub);
-        if let Some(deadline) = self.silent_from(hub, GIVE_UP_AFTER) {
+        if let Some(deadline) = self.links.silent_from(hub, GIVE_UP_AFTER) {
             self.cx.timers.set(Timer::HubSilence, deadline);
         }
     }
@@ -55,10 +45,10 @@ impl Replica {
         let Some((id, link)) = self.upstream.and_then(|id| Some((id, self.links.get(&id)?))) else { return };
         // A full hub leaves a write unanswered for as long as it is full, and is not pinged for all that time.
         let is_awaited = self.outbox.has_unanswered() && self.cx.now - self.last_handed < FRESH_FOR;
-        if let Some((hub, _)) = link.certified.filter(|_| self.is_silent(id, GIVE_UP_AFTER)) {
+        if let Some((hub, _)) = link.certified.filter(|_| self.links.is_silent(self.cx.now, id, GIVE_UP_AFTER)) {
             tracing::warn!("left a hub that has stopped answering: {}", self.roll.name(hub));
             self.hang_up(id);
-            self.doubt(hub);
+            self.hearing.doubt(hub);
         } else if link.pinged.is_some() || (is_awaited && self.cx.now - link.last_heard >= PONG_WITHIN) {
             self.check_on_hub();
         } else if is_awaited {
@@ -70,7 +60,7 @@ impl Replica {
     /// are few, so they are pinged whenever they are idle.
     pub(crate) fn keep_alive(&mut self, id: LinkId) {
         let Some(link) = self.links.get(&id).filter(|link| link.is_relayed()) else { return };
-        if self.is_silent(id, GIVE_UP_AFTER) {
+        if self.links.is_silent(self.cx.now, id, GIVE_UP_AFTER) {
             return self.hang_up(id);
         } else if self.cx.now - link.last_heard >= GIVE_UP_AFTER {
             self.ping(id);
@@ -89,7 +79,7 @@ impl Replica {
 
     /// Bytes have come on a link.
     pub(super) fn note_heard(&mut self, id: LinkId) {
-        let was_silent = self.is_silent(id, PONG_WITHIN);
+        let was_silent = self.links.is_silent(self.cx.now, id, PONG_WITHIN);
         let Some(link) = self.links.get_mut(&id) else { return };
         let is_steady = self.cx.now - link.last_heard < GIVE_UP_AFTER;
         let listening = link.listening_since.filter(|_| is_steady).unwrap_or(self.cx.now);
@@ -99,7 +89,7 @@ impl Replica {
             self.send(id, Message::Pong);
         }
         if was_silent {
-            self.note_peer_awake(id);
+            self.hub.note_peer_awake(&mut self.cx, self.me.role, id);
         }
     }
 }

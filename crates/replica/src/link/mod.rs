@@ -4,7 +4,8 @@ mod channel;
 mod greeting;
 mod liveness;
 pub(crate) mod message;
-mod refusal;
+pub(crate) mod refusal;
+mod table;
 mod tunnel;
 
 use std::collections::VecDeque;
@@ -20,6 +21,7 @@ use self::channel::{Channel, Event};
 pub(crate) use self::greeting::Shared;
 pub(crate) use self::liveness::PONG_WITHIN;
 use self::message::{Bond, Hello, Message, Trade};
+pub(crate) use self::table::Links;
 pub(crate) use self::tunnel::Tunnels;
 use self::tunnel::{Tunnel, Window};
 use crate::board::Versions;
@@ -183,7 +185,7 @@ impl Replica {
     }
 
     pub(crate) fn fill(&mut self, id: LinkId, room: usize) -> Vec<u8> {
-        if let Some(bytes) = self.pipe_from_hub(id, room) {
+        if let Some(bytes) = self.tunnels.pipe_from_hub(id, room) {
             return bytes;
         }
         let mut out = Vec::new();
@@ -345,7 +347,7 @@ impl Replica {
             self.note_encounter(id);
         }
         let finished = self.end_exchange(id);
-        self.dismiss_member(id);
+        self.hub.dismiss_member(&mut self.cx, id);
         self.sendable.remove(&id);
         self.cx.timers.cancel(Timer::Greeting(id));
         self.cx.timers.cancel(Timer::Unanswered(id));

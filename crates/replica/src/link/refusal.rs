@@ -3,11 +3,13 @@
 //! The device is not given the ruling itself. It would then refuse its fellow volunteers, who may be the only others
 //! that still keep copies of its writes. So the word is only shown in its status, and changes nothing that it does.
 
-use floodline_disk::Table;
+use floodline_disk::{Disk, Table};
 use floodline_record::DeviceId;
 
 use super::message::Message;
 use crate::fault::Fault;
+use crate::link::Links;
+use crate::roll::Roll;
 use crate::rows::Rows;
 use crate::rulings::Ruling;
 use crate::timers::Timer;
@@ -16,6 +18,32 @@ use crate::{LinkId, Millis, Replica};
 const KEY: &[u8] = b"turned away by";
 /// A refused peer hangs up when it is told. If it does not, its link is closed after this long.
 const LINGER: Millis = Millis::seconds(2);
+
+/// The device that first refused this one, unless that has been put right since.
+pub(crate) fn turned_away_by(disk: &dyn Disk) -> Option<DeviceId> {
+    disk.load(Table::State, KEY)
+}
+
+/// A peer has said hello. Most peers prove nothing by that, since they may not have heard of the ruling.
+pub(super) fn note_accepted(disk: &mut dyn Disk, links: &Links, id: LinkId) {
+    let peer = links.get(&id).and_then(|link| link.certified);
+    if peer.is_some_and(|(peer, _)| turned_away_by(disk) == Some(peer)) {
+        disk.delete(Table::State, KEY);
+    }
+}
+
+/// If the device is still refused after this ruling, the next peer that knows so will say it again.
+pub(crate) fn review_refusal(disk: &mut dyn Disk, me: DeviceId, roll: &Roll, ruling: Ruling) {
+    let Some(by) = turned_away_by(disk) else { return };
+    let may_end_it = match ruling {
+        Ruling::Readmitted(device, _) => device == me,
+        Ruling::Annulled(_) => true,
+        _ => roll.is_revoked(by),
+    };
+    if may_end_it {
+        disk.delete(Table::State, KEY);
+    }
+}
 
 impl Replica {
     /// The peer has proved to be a revoked device.
@@ -29,38 +57,12 @@ impl Replica {
     pub(super) fn take_refusal(&mut self, id: LinkId) -> Result<(), Fault> {
         let link = self.links.get(&id).filter(|link| !link.greeted);
         let (peer, _) = link.and_then(|link| link.certified).ok_or(Fault::OutOfTurn)?;
-        if self.turned_away_by().is_none() {
+        if turned_away_by(&*self.cx.disk).is_none() {
             tracing::warn!(%peer, "a peer says that this device, or the shelter that enrolled it, has been revoked");
             self.cx.disk.save(Table::State, KEY, &peer);
         }
         self.hang_up(id);
         Ok(())
-    }
-
-    /// The device that first refused this one, unless that has been put right since.
-    pub(crate) fn turned_away_by(&self) -> Option<DeviceId> {
-        self.cx.disk.load(Table::State, KEY)
-    }
-
-    /// A peer has said hello. Most peers prove nothing by that, since they may not have heard of the ruling.
-    pub(super) fn note_accepted(&mut self, id: LinkId) {
-        let peer = self.links.get(&id).and_then(|link| link.certified);
-        if peer.is_some_and(|(peer, _)| self.turned_away_by() == Some(peer)) {
-            self.cx.disk.delete(Table::State, KEY);
-        }
-    }
-
-    /// If the device is still refused after this ruling, the next peer that knows so will say it again.
-    pub(crate) fn review_refusal(&mut self, ruling: Ruling) {
-        let Some(by) = self.turned_away_by() else { return };
-        let may_end_it = match ruling {
-            Ruling::Readmitted(device, _) => device == self.me.device,
-            Ruling::Annulled(_) => true,
-            _ => self.roll.is_revoked(by),
-        };
-        if may_end_it {
-            self.cx.disk.delete(Table::State, KEY);
-        }
     }
 }
 

@@ -88,11 +88,21 @@ fn take_front(bytes: &mut VecDeque<u8>, most: usize) -> Vec<u8> {
 }
 
 // The repeater's part.
-impl Replica {
+impl Tunnels {
     pub(crate) fn has_pipes(&self) -> bool {
-        !self.tunnels.pipes.is_empty()
+        !self.pipes.is_empty()
     }
 
+    pub(super) fn pipe_from_hub(&mut self, id: LinkId, room: usize) -> Option<Vec<u8>> {
+        Some(take_front(&mut self.pipes.get_mut(&id)?.from_hub, room))
+    }
+
+    fn through(&self, repeater: LinkId) -> impl Iterator<Item = LinkId> {
+        self.links.range((repeater, LinkId(0))..=(repeater, LinkId(u64::MAX))).map(|(_, &id)| id)
+    }
+}
+
+impl Replica {
     pub(crate) fn accept_for_hub(&mut self) -> LinkId {
         self.check_on_hub();
         self.open_pipe(None)
@@ -133,10 +143,6 @@ impl Replica {
         }
         self.limit_buffers();
         true
-    }
-
-    pub(super) fn pipe_from_hub(&mut self, id: LinkId, room: usize) -> Option<Vec<u8>> {
-        Some(take_front(&mut self.tunnels.pipes.get_mut(&id)?.from_hub, room))
     }
 
     fn limit_buffers(&mut self) {
@@ -215,12 +221,8 @@ impl Replica {
         Ok(())
     }
 
-    fn tunnels_of(&self, repeater: LinkId) -> impl Iterator<Item = LinkId> {
-        self.tunnels.links.range((repeater, LinkId(0))..=(repeater, LinkId(u64::MAX))).map(|(_, &id)| id)
-    }
-
     fn open_tunnel(&mut self, repeater: LinkId, pipe: LinkId, dial: Option<(Address, Bond)>) -> Result<(), Fault> {
-        if self.tunnels.links.contains_key(&(repeater, pipe)) || self.tunnels_of(repeater).count() > MAX_PIPES {
+        if self.tunnels.links.contains_key(&(repeater, pipe)) || self.tunnels.through(repeater).count() > MAX_PIPES {
             return Err(Fault::Overloaded);
         }
         let id = self.add_link(dial, Some((repeater, pipe)));
@@ -235,7 +237,7 @@ impl Replica {
         if let Some(tunnel) = link.tunnel {
             self.tunnels.links.remove(&tunnel);
         }
-        self.tunnels_of(id).collect::<Vec<_>>().into_iter().for_each(|carried| self.forget_link(carried));
+        self.tunnels.through(id).collect::<Vec<_>>().into_iter().for_each(|carried| self.forget_link(carried));
     }
 
     /// The host knows nothing of tunnels, so it is told of the links that carry them.

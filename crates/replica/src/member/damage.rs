@@ -56,7 +56,7 @@ impl Replica {
         }
 
         let mut subjects: BTreeMap<_, _> = (self.pocket.records())
-            .filter(|&id| self.keeps(id))
+            .filter(|&id| self.pocket.keeps(id))
             .filter_map(|id| Some((id, self.pocket.get(&*self.cx.disk, id)?.subject().or_else(|| *new.get(&id)?)?)))
             .collect();
         loop {

@@ -11,6 +11,7 @@ use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
 use super::{Grip, Pocket};
+use crate::context::Context;
 use crate::link::message::ToHub;
 use crate::room::Use;
 use crate::rows::Rows;
@@ -118,6 +119,22 @@ impl Loans {
     }
 }
 
+impl Pocket {
+    /// A loan may be shown by itself only for its term, and while its subjects can be.
+    pub(crate) fn has_loan_of(&self, cx: &Context, id: RecordId) -> bool {
+        self.loans.loans.get(&id).is_some_and(|loan| cx.now - loan.shown < TERM) && self.with_subjects(&*cx.disk, id).1
+    }
+
+    /// Its subjects last longer than it does, since it may not be shown without them.
+    pub(crate) fn renew_loan(&mut self, cx: &mut Context, id: RecordId) {
+        for id in self.with_subjects(&*cx.disk, id).0 {
+            if self.loans.renew(id, cx.now) {
+                self.loans.save(&mut *cx.disk);
+            }
+        }
+    }
+}
+
 impl Replica {
     /// Takes in the copies that came with an answer, the most wanted first. They are exact as of the pocket's cut.
     pub(crate) fn borrow(&mut self, answer: u64, copies: Vec<(RecordId, &Record)>) {
@@ -150,28 +167,13 @@ impl Replica {
         }
         for &(id, _) in copies.iter().rev() {
             self.pocket.loans.loans.entry(id).and_modify(|loan| loan.answer = answer);
-            self.renew_loan(id);
+            self.pocket.renew_loan(&mut self.cx, id);
             self.keep_subjects(id);
         }
         self.tell_of_returns(declined);
         self.return_overdue_loans();
         if changed {
             self.pocket.loans.save(&mut *self.cx.disk);
-        }
-    }
-
-    /// A loan may be shown by itself only for its term, and while its subjects can be.
-    pub(crate) fn has_loan_of(&self, id: RecordId) -> bool {
-        self.pocket.loans.loans.get(&id).is_some_and(|loan| self.cx.now - loan.shown < TERM)
-            && self.pocket.with_subjects(&*self.cx.disk, id).1
-    }
-
-    /// Its subjects last longer than it does, since it may not be shown without them.
-    pub(crate) fn renew_loan(&mut self, id: RecordId) {
-        for id in self.pocket.with_subjects(&*self.cx.disk, id).0 {
-            if self.pocket.loans.renew(id, self.cx.now) {
-                self.pocket.loans.save(&mut *self.cx.disk);
-            }
         }
     }
 
@@ -238,7 +240,7 @@ impl Replica {
         }
         Pocket::drop_bodies(&mut *self.cx.disk, id);
         self.pocket.regrip(&mut *self.cx.disk, id, Grip::Lent);
-        self.renew_loan(id);
+        self.pocket.renew_loan(&mut self.cx, id);
         self.pocket.loans.save(&mut *self.cx.disk);
         self.return_overdue_loans();
     }

@@ -8,10 +8,10 @@ mod outbox;
 mod outdated;
 mod parity;
 mod pocket;
-mod recovery;
-mod refresh;
+pub(crate) mod recovery;
+pub(crate) mod refresh;
 mod releases;
-mod rescue;
+pub(crate) mod rescue;
 mod settled;
 mod spares;
 mod stages;
@@ -90,7 +90,7 @@ impl Replica {
 
     /// Turns to another hub: a neighbour, this device itself, or none while a link is being made.
     pub(crate) fn attach(&mut self, upstream: Option<LinkId>) {
-        self.dismiss_member(LOCAL);
+        self.hub.dismiss_member(&mut self.cx, LOCAL);
         self.loopback.clear();
         self.upstream = upstream;
         self.rescue.is_wanted = false;
@@ -101,7 +101,7 @@ impl Replica {
         let mut placed = self.outbox.change_hub(self.cx.now);
         let Some(hub) = upstream else { return };
         if hub == LOCAL {
-            self.admit_self();
+            self.hub.admit_self(&self.me);
         }
         if self.has_pocket() {
             self.pocket.loans.change_hub();

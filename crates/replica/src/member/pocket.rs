@@ -397,4 +397,9 @@ impl Pocket {
             .filter_map(|key| UpdateId::from_key(&key[prefix.len()..]))
             .collect()
     }
+
+    /// Whether the pocket's copy of a record is as good as a hub's.
+    pub fn keeps(&self, id: RecordId) -> bool {
+        matches!(self.grip(id), Some(Grip::Exact | Grip::Unconfirmed))
+    }
 }

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_disk::{Disk, Table};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
-use super::{Grip, Pocket};
+use super::{Grip, Outbox, Pocket, refresh};
 use crate::client::NO_REQUEST;
+use crate::context::Context;
 use crate::link::message::{Query, Refresh, ToHub, WrittenPage};
 use crate::room::Use;
 use crate::rows::Rows;
@@ -156,31 +157,44 @@ impl Recovery {
             disk.delete(Table::State, &postponed_key(id));
         }
     }
-}
 
-impl Replica {
-    fn accounted_for(&self) -> Heads {
-        let mut heads = self.recovery.passed.clone();
-        if heads.covers(&self.recovery.unlisted) {
-            heads.merge(&self.outbox.pen.written);
+    fn accounted_for(&self, outbox: &Outbox) -> Heads {
+        let mut heads = self.passed.clone();
+        if heads.covers(&self.unlisted) {
+            heads.merge(&outbox.pen.written);
         }
         heads
     }
 
+    /// Whether some of its own records still lack a copy or a body that is worth waiting for.
+    pub(crate) fn is_under_way(&self, now: Millis) -> bool {
+        !self.incomplete.is_empty() && self.deadline.is_none_or(|deadline| now < deadline)
+    }
+
+    /// A record that a person has released is not taken back, and may have left room for others.
+    pub(crate) fn note_released(&mut self, cx: &mut Context, id: RecordId) {
+        self.end_postponement(&mut *cx.disk, id);
+        if !self.postponed.is_empty() {
+            hurry_recovery(cx);
+        }
+    }
+}
+
+pub(crate) fn hurry_recovery(cx: &mut Context) {
+    cx.timers.set(Timer::RecoveryRound, cx.now + HURRIED_ROUND_EVERY);
+}
+
+/// The copy comes later, and is declined then if it has grown too large.
+fn room_to_take_back(pocket: &Pocket, id: RecordId, bytes: u64) -> u64 {
+    if pocket.grip(id).is_some() { 0 } else { bytes }
+}
+
+impl Replica {
     /// Whether its hub has yet to say which records some of its forgotten writes were to.
     pub(crate) fn is_listing_own_records(&self) -> bool {
         // A shelter shows every record whether it is listed or not, and a read-only one can fetch no bodies.
         let can_do_without = self.is_read_only && !self.has_pocket();
-        !can_do_without && !self.accounted_for().covers(&self.view_heads().of(self.me.device))
-    }
-
-    /// Whether some of its own records still lack a copy or a body that is worth waiting for.
-    pub(crate) fn is_recovering(&self) -> bool {
-        !self.recovery.incomplete.is_empty() && self.recovery.deadline.is_none_or(|deadline| self.cx.now < deadline)
-    }
-
-    pub(crate) fn hurry_recovery(&mut self) {
-        self.cx.timers.set(Timer::RecoveryRound, self.cx.now + HURRIED_ROUND_EVERY);
+        !can_do_without && !self.recovery.accounted_for(&self.outbox).covers(&self.view_heads().of(self.me.device))
     }
 
     /// Takes the next step, unless the hub has yet to answer the last.
@@ -191,12 +205,12 @@ impl Replica {
         if !self.is_listing_own_records() {
             return self.recover_bodies();
         }
-        let accounted_for = self.accounted_for();
+        let accounted_for = self.recovery.accounted_for(&self.outbox);
         if self.has_pocket() {
             self.recovery.awaits_hub = true;
             self.tell_hub(ToHub::ListWritten(accounted_for));
         } else {
-            let page = self.written_page(self.me.device, &accounted_for);
+            let page = self.hub.written_page(&*self.cx.disk, &self.log, self.me.device, &accounted_for);
             self.take_written(page);
         }
     }
@@ -207,7 +221,7 @@ impl Replica {
         let mut room = 0_u64;
         records.sort_by_key(|&(id, _)| std::cmp::Reverse(id.seq));
         for (id, bytes) in records {
-            let needed = room.saturating_add(self.room_to_take_back(id, bytes));
+            let needed = room.saturating_add(room_to_take_back(&self.pocket, id, bytes));
             if !self.has_pocket() || self.make_room_for(Use::OwnWrite, needed) {
                 room = needed;
                 self.take_back_record(id);
@@ -225,7 +239,7 @@ impl Replica {
         if is_supplement {
             return;
         }
-        let (mut through, before) = (through.of(self.me.device), self.accounted_for());
+        let (mut through, before) = (through.of(self.me.device), self.recovery.accounted_for(&self.outbox));
         let is_exact = !has_gap && self.recovery.listed == self.recovery.passed;
         if before.covers(&through) {
             // This hub has no more, so the rest must wait for another.
@@ -239,11 +253,6 @@ impl Replica {
         self.recovery.awaits_hub = false;
     }
 
-    /// The copy comes later, and is declined then if it has grown too large.
-    fn room_to_take_back(&self, id: RecordId, bytes: u64) -> u64 {
-        if self.pocket.grip(id).is_some() { 0 } else { bytes }
-    }
-
     fn can_postpone(&self, id: RecordId) -> bool {
         let (postponed, most) = (&self.recovery.postponed, self.cx.disk.capacity() / CAPACITY_A_POSTPONED);
         postponed.contains_key(&id) || ((postponed.len() as u64) < most && self.fits(Use::Refresh, 0))
@@ -251,13 +260,14 @@ impl Replica {
 
     /// Takes back as many of the postponed records as fit now, and still leave room for new writes.
     pub(super) fn take_back_postponed(&mut self) {
-        let awaits_copies = || self.is_recovering() && self.pocket.blind().any(|id| self.recovery.awaits(id));
+        let awaits_copies =
+            || self.recovery.is_under_way(self.cx.now) && self.pocket.blind().any(|id| self.recovery.awaits(id));
         if self.recovery.postponed.is_empty() || !self.subscribed || awaits_copies() {
             return;
         }
         let mut room = 0_u64;
         for (id, bytes) in self.recovery.postponed.clone() {
-            let needed = room.saturating_add(self.room_to_take_back(id, bytes));
+            let needed = room.saturating_add(room_to_take_back(&self.pocket, id, bytes));
             if self.fits(Use::Notice, needed) {
                 room = needed;
                 self.take_back_record(id);
@@ -265,14 +275,6 @@ impl Replica {
         }
         if room > 0 {
             self.tell_hub(ToHub::Query(NO_REQUEST, Query::Nothing));
-        }
-    }
-
-    /// A record that a person has released is not taken back, and may have left room for others.
-    pub(crate) fn note_released(&mut self, id: RecordId) {
-        self.recovery.end_postponement(&mut *self.cx.disk, id);
-        if !self.recovery.postponed.is_empty() {
-            self.hurry_recovery();
         }
     }
 
@@ -312,7 +314,7 @@ impl Replica {
         };
         let mut optional: BTreeSet<_> =
             refresh.copies.iter().map(|&(id, _)| id).filter(|&id| is_optional(id)).collect();
-        let mut bytes = if optional.is_empty() { 0 } else { self.room_for(refresh) };
+        let mut bytes = if optional.is_empty() { 0 } else { refresh::room_for(&*self.cx.disk, refresh) };
         if optional.is_empty() || self.make_room_for(Use::Notice, bytes) {
             return;
         }

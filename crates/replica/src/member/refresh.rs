@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use floodline_disk::Disk;
 use floodline_record::{RecordId, Update, UpdateId};
 
 use super::{Grip, Outbox, Pocket, pocket_bytes};
@@ -11,6 +12,7 @@ use crate::fault::Fault;
 use crate::link::LOCAL;
 use crate::link::message::{Part, Refresh, ToHub, ToMember};
 use crate::log::needing_advice;
+use crate::migrations::remerge;
 use crate::room::Use;
 use crate::rows::decode;
 use crate::timers::Timer;
@@ -39,6 +41,32 @@ fn decline_first_copies(refresh: &mut Refresh, pocket: &Pocket, outbox: &Outbox)
     let own = outbox.beyond().filter(|own| declined.contains(&own.record()) && refresh.heads.has(own.id));
     refresh.updates.extend(Vec::from_iter(own.cloned().map(Arc::new)));
     !declined.is_empty()
+}
+
+impl Pocket {
+    /// Turns edits into the copies that they lead to. Many edits to one count then take no more room than one.
+    fn condense(&self, disk: &dyn Disk, refresh: &mut Refresh) {
+        let mut copies = BTreeMap::new();
+        for id in refresh.updates.iter().map(|update| update.record()).collect::<BTreeSet<_>>() {
+            let is_exact = matches!(self.grip(id), Some(Grip::Exact | Grip::Lent));
+            let copy = self.get(disk, id).filter(|copy| is_exact && copy.has_create());
+            copies.extend(copy.map(|copy| (id, copy)));
+        }
+        refresh.updates.retain(|update| copies.get_mut(&update.record()).map(|copy| copy.apply(update)).is_none());
+        refresh.copies.extend(copies);
+    }
+}
+
+pub(crate) fn room_for(disk: &dyn Disk, refresh: &Refresh) -> u64 {
+    let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(disk, *id, copy));
+    refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum()
+}
+
+fn brings_only_own_writes(pocket: &Pocket, outbox: &Outbox, refresh: &Refresh) -> bool {
+    let cut = &pocket.cut;
+    let places = refresh.grown.iter().map(|&(stream, n, _)| u64::from(n.saturating_sub(cut.vector.get(stream))));
+    let own = outbox.beyond().take_while(|update| refresh.heads.has(update.id));
+    !refresh.afresh && places.sum::<u64>() == own.count() as u64
 }
 
 impl Replica {
@@ -75,7 +103,7 @@ impl Replica {
             }
         }
         if self.subscribed {
-            if self.brings_only_own_writes(&refresh) {
+            if brings_only_own_writes(&self.pocket, &self.outbox, &refresh) {
                 // Its last write implies them, wherever they may have to be placed again.
                 refresh.frontier = self.pocket.cut.frontier.clone();
             }
@@ -87,7 +115,7 @@ impl Replica {
             let created = refresh.updates.iter().filter(|it| it.origin().is_some()).map(|it| it.record());
             let begun: Vec<_> = created.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
             let touched = self.touching_own_bodies(&refresh);
-            self.note_mended_copies(&copied);
+            remerge::note_mended_copies(&mut *self.cx.disk, &self.pocket, &copied);
             self.pocket.refresh(&mut *self.cx.disk, refresh);
             for (id, before) in touched {
                 if !self.own_bodies(id).is_superset(&before) {
@@ -183,7 +211,7 @@ impl Replica {
                 refresh.copies.iter().any(|&(copy, _)| copy == subject)
                     || self.pocket.with_subjects(&*self.cx.disk, subject).1
             };
-            if self.keeps(id) && !is_here() {
+            if self.pocket.keeps(id) && !is_here() {
                 self.pocket.regrip(&mut *self.cx.disk, id, Grip::Blind);
                 self.tell_hub(ToHub::Watch(id));
             }
@@ -207,10 +235,10 @@ impl Replica {
     /// Takes out of a refresh what the pocket does not need, and says whether there is room for the rest.
     fn can_take(&mut self, refresh: &mut Refresh) -> bool {
         refresh.updates.retain(|update| self.pocket.grip(update.record()).is_some());
-        if !self.fits(Use::Refresh, self.room_for(refresh)) {
-            self.condense(refresh);
+        if !self.fits(Use::Refresh, room_for(&*self.cx.disk, refresh)) {
+            self.pocket.condense(&*self.cx.disk, refresh);
         }
-        let bytes = self.room_for(refresh);
+        let bytes = room_for(&*self.cx.disk, refresh);
         if !self.make_room_for(Use::Refresh, bytes) {
             self.drop_lasting_strays();
         }
@@ -219,30 +247,6 @@ impl Replica {
             self.refused_refresh = (!fits).then_some((self.cx.now, bytes));
         }
         fits
-    }
-
-    /// Turns edits into the copies that they lead to. Many edits to one count then take no more room than one.
-    fn condense(&self, refresh: &mut Refresh) {
-        let mut copies = BTreeMap::new();
-        for id in refresh.updates.iter().map(|update| update.record()).collect::<BTreeSet<_>>() {
-            let is_exact = matches!(self.pocket.grip(id), Some(Grip::Exact | Grip::Lent));
-            let copy = self.pocket.get(&*self.cx.disk, id).filter(|copy| is_exact && copy.has_create());
-            copies.extend(copy.map(|copy| (id, copy)));
-        }
-        refresh.updates.retain(|update| copies.get_mut(&update.record()).map(|copy| copy.apply(update)).is_none());
-        refresh.copies.extend(copies);
-    }
-
-    pub(crate) fn room_for(&self, refresh: &Refresh) -> u64 {
-        let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(&*self.cx.disk, *id, copy));
-        refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum()
-    }
-
-    fn brings_only_own_writes(&self, refresh: &Refresh) -> bool {
-        let cut = &self.pocket.cut;
-        let places = refresh.grown.iter().map(|&(stream, n, _)| u64::from(n.saturating_sub(cut.vector.get(stream))));
-        let own = self.outbox.beyond().take_while(|update| refresh.heads.has(update.id));
-        !refresh.afresh && places.sum::<u64>() == own.count() as u64
     }
 
     pub(crate) fn resubscribe(&mut self) {

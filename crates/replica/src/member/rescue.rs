@@ -8,13 +8,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId, Update};
 
 use crate::client::Loss;
 use crate::exchange::Exchange;
 use crate::fault::Fault;
+use crate::hub::subscription;
 use crate::index::MAX_ABOUT_DEPTH;
+use crate::indexed_log::IndexedLog;
 use crate::link::message::{Contents, Lack, Plea, Refresh, Subscribe, Trade};
 use crate::log::Base;
 use crate::rows::{encode, fingerprint};
@@ -37,6 +40,41 @@ pub(crate) struct Rescue {
     not_before: Millis,
     /// Who has been asked, and the fingerprint of what for.
     asked: Option<(LinkId, [u8; 8])>,
+}
+
+/// The part of the log that is too far back to read through for one pocket.
+pub(crate) fn recent_base(disk: &dyn Disk, log: &IndexedLog) -> Base {
+    log.base_before(disk, log.prefix(MAX_READ_BYTES, |_| true, |_| true))
+}
+
+/// Whether a pocket may have one of these updates from a place that the log lacks, and so would apply it twice.
+fn may_repeat(disk: &dyn Disk, log: &IndexedLog, updates: &[Update], contents: &Contents, recent: &Base) -> bool {
+    let mut due = BTreeMap::<_, u32>::new();
+    updates.iter().for_each(|update| *due.entry(update.record()).or_default() += 1);
+    // A copy that would end with as many updates as the log has can have none from those places.
+    let unnamed = contents.unnamed.iter().filter_map(|&(id, had)| Some((id, had.saturating_add(*due.get(&id)?))));
+    let unnamed: BTreeMap<_, _> = unnamed.collect();
+    let remade = log.remake(disk, unnamed.keys().copied().collect(), recent);
+    unnamed.iter().any(|(id, &count)| remade.get(id).is_none_or(|record| record.version.updates != count))
+        || updates.iter().any(|it| !it.is_create() && it.id.seq <= contents.horizons.get(it.id.writer.device))
+}
+
+/// The copies that a pocket needs, and that would be the same if the log had the places that it lacks.
+fn copies_alongside(
+    disk: &dyn Disk,
+    log: &IndexedLog,
+    Plea { pocket, tail, .. }: &Plea,
+    recent: &Base,
+) -> BTreeMap<RecordId, Record> {
+    let Some(tail) = tail else { return BTreeMap::new() };
+    let found = log.remake(disk, pocket.inexact.iter().copied().collect(), recent);
+    let is_exact = |(id, copy): &(_, Record)| copy.has_create() && tail.adds_nothing_to(*id, log);
+    let groups = pocket.inexact.iter().filter_map(|&id| {
+        let mut group = with_subjects(&found, id)?;
+        group.retain(|(id, _)| !pocket.exact.contains(id) && !pocket.lent.contains(id));
+        group.iter().all(is_exact).then_some(group)
+    });
+    groups.flatten().collect()
 }
 
 impl Replica {
@@ -145,7 +183,7 @@ impl Replica {
         }
         let is_sure = !plea.pocket.beyond.iter().any(|&write| self.log.writers().is_unsure_of(write));
         let Some(device) = self.peer(id).map(|peer| peer.device).filter(|_| is_sure) else { return };
-        let recent = self.recent_base();
+        let recent = recent_base(&*self.cx.disk, &self.log);
         let refresh = (self.catch_up(device, &plea.pocket, &recent))
             .or_else(|| self.start_afresh(device, &plea.pocket, &recent))
             .or_else(|| self.go_on_alongside(device, plea, &recent));
@@ -154,15 +192,11 @@ impl Replica {
         }
     }
 
-    /// The part of the log that is too far back to read through for one pocket.
-    pub(crate) fn recent_base(&self) -> Base {
-        self.log.base_before(&*self.cx.disk, self.log.prefix(MAX_READ_BYTES, |_| true, |_| true))
-    }
-
     /// The log has all that the pocket has, and sends the updates since.
     fn catch_up(&mut self, device: DeviceId, pocket: &Subscribe, recent: &Base) -> Option<Refresh> {
-        let mut updates = self.includes(pocket).then(|| self.missed(pocket, &pocket.own, &recent.vector))??;
-        let found = self.remake(pocket.inexact.iter().copied().collect(), recent);
+        let mut updates = subscription::includes(&self.log, pocket)
+            .then(|| subscription::missed(&*self.cx.disk, &self.log, pocket, &pocket.own, &recent.vector))??;
+        let found = self.log.remake(&*self.cx.disk, pocket.inexact.iter().copied().collect(), recent);
         let copies: BTreeMap<_, _> =
             pocket.inexact.iter().filter_map(|&id| with_subjects(&found, id)).flatten().collect();
         updates.retain(|update| !copies.contains_key(&update.record()));
@@ -172,10 +206,11 @@ impl Replica {
 
     /// The log has at least all that the device has shown, and sends a copy of every record.
     fn start_afresh(&mut self, device: DeviceId, pocket: &Subscribe, recent: &Base) -> Option<Refresh> {
-        if !self.includes(pocket) && !pocket.past.as_ref()?.is_in(&self.log) {
+        if !subscription::includes(&self.log, pocket) && !pocket.past.as_ref()?.is_in(&self.log) {
             return None;
         }
-        let mut found = self.remake(pocket.records().chain(pocket.lent.iter().copied()).collect(), recent);
+        let mut found =
+            self.log.remake(&*self.cx.disk, pocket.records().chain(pocket.lent.iter().copied()).collect(), recent);
         let groups: Option<Vec<_>> = pocket.records().map(|id| with_subjects(&found, id)).collect();
         let mut copies: BTreeMap<_, _> = groups?.into_iter().flatten().collect();
         copies.extend(pocket.lent.iter().filter_map(|id| found.remove_entry(id)));
@@ -191,11 +226,12 @@ impl Replica {
         has.merge(&pocket.own);
         let in_tail = plea.tail.as_ref().and_then(|tail| tail.edits_beyond(&self.log));
         let is_tail_known = in_tail.map(|edits| edits.for_each(|edit| has.add(edit))).is_some();
-        let copies = self.copies_alongside(plea, recent);
+        let copies = copies_alongside(&*self.cx.disk, &self.log, plea, recent);
         let is_news = !pocket.vector.covers(self.log.vector()) || !copies.is_empty();
-        let mut updates = is_news.then(|| self.missed(pocket, &has, &recent.vector))??;
+        let mut updates =
+            is_news.then(|| subscription::missed(&*self.cx.disk, &self.log, pocket, &has, &recent.vector))??;
         updates.retain(|update| !copies.contains_key(&update.record()));
-        if !is_tail_known && self.may_repeat(&updates, contents, recent) {
+        if !is_tail_known && may_repeat(&*self.cx.disk, &self.log, &updates, contents, recent) {
             return None;
         }
         let mut refresh = self.refresh_from(&pocket.vector, self.log.heads().of(device));
@@ -206,50 +242,11 @@ impl Replica {
         Some(Refresh { updates, copies, ..refresh })
     }
 
-    /// Whether a pocket may have one of these updates from a place that the log lacks, and so would apply it twice.
-    fn may_repeat(&mut self, updates: &[Update], contents: &Contents, recent: &Base) -> bool {
-        let mut due = BTreeMap::<_, u32>::new();
-        updates.iter().for_each(|update| *due.entry(update.record()).or_default() += 1);
-        // A copy that would end with as many updates as the log has can have none from those places.
-        let unnamed = contents.unnamed.iter().filter_map(|&(id, had)| Some((id, had.saturating_add(*due.get(&id)?))));
-        let unnamed: BTreeMap<_, _> = unnamed.collect();
-        let remade = self.remake(unnamed.keys().copied().collect(), recent);
-        unnamed.iter().any(|(id, &count)| remade.get(id).is_none_or(|record| record.version.updates != count))
-            || updates.iter().any(|it| !it.is_create() && it.id.seq <= contents.horizons.get(it.id.writer.device))
-    }
-
-    /// The copies that a pocket needs, and that would be the same if the log had the places that it lacks.
-    fn copies_alongside(&mut self, Plea { pocket, tail, .. }: &Plea, recent: &Base) -> BTreeMap<RecordId, Record> {
-        let Some(tail) = tail else { return BTreeMap::new() };
-        let found = self.remake(pocket.inexact.iter().copied().collect(), recent);
-        let is_exact = |(id, copy): &(_, Record)| copy.has_create() && tail.adds_nothing_to(*id, &self.log);
-        let groups = pocket.inexact.iter().filter_map(|&id| {
-            let mut group = with_subjects(&found, id)?;
-            group.retain(|(id, _)| !pocket.exact.contains(id) && !pocket.lent.contains(id));
-            group.iter().all(is_exact).then_some(group)
-        });
-        groups.flatten().collect()
-    }
-
     /// What leaves a pocket's vector the same as the log's.
     fn refresh_to_log(&self, device: DeviceId, pocket: &Subscribe) -> Refresh {
         let afresh = !self.log.vector().covers(&pocket.vector);
         let from = if afresh { &Vector::default() } else { &pocket.vector };
         Refresh { afresh, ..self.refresh_from(from, self.log.heads().of(device)) }
-    }
-
-    /// Those of these records, and of their subjects, that the index has or that can be made again from the log.
-    pub(crate) fn remake(&mut self, mut wanted: BTreeSet<RecordId>, recent: &Base) -> BTreeMap<RecordId, Record> {
-        let mut found = BTreeMap::new();
-        for _ in 0..=MAX_ABOUT_DEPTH {
-            found.extend(
-                wanted.iter().filter_map(|&id| Some((id, self.log.index().exact(&*self.cx.disk, &self.log, id)?))),
-            );
-            wanted.retain(|id| !found.contains_key(id));
-            found.append(&mut self.log.replay(&*self.cx.disk, recent, wanted));
-            wanted = found.values().filter_map(Record::subject).filter(|id| !found.contains_key(id)).collect();
-        }
-        found
     }
 }
 
@@ -294,7 +291,7 @@ mod tests {
         let plea = Plea { pocket, contents: phone.pocket.contents(&*phone.cx.disk), tail };
 
         let truck = &mut bed.devices[TRUCK];
-        let recent = truck.recent_base();
+        let recent = recent_base(&*truck.cx.disk, &truck.log);
         truck.go_on_alongside(device, &plea, &recent).map(|refresh| refresh.updates.len())
     }
 

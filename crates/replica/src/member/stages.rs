@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
-use super::Pocket;
+use super::{Outbox, Pocket};
 use crate::anchor::Anchors;
 use crate::board::Content;
+use crate::context::Context;
 use crate::custody::{COPIES, Holders, Standing};
 use crate::fault::Fault;
 use crate::holdings::Lot;
@@ -15,6 +16,14 @@ use crate::link::message::{Answer, Evidence, ToMember};
 use crate::log::Write;
 use crate::timers::Timer;
 use crate::{Action, Millis, Replica};
+
+impl Outbox {
+    pub(crate) fn clear_soon(&mut self, cx: &mut Context) {
+        if self.has_leaving() {
+            cx.timers.set(Timer::ClearOutbox, cx.now + Millis(1));
+        }
+    }
+}
 
 impl Replica {
     /// A write's stage rests on signatures that this device checks itself.
@@ -57,7 +66,7 @@ impl Replica {
             }
         }
         self.publish_anchor();
-        self.clear_outbox_soon();
+        self.outbox.clear_soon(&mut self.cx);
         Ok(())
     }
 
@@ -75,7 +84,7 @@ impl Replica {
         }
         self.review_rollback();
         self.recover();
-        self.clear_outbox_soon();
+        self.outbox.clear_soon(&mut self.cx);
     }
 
     /// A settled write leaves the outbox. Its body stays, for as long as its record is kept and shows it.
@@ -105,12 +114,6 @@ impl Replica {
         if self.is_full() {
             self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(1));
         }
-        self.clear_outbox_soon();
-    }
-
-    pub(crate) fn clear_outbox_soon(&mut self) {
-        if self.outbox.has_leaving() {
-            self.cx.timers.set(Timer::ClearOutbox, self.cx.now + Millis(1));
-        }
+        self.outbox.clear_soon(&mut self.cx);
     }
 }

@@ -17,7 +17,7 @@ mod cancelled_amounts;
 mod departed;
 mod early_grip;
 mod horizon;
-mod remerge;
+pub(crate) mod remerge;
 mod repair_wait;
 mod unmarked_stand_ins;
 

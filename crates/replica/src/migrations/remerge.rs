@@ -94,29 +94,29 @@ fn remerge_index(disk: &mut dyn Disk, me: &Claims) {
     }
 }
 
-impl Replica {
-    fn awaiting_mended_copies(&self) -> BTreeSet<RecordId> {
-        self.cx.disk.load(Table::State, KEY).unwrap_or_default()
-    }
+fn awaiting_mended_copies(disk: &dyn Disk) -> BTreeSet<RecordId> {
+    disk.load(Table::State, KEY).unwrap_or_default()
+}
 
+pub(crate) fn note_mended_copies(disk: &mut dyn Disk, pocket: &Pocket, copied: &[RecordId]) {
+    if copied.is_empty() {
+        return;
+    }
+    let mut awaited = awaiting_mended_copies(disk);
+    let before = awaited.len();
+    awaited.retain(|&id| pocket.grip(id).is_some() && !copied.contains(&id));
+    if awaited.len() < before {
+        disk.save(Table::State, KEY, &awaited);
+    }
+}
+
+impl Replica {
     /// Call it after subscribing. The pocket goes on showing its own copies meanwhile.
     pub(crate) fn ask_for_mended_copies(&mut self) {
-        for id in self.awaiting_mended_copies() {
+        for id in awaiting_mended_copies(&*self.cx.disk) {
             if self.pocket.grip(id).is_some() {
                 self.tell_hub(ToHub::Watch(id));
             }
-        }
-    }
-
-    pub(crate) fn note_mended_copies(&mut self, copied: &[RecordId]) {
-        if copied.is_empty() {
-            return;
-        }
-        let mut awaited = self.awaiting_mended_copies();
-        let before = awaited.len();
-        awaited.retain(|&id| self.pocket.grip(id).is_some() && !copied.contains(&id));
-        if awaited.len() < before {
-            self.cx.disk.save(Table::State, KEY, &awaited);
         }
     }
 }
@@ -177,7 +177,7 @@ mod tests {
         for device in [DESK, PHONE] {
             upgrade(&mut bed, device, rice);
             assert_eq!(bed.read(device, rice).unwrap().value("quantity"), Some(&json!(0)), "at device {device}");
-            assert!(bed.devices[device].awaiting_mended_copies().is_empty());
+            assert!(awaiting_mended_copies(&*bed.devices[device].cx.disk).is_empty());
         }
     }
 

@@ -99,6 +99,110 @@ pub(crate) fn credit_first_writer(roll: &Roll, record: &Record, field: &str, val
     }
 }
 
+/// The first writing of a value that this update has put back. Any device can write a stamp, so only a shelter's
+/// is believed.
+fn stamp_in(roll: &Roll, record: &Record, update: &Update, field: &str) -> Option<Stamp> {
+    let change = update.changes.iter().find(|change| change.field.strip_prefix(RESTORED) == Some(field))?;
+    let Action::Set(stamp) = &change.action else { return None };
+    Stamp::deserialize(stamp.parse()).ok().filter(|_| is_by_shelter(roll, record, update.id))
+}
+
+/// The record that a history leads to, and the lineage of each of its fields.
+fn replay(roll: &Roll, history: &[Update]) -> (Record, BTreeMap<Box<str>, Lineage>) {
+    let (mut record, mut lineages) = (Record::default(), BTreeMap::<_, Lineage>::new());
+    for update in history {
+        let fields = update.changes.iter().map(|change| &change.field).filter(|field| update.rewrites(field));
+        let writers = |name| record.fields.get(name).into_iter().flat_map(|it: &Field| &it.values).map(|it| it.by);
+        let before: Vec<_> = fields.map(|name| (name, Vec::from_iter(writers(name)))).collect();
+        record.apply(update);
+        for (name, mut replaced) in before {
+            let values = &record.fields[name].values;
+            let Some(value) = values.iter().find(|value| value.by == update.id) else { continue };
+            // It may name a value that a concurrent edit has replaced already, and replace a twin without naming it.
+            replaced.retain(|&by| values.iter().all(|value| value.by != by));
+            replaced.extend(&update.replaces);
+            let first = stamp_in(roll, &record, update, name).map(|stamp| stamp.by);
+            lineages.entry(name.clone()).or_default().add(value.clone(), first, replaced);
+        }
+    }
+    (record, lineages)
+}
+
+fn first_writing(roll: &Roll, plan: &FieldPlan, value: &Value) -> JsonValue {
+    let update = plan.history.iter().rfind(|update| update.id == value.by);
+    let earlier = update.and_then(|update| stamp_in(roll, plan.record, update, plan.name));
+    serde_json::json!(earlier.unwrap_or(Stamp { at: value.at.0, by: value.by }))
+}
+
+/// For a field that had no value before the void ones.
+fn edit_emptying(roll: &Roll, plan: &FieldPlan) -> Edit {
+    let FieldPlan { name, record, .. } = *plan;
+    let mut edit = Edit { seen: Some(Vec::new()), ..Edit::default() };
+    // A name travels in the summary, so it is not lost with the rest of a long value.
+    let named = plan.void.iter().find_map(|&value| match &value.slot {
+        Slot::Long { name: Some(json), .. } if !is_by_revoked(roll, record, value.by) => Some((value, json.parse())),
+        _ => None,
+    });
+    if let Some((value, person)) = named {
+        let json = if name.starts_with(GUEST) { serde_json::json!({ "name": person }) } else { person };
+        edit.set.insert(name.into(), json);
+        let stamp = || (format!("{RESTORED}{name}"), first_writing(roll, plan, value));
+        edit.set.extend((name.len() <= MAX_DATED_FIELD_BYTES).then(stamp));
+    } else {
+        edit.unset.push(name.into());
+        // Honest amounts count though nothing was there to add them to.
+        let honest = plan.history.iter().filter(|update| !is_by_revoked(roll, record, update.id));
+        let amounts = honest.filter(|update| update.original() == update.id).flat_map(amounts_in);
+        let sum = amounts.filter(|(field, _)| field == name).fold(0, |sum, (_, amount)| amount.wrapping_add(sum));
+        add_to_count(&mut edit, name, sum);
+    }
+    edit
+}
+
+/// Of the `suspect` updates, those that are a record's create or another device's edit, written again. Undoing one
+/// would undo its original too. One that differs from an original that is here is forged, and is left out.
+/// Each comes with whether its original is here.
+fn true_copies<'a>(roll: &Roll, history: &'a [Update], suspect: &BTreeSet<UpdateId>) -> Vec<(&'a Update, bool)> {
+    let is_revoked = |id: UpdateId| roll.is_revoked(id.writer.device);
+    let stand_ins = history.iter().filter(|it| suspect.contains(&it.id) && it.original() != it.id);
+    let copies = stand_ins.filter(|it| match it.origin() {
+        Some(_) => is_revoked(it.id) || is_revoked(it.original()),
+        None => is_revoked(it.id) && !is_revoked(it.original()),
+    });
+    let checked = copies.filter_map(|copy| {
+        let Some(original) = history.iter().find(|it| it.id == copy.original()) else { return Some((copy, false)) };
+        let mut changes =
+            copy.changes.iter().filter(|change| !change.field.starts_with(AGAIN) && change.action != Action::Add(0));
+        let is_copied =
+            |it: &Change| original.changes.iter().any(|old| (&old.field, &old.action) == (&it.field, &it.action));
+        changes.all(is_copied).then_some((copy, true))
+    });
+    checked.collect()
+}
+
+/// The updates that put a suspect value back when another stolen device's edits were undone, and those edits.
+fn putting_back(roll: &Roll, record: &Record, history: &[Update], suspect: &BTreeSet<UpdateId>) -> BTreeSet<UpdateId> {
+    let is_revoked = |id: UpdateId| is_by_revoked(roll, record, id);
+    // The revoked devices' updates so far, and those that put their values back.
+    let (mut found, mut thieves) = (BTreeSet::new(), Vec::new());
+    for update in history {
+        let stamps = update.changes.iter().filter_map(|change| match &change.action {
+            Action::Set(stamp) if is_by_shelter(roll, record, update.id) => {
+                Some((change.field.strip_prefix(RESTORED)?, Stamp::deserialize(stamp.parse()).ok()?.by))
+            }
+            _ => None,
+        });
+        let stamps: Vec<_> = stamps.filter(|&(_, first)| is_revoked(first)).collect();
+        for &(field, first) in stamps.iter().filter(|(_, first)| suspect.contains(first)) {
+            let between = thieves.iter().copied().rev().take_while(|&id| id != first).collect();
+            found.extend(&overwritten_by(&update.replaces, field, history, &between) & &between);
+            found.insert(update.id);
+        }
+        thieves.extend((is_revoked(update.id) || !stamps.is_empty()).then_some(update.id));
+    }
+    found
+}
+
 impl Replica {
     /// Does a short step of the search. Returns whether there is more to do.
     pub fn go_on_undoing(&mut self, search: &mut Undoing) -> bool {
@@ -138,13 +242,13 @@ impl Replica {
 
     fn plan_undoing(&mut self, id: RecordId, arrived: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
         let history = &after_what_they_replace(arrived)[..];
-        let (mut record, lineages) = self.replay(history);
+        let (mut record, lineages) = replay(&self.roll, history);
         // Edits that claim to replace each other leave no value. One of them is taken to stand until there is another.
         let current = self.own_copy(id).filter(|_| history != arrived).unwrap_or_default();
         record.fields.extend(current.fields.into_iter().filter(|(_, field)| !field.values.is_empty()));
         let mut suspect: BTreeSet<_> =
             history.iter().map(|update| update.id).filter(|id| suspect.contains(id)).collect();
-        for (copy, is_checked) in self.true_copies(history, &suspect) {
+        for (copy, is_checked) in true_copies(&self.roll, history, &suspect) {
             suspect.remove(&copy.id);
             if !is_checked && copy.origin().is_none() {
                 // Only a person can tell whether it is what it claims to be.
@@ -154,7 +258,7 @@ impl Replica {
                 undone.counts.extend(amounts_in(copy).map(|(field, _)| (id, field)));
             }
         }
-        let put_back = self.putting_back(&record, history, &suspect);
+        let put_back = putting_back(&self.roll, &record, history, &suspect);
         let is_thiefs =
             |by| put_back.contains(&by) || (suspect.contains(&by) && is_by_revoked(&self.roll, &record, by));
         let amounts = history.iter().filter(|update| is_thiefs(update.id)).flat_map(amounts_in);
@@ -194,35 +298,6 @@ impl Replica {
         }
     }
 
-    /// The record that a history leads to, and the lineage of each of its fields.
-    fn replay(&self, history: &[Update]) -> (Record, BTreeMap<Box<str>, Lineage>) {
-        let (mut record, mut lineages) = (Record::default(), BTreeMap::<_, Lineage>::new());
-        for update in history {
-            let fields = update.changes.iter().map(|change| &change.field).filter(|field| update.rewrites(field));
-            let writers = |name| record.fields.get(name).into_iter().flat_map(|it: &Field| &it.values).map(|it| it.by);
-            let before: Vec<_> = fields.map(|name| (name, Vec::from_iter(writers(name)))).collect();
-            record.apply(update);
-            for (name, mut replaced) in before {
-                let values = &record.fields[name].values;
-                let Some(value) = values.iter().find(|value| value.by == update.id) else { continue };
-                // It may name a value that a concurrent edit has replaced already, and replace a twin without naming it.
-                replaced.retain(|&by| values.iter().all(|value| value.by != by));
-                replaced.extend(&update.replaces);
-                let first = self.stamp_in(&record, update, name).map(|stamp| stamp.by);
-                lineages.entry(name.clone()).or_default().add(value.clone(), first, replaced);
-            }
-        }
-        (record, lineages)
-    }
-
-    /// The first writing of a value that this update has put back. Any device can write a stamp, so only a shelter's
-    /// is believed.
-    fn stamp_in(&self, record: &Record, update: &Update, field: &str) -> Option<Stamp> {
-        let change = update.changes.iter().find(|change| change.field.strip_prefix(RESTORED) == Some(field))?;
-        let Action::Set(stamp) = &change.action else { return None };
-        Stamp::deserialize(stamp.parse()).ok().filter(|_| is_by_shelter(&self.roll, record, update.id))
-    }
-
     fn plan_field(&self, plan: FieldPlan, mut wanted: Vec<Value>, undone: &mut Undone) {
         let FieldPlan { id, name, record, tainted, ref void, ref sound, .. } = plan;
         for &value in sound.iter().filter(|value| tainted.is_some_and(|tainted| tainted.contains_key(&value.by))) {
@@ -256,7 +331,7 @@ impl Replica {
         let edits: Option<Vec<_>> = wanted.iter().map(|value| self.edit_putting_back(&plan, value)).collect();
         let Some(mut edits) = edits else { return undone.by_hand.push((id, name.into())) };
         if edits.is_empty() {
-            edits.push(self.edit_emptying(&plan));
+            edits.push(edit_emptying(&self.roll, &plan));
         }
         // Only the last replaces the void values, so a run that is cut short can be repeated.
         let seen = edits.last_mut().and_then(|last| last.seen.as_mut());
@@ -280,44 +355,11 @@ impl Replica {
             }
         }
         if name.len() <= MAX_DATED_FIELD_BYTES {
-            edit.set.insert(format!("{RESTORED}{name}"), self.first_writing(plan, value));
+            edit.set.insert(format!("{RESTORED}{name}"), first_writing(&self.roll, plan, value));
         } else if value.slot != Slot::Removed && !is_by_shelter(&self.roll, record, value.by) {
             return None;
         }
         Some(edit)
-    }
-
-    fn first_writing(&self, plan: &FieldPlan, value: &Value) -> JsonValue {
-        let update = plan.history.iter().rfind(|update| update.id == value.by);
-        let earlier = update.and_then(|update| self.stamp_in(plan.record, update, plan.name));
-        serde_json::json!(earlier.unwrap_or(Stamp { at: value.at.0, by: value.by }))
-    }
-
-    /// For a field that had no value before the void ones.
-    fn edit_emptying(&self, plan: &FieldPlan) -> Edit {
-        let FieldPlan { name, record, .. } = *plan;
-        let mut edit = Edit { seen: Some(Vec::new()), ..Edit::default() };
-        // A name travels in the summary, so it is not lost with the rest of a long value.
-        let named = plan.void.iter().find_map(|&value| match &value.slot {
-            Slot::Long { name: Some(json), .. } if !is_by_revoked(&self.roll, record, value.by) => {
-                Some((value, json.parse()))
-            }
-            _ => None,
-        });
-        if let Some((value, person)) = named {
-            let json = if name.starts_with(GUEST) { serde_json::json!({ "name": person }) } else { person };
-            edit.set.insert(name.into(), json);
-            let stamp = || (format!("{RESTORED}{name}"), self.first_writing(plan, value));
-            edit.set.extend((name.len() <= MAX_DATED_FIELD_BYTES).then(stamp));
-        } else {
-            edit.unset.push(name.into());
-            // Honest amounts count though nothing was there to add them to.
-            let honest = plan.history.iter().filter(|update| !is_by_revoked(&self.roll, record, update.id));
-            let amounts = honest.filter(|update| update.original() == update.id).flat_map(amounts_in);
-            let sum = amounts.filter(|(field, _)| field == name).fold(0, |sum, (_, amount)| amount.wrapping_add(sum));
-            add_to_count(&mut edit, name, sum);
-        }
-        edit
     }
 
     /// Makes an edit that was worked out when the amounts in `field` came to `sum`. The new count absorbs any that have
@@ -348,7 +390,7 @@ impl Replica {
             for (name, stood) in before {
                 let (Some(details), Some(field)) = (found.get_mut(name), record.fields.get(name)) else { continue };
                 let Some(value) = field.values.iter().find(|value| value.by == update.id) else { continue };
-                let first = self.stamp_in(&record, update, name).map(|stamp| stamp.by);
+                let first = stamp_in(&self.roll, &record, update, name).map(|stamp| stamp.by);
                 let has_details = |by: &&UpdateId| details.contains_key(*by);
                 // An update may be named for another field's sake, long after its value in this one was replaced.
                 let named = || update.replaces.iter().filter(has_details);
@@ -369,52 +411,6 @@ impl Replica {
             tainted.map(|(by, details)| (by, details.without_thiefs(&is_thiefs))).collect()
         };
         found.into_iter().map(|(name, details)| (name.clone(), tainted(details))).collect()
-    }
-
-    /// Of the `suspect` updates, those that are a record's create or another device's edit, written again. Undoing one
-    /// would undo its original too. One that differs from an original that is here is forged, and is left out.
-    /// Each comes with whether its original is here.
-    fn true_copies<'a>(&self, history: &'a [Update], suspect: &BTreeSet<UpdateId>) -> Vec<(&'a Update, bool)> {
-        let is_revoked = |id: UpdateId| self.roll.is_revoked(id.writer.device);
-        let stand_ins = history.iter().filter(|it| suspect.contains(&it.id) && it.original() != it.id);
-        let copies = stand_ins.filter(|it| match it.origin() {
-            Some(_) => is_revoked(it.id) || is_revoked(it.original()),
-            None => is_revoked(it.id) && !is_revoked(it.original()),
-        });
-        let checked = copies.filter_map(|copy| {
-            let Some(original) = history.iter().find(|it| it.id == copy.original()) else { return Some((copy, false)) };
-            let mut changes = copy
-                .changes
-                .iter()
-                .filter(|change| !change.field.starts_with(AGAIN) && change.action != Action::Add(0));
-            let is_copied =
-                |it: &Change| original.changes.iter().any(|old| (&old.field, &old.action) == (&it.field, &it.action));
-            changes.all(is_copied).then_some((copy, true))
-        });
-        checked.collect()
-    }
-
-    /// The updates that put a suspect value back when another stolen device's edits were undone, and those edits.
-    fn putting_back(&self, record: &Record, history: &[Update], suspect: &BTreeSet<UpdateId>) -> BTreeSet<UpdateId> {
-        let is_revoked = |id: UpdateId| is_by_revoked(&self.roll, record, id);
-        // The revoked devices' updates so far, and those that put their values back.
-        let (mut found, mut thieves) = (BTreeSet::new(), Vec::new());
-        for update in history {
-            let stamps = update.changes.iter().filter_map(|change| match &change.action {
-                Action::Set(stamp) if is_by_shelter(&self.roll, record, update.id) => {
-                    Some((change.field.strip_prefix(RESTORED)?, Stamp::deserialize(stamp.parse()).ok()?.by))
-                }
-                _ => None,
-            });
-            let stamps: Vec<_> = stamps.filter(|&(_, first)| is_revoked(first)).collect();
-            for &(field, first) in stamps.iter().filter(|(_, first)| suspect.contains(first)) {
-                let between = thieves.iter().copied().rev().take_while(|&id| id != first).collect();
-                found.extend(&overwritten_by(&update.replaces, field, history, &between) & &between);
-                found.insert(update.id);
-            }
-            thieves.extend((is_revoked(update.id) || !stamps.is_empty()).then_some(update.id));
-        }
-        found
     }
 
     fn json_of(&self, field: &Field, value: &Value) -> Option<JsonValue> {
