@@ -139,9 +139,11 @@ fn changes(entry: &Entry, typed: &Typed, device: &Device) -> Outcome<Edit> {
             }
         }
     }
-    // A new place is in this desk's camp, but correcting its spelling does not move it.
+    // A new place is in this desk's camp, but correcting its spelling does not move it. With a new status it is no
+    // correction: the person has been found at this camp's place of that name.
     let (old_place, new_place) = (typed.get(&was(&PLACE)), typed.get(PLACE.field));
     if edit.set.contains_key(PLACE.field)
+        && !edit.set.contains_key("status")
         && entry.place.camp != device.camp()
         && !old_place.is_empty()
         && is_respelling(old_place, new_place)

@@ -29,3 +29,14 @@ fn every_page_says_which_camps_clinic_it_means() {
     north.edit(report, json!({ "set": { "status": "alive", "place": "Clinic" } }));
     assert!(north.page("/?q=Tomas Keller").text().contains("Clinic (North)"));
 }
+
+#[test]
+fn a_place_that_is_typed_with_a_new_status_is_in_this_camp_though_a_respelling_is_not() {
+    let laptop = Laptop::start();
+    for (name, status, place) in [("Ana Ruiz", "alive", "Clinic (North)"), ("Bo Chen", "missing", "Clinic (South)")] {
+        let report = laptop.report(&[("name", name), ("age", "40"), ("place", "clinic"), ("camp", "South")]);
+        laptop.page(&format!("/records/{report}/edit")).send("/edit", &[("status", status), ("place", "Clinic")]);
+        let page = laptop.page(&format!("/?q={name}")).text();
+        assert!(page.contains(place), "{page}");
+    }
+}
