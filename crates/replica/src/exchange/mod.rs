@@ -64,6 +64,9 @@ const SEAL_BATCHES_AFTER: Millis = Millis::seconds(3);
 /// write keeps it and places it in the end, so a longer backlog waits for one that can.
 const FEW_WRITES: usize = 16;
 
+/// So that the list of the stuck writes that a peer keeps already is one message.
+const MAX_KEPT_LISTED: usize = 1 << 14;
+
 /// A write that must be handed over whole.
 enum Stuck {
     /// By its number in the outbox.
@@ -391,7 +394,14 @@ impl Replica {
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
             Trade::Waiting(handed) => self.take_waiting(id, *handed)?,
             Trade::Stuck(writes) => {
-                exchange.last_batch = Some(self.cx.now);
+                // A backlog that no vehicle can place would otherwise fill every pass, and keep out what it waits for.
+                let is_first = exchange.last_batch.replace(self.cx.now).is_none();
+                if is_first && writes.iter().any(|handed| self.waiting.has_unplaced(handed.write.update.id)) {
+                    let writers: BTreeSet<_> = writes.iter().map(|it| it.write.update.id.writer.device).collect();
+                    let kept = self.waiting.unplaced_ids().filter(|id| writers.contains(&id.writer.device));
+                    let kept = kept.take(MAX_KEPT_LISTED).collect();
+                    self.send(id, Trade::Keeping(kept));
+                }
                 for handed in writes {
                     if !self.take_handed(id, handed.clone())? && self.me.role.is_vehicle() {
                         let allowance = self.budget().for_transit();
@@ -399,6 +409,17 @@ impl Replica {
                     }
                 }
                 self.cx.timers.set(Timer::Seal, self.cx.now + SEAL_BATCHES_AFTER);
+            }
+            Trade::Keeping(writes) => {
+                let numbers: BTreeSet<_> = writes.iter().filter_map(|&id| Some(self.outbox.get(id)?.number)).collect();
+                let writes = BTreeSet::from_iter(writes);
+                let is_kept = |stuck: &Stuck| match stuck {
+                    Stuck::Own(number) | Stuck::Unplaced(number) => numbers.contains(number),
+                    Stuck::Waiting(write) | Stuck::InTransit(write) => writes.contains(write),
+                };
+                if let Some(stuck) = &mut exchange.stuck {
+                    stuck.retain(|it| !is_kept(it));
+                }
             }
             Trade::Relay(request) => exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone())?),
             Trade::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,

@@ -129,6 +129,10 @@ impl Waiting {
         self.writes.iter().filter(|(_, wait)| wait.place.is_none()).map(|(&id, wait)| (id, wait))
     }
 
+    pub fn unplaced_ids(&self) -> impl Iterator<Item = UpdateId> {
+        self.unplaced().map(|(id, _)| id)
+    }
+
     pub fn note_time(&mut self, now: Millis) {
         self.writes.values_mut().for_each(|wait| _ = wait.since.get_or_insert(now));
     }
