@@ -38,8 +38,14 @@ Each is one run with seed 1. The changes within a step were not measured apart.
 | 1 to 3 | 0 | 1,211 | 2,696 | 1,044,717 | 2 |
 | 1 to 6 | 0 | 0 | 1,482 | 220,345 | 0 |
 | With [transit](transit.md), and the new way of making third copies | 0 | 0 | 1,158 | 476,524 | 0 |
+| At `afb6f1a`, after further changes to room and to third copies | 3,204 | 3,204 | 1,076 | 406,723 | 6 |
+| With a vehicle naming the stuck writes that it keeps | 2,134 | 2,180 | 1,076 | 462,173 | 6 |
 
-In the last run every write was custodied within 150 hours of being made, of which up to 96 were the cut-off.
+**So the stall is not fixed.** Two runs drained by hour 250, and the last two fell into another livelock. About 880 writes wait
+on every vehicle and on most phones for something that no log has. Each pass is then spent on sending those again: the hub sends 700 KB
+to 1 MB as `Waiting`, and members send theirs as `Stuck`, which now go ahead of parcels. Some members' own writes never leave. We have
+not traced what the 880 wait for, and suspect a write on a member whose turn never comes. The next step is for `Keeping` to name
+every write that the vehicle keeps, and to answer `Waiting` too.
 
 ## Wrong guesses
 
