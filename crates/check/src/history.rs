@@ -85,6 +85,8 @@ pub enum What {
     Closing,
     /// It showed this many records that are not in the sample.
     ShowedOthers(usize),
+    /// A person told the device to stop waiting for what it had lost, whether or not it then did.
+    ToldToCarryOn,
 }
 
 /// What the world does to a device.

@@ -472,3 +472,31 @@ fn a_record_that_a_lost_disk_created_may_be_unavailable_only_to_a_new_session() 
         assert_eq!(tale.broken().contains(&Clause::OwnWrites), !is_new_session);
     }
 }
+
+#[test]
+fn showing_a_write_later_does_not_excuse_a_repaired_device_that_called_it_unavailable() {
+    let mut tale = Tale::new();
+    let first = tale.write(ANA, None);
+    tale.tell(ANA, What::Befell(Fate::DiskLost));
+    tale.tell(ANA, What::Befell(Fate::Salvaged));
+    tale.write(ANA, None);
+    tale.say_unavailable(ANA, first, false);
+    tale.show(ANA, &[first], &[first]);
+    assert!(tale.broken().contains(&Clause::OwnWrites));
+}
+
+#[test]
+fn a_repaired_device_may_not_refuse_once_it_has_been_told_to_carry_on() {
+    for is_damaged_again in [false, true] {
+        let mut tale = Tale::new();
+        let north = || What::Befell(Fate::Moved(Some("north".into())));
+        [SHELTER, ANA].into_iter().for_each(|device| tale.tell(device, north()));
+        tale.write(ANA, None);
+        tale.tell(ANA, What::Befell(Fate::Salvaged));
+        tale.tell(ANA, What::ToldToCarryOn);
+        is_damaged_again.then(|| tale.tell(ANA, What::Befell(Fate::Salvaged)));
+        tale.tell(SHELTER, What::Closing);
+        tale.tell(ANA, What::RefusedAsCatchingUp { with_session: false });
+        assert_eq!(tale.broken().contains(&Clause::Running), !is_damaged_again);
+    }
+}

@@ -105,8 +105,9 @@ impl<'h> Judge<'h> {
         };
         // Once it has answered, the token is one of this disk's own.
         let has_old_token = with_session && self.standing(device).amnesiac;
-        // A repaired device remembers what it had shown, as a token does, so a new session does not help.
-        let remembers = has_old_token || self.standing(device).is_salvaged;
+        // A repaired device remembers what it had shown, as a token does, until it is told to carry on.
+        let awaits_a_person = self.standing(device).is_salvaged && !self.standing(device).was_told_to_carry_on;
+        let remembers = has_old_token || awaits_a_person;
         let hopeless = remembers && self.closing.is_some() && self.standing(device).forgotten.iter().any(is_gone);
         let overdue =
             !hopeless && self.shelters.iter().any(|shelter| *shelter != device && self.are_connected(device, *shelter));

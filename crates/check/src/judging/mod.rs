@@ -85,6 +85,8 @@ struct Standing<'h> {
     vanished: Vec<WriteNo>,
     /// Its last loss was damage, and it started again with what was intact.
     is_salvaged: bool,
+    /// A person has told it to carry on since its last loss.
+    was_told_to_carry_on: bool,
     /// The vanished writes in spite of which it then answered, each with the story of that, until it shows them.
     unproven: Vec<(WriteNo, Vec<String>)>,
     disk_bytes: u64,
@@ -151,6 +153,7 @@ impl<'h> Judge<'h> {
             &What::Ruled { on, revoked } => self.rulings.push(Ruling { at: self.now, by: device, on, revoked }),
             What::RefusedAsFull(bytes) => self.refused_as_full(device, *bytes, verdict),
             &What::RefusedAsCatchingUp { with_session } => self.refused_as_catching_up(device, with_session, verdict),
+            What::ToldToCarryOn => self.standing_mut(device).was_told_to_carry_on = true,
             What::Befell(fate) => self.befell(device, fate, verdict),
             What::Disk { gained, dropped, bytes } => self.disk_changed(device, gained, dropped, *bytes, verdict),
             What::Closing => self.closing = Some(self.begin_closing()),
@@ -172,7 +175,7 @@ impl<'h> Judge<'h> {
             }
             Fate::Destroyed | Fate::DiskLost | Fate::Salvaged => {
                 standing.destroyed = *fate == Fate::Destroyed;
-                standing.is_salvaged = *fate == Fate::Salvaged;
+                (standing.is_salvaged, standing.was_told_to_carry_on) = (*fate == Fate::Salvaged, false);
                 standing.down |= standing.destroyed;
                 (standing.disk_lost_at, standing.amnesiac) = (Some(now), true);
                 standing.keys.clear();

@@ -50,6 +50,11 @@ impl<'h> Judge<'h> {
         {
             verdict.broken(Clause::OwnWrites, || self.tell_past(device, own, ending(self)));
         }
+        // A repaired device that went on with its session thereby claimed to have a copy that includes these writes.
+        let unproven = self.standing(device).unproven.iter().map(|&(number, _)| number);
+        for number in unproven.filter(|&number| self.ledger.entries[number].write.record == record) {
+            verdict.broken(Clause::OwnWrites, || vec![self.tell_write(number), ending(self)]);
+        }
         own_writes.iter().for_each(|listed| self.check_listed(device, record, listed, verdict));
         if let Some((at, view)) = self.expected_subject(device, record) {
             verdict.broken(Clause::About, || {

@@ -43,6 +43,11 @@ impl Recorder {
         if !asked.with_session {
             self.note(at, device, What::NewSession);
         }
+        // A device that is behind the client's token refuses this request like any other.
+        let is_behind_token = asked.with_session && response.result == Err(Refusal::CatchingUp);
+        if matches!(asked.request, Request::CarryOn) && !is_behind_token {
+            self.note(at, device, What::ToldToCarryOn);
+        }
         let what = match &response.result {
             Ok(reply) => self.reply(&asked, reply),
             Err(Refusal::Full) => Some(What::RefusedAsFull(match &asked.request {
