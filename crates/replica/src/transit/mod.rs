@@ -7,6 +7,8 @@
 //! copies where they came from, and are dropped as soon as anything else needs their room. A write may have no other copy
 //! than its writer's, so it stays until a shelter or a truck has placed it.
 
+#[cfg(test)]
+mod eviction_tests;
 mod needs;
 #[cfg(test)]
 mod tests;

@@ -138,6 +138,29 @@ fn a_phone_that_has_come_to_a_shelter_which_lacks_what_it_showed_waits_until_tha
     }
 }
 
+/// Two losses take both copies of one edit: its shelter is destroyed, and the phone that showed it is damaged.
+#[test]
+#[should_panic(expected = "an unrelated record is still withheld")]
+fn known_bug_a_repaired_phone_shows_its_other_records_though_the_last_copy_of_one_edit_is_gone() {
+    const FAR_DESK: usize = 2;
+    let mut bed = Testbed::new(&[Handheld, Shelter, Shelter]);
+    let ana = bed.create(DESK, json!({ "name": "Ana Ruiz", "status": "missing" }));
+    let bo = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
+    bed.meet(DAMAGED, DESK);
+    bed.meet(FAR_DESK, DESK);
+    bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
+    bed.meet(DAMAGED, DESK);
+    assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
+    bed.repair(DAMAGED, |table, _| matches!(table, Table::PocketJournal | Table::Slices | Table::Loose));
+    bed.ask(FAR_DESK, Request::DeclareLost(bed.devices[DESK].me.device));
+
+    bed.meet(DAMAGED, FAR_DESK);
+    bed.wait(Millis::hours(13));
+    bed.meet(DAMAGED, FAR_DESK);
+    assert!(bed.read(FAR_DESK, bo).is_some());
+    assert!(bed.shown(DAMAGED, bo).is_some(), "an unrelated record is still withheld");
+}
+
 #[test]
 fn no_camp_shows_a_write_made_after_a_repair_before_what_the_phone_had_shown() {
     const FAR_DESK: usize = 2;
