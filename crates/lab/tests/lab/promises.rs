@@ -260,6 +260,14 @@ fn a_full_lone_phone_catches_up_after_a_restore() {
     });
 }
 
+/// The drone keeps writes whole that its log has no room for, so only its anchor says that it is their third holder.
+/// Whether it comes to that depends on the keys, so the story is played with several.
+#[test]
+fn writes_are_marked_when_only_a_full_drones_anchor_names_their_third_copy() {
+    let story = story("mended/small-drone-keeps-a-stale-subject");
+    (1..=8).into_par_iter().for_each(|seed| assert_ends_well(&format!("seed {seed}\n{story}"), &Simulator));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let play = || hostile::verdict_on(&hostile::world(7, Draw::default())).unwrap().to_string();

@@ -413,11 +413,13 @@ impl Replica {
                     let (holders, until) = self.holders_at(lane, first.1);
                     let (standing, witnesses) = (holders.standing(), holders.witnesses());
                     // Where the camp has had no room, the writer's own copy may make the third. That is for it to say.
+                    // So may a copy that a full device keeps whole, which its anchor names and its receipts do not.
+                    let is_unsteady =
+                        |&witness: &DeviceId| witness != self.me.device && !self.hub.is_steady_keeper(witness);
                     let is_one_short = holders.count() == COPIES - 1
                         && !holders.sites().is_empty()
-                        && witnesses
-                            .iter()
-                            .any(|&witness| witness != self.me.device && !self.hub.is_steady_keeper(witness));
+                        && (witnesses.iter().any(is_unsteady)
+                            || self.board.on(Topic::Anchor).any(|anchor| !witnesses.contains(&anchor.pin.1)));
                     let mut settled = Vec::new();
                     for (&key @ (_, place, writer), (id, told)) in
                         self.hub.ledger.awaited.range_mut(first..=last(until))
