@@ -1,5 +1,4 @@
 # s0 starts a new session after a wipe. Its next write still depends on its earlier ones, and one of those is on two disks.
-seed 4
 camp c0 s0
 camp c0 h0
 camp c0 h1
