@@ -360,3 +360,36 @@ The twelfth review changed the audit itself (`git diff 53959ad 3486f60 -- tools/
 and the system was left as it was. The requirements set no such time, so none of them was weakened. `lapse` still makes the old demand, and still fails it. The comment on `Lending`, that the documents do not say so, is out of date.
 
 **The narrower sentence is not quite true either.** `lapse` kills once in the day, and moves the clock an hour at a step. With more kills, [much of a day of running goes uncounted](promises-again.md#what-is-still-broken).
+
+## A fourteenth review: the changes since `d0c3401`
+
+This is a model's review. The model wrote none of the changes, and worked from the diff and from the two sets of test names, as well as from the authors' lists. Its own changes, which are marked "tightened" or "fixed", have had no second review.
+
+### The checker and the lab
+
+| change | verdict |
+| --- | --- |
+| An edit with no copy may read as "unavailable here" whatever the device's past | Follows from the changed promise. It is stricter in three ways: only a shelter may show a lone edit, the exception no longer covers a record that the device created before it lost its disk, and each listed edit's values and age are judged. The four replaced tests held the old rule |
+| At the end, the copy is owed only if a connected shelter may show the record | Looser than the promise's "always by the end of a run", but order forbids showing the record in that case. It is the test that `Arrives` uses. The promises now state it |
+| A damaged device may go on with a session if it later shows its own write | The old rule was wrong, since a cached record can outlive the signed write. **Too wide, and tightened:** the device could call that record unavailable in between |
+| A repaired device may refuse a new session at the end if something that it had shown is gone | **Weaker.** It replaces a wrong answer by [a wait that only a person ends](bugs/repaired-device-withholds-every-record.md), which now has a test that is expected to fail. **Tightened:** the excuse went on after the lab had told the device to carry on, because the history did not record that. It still covers an own write that never left the device, which only unit tests hold. `edit-of-a-create-never-shown`, with three losses, now needs that step |
+| No mark is owed to a write whose device's earlier write is on two disks, even in a new session | Follows from the promise that a write depends on all that its device wrote before. It applies only while no device has room. The story and world 90078516 pass by this rule alone, as we saw by switching it off, so the device was not fixed. The story had been given seed 4. It reaches the case with its first seed too, which is put back |
+| Copies in transit are not holdings | **Weaker.** The old transit dropped only what was custodied. The author now keeps unplaced writes, and [the rest is an open bug](bugs/transit-drops-what-is-not-custodied.md) with two tests. Such copies also count towards the half of a disk above which the checker takes a device to be full |
+| The hostile worlds, and the rogue that boasts | The worlds are drawn as before. The rogue sends the message that replaced its old one, at the same rate |
+
+### Stories and tests
+
+| change | verdict |
+| --- | --- |
+| Thirteen stories moved from `open` to `mended` | No capacity, workload or seed changed, except that one seed. Where `partial` became `own-edits`, that follows from the changed promise |
+| `full-phone-has-no-room-for-what-it-edited` expects "unavailable here" again once the phone has left | Its old steps pass. The new line is less than the promise, by which the exception ends however full the device is. A phone cannot keep what it has no room for, so the promises now list it as a shortfall |
+| The expected failures for a camp's first laptop, late retries, a stale key, and a shelter that cannot tell what it showed | Each now holds a weaker statement, and none is the old demand met. The news names its device, a late retry is refused, one camp's two numbers count once, and a token protects the client. Each is documented |
+| The importer's tests | We ran all 92 old ones on the new importer, and 60 failed. The differences that we read follow from the rule that a row replaces a value only on proof, with two exceptions. **Weaker, and fixed by the author:** an undated count was passed over if the hand-outs had started from it, or if any earlier file had had it. Both are disputes now. Two old cases with no successor were added again |
+| The desk's other tests | As strict, apart from text that changed. Two browser tests no longer read the family's name or count in the banner, which other tests still do |
+| The external cases for "Not them", a fast clock and a second PFIF import | As strict. The first answers the desk's new question, the second no longer takes the new `device` field for a flag, and the third skips placeholders' empty names in its set-up |
+| A shelter stays the hub while it lacks only a member's own stream | No promise is weakened. That decides only who is the hub. Its refusals, its receipts and eviction depend on other conditions, which are unchanged |
+
+**One fault was found and fixed.** `small-drone-keeps-a-stale-subject` failed once unplaced writes were kept. With eight other seeds it failed 6 times, and twice just before that change, though never at `d0c3401`.
+A hub did not send a writer the anchor of a full drone that was its third holder. The story now passes with its own seed and 16 others.
+
+With the checker as it was before these tightenings, 13 planted bugs of the clauses that changed were run, and all were caught. The tightened checker passed 1,000 new worlds with two losses, none of which needed a device to carry on.
