@@ -393,3 +393,4 @@ This is a model's review. The model wrote none of the changes, and worked from t
 A hub did not send a writer the anchor of a full drone that was its third holder. The story now passes with its own seed and 16 others.
 
 With the checker as it was before these tightenings, 13 planted bugs of the clauses that changed were run, and all were caught. The tightened checker passed 1,000 new worlds with two losses, none of which needed a device to carry on.
+Of 600 more after that fix, half of them with tiny disks, [one failed](bugs/write-after-a-repair-waits-for-what-is-gone.md), as it does without the fix.
