@@ -37,6 +37,8 @@ Only the chosen design was built. The others were rejected by working through th
 - Blank notes had one digest, so a sheet with a blank "zone" stopped another from clearing "risk". The digest now covers the headings.
 - An undated count was passed over if it had ever been imported, or was the one from which the hand-outs started. A shelf that had been
   refilled to that number was then missed. Now only a repeat of the same file is passed over.
+- Copies of one file's row were first taken for twins in any camp. Two camps that each loaded one allocation for their own "Gym" then had
+  one stock between them. Twins must now be in one camp. A regional list with no `camp` can therefore show twice, which staff can see.
 - V was first read as *varón*. In a Dutch sheet it is *vrouw*, and M would then have been read as a woman. V now leaves M in doubt.
 
 ## Batches

@@ -31,6 +31,7 @@ pub const EVERY_STATUS: &str = "*";
 /// Written with a place: the label of the status that its writer had been shown.
 pub const PLACE_FOLLOWS: &str = "follows/place";
 /// A guest's mark: the `Stamp` of their check-in. A correction or a check-out replaces the value that would otherwise tell.
+/// An import writes only the time, along with the guest.
 pub const SINCE: &str = "since";
 /// A guest's mark, and a supply's field: what a spreadsheet had in its other columns.
 pub const NOTES: &str = "notes";
@@ -510,7 +511,11 @@ impl Entry {
 
 /// When a guest was checked in, as nearly as the roster tells.
 pub fn check_in(view: &RecordView, guest: &EntryId) -> Option<Stamp> {
-    let noted = view.values(&guest.mark(SINCE)).filter_map(|value| Stamp::deserialize(&value.value).ok());
+    let mark = guest.mark(SINCE);
+    let noted = view.values(&mark).filter_map(|value| match value.value.as_i64() {
+        Some(at) => Some(Stamp { at, ..view.stamp(&mark, value)? }),
+        None => Stamp::deserialize(&value.value).ok(),
+    });
     let current = || {
         let field = guest.guest_field()?;
         view.values(&field).filter_map(|value| view.stamp(&field, value)).min_by_key(|stamp| stamp.at)

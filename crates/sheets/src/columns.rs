@@ -24,6 +24,9 @@ const FORM_MARKERS: &str = "_id _uuid _index _submission_time submissiondate met
 const FORM_METADATA: &str = "start end today deviceid username submissiondate key parent_key submitterid submittername \
     attachmentspresent attachmentsexpected reviewstate edits formversion meta-instanceid meta-instancename \
     meta/instanceid meta/instancename meta/rootuuid";
+/// How KoboToolbox's and ODK's headings for the review of a submission begin, and their words for one that has failed it.
+const REVIEW_HEADINGS: [&str; 2] = ["validationstatus", "reviewstate"];
+const REJECTIONS: [&str; 2] = ["notapproved", "rejected"];
 
 /// A column that the caller wants. Lists of words are in lower case and have no accents.
 #[derive(Clone, Copy, Debug)]
@@ -41,12 +44,24 @@ pub struct Column {
     /// Further words or attributes that leave the meaning as it is, as "years" does for an age. With any others, as in
     /// "quantity needed" or `#date+expiry`, the file's column only might be this one.
     pub qualifiers: &'static [&'static str],
+    /// For a required column: a cell that is merged down several rows holds for each, as a place does. A merged name or
+    /// count would be doubled by that, so its later rows are flawed. Cells of other columns always hold for each row.
+    pub spans_rows: bool,
 }
 
 impl Column {
     /// A column of text that is known only by its name.
     pub const fn new(name: &'static str, need: Need) -> Self {
-        Self { name, need, holds: Holds::Text, hashtags: &[], headings: &[], synonyms: &[], qualifiers: &[] }
+        Self {
+            name,
+            need,
+            holds: Holds::Text,
+            hashtags: &[],
+            headings: &[],
+            synonyms: &[],
+            qualifiers: &[],
+            spans_rows: false,
+        }
     }
 }
 
@@ -154,6 +169,12 @@ impl Column {
     }
 }
 
+/// Whether a heading is plainly that of one of the columns.
+pub fn names_a_column(heading: &str, columns: &[Column]) -> bool {
+    let label = Label::new(heading, "");
+    columns.iter().any(|column| column.fit(&label).is_some_and(|fit| fit < Fit::Possible))
+}
+
 /// A heading and its hashtag, taken apart for matching.
 struct Label {
     words: Vec<String>,
@@ -221,9 +242,8 @@ impl<'a> Header<'a> {
         let hashtags = top.iter().position(is_hashtag_row);
         let score = |row: &RawRow| {
             let is_named = |cell: &&str| {
-                let label = Label::new(cell, "");
                 let is_answer = answers.columns.values().any(|answer| comparable(answer) == comparable(cell));
-                is_answer || columns.iter().any(|column| column.fit(&label).is_some_and(|fit| fit < Fit::Possible))
+                is_answer || names_a_column(cell, columns)
             };
             let filled = || row.cells().filter(|cell| !cell.is_empty());
             // A title or a row of data can have one such cell by chance.
@@ -234,6 +254,11 @@ impl<'a> Header<'a> {
         let headings = above.rev().max_by_key(|(_, row)| score(row)).map(|(at, _)| at);
         let rows = hashtags.or(headings).map_or(0, |last| last + 1);
         Self { headings: headings.map(|at| &top[at]), hashtags: hashtags.map(|at| &top[at]), rows }
+    }
+
+    /// The line of the headings, unless there are only hashtags.
+    pub fn line(&self) -> Option<u64> {
+        self.headings.map(|row| row.line)
     }
 
     pub fn has(&self, row: &RawRow) -> bool {
@@ -247,6 +272,8 @@ pub struct Layout {
     pub headings: Vec<Heading>,
     pub positions: BTreeMap<&'static str, usize>,
     pub questions: Vec<Question>,
+    /// The columns in which a form tool records the review of each submission.
+    reviews: Vec<usize>,
 }
 
 impl Layout {
@@ -258,7 +285,9 @@ impl Layout {
         let is_listed = |list: &str, heading: &str| list.split(' ').any(|known| known.eq_ignore_ascii_case(heading));
         let is_a_form = named.iter().any(|(heading, _)| is_listed(FORM_MARKERS, heading));
 
-        let mut layout = Self { headings: Vec::new(), positions: BTreeMap::new(), questions: Vec::new() };
+        let is_a_review = |at: &usize| REVIEW_HEADINGS.iter().any(|it| words(&named[*at].0).concat().starts_with(it));
+        let reviews = (0..width).filter(is_a_review).collect();
+        let mut layout = Self { headings: Vec::new(), positions: BTreeMap::new(), questions: Vec::new(), reviews };
         for (at, (heading, hashtag)) in named.iter().enumerate() {
             let text = [heading, hashtag].into_iter().find(|text| !text.is_empty());
             let text = text.map_or_else(|| (at + 1).to_string(), |text| text.chars().take(MAX_HEADING_CHARS).collect());
@@ -325,6 +354,10 @@ impl Layout {
     fn ask(&mut self, column: &Column, candidates: &[usize]) {
         let candidates = candidates.iter().map(|&at| self.headings[at].text.clone()).collect();
         self.questions.push(Question::Column { column: column.name.into(), candidates });
+    }
+
+    pub fn is_rejected(&self, row: &RawRow) -> bool {
+        self.reviews.iter().any(|&at| REJECTIONS.iter().any(|it| words(row.cell(at)).concat().contains(it)))
     }
 
     /// Whether every required column is there, or might be.

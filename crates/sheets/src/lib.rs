@@ -8,6 +8,7 @@ mod columns;
 mod count;
 mod csv;
 mod date;
+mod merged;
 mod sex;
 mod sheet;
 mod table;
@@ -110,4 +111,8 @@ pub enum Flaw {
     Lacks(&'static str),
     #[error("its {0} is a spreadsheet's error, such as #REF!")]
     ErrorValue(&'static str),
+    #[error("its {0} is merged with the cell above, so it may be part of that row: unmerge the cells")]
+    Merged(&'static str),
+    #[error("the form tool has it marked as not approved, or as rejected")]
+    Rejected,
 }

@@ -5,6 +5,7 @@ use jiff::ZonedDateTime;
 use crate::columns::{Column, Header, Heading, Holds, Layout, MAX_PREAMBLE, Usage, is_hashtag_row};
 use crate::count::{DecimalMark, Number};
 use crate::date::{self, DateOrder, Period};
+use crate::merged::{FillDown, join_headings};
 use crate::sex::{self, Sex};
 use crate::table::{RawRow, Table};
 use crate::text::{comparable, words};
@@ -81,7 +82,8 @@ fn read_workbook(
     let mut workbook = Workbook::open(file)?;
     let (mut filled, mut plausible) = (Vec::new(), Vec::new());
     for name in workbook.sheet_names() {
-        let top = workbook.table(&name, MAX_PREAMBLE)?;
+        let mut top = workbook.table(&name, MAX_PREAMBLE)?;
+        join_headings(&mut top, columns, answers);
         if layout_of(&top, columns, answers).is_ok_and(|layout| layout.is_plausible()) {
             plausible.push(name.clone());
         }
@@ -107,7 +109,7 @@ fn read_workbook(
 
 impl Sheet {
     fn new(
-        table: Table,
+        mut table: Table,
         columns: &'static [Column],
         answers: &Answers,
         now: &ZonedDateTime,
@@ -116,18 +118,26 @@ impl Sheet {
         if table.rows.is_empty() {
             return Err(Unreadable::Empty);
         }
+        join_headings(&mut table, columns, answers);
         let (layout, header) = (layout_of(&table, columns, answers)?, Header::find(&table.rows, columns, answers));
         let not_data = table.rows[..header.rows].iter().filter(|row| !header.has(row)).map(|row| row.line).collect();
         let (first, now, answers) = (header.rows, now.clone(), answers.clone());
         let mut sheet = Self { columns, layout, rows: Vec::new(), not_data, now, answers, unread_sheets: Vec::new() };
-        let mut other_table = None;
-        for mut row in table.rows.into_iter().skip(first) {
+        let (mut other_table, mut merged, mut bytes) = (None, FillDown::new(table.merges), 0);
+        for row in table.rows.into_iter().skip(first) {
+            let (mut row, shared) = merged.fill(row);
             match sheet.layout.repeats_headings(&row, columns) {
                 Some(has_same_columns) => other_table = (!has_same_columns).then_some(row.line),
                 None if is_hashtag_row(&row) || sheet.is_a_total(&row) => {}
                 None => {
                     row = sheet.without_ditto_marks(row);
-                    row.flaw = row.flaw.or(other_table.map(|line| Flaw::OtherTable { line })).or(sheet.flaw(&row));
+                    row.flaw =
+                        row.flaw.or(other_table.map(|line| Flaw::OtherTable { line })).or(sheet.flaw(&row, &shared));
+                    // Merged cells and ditto marks can make the rows far larger than the file.
+                    bytes += row.bytes();
+                    if bytes > MAX_FILE_BYTES {
+                        return Err(Unreadable::TooLarge);
+                    }
                     sheet.rows.push(row);
                     continue;
                 }
@@ -176,9 +186,17 @@ impl Sheet {
         RawRow::new(row.line, cells, row.flaw)
     }
 
-    fn flaw(&self, row: &RawRow) -> Option<Flaw> {
+    /// `shared` are the columns in which the row is merged with the one above.
+    fn flaw(&self, row: &RawRow, shared: &[usize]) -> Option<Flaw> {
         if row.width() > self.layout.headings.len() {
             return Some(Flaw::ExtraCells);
+        }
+        if self.layout.is_rejected(row) {
+            return Some(Flaw::Rejected);
+        }
+        let is_shared = |it: &&Column| self.layout.positions.get(it.name).is_some_and(|at| shared.contains(at));
+        if let Some(column) = self.columns.iter().filter(|it| it.is_required() && !it.spans_rows).find(is_shared) {
+            return Some(Flaw::Merged(column.name));
         }
         self.required_cells(row).find_map(|(name, cell)| match cell {
             "" => Some(Flaw::Lacks(name)),
@@ -325,7 +343,11 @@ impl<'a> Row<'a> {
 
     /// The heading and the text of each cell that is in none of the wanted columns, blank or not.
     pub fn others(self) -> impl Iterator<Item = (&'a str, &'a str)> {
-        let cells = self.sheet.headings().iter().zip(self.raw.cells().chain(std::iter::repeat("")));
-        cells.filter(|(heading, _)| heading.usage == Usage::Other).map(|(heading, cell)| (&*heading.text, cell))
+        self.cells().filter(|(heading, _)| heading.usage == Usage::Other).map(|(heading, cell)| (&*heading.text, cell))
+    }
+
+    /// Every cell, blank or not, after its heading.
+    pub fn cells(self) -> impl Iterator<Item = (&'a Heading, &'a str)> {
+        self.sheet.headings().iter().zip(self.raw.cells().chain(std::iter::repeat("")))
     }
 }

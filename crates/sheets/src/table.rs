@@ -38,15 +38,29 @@ impl RawRow {
         self.cells().nth(at).unwrap_or_default()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.cells.len()
+    }
+
     pub fn width(&self) -> usize {
         self.cells().count()
     }
+}
+
+/// A range of a workbook's cells that are merged. Lines count from 1, and columns from 0.
+#[derive(Clone, Copy, Debug)]
+pub struct Merge {
+    pub first_line: u64,
+    pub last_line: u64,
+    pub first_column: usize,
+    pub last_column: usize,
 }
 
 /// The rows that are not blank, within the bounds on a file's size.
 #[derive(Debug, Default)]
 pub struct Table {
     pub rows: Vec<RawRow>,
+    pub merges: Vec<Merge>,
     bytes: usize,
 }
 

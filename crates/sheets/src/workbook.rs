@@ -6,7 +6,7 @@ use std::io::{self, Cursor, Read};
 use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx};
 
 use crate::csv::without_guard;
-use crate::table::{RawRow, Table};
+use crate::table::{Merge, RawRow, Table};
 use crate::{Flaw, MAX_COLUMNS, MAX_FILE_BYTES, MAX_ROW_BYTES, Unreadable};
 
 /// How every ZIP archive, and so every workbook, begins.
@@ -40,8 +40,15 @@ impl<'a> Workbook<'a> {
 
     /// Reads at most `most` rows of a sheet. A formula gives the value that was saved with it.
     pub fn table(&mut self, name: &str, most: usize) -> Result<Table, Unreadable> {
+        let ranges = self.0.merge_cells_by_sheet_name(name).map_err(unreadable)?;
         let mut reader = self.0.worksheet_cells_reader(name).map_err(unreadable)?;
         let (mut table, mut cells, mut number, mut bytes) = (Table::default(), Vec::<String>::new(), 0, 0);
+        table.merges.extend(ranges.iter().map(|range| Merge {
+            first_line: u64::from(range.start.0) + 1,
+            last_line: u64::from(range.end.0) + 1,
+            first_column: range.start.1 as usize,
+            last_column: range.end.1 as usize,
+        }));
         loop {
             let cell = reader.next_cell().map_err(unreadable)?;
             if cell.as_ref().is_none_or(|cell| cell.get_position().0 != number) {

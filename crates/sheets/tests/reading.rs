@@ -8,6 +8,7 @@ const COLUMNS: &[Column] = &[
     Column {
         hashtags: &["#loc+name", "#loc"],
         synonyms: &["site", "location", "lieu"],
+        spans_rows: true,
         ..Column::new("place", Need::Required)
     },
     Column {
@@ -173,9 +174,14 @@ fn workbook(sheets: &[(&str, &[&str])]) -> Vec<u8> {
     };
     let (mut names, mut links) = (String::new(), String::new());
     for (name, rows) in sheets {
+        // A row such as `=A1:A2 B1:C1` lists the merged ranges.
+        let ranges = rows.iter().filter_map(|row| row.strip_prefix('=')).flat_map(str::split_whitespace);
+        let merges: String = ranges.map(|range| format!("<mergeCell ref=\"{range}\"/>")).collect();
+        let rows = rows.iter().filter(|row| !row.starts_with('='));
         let rows: String =
-            rows.iter().map(|row| format!("<row>{}</row>", row.split(',').map(cell).collect::<String>())).collect();
-        add(&format!("xl/{name}.xml"), format!("<worksheet><sheetData>{rows}</sheetData></worksheet>"));
+            rows.map(|row| format!("<row>{}</row>", row.split(',').map(cell).collect::<String>())).collect();
+        let xml = format!("<worksheet><sheetData>{rows}</sheetData><mergeCells>{merges}</mergeCells></worksheet>");
+        add(&format!("xl/{name}.xml"), xml);
         names += &format!("<sheet name=\"{name}\" r:id=\"{name}\"/>");
         links += &link(name, "worksheet", &format!("{name}.xml"));
     }
@@ -213,4 +219,60 @@ fn a_file_that_is_no_table_is_refused_with_the_cause() {
     assert_eq!(cause("a,b\n".repeat(floodline_sheets::MAX_ROWS + 9).as_bytes()), Unreadable::TooLarge);
     let whole = workbook(&[("List", &["place,name"])]);
     assert!(matches!(cause(&whole[..whole.len() / 2]), Unreadable::BadWorkbook(_)));
+}
+
+#[test]
+fn headings_of_several_rows_are_read_as_one() {
+    const SPLIT: &[Column] = &[
+        COLUMNS[0],
+        Column::new("name", Need::RequiredOr("first name")),
+        Column::new("first name", Need::Optional),
+        Column::new("last name", Need::Important),
+    ];
+    let workbooks: [&[&str]; 6] = [
+        &["Place,Name,", ",First,Last", "Mill,Ana,Ruiz", "=A1:A2 B1:C1"],
+        &["Place,Name,", ",First,Last", "Mill,Ana,Ruiz", "=B1:C1"],
+        &["Our list,,", "Place,Name,", ",First name,Last name", "Mill,Ana,Ruiz", "=A1:C1 A2:A3 B2:C2"],
+        &[",Name,", "Place,First,Last", "Mill,Ana,Ruiz", "=B1:C1"],
+        &["Place,Guest,", ",Name,", ",First name,Last name", "Mill,Ana,Ruiz", "=A1:A3 B1:C1 B2:C2"],
+        &["Name,,", "Place,First name,Last name", "Mill,Ana,Ruiz", "=A1:C1"],
+    ];
+    let saved_as_csv = b"Place,Name,\n,First,Last\nMill,Ana,Ruiz".to_vec();
+    let files = workbooks.map(|rows| workbook(&[("List", rows)])).into_iter().chain([saved_as_csv]);
+    for (nth, file) in files.enumerate() {
+        let now = "2027-01-08T12:00Z[UTC]".parse().unwrap();
+        let sheet = floodline_sheets::read(&file, SPLIT, &Answers::default(), &now).unwrap();
+        assert_eq!(sheet.questions(), [], "file {nth}");
+        let rows: Vec<_> =
+            sheet.rows().map(|row| ["place", "first name", "last name"].map(|it| row.text(it))).collect();
+        assert_eq!(rows, [["Mill", "Ana", "Ruiz"]], "file {nth}");
+    }
+}
+
+#[test]
+fn one_heading_over_two_columns_is_asked_about_if_both_have_data() {
+    let sheet = read(workbook(&[("List", &["place,name,", "Mill,Ana,Ruiz", "=B1:C1"])]));
+    assert_eq!(sheet.questions(), [column_question("name", &["name", "name"])]);
+    let sheet = read(workbook(&[("List", &["place,,name", "Mill,,Ana", "=A1:B1 A2:B2"])]));
+    assert_eq!(guests(&sheet), ["Mill/Ana"]);
+}
+
+#[test]
+fn a_cell_that_is_merged_down_is_in_each_of_its_rows_but_makes_no_second_guest() {
+    let rows =
+        ["place,name,date", "Mill,Ana,2027-01-05", ",Bo,", ",Li,", ",,2027-01-06", ",Tom,", "=A2:A5 B4:B5 C2:C3"];
+    let sheet = read(workbook(&[("List", &rows)]));
+    assert_eq!(guests(&sheet), ["Mill/Ana", "Mill/Bo", "Mill/Li", "Merged(\"name\")", "Lacks(\"place\")"]);
+    assert_eq!(sheet.rows().nth(1).unwrap().text("date"), "2027-01-05");
+}
+
+#[test]
+fn a_submission_that_its_reviewer_has_rejected_is_not_used() {
+    for file in [
+        "place,name,_id,_validation_status\nMill,Ana,1,Approved\nMill,Bo,2,Not Approved\nMill,Li,3,On Hold",
+        "place,name,_validation_status\nMill,Ana,\nMill,Bo,validation_status_not_approved\nMill,Li,",
+        "SubmissionDate,place,name,ReviewState\n1,Mill,Ana,approved\n2,Mill,Bo,rejected\n3,Mill,Li,hasIssues",
+    ] {
+        assert_eq!(guests(&read(file)), ["Mill/Ana", "Rejected", "Mill/Li"], "{file}");
+    }
 }

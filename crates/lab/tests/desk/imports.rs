@@ -183,8 +183,8 @@ fn another_fleet_keeps_camps_apart_and_the_other_account_of_a_dispute() {
 fn a_file_that_two_shelters_import_while_apart_is_listed_once() {
     let (north, mut south) = Laptop::two_camps();
     let files = [
-        ("rosters", "place,name,age\nSchool,Ana Ruiz,34\nSchool,Bo Chen,50\n"),
-        ("supplies", "place,item,quantity\nSchool,Water,500\nSchool,Rice,20\n"),
+        ("rosters", "camp,place,name,age\nHill,School,Ana Ruiz,34\nHill,School,Bo Chen,50\n"),
+        ("supplies", "camp,place,item,quantity\nHill,School,Water,500\nHill,School,Rice,20\n"),
     ];
     for (subject, file) in files {
         assert_eq!([&north, &south].map(|it| counts(it, subject, file)), [json!([2, 0, 0]), json!([2, 0, 0])]);
@@ -206,6 +206,28 @@ fn a_file_that_two_shelters_import_while_apart_is_listed_once() {
         );
         assert!(laptop.kiosk("Ana Ruiz").matches("School").count() == 1 && !laptop.kiosk("Bo Chen").contains("School"));
     }
+}
+
+#[test]
+fn two_camps_that_load_one_allocation_while_apart_each_have_their_stock() {
+    let (north, mut south) = Laptop::two_camps();
+    let file = "place,item,quantity\nSchool,Rice,20\n";
+    assert_eq!([&north, &south].map(|it| counts(it, "supplies", file)), [json!([1, 0, 0]), json!([1, 0, 0])]);
+    south.exchange_with(&north);
+    for laptop in [&north, &south] {
+        assert_eq!(counts(laptop, "supplies", file), json!([0, 0, 1]));
+        assert_eq!(rows(laptop, "supplies", &["quantity"]), ["20", "20"]);
+        assert_eq!(laptop.page("/supplies").text().matches("Rice").count(), 2);
+    }
+}
+
+#[test]
+fn the_kiosk_gives_the_check_in_date_of_an_imported_guest() {
+    let (laptop, _) = Laptop::two_camps();
+    let date = crate::sheets::ago(3 * 86_400 + 3600, "%Y-%m-%dT%H:%M:%SZ");
+    counts(&laptop, "rosters", &format!("place,name,age,Check-in date\nSchool,Ana Ruiz,34,{date}\n"));
+    let answer = laptop.kiosk("Ana Ruiz");
+    assert!(answer.contains("3 days ago"), "{answer}");
 }
 
 #[test]

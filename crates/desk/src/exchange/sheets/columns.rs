@@ -7,6 +7,7 @@ const PLACE: Column = Column {
     hashtags: &["#loc+name", "#loc+shelter", "#loc+site", "#loc"],
     synonyms: &["shelter", "site", "location", "warehouse", "lugar", "albergue", "refugio", "lieu", "abri"],
     qualifiers: &["name", "shelter", "site", "current"],
+    spans_rows: true,
     ..Column::new("place", RequiredOr("camp"))
 };
 const CAMP: Column = Column { hashtags: &["#loc+camp"], qualifiers: &["name"], ..Column::new("camp", Optional) };
@@ -101,6 +102,34 @@ const BED: Column = Column {
     qualifiers: &["no", "number"],
     ..Column::new("bed", Optional)
 };
+pub const ARRIVED: Column = Column {
+    holds: Holds::Date,
+    hashtags: &["#date+arrival", "#date+checkin", "#date+start", "#date+entry", "#date+registration", "#date"],
+    headings: &[
+        "arrival",
+        "checkin",
+        "check in",
+        "checked in",
+        "admitted",
+        "admission",
+        "llegada",
+        "ingreso",
+        "arrivee",
+    ],
+    synonyms: &[
+        "date",
+        "fecha",
+        "registered",
+        "registration date",
+        "entry date",
+        "intake date",
+        "since",
+        "arrival time",
+        "check in time",
+    ],
+    qualifiers: &["date", "on", "at", "fecha", "shelter", "d", "dd", "mm", "yy", "yyyy"],
+    ..Column::new("arrived", Optional)
+};
 const LEFT: Column = Column {
     holds: Holds::Date,
     hashtags: &["#date+departure", "#date+checkout", "#date+left", "#date+exit", "#date+end"],
@@ -150,6 +179,7 @@ pub const GUESTS: &[Column] = &[
     BORN,
     SEX,
     BED,
+    ARRIVED,
     LEFT,
     WITHHOLD,
     CONSENT,
@@ -168,6 +198,7 @@ pub const SUPPLIES: &[Column] = &[
         hashtags: &["#item+name", "#item"],
         synonyms: &["supply", "product", "commodity", "articulo", "article"],
         qualifiers: &["name", "description"],
+        spans_rows: true,
         ..Column::new("item", Required)
     },
     Column {

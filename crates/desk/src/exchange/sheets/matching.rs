@@ -163,8 +163,8 @@ impl Index {
         (digests[cell] != 0).then(|| format!("{}\t{}", digests[Place], digests[cell]))
     }
 
-    fn candidates(&self, row: &Row) -> BTreeSet<usize> {
-        if let Some(imported) = self.0.get(&row.key) {
+    fn candidates(&self, row: &Row, stored: &[Stored]) -> BTreeSet<usize> {
+        if let Some(imported) = self.0.get(&row.key).filter(|all| all.iter().any(|&at| is_in_reach(&stored[at], row))) {
             return imported.iter().copied().collect();
         }
         let keys = [Self::name_key(&row.texts[Place], &row.texts[Name]), row.texts[Id].clone()].into_iter();
@@ -176,8 +176,10 @@ impl Index {
 
 /// Two camps may each have a "School", so a row is about another camp's entry only if it names it, or made it.
 fn is_in_reach(stored: &Stored, row: &Row) -> bool {
+    // Several camps may have loaded a file that names none, and each then has entries of its own.
+    let is_this_camps = row.names_its_camp || stored.view.camp.as_ref() == Some(&row.camp);
     let is_this_row = |mark: &super::stored::Mark| match mark.key {
-        Some(key) => key == row.key,
+        Some(key) => key == row.key && is_this_camps,
         None => [Id, Place, Name, Age, Bed, Quantity].iter().all(|&cell| mark.digests[cell] == row.digests[cell]),
     };
     comparable(&stored.place.camp) == comparable(&row.camp)
@@ -189,7 +191,7 @@ fn is_in_reach(stored: &Stored, row: &Row) -> bool {
 pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Match> {
     let index = Index::new(stored);
     let related = |row: &Row| -> Vec<(Relation, usize)> {
-        let candidates = index.candidates(row).into_iter().filter(|&at| is_in_reach(&stored[at], row));
+        let candidates = index.candidates(row, stored).into_iter().filter(|&at| is_in_reach(&stored[at], row));
         candidates.filter_map(|at| Some((relation(&stored[at], row, context)?, at))).collect()
     };
     let (mut matches, mut taken) = (vec![None; rows.len()], BTreeMap::<usize, u64>::new());

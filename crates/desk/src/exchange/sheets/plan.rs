@@ -13,7 +13,7 @@ use super::merge::{Merged, merge, value_of, withholding};
 use super::rows::{Row, Rows};
 use super::stored::{Mark, Stored};
 use super::{Context, Namesakes, wording};
-use crate::entry::has_expired;
+use crate::entry::{SINCE, has_expired};
 use crate::exchange::Fate;
 
 pub type Fields = BTreeMap<String, Value>;
@@ -139,6 +139,7 @@ impl Planner<'_> {
             let new = || Roster::New { place: place.clone(), camp: row.camp.clone() };
             let roster = self.rosters.entry((comparable(&row.camp), comparable(place))).or_insert_with(new).clone();
             let marks = marks.chain(withholding(row).into_iter().filter(|_| row.is_withheld));
+            let marks = marks.chain(row.arrived.iter().flatten().map(|&at| (SINCE.into(), at.into())));
             let field = self.free_field(&roster, row);
             let id = EntryId::of_field(RecordId::default(), &field);
             let guest: Map<_, _> = GUEST_PARTS.into_iter().filter_map(filled).collect();
@@ -150,6 +151,9 @@ impl Planner<'_> {
         let mut remark = say!("exchange.adds", what = wording::summary(&row.texts), place = place);
         remark.extend(row.left_by.map(|_| format!(" ({})", say!("exchange.checks_out"))));
         remark.extend(row.is_withheld.then(|| format!(" ({})", say!("record.withheld"))));
+        if let Some(Err(cell)) = &row.arrived {
+            remark += &format!(" ({})", say!("exchange.check_in_is_unused", date = cell));
+        }
         Decision { line: row.line, fate: Ok(Fate::Added), remark: Some(remark), write: Some(write) }
     }
 
@@ -166,7 +170,12 @@ impl Planner<'_> {
         let Merged { mut edit, replaced, disputed, passed_over } = merge(stored, row, &self.note_fields, self.context);
         let (name, has_news) = (&stored.texts[Cell::Name], !replaced.is_empty() || !disputed.is_empty());
         let is_absent = stored.id.guest.is_some() && stored.guest().is_none();
-        if has_news && !is_sure {
+        let elsewhere = (stored.place.camp != self.context.camp && !row.names_its_camp)
+            .then(|| say!("exchange.imported_elsewhere", camp = stored.place.camp));
+        // Only the row's id, or its camp, can show that it is meant to change what another camp has.
+        if let Some(reason) = elsewhere.clone().filter(|_| has_news && row.texts[Cell::Id] != stored.texts[Cell::Id]) {
+            return Decision::left_out(row.line, reason);
+        } else if has_news && !is_sure {
             return Decision::left_out(row.line, say!("exchange.fits_several", name = name));
         } else if has_news && is_absent && stored.id.guest_field().is_some_and(|field| edit.set.contains_key(&field)) {
             return Decision::left_out(row.line, say!("exchange.not_on_the_roster"));
@@ -177,8 +186,7 @@ impl Planner<'_> {
             (!replaced.is_empty()).then(|| say!("exchange.changes", name = name, changes = replaced.join(", "))),
             (!disputed.is_empty()).then(|| say!("exchange.disputes", name = name, changes = disputed.join(", "))),
             (!passed_over.is_empty()).then(|| say!("exchange.old_news", name = name, changes = passed_over.join(", "))),
-            (stored.place.camp != self.context.camp && !row.names_its_camp)
-                .then(|| say!("exchange.imported_elsewhere", camp = stored.place.camp)),
+            elsewhere,
             (stored.left_at().is_some() && row.left_by.is_none()).then(|| say!("exchange.stays_checked_out")),
         ];
         let remark = remarks.into_iter().flatten().reduce(|all, one| all + " " + &one);

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{EntryId, Kind};
-use floodline_sheets::{Flaw, Sex, Sheet, Usage, ascii_digits, comparable, one_line};
+use floodline_sheets::{Flaw, Heading, Sex, Sheet, Usage, ascii_digits, comparable, one_line};
 use serde_json::Value;
 
 use super::cells::Cell::*;
 use super::cells::{Cells, Digests, Version, digest};
+use super::columns::ARRIVED;
 use super::wording;
 use crate::entry::NOTES;
 use crate::{age, fingerprint};
@@ -50,6 +51,8 @@ pub struct Row {
     /// For a row of some fleet's export: its `version`, and its cell under `disputed`.
     pub version: Option<Version>,
     pub disputed: String,
+    /// When the guest was checked in, if the row says. The error is a cell that is no date in the past.
+    pub arrived: Option<Result<i64, String>>,
     /// The latest time at which the guest can have left, if the row says that they have.
     pub left_by: Option<i64>,
     /// The row asks for the mark "do not disclose".
@@ -107,10 +110,15 @@ fn note_field(heading: &str) -> String {
     }
 }
 
+/// The date of arrival is a note as well, since exports have no column for it.
+fn is_a_note(heading: &Heading) -> bool {
+    heading.usage == Usage::Other || matches!(&heading.usage, Usage::As(column) if column == ARRIVED.name)
+}
+
 /// `fleet` is this fleet's mark.
 pub fn read(sheet: &Sheet, kind: Kind, fleet: &str, now: i64) -> Rows {
     let (mut rows, mut hasher) = (Rows::default(), blake3::Hasher::new());
-    let others = sheet.headings().iter().filter(|heading| heading.usage == Usage::Other);
+    let others = sheet.headings().iter().filter(|heading| is_a_note(heading));
     rows.note_fields = others.map(|heading| note_field(&heading.text)).collect();
     rows.note_fields.sort();
     let no_notes = digest(&rows.note_fields.concat());
@@ -145,7 +153,8 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
     row.names_its_camp = !row.camp.is_empty() || row.version.is_some();
     let date = from.date("updated").filter(|date| date.first <= now);
     row.as_of = date.map(|date| AsOf { first: date.first, last: date.last.min(now) });
-    let mut noted: Vec<_> = from.others().map(|(heading, cell)| (heading, one_line(cell))).collect();
+    let noted = from.cells().filter(|(heading, _)| is_a_note(heading));
+    let mut noted: Vec<_> = noted.map(|(heading, cell)| (&*heading.text, one_line(cell))).collect();
     let mut keep_as_note = |column| noted.push((column, text(column)));
 
     if kind == Kind::Supply {
@@ -154,6 +163,8 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
     } else {
         (row.texts[Name], row.texts[Age], row.texts[Bed]) = (name(from)?, age(from, now), plain(from, "bed"));
         row.texts[Sex] = sex(from).into();
+        let arrived = from.date(ARRIVED.name).map(|date| date.first).filter(|&first| first <= now);
+        row.arrived = Some(text(ARRIVED.name)).filter(|cell| !cell.is_empty()).map(|cell| arrived.ok_or(cell));
         row.left_by = left_by(from, now)?;
         row.is_withheld = is_withheld(from);
         let unread_sex = sex(from).is_empty().then_some("sex");

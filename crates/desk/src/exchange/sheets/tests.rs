@@ -12,6 +12,7 @@ use crate::exchange::Fate;
 /// One device's records. An edit replaces the values that it has `seen`, and stands beside any others.
 struct Desk {
     kind: Kind,
+    camp: &'static str,
     records: Vec<RecordView>,
     writes: u32,
     now: i64,
@@ -23,6 +24,7 @@ impl Desk {
     fn new(kind: Kind) -> Self {
         Self {
             kind,
+            camp: "North",
             records: Vec::new(),
             writes: 0,
             now: instant("2027-01-08T12:00:00Z").unwrap(),
@@ -46,7 +48,7 @@ impl Desk {
     fn create(&mut self, set: Fields) -> RecordId {
         let id = UpdateId { seq: self.writes + 1, ..UpdateId::default() };
         let view = json!({
-            "id": id, "kind": self.kind, "camp": "North", "fields": {}, "pending": [],
+            "id": id, "kind": self.kind, "camp": self.camp, "fields": {}, "pending": [],
             "version": { "updates": 0, "digest": 0 }, "age": { "seconds": 0, "clock_suspect": false },
         });
         self.records.push(serde_json::from_value(view).unwrap());
@@ -86,7 +88,7 @@ impl Desk {
     fn import_with(&mut self, file: &str, options: Options) -> String {
         let subject = if self.kind == Kind::Supply { Subject::Supplies } else { Subject::Rosters };
         let (sheet, _) = read(file.as_bytes(), subject, &options.answers, self.now).unwrap();
-        let context = Context { kind: self.kind, options, camp: "North".into(), fleet: "ours".into(), now: self.now };
+        let context = Context { kind: self.kind, options, camp: self.camp.into(), fleet: "ours".into(), now: self.now };
         let rows = rows::read(&sheet, self.kind, &context.fleet, self.now);
         let mut decisions: Vec<_> = plan::plan(rows, &self.records, &context).collect();
         decisions.sort_by_key(|decision| decision.line);
@@ -101,7 +103,7 @@ impl Desk {
                         Roster::Existing(record) => *record,
                         Roster::New { place, camp } => *made
                             .entry(roster.clone())
-                            .or_insert_with(|| self.create(plan::place_fields(place, camp, "North"))),
+                            .or_insert_with(|| self.create(plan::place_fields(place, camp, self.camp))),
                     };
                     self.edit(record, Edit { set, seen: Some(Vec::new()), ..Edit::default() });
                 }
@@ -623,4 +625,51 @@ fn a_large_file_is_split_between_places_and_never_within_one() {
     let lines =
         |part: &Rows| part.good.iter().map(|row| row.line).chain(part.bad.iter().map(|bad| bad.0)).collect::<Vec<_>>();
     assert_eq!(parts.iter().map(lines).collect::<Vec<_>>(), [vec![2, 5, 7, 8], vec![3, 4], vec![6]]);
+}
+
+#[test]
+fn two_camps_that_load_one_file_while_apart_each_keep_their_own() {
+    for (kind, file) in [
+        (Kind::Supply, "place,item,quantity\nGym,Water,500\nGym,Rice,20\n"),
+        (Kind::Roster, "place,name,age\nGym,Ana Ruiz,34\nGym,Bo Chen,50\n"),
+    ] {
+        let (mut north, mut south) = (Desk::new(kind), Desk { camp: "South", writes: 50, ..Desk::new(kind) });
+        assert_eq!([&mut north, &mut south].map(|it| it.import(file)), ["aa", "aa"]);
+        south.records.splice(0..0, north.records);
+        assert_eq!(redundant_entries(south.records.iter(), south.now), [].into());
+        assert_eq!((south.import(file), &*south.said), ("hh".into(), ""));
+        if kind == Kind::Supply {
+            // South's import was cut short, and North's rice does not stand in for South's.
+            south.records.pop();
+            assert_eq!(south.import(file), "ha");
+        }
+    }
+}
+
+#[test]
+fn a_guest_is_checked_in_as_of_the_rows_date() {
+    for heading in ["Check-in date", "Checked in", "Date of arrival", "Registered on", "Date"] {
+        let mut desk = Desk::new(Kind::Roster);
+        let file =
+            format!("place,name,{heading}\nGym,Ana Ruiz,2027-01-05T09:30:00Z\nGym,Bo Chen,last week\nGym,Li Na,\n");
+        assert_eq!(desk.import(&file), "aaa");
+        let check_in = |name| {
+            let guest = desk.stored().into_iter().find(|it| it.texts[Cell::Name] == name).unwrap();
+            crate::entry::check_in(guest.view, &guest.id).unwrap().at
+        };
+        let dated = instant("2027-01-05T09:30:00Z").unwrap();
+        assert_eq!(["Ana Ruiz", "Bo Chen", "Li Na"].map(check_in), [dated, desk.now, desk.now], "{heading}");
+        assert_eq!(desk.said.matches("time of the import").count(), 1, "{}", desk.said);
+        assert!(desk.export().contains(&format!("{heading}: last week")));
+    }
+}
+
+#[test]
+fn a_file_that_names_no_camp_does_not_change_the_stock_of_another_camp_that_has_loaded_it() {
+    let mut desk = Desk::new(Kind::Supply);
+    desk.import(&stocktake(500, ""));
+    desk.hand_out(30);
+    desk.camp = "South";
+    assert_eq!((desk.replace(&stocktake(500, "")), desk.counts()), ("x".into(), "470".into()));
+    assert!(desk.said.contains("imported in camp North"), "{}", desk.said);
 }

@@ -16,10 +16,15 @@ use crate::fields::field;
 #[derive(Default)]
 pub struct Twins(BTreeMap<String, (bool, EntryId)>);
 
-/// What twins have in common: a row of one file, or in one camp, equal rows of two versions of a file.
+/// What twins have in common: a row of one file, or equal rows of two versions of a file. They are always in one camp,
+/// since two camps may each load the same allocation for a "Gym" of their own.
 fn keys<'a>(stored: &'a Stored) -> impl Iterator<Item = String> + 'a {
-    let in_camp = |digests| format!("{digests} {:?} {}", stored.id.guest, comparable(&stored.place.camp));
-    stored.marks.iter().flat_map(move |mark| mark.key.map(String::from).into_iter().chain([in_camp(&mark.digests)]))
+    let equal_row = |digests| format!("{digests} {:?}", stored.id.guest);
+    let rows = stored
+        .marks
+        .iter()
+        .flat_map(move |mark| mark.key.map(String::from).into_iter().chain([equal_row(&mark.digests)]));
+    rows.map(|row| format!("{row} {}", comparable(&stored.place.camp)))
 }
 
 impl Twins {

@@ -14,6 +14,8 @@ pub fn flaw(flaw: Flaw) -> String {
         Flaw::OtherTable { line } => say!("exchange.other_table", line = line),
         Flaw::Lacks(column) => say!("exchange.lacks", field = column),
         Flaw::ErrorValue(column) => say!("exchange.error_value", field = column),
+        Flaw::Merged(column) => say!("exchange.merged_cell", field = column),
+        Flaw::Rejected => say!("exchange.rejected"),
     }
 }
 
