@@ -362,3 +362,32 @@ fn person_finders_csv_is_read_as_pfif_whether_its_notes_are_in_the_same_file_or_
         assert!(laptop.kiosk("Ana Ruiz").contains("Stadium") && laptop.hits("Posy Okafor") == 1);
     }
 }
+
+#[test]
+fn a_guest_from_an_old_dated_list_is_not_shown_as_seen_just_now() {
+    let laptop = Laptop::start();
+    import(&laptop, "rosters", "place,name,age,updated\nGym,Ana Ruiz,38,2024-03-01\n");
+    let kiosk = laptop.kiosk("Ana Ruiz");
+    assert!(kiosk.contains("Gym (North)"), "{kiosk}");
+    assert!(kiosk.contains("2024-03-01") || kiosk.contains("days ago"), "an old row is shown as today's news");
+}
+
+#[test]
+fn two_camps_that_import_one_allocation_each_keep_their_stock() {
+    let (mut north, south) = Laptop::two_camps();
+    for laptop in [&north, &south] {
+        import(laptop, "supplies", "place,item,quantity\nGym,Rice,100\n");
+    }
+    north.exchange_with(&south);
+    let page = north.page("/supplies").text();
+    assert!(page.contains("Rice 100"), "{page}");
+    assert!(page.contains("Gym (North)") && page.contains("Gym (South)"), "one camp's stock is hidden");
+}
+
+#[test]
+fn a_heading_over_two_columns_loses_no_part_of_a_name() {
+    let laptop = Laptop::start();
+    import(&laptop, "rosters", "Shelter,Name,,Age\n,First,Last,\nGym,Per,Dahl,30\n");
+    let export = laptop.says(&["export", "rosters"]);
+    assert!(!export.contains("Per") || export.contains("Per Dahl"), "a guest is checked in without their surname");
+}

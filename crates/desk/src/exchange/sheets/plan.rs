@@ -139,7 +139,9 @@ impl Planner<'_> {
             let new = || Roster::New { place: place.clone(), camp: row.camp.clone() };
             let roster = self.rosters.entry((comparable(&row.camp), comparable(place))).or_insert_with(new).clone();
             let marks = marks.chain(withholding(row).into_iter().filter(|_| row.is_withheld));
-            let marks = marks.chain(row.arrived.iter().flatten().map(|&at| (SINCE.into(), at.into())));
+            // A guest who is on an old list had arrived by its date, and is not today's news.
+            let arrived = row.arrived.clone().and_then(Result::ok).or(row.as_of.map(|as_of| as_of.last));
+            let marks = marks.chain(arrived.map(|at| (SINCE.into(), at.into())));
             let field = self.free_field(&roster, row);
             let id = EntryId::of_field(RecordId::default(), &field);
             let guest: Map<_, _> = GUEST_PARTS.into_iter().filter_map(filled).collect();
@@ -151,7 +153,7 @@ impl Planner<'_> {
         let mut remark = say!("exchange.adds", what = wording::summary(&row.texts), place = place);
         remark.extend(row.left_by.map(|_| format!(" ({})", say!("exchange.checks_out"))));
         remark.extend(row.is_withheld.then(|| format!(" ({})", say!("record.withheld"))));
-        if let Some(Err(cell)) = &row.arrived {
+        if let (Some(Err(cell)), None) = (&row.arrived, row.as_of) {
             remark += &format!(" ({})", say!("exchange.check_in_is_unused", date = cell));
         }
         Decision { line: row.line, fate: Ok(Fate::Added), remark: Some(remark), write: Some(write) }

@@ -662,6 +662,10 @@ fn a_guest_is_checked_in_as_of_the_rows_date() {
         assert_eq!(desk.said.matches("time of the import").count(), 1, "{}", desk.said);
         assert!(desk.export().contains(&format!("{heading}: last week")));
     }
+    let mut desk = Desk::new(Kind::Roster);
+    desk.import("place,name,updated\nGym,Ana Ruiz,2027-01-05T09:30:00Z\n");
+    let check_in = crate::entry::check_in(&desk.records[0], &desk.stored()[0].id).unwrap();
+    assert_eq!(check_in.at / 60, instant("2027-01-05T09:30:00Z").unwrap() / 60);
 }
 
 #[test]
