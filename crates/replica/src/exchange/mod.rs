@@ -333,6 +333,7 @@ impl Replica {
         if matches!(message, Trade::Join { .. }) && self.upstream == Some(id) {
             self.start_exchange(id, Shared::default());
         }
+        let shows_progress = matches!(message, Trade::Have(_) | Trade::Drained);
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         match message {
             Trade::Join { mut follow, omitted, versions, answers } => {
@@ -448,6 +449,13 @@ impl Replica {
             Trade::WantReceipts(streams) => self.share_receipts(id, streams)?,
             Trade::Receipt(receipt) => self.take_far_receipt(id, receipt)?,
             Trade::Withdrawn(load) => exchange.loading.stop_expecting(load),
+        }
+        if let Some(exchange) = self.exchanges.get(&id).filter(|it| shows_progress && it.is_on_route && it.peer_drained)
+            && let Some(peer) = self.peer(id).map(|peer| (peer.device, peer.role))
+            && self.me.role != Role::Shelter
+            && exchange.feeding.is_some()
+        {
+            self.transit.save_need(&mut self.cx, peer, &exchange.confirmed, &self.log);
         }
         Ok(())
     }

@@ -16,11 +16,13 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
 use floodline_record::{DeviceId, MAX_WRITE_BYTES, UpdateId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::needs::{Needs, Relaying, Request};
 use crate::Millis;
+use crate::context::Context;
 use crate::holdings::Lot;
 use crate::log::{Handed, Log, Sealed};
 use crate::rows::{Rows, decode, encode};
@@ -276,6 +278,13 @@ impl Transit {
             Some((id, place?))
         };
         ids.into_iter().filter_map(take).collect()
+    }
+
+    /// Saves what a peer needs during a contact, since a vehicle may be switched off before the link closes.
+    pub fn save_need(&mut self, cx: &mut Context, peer: (DeviceId, Role), has: &Vector, log: &Log) {
+        if let Some(needs) = self.needs.if_cut_off(peer, has.clone(), log, cx.now) {
+            cx.disk.save(Table::Answers, &Key::Needs.bytes(), &needs);
+        }
     }
 
     /// After a contact: saves the needs, and drops whatever nobody is waiting for. `has_arrived` says that of a parcel.

@@ -108,7 +108,7 @@ impl Relaying {
     }
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Peer {
     met: Millis,
     /// Its own need, and those that it has passed on.
@@ -119,7 +119,7 @@ struct Peer {
 }
 
 /// The peers that this device's log cannot bring up to date. It is empty on nearly every device.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Needs {
     peers: BTreeMap<DeviceId, Peer>,
     /// When this device, a vehicle, last had no room in its log for a peer's news.
@@ -170,6 +170,17 @@ impl Needs {
             let is_active = is_stalled || is_helped || role == Role::Shelter || before.is_some_and(is_stuck);
             self.peers.insert(device, Peer { met: now, needs, is_active });
         }
+    }
+
+    /// The needs as they would be if the contact ended now, if that would change them.
+    pub(super) fn if_cut_off(&mut self, peer: (DeviceId, Role), has: Vector, log: &Log, now: Millis) -> Option<Self> {
+        let before = self.peers.get(&peer.0).into_iter().flat_map(|before| &before.needs);
+        let others = before.filter(|need| need.hops > 0).cloned().collect();
+        let mut needs = self.clone();
+        needs.note_contact(peer, has, others, log, now);
+        // The end of the contact must then save the needs again, whatever it finds.
+        self.has_changed = needs.has_changed;
+        needs.has_changed.then_some(needs)
     }
 
     pub(super) fn forget_before(&mut self, then: Millis) {
