@@ -30,6 +30,7 @@ fn its_sighting_outlives_the_writers_phone_and_a_persons_own_crosses_too() {
     let writer = demo.scene().followed.unwrap().sighting.writer;
     demo.control(Control::Destroy { device: writer.clone() });
     until("the writer's process is gone", || client(&writer).ask(&Request::Status).is_err());
+    until("the scene has caught up", || device(&writer).destroyed);
     until("every shelter finds it", || demo.scene().followed.is_some_and(|it| it.found_at.len() == 4 && it.opened));
     assert_eq!(device(&writer).holds, Hold::Nothing);
 
