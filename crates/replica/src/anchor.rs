@@ -67,12 +67,16 @@ impl Replica {
             // Its receipts say the rest.
             return Anchor { marked, ..Anchor::default() };
         }
-        let further = self.log.items_from(0).map(|(_, item)| item.span).filter(|&span| !self.sound_vector().has(span));
+        let further = self
+            .log
+            .items_from(0)
+            .map(|(_, item)| item.span)
+            .filter(|&span| !self.hollow.sound_vector(&self.log).has(span));
         let aside = self.waiting.placed().map(|(_, lot)| lot).chain(self.strays.whole());
         Anchor {
             further: further.chain(self.strays.spans()).flat_map(Lot::both).collect(),
-            vector: self.sound_vector().clone(),
-            heads: self.sound_heads().clone(),
+            vector: self.hollow.sound_vector(&self.log).clone(),
+            heads: self.hollow.sound_heads(&self.log).clone(),
             marked,
             held: hollow::whole(&self.log, self.hold.held()).lots().chain(aside).collect(),
         }
@@ -81,7 +85,7 @@ impl Replica {
     pub(crate) fn publish_anchor(&mut self) {
         let is_needed = match self.me.role {
             Role::Shelter => self.board.on(Topic::Anchor).next().is_some(),
-            _ => self.room != Room::Ample || self.hollow.is_some(),
+            _ => self.room != Room::Ample || self.hollow.has_any(),
         };
         if is_needed && self.roll.has_few_shelters() {
             self.publish(Topic::Anchor, &self.anchor());

@@ -10,7 +10,7 @@ use floodline_fleet::{Claims, Role, SecretKey, Signature};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::Replica;
+use crate::board::Board;
 use crate::fault::Fault;
 use crate::holdings::{Holdings, Lot};
 use crate::roll::{Roll, Site};
@@ -139,9 +139,9 @@ impl<'a> Holders<'a> {
     }
 }
 
-impl Replica {
+impl Board {
     /// Those whose notices pledge the whole of a lot.
-    pub(crate) fn holders_of(&self, lot: Lot) -> Holders<'_> {
-        Holders::new(&self.roll, self.board.holders(lot))
+    pub(crate) fn holders_of<'a>(&self, roll: &'a Roll, lot: Lot) -> Holders<'a> {
+        Holders::new(roll, self.holders(lot))
     }
 }

@@ -12,6 +12,7 @@ use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
 use crate::beacon::Beacon;
+use crate::context::Context;
 use crate::fault::Fault;
 use crate::hearing::{Hearing, Neighbour, SECOND_DIALLER_WAITS};
 use crate::join_queue::{LISTEN_FOR, time_to_clear};
@@ -69,32 +70,32 @@ impl Duty {
     pub(crate) fn has_unfit_hub(&self, hearing: &Hearing) -> bool {
         self.hub_beacon(hearing).is_some_and(|hub| !hub.fit)
     }
+
+    /// Whether this device gives writes their places.
+    pub(crate) fn is_sequencing(&self) -> bool {
+        matches!(self, Duty::Hub | Duty::Carrier)
+    }
+
+    pub(crate) fn welcomes(&self, is_read_only: bool, bond: Bond, role: Role) -> bool {
+        match bond {
+            _ if is_read_only => false,
+            Bond::Camp => *self == Duty::Hub && !role.is_vehicle(),
+            Bond::Far | Bond::Handover => self.is_sequencing(),
+            // Any of a hub's members may have told the dialler that its own hub is revoked.
+            Bond::Aside => self.is_sequencing(),
+        }
+    }
 }
 
 fn preference(me: &Claims, hub: &Neighbour) -> impl Ord + use<> {
     (!hub.is_doubted(), hub.beacon.suitability(me.camp))
 }
 
+pub(crate) fn reconsider(cx: &mut Context) {
+    cx.timers.set(Timer::Duty, cx.now);
+}
+
 impl Replica {
-    pub(crate) fn reconsider(&mut self) {
-        self.cx.timers.set(Timer::Duty, self.cx.now);
-    }
-
-    /// Whether this device gives writes their places.
-    pub(crate) fn is_sequencing(&self) -> bool {
-        matches!(self.duty, Duty::Hub | Duty::Carrier)
-    }
-
-    pub(crate) fn welcomes(&self, bond: Bond, role: Role) -> bool {
-        match bond {
-            _ if self.is_read_only => false,
-            Bond::Camp => self.duty == Duty::Hub && !role.is_vehicle(),
-            Bond::Far | Bond::Handover => self.is_sequencing(),
-            // Any of a hub's members may have told the dialler that its own hub is revoked.
-            Bond::Aside => self.is_sequencing(),
-        }
-    }
-
     fn beacon(&self) -> Beacon {
         let (device, role, camp) = (self.me.device, self.me.role, self.me.camp);
         let fit = role.is_vehicle() || !(self.is_full() || self.is_lagging());
@@ -130,7 +131,7 @@ impl Replica {
         let wait = Millis(unfit + least + self.cx.rng.next_u64() % spread);
         self.duty = Duty::Searching { until: self.cx.now + wait };
         self.attach(Some(LOCAL));
-        self.reconsider();
+        reconsider(&mut self.cx);
     }
 
     pub(crate) fn choose_duty(&mut self) {
@@ -185,7 +186,7 @@ impl Replica {
 
     fn watch_hub(&mut self, link: LinkId) {
         let is_its =
-            |hub: &&Beacon| self.peer(link).is_none_or(|peer| (peer.device, peer.role) == (hub.device, hub.role));
+            |hub: &&Beacon| self.links.peer(link).is_none_or(|peer| (peer.device, peer.role) == (hub.device, hub.role));
         let Some(hub) = self.duty.hub_beacon(&self.hearing).filter(is_its) else { return self.hang_up(link) };
         let (device, merit) = (hub.device, hub.merit());
         if let Some(dialled) = self.links.get(&link).filter(|link| link.received == 0).map(|link| link.opened) {
@@ -195,7 +196,7 @@ impl Replica {
             // The dial goes on, and the device still joins that hub if it answers after all.
             self.hearing.doubt(device);
             self.search_for_hub();
-        } else if self.keeper && self.beacon().merit() > merit && self.has_caught_up_with(link) {
+        } else if self.keeper && self.beacon().merit() > merit && self.exchanges.has_caught_up_with(&self.log, link) {
             self.hang_up_all();
             self.claim();
         }
@@ -265,7 +266,7 @@ impl Replica {
             Some((address, at)) if at <= self.cx.now => {
                 self.open_link(Some((address, Bond::Camp)));
                 self.join_queue.note_dial(self.cx.now, &mut self.cx.rng);
-                self.reconsider();
+                reconsider(&mut self.cx);
             }
             Some((_, at)) => self.cx.timers.set(Timer::Duty, at),
             None => {}
@@ -283,7 +284,7 @@ impl Replica {
         }
         self.attach(None);
         self.duty = Duty::Member { link: id, address };
-        self.reconsider();
+        reconsider(&mut self.cx);
         Ok(())
     }
 
@@ -299,7 +300,7 @@ impl Replica {
     /// The hubs and vehicles that a hub or a vehicle should link to, each by the best way that is left.
     fn far_dials(&self) -> Vec<Dial> {
         let is_queued = self.join_queue.queued_until(self.cx.now).is_some() && !self.better_hubs().is_empty();
-        if !self.is_sequencing() || is_queued {
+        if !self.duty.is_sequencing() || is_queued {
             return Vec::new();
         }
         // A hub that is going to step down links only to its successor, so that n hubs make n links and not n².
@@ -364,7 +365,7 @@ impl Replica {
         };
         let aside = hears_a_vehicle && has_business();
         // The beacon proves nothing, but the greeting brings the signed ruling.
-        let hub = self.upstream.and_then(|hub| self.peer(hub)).map(|hub| hub.device);
+        let hub = self.upstream.and_then(|hub| self.links.peer(hub)).map(|hub| hub.device);
         let wanted = self.hearing.audible(&self.roll).filter(|&(address, Neighbour { beacon, .. })| {
             let has_word = || beacon.shuns == Some(self.me.device) && refusal::turned_away_by(&*self.cx.disk).is_none();
             ((beacon.role.is_vehicle() && aside) || (hub.is_some() && beacon.shuns == hub) || has_word())
@@ -390,6 +391,6 @@ impl Replica {
             self.stop_repeating();
             self.search_for_hub();
         }
-        self.reconsider();
+        reconsider(&mut self.cx);
     }
 }

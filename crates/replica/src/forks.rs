@@ -10,6 +10,7 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId, Update};
 
+use crate::Millis;
 use crate::context::Context;
 use crate::fault::Fault;
 use crate::indexed_log::IndexedLog;
@@ -18,7 +19,6 @@ use crate::roll::Roll;
 use crate::rows::{Rows, decode, encode};
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
-use crate::{Millis, Replica};
 
 /// Begins the key of each such device's row, which lists the records that are known to be affected.
 const FORKED: &[u8] = b"forked ";
@@ -77,24 +77,22 @@ pub(crate) fn known(disk: &dyn Disk, roll: &Roll) -> Vec<Fork> {
     forks
 }
 
-impl Replica {
-    /// Checks that a verified slice goes on from the entry that the log has at the place before it.
-    pub(crate) fn check_continuity(&mut self, slice: &[u8]) {
-        if self.me.role != Role::Shelter {
-            return;
-        }
-        let Some(Sealed { span, proof, .. }) = decode(slice) else { return };
-        if proof.before == Chain::default() {
-            // It claims to follow nothing. Each slice of a starting state that the lab makes is like that.
-            return;
-        }
-        let previous = Place { stream: span.stream, n: span.first - 1 };
-        // The hub's signature on that entry is over the hash that this slice must start from.
-        if let Some(earlier) = self.log.proof_at(&*self.cx.disk, previous)
-            && earlier.verify_places(&self.roll, previous, proof.before) == Err(Fault::Forged)
-        {
-            note_fork(&mut *self.cx.disk, span.stream.0.device, &[]);
-        }
+/// Checks that a verified slice goes on from the entry that the log has at the place before it.
+pub(crate) fn check_continuity(disk: &mut dyn Disk, role: Role, log: &IndexedLog, roll: &Roll, slice: &[u8]) {
+    if role != Role::Shelter {
+        return;
+    }
+    let Some(Sealed { span, proof, .. }) = decode(slice) else { return };
+    if proof.before == Chain::default() {
+        // It claims to follow nothing. Each slice of a starting state that the lab makes is like that.
+        return;
+    }
+    let previous = Place { stream: span.stream, n: span.first - 1 };
+    // The hub's signature on that entry is over the hash that this slice must start from.
+    if let Some(earlier) = log.proof_at(disk, previous)
+        && earlier.verify_places(roll, previous, proof.before) == Err(Fault::Forged)
+    {
+        note_fork(disk, span.stream.0.device, &[]);
     }
 }
 
@@ -133,7 +131,7 @@ mod tests {
             ids.push(fleet.create(PHONE, last));
         }
         for &id in &ids {
-            let handed = |phone: &Replica| phone.outbox.handed(&*phone.cx.disk, id).unwrap();
+            let handed = |phone: &crate::Replica| phone.outbox.handed(&*phone.cx.disk, id).unwrap();
             let (mut first, mut second) = (handed(&bed.devices[PHONE]), handed(&copy.devices[PHONE]));
             (first.needs, second.needs) = Default::default();
             bed.devices[NORTH].take_waiting(LOCAL, first).unwrap();

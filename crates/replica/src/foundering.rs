@@ -9,9 +9,12 @@ use floodline_fleet::Role;
 use floodline_record::Writer;
 use rand_chacha::rand_core::RngCore;
 
+use crate::board::Board;
 use crate::cargo::Hold;
+use crate::hollow::Holes;
 use crate::indexed_log::IndexedLog;
 use crate::link::LOCAL;
+use crate::roll::Roll;
 use crate::rows::Rows;
 use crate::salvage::Strays;
 use crate::vector::{Span, Stream, Vector};
@@ -56,6 +59,16 @@ impl Foundering {
     pub fn has_happened(&self) -> bool {
         self.has_foundered
     }
+
+    /// Whether some of its slices come after a place that no shelter or truck seems to have.
+    pub(crate) fn is_blocked(&self, now: Millis) -> bool {
+        self.blockage.is_settled(now)
+    }
+
+    /// Whether any other device that has those slices' writes whole has had time to hand them over.
+    pub(crate) fn is_long_blocked(&self, now: Millis) -> bool {
+        self.blockage.is_settled(now - PATIENCE)
+    }
 }
 
 /// Those of `places` that a peer with `theirs` lacks, and cannot get from this log.
@@ -65,28 +78,32 @@ fn out_of_reach(log: &IndexedLog, places: &Vector, theirs: &Vector) -> Vector {
     lacked
 }
 
-impl Replica {
-    /// The ends of `floor` that no shelter is known to have.
-    pub(crate) fn unsupported(&self, floor: &Vector) -> Vector {
-        let is_shelter = |device| self.roll.get(device).is_some_and(|it| it.role == Role::Shelter);
-        let mut pledged = Vector::default();
-        for (_, holdings) in self.board.holdings().iter().filter(|&(&it, _)| is_shelter(it) && !self.roll.is_lost(it)) {
-            pledged.merge(&holdings.ends());
-        }
-        floor.beyond(&pledged)
+/// The ends of `floor` that no shelter is known to have.
+pub(crate) fn unsupported(roll: &Roll, board: &Board, floor: &Vector) -> Vector {
+    let is_shelter = |device| roll.get(device).is_some_and(|it| it.role == Role::Shelter);
+    let mut pledged = Vector::default();
+    for (_, holdings) in board.holdings().iter().filter(|&(&it, _)| is_shelter(it) && !roll.is_lost(it)) {
+        pledged.merge(&holdings.ends());
     }
+    floor.beyond(&pledged)
+}
 
+impl Replica {
     /// A carrier has given all that it had, and has `theirs`.
     pub(crate) fn sound_floor(&mut self, theirs: &Vector) {
         self.foundering.floor = self.foundering.floor.sounded(self.cx.now, self.log.floor(), |floor| {
             let lacked = out_of_reach(&self.log, floor, theirs);
-            if lacked.is_empty() { lacked } else { self.unsupported(&lacked) }
+            if lacked.is_empty() { lacked } else { unsupported(&self.roll, &self.board, &lacked) }
         });
     }
 
     /// A contact has ended, or a member has had its hub for another while.
     pub(crate) fn sound_blockage(&mut self, id: LinkId) {
-        if let Some(exchange) = self.exchanges.get(&id).filter(|it| it.peer_drained && self.feeds_a_firm_hub(id)) {
+        if let Some(exchange) = self
+            .exchanges
+            .get(&id)
+            .filter(|it| it.peer_drained && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id))
+        {
             let mut needed = self.strays.needs();
             needed.merge(self.log.floor());
             let lacks = |places: &Vector| out_of_reach(&self.log, places, &exchange.confirmed);
@@ -94,19 +111,9 @@ impl Replica {
         }
     }
 
-    /// Whether some of its slices come after a place that no shelter or truck seems to have.
-    pub(crate) fn is_blocked(&self) -> bool {
-        self.foundering.blockage.is_settled(self.cx.now)
-    }
-
-    /// Whether any other device that has those slices' writes whole has had time to hand them over.
-    pub(crate) fn is_long_blocked(&self) -> bool {
-        self.foundering.blockage.is_settled(self.cx.now - PATIENCE)
-    }
-
     pub(crate) fn review_floor(&mut self) {
         self.upstream.into_iter().for_each(|hub| self.sound_blockage(hub));
-        if !self.is_sequencing() || !self.foundering.floor.is_settled(self.cx.now) {
+        if !self.duty.is_sequencing() || !self.foundering.floor.is_settled(self.cx.now) {
             return;
         }
         tracing::warn!("started the log again, since what it had let go of is no longer safe elsewhere");
@@ -118,7 +125,7 @@ impl Replica {
         Strays::set_aside(disk);
         [Table::Manifest, Table::BodyIndex].into_iter().for_each(|table| disk.clear(table, &[]));
         disk.delete(Table::State, crate::hollow::KEY);
-        (self.strays, self.hollow) = (Strays::open(disk), None);
+        (self.strays, self.hollow) = (Strays::open(disk), Holes::default());
         self.log.clear(disk);
         self.hold = Hold::open(disk, &self.log);
         self.stream = Stream(Writer { incarnation: self.cx.rng.next_u32(), ..self.writer });

@@ -27,7 +27,7 @@ use crate::rows::{Rows, decode, encode};
 use crate::rulings::{Ruled, Ruling};
 use crate::timers::Timer;
 use crate::vector::{Span, Vector};
-use crate::{Millis, Replica};
+use crate::{Millis, Replica, forks, pasts};
 
 /// About how much one call loads.
 const LOAD_BYTES: usize = 512 << 10;
@@ -294,7 +294,8 @@ impl Replica {
                 };
                 freight.extend(load_slice(&*self.cx.disk, position, span));
                 // The gap before the slice may never be filled.
-                let writes = self.slice_at(position).map(|slice| self.unseal(slice)).unwrap_or_default();
+                let writes =
+                    pasts::slice_at(&*self.cx.disk, position).map(|slice| self.unseal(slice)).unwrap_or_default();
                 let whole = writes.into_iter().filter(|handed| !handed.write.lacks_its_body());
                 freight.extend(
                     whole.filter_map(|handed| load_write(&*self.cx.disk, self.me.role, &self.log, &self.hold, handed)),
@@ -405,8 +406,8 @@ impl Replica {
     }
 
     fn note_unloaded(&mut self) {
-        self.cargo_changed();
-        self.review_wishes();
+        self.exchanges.cargo_changed();
+        self.wishes.review_soon(&mut self.cx);
         self.cx.timers.set(Timer::PublishHoldings, self.cx.now + Millis::seconds(1));
     }
 
@@ -462,7 +463,7 @@ impl Replica {
         {
             return Ok(Outcome::NoRoom);
         }
-        self.check_continuity(bytes);
+        forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.roll, bytes);
         let growth = self.log.add_slice(&mut self.cx, &slice, bytes, &self.roll)?;
         self.last_slice = self.cx.now;
         self.log_grew(growth);

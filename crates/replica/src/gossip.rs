@@ -18,7 +18,7 @@ use crate::roll::Roll;
 use crate::room::Use;
 use crate::rulings::Ruling;
 use crate::timers::Timer;
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis, Replica, duty};
 
 /// Receipts come in bursts, and are looked at together.
 const EVIDENCE_DELAY: Millis = Millis::seconds(5);
@@ -158,7 +158,9 @@ impl Replica {
 
     fn pin(&mut self, notice: Arc<Notice>, content: Content) {
         let pin = notice.pin;
-        self.sheltered.take_if(|_| pin.0 != Topic::Asks);
+        if pin.0 != Topic::Asks {
+            self.sheltered.forget();
+        }
         let is_own = pin.1 == self.me.device && pin.0 != Topic::Anchor;
         if is_own || pin.0.is_about_the_roll() || self.fits(Use::Notice, notice.bytes() as u64) {
             Board::save(&mut *self.cx.disk, &notice);
@@ -188,14 +190,14 @@ impl Replica {
             refusal::review_refusal(&mut *self.cx.disk, self.me.device, &self.roll, ruling);
             self.recount_anchored();
             self.await_again();
-            self.review_wishes();
+            self.wishes.review_soon(&mut self.cx);
             self.hub.replace_lost_keepers(&mut self.cx, &self.roll);
         }
         if let Topic::Ruling(Ruling::Readmitted(..) | Ruling::Annulled(_)) = pin.0 {
             // A device that has been ignored until now may be in range.
-            self.reconsider();
+            duty::reconsider(&mut self.cx);
         }
-        self.cargo_changed();
+        self.exchanges.cargo_changed();
         if pin.0 == Topic::Asks {
             asking_writers::ask_writers_soon(&mut self.cx, &self.board);
         } else {
@@ -228,7 +230,7 @@ impl Replica {
 
     /// Notices about the roll go at once, ahead of all bulk.
     fn tell_of_roll(&mut self, id: LinkId, pin: Pin) {
-        let theirs = self.peer(id).and_then(|peer| peer.roll_versions.as_ref());
+        let theirs = self.links.peer(id).and_then(|peer| peer.roll_versions.as_ref());
         if let (Some(theirs), Some(notice)) = (theirs, self.board.get(pin).cloned())
             && theirs.get(&pin).is_none_or(|&version| version < notice.version)
         {
@@ -239,7 +241,7 @@ impl Replica {
 
     /// A peer that has forgotten its own receipt has an old disk, and should know that before anything else.
     pub(crate) fn remind_of_pledge(&mut self, id: LinkId) {
-        let Some(peer) = self.peer(id) else { return };
+        let Some(peer) = self.links.peer(id) else { return };
         let theirs = |pin| self.exchanges.get(&id)?.their_notices.as_ref()?.get(&pin).copied();
         let volumes = self.board.volumes_of(peer.device).filter_map(|(pin, _)| self.board.get(pin));
         for notice in volumes.filter(|volume| Some(volume.version) > theirs(volume.pin)).cloned().collect::<Vec<_>>() {

@@ -2,6 +2,7 @@
 
 use floodline_disk::Table;
 
+use crate::cargo::remains;
 use crate::fault::Fault;
 use crate::holdings::Lane;
 use crate::link::message::{Bond, Trade};
@@ -32,10 +33,10 @@ impl Replica {
 
         let limit = MAX_LOOSE_BYTES.min(self.cx.disk.capacity() / 16);
         // A keeper seals when its hub does, unless the hub has far more room than it.
-        if self.cx.disk.bytes(Table::Loose) > if self.is_sequencing() { limit } else { limit + limit / 2 } {
+        if self.cx.disk.bytes(Table::Loose) > if self.duty.is_sequencing() { limit } else { limit + limit / 2 } {
             self.cx.timers.set(Timer::Seal, self.cx.now);
         }
-        if self.hub.keepers.iter().any(|&keeper| self.follows_lean(keeper) == Some(true)) {
+        if self.hub.keepers.iter().any(|&keeper| self.exchanges.follows_lean(keeper) == Some(true)) {
             self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
         }
         let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
@@ -64,7 +65,7 @@ impl Replica {
 
     /// A member seals what its hub is not going to, such as entries from another camp that the hub had no room for.
     pub(crate) fn seal_leftovers(&mut self) {
-        let Some(hub) = self.upstream.and_then(|hub| self.peer(hub)).map(|hub| hub.device) else { return };
+        let Some(hub) = self.upstream.and_then(|hub| self.links.peer(hub)).map(|hub| hub.device) else { return };
         let mut through = self.log.vector().clone();
         through.retain(|stream, _| stream.0.device != hub);
         self.seal(&through);
@@ -78,10 +79,10 @@ impl Replica {
         }
         slices.iter().for_each(|entries| self.hold.wrap(&mut *self.cx.disk, entries, self.cx.now));
         slices.iter().for_each(|entries| self.pasts.keep(&mut *self.cx.disk, entries));
-        self.rewind_feeds();
-        self.review_remains_soon();
-        self.cargo_changed();
-        if self.has_contact() {
+        self.exchanges.rewind_feeds();
+        remains::review_remains_soon(&mut self.cx, self.me.role);
+        self.exchanges.cargo_changed();
+        if self.exchanges.has_contact() {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
     }

@@ -126,7 +126,7 @@ impl Replica {
     }
 
     pub(crate) fn take_handover(&mut self, id: LinkId, message: Handover) -> Result<(), Fault> {
-        let receiver = self.peer(id).map(|peer| peer.role).ok_or(Fault::OutOfTurn)?;
+        let receiver = self.links.peer(id).map(|peer| peer.role).ok_or(Fault::OutOfTurn)?;
         match (message, self.is_read_only) {
             (Handover::Vector(theirs), true) => {
                 self.repair_wait.begin_preview(View::new(&self.log, &self.pocket, self.has_pocket()), &theirs);
@@ -157,7 +157,9 @@ impl Replica {
         for (position, item) in self.log.items_from(0) {
             let is_next = !theirs.has(item.span) && theirs.admits(item.span, &item.needs);
             // A handheld has no room for the valley's history.
-            if is_next && (receiver > Role::Handheld || !self.is_safe_elsewhere(item.span, Role::Handheld)) {
+            if is_next
+                && (receiver > Role::Handheld || !self.board.is_safe_elsewhere(&self.roll, item.span, Role::Handheld))
+            {
                 theirs.raise(item.span.stream, item.span.last);
                 items.push_back(Item::Summaries(item.span, position));
             }
@@ -177,7 +179,9 @@ impl Replica {
         items.extend(own_items(unplaced));
         let parcels = self.hold.parcels.keys().filter(|lot| theirs.has(lot.span));
         items.extend(
-            parcels.filter(|&&lot| self.holders_of(lot).standing() < Standing::Lasting).map(|&lot| Item::Parcel(lot)),
+            parcels
+                .filter(|&&lot| self.board.holders_of(&self.roll, lot).standing() < Standing::Lasting)
+                .map(|&lot| Item::Parcel(lot)),
         );
         items.extend(own_items(placed));
         items.extend(waiting.filter_map(|id| self.waiting.load(&*self.cx.disk, id)).map(item));
@@ -196,7 +200,7 @@ impl Replica {
         }
         if queue.is_empty() {
             // The answer to an empty offer shows that all the pieces before it have arrived.
-            self.handovers.finished.extend(self.peer(id).map(|peer| (peer.device, self.cx.now)));
+            self.handovers.finished.extend(self.links.peer(id).map(|peer| (peer.device, self.cx.now)));
             match self.repair_wait.preview_from() {
                 Some(vector) => self.send(id, Message::Handover(Handover::Vector(vector))),
                 None => self.hang_up(id),
@@ -239,7 +243,8 @@ impl Replica {
         match item {
             Item::Summaries(span, _) => !self.is_full() && !self.log.vector().has(span),
             Item::Parcel(lot) => {
-                let is_needed = !self.hold.held().covers(lot) && self.holders_of(lot).standing() < Standing::Lasting;
+                let is_needed = !self.hold.held().covers(lot)
+                    && self.board.holders_of(&self.roll, lot).standing() < Standing::Lasting;
                 !self.is_full() && self.log.retains(lot.span) && is_needed
             }
             Item::Write { id, has_body } => {
@@ -314,6 +319,10 @@ mod tests {
         let mut bed = Testbed::new(&[Shelter, Truck]);
         bed.restart(0, true);
         let bonds = [Bond::Camp, Bond::Far, Bond::Aside, Bond::Handover];
-        assert!(bonds.into_iter().all(|bond| !bed.devices[0].welcomes(bond, Handheld)));
+        assert!(bonds.into_iter().all(|bond| !bed.devices[0].duty.welcomes(
+            bed.devices[0].is_read_only,
+            bond,
+            Handheld
+        )));
     }
 }

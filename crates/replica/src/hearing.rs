@@ -16,7 +16,7 @@ use crate::link::{Link, Links, WIRE_VERSION};
 use crate::repeater::Call;
 use crate::roll::Roll;
 use crate::timers::Timer;
-use crate::{Address, Heard, LinkId, Membership, Millis, Replica};
+use crate::{Address, Heard, LinkId, Membership, Millis, Replica, duty};
 
 const MAX_HEARD: usize = 256;
 /// An address that has failed this often in a row is doubted.
@@ -215,6 +215,6 @@ impl Replica {
             };
             self.hearing.neighbours.insert(address, neighbour);
         }
-        self.reconsider();
+        duty::reconsider(&mut self.cx);
     }
 }

@@ -57,7 +57,7 @@ mod undoing;
 mod vector;
 mod volumes;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use floodline_api::{Request, Session};
 use floodline_disk::{Disk, DiskError, Table};
@@ -75,18 +75,17 @@ pub use crate::client::key_prefix;
 use crate::client::{Clients, History, Loss, Moment, SentFor, Tally};
 use crate::context::Context;
 use crate::duty::Duty;
-use crate::exchange::{Exchange, Partials};
+use crate::exchange::{Exchanges, Partials};
 use crate::fault::Fault;
 use crate::foundering::Foundering;
 pub use crate::freight::{Bookmark, BoxId, Consignment, Freight, Loaded, Source, Unloaded};
 use crate::handover::Handovers;
 use crate::hearing::Hearing;
-use crate::hollow::Hollow;
+use crate::hollow::Holes;
 use crate::hub::{Forsaken, Hub, StandIns, Waiting};
 use crate::indexed_log::{Growth, IndexedLog};
 use crate::join_queue::JoinQueue;
 pub use crate::link::WIRE_VERSION;
-use crate::link::message::Message;
 use crate::link::{LOCAL, Links, Tunnels};
 use crate::member::{Outbox, Outdated, PendingReleases, Pocket, Recovery, Rescue, Spares};
 use crate::pasts::Pasts;
@@ -99,6 +98,7 @@ pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled, is_key_of_a_ruling
 use crate::salvage::{RepairWait, Strays};
 pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;
+use crate::sheltered::Sheltered;
 use crate::timers::{Timer, Timers};
 pub use crate::undoing::{Undoing, Undone};
 use crate::vector::Stream;
@@ -141,8 +141,8 @@ pub struct Replica {
     board: Board,
     scores: Scores,
     log: IndexedLog,
-    hollow: Option<Hollow>,
-    sheltered: Option<vector::Vector>,
+    hollow: Holes,
+    sheltered: Sheltered,
     on_three_disks: OnThreeDisks,
     hold: Hold,
     waiting: Waiting,
@@ -205,17 +205,13 @@ pub struct Replica {
     tunnels: Tunnels,
     /// The last is read first: it came through a tunnel in the one before.
     inboxes: Vec<link::Inbox>,
-    exchanges: BTreeMap<LinkId, Exchange>,
+    exchanges: Exchanges,
     handovers: Handovers,
     partials: Partials,
     transit: transit::Transit,
     /// Contacts in a row that ended before their summaries did.
     starved_contacts: u32,
     tally: Tally,
-
-    // What the next poll will return, or deal with first.
-    loopback: VecDeque<Message>,
-    sendable: BTreeSet<LinkId>,
 }
 
 impl Replica {
@@ -260,9 +256,9 @@ impl Replica {
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
             transit: transit::Transit::open(&*disk, started),
-            hollow: disk.load(Table::State, hollow::KEY),
+            hollow: Holes::open(&*disk),
             room: Room::default(),
-            sheltered: None,
+            sheltered: Sheltered::default(),
             on_three_disks: OnThreeDisks::default(),
             last_eviction: None,
             last_seal: started,
@@ -294,13 +290,11 @@ impl Replica {
             inboxes: Vec::new(),
             repeating: Repeating::default(),
             last_handed: started,
-            exchanges: BTreeMap::new(),
+            exchanges: Exchanges::default(),
             handovers: Handovers::default(),
             partials: Partials::default(),
             starved_contacts: 0,
             tally: Tally::default(),
-            loopback: VecDeque::new(),
-            sendable: BTreeSet::new(),
             enrolment,
             me,
             cx: Context { disk, wall: now.wall, now: started, rng, timers: Timers::default(), actions: Vec::new() },
@@ -348,7 +342,7 @@ impl Replica {
         } else {
             self.search_for_hub();
         }
-        self.reconsider();
+        duty::reconsider(&mut self.cx);
         self.cx
             .timers
             .set(Timer::MakeRoom, self.cx.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 0 }));
@@ -393,7 +387,7 @@ impl Replica {
     pub fn hear_members(&mut self, heard: BTreeSet<Membership>) {
         self.hearing.memberships = heard;
         if self.hears_another_hubs_member() {
-            self.reconsider();
+            duty::reconsider(&mut self.cx);
         }
     }
 
@@ -442,7 +436,7 @@ impl Replica {
     pub fn poll(&mut self) -> Result<Vec<Action>, DiskError> {
         let mut rung = 0;
         loop {
-            while let Some(message) = self.loopback.pop_front() {
+            while let Some(message) = self.links.loopback.pop_front() {
                 if let Err(fault) = self.dispatch(LOCAL, message) {
                     tracing::warn!("this device could not serve itself: {fault}");
                 }
@@ -459,7 +453,7 @@ impl Replica {
             self.send_evidence();
             self.release_held_back();
             self.advance_exchanges();
-            if self.loopback.is_empty()
+            if self.links.loopback.is_empty()
                 && (rung == MAX_RINGS || self.cx.timers.next().is_none_or(|due| due > self.cx.now))
             {
                 break;
@@ -479,7 +473,7 @@ impl Replica {
         }
         self.cx.disk.commit()?;
         self.placed_from_waiting = 0;
-        let sendable = self.take_sendable();
+        let sendable = self.links.take_sendable();
         self.cx.actions.extend(sendable.into_iter().map(Action::Sendable));
         Ok(std::mem::take(&mut self.cx.actions))
     }
@@ -591,27 +585,27 @@ impl Replica {
         self.pledge_summaries();
         self.publish_holdings();
         self.question_empty_pledgers();
-        self.review_wishes();
+        self.wishes.review_soon(&mut self.cx);
         self.review_remains();
         self.review_strays();
         self.hand_in_strays();
-        self.list_blocked_afresh();
-        self.list_unplaced_afresh();
+        self.exchanges.list_blocked_afresh();
+        self.exchanges.list_unplaced_afresh();
         self.await_the_rest();
         self.review_pasts();
         forks::compare_repeats(&mut self.cx, self.me.role, &self.log);
         self.waiting.note_time(self.cx.now);
-        self.offer_afresh();
+        self.exchanges.offer_afresh();
         self.make_room();
-        if self.is_full() || self.awaits_the_becalmed() || self.has_trusted_too_long() {
+        if self.is_full() || self.awaits_the_becalmed() || self.hub.has_trusted_too_long() {
             // It may be counting on one vehicle's receipt, and those shrink too often to be setbacks.
             self.round_up();
         } else {
-            self.await_other_places();
+            self.hub.await_other_places(&*self.cx.disk, &self.log, &self.roll);
         }
         self.log.close_slice();
         scrub::scrub(&mut *self.cx.disk);
-        if self.is_sequencing() || !self.exchanges.is_empty() {
+        if self.duty.is_sequencing() || !self.exchanges.is_empty() {
             self.cx.timers.set(Timer::Tidy, self.cx.now + TIDY_EVERY);
         }
     }

@@ -13,14 +13,17 @@ use floodline_fleet::Role;
 use floodline_record::Update;
 use serde::{Deserialize, Serialize};
 
+use crate::board::Board;
 use crate::cargo::Parcel;
 use crate::client::Seen;
 use crate::custody::COPIES;
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::log::{Entry, Handed, Position, Proof, Slice, Write};
+use crate::roll::Roll;
 use crate::room::Use;
 use crate::rows::{Rows, decode, encode};
+use crate::sheltered::Sheltered;
 use crate::vector::Span;
 use crate::{LinkId, Replica};
 
@@ -100,23 +103,33 @@ fn room_for_pasts(disk: &dyn Disk) -> u64 {
     (disk.capacity() / 50).min(MAX_BYTES)
 }
 
+/// The slice at that position, in the log or astray.
+pub(crate) fn slice_at(disk: &dyn Disk, position: Position) -> Option<Slice> {
+    Slice::reopen(&disk.get(Table::Slices, &position.to_be_bytes())?)
+}
+
+/// Whether three firm devices have these summaries, with all that comes before them.
+pub(crate) fn has_got_out(sheltered: &Sheltered, board: &Board, roll: &Roll, span: Span) -> bool {
+    sheltered.has(span) || board.is_safe_elsewhere(roll, span, Role::Handheld)
+}
+
 impl Replica {
     /// Whether a peer that is sent these places should have their pasts too, and how soon. The first to take a slice out
     /// of a camp may be left with the only copy. Damage to its own disk could then block it.
     pub(crate) fn needs_pasts(&self, peer: LinkId, span: Span) -> Option<Need> {
         let keepers = self.hub.keepers.iter().filter_map(|keeper| self.exchanges.get(keeper));
-        let is_first = self.is_sequencing() && !self.hub.exported.has(span);
+        let is_first = self.duty.is_sequencing() && !self.hub.exported.has(span);
         let is_scarce = is_first && keepers.filter(|keeper| keeper.confirmed.has(span)).count() < COPIES - 1;
         let need = if self.me.role.is_vehicle() && span.stream.0.device != self.me.device {
             // The camps that a vehicle takes it to may be left with the only copies in their turn.
-            let is_next = is_scarce || self.peer(peer).is_some_and(|peer| !peer.role.is_vehicle());
+            let is_next = is_scarce || self.links.peer(peer).is_some_and(|peer| !peer.role.is_vehicle());
             (is_next && !self.pasts.spare.contains(&span)).then_some(Need::AfterBodies)
-        } else if self.is_on_foot(peer) || is_scarce {
+        } else if self.links.is_on_foot(self.me.role, peer) || is_scarce {
             Some(Need::AfterSlices)
         } else {
             (is_first && self.roll.camp_of(span.stream.0.device) == self.me.camp).then_some(Need::AfterBodies)
         };
-        need.filter(|_| !self.has_got_out(span))
+        need.filter(|_| !has_got_out(&self.sheltered, &self.board, &self.roll, span))
     }
 
     /// They follow a slice.
@@ -128,7 +141,7 @@ impl Replica {
         if self.log.retains(span) && self.fits(Use::Pasts, encode(row).len() as u64) {
             let limit = room_for_pasts(&*self.cx.disk);
             self.pasts.put(&mut *self.cx.disk, span, row, limit);
-            let is_from_its_camp = self.peer(from).is_some_and(|peer| !peer.role.is_vehicle());
+            let is_from_its_camp = self.links.peer(from).is_some_and(|peer| !peer.role.is_vehicle());
             if need == Need::AfterBodies && is_from_its_camp && self.pasts.spans.contains(&span) {
                 self.pasts.spare.insert(span);
             }
@@ -136,24 +149,19 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether three firm devices have these summaries, with all that comes before them.
-    pub(crate) fn has_got_out(&self, span: Span) -> bool {
-        self.is_sheltered(span) || self.is_safe_elsewhere(span, Role::Handheld)
-    }
-
     /// Once half their room is taken, lets go of those whose slices have got out, or are no longer here.
     pub(crate) fn review_pasts(&mut self) {
         if self.cx.disk.bytes(Table::Pasts) > room_for_pasts(&*self.cx.disk) / 2 {
-            self.find_sheltered();
+            self.sheltered.find(&self.board, &self.roll, &self.log);
             let is_here = |span| self.log.retains(span) || !self.strays.is_empty();
-            let spare = self.pasts.spans.iter().copied().filter(|&span| !is_here(span) || self.has_got_out(span));
+            let spare = self
+                .pasts
+                .spans
+                .iter()
+                .copied()
+                .filter(|&span| !is_here(span) || has_got_out(&self.sheltered, &self.board, &self.roll, span));
             spare.collect::<Vec<_>>().into_iter().for_each(|span| self.pasts.remove(&mut *self.cx.disk, span));
         }
-    }
-
-    /// The slice at that position, in the log or astray.
-    pub(crate) fn slice_at(&self, position: Position) -> Option<Slice> {
-        Slice::reopen(&self.cx.disk.get(Table::Slices, &position.to_be_bytes())?)
     }
 
     /// The writes of a slice, as if their writers had just handed them in. Some may lack their bodies.

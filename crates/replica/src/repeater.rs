@@ -20,9 +20,11 @@ use crate::beacon::Beacon;
 use crate::context::Context;
 use crate::copies::FRESH_FOR;
 use crate::duty::Duty;
-use crate::hearing::Neighbour;
+use crate::hearing::{Hearing, Neighbour};
 use crate::hub::PARKED_AFTER;
 use crate::link::LOCAL;
+use crate::member::Outbox;
+use crate::roll::Roll;
 use crate::timers::Timer;
 use crate::{Action, Address, Membership, Millis, Replica};
 
@@ -96,6 +98,14 @@ impl Repeating {
         self.announcement = Some((due, pause));
         cx.timers.set(Timer::Duty, due);
     }
+}
+
+/// While writes are fresh, the silence may only be a crowded radio, and sending them twice would crowd it more. A
+/// vehicle that is parked will still be here afterwards.
+fn can_wait_for_hub(now: Millis, hearing: &Hearing, roll: &Roll, outbox: &Outbox) -> bool {
+    let mut vehicles = hearing.audible(roll).filter(|(_, heard)| heard.beacon.role.is_vehicle());
+    vehicles.all(|(_, heard)| now - heard.since >= PARKED_AFTER)
+        && outbox.writes().any(|own| own.made.is_some_and(|made| now - made < FRESH_FOR))
 }
 
 impl Replica {
@@ -222,15 +232,7 @@ impl Replica {
             }
             Duty::Hub | Duty::Carrier => false,
         };
-        is_absent && !self.can_wait_for_hub()
-    }
-
-    /// While writes are fresh, the silence may only be a crowded radio, and sending them twice would crowd it more. A
-    /// vehicle that is parked will still be here afterwards.
-    fn can_wait_for_hub(&self) -> bool {
-        let mut vehicles = self.hearing.audible(&self.roll).filter(|(_, heard)| heard.beacon.role.is_vehicle());
-        vehicles.all(|(_, heard)| self.cx.now - heard.since >= PARKED_AFTER)
-            && self.outbox.writes().any(|own| own.made.is_some_and(|made| self.cx.now - made < FRESH_FOR))
+        is_absent && !can_wait_for_hub(self.cx.now, &self.hearing, &self.roll, &self.outbox)
     }
 
     pub(crate) fn must_stand_in_for_hub(&self) -> bool {

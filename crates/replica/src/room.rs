@@ -3,14 +3,16 @@
 use floodline_disk::Table;
 use floodline_fleet::{Claims, Role};
 
+use crate::board::Board;
 use crate::budget::Budget;
 pub(crate) use crate::budget::{Room, Use};
 use crate::custody::{COPIES, Holders};
 use crate::holdings::Lot;
 use crate::link::message::{Load, Offer, ToHub, Urgency};
+use crate::roll::Roll;
 use crate::timers::Timer;
 use crate::vector::Span;
-use crate::{Millis, Replica};
+use crate::{Millis, Replica, duty};
 
 const EMPTY_PARCEL_BYTES: u64 = 32;
 /// The most of a handheld's disk that parcels on their way from one vehicle to another can claim.
@@ -32,6 +34,13 @@ pub(crate) struct Eviction {
     load: u64,
     /// What was free afterwards.
     free: u64,
+}
+
+impl Board {
+    /// Whether a device of that role could let go of the whole of this span.
+    pub(crate) fn is_safe_elsewhere(&self, roll: &Roll, span: Span, role: Role) -> bool {
+        Lot::both(span).into_iter().all(|lot| self.holders_of(roll, lot).relieve(role))
+    }
 }
 
 impl Replica {
@@ -127,13 +136,8 @@ impl Replica {
     fn set_room(&mut self, room: Room) {
         if std::mem::replace(&mut self.room, room) != room {
             self.tell_hub(ToHub::Room(room));
-            self.reconsider();
+            duty::reconsider(&mut self.cx);
         }
-    }
-
-    /// Whether a device of that role could let go of the whole of this span.
-    pub(crate) fn is_safe_elsewhere(&self, span: Span, role: Role) -> bool {
-        Lot::both(span).into_iter().all(|lot| self.holders_of(lot).relieve(role))
     }
 
     pub(crate) fn make_room(&mut self) {

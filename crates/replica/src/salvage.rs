@@ -38,7 +38,7 @@ use crate::room::Use;
 use crate::rows::{Rows, decode, encode, number_in};
 use crate::timers::Timer;
 use crate::vector::{Span, Stream, Vector};
-use crate::{Checks, Millis, Replica};
+use crate::{Checks, Millis, Replica, pasts};
 
 const STRAY_SLICE: &[u8] = b"stray slice ";
 const STRAY_PARCEL: &[u8] = b"stray parcel ";
@@ -347,7 +347,7 @@ impl Replica {
             bytes += if bytes < BATCH_BYTES { self.reclaim_parcel(lot).unwrap_or(0) } else { 0 };
         }
         if bytes > 0 {
-            self.cargo_changed();
+            self.exchanges.cargo_changed();
             self.review_strays();
             if self.strays.is_empty() {
                 self.review_keeping();
@@ -363,16 +363,17 @@ impl Replica {
             let rows: Vec<_> = self.pasts.within(span).collect();
             let is_fresh =
                 || self.cx.disk.get(Table::State, &[STRAY_FRESH, &position.to_be_bytes()].concat()).is_some();
-            if rows.is_empty() || !(self.is_blocked() || is_fresh()) {
+            if rows.is_empty() || !(self.foundering.is_blocked(self.cx.now) || is_fresh()) {
                 continue;
             }
-            let mut writes = self.slice_at(position).map(|slice| self.unseal(slice)).unwrap_or_default();
+            let mut writes =
+                pasts::slice_at(&*self.cx.disk, position).map(|slice| self.unseal(slice)).unwrap_or_default();
             writes.retain(|handed| !self.log.heads().has(handed.write.update.id));
             let mut is_done = true;
             for handed in writes {
                 let id = handed.write.update.id;
                 if handed.write.lacks_its_body() {
-                    let is_due = self.is_long_blocked() && self.me.role >= Role::Truck;
+                    let is_due = self.foundering.is_long_blocked(self.cx.now) && self.me.role >= Role::Truck;
                     is_done &= is_due && self.place_bare(handed).is_ok() && self.log.heads().has(id);
                 } else if !self.take_handed(LOCAL, handed).is_ok_and(|had_room| had_room) {
                     return;
@@ -402,7 +403,7 @@ impl Replica {
     fn has_passed(&self, span: Span) -> bool {
         self.me.role != Role::Shelter
             && self.log.floor().get(span.stream) >= span.first
-            && self.is_safe_elsewhere(span, self.me.role)
+            && self.board.is_safe_elsewhere(&self.roll, span, self.me.role)
     }
 
     /// Returns its size, if it is a stray no longer.

@@ -10,23 +10,58 @@ use floodline_disk::Table;
 use floodline_fleet::Role;
 
 use crate::Replica;
+use crate::board::Board;
 use crate::custody::COPIES;
+use crate::indexed_log::IndexedLog;
 use crate::log::{Item, Position};
-use crate::roll::Site;
+use crate::roll::{Roll, Site};
 use crate::vector::{Span, Vector};
+
+/// The places that shelters at three sites have, with all their past. It is empty until `find` has worked that out.
+#[derive(Default)]
+pub(crate) struct Sheltered(Option<Vector>);
+
+impl Sheltered {
+    /// A notice has come that may change the answer.
+    pub fn forget(&mut self) {
+        self.0 = None;
+    }
+
+    /// It takes a walk through the log for each site, so it is worked out only when it is needed.
+    pub(crate) fn find(&mut self, board: &Board, roll: &Roll, log: &IndexedLog) {
+        if self.0.is_some() {
+            return;
+        }
+        let mut pledged = BTreeMap::<Site, Vector>::new();
+        for (&device, holdings) in board.holdings().iter().filter(|&(&device, _)| !roll.is_lost(device)) {
+            if let Some(shelter) = roll.get(device).filter(|holder| holder.role == Role::Shelter) {
+                pledged.entry(roll.site_of(shelter)).or_default().merge(&holdings.ends());
+            }
+        }
+        let logs: Vec<_> = pledged.into_values().map(|places| log.with_past(places)).collect();
+        self.0 = Some(log.vector().reached_by(COPIES, &logs));
+    }
+
+    /// As far as `find` found, if no notice has come since.
+    pub(crate) fn has(&self, span: Span) -> bool {
+        self.0.as_ref().is_some_and(|sheltered| sheltered.has(span))
+    }
+}
 
 impl Replica {
     /// The oldest slices that may go, so as to leave about `keep` bytes of them.
     pub(crate) fn spare_slices(&mut self, keep: u64) -> Vec<Position> {
-        self.find_sheltered();
+        self.sheltered.find(&self.board, &self.roll, &self.log);
         let (mut spare, mut left) = (Vec::new(), self.cx.disk.bytes(Table::Slices));
         for (position, &Item { span, sealed, bytes, .. }) in self.log.items_from(0) {
             if left <= keep || !sealed {
                 break;
             }
             // A body that is held here is no use without its summary.
-            let is_sheltered = self.is_sheltered(span);
-            if (is_sheltered && !self.hold.has_any_of(span)) || self.is_safe_elsewhere(span, self.me.role) {
+            let is_sheltered = self.sheltered.has(span);
+            if (is_sheltered && !self.hold.has_any_of(span))
+                || self.board.is_safe_elsewhere(&self.roll, span, self.me.role)
+            {
                 spare.push(position);
                 left = left.saturating_sub(bytes.into());
             } else if !is_sheltered && !self.log.floor().has(span) {
@@ -34,25 +69,5 @@ impl Replica {
             }
         }
         spare
-    }
-
-    /// It takes a walk through the log for each site, so it is worked out only when it is needed.
-    pub(crate) fn find_sheltered(&mut self) {
-        if self.sheltered.is_some() {
-            return;
-        }
-        let mut pledged = BTreeMap::<Site, Vector>::new();
-        for (&device, holdings) in self.board.holdings().iter().filter(|&(&device, _)| !self.roll.is_lost(device)) {
-            if let Some(shelter) = self.roll.get(device).filter(|holder| holder.role == Role::Shelter) {
-                pledged.entry(self.roll.site_of(shelter)).or_default().merge(&holdings.ends());
-            }
-        }
-        let logs: Vec<_> = pledged.into_values().map(|places| self.log.with_past(places)).collect();
-        self.sheltered = Some(self.log.vector().reached_by(COPIES, &logs));
-    }
-
-    /// As far as `find_sheltered` found, if no notice has come since.
-    pub(crate) fn is_sheltered(&self, span: Span) -> bool {
-        self.sheltered.as_ref().is_some_and(|sheltered| sheltered.has(span))
     }
 }

@@ -66,15 +66,15 @@ impl Replica {
         let here = summaries.chain(self.hold.parcels.keys().copied()).chain(self.hub.awaited());
         let here: Vec<_> =
             here.filter(|lot| lot.lane != Lane::Remains && floor.get(lot.span.stream) >= lot.span.first).collect();
-        let is_settled = |&lot: &Lot| self.holders_of(lot).standing() == Standing::Settled;
-        if self.hollow.is_some() || self.roll.has_few_shelters() || !here.iter().all(is_settled) {
+        let is_settled = |&lot: &Lot| self.board.holders_of(&self.roll, lot).standing() == Standing::Settled;
+        if self.hollow.has_any() || self.roll.has_few_shelters() || !here.iter().all(is_settled) {
             if self.board.recall_volumes(&mut *self.cx.disk) {
                 self.ask_for_volumes();
             }
             return;
         }
         let is_vehicle = |device| self.roll.get(device).is_some_and(|claims| claims.role.is_vehicle());
-        let is_at_shelters = |lot: Lot| self.holders_of(lot).sites().len() >= COPIES;
+        let is_at_shelters = |lot: Lot| self.board.holders_of(&self.roll, lot).sites().len() >= COPIES;
         let useless = self.board.old_volumes().filter(|&(author, _, volume, later)| {
             let is_behind =
                 volume.lots().all(|lot| floor.has(lot.span)) && !here.iter().any(|&lot| volume.touches(lot));

@@ -10,10 +10,14 @@ use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Record, RecordId, Update
 use serde::{Deserialize, Serialize};
 
 use super::wishes::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
-use crate::board::{Inquiry, Topic};
+use crate::board::{Board, Inquiry, Topic};
+use crate::cargo::{Hold, Wishes};
+use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::fault::Fault;
+use crate::indexed_log::IndexedLog;
 use crate::link::message::{Bond, Load, Offer, Urgency};
+use crate::roll::Roll;
 use crate::room::Use;
 use crate::rows::{decode, encode};
 use crate::vector::Vector;
@@ -90,11 +94,52 @@ impl Answers {
         disk.delete(Table::Answers, &encode(&load));
         self.0.remove(&load);
     }
+
+    /// The latest of the bodies that this device sent for. Whoever asked may not have been back to read them.
+    fn granted_lately(&self, cx: &Context, wishes: &Wishes) -> BTreeSet<Load> {
+        let lately = wishes.granted.iter().rev().filter(|&&(_, when)| cx.now - when < OUTLASTS_NEWS_FOR);
+        let mut room = cx.disk.capacity() / GRANTED_SHARE;
+        let fits = |load: &Load| {
+            let left = self.0.get(load).and_then(|&bytes| room.checked_sub(bytes.into()));
+            left.inspect(|&left| room = left).is_some()
+        };
+        lately.map(|&(id, _)| Load::Body(id)).filter(fits).collect()
+    }
+}
+
+/// A destroyed device never takes its asks down, so a lost one is answered only if it has spoken since the ruling.
+fn is_worth_answering(board: &Board, roll: &Roll, asker: DeviceId) -> bool {
+    let is_found = || board.get((Topic::Found, asker)).is_some() && !roll.is_revoked(asker);
+    !roll.is_lost(asker) || is_found()
+}
+
+fn is_asked_for(board: &Board, load: Load) -> bool {
+    match load {
+        Load::Body(id) => board.asks().values().any(|asks| asks.bodies.contains(&id)),
+        Load::Report(asker, number) => {
+            board.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number))
+        }
+        Load::Slice(_) | Load::Relayed(_) | Load::Parcel(_) => false,
+    }
+}
+
+pub(crate) fn answer_bytes(disk: &dyn Disk, hold: &Hold, log: &IndexedLog, load: Load) -> Option<Vec<u8>> {
+    let held = if let Load::Body(id) = load { hold.body(disk, log, id) } else { None };
+    held.map(|body| compress(&body)).or_else(|| disk.get(Table::Answers, &encode(&load)))
+}
+
+/// Nothing if it cannot be read, or its shelter has been revoked.
+fn open_report(disk: &dyn Disk, roll: &Roll, load: Load) -> Option<Report> {
+    let signed: SignedReport = decode(&disk.get(Table::Answers, &encode(&load))?)?;
+    if roll.is_revoked(signed.shelter) {
+        return None;
+    }
+    decode(&inflate(&signed.packed, MAX_REPORT_BYTES).ok()?)
 }
 
 impl Replica {
     pub(crate) fn answers_for(&mut self, id: LinkId) -> Vec<Offer> {
-        let Some(peer) = self.peer(id) else { return Vec::new() };
+        let Some(peer) = self.links.peer(id) else { return Vec::new() };
         // A hub's keepers are on the way to nobody but themselves.
         let relays = peer.bond == Bond::Far || self.upstream == Some(id) || self.hub.is_carrier(id);
         let askers =
@@ -103,7 +148,7 @@ impl Replica {
         let reports =
             self.log.index().is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
         let (mut sizes, mut unreported) = (BTreeMap::new(), Vec::new());
-        for (&asker, asks) in askers.filter(|&(&asker, _)| self.is_worth_answering(asker)) {
+        for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.board, &self.roll, asker)) {
             for &id in &asks.bodies {
                 let held = || self.hold.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
                 sizes.extend(
@@ -122,12 +167,6 @@ impl Replica {
             sizes.extend(self.report(load, &inquiry).map(|size| (load, size)));
         }
         sizes.into_iter().map(|(load, bytes)| Offer::new(Urgency::Asked, load, bytes)).collect()
-    }
-
-    /// A destroyed device never takes its asks down, so a lost one is answered only if it has spoken since the ruling.
-    fn is_worth_answering(&self, asker: DeviceId) -> bool {
-        let is_found = || self.board.get((Topic::Found, asker)).is_some() && !self.roll.is_revoked(asker);
-        !self.roll.is_lost(asker) || is_found()
     }
 
     fn report(&mut self, load: Load, inquiry: &Inquiry) -> Option<u32> {
@@ -189,28 +228,18 @@ impl Replica {
         })
     }
 
-    fn is_asked_for(&self, load: Load) -> bool {
-        match load {
-            Load::Body(id) => self.board.asks().values().any(|asks| asks.bodies.contains(&id)),
-            Load::Report(asker, number) => {
-                self.board.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number))
-            }
-            Load::Slice(_) | Load::Relayed(_) | Load::Parcel(_) => false,
-        }
-    }
-
     pub(crate) fn lacks_answer(&self, load: Load) -> bool {
         match load {
             // Only the asker can tell a false body from a true one, so it does not trust what it has relayed.
             Load::Body(id) if self.wishes.bodies.contains_key(&id) => self.body(id, self.wishes.bodies[&id]).is_none(),
             Load::Body(id) if self.hold.has_body(&*self.cx.disk, id) => false,
-            _ => self.is_asked_for(load) && !self.answers.0.contains_key(&load),
+            _ => is_asked_for(&self.board, load) && !self.answers.0.contains_key(&load),
         }
     }
 
     /// The bodies that are asked for, and that this device cannot give.
     pub(crate) fn unanswered_bodies(&self) -> impl Iterator<Item = UpdateId> {
-        let asks = self.board.asks().iter().filter(|&(&asker, _)| self.is_worth_answering(asker));
+        let asks = self.board.asks().iter().filter(|&(&asker, _)| is_worth_answering(&self.board, &self.roll, asker));
         let bodies = asks.flat_map(|(_, asks)| asks.bodies.iter().copied());
         bodies.filter(|&id| !self.answers.has_body(id) && !self.hold.has_body(&*self.cx.disk, id))
     }
@@ -222,14 +251,9 @@ impl Replica {
             && self.make_room_for(Use::Carry, bytes.len() as u64)
             && self.take_answer(load, &bytes).is_ok()
         {
-            self.cargo_changed();
-            self.review_wishes();
+            self.exchanges.cargo_changed();
+            self.wishes.review_soon(&mut self.cx);
         }
-    }
-
-    pub(crate) fn answer_bytes(&self, load: Load) -> Option<Vec<u8>> {
-        let held = if let Load::Body(id) = load { self.hold.body(&*self.cx.disk, &self.log, id) } else { None };
-        held.map(|body| compress(&body)).or_else(|| self.cx.disk.get(Table::Answers, &encode(&load)))
     }
 
     pub(crate) fn take_answer(&mut self, load: Load, bytes: &[u8]) -> Result<(), Fault> {
@@ -256,7 +280,7 @@ impl Replica {
             if !self.answers.0.contains_key(&load) {
                 continue;
             }
-            let report = self.open_report(load);
+            let report = open_report(&*self.cx.disk, &self.roll, load);
             if report.as_ref().is_some_and(|report| !self.log.vector().covers(&report.vector)) {
                 continue;
             }
@@ -268,13 +292,13 @@ impl Replica {
             // Whatever record is still lacking is asked for again in any case, but a write in a gap names none yet.
             if let Some((inquiry, _)) = self.wishes.inquiries.remove(&number) {
                 if !adopted {
-                    self.requeue_gaps(&inquiry.records, is_out_of_date);
+                    self.hub.requeue_gaps(&inquiry.records, is_out_of_date);
                 }
                 for name in &inquiry.names {
                     if adopted && !unanswered.contains(name) {
                         self.wishes.note_answered(name, self.cx.now);
                     } else {
-                        self.inquire_after_name(name);
+                        self.wishes.inquire_after_name(&mut self.cx, name);
                     }
                 }
             }
@@ -292,20 +316,13 @@ impl Replica {
         }
         loads.retain(|load| self.answers.0.contains_key(load) && !self.wishes.shared.contains(load));
         for load in loads {
-            if let Some(report) = self.open_report(load).filter(|report| self.log.vector().covers(&report.vector)) {
+            if let Some(report) =
+                open_report(&*self.cx.disk, &self.roll, load).filter(|report| self.log.vector().covers(&report.vector))
+            {
                 self.adopt_report(report);
                 self.wishes.shared.insert(load);
             }
         }
-    }
-
-    /// Nothing if it cannot be read, or its shelter has been revoked.
-    fn open_report(&self, load: Load) -> Option<Report> {
-        let signed: SignedReport = decode(&self.cx.disk.get(Table::Answers, &encode(&load))?)?;
-        if self.roll.is_revoked(signed.shelter) {
-            return None;
-        }
-        decode(&inflate(&signed.packed, MAX_REPORT_BYTES).ok()?)
     }
 
     /// Returns whether it could be brought up to date, which one from below the floor cannot.
@@ -333,21 +350,10 @@ impl Replica {
         true
     }
 
-    /// The latest of the bodies that this device sent for. Whoever asked may not have been back to read them.
-    fn granted_lately(&self) -> BTreeSet<Load> {
-        let lately = self.wishes.granted.iter().rev().filter(|&&(_, when)| self.cx.now - when < OUTLASTS_NEWS_FOR);
-        let mut room = self.cx.disk.capacity() / GRANTED_SHARE;
-        let fits = |load: &Load| {
-            let left = self.answers.0.get(load).and_then(|&bytes| room.checked_sub(bytes.into()));
-            left.inspect(|&left| room = left).is_some()
-        };
-        lately.map(|&(id, _)| Load::Body(id)).filter(fits).collect()
-    }
-
     /// Drops the answers that nobody is waiting for. Bodies may be read again, so they go only if `bodies_too`.
     pub(crate) fn drop_answers(&mut self, bodies_too: bool) {
-        let granted = self.granted_lately();
-        let is_awaited = |load: &Load| granted.contains(load) || self.is_asked_for(*load);
+        let granted = self.answers.granted_lately(&self.cx, &self.wishes);
+        let is_awaited = |load: &Load| granted.contains(load) || is_asked_for(&self.board, *load);
         let spare = |load: &Load| (bodies_too || !matches!(load, Load::Body(_))) && !is_awaited(load);
         for load in self.answers.0.keys().copied().filter(spare).collect::<Vec<_>>() {
             self.answers.remove(&mut *self.cx.disk, load);

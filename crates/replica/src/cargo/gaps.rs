@@ -30,12 +30,13 @@ impl Replica {
             let next = move |run: &Lot| (run.span.last < lot.span.last).then(|| from(run.span.last + 1));
             std::iter::successors(Some(from(lot.span.first)), next)
         });
-        runs.filter(|&it| !self.hold.held().covers(it) && self.holders_of(it).count() < COPIES).map(|it| it.span)
+        runs.filter(|&it| !self.hold.held().covers(it) && self.board.holders_of(&self.roll, it).count() < COPIES)
+            .map(|it| it.span)
     }
 
     /// On a very small disk, one parcel can be too large for a device that is half empty.
     pub(crate) fn would_keep_part(&self, load: Load) -> bool {
-        let is_short = |lot: Lot| self.holders_of(lot).count() < COPIES;
+        let is_short = |lot: Lot| self.board.holders_of(&self.roll, lot).count() < COPIES;
         self.fits(Use::Spare, 0)
             && self.roll.has_few_shelters()
             && matches!(load, Load::Parcel(lot) if lot.lane != Lane::Remains && is_short(lot))
@@ -77,7 +78,7 @@ impl Replica {
             return;
         }
         let is_short = |&lot: &Lot| {
-            let holders = self.holders_of(lot);
+            let holders = self.board.holders_of(&self.roll, lot);
             !self.hold.held().covers(lot) && !holders.sites().is_empty() && !holders.is_custodied()
         };
         let lots = self.log.items_from(0).filter(|(_, item)| item.sealed).flat_map(|(_, item)| Lot::both(item.span));

@@ -56,6 +56,23 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
+    /// Of a parcel that was written in this camp at time zero, and has not moved.
+    #[cfg(test)]
+    pub fn native() -> Self {
+        Self {
+            bytes: 1,
+            provenance: Provenance::Native,
+            handed_to: Vec::new(),
+            arrived: Millis(0),
+            age: 0,
+            moved: Millis(0),
+            best_carrier: 0.0,
+            setbacks: 0,
+            is_lasting: false,
+            awaits_a_carrier: false,
+        }
+    }
+
     /// Whether it should stay for the next vehicle, even though it is safe elsewhere and room is short.
     pub fn is_passing_through(&self, now: Millis) -> bool {
         self.awaits_a_carrier && now - self.arrived < CARRIER_COMES_WITHIN

@@ -1,10 +1,10 @@
 //! Bodies: how they are packed and held, where they should go, and how one is sent for.
 
-mod answers;
+pub(crate) mod answers;
 mod gaps;
 mod hold;
 mod parcel;
-mod remains;
+pub(crate) mod remains;
 mod reuniting;
 mod routing;
 mod unpacked;

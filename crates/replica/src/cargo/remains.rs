@@ -11,6 +11,8 @@ use floodline_fleet::Role;
 
 use super::hold::{Manifest, Provenance};
 use super::parcel::Parcel;
+use crate::cargo::Hold;
+use crate::context::Context;
 use crate::holdings::{Lane, Lot};
 use crate::room::Use;
 use crate::rows::{Rows, encode};
@@ -40,14 +42,21 @@ impl Manifest {
     }
 }
 
-impl Replica {
-    /// Parcels of edits have come.
-    pub(crate) fn review_remains_soon(&mut self) {
-        if self.me.role == Role::Shelter {
-            self.cx.timers.set(Timer::Remains, self.cx.now + REVIEW_DELAY);
-        }
+/// Parcels of edits have come.
+pub(crate) fn review_remains_soon(cx: &mut Context, role: Role) {
+    if role == Role::Shelter {
+        cx.timers.set(Timer::Remains, cx.now + REVIEW_DELAY);
     }
+}
 
+/// The pause between parcels is when the host serves its clients.
+fn thin_soon(cx: &mut Context, hold: &Hold) {
+    if !hold.rested.is_empty() {
+        cx.timers.set(Timer::Thin, cx.now + Millis(1));
+    }
+}
+
+impl Replica {
     /// Lists the heavy parcels that have rested, and whose remains no other shelter has sent.
     pub(crate) fn review_remains(&mut self) {
         if self.me.role != Role::Shelter || self.is_catching_up() {
@@ -59,21 +68,14 @@ impl Replica {
         let rest = LONGEST_REST.min(Millis::hours(bytes.saturating_sub(FREE_BYTES) / REST_AN_HOUR_FOR_BYTES));
         let rested = heavy.filter(|(_, it)| self.cx.now - it.arrived >= rest).map(|(&lot, _)| lot);
         self.hold.rested = rested.filter(|lot| !self.hold.held().covers(lot.remains())).collect();
-        self.thin_soon();
-    }
-
-    /// The pause between parcels is when the host serves its clients.
-    fn thin_soon(&mut self) {
-        if !self.hold.rested.is_empty() {
-            self.cx.timers.set(Timer::Thin, self.cx.now + Millis(1));
-        }
+        thin_soon(&mut self.cx, &self.hold);
     }
 
     pub(crate) fn thin_next(&mut self) {
         if let Some(lot) = self.hold.rested.pop() {
             self.thin(lot);
         }
-        self.thin_soon();
+        thin_soon(&mut self.cx, &self.hold);
     }
 
     fn thin(&mut self, lot: Lot) -> Option<()> {
@@ -92,7 +94,7 @@ impl Replica {
         let bytes = encode(&Parcel::remains(lot.span, &bodies, self.me.device, &self.enrolment.secret));
         (known && self.make_room_for(Use::Spare, bytes.len() as u64)).then(|| {
             self.hold.stow(&mut *self.cx.disk, lot.remains(), &bytes, &[], Provenance::Spare, self.cx.now);
-            self.cargo_changed();
+            self.exchanges.cargo_changed();
         })
     }
 }

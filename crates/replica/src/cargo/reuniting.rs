@@ -18,7 +18,7 @@ use crate::vector::Span;
 impl Replica {
     /// Each bare summary is a slice by itself.
     fn bare_summaries(&mut self) -> Vec<(Span, Update)> {
-        let is_held = |lot| self.hold.held().covers(lot) || self.holders_of(lot).count() > 0;
+        let is_held = |lot| self.hold.held().covers(lot) || self.board.holders_of(&self.roll, lot).count() > 0;
         let spans = self.log.items_from(0).map(|(_, item)| item.span).filter(|span| span.first == span.last);
         let unheld: Vec<_> = spans.filter(|&span| !Lot::both(span).into_iter().all(is_held)).collect();
         let mut bare = Vec::new();
@@ -29,7 +29,7 @@ impl Replica {
     }
 
     pub(crate) fn reunite_bodies(&mut self) {
-        if !self.is_blocked() {
+        if !self.foundering.is_blocked(self.cx.now) {
             return;
         }
         let bare = self.bare_summaries();
@@ -60,7 +60,7 @@ impl Replica {
                     self.cx.now,
                 );
             }
-            self.cargo_changed();
+            self.exchanges.cargo_changed();
         }
     }
 }

@@ -58,33 +58,198 @@ pub(crate) fn is_due_somewhere(lot: Lot, board: &Board, roll: &Roll, waiting: &[
         || (lot.lane != Lane::Creates && waiting.iter().any(lacks))
 }
 
+/// The sites that a handheld hub is better placed to reach than this device is. Two routes may meet only in its camp.
+fn sites_beyond(roll: &Roll, peer: &Peer, own_reach: &Reach) -> BTreeSet<Site> {
+    let is_bridge = peer.role == Role::Handheld && peer.bond == Bond::Far;
+    let nearer = peer.reach.iter().filter(|&(camp, score)| is_bridge && score > own_reach.to(camp));
+    nearer.map(|(camp, _)| Site::Camp(camp)).filter(|site| roll.shelter_sites().contains(site)).collect()
+}
+
+/// Whether a parcel that is meant for every shelter has had time to reach those sites, and has not reached them all.
+fn is_due_at(now: Millis, board: &Board, roll: &Roll, sites: &BTreeSet<Site>, lot: Lot, manifest: &Manifest) -> bool {
+    !sites.is_empty() && now - manifest.arrived >= RESTLESS && !sites.is_subset(&board.holders_of(roll, lot).sites())
+}
+
+fn case<'a>(
+    now: Millis,
+    me: DeviceId,
+    roll: &'a Roll,
+    lot: Lot,
+    manifest: &'a Manifest,
+    pledgers: impl Iterator<Item = DeviceId>,
+) -> Case<'a> {
+    let others = pledgers.filter(|&holder| holder != me);
+    let holders = Holders::new(roll, others.chain([me]));
+    let mut sites = holders.sites();
+    if now - manifest.moved < Millis::minutes(1) {
+        // A shelter that has only just taken it may not have said so yet.
+        sites.extend(Holders::new(roll, manifest.handed_to.last().copied()).sites());
+    }
+    Case { lot, manifest, holders, sites }
+}
+
+/// A shelter is where a parcel is going. One that happens to be visiting is not counted on to take it further.
+fn may_carry(roll: &Roll, device: DeviceId) -> bool {
+    roll.get(device).is_some_and(|device| device.role != Role::Shelter)
+}
+
+/// The sum of a carrier's best scores for the sites that a parcel still needs, given the `sites` that have it.
+fn worth(roll: &Roll, reach: &Reach, sites: &BTreeSet<Site>) -> f32 {
+    let counts = |site| roll.shelter_sites().contains(&site) && !sites.contains(&site);
+    let mut scores: Vec<_> =
+        reach.iter().filter(|&(camp, _)| counts(Site::Camp(camp))).map(|(_, score)| score).collect();
+    scores.sort_by(|a, b| b.total_cmp(a));
+    scores.iter().take(COPIES.saturating_sub(sites.len())).sum()
+}
+
+/// This device and one peer: all that the urgency of an offer depends on, besides the parcel.
+struct Encounter<'a> {
+    now: Millis,
+    roll: &'a Roll,
+    policy: Policy,
+    /// The random number that `Policy::Random` goes by.
+    luck: u64,
+    role: Role,
+    duty: Duty,
+    own_reach: &'a Reach,
+    peer: &'a Peer,
+    peer_is_own_hub: bool,
+    peer_is_keeper: bool,
+}
+
+impl Encounter<'_> {
+    /// How urgently to offer the peer a parcel that is not yet settled, if at all. The camp has `in_camp` copies of it.
+    /// It `is_set_back` if some holder may have been lost since it last moved.
+    fn urgency(&self, case: &Case, in_camp: usize, is_set_back: bool) -> Option<Urgency> {
+        let Self { peer, own_reach, roll, luck, .. } = *self;
+        let Case { manifest, sites, .. } = case;
+        let (native, homeless) = (manifest.provenance == Provenance::Native, sites.is_empty());
+        let handed_to = || manifest.handed_to.iter().filter(|&&device| !roll.is_lost(device));
+        let seeks_holders = self.duty == Duty::Hub || (self.duty == Duty::Carrier && peer.bond == Bond::Far);
+        if peer.bond == Bond::Camp {
+            // The camp keeps three copies of what it wrote, until firmer holders have taken over.
+            let keeps = self.peer_is_own_hub || self.peer_is_keeper;
+            if !keeps {
+                return None;
+            }
+            // Whatever its shelters have lost starts out again as if it had been written here.
+            let is_ours = native || (homeless && self.peer_is_own_hub);
+            if is_ours && !case.holders.relieve(Role::Handheld) && (in_camp < COPIES || peer.role == Role::Shelter) {
+                return Some(Urgency::Custody);
+            }
+        } else if native && seeks_holders && in_camp + handed_to().count() < COPIES {
+            // Whoever else is in range makes up the number.
+            return Some(Urgency::Custody);
+        }
+        // No further shelter will make the third copy, so there is nothing to wait for. Those that it was handed to may
+        // have let go since, and only their receipts count.
+        let falls_to_vehicles = peer.role.is_vehicle() && case.holders.is_spread();
+        if !homeless
+            && !case.holders.is_custodied()
+            && (falls_to_vehicles || self.now - manifest.arrived >= SHORT_AFTER)
+        {
+            return Some(Urgency::Delivery);
+        }
+        if peer.role == Role::Shelter {
+            let adds_a_site = roll.get(peer.device).is_some_and(|shelter| !sites.contains(&roll.site_of(shelter)));
+            // It has had no receipt for the last parcels of a pass, but it knows where it left them.
+            let has_delivered =
+                Holders::new(roll, manifest.handed_to.iter().copied()).sites().union(sites).count() >= COPIES;
+            return match manifest.provenance {
+                _ if homeless => Some(Urgency::Custody),
+                // Of two laptops in a camp, only the hub meets vehicles.
+                _ if self.peer_is_own_hub && !case.holders.is_spread() => Some(Urgency::Delivery),
+                _ if sites.len() >= COPIES || !(adds_a_site || case.holders.is_spread()) => None,
+                _ if has_delivered => Some(Urgency::Spare),
+                Provenance::Spare if matches!(self.policy, Policy::Score | Policy::Charge) => Some(Urgency::Race),
+                _ => Some(Urgency::Delivery),
+            };
+        }
+        if sites.len() >= COPIES {
+            return None;
+        }
+
+        let (worth, own_worth) = (worth(roll, &peer.reach, sites), worth(roll, own_reach, sites));
+        // A handheld stays in its camp unless its score says otherwise, and has little room to waste.
+        let travels = peer.role.is_vehicle() || worth > own_worth;
+        if !travels && !matches!(self.policy, Policy::Flood | Policy::Random) {
+            // A vehicle with the better score may have no room in its passes. Another route may go on from this camp.
+            let is_stuck = self.role.is_vehicle() && !homeless && self.now - manifest.arrived >= PATIENCE;
+            let is_untried = peer.bond == Bond::Far && worth > 0.0 && !manifest.handed_to.contains(&peer.device);
+            return (is_stuck && is_untried).then_some(Urgency::Spread);
+        }
+        // It may have been lasting, heard of or not, and then no carrier that had it has it now.
+        let fallen = is_set_back && worth > 0.0;
+        // Its receipts do not cover the parcel, so a vehicle that once took it has lost its disk, or will decline.
+        let has_lost_it =
+            peer.role.is_vehicle() && manifest.handed_to.contains(&peer.device) && !case.holders.is_spread();
+        let impatient =
+            fallen || has_lost_it || self.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
+        // Each of a camp's three holders may meet a different vehicle.
+        let is_on_its_way = homeless && !self.role.is_vehicle() && case.holders.has_firm();
+        let first = native && (has_lost_it || !(is_on_its_way || handed_to().any(|&device| may_carry(roll, device))));
+        let chosen = match self.policy {
+            Policy::Flood => true,
+            Policy::Random => crate::rows::fingerprint(&(luck, case.lot))[0] < 128,
+            Policy::Spray | Policy::Charge => (native && manifest.handed_to.len() < SPRAY_COPIES) || impatient,
+            // Delegation: a further copy goes only to a carrier better than any so far.
+            Policy::Score if native => first || homeless || impatient || worth > manifest.best_carrier,
+            Policy::Score => impatient || (self.role != Role::Shelter && worth > own_worth.max(manifest.best_carrier)),
+        };
+        let outdoes =
+            self.policy == Policy::Score && native && !is_on_its_way && worth > OUTDOES * manifest.best_carrier;
+        chosen.then_some(match (homeless, first) {
+            (true, true) => Urgency::Custody,
+            _ if first || outdoes => Urgency::Departure,
+            (true, _) => Urgency::Race,
+            (false, _) => Urgency::Spare,
+        })
+    }
+}
+
 impl Replica {
     /// By rank, and among equals the oldest first.
     pub(crate) fn offers_for(&mut self, id: LinkId) -> Vec<Offer> {
         let mut offers: Vec<_> = self.answers_for(id);
         let (luck, own_reach) = (self.cx.rng.next_u64(), self.scores.reach(self.cx.now));
-        let Some(peer) = self.peer(id) else { return Vec::new() };
+        let Some(peer) = self.links.peer(id) else { return Vec::new() };
         let (theirs, mut lasting) = (self.board.holdings().get(&peer.device), Vec::new());
         // Weighing a parcel is slow, and a shelter may hold ten thousand that are not yet lasting.
         let only_keeps = self.hub.is_keeper(id) && !self.hub.is_carrier(id) && peer.role == Role::Handheld;
         let only_native = only_keeps && !self.roll.has_few_shelters();
         let is_open = |lot, manifest: &Manifest| {
-            let is_its_business =
-                || manifest.provenance == Provenance::Native && 1 + self.members_holding(lot).count() < COPIES;
-            (!only_native || is_its_business()) && !self.has_offered(id, Load::Parcel(lot))
+            let is_its_business = || {
+                manifest.provenance == Provenance::Native
+                    && 1 + self.hub.members_holding(&self.roll, lot).count() < COPIES
+            };
+            (!only_native || is_its_business()) && !self.exchanges.has_offered(id, Load::Parcel(lot))
         };
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
         let firms_up = peer.role >= Role::Truck && self.roll.has_few_shelters();
-        let bridged = self.sites_beyond(peer, &own_reach);
+        let bridged = sites_beyond(&self.roll, peer, &own_reach);
+        let encounter = Encounter {
+            now: self.cx.now,
+            roll: &self.roll,
+            policy: self.policy,
+            luck,
+            role: self.me.role,
+            duty: self.duty,
+            own_reach: &own_reach,
+            peer,
+            peer_is_own_hub: self.upstream == Some(id),
+            peer_is_keeper: self.hub.is_keeper(id),
+        };
         let mut census = self.board.census();
         for (&lot, manifest) in self.hold.parcels.iter().filter(|&(&lot, manifest)| is_open(lot, manifest)) {
             let known_lasting = lot.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
-            let spreads =
-                manifest.spreads(lot) && (peer.role != Role::Handheld || self.is_due_at(&bridged, lot, manifest));
+            let spreads = manifest.spreads(lot)
+                && (peer.role != Role::Handheld
+                    || is_due_at(self.cx.now, &self.board, &self.roll, &bridged, lot, manifest));
             if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(lot)) {
                 continue;
             }
-            let case = (!known_lasting).then(|| self.case(lot, manifest, census.holders(lot)));
+            let case = (!known_lasting)
+                .then(|| case(self.cx.now, self.me.device, &self.roll, lot, manifest, census.holders(lot)));
             // Where few camps have a shelter, a camp's second laptop makes up the three.
             let needs_a_shelter = firms_up
                 && peer.role == Role::Shelter
@@ -94,7 +259,10 @@ impl Replica {
                 Some(case) if case.holders.standing() < crate::custody::Standing::Settled => {
                     // A camp's other laptop may have the record's create, and an absent shelter can put lasting off for good.
                     let next_door = (spreads && peer.bond == Bond::Camp).then_some(Urgency::Spread);
-                    (self.urgency(&case, id, peer, &own_reach, luck).or(next_door), manifest.age(self.cx.now))
+                    // A member counts only itself: its hub declines what the camp has enough of.
+                    let in_camp = 1 + self.hub.members_holding(&self.roll, lot).count();
+                    let urgency = encounter.urgency(&case, in_camp, self.hold.is_set_back(manifest));
+                    (urgency.or(next_door), manifest.age(self.cx.now))
                 }
                 _ => {
                     lasting.push(lot);
@@ -113,11 +281,11 @@ impl Replica {
             }));
         }
         for (lot, bytes, source) in self.transit.parcels().filter(|_| peer.bond != Bond::Camp) {
-            let holders = self.holders_of(lot);
+            let holders = self.board.holders_of(&self.roll, lot);
             let sites = holders.sites();
             // With few shelters, its third copy may have to be a handheld's.
             let is_short = holders.is_spread() && !holders.is_custodied();
-            let (worth, own_worth) = (self.worth(&peer.reach, &sites), self.worth(&own_reach, &sites));
+            let (worth, own_worth) = (worth(&self.roll, &peer.reach, &sites), worth(&self.roll, &own_reach, &sites));
             let travels = worth > own_worth || (!self.me.role.is_vehicle() && source != Some(peer.device));
             if (peer.role == Role::Shelter || travels || is_short) && !theirs.is_some_and(|theirs| theirs.covers(lot)) {
                 let urgency = if sites.is_empty() { Urgency::Custody } else { Urgency::Delivery };
@@ -134,7 +302,8 @@ impl Replica {
     /// What an offered parcel is worth carrying in transit, on top of the bytes that are `expected`. It is nothing if the
     /// hold can take it, or will be able to soon, or if it has got where it was going.
     pub(crate) fn worth_in_transit(&self, id: LinkId, lot: Lot, offer: Offer, expected: u64) -> Option<f32> {
-        let is_far = self.peer(id).is_some_and(|peer| peer.bond == Bond::Far) && !self.is_on_foot(id);
+        let is_far =
+            self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far) && !self.links.is_on_foot(self.me.role, id);
         let carries = self.me.role.is_vehicle() || (self.me.role == Role::Handheld && is_far);
         let (bytes, budget) = (u64::from(offer.bytes) + expected, self.budget());
         // With three shelters, what is pledged is let go in the end, and so makes room.
@@ -146,145 +315,17 @@ impl Replica {
         if !carries || !is_new || (self.log.retains(lot.span) && !stays_full()) {
             return None;
         }
-        let holders = self.holders_of(lot);
+        let holders = self.board.holders_of(&self.roll, lot);
         let worth = match holders.sites() {
             // This is more than any sum of scores, and the next is less.
             sites if sites.is_empty() => 1.0 + COPIES as f32,
             _ if holders.is_spread() && !holders.is_custodied() => -0.5,
-            sites => self.worth(&self.scores.reach(self.cx.now), &sites),
+            sites => worth(&self.roll, &self.scores.reach(self.cx.now), &sites),
         };
         let waiting = Vec::from_iter(self.transit.needs.peers());
         (is_due_somewhere(lot, &self.board, &self.roll, &waiting)
             && self.transit.has_room_for_parcel(bytes, worth, budget.for_transit()))
         .then_some(worth)
-    }
-
-    /// The sites that a handheld hub is better placed to reach than this device is. Two routes may meet only in its camp.
-    fn sites_beyond(&self, peer: &Peer, own_reach: &Reach) -> BTreeSet<Site> {
-        let is_bridge = peer.role == Role::Handheld && peer.bond == Bond::Far;
-        let nearer = peer.reach.iter().filter(|&(camp, score)| is_bridge && score > own_reach.to(camp));
-        nearer.map(|(camp, _)| Site::Camp(camp)).filter(|site| self.roll.shelter_sites().contains(site)).collect()
-    }
-
-    /// Whether a parcel that is meant for every shelter has had time to reach those sites, and has not reached them all.
-    fn is_due_at(&self, sites: &BTreeSet<Site>, lot: Lot, manifest: &Manifest) -> bool {
-        !sites.is_empty()
-            && self.cx.now - manifest.arrived >= RESTLESS
-            && !sites.is_subset(&self.holders_of(lot).sites())
-    }
-
-    fn case<'a>(&'a self, lot: Lot, manifest: &'a Manifest, pledgers: impl Iterator<Item = DeviceId>) -> Case<'a> {
-        let others = pledgers.filter(|&holder| holder != self.me.device);
-        let holders = Holders::new(&self.roll, others.chain([self.me.device]));
-        let mut sites = holders.sites();
-        if self.cx.now - manifest.moved < Millis::minutes(1) {
-            // A shelter that has only just taken it may not have said so yet.
-            sites.extend(Holders::new(&self.roll, manifest.handed_to.last().copied()).sites());
-        }
-        Case { lot, manifest, holders, sites }
-    }
-
-    fn urgency(&self, case: &Case, id: LinkId, peer: &Peer, own_reach: &Reach, luck: u64) -> Option<Urgency> {
-        let Case { manifest, sites, .. } = case;
-        let (native, homeless) = (manifest.provenance == Provenance::Native, sites.is_empty());
-        // A member counts only itself: its hub declines what the camp has enough of.
-        let in_camp = 1 + self.members_holding(case.lot).count();
-        let handed_to = || manifest.handed_to.iter().filter(|&&device| !self.roll.is_lost(device));
-        let seeks_holders = self.duty == Duty::Hub || (self.duty == Duty::Carrier && peer.bond == Bond::Far);
-        if peer.bond == Bond::Camp {
-            // The camp keeps three copies of what it wrote, until firmer holders have taken over.
-            let keeps = self.upstream == Some(id) || self.hub.is_keeper(id);
-            if !keeps {
-                return None;
-            }
-            // Whatever its shelters have lost starts out again as if it had been written here.
-            let is_ours = native || (homeless && self.upstream == Some(id));
-            if is_ours && !case.holders.relieve(Role::Handheld) && (in_camp < COPIES || peer.role == Role::Shelter) {
-                return Some(Urgency::Custody);
-            }
-        } else if native && seeks_holders && in_camp + handed_to().count() < COPIES {
-            // Whoever else is in range makes up the number.
-            return Some(Urgency::Custody);
-        }
-        // No further shelter will make the third copy, so there is nothing to wait for. Those that it was handed to may
-        // have let go since, and only their receipts count.
-        let falls_to_vehicles = peer.role.is_vehicle() && case.holders.is_spread();
-        if !homeless
-            && !case.holders.is_custodied()
-            && (falls_to_vehicles || self.cx.now - manifest.arrived >= SHORT_AFTER)
-        {
-            return Some(Urgency::Delivery);
-        }
-        if peer.role == Role::Shelter {
-            let adds_a_site =
-                self.roll.get(peer.device).is_some_and(|shelter| !sites.contains(&self.roll.site_of(shelter)));
-            // It has had no receipt for the last parcels of a pass, but it knows where it left them.
-            let has_delivered =
-                Holders::new(&self.roll, manifest.handed_to.iter().copied()).sites().union(sites).count() >= COPIES;
-            return match manifest.provenance {
-                _ if homeless => Some(Urgency::Custody),
-                // Of two laptops in a camp, only the hub meets vehicles.
-                _ if self.upstream == Some(id) && !case.holders.is_spread() => Some(Urgency::Delivery),
-                _ if sites.len() >= COPIES || !(adds_a_site || case.holders.is_spread()) => None,
-                _ if has_delivered => Some(Urgency::Spare),
-                Provenance::Spare if matches!(self.policy, Policy::Score | Policy::Charge) => Some(Urgency::Race),
-                _ => Some(Urgency::Delivery),
-            };
-        }
-        if sites.len() >= COPIES {
-            return None;
-        }
-
-        let (worth, own_worth) = (self.worth(&peer.reach, sites), self.worth(own_reach, sites));
-        // A handheld stays in its camp unless its score says otherwise, and has little room to waste.
-        let travels = peer.role.is_vehicle() || worth > own_worth;
-        if !travels && !matches!(self.policy, Policy::Flood | Policy::Random) {
-            // A vehicle with the better score may have no room in its passes. Another route may go on from this camp.
-            let is_stuck = self.me.role.is_vehicle() && !homeless && self.cx.now - manifest.arrived >= PATIENCE;
-            let is_untried = peer.bond == Bond::Far && worth > 0.0 && !manifest.handed_to.contains(&peer.device);
-            return (is_stuck && is_untried).then_some(Urgency::Spread);
-        }
-        // It may have been lasting, heard of or not, and then no carrier that had it has it now.
-        let fallen = self.hold.is_set_back(manifest) && worth > 0.0;
-        // Its receipts do not cover the parcel, so a vehicle that once took it has lost its disk, or will decline.
-        let has_lost_it =
-            peer.role.is_vehicle() && manifest.handed_to.contains(&peer.device) && !case.holders.is_spread();
-        let impatient =
-            fallen || has_lost_it || self.cx.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
-        // Each of a camp's three holders may meet a different vehicle.
-        let is_on_its_way = homeless && !self.me.role.is_vehicle() && case.holders.has_firm();
-        let first = native && (has_lost_it || !(is_on_its_way || handed_to().any(|&device| self.may_carry(device))));
-        let chosen = match self.policy {
-            Policy::Flood => true,
-            Policy::Random => crate::rows::fingerprint(&(luck, case.lot))[0] < 128,
-            Policy::Spray | Policy::Charge => (native && manifest.handed_to.len() < SPRAY_COPIES) || impatient,
-            // Delegation: a further copy goes only to a carrier better than any so far.
-            Policy::Score if native => first || homeless || impatient || worth > manifest.best_carrier,
-            Policy::Score => {
-                impatient || (self.me.role != Role::Shelter && worth > own_worth.max(manifest.best_carrier))
-            }
-        };
-        let outdoes =
-            self.policy == Policy::Score && native && !is_on_its_way && worth > OUTDOES * manifest.best_carrier;
-        chosen.then_some(match (homeless, first) {
-            (true, true) => Urgency::Custody,
-            _ if first || outdoes => Urgency::Departure,
-            (true, _) => Urgency::Race,
-            (false, _) => Urgency::Spare,
-        })
-    }
-
-    /// A shelter is where a parcel is going. One that happens to be visiting is not counted on to take it further.
-    fn may_carry(&self, device: DeviceId) -> bool {
-        self.roll.get(device).is_some_and(|device| device.role != Role::Shelter)
-    }
-
-    fn worth(&self, reach: &Reach, sites: &BTreeSet<Site>) -> f32 {
-        let counts = |site| self.roll.shelter_sites().contains(&site) && !sites.contains(&site);
-        let mut scores: Vec<_> =
-            reach.iter().filter(|&(camp, _)| counts(Site::Camp(camp))).map(|(_, score)| score).collect();
-        scores.sort_by(|a, b| b.total_cmp(a));
-        scores.iter().take(COPIES.saturating_sub(sites.len())).sum()
     }
 
     /// What a handheld pledges to the whole valley: only the parcels whose custody may hang on its copy.
@@ -296,31 +337,37 @@ impl Replica {
                 !holders.sites().is_empty() && !holders.relieve(Role::Handheld)
             }
         };
-        self.pledgeable(&self.hold.parcels.iter().filter(is_short).map(|(&lot, _)| lot).collect())
+        self.hollow.pledgeable(&self.log, &self.hold.parcels.iter().filter(is_short).map(|(&lot, _)| lot).collect())
     }
 
     /// A peer has confirmed a copy.
     pub(crate) fn note_handed(&mut self, id: LinkId, lot: Lot) {
         if self.hold.parcels.get_mut(&lot).is_some_and(|manifest| std::mem::take(&mut manifest.awaits_a_carrier)) {
-            self.invite_swap(id);
+            self.exchanges.invite_swap(&mut self.cx, id);
         }
-        let (Some(peer), Some(manifest)) = (self.peer(id), self.hold.parcels.get(&lot)) else { return };
+        let (Some(peer), Some(manifest)) = (self.links.peer(id), self.hold.parcels.get(&lot)) else { return };
         if peer.bond != Bond::Camp && lot.lane != Lane::Remains && !manifest.is_lasting {
-            let (device, worth): (DeviceId, _) =
-                (peer.device, self.worth(&peer.reach, &self.case(lot, manifest, self.board.holders(lot)).sites));
-            let worth = if self.may_carry(device) { worth } else { 0.0 };
+            let (device, worth): (DeviceId, _) = (
+                peer.device,
+                worth(
+                    &self.roll,
+                    &peer.reach,
+                    &case(self.cx.now, self.me.device, &self.roll, lot, manifest, self.board.holders(lot)).sites,
+                ),
+            );
+            let worth = if may_carry(&self.roll, device) { worth } else { 0.0 };
             self.hold.note_handed(&mut *self.cx.disk, lot, device, worth, self.cx.now);
         }
     }
 
     /// Whether this member has business with a passing vehicle that its hub cannot do for it.
     pub(crate) fn needs_a_vehicle(&self) -> bool {
-        let homeless = |lot: &Lot| self.holders_of(*lot).sites().is_empty();
+        let homeless = |lot: &Lot| self.board.holders_of(&self.roll, *lot).sites().is_empty();
         match self.me.role {
             // A handheld is its hub only while it is behind, and may have let go of what it lacks.
             Role::Shelter => {
                 self.is_catching_up()
-                    || self.upstream.and_then(|hub| self.peer(hub)).is_some_and(|hub| hub.role == Role::Handheld)
+                    || self.upstream.and_then(|hub| self.links.peer(hub)).is_some_and(|hub| hub.role == Role::Handheld)
             }
             _ => {
                 // Its hub may have skipped the slice, and then cannot take the parcel.
@@ -331,9 +378,73 @@ impl Replica {
                         || self.cx.now - manifest.moved >= Millis(LEFT_AFTER.0 * (1 + carriers))
                 };
                 self.could_stop_a_gap()
-                    || self.stuck_waiting().next().is_some()
+                    || self.waiting.stuck_waiting(self.cx.now, &self.duty, &self.hearing).next().is_some()
                     || self.hold.parcels.iter().any(|(lot, manifest)| homeless(lot) && is_left(lot, manifest))
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Handheld, Shelter, Truck};
+    use floodline_fleet::{Applicant, Authority, Claims};
+    use floodline_record::{Timestamp, Writer};
+
+    use super::*;
+    use crate::Checks;
+    use crate::vector::{Span, Stream};
+
+    const SHELTERS: [usize; 4] = [0, 1, 2, 3];
+    const PHONE: usize = 4;
+    const TRUCK: usize = 5;
+    const OTHER_PHONE: usize = 6;
+
+    /// Four camps with a shelter each, two with only a phone, and a truck.
+    fn fleet() -> (Roll, Vec<Claims>) {
+        let roles = [Shelter, Shelter, Shelter, Shelter, Handheld, Truck, Handheld];
+        let applicants = roles.into_iter().zip(0_u8..).map(|(role, n)| {
+            let camp = (!role.is_vehicle()).then(|| format!("camp-{n}"));
+            Applicant { name: format!("device-{n}"), role, camp, seed: [n; 32] }
+        });
+        let enrolments = Authority::found("valley", Timestamp(0), [255; 32]).enrol(applicants);
+        let claims = enrolments.iter().map(|it| it.certificate.claims.clone()).collect();
+        (Roll::new(&enrolments[PHONE], Checks::default()), claims)
+    }
+
+    #[test]
+    fn urgency_of_a_parcel_that_a_phone_wrote_as_its_camps_hub() {
+        let (roll, devices) = fleet();
+        let [first, second, third, fourth] = SHELTERS;
+        // The peer, the parcel's other holders, its copies in the camp, and the urgency.
+        let table: [(usize, &[usize], usize, _); 7] = [
+            (OTHER_PHONE, &[], 1, Some(Urgency::Custody)),
+            (OTHER_PHONE, &[], 3, None),
+            (first, &[], 3, Some(Urgency::Custody)),
+            (TRUCK, &[], 3, Some(Urgency::Custody)),
+            (TRUCK, &[first], 3, Some(Urgency::Departure)),
+            (second, &[first], 3, Some(Urgency::Delivery)),
+            (fourth, &[first, second, third], 3, None),
+        ];
+        let (now, me, manifest) = (Millis(0), devices[PHONE].device, Manifest::native());
+        let stream = Stream(Writer { device: me, incarnation: 0 });
+        let lot = Lot { span: Span { stream, first: 1, last: 1 }, lane: Lane::Creates };
+        for (row, (peer, holders, in_camp, expected)) in table.into_iter().enumerate() {
+            let Claims { device, role, .. } = devices[peer];
+            let encounter = Encounter {
+                now,
+                roll: &roll,
+                policy: Policy::Score,
+                luck: 0,
+                role: Handheld,
+                duty: Duty::Hub,
+                own_reach: &Reach::default(),
+                peer: &Peer { device, role, bond: Bond::Far, reach: Reach::default(), roll_versions: None },
+                peer_is_own_hub: false,
+                peer_is_keeper: false,
+            };
+            let case = case(now, me, &roll, lot, &manifest, holders.iter().map(|&it| devices[it].device));
+            assert_eq!(encounter.urgency(&case, in_camp, false), expected, "row {row}");
         }
     }
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::answers::OUTLASTS_NEWS_FOR;
 use crate::board::{Asks, Inquiry, Topic};
+use crate::context::Context;
 use crate::link::message::Load;
 use crate::rows::Rows;
 use crate::timers::Timer;
@@ -81,57 +82,57 @@ impl Wishes {
             self.draft.records.insert(id);
         }
     }
-}
 
-impl Replica {
-    pub(crate) fn wish_for(&mut self, id: RecordId) {
-        if self.wishes.whole.len() >= MAX_WISHES {
-            let oldest = self.wishes.whole.iter().min_by_key(|&(_, since)| since).map(|(&id, _)| id);
-            self.wishes.whole.retain(|&id, _| Some(id) != oldest);
+    pub(crate) fn wish_for(&mut self, cx: &mut Context, id: RecordId) {
+        if self.whole.len() >= MAX_WISHES {
+            let oldest = self.whole.iter().min_by_key(|&(_, since)| since).map(|(&id, _)| id);
+            self.whole.retain(|&id, _| Some(id) != oldest);
         }
-        self.wishes.whole.entry(id).or_insert(self.cx.now);
-        self.cx.timers.set(Timer::PublishAsks, self.cx.now);
+        self.whole.entry(id).or_insert(cx.now);
+        cx.timers.set(Timer::PublishAsks, cx.now);
+    }
+
+    fn close_draft(&mut self, cx: &mut Context) -> bool {
+        let closes = self.draft != Inquiry::default() && self.inquiries.len() < MAX_INQUIRIES;
+        if closes {
+            // A random number, so that a device with an old disk does not take an old report for a new one.
+            self.inquiries.insert(cx.rng.next_u32(), (std::mem::take(&mut self.draft), cx.now));
+        }
+        closes
     }
 
     /// Returns whether the search will go out. It will not if too many are out already.
-    pub(crate) fn inquire_after_name(&mut self, name: &str) -> bool {
-        self.wishes.answered.remove(name);
-        if self.wishes.inquiries.values().any(|(inquiry, _)| inquiry.names.contains(name)) {
+    pub(crate) fn inquire_after_name(&mut self, cx: &mut Context, name: &str) -> bool {
+        self.answered.remove(name);
+        if self.inquiries.values().any(|(inquiry, _)| inquiry.names.contains(name)) {
             return true;
         }
-        if self.wishes.draft.names.len() >= MAX_INQUIRY_NAMES {
-            self.close_draft();
+        if self.draft.names.len() >= MAX_INQUIRY_NAMES {
+            self.close_draft(cx);
         }
-        if self.wishes.draft.names.len() < MAX_INQUIRY_NAMES {
-            self.wishes.draft.names.insert(name.into());
+        if self.draft.names.len() < MAX_INQUIRY_NAMES {
+            self.draft.names.insert(name.into());
         }
         // The family has gone away, so the search must outlast a restart.
-        self.cx.timers.set(Timer::PublishAsks, self.cx.now);
-        self.wishes.draft.names.contains(name)
+        cx.timers.set(Timer::PublishAsks, cx.now);
+        self.draft.names.contains(name)
     }
 
     /// More has arrived, so some wishes may have come true, or become more exact.
-    pub(crate) fn review_wishes(&mut self) {
-        if !self.wishes.whole.is_empty() || !self.wishes.inquiries.is_empty() {
-            self.cx.timers.set(Timer::PublishAsks, self.cx.now + Millis(500));
+    pub(crate) fn review_soon(&mut self, cx: &mut Context) {
+        if !self.whole.is_empty() || !self.inquiries.is_empty() {
+            cx.timers.set(Timer::PublishAsks, cx.now + Millis(500));
         }
     }
+}
 
+impl Replica {
     /// A contact has begun, and takes the draft with it.
     pub(crate) fn close_inquiry(&mut self) {
         self.inquire_for_members();
-        if self.close_draft() {
+        if self.wishes.close_draft(&mut self.cx) {
             self.publish_asks();
         }
-    }
-
-    fn close_draft(&mut self) -> bool {
-        let closes = self.wishes.draft != Inquiry::default() && self.wishes.inquiries.len() < MAX_INQUIRIES;
-        if closes {
-            // A random number, so that a device with an old disk does not take an old report for a new one.
-            self.wishes.inquiries.insert(self.cx.rng.next_u32(), (std::mem::take(&mut self.wishes.draft), self.cx.now));
-        }
-        closes
     }
 
     pub(crate) fn publish_asks(&mut self) {

@@ -7,6 +7,7 @@ use floodline_disk::{Disk, Table};
 
 use crate::Replica;
 use crate::freight::BoxId;
+use crate::hub::{StandIns, Waiting};
 use crate::index::Mentions;
 use crate::indexed_log::IndexedLog;
 use crate::link::message::Answer;
@@ -63,13 +64,45 @@ pub(crate) fn links_in_index(disk: &dyn Disk, log: &IndexedLog, entries: &[Entry
     Links { pairs: pairs.by_ref().take(MAX_LINKS_LISTED).collect(), cut_short: pairs.next().is_some() }
 }
 
+/// A mark protects its person from when it reaches this device, even if the write must wait to be shown.
+/// Nothing if there are too many to list.
+fn held_back_marks(
+    disk: &dyn Disk,
+    waiting: &Waiting,
+    log: &IndexedLog,
+    stand_ins: &StandIns,
+) -> Option<Vec<MarkedEntry>> {
+    let (mut marked, mut bytes) = (BTreeMap::<EntryId, BTreeSet<String>>::new(), 0);
+    for handed in waiting.held_back_with_marks(disk, log, stand_ins) {
+        let told = Mentions::in_update(&handed.write.update);
+        let mut reached: Vec<_> = Mentions::newly_marked(&handed.write.update).collect();
+        let mut visited = BTreeSet::new();
+        while let Some(entry) = reached.pop() {
+            if !visited.insert(entry.clone()) {
+                continue;
+            }
+            let record = log.index().get(disk, entry.record).unwrap_or_default();
+            let names = Mentions::in_record(entry.record, &record).names.into_iter().chain(told.names.clone());
+            let names: Vec<_> = names.filter(|(bearer, _)| *bearer == entry).map(|(_, name)| name).collect();
+            bytes += encode(&(&entry, &names)).len();
+            if bytes > MAX_HELD_BACK_BYTES {
+                return None;
+            }
+            reached.extend(log.index().linked_to(disk, &entry));
+            reached.extend(told.links.iter().filter(|(from, _)| *from == entry).map(|(_, to)| to.clone()));
+            marked.entry(entry).or_default().extend(names);
+        }
+    }
+    Some(marked.into_iter().map(|(entry, names)| MarkedEntry { entry, names }).collect())
+}
+
 impl Replica {
     /// Answers from this device's own index.
     pub(crate) fn marks_in_index(&mut self, known: Option<u32>) -> Marks {
         let unidentified: Vec<_> = self.log.index().unidentified_marks().take(MAX_SENT_FOR).collect();
-        unidentified.iter().for_each(|&record| self.wish_for(record));
+        unidentified.iter().for_each(|&record| self.wishes.wish_for(&mut self.cx, record));
         let noted = self.cx.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
-        let held_back = self.held_back_marks();
+        let held_back = held_back_marks(&*self.cx.disk, &self.waiting, &self.log, &self.stand_ins);
         let doubt = if self.me.role.is_vehicle() || self.is_suspect() {
             Some(Doubt::NoAnswer)
         } else if self.log.index().lacks_marks() || !unidentified.is_empty() || held_back.is_none() {
@@ -80,33 +113,6 @@ impl Replica {
         let version = self.log.index().marks_version();
         let entries = (known != Some(version)).then(|| self.log.index().marks());
         Marks { version, entries, own: Vec::new(), held_back: held_back.unwrap_or_default(), doubt }
-    }
-
-    /// A mark protects its person from when it reaches this device, even if the write must wait to be shown.
-    /// Nothing if there are too many to list.
-    fn held_back_marks(&self) -> Option<Vec<MarkedEntry>> {
-        let (mut marked, mut bytes) = (BTreeMap::<EntryId, BTreeSet<String>>::new(), 0);
-        for handed in self.waiting.held_back_with_marks(&*self.cx.disk, &self.log, &self.stand_ins) {
-            let told = Mentions::in_update(&handed.write.update);
-            let mut reached: Vec<_> = Mentions::newly_marked(&handed.write.update).collect();
-            let mut visited = BTreeSet::new();
-            while let Some(entry) = reached.pop() {
-                if !visited.insert(entry.clone()) {
-                    continue;
-                }
-                let record = self.log.index().get(&*self.cx.disk, entry.record).unwrap_or_default();
-                let names = Mentions::in_record(entry.record, &record).names.into_iter().chain(told.names.clone());
-                let names: Vec<_> = names.filter(|(bearer, _)| *bearer == entry).map(|(_, name)| name).collect();
-                bytes += encode(&(&entry, &names)).len();
-                if bytes > MAX_HELD_BACK_BYTES {
-                    return None;
-                }
-                reached.extend(self.log.index().linked_to(&*self.cx.disk, &entry));
-                reached.extend(told.links.iter().filter(|(from, _)| *from == entry).map(|(_, to)| to.clone()));
-                marked.entry(entry).or_default().extend(names);
-            }
-        }
-        Some(marked.into_iter().map(|(entry, names)| MarkedEntry { entry, names }).collect())
     }
 
     /// Whether the list of marks fits in an answer to a member.

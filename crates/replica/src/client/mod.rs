@@ -238,7 +238,7 @@ impl Replica {
 
     pub(crate) fn take_reply(&mut self, number: u64, mut answer: Answer) {
         if let (NO_REQUEST, &Answer::Matches { search, scope, .. }) = (number, &answer) {
-            return self.take_reply_to_repeat(search, scope);
+            return self.sent_for.take_reply_to_repeat(&mut self.cx, self.is_read_only, search, scope);
         }
         self.clients.vouched_for |= self.upstream != Some(LOCAL);
         if let Answer::Known(known) = &answer {

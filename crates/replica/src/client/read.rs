@@ -68,7 +68,7 @@ impl Replica {
     /// The neighbour whose answers this device shows.
     fn source(&self) -> Option<String> {
         let hub = self.upstream.filter(|&hub| hub != LOCAL && self.has_pocket())?;
-        self.peer(hub).map(|peer| self.roll.name(peer.device))
+        self.links.peer(hub).map(|peer| self.roll.name(peer.device))
     }
 
     /// The record to show, given the hub's copy, and whose it is.
@@ -205,7 +205,7 @@ impl Replica {
                     Vec::new(),
                     Scope::OwnRecords,
                     false,
-                    search.send_out && is_hub && self.inquire_after_name(&search.name),
+                    search.send_out && is_hub && self.wishes.inquire_after_name(&mut self.cx, &search.name),
                 )
             }
         };
@@ -258,7 +258,7 @@ impl Replica {
             self.clients.paging.note(search, next, given);
         }
         if sent_out {
-            self.note_sent_out(&search.name);
+            self.sent_for.note_sent_out(&mut self.cx, self.is_read_only, &search.name);
         }
         Found { hits, more, next, sent_out, coverage: self.coverage(scope, self.source()) }
     }

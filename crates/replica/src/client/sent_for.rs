@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::NO_REQUEST;
 use crate::cargo::GIVE_UP_AFTER;
+use crate::context::Context;
 use crate::link::LOCAL;
 use crate::link::message::{Query, ToHub};
 use crate::rows::{Rows, encode, fingerprint};
@@ -36,6 +37,28 @@ impl SentFor {
     pub fn open(disk: &dyn Disk) -> Self {
         disk.load(Table::State, KEY).unwrap_or_default()
     }
+
+    fn save(&mut self, disk: &mut dyn Disk, is_read_only: bool) {
+        if !is_read_only {
+            disk.save(Table::State, KEY, self);
+        }
+    }
+
+    pub(super) fn note_sent_out(&mut self, cx: &mut Context, is_read_only: bool, name: &str) {
+        put_first(&mut self.names, name.into(), cx.now);
+        self.save(&mut *cx.disk, is_read_only);
+        cx.timers.set(Timer::SendOutAgain, cx.now + REPEAT_EVERY);
+    }
+
+    /// The hub has replied to the repeat with this fingerprint. A scope of every record means that a shelter has answered.
+    pub(super) fn take_reply_to_repeat(&mut self, cx: &mut Context, is_read_only: bool, search: [u8; 8], scope: Scope) {
+        let last = cx.now + KEEP_ANSWERED_FOR;
+        let repeated = self.names.iter_mut().find(|(name, _)| fingerprint(&repeat_of(name)) == search);
+        if let Some((_, until)) = repeated.filter(|(_, until)| scope == Scope::AllArrived && *until > last) {
+            *until = last;
+            self.save(&mut *cx.disk, is_read_only);
+        }
+    }
 }
 
 fn put_first<T: PartialEq + Serialize>(requests: &mut Vec<(T, Millis)>, request: T, now: Millis) {
@@ -51,18 +74,6 @@ fn repeat_of(name: &str) -> Search {
 }
 
 impl Replica {
-    fn save_sent_for(&mut self) {
-        if !self.is_read_only {
-            self.cx.disk.save(Table::State, KEY, &self.sent_for);
-        }
-    }
-
-    pub(super) fn note_sent_out(&mut self, name: &str) {
-        put_first(&mut self.sent_for.names, name.into(), self.cx.now);
-        self.save_sent_for();
-        self.cx.timers.set(Timer::SendOutAgain, self.cx.now + REPEAT_EVERY);
-    }
-
     pub(super) fn note_fetching(&mut self, record: RecordId, fetch: bool, reply: &Reply) {
         let is_whole = matches!(reply, Reply::Reading(Reading::Whole(_)));
         let (has_pocket, records) = (self.has_pocket(), &mut self.sent_for.records);
@@ -73,12 +84,12 @@ impl Replica {
             _ if fetch && !is_whole && has_pocket => put_first(records, record, self.cx.now),
             _ => return,
         }
-        self.save_sent_for();
+        self.sent_for.save(&mut *self.cx.disk, self.is_read_only);
     }
 
     /// The hub, unless this device is only serving itself while it looks for one.
     fn hub_that_meets_vehicles(&self) -> Option<LinkId> {
-        self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing())
+        self.upstream.filter(|&hub| hub != LOCAL || self.duty.is_sequencing())
     }
 
     pub(super) fn fetch_again(&mut self) {
@@ -92,21 +103,11 @@ impl Replica {
     pub(crate) fn send_out_again(&mut self) {
         let Some(hub) = self.hub_that_meets_vehicles() else { return };
         if self.sent_for.names.extract_if(.., |&mut (_, until)| until <= self.cx.now).count() > 0 {
-            self.save_sent_for();
+            self.sent_for.save(&mut *self.cx.disk, self.is_read_only);
         }
         for (name, _) in self.sent_for.names.clone() {
             self.send(hub, ToHub::Query(NO_REQUEST, Query::Search(repeat_of(&name))));
             self.cx.timers.set(Timer::SendOutAgain, self.cx.now + REPEAT_EVERY);
-        }
-    }
-
-    /// The hub has replied to the repeat with this fingerprint. A scope of every record means that a shelter has answered.
-    pub(super) fn take_reply_to_repeat(&mut self, search: [u8; 8], scope: Scope) {
-        let last = self.cx.now + KEEP_ANSWERED_FOR;
-        let repeated = self.sent_for.names.iter_mut().find(|(name, _)| fingerprint(&repeat_of(name)) == search);
-        if let Some((_, until)) = repeated.filter(|(_, until)| scope == Scope::AllArrived && *until > last) {
-            *until = last;
-            self.save_sent_for();
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::member::Outbox;
 use crate::rows::{decode, encode};
 use crate::timers::Timer;
 use crate::vector::Vector;
-use crate::{LinkId, Replica};
+use crate::{LinkId, Replica, duty};
 
 const TOKEN: &str = "session token";
 /// Room for thousands of streams, where a token usually names a few. It still fits in a request's headers.
@@ -198,7 +198,7 @@ impl Replica {
 
     /// A peer has said what it has.
     pub(crate) fn suspect_past(&mut self, id: LinkId, theirs: &Vector) {
-        if let Some(peer) = self.peer(id).filter(|peer| peer.bond == Bond::Camp) {
+        if let Some(peer) = self.links.peer(id).filter(|peer| peer.bond == Bond::Camp) {
             self.past.note_camp_log(peer.device, theirs, self.log.vector(), self.me.role == Role::Shelter, self.cx.now);
         } else {
             self.past.note_far_log(theirs, self.log.vector());
@@ -219,13 +219,13 @@ impl Replica {
     /// Makes do with what the log has.
     pub(super) fn give_up_past(&mut self) {
         self.past.stop_waiting(&mut *self.cx.disk);
-        self.reconsider();
+        duty::reconsider(&mut self.cx);
         self.cx.timers.set(Timer::Requests, self.cx.now);
     }
 
     /// A peer has sent all that it can. What even a vehicle did not bring may be gone for good.
     pub(crate) fn settle_past(&mut self, id: LinkId) {
-        if self.has_caught_up_with(id) {
+        if self.exchanges.has_caught_up_with(&self.log, id) {
             self.note_caught_up_after_repair(id);
             if self.strays.spans().next().is_none() {
                 // The peer has made good what it could of any marks of "do not disclose" that were lost.
@@ -234,7 +234,7 @@ impl Replica {
                     super::settle_doubt(&mut *self.cx.disk, Doubt::Repaired);
                 }
             }
-            if self.is_catching_up() && self.peer(id).is_some_and(|peer| peer.bond != Bond::Camp) {
+            if self.is_catching_up() && self.links.peer(id).is_some_and(|peer| peer.bond != Bond::Camp) {
                 self.give_up_past();
             }
         }
@@ -247,8 +247,8 @@ impl Replica {
             return;
         }
         let mut camp = CampLogs::default();
-        for (&id, exchange) in &self.exchanges {
-            if self.peer(id).is_some_and(|peer| peer.bond == Bond::Camp) {
+        for (&id, exchange) in self.exchanges.iter() {
+            if self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Camp) {
                 camp.union.merge(&exchange.confirmed);
                 camp.is_any_drained |= exchange.peer_drained;
             }
@@ -257,7 +257,7 @@ impl Replica {
         if let Some(at) = self.past.next_review(self.cx.now) {
             self.cx.timers.set(Timer::Lag, at);
         }
-        self.reconsider();
+        duty::reconsider(&mut self.cx);
         self.cx.timers.set(Timer::Requests, self.cx.now);
     }
 }

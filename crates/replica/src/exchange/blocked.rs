@@ -8,9 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
+use crate::exchange::Exchanges;
+use crate::hub::Hub;
+use crate::link::Links;
 use crate::link::message::Trade;
 use crate::log::{Handed, Position};
-use crate::{LinkId, Replica};
+use crate::{LinkId, Replica, pasts};
 
 /// So that the list is one message.
 const MAX_LISTED: usize = 1 << 15;
@@ -37,41 +40,50 @@ impl Unblocking {
     }
 }
 
-impl Replica {
-    /// Whether the peer is a shelter or a truck that gives writes their places, and follows this log.
-    pub(crate) fn feeds_a_firm_hub(&self, id: LinkId) -> bool {
-        self.follows_lean(id).is_some()
-            && !self.hub.has_member(id)
-            && self.peer(id).is_some_and(|peer| peer.role >= Role::Truck)
+impl Exchanges {
+    /// A link within a camp lasts, and what the peer lacks may have changed.
+    pub(crate) fn list_blocked_afresh(&mut self) {
+        let idle = self.values_mut().filter(|exchange| !exchange.unblocking.has_more());
+        idle.for_each(|exchange| exchange.unblocking.listed = None);
     }
 
+    /// Whether the peer is a shelter or a truck that gives writes their places, and follows this log.
+    pub(crate) fn feeds_a_firm_hub(&self, hub: &Hub, links: &Links, id: LinkId) -> bool {
+        self.follows_lean(id).is_some()
+            && !hub.has_member(id)
+            && links.peer(id).is_some_and(|peer| peer.role >= Role::Truck)
+    }
+}
+
+impl Replica {
     /// The peer has been sent all of the log that it can take.
     pub(super) fn list_blocked(&mut self, id: LinkId) {
-        let is_due = self.me.role < Role::Truck && self.is_blocked() && self.feeds_a_firm_hub(id);
+        let is_due = self.me.role < Role::Truck
+            && self.foundering.is_blocked(self.cx.now)
+            && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id);
         if !is_due || self.exchanges[&id].unblocking.listed.is_some() {
             return;
         }
         let Some(sent) = self.exchanges[&id].feeding.as_ref().map(|feeding| feeding.sent().clone()) else { return };
         self.seal(&self.log.vector().beyond(&sent));
-        self.find_sheltered();
+        self.sheltered.find(&self.board, &self.roll, &self.log);
         let slices = self.strays.slices().chain(self.log.items_from(0).map(|(position, item)| (position, item.span)));
         let blocked = slices.filter(|&(_, span)| {
-            !sent.has(span) && self.pasts.within(span).next().is_some() && !self.has_got_out(span)
+            !sent.has(span)
+                && self.pasts.within(span).next().is_some()
+                && !pasts::has_got_out(&self.sheltered, &self.board, &self.roll, span)
         });
         let writes = blocked.flat_map(|(position, _)| {
-            self.slice_at(position).into_iter().flat_map(|slice| slice.updates).map(move |update| (update.id, position))
+            pasts::slice_at(&*self.cx.disk, position)
+                .into_iter()
+                .flat_map(|slice| slice.updates)
+                .map(move |update| (update.id, position))
         });
         let listed: BTreeMap<_, _> = writes.take(MAX_LISTED).collect();
         if !listed.is_empty() {
             self.send(id, Trade::Blocked(listed.keys().copied().collect()));
         }
         self.exchanges.entry(id).and_modify(|exchange| exchange.unblocking.listed = Some(listed));
-    }
-
-    /// A link within a camp lasts, and what the peer lacks may have changed.
-    pub(crate) fn list_blocked_afresh(&mut self) {
-        let idle = self.exchanges.values_mut().filter(|exchange| !exchange.unblocking.has_more());
-        idle.for_each(|exchange| exchange.unblocking.listed = None);
     }
 
     pub(super) fn answer_blocked(&mut self, id: LinkId, mut writes: Vec<UpdateId>) {
@@ -88,8 +100,9 @@ impl Replica {
                 return Some(handed);
             }
             let (position, wanted) = unblocking.wanted.pop_first()?;
-            let mut writes = self.slice_at(position).map(|slice| self.unseal(slice)).unwrap_or_default();
-            let is_last_chance = self.is_long_blocked();
+            let mut writes =
+                pasts::slice_at(&*self.cx.disk, position).map(|slice| self.unseal(slice)).unwrap_or_default();
+            let is_last_chance = self.foundering.is_long_blocked(self.cx.now);
             writes.retain(|Handed { write, .. }| {
                 wanted.contains(&write.update.id) && (is_last_chance || !write.lacks_its_body())
             });

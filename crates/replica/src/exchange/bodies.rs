@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use floodline_disk::Table;
 use floodline_fleet::Role;
 
-use super::Exchange;
 use super::pieces::Outgoing;
 use super::turns::LOOK_AGAIN;
-use crate::cargo::{Hold, Provenance};
+use super::{Exchange, Exchanges};
+use crate::cargo::{Hold, Provenance, answers, remains};
+use crate::context::Context;
 use crate::fault::Fault;
 use crate::holdings::{Lane, Lot};
+use crate::link::Links;
 use crate::link::message::{Bond, Load, Message, Offer, Trade, Urgency};
 use crate::room::Use;
 use crate::rows::{encode, fingerprint};
@@ -154,16 +156,47 @@ impl Loading {
     }
 }
 
-impl Replica {
+/// Whether a vehicle has brought something that it placed itself. It has no keepers, so this device finds it some.
+fn is_from_crew(links: &Links, id: LinkId, lot: Lot) -> bool {
+    links.peer(id).is_some_and(|peer| peer.device == lot.span.stream.0.device)
+}
+
+impl Exchanges {
     /// What is held, asked for or known to be held elsewhere has changed, so offers may have too.
     pub(crate) fn cargo_changed(&mut self) {
-        self.exchanges.values_mut().for_each(|exchange| exchange.loading.stale = true);
+        self.values_mut().for_each(|exchange| exchange.loading.stale = true);
     }
 
     pub(crate) fn has_offered(&self, id: LinkId, load: Load) -> bool {
-        self.exchanges.get(&id).is_some_and(|exchange| exchange.loading.offered.contains(&load))
+        self.get(&id).is_some_and(|exchange| exchange.loading.offered.contains(&load))
     }
 
+    /// What a peer declined long ago, it may want now.
+    pub(crate) fn offer_afresh(&mut self) {
+        self.values_mut().for_each(|exchange| exchange.loading.start_afresh());
+    }
+
+    /// The loads that are on their way here.
+    fn coming(&self, now: Millis, links: &Links) -> impl Iterator<Item = Load> {
+        let live = self.iter().filter(move |&(&link, _)| links.is_heard_lately(now, link));
+        live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied())
+    }
+
+    /// The peer has taken a parcel that was passing through, and may have had another refused for want of its place.
+    pub(crate) fn invite_swap(&mut self, cx: &mut Context, id: LinkId) {
+        if let Some(Exchange { loading, .. }) = self.get_mut(&id).filter(|it| it.loading.refused_with.is_some()) {
+            // A peer that still has loads to send does not start its offers again, so the invitation waits for those.
+            if loading.expected.is_empty() {
+                loading.refused_with = Some(0);
+            } else {
+                loading.put_off();
+            }
+        }
+        cx.timers.set(Timer::MakeRoom, cx.now + OFFER_EVERY);
+    }
+}
+
+impl Replica {
     /// Notes the answers that this device has for a peer, and returns their fingerprint.
     pub(super) fn list_answers(&mut self, id: LinkId) -> [u8; 8] {
         let offers = self.answers_for(id).into_iter().map(|offer| offer.load);
@@ -173,16 +206,11 @@ impl Replica {
         print
     }
 
-    /// What a peer declined long ago, it may want now.
-    pub(crate) fn offer_afresh(&mut self) {
-        self.exchanges.values_mut().for_each(|exchange| exchange.loading.start_afresh());
-    }
-
     pub(crate) fn recount_copies(&mut self) {
         let members =
             self.exchanges.iter().filter(|&(&id, exchange)| exchange.bond == Bond::Camp && self.upstream != Some(id));
         members.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.send(id, Trade::OfferAfresh));
-        self.offer_afresh();
+        self.exchanges.offer_afresh();
         self.cx.timers.set(Timer::Roundup, self.cx.now);
     }
 
@@ -202,7 +230,9 @@ impl Replica {
         }
         // An offer would overtake the asks or summaries that are still to go, and be declined for want of them.
         let sending_slice = exchange.outgoing.as_ref().is_some_and(Outgoing::is_slice);
-        if self.has_asks_due(id) || (!early && (sending_slice || self.has_slices_due(id))) {
+        if self.has_asks_due(id)
+            || (!early && (sending_slice || self.exchanges.has_slices_due(&self.log, &self.transit, id)))
+        {
             return self.cx.timers.set(Timer::Offer, self.cx.now + OFFER_AGAIN);
         }
 
@@ -269,10 +299,10 @@ impl Replica {
         }
         let in_camp = exchange.bond == Bond::Camp;
         let may_put_off = exchange.loading.invited.is_none_or(|then| self.cx.now - then >= PUT_OFF_EVERY);
-        let coming: BTreeSet<_> = self.coming().collect();
+        let coming: BTreeSet<_> = self.exchanges.coming(self.cx.now, &self.links).collect();
         let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
 
-        let must_defer = self.must_defer(id);
+        let must_defer = self.exchanges.must_defer(self.cx.now, &self.links, self.me.role, id);
 
         let their_offer = self.exchanges.get_mut(&id).and_then(|exchange| exchange.loading.their_offer.take());
         let Some((offers, early)) = their_offer else { return };
@@ -318,19 +348,13 @@ impl Replica {
         self.send(id, Trade::Want(wanted));
     }
 
-    /// The loads that are on their way here.
-    fn coming(&self) -> impl Iterator<Item = Load> {
-        let live = self.exchanges.iter().filter(|&(&link, _)| self.is_heard_lately(link));
-        live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied())
-    }
-
     /// The peer that was sending a load may have left, stalled or withdrawn it, and this one offers nothing twice.
     fn review_left_to_others(&mut self, id: LinkId) {
         let loading = &self.exchanges[&id].loading;
         if loading.left_to_others.is_empty() {
             return;
         }
-        if self.coming().next().is_some() {
+        if self.exchanges.coming(self.cx.now, &self.links).next().is_some() {
             // Nothing else happens when a peer stalls.
             return self.cx.timers.set(Timer::Offer, self.cx.now + OFFER_EVERY);
         } else if !loading.expected.is_empty() {
@@ -346,13 +370,15 @@ impl Replica {
     pub(super) fn invite_put_off(&mut self, id: LinkId) {
         self.review_left_to_others(id);
         let loading = &self.exchanges[&id].loading;
-        if loading.is_deferred && (!loading.expected.is_empty() || self.must_defer(id)) {
+        if loading.is_deferred
+            && (!loading.expected.is_empty() || self.exchanges.must_defer(self.cx.now, &self.links, self.me.role, id))
+        {
             self.cx.timers.set(Timer::Offer, self.cx.now + LOOK_AGAIN);
         } else if loading.is_deferred {
             self.exchanges.entry(id).and_modify(|exchange| exchange.loading.is_deferred = false);
             self.send(id, Trade::OfferAfresh);
         }
-        if self.exchanges[&id].loading.has_put_off && self.coming().next().is_none() {
+        if self.exchanges[&id].loading.has_put_off && self.exchanges.coming(self.cx.now, &self.links).next().is_none() {
             self.exchanges.entry(id).and_modify(|Exchange { loading, .. }| {
                 (loading.has_put_off, loading.invited) = (false, Some(self.cx.now));
             });
@@ -378,27 +404,12 @@ impl Replica {
         if let Load::Parcel(lot) = offer.load
             && lot.lane != Lane::Remains
             && self.roll.has_few_shelters()
-            && !self.holders_of(lot).is_custodied()
+            && !self.board.holders_of(&self.roll, lot).is_custodied()
             && self.fits(Use::Notice, 0)
             && self.hold.stow_bodiless(&mut *self.cx.disk, &self.log, lot, self.cx.now)
         {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
-    }
-
-    /// The peer has taken a parcel that was passing through, and may have had another refused for want of its place.
-    pub(crate) fn invite_swap(&mut self, id: LinkId) {
-        if let Some(Exchange { loading, .. }) =
-            self.exchanges.get_mut(&id).filter(|it| it.loading.refused_with.is_some())
-        {
-            // A peer that still has loads to send does not start its offers again, so the invitation waits for those.
-            if loading.expected.is_empty() {
-                loading.refused_with = Some(0);
-            } else {
-                loading.put_off();
-            }
-        }
-        self.cx.timers.set(Timer::MakeRoom, self.cx.now + OFFER_EVERY);
     }
 
     /// Room has been made, so what was refused may fit now.
@@ -430,7 +441,7 @@ impl Replica {
         let bytes = match load {
             Load::Parcel(lot) if self.transit.has_parcel(lot) => self.transit.send_parcel(&*self.cx.disk, lot),
             Load::Parcel(lot) => self.cx.disk.get(Table::Parcels, &encode(&lot)),
-            _ => self.answer_bytes(load),
+            _ => answers::answer_bytes(&*self.cx.disk, &self.hold, &self.log, load),
         };
         match bytes {
             // Two shelters' reports on one inquiry differ, as do their remains of one parcel, so those cannot be resumed.
@@ -438,9 +449,9 @@ impl Replica {
                 if bytes.len() == length as usize
                     && !matches!(load, Load::Report(..) | Load::Parcel(Lot { lane: Lane::Remains, .. })) =>
             {
-                self.start_load(id, load, bytes, offset)
+                self.exchanges.start_load(id, load, bytes, offset)
             }
-            Some(bytes) => self.start_load(id, load, bytes, 0),
+            Some(bytes) => self.exchanges.start_load(id, load, bytes, 0),
             None => Some(Trade::Withdrawn(load).into()),
         }
     }
@@ -458,7 +469,7 @@ impl Replica {
         }
         // Making room may have let go of its summaries.
         if has_no_room || !self.lacks(load) {
-            let (Load::Parcel(lot), Some(source)) = (load, self.peer(id).map(|peer| peer.device)) else {
+            let (Load::Parcel(lot), Some(source)) = (load, self.links.peer(id).map(|peer| peer.device)) else {
                 return Ok(false);
             };
             let Some(worth) = self.worth_in_transit(id, lot, offer, 0) else { return Ok(false) };
@@ -469,7 +480,9 @@ impl Replica {
             let bodies = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, bytes)?;
             let provenance = match offer.urgency {
                 // It may have been written on the way in.
-                Urgency::Custody if self.is_on_foot(id) || self.is_from_crew(id, lot) => Provenance::Native,
+                Urgency::Custody if self.links.is_on_foot(self.me.role, id) || is_from_crew(&self.links, id, lot) => {
+                    Provenance::Native
+                }
                 Urgency::Race | Urgency::Spare | Urgency::Spread => Provenance::Spare,
                 _ => Provenance::Charge,
             };
@@ -483,13 +496,13 @@ impl Replica {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now + delay);
             self.send(id, Trade::Got(load));
             if lot.lane == Lane::Edits {
-                self.review_remains_soon();
+                remains::review_remains_soon(&mut self.cx, self.me.role);
             }
         } else {
             self.take_answer(load, bytes)?;
         }
-        self.cargo_changed();
-        self.review_wishes();
+        self.exchanges.cargo_changed();
+        self.wishes.review_soon(&mut self.cx);
         self.cx
             .timers
             .set(Timer::MakeRoom, self.cx.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 5 }));
@@ -500,12 +513,7 @@ impl Replica {
         if let Load::Parcel(lot) = load {
             self.note_handed(id, lot);
             self.transit.note_delivered(lot);
-            self.ask_for_receipts_soon(id);
+            self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
         }
-    }
-
-    /// Whether a vehicle has brought something that it placed itself. It has no keepers, so this device finds it some.
-    fn is_from_crew(&self, id: LinkId, lot: Lot) -> bool {
-        self.peer(id).is_some_and(|peer| peer.device == lot.span.stream.0.device)
     }
 }

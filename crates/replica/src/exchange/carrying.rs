@@ -4,10 +4,13 @@
 //! whole instead: to every vehicle, and from a vehicle to a few shelters. Each holder places it once it can, and every
 //! further place costs the valley a summary and a body, so it spreads to all shelters only after a long wait.
 
+use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
+use crate::exchange::Exchanges;
 use crate::fault::Fault;
+use crate::hub::Waiting;
 use crate::link::message::{Bond, Message, Trade};
 use crate::log::Handed;
 use crate::{LinkId, Millis, Replica};
@@ -16,6 +19,26 @@ use crate::{LinkId, Millis, Replica};
 const SUMMARIES_FIRST: Millis = Millis::seconds(10);
 /// So that the list is one message.
 const MAX_LISTED: usize = 1 << 14;
+
+impl Exchanges {
+    /// A link between hubs lasts, and its peer may have had no room, or no time for them all.
+    pub(crate) fn list_unplaced_afresh(&mut self) {
+        self.values_mut().for_each(|exchange| exchange.unplaced_listed = 0);
+    }
+
+    pub(super) fn queue_carried(&mut self, waiting: &Waiting, id: LinkId, writes: Vec<UpdateId>) {
+        let writes = waiting.first_few(writes);
+        self.entry(id).and_modify(|exchange| exchange.carried_due.extend(writes));
+    }
+
+    pub(super) fn next_carried(&mut self, disk: &dyn Disk, waiting: &mut Waiting, id: LinkId) -> Option<Message> {
+        let due = &mut self.get_mut(&id)?.carried_due;
+        let mut unplaced = std::iter::from_fn(|| due.pop_first()).filter(|&write| waiting.has_unplaced(write));
+        let handed = unplaced.find_map(|write| waiting.load(disk, write))?;
+        waiting.note_delivered(handed.write.update.id);
+        Some(Message::from(Trade::Carried(Box::new(handed))).packed())
+    }
+}
 
 impl Replica {
     /// Tells a shelter or a vehicle of the waiting writes that it should carry, and has not been told of.
@@ -33,11 +56,6 @@ impl Replica {
         }
     }
 
-    /// A link between hubs lasts, and its peer may have had no room, or no time for them all.
-    pub(crate) fn list_unplaced_afresh(&mut self) {
-        self.exchanges.values_mut().for_each(|exchange| exchange.unplaced_listed = 0);
-    }
-
     pub(super) fn answer_unplaced(&mut self, id: LinkId, mut writes: Vec<UpdateId>) {
         writes.retain(|&write| !self.log.heads().has(write) && !self.waiting.has_unplaced(write));
         if !writes.is_empty() && !self.is_full() {
@@ -45,25 +63,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn queue_carried(&mut self, id: LinkId, writes: Vec<UpdateId>) {
-        let writes = self.waiting.first_few(writes);
-        self.exchanges.entry(id).and_modify(|exchange| exchange.carried_due.extend(writes));
-    }
-
-    pub(super) fn next_carried(&mut self, id: LinkId) -> Option<Message> {
-        let due = &mut self.exchanges.get_mut(&id)?.carried_due;
-        let mut unplaced = std::iter::from_fn(|| due.pop_first()).filter(|&write| self.waiting.has_unplaced(write));
-        let handed = unplaced.find_map(|write| self.waiting.load(&*self.cx.disk, write))?;
-        self.waiting.note_delivered(handed.write.update.id);
-        Some(Message::from(Trade::Carried(Box::new(handed))).packed())
-    }
-
     pub(super) fn take_carried(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
         let write = handed.write.update.id;
         if !self.waiting.has_unplaced(write) {
             self.take_waiting(from, handed)?;
             // A write that a vehicle's own crew made has no copies in another camp.
-            let is_from_writer = self.peer(from).is_some_and(|peer| peer.device == write.writer.device);
+            let is_from_writer = self.links.peer(from).is_some_and(|peer| peer.device == write.writer.device);
             if !is_from_writer || self.me.role.is_vehicle() {
                 self.waiting.note_carried(write);
             }

@@ -8,12 +8,14 @@ mod bodies;
 mod carrying;
 mod overtaking;
 mod pieces;
-mod placed;
+pub(crate) mod placed;
 mod summaries;
+mod table;
 mod turns;
 
 use std::collections::{BTreeSet, VecDeque};
 
+use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
@@ -22,18 +24,19 @@ use self::bodies::Loading;
 pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
 use self::summaries::{Feeding, Following};
+pub(crate) use self::table::Exchanges;
 use crate::board::{Pin, Topic, Versions};
 use crate::cargo::is_due_somewhere;
 use crate::fault::Fault;
-use crate::link::Shared;
 use crate::link::message::{Bond, Load, Message, Trade, Urgency};
+use crate::link::{Links, Shared};
 use crate::log::{Handed, Verifying};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::pasts::{Need, Pasts};
 use crate::timers::Timer;
 use crate::transit::{Relaying, Transit};
 use crate::vector::{Place, Span, Stream, Vector};
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis, Replica, duty};
 
 /// After this many contacts in a row have ended before their summaries did, the next lets notices and
 /// a few bodies go first. Otherwise an overloaded camp would never hear that it can let anything go.
@@ -186,6 +189,26 @@ impl Exchange {
     }
 }
 
+fn is_linked_to_a_shelter(now: Millis, links: &Links) -> bool {
+    let mut answering = links.values().filter(|link| now - link.last_heard < SHELTER_HEARD_WITHIN);
+    answering.any(|link| link.peer.as_ref().is_some_and(|it| it.bond == Bond::Far && it.role == Role::Shelter))
+}
+
+impl Exchanges {
+    fn next_pasts(&mut self, disk: &dyn Disk, id: LinkId) -> Option<Message> {
+        let exchange = self.get_mut(&id)?;
+        std::iter::from_fn(|| exchange.take_due_pasts())
+            .find_map(|(span, need)| Some(Trade::Pasts(span, Pasts::load(disk, span)?, need).into()))
+    }
+
+    /// No poll need follow the last of a backlog, since a peer that has no room confirms nothing.
+    fn say_drained(&mut self, id: LinkId) -> Option<Message> {
+        let exchange = self.get_mut(&id).filter(|exchange| !exchange.drained && exchange.knows_what_peer_has())?;
+        exchange.drained = true;
+        Some(Trade::Drained.into())
+    }
+}
+
 impl Replica {
     /// Gets everything that a contact could take into the form in which it travels.
     pub(crate) fn prepare_for_contact(&mut self, bond: Bond) {
@@ -198,22 +221,13 @@ impl Replica {
         self.publish_holdings();
     }
 
-    pub(crate) fn has_contact(&self) -> bool {
-        self.exchanges.values().any(|exchange| exchange.bond != Bond::Camp)
-    }
-
-    /// Whether neither end of a link is a vehicle. Someone who has just walked into a camp may still be a hub.
-    pub(crate) fn is_on_foot(&self, id: LinkId) -> bool {
-        !self.me.role.is_vehicle() && self.peer(id).is_some_and(|peer| !peer.role.is_vehicle())
-    }
-
     pub(crate) fn start_exchange(&mut self, id: LinkId, shared: Shared) {
-        let Some(bond) = self.peer(id).map(|peer| peer.bond).filter(|_| !self.exchanges.contains_key(&id)) else {
+        let Some(bond) = self.links.peer(id).map(|peer| peer.bond).filter(|_| !self.exchanges.contains_key(&id)) else {
             return;
         };
-        let is_stop = self.me.role.is_vehicle() && self.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
-        let is_on_route = is_stop || (bond == Bond::Far && !self.is_on_foot(id));
-        let is_firm = self.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
+        let is_stop = self.me.role.is_vehicle() && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
+        let is_on_route = is_stop || (bond == Bond::Far && !self.links.is_on_foot(self.me.role, id));
+        let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
         let exchange = Exchange {
             bond,
             shared,
@@ -285,7 +299,7 @@ impl Replica {
             // A stray may be the last copy, and cannot be offered until the log has caught up with it.
             Some(Bond::Camp) => self.upstream != Some(id) || self.keeper || !self.strays.is_empty(),
             Some(Bond::Aside) if self.me.role.is_vehicle() => {
-                !self.is_busy_with_a_hub()
+                !self.exchanges.is_busy_with_a_hub(self.cx.now, &self.links)
                     || self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= HUB_FIRST)
             }
             Some(Bond::Aside) => self.me.role == Role::Shelter || self.could_stop_a_gap(),
@@ -299,7 +313,7 @@ impl Replica {
         self.sound_blockage(id);
         self.hub.forget_far_receipts(id);
         let Some(mut exchange) = self.exchanges.remove(&id) else { return false };
-        let peer = self.peer(id).map(|peer| (peer.device, peer.role));
+        let peer = self.links.peer(id).map(|peer| (peer.device, peer.role));
         if let Some(peer) = peer.filter(|_| exchange.is_on_route && self.me.role != Role::Shelter) {
             // A contact that ended early may not have shown what the peer has, or what it wants for others.
             if exchange.feeding.is_some() || !exchange.confirmed.is_empty() {
@@ -312,20 +326,20 @@ impl Replica {
         }
         if exchange.bond == Bond::Far {
             // Another phone that is a hub for a moment, during an election, brings no news.
-            if exchange.peer_drained && self.peer(id).is_some_and(|peer| peer.role > Role::Handheld) {
+            if exchange.peer_drained && self.links.peer(id).is_some_and(|peer| peer.role > Role::Handheld) {
                 self.hub.last_news = self.cx.now;
             }
             if exchange.peer_drained && exchange.paused.is_none() {
                 self.forsaken.note_contact(&mut *self.cx.disk);
             }
-            if exchange.peer_drained && self.peer(id).is_some_and(|peer| peer.role >= Role::Truck) {
+            if exchange.peer_drained && self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck) {
                 self.sound_floor(&exchange.confirmed);
             }
             let starved = !exchange.is_drained() && !exchange.overdue;
             self.starved_contacts = if starved { self.starved_contacts + 1 } else { 0 };
             self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(1));
         }
-        self.cargo_changed();
+        self.exchanges.cargo_changed();
         exchange.is_drained() && exchange.loading.backlog_bytes() == 0
     }
 
@@ -366,14 +380,14 @@ impl Replica {
             }
             Trade::SendWholeVector => {}
             Trade::Have(grown) => {
-                self.note_confirmed(id, &grown)?;
+                self.exchanges.note_confirmed(&mut self.hub, id, &grown)?;
             }
             Trade::Drained => {
                 exchange.peer_drained = true;
                 exchange.loading.look_again();
                 // This device's own news has come first.
                 let is_on_route = exchange.is_on_route;
-                let source = self.peer(id).filter(|_| is_on_route).map(|peer| peer.device);
+                let source = self.links.peer(id).filter(|_| is_on_route).map(|peer| peer.device);
                 let request = source.and_then(|it| self.transit.request(it, &self.log, self.budget().for_transit()));
                 if let Some(mut request) = request {
                     request.partial = self.partials.slices(true);
@@ -386,8 +400,8 @@ impl Replica {
                     self.refresh_members(true);
                 }
                 self.settle_past(id);
-                self.ask_for_receipts_soon(id);
-                self.reconsider();
+                self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
+                duty::reconsider(&mut self.cx);
             }
             Trade::Base(base, holes) => self.take_base(id, base, &holes)?,
             Trade::Entry(mut entry) => self.take_entry(id, &mut entry)?,
@@ -434,7 +448,8 @@ impl Replica {
             Trade::OfferAfresh => {
                 exchange.loading.start_afresh();
                 // A vehicle does not say how full it is, but asks for offers afresh when it has made room.
-                if let Some(device) = self.peer(id).filter(|peer| peer.role.is_vehicle()).map(|peer| peer.device) {
+                if let Some(device) = self.links.peer(id).filter(|peer| peer.role.is_vehicle()).map(|peer| peer.device)
+                {
                     self.hub.relay.note_room(id, device);
                     self.hub.relay.review_soon(&mut self.cx);
                 }
@@ -443,7 +458,7 @@ impl Replica {
             Trade::Stale(plea) => self.rescue(id, &plea),
             Trade::Refresh(refresh) => self.take_rescue(id, *refresh)?,
             Trade::Unplaced(writes) => self.answer_unplaced(id, writes),
-            Trade::WillCarry(writes) => self.queue_carried(id, writes),
+            Trade::WillCarry(writes) => self.exchanges.queue_carried(&self.waiting, id, writes),
             Trade::Carried(handed) => self.take_carried(id, *handed)?,
             Trade::Overtaking(handed) => self.take_overtaker(id, *handed)?,
             Trade::WantReceipts(streams) => self.share_receipts(id, streams)?,
@@ -451,7 +466,7 @@ impl Replica {
             Trade::Withdrawn(load) => exchange.loading.stop_expecting(load),
         }
         if let Some(exchange) = self.exchanges.get(&id).filter(|it| shows_progress && it.is_on_route && it.peer_drained)
-            && let Some(peer) = self.peer(id).map(|peer| (peer.device, peer.role))
+            && let Some(peer) = self.links.peer(id).map(|peer| (peer.device, peer.role))
             && self.me.role != Role::Shelter
             && exchange.feeding.is_some()
         {
@@ -467,7 +482,7 @@ impl Replica {
             self.confirm(id);
             let has_waiting = !self.exchanges[&id].waiting_due.is_empty();
             let more = has_waiting
-                || self.next_item(id).is_some()
+                || self.exchanges.next_item(&self.log, id).is_some()
                 || self.exchanges[&id].next_in_transit(&self.transit).is_some()
                 || self.due_notice(id).is_some();
             let Some(exchange) =
@@ -499,28 +514,29 @@ impl Replica {
                 || exchange.relaying.as_ref().is_some_and(|relaying| !relaying.is_done())
                 || exchange.has_leftovers_due()
             {
-                self.sendable.insert(id);
+                self.links.sendable.insert(id);
             }
         }
     }
 
     /// The next bulk for a link that has room.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
-        let exchange = self.exchanges.get(&id).filter(|exchange| exchange.joined && self.has_compared_rolls(id))?;
+        let exchange =
+            self.exchanges.get(&id).filter(|exchange| exchange.joined && self.links.has_compared_rolls(id))?;
         if self.cx.now < exchange.yields_until {
             return None;
         }
         if exchange.outgoing.is_some() {
-            return self.next_piece(id);
+            return self.exchanges.next_piece(id);
         }
         if !exchange.waiting_due.is_empty() {
             return self.next_waiting(id).or_else(|| self.next_bulk(id));
         }
         if !exchange.carried_due.is_empty() {
-            return self.next_carried(id).or_else(|| self.next_bulk(id));
+            return self.exchanges.next_carried(&*self.cx.disk, &mut self.waiting, id).or_else(|| self.next_bulk(id));
         }
         if !exchange.overtakers.is_empty() {
-            return self.next_overtaker(id);
+            return self.exchanges.next_overtaker(id);
         }
         // Once the backlog is through, what is new is small, and a receipt should not wait behind it.
         let is_long = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= NOTICES_AFTER);
@@ -533,30 +549,19 @@ impl Replica {
         // What was sealed before a keeper had it is older than the loose entries, and due on three disks sooner.
         let loading = &self.exchanges.get(&id)?.loading;
         let is_due = loading.next_wanted().is_some_and(|offer| offer.urgency == Urgency::Custody);
-        let jumps_the_queue = loading.is_early() || (is_due && !self.has_slices_due(id));
+        let jumps_the_queue =
+            loading.is_early() || (is_due && !self.exchanges.has_slices_due(&self.log, &self.transit, id));
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
-        let backlog = backlog.or_else(|| self.say_drained(id)).or_else(|| self.next_pasts(id));
+        let backlog = backlog
+            .or_else(|| self.exchanges.say_drained(id))
+            .or_else(|| self.exchanges.next_pasts(&*self.cx.disk, id));
         let backlog = backlog.or_else(|| {
             let relaying = self.exchanges.get_mut(&id)?.relaying.as_mut()?;
             let (span, bytes, offset) = relaying.next(&*self.cx.disk, &self.log, &self.transit)?;
-            self.start_load(id, Load::Relayed(span), bytes, offset)
+            self.exchanges.start_load(id, Load::Relayed(span), bytes, offset)
         });
         backlog.or_else(|| self.next_leftover(id)).or_else(|| self.next_load(id))
-    }
-
-    fn next_pasts(&mut self, id: LinkId) -> Option<Message> {
-        let exchange = self.exchanges.get_mut(&id)?;
-        std::iter::from_fn(|| exchange.take_due_pasts())
-            .find_map(|(span, need)| Some(Trade::Pasts(span, Pasts::load(&*self.cx.disk, span)?, need).into()))
-    }
-
-    /// No poll need follow the last of a backlog, since a peer that has no room confirms nothing.
-    fn say_drained(&mut self, id: LinkId) -> Option<Message> {
-        let exchange =
-            self.exchanges.get_mut(&id).filter(|exchange| !exchange.drained && exchange.knows_what_peer_has())?;
-        exchange.drained = true;
-        Some(Trade::Drained.into())
     }
 
     /// A write is stuck if it has no place, or one that a peer with room for it could not be brought up to.
@@ -566,11 +571,12 @@ impl Replica {
             return;
         }
         // A member would only pass a vehicle's writes on to its laptop, which is being given them too.
-        if exchange.bond == Bond::Aside && self.me.role.is_vehicle() && self.is_linked_to_a_shelter() {
+        if exchange.bond == Bond::Aside && self.me.role.is_vehicle() && is_linked_to_a_shelter(self.cx.now, &self.links)
+        {
             return;
         }
-        let Some((device, role)) = self.peer(id).map(|peer| (peer.device, peer.role)) else { return };
-        let sent = exchange.feeding.as_ref().filter(|_| self.is_sequencing()).map(Feeding::sent);
+        let Some((device, role)) = self.links.peer(id).map(|peer| (peer.device, peer.role)) else { return };
+        let sent = exchange.feeding.as_ref().filter(|_| self.duty.is_sequencing()).map(Feeding::sent);
         let unsettled = self.outbox.unsettled();
         let last_placed = unsettled.values().map_while(|&placed| placed).last();
         let is_on_another_carrier = |(place, when): (Place, Millis)| {
@@ -591,21 +597,16 @@ impl Replica {
         let stuck = unsettled.into_iter().filter(|&(_, place)| is_stuck(place));
         let stuck = stuck
             .map(|(number, place)| if place.is_some() { Stuck::Own(number) } else { Stuck::Unplaced(number) })
-            .chain(self.stuck_waiting().map(Stuck::Waiting))
+            .chain(self.waiting.stuck_waiting(self.cx.now, &self.duty, &self.hearing).map(Stuck::Waiting))
             .chain(self.transit.writes().filter(|_| role >= Role::Truck).map(Stuck::InTransit))
             .collect();
         if self.me.role.is_vehicle() && exchange.paused.is_some() {
-            self.pass_waiting_ahead(id);
+            self.exchanges.pass_waiting_ahead(&self.waiting, id);
         }
         self.exchanges.entry(id).and_modify(|exchange| exchange.stuck = Some(stuck));
         for (write, place) in self.transit.take_places(&mut *self.cx.disk, device) {
             self.send(id, Trade::Placed(write, place));
         }
-    }
-
-    fn is_linked_to_a_shelter(&self) -> bool {
-        let mut answering = self.links.values().filter(|link| self.cx.now - link.last_heard < SHELTER_HEARD_WITHIN);
-        answering.any(|link| link.peer.as_ref().is_some_and(|it| it.bond == Bond::Far && it.role == Role::Shelter))
     }
 
     /// Stuck and blocked writes go to whoever passes, to be placed there. Stuck ones may be on no other disk, so they go
@@ -634,7 +635,7 @@ impl Replica {
 
     fn due_notice(&mut self, id: LinkId) -> Option<Pin> {
         // A handheld and a vehicle have everyone else's through the hub, which is in the same contact.
-        let peer = self.peer(id)?;
+        let peer = self.links.peer(id)?;
         let only_own = peer.bond == Bond::Aside && peer.role != Role::Shelter && self.me.role != Role::Shelter;
         let exchange = self.exchanges.get_mut(&id)?;
         let theirs = exchange.their_notices.as_ref()?;
@@ -672,7 +673,8 @@ impl Replica {
             let is_through = feeding.is_idle(self.log.version()) && self.log.loose_spans().next().is_none();
             lead(if is_through { feeding.sent() } else { self.log.vector() }, &exchange.confirmed)
         });
-        let is_coming = !exchange.peer_drained || exchange.incoming.is_some() || self.is_heard_lately(id);
+        let is_coming =
+            !exchange.peer_drained || exchange.incoming.is_some() || self.links.is_heard_lately(self.cx.now, id);
         let inbound =
             if exchange.following.is_some() && is_coming { lead(&exchange.confirmed, self.log.vector()) } else { 0 };
         let entries = (outbound + inbound).max(self.has_yet_to_compare_logs(id).into());
@@ -683,7 +685,7 @@ impl Replica {
     /// one or become one, which it does within `HUB_FOUND_WITHIN`, or not at all.
     fn has_yet_to_compare_logs(&self, id: LinkId) -> bool {
         let is_new = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened < HUB_FOUND_WITHIN);
-        let is_in_a_camp = |id| self.peer(id).is_some_and(|peer| !peer.role.is_vehicle());
+        let is_in_a_camp = |id| self.links.peer(id).is_some_and(|peer| !peer.role.is_vehicle());
         let has_compared = |it: &Exchange| it.bond == Bond::Far && it.their_notices.is_some();
         let has_met_a_hub = self.exchanges.iter().any(|(&other, it)| is_in_a_camp(other) && has_compared(it));
         self.me.role.is_vehicle() && is_new && is_in_a_camp(id) && !has_met_a_hub

@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Update};
 
+use crate::exchange::Exchanges;
 use crate::fault::Fault;
+use crate::hub::intake;
 use crate::link::message::{Bond, Message, Trade};
 use crate::log::{Handed, Log, Position};
 use crate::vector::Vector;
-use crate::{LinkId, Replica};
+use crate::{LinkId, Replica, pasts};
 
 /// About a quarter of a pass. One device that has more summaries than this waiting for a peer is flooding it.
 const FLOOD_BYTES: u64 = 2 << 20;
@@ -21,11 +23,18 @@ const MAX_BYTES: u64 = 512 << 10;
 const MAX_BYTES_A_DEVICE: u64 = 96 << 10;
 const MAX_SLICES_OPENED: usize = 64;
 
+impl Exchanges {
+    pub(super) fn next_overtaker(&mut self, id: LinkId) -> Option<Message> {
+        let handed = self.get_mut(&id)?.overtakers.pop_front()?;
+        Some(Message::from(Trade::Overtaking(Box::new(handed))).packed())
+    }
+}
+
 impl Replica {
     /// The writes that should go ahead of the slices, to a peer that has `theirs`.
     pub(super) fn find_overtakers(&self, id: LinkId, theirs: &Vector) -> VecDeque<Handed> {
         let lacked = || self.log.items_from(0).filter(|(_, item)| item.sealed && !theirs.has(item.span));
-        let places = self.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
+        let places = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
         if !places || lacked().map(|(_, item)| u64::from(item.bytes)).sum::<u64>() <= FLOOD_BYTES {
             return VecDeque::new();
         }
@@ -39,7 +48,12 @@ impl Replica {
             }
             let is_held_up = !flooders.is_empty() && !writers.is_subset(&flooders);
             let can_unseal = || self.pasts.within(item.span).next().is_some();
-            behind.extend((is_held_up && can_unseal() && !self.has_got_out(item.span)).then_some(position));
+            behind.extend(
+                (is_held_up
+                    && can_unseal()
+                    && !pasts::has_got_out(&self.sheltered, &self.board, &self.roll, item.span))
+                .then_some(position),
+            );
         }
         self.first_writes(&behind, &flooders)
     }
@@ -47,7 +61,9 @@ impl Replica {
     /// Each device's first few writes in these slices. Its later ones could not be placed without them.
     fn first_writes(&self, slices: &[Position], flooders: &BTreeSet<DeviceId>) -> VecDeque<Handed> {
         let (mut writes, mut bytes, mut shares) = (VecDeque::new(), 0, BTreeMap::<DeviceId, u64>::new());
-        for slice in slices.iter().take(MAX_SLICES_OPENED).filter_map(|&position| self.slice_at(position)) {
+        for slice in
+            slices.iter().take(MAX_SLICES_OPENED).filter_map(|&position| pasts::slice_at(&*self.cx.disk, position))
+        {
             let is_wanted = |update: &Update| !flooders.contains(&update.id.writer.device);
             for handed in self.unseal_only(slice, is_wanted).filter(|handed| !handed.write.lacks_its_body()) {
                 let share = shares.entry(handed.write.update.id.writer.device).or_default();
@@ -64,14 +80,9 @@ impl Replica {
         writes
     }
 
-    pub(super) fn next_overtaker(&mut self, id: LinkId) -> Option<Message> {
-        let handed = self.exchanges.get_mut(&id)?.overtakers.pop_front()?;
-        Some(Message::from(Trade::Overtaking(Box::new(handed))).packed())
-    }
-
     /// One that cannot be placed yet is not kept, since it will come in its slice after all that it depends on.
     pub(super) fn take_overtaker(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
-        if self.log.heads().has(handed.write.update.id) || !self.can_place_now(&handed) {
+        if self.log.heads().has(handed.write.update.id) || !intake::can_place_now(&self.duty, &self.log, &handed) {
             return Ok(());
         }
         self.take_waiting(from, handed)

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use crate::exchange::Exchanges;
 use crate::fault::Fault;
 use crate::link::FRAME_BYTES;
 use crate::link::message::{Load, Message, Piece, Trade};
@@ -64,20 +65,9 @@ impl Partials {
     }
 }
 
-impl Replica {
-    pub(super) fn start_load(&mut self, id: LinkId, load: Load, bytes: Vec<u8>, offset: u32) -> Option<Message> {
-        let offset = if offset as usize >= bytes.len() { 0 } else { offset };
-        let start = Some((load, bytes.len() as u32, offset));
-        self.exchanges.get_mut(&id)?.outgoing = Some(Outgoing { load, bytes, offset: offset as usize });
-        Some(Trade::Piece(Piece { start, bytes: self.cut_piece(id)? }).into())
-    }
-
-    pub(super) fn next_piece(&mut self, id: LinkId) -> Option<Message> {
-        Some(Trade::Piece(Piece { start: None, bytes: self.cut_piece(id)? }).into())
-    }
-
+impl Exchanges {
     fn cut_piece(&mut self, id: LinkId) -> Option<Vec<u8>> {
-        let exchange = self.exchanges.get_mut(&id)?;
+        let exchange = self.get_mut(&id)?;
         let Outgoing { load, bytes, offset } = exchange.outgoing.take()?;
         let end = bytes.len().min(offset + PIECE_BYTES);
         let piece = bytes[offset..end].to_vec();
@@ -86,6 +76,24 @@ impl Replica {
         Some(piece)
     }
 
+    pub(super) fn start_load(&mut self, id: LinkId, load: Load, bytes: Vec<u8>, offset: u32) -> Option<Message> {
+        let offset = if offset as usize >= bytes.len() { 0 } else { offset };
+        let start = Some((load, bytes.len() as u32, offset));
+        self.get_mut(&id)?.outgoing = Some(Outgoing { load, bytes, offset: offset as usize });
+        Some(Trade::Piece(Piece { start, bytes: self.cut_piece(id)? }).into())
+    }
+
+    pub(super) fn next_piece(&mut self, id: LinkId) -> Option<Message> {
+        Some(Trade::Piece(Piece { start: None, bytes: self.cut_piece(id)? }).into())
+    }
+
+    /// Whether the link's next message must wait for a slice.
+    pub(crate) fn is_verifying(&self, id: LinkId) -> bool {
+        self.get(&id).is_some_and(|exchange| exchange.verifying.is_some())
+    }
+}
+
+impl Replica {
     pub(super) fn take_piece(&mut self, id: LinkId, piece: Piece) -> Result<(), Fault> {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut incoming = match (piece.start, exchange.incoming.take()) {
@@ -129,11 +137,6 @@ impl Replica {
         };
         self.count_load(id, &incoming, useful);
         Ok(())
-    }
-
-    /// Whether the link's next message must wait for a slice.
-    pub(crate) fn is_verifying(&self, id: LinkId) -> bool {
-        self.exchanges.get(&id).is_some_and(|exchange| exchange.verifying.is_some())
     }
 
     pub(crate) fn verify_some(&mut self, id: LinkId) -> Result<(), Fault> {

@@ -6,15 +6,33 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use floodline_disk::Disk;
 use floodline_record::UpdateId;
 
 use crate::fault::Fault;
+use crate::indexed_log::IndexedLog;
 use crate::link::message::Bond;
 use crate::vector::{Place, Span};
 use crate::{LinkId, Replica};
 
 /// Somebody's word that this write has this place.
 type Claim = (UpdateId, Place);
+
+/// Those of the claims at whose places the log has another write. It opens a slice once for each run of places.
+pub(crate) fn false_places(disk: &dyn Disk, log: &IndexedLog, claims: impl Iterator<Item = Claim>) -> BTreeSet<Claim> {
+    let mut claims: Vec<_> = claims.filter(|&(write, place)| log.loose_place(write) != Some(place)).collect();
+    claims.sort_by_key(|&(_, place)| place);
+    let mut false_places = BTreeSet::new();
+    for run in claims.chunk_by(|(_, a), (_, b)| a.stream == b.stream && b.n - a.n <= 1) {
+        let span = Span { last: run[run.len() - 1].1.n, ..run[0].1.into() };
+        let mut found = BTreeMap::new();
+        for part in log.retained(span).collect::<Vec<_>>() {
+            log.visit(disk, part, |n, update| _ = found.insert(n, update.id));
+        }
+        false_places.extend(run.iter().filter(|(write, place)| found.get(&place.n).is_some_and(|it| it != write)));
+    }
+    false_places
+}
 
 impl Replica {
     pub(super) fn take_placed(&mut self, link: LinkId, write: UpdateId, place: Place) -> Result<(), Fault> {
@@ -23,33 +41,17 @@ impl Replica {
             return Err(Fault::OutOfTurn);
         }
         let is_unmade = place.stream == self.stream && !self.log.vector().has(place.into());
-        if is_unmade || !self.false_places([(write, place)].into_iter()).is_empty() {
+        if is_unmade || !false_places(&*self.cx.disk, &self.log, [(write, place)].into_iter()).is_empty() {
             return Err(Fault::Forged);
         }
         self.note_placed_afar(write, place);
         self.transit.note_placed(&mut *self.cx.disk, write, place, self.cx.now);
-        if let Some(device) = self.peer(link).map(|peer| peer.device) {
+        if let Some(device) = self.links.peer(link).map(|peer| peer.device) {
             self.hub.relay.note_held(link, device, write, true);
             self.hub.relay.review_soon(&mut self.cx);
         }
-        self.ask_for_receipts_soon(link);
+        self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, link);
         Ok(())
-    }
-
-    /// Those of the claims at whose places the log has another write. It opens a slice once for each run of places.
-    pub(crate) fn false_places(&mut self, claims: impl Iterator<Item = Claim>) -> BTreeSet<Claim> {
-        let mut claims: Vec<_> = claims.filter(|&(write, place)| self.log.loose_place(write) != Some(place)).collect();
-        claims.sort_by_key(|&(_, place)| place);
-        let mut false_places = BTreeSet::new();
-        for run in claims.chunk_by(|(_, a), (_, b)| a.stream == b.stream && b.n - a.n <= 1) {
-            let span = Span { last: run[run.len() - 1].1.n, ..run[0].1.into() };
-            let mut found = BTreeMap::new();
-            for part in self.log.retained(span).collect::<Vec<_>>() {
-                self.log.visit(&*self.cx.disk, part, |n, update| _ = found.insert(n, update.id));
-            }
-            false_places.extend(run.iter().filter(|(write, place)| found.get(&place.n).is_some_and(|it| it != write)));
-        }
-        false_places
     }
 }
 

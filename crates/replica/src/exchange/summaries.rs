@@ -6,15 +6,19 @@
 use floodline_disk::Table;
 use floodline_fleet::Role;
 
+use crate::exchange::Exchanges;
 use crate::fault::Fault;
 use crate::growth::LEAN_SEAL;
+use crate::hub::Hub;
+use crate::indexed_log::IndexedLog;
 use crate::link::message::{Bond, Follow, Load, Message, Trade};
 use crate::log::{Base, Entry, Position, Slice};
 use crate::pasts::Need;
 use crate::room::Use;
 use crate::timers::Timer;
+use crate::transit::Transit;
 use crate::vector::{Place, Span, Vector};
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis, Replica, forks, foundering};
 
 /// The most streams that a peer may claim to have. A vector of so many is about all that one pass can carry.
 const MAX_STREAMS: usize = 1 << 19;
@@ -91,6 +95,91 @@ pub(super) struct Following {
     lean: bool,
 }
 
+impl Exchanges {
+    /// Goes on without an item that an honest peer may have sent. Any other fault is the peer's.
+    pub(crate) fn skip_item(&mut self, id: LinkId, fault: Fault) -> Result<(), Fault> {
+        let exchange = self.get_mut(&id).filter(|_| fault.spoils_only_the_item()).ok_or(fault)?;
+        if !std::mem::replace(&mut exchange.has_skipped, true) {
+            tracing::warn!(link = id.0, "skipped part of a peer's log: {fault}");
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_confirmed(&mut self, hub: &mut Hub, id: LinkId, grown: &Vector) -> Result<(), Fault> {
+        let exchange = self.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        exchange.confirmed.merge(grown);
+        if let Some(following) = &mut exchange.following {
+            let known = exchange.feeding.as_ref().map_or(&following.told, Feeding::sent);
+            following.brought.merge(&grown.beyond(known));
+        }
+        if exchange.bond == Bond::Far && hub.exported.len() <= MAX_STREAMS {
+            hub.exported.merge(grown);
+        }
+        if let Some(feeding) = exchange.feeding.as_mut().filter(|feeding| !feeding.sent.covers(grown)) {
+            feeding.note_peer_has(grown);
+        }
+        if exchange.confirmed.len() > MAX_STREAMS { Err(Fault::Overloaded) } else { Ok(()) }
+    }
+
+    /// Whether the peer follows this log, and if so, whether it takes slices only.
+    pub(crate) fn follows_lean(&self, id: LinkId) -> Option<bool> {
+        self.get(&id)?.feeding.as_ref().map(|feeding| feeding.lean)
+    }
+
+    pub(crate) fn has_caught_up_with(&self, log: &IndexedLog, id: LinkId) -> bool {
+        let exchange = self.get(&id).filter(|exchange| exchange.peer_drained && exchange.following.is_some());
+        exchange.is_some_and(|exchange| log.vector().covers(&exchange.confirmed))
+    }
+
+    /// The first item that the peer lacks and could take.
+    pub(super) fn next_item(&mut self, log: &IndexedLog, id: LinkId) -> Option<Position> {
+        let exchange = self.get_mut(&id)?;
+        let feeding = exchange.feeding.as_mut().filter(|feeding| feeding.idle_at != Some(log.version()))?;
+        if feeding.head_start == 0 {
+            feeding.wind_back();
+        }
+        let mut passed_over = false;
+        for (position, item) in log.items_from(feeding.from) {
+            if !passed_over {
+                // Stay on a loose entry's position, which a longer slice may take.
+                feeding.from = position;
+            }
+            if !feeding.sent.has(item.span) {
+                if (item.sealed || (exchange.bond == Bond::Camp && !feeding.lean))
+                    && feeding.sent.admits(item.span, &item.needs)
+                {
+                    return Some(position);
+                }
+                passed_over = true;
+            }
+        }
+        if feeding.wind_back() {
+            return self.next_item(log, id);
+        }
+        // This device may have let go of what the peer wants again, and that must not hold up the news.
+        if let Some(had) = feeding.wound_back_from.take() {
+            feeding.sent.merge(&had);
+            return self.next_item(log, id);
+        }
+        feeding.idle_at = Some(log.version());
+        None
+    }
+
+    /// Whether the peer has yet to be sent anything but loose entries, which no parcel can have.
+    pub(super) fn has_slices_due(&mut self, log: &IndexedLog, transit: &Transit, id: LinkId) -> bool {
+        let Some(next) = self.next_item(log, id) else {
+            return self[&id].next_in_transit(transit).is_some();
+        };
+        let sent = self[&id].feeding.as_ref().map(Feeding::sent);
+        log.items_from(next).any(|(_, item)| item.sealed && sent.is_some_and(|sent| !sent.has(item.span)))
+    }
+
+    /// Sealing moves entries to earlier positions, which a feed may have passed.
+    pub(crate) fn rewind_feeds(&mut self) {
+        self.values_mut().filter_map(|exchange| exchange.feeding.as_mut()).for_each(|feeding| feeding.from = 0);
+    }
+}
+
 impl Replica {
     pub(super) fn follow(&mut self, id: LinkId) -> Follow {
         let (full, again, vector) = (self.is_full(), self.wanted_again(), self.log.vector().clone());
@@ -117,7 +206,7 @@ impl Replica {
             at_most,
             lean: full,
             again,
-            hollow: self.hollow.is_some(),
+            hollow: self.hollow.has_any(),
         }
     }
 
@@ -136,15 +225,6 @@ impl Replica {
         } else if !should && exchange.following.take().is_some() {
             self.send(id, Trade::Unfollow);
         }
-    }
-
-    /// Goes on without an item that an honest peer may have sent. Any other fault is the peer's.
-    pub(crate) fn skip_item(&mut self, id: LinkId, fault: Fault) -> Result<(), Fault> {
-        let exchange = self.exchanges.get_mut(&id).filter(|_| fault.spoils_only_the_item()).ok_or(fault)?;
-        if !std::mem::replace(&mut exchange.has_skipped, true) {
-            tracing::warn!(link = id.0, "skipped part of a peer's log: {fault}");
-        }
-        Ok(())
     }
 
     /// A certificate has come, so what was skipped may now be verified.
@@ -184,13 +264,13 @@ impl Replica {
             // While it was not following, it declined bodies for want of their summaries.
             exchange.loading.start_afresh();
         }
-        self.note_confirmed(id, &sent)?;
+        self.exchanges.note_confirmed(&mut self.hub, id, &sent)?;
         self.suspect_past(id, &sent);
         if follow.lean && self.exchanges[&id].bond == Bond::Camp {
             self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
         }
         if let Some(bytes) = follow.at_most {
-            self.find_sheltered();
+            self.sheltered.find(&self.board, &self.roll, &self.log);
             let end = self.log.prefix(
                 bytes,
                 |item| !sent.has(item.span),
@@ -198,16 +278,17 @@ impl Replica {
                     // Where there is no laptop, a keeper may become the hub, and have to pass those bodies on.
                     let is_needed = self.me.role == Role::Handheld && self.hold.has_any_of(item.span);
                     self.log.floor().has(item.span)
-                        || (self.is_sheltered(item.span) && !is_needed)
-                        || self.is_safe_elsewhere(item.span, Role::Handheld)
+                        || (self.sheltered.has(item.span) && !is_needed)
+                        || self.board.is_safe_elsewhere(&self.roll, item.span, Role::Handheld)
                 },
             );
             // What is under the floor and still here sank with something else, and may be safe nowhere.
             let skipped = self.log.items_from(0).filter(|&(at, item)| at < end || self.log.floor().has(item.span));
             let skipped = skipped.map(|(_, item)| item.span).filter(|&span| !sent.has(span));
-            let (safe, mut holes): (Vec<_>, Vec<_>) =
-                skipped.partition(|&span| self.is_sheltered(span) || self.is_safe_elsewhere(span, Role::Handheld));
-            holes.extend(self.holes().filter(|&hole| !sent.has(hole)));
+            let (safe, mut holes): (Vec<_>, Vec<_>) = skipped.partition(|&span| {
+                self.sheltered.has(span) || self.board.is_safe_elsewhere(&self.roll, span, Role::Handheld)
+            });
+            holes.extend(self.hollow.spans().filter(|&hole| !sent.has(hole)));
             let is_gone = |(stream, last)| !self.log.retains(Span { stream, first: sent.get(stream) + 1, last });
             let must_skip = self.log.floor().beyond(&sent).iter().any(is_gone);
             // Skipping costs the peer its index, so it is not done for nothing. Only its keepers have reason
@@ -241,22 +322,6 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn note_confirmed(&mut self, id: LinkId, grown: &Vector) -> Result<(), Fault> {
-        let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
-        exchange.confirmed.merge(grown);
-        if let Some(following) = &mut exchange.following {
-            let known = exchange.feeding.as_ref().map_or(&following.told, Feeding::sent);
-            following.brought.merge(&grown.beyond(known));
-        }
-        if exchange.bond == Bond::Far && self.hub.exported.len() <= MAX_STREAMS {
-            self.hub.exported.merge(grown);
-        }
-        if let Some(feeding) = exchange.feeding.as_mut().filter(|feeding| !feeding.sent.covers(grown)) {
-            feeding.note_peer_has(grown);
-        }
-        if exchange.confirmed.len() > MAX_STREAMS { Err(Fault::Overloaded) } else { Ok(()) }
-    }
-
     /// Tells a peer what has reached the disk. A hub need not, unless its keeper has brought something: the keeper
     /// must then learn when the hub has that, or has had its past from elsewhere.
     pub(super) fn confirm(&mut self, id: LinkId) {
@@ -273,76 +338,15 @@ impl Replica {
         }
     }
 
-    /// Whether the peer follows this log, and if so, whether it takes slices only.
-    pub(crate) fn follows_lean(&self, id: LinkId) -> Option<bool> {
-        self.exchanges.get(&id)?.feeding.as_ref().map(|feeding| feeding.lean)
-    }
-
-    pub(crate) fn has_caught_up_with(&self, id: LinkId) -> bool {
-        let exchange = self.exchanges.get(&id).filter(|exchange| exchange.peer_drained && exchange.following.is_some());
-        exchange.is_some_and(|exchange| self.log.vector().covers(&exchange.confirmed))
-    }
-
-    /// The first item that the peer lacks and could take.
-    pub(super) fn next_item(&mut self, id: LinkId) -> Option<Position> {
-        let exchange = self.exchanges.get_mut(&id)?;
-        let feeding = exchange.feeding.as_mut().filter(|feeding| feeding.idle_at != Some(self.log.version()))?;
-        if feeding.head_start == 0 {
-            feeding.wind_back();
-        }
-        let mut passed_over = false;
-        for (position, item) in self.log.items_from(feeding.from) {
-            if !passed_over {
-                // Stay on a loose entry's position, which a longer slice may take.
-                feeding.from = position;
-            }
-            if !feeding.sent.has(item.span) {
-                if (item.sealed || (exchange.bond == Bond::Camp && !feeding.lean))
-                    && feeding.sent.admits(item.span, &item.needs)
-                {
-                    return Some(position);
-                }
-                passed_over = true;
-            }
-        }
-        if feeding.wind_back() {
-            return self.next_item(id);
-        }
-        // This device may have let go of what the peer wants again, and that must not hold up the news.
-        if let Some(had) = feeding.wound_back_from.take() {
-            feeding.sent.merge(&had);
-            return self.next_item(id);
-        }
-        feeding.idle_at = Some(self.log.version());
-        None
-    }
-
-    /// Whether the peer has yet to be sent anything but loose entries, which no parcel can have.
-    pub(super) fn has_slices_due(&mut self, id: LinkId) -> bool {
-        let Some(next) = self.next_item(id) else {
-            return self.exchanges[&id].next_in_transit(&self.transit).is_some();
-        };
-        let sent = self.exchanges[&id].feeding.as_ref().map(Feeding::sent);
-        self.log.items_from(next).any(|(_, item)| item.sealed && sent.is_some_and(|sent| !sent.has(item.span)))
-    }
-
-    /// Sealing moves entries to earlier positions, which a feed may have passed.
-    pub(crate) fn rewind_feeds(&mut self) {
-        self.exchanges
-            .values_mut()
-            .filter_map(|exchange| exchange.feeding.as_mut())
-            .for_each(|feeding| feeding.from = 0);
-    }
-
     pub(super) fn next_summaries(&mut self, id: LinkId) -> Option<Message> {
-        let Some(position) = self.next_item(id) else {
+        let Some(position) = self.exchanges.next_item(&self.log, id) else {
             let exchange = self.exchanges.get_mut(&id)?;
             let (span, feeding) = (exchange.next_in_transit(&self.transit)?, exchange.feeding.as_mut()?);
             feeding.sent.raise(span.stream, span.last);
             // It may be what some of the log was waiting for.
             feeding.idle_at = None;
             let offset = feeding.offset(span);
-            return self.start_load(id, Load::Slice(span), self.transit.slice(&*self.cx.disk, span)?, offset);
+            return self.exchanges.start_load(id, Load::Slice(span), self.transit.slice(&*self.cx.disk, span)?, offset);
         };
         let (_, item) = self.log.items_from(position).next()?;
         let (span, key) = (item.span, position.to_be_bytes());
@@ -351,7 +355,7 @@ impl Replica {
         feeding.head_start = feeding.head_start.saturating_sub(item.bytes.into());
         if !item.sealed {
             let mut entry: Box<Entry> = crate::rows::Rows::load(&*self.cx.disk, Table::Loose, &key)?;
-            if self.hub.take_relayed(id, entry.write.update.id) || self.is_in_outbox_of(id, &entry) {
+            if self.hub.take_relayed(id, entry.write.update.id) || self.hub.is_in_outbox_of(id, &entry) {
                 entry.write.body = None;
             }
             return Some(Trade::Entry(entry).into());
@@ -365,7 +369,7 @@ impl Replica {
                 Need::AfterBodies => exchange.pasts_spare.push_back(row),
             }
         }
-        self.start_load(id, Load::Slice(span), self.cx.disk.get(Table::Slices, &key)?, offset)
+        self.exchanges.start_load(id, Load::Slice(span), self.cx.disk.get(Table::Slices, &key)?, offset)
     }
 
     /// Whether an item from this peer should go into the log. `bytes` is all that it may take on disk, if it is to be kept.
@@ -377,7 +381,7 @@ impl Replica {
         bytes: Option<u64>,
         whole: bool,
     ) -> Result<bool, Fault> {
-        self.note_confirmed(id, &[(span.stream, span.last)].into_iter().collect())?;
+        self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
         if self.log.vector().has(span) || self.exchanges[&id].following.is_none() {
             return Ok(false);
         }
@@ -418,7 +422,7 @@ impl Replica {
         }
         let on_disk = slice.bytes_on_disk(bytes, self.log.index().is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
-        let is_useless = self.hollow.is_some() && self.is_full();
+        let is_useless = self.hollow.has_any() && self.is_full();
         let passing =
             self.may_pass_over(id, slice.span) && (is_useless || !self.make_room_for(Use::Summaries, on_disk));
         // While the pocket is ahead of the log, it would miss what is passed over. That can come at a later contact.
@@ -432,7 +436,7 @@ impl Replica {
         if passing {
             self.note_hole(slice.span);
         }
-        self.check_continuity(bytes);
+        forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.roll, bytes);
         let growth = self.log.add_slice(&mut self.cx, slice, bytes, &self.roll)?;
         self.traffic(id).updates += growth.updates.len() as u64;
         self.last_slice = self.cx.now;
@@ -443,7 +447,7 @@ impl Replica {
             self.refresh_members(true);
             self.refuse_carry();
         }
-        self.review_wishes();
+        self.wishes.review_soon(&mut self.cx);
         Ok(true)
     }
 
@@ -451,9 +455,11 @@ impl Replica {
     /// without keeping it, if a firmer device has it. Unless the slice is safe elsewhere, that leaves a hole, and nothing
     /// after a hole can be pledged or passed on. So the hub first waits for room, if shelters will bring it any.
     fn may_pass_over(&self, id: LinkId, span: Span) -> bool {
-        let firmer = self.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
+        let firmer = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
         let is_stuck = self.roll.has_few_shelters() || self.cx.now - self.last_slice >= PASS_OVER_AFTER;
-        self.me.role == Role::Handheld && firmer && (is_stuck || self.is_safe_elsewhere(span, self.me.role))
+        self.me.role == Role::Handheld
+            && firmer
+            && (is_stuck || self.board.is_safe_elsewhere(&self.roll, span, self.me.role))
     }
 
     pub(super) fn take_base(&mut self, id: LinkId, base: Base, holes: &[Span]) -> Result<(), Fault> {
@@ -461,9 +467,10 @@ impl Replica {
         let may_skip = following.is_some_and(|following| following.may_skip);
         let lacked = base.vector.beyond(self.log.vector());
         // The rest of its camp may still stand on the floor that gave way.
-        let is_rotten = self.foundering.has_happened() && !self.unsupported(&lacked).is_empty();
+        let is_rotten =
+            self.foundering.has_happened() && !foundering::unsupported(&self.roll, &self.board, &lacked).is_empty();
         if may_skip && !lacked.is_empty() && !is_rotten {
-            self.note_confirmed(id, &base.vector)?;
+            self.exchanges.note_confirmed(&mut self.hub, id, &base.vector)?;
             holes.iter().for_each(|&hole| self.note_hole(hole));
             let growth = self.log.skip_to(&mut *self.cx.disk, base);
             self.log_grew(growth);

@@ -5,7 +5,10 @@
 //! hub's exchange first, and then theirs, a few at a time. Each sender knows only its own backlog, so the vehicle also
 //! takes what has not left the camp yet, from all of them, before it takes further copies from any.
 
-use super::Exchange;
+use floodline_fleet::Role;
+
+use super::{Exchange, Exchanges};
+use crate::link::Links;
 use crate::link::message::Bond;
 use crate::repeater::HUB_ANSWERS_WITHIN;
 use crate::timers::Timer;
@@ -40,28 +43,32 @@ impl Exchange {
     }
 }
 
-impl Replica {
-    pub(super) fn is_heard_lately(&self, id: LinkId) -> bool {
-        self.links.get(&id).is_some_and(|link| self.cx.now - link.last_heard < STALLED)
+impl Links {
+    pub(super) fn is_heard_lately(&self, now: Millis, id: LinkId) -> bool {
+        self.get(&id).is_some_and(|link| now - link.last_heard < STALLED)
     }
+}
 
+impl Exchanges {
     /// Whether this vehicle and a hub have summaries left to exchange.
-    pub(crate) fn is_busy_with_a_hub(&self) -> bool {
-        let mut dialled = self.links.iter().filter(|&(&id, link)| {
-            let may_be_asleep = link.received == 0 && self.cx.now - link.opened >= HUB_ANSWERS_WITHIN;
-            link.address.is_some() && self.is_heard_lately(id) && !may_be_asleep
+    pub(crate) fn is_busy_with_a_hub(&self, now: Millis, links: &Links) -> bool {
+        let mut dialled = links.iter().filter(|&(&id, link)| {
+            let may_be_asleep = link.received == 0 && now - link.opened >= HUB_ANSWERS_WITHIN;
+            link.address.is_some() && links.is_heard_lately(now, id) && !may_be_asleep
         });
-        dialled.any(|(id, _)| self.exchanges.get(id).is_none_or(|hub| !hub.is_drained()))
+        dialled.any(|(id, _)| self.get(id).is_none_or(|hub| !hub.is_drained()))
     }
 
     /// Whether this vehicle should put off a peer's further copies, for the sake of other peers' first ones.
-    pub(super) fn must_defer(&self, id: LinkId) -> bool {
+    pub(super) fn must_defer(&self, now: Millis, links: &Links, role: Role, id: LinkId) -> bool {
         let comes_first = |(&other, it): (&LinkId, &Exchange)| {
-            other != id && (!it.joined || (it.has_first_copies(self.cx.now) && self.is_heard_lately(other)))
+            other != id && (!it.joined || (it.has_first_copies(now) && links.is_heard_lately(now, other)))
         };
-        self.me.role.is_vehicle() && self.exchanges.iter().any(comes_first)
+        role.is_vehicle() && self.iter().any(comes_first)
     }
+}
 
+impl Replica {
     /// Joins the exchanges whose turn has come.
     pub(super) fn take_turns(&mut self) {
         while let Some((&id, _)) = self.exchanges.iter().find(|(_, exchange)| !exchange.joined) {
@@ -69,11 +76,15 @@ impl Replica {
                 exchange.bond == Bond::Aside
                     && exchange.joined
                     && exchange.is_busy(self.cx.now)
-                    && self.is_heard_lately(id)
+                    && self.links.is_heard_lately(self.cx.now, id)
             };
             let has_waited = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= LONGEST_WAIT);
             if self.exchanges.iter().filter(is_served).count()
-                >= if self.is_busy_with_a_hub() { has_waited.into() } else { MAX_SERVED }
+                >= if self.exchanges.is_busy_with_a_hub(self.cx.now, &self.links) {
+                    has_waited.into()
+                } else {
+                    MAX_SERVED
+                }
             {
                 return self.cx.timers.set(Timer::Offer, self.cx.now + LOOK_AGAIN);
             }

@@ -31,7 +31,7 @@ impl Replica {
         let peer = if from == LOCAL {
             Some((self.me.device, Bond::Camp))
         } else {
-            self.peer(from).map(|it| (it.device, it.bond))
+            self.links.peer(from).map(|it| (it.device, it.bond))
         };
         let (device, bond) =
             peer.filter(|&(_, bond)| matches!(bond, Bond::Camp | Bond::Far | Bond::Aside)).ok_or(Fault::OutOfTurn)?;
@@ -148,7 +148,7 @@ impl Replica {
             self.call_the_roll();
             // The roll call leaves out a keeper that has the whole log, but its repeater may have hung since.
             let relayed = review.silent.into_iter().filter(|id| self.links.get(id).is_some_and(Link::is_relayed));
-            relayed.collect::<Vec<_>>().into_iter().for_each(|id| self.call_on(id));
+            relayed.collect::<Vec<_>>().into_iter().for_each(|id| self.links.call_on(&mut self.cx, id));
         }
         let far = self.links.values().filter(|link| link.is_far()).map(|link| link.opened + STAYS_AFTER);
         let next_to_stay = far.filter(|&at| at > self.cx.now && !self.hub.relay.is_idle());
@@ -171,8 +171,8 @@ impl Replica {
         let has_stayed = |id| self.links.get(id).is_some_and(|link| self.cx.now - link.opened >= STAYS_AFTER);
         let others = self.exchanges.iter().filter(|&(id, other)| other.bond == Bond::Far && has_stayed(id));
         let links = members.into_iter().map(|(id, _)| id).chain(others.map(|(&id, _)| id));
-        let peers = links.filter(|&link| self.has_compared_rolls(link)).filter_map(|link| {
-            let peer = self.peer(link)?;
+        let peers = links.filter(|&link| self.links.has_compared_rolls(link)).filter_map(|link| {
+            let peer = self.links.peer(link)?;
             let can_relay = peer.bond == Bond::Far && !peer.role.is_vehicle();
             let is_full = hub.members.get(&link).is_some_and(|member| member.is_full());
             Some(Candidate { link, device: peer.device, can_relay, is_full })
@@ -196,7 +196,7 @@ impl Replica {
         let Some(place) = place else { return holders };
         let lot = Lot { lane, span: place.into() };
         holders.extend(self.hold.held().covers(lot).then_some(self.me.device));
-        holders.extend(self.members_holding(lot).chain(self.hold.handed_to(lane, place)));
+        holders.extend(self.hub.members_holding(&self.roll, lot).chain(self.hold.handed_to(lane, place)));
         if !has_body {
             let has_it = |id: &&LinkId| self.exchanges.get(id).is_some_and(|keeper| keeper.confirmed.has(lot.span));
             holders.extend(self.hub.keepers.iter().filter(has_it).map(|id| self.hub.members[id].device));
@@ -214,7 +214,9 @@ impl Replica {
             Millis(0) => now < exchange.yields_until,
             _ => span >= SHORTEST_PAUSE && (until - exchange.yields_until).0 >= span.0 / 2,
         };
-        let stays = |id| self.is_on_foot(id) || self.hearing.stay(self.cx.now, &self.links, id) >= PARKED_AFTER;
+        let stays = |id| {
+            self.links.is_on_foot(self.me.role, id) || self.hearing.stay(self.cx.now, &self.links, id) >= PARKED_AFTER
+        };
         let due = self.exchanges.iter().filter(|&(&id, exchange)| is_news(exchange) && stays(id));
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.exchanges.entry(id).and_modify(|exchange| exchange.yields_until = until);

@@ -3,17 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
+use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId, UpdateId};
 
 use crate::board::Topic;
+use crate::context::Context;
 use crate::custody::{COPIES, Holders, Receipt, Standing};
 use crate::fault::Fault;
 use crate::holdings::{Holdings, Lane, Lot};
+use crate::hub::Hub;
+use crate::indexed_log::IndexedLog;
 use crate::link::LOCAL;
 use crate::link::message::{Awaited, Bond, Evidence, Offer, ToHub, ToMember};
 use crate::log::Entry;
 use crate::member::STUCK_AFTER;
+use crate::roll::Roll;
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::vector::{Heads, Place, Span, Stream};
@@ -103,6 +108,86 @@ impl Ledger {
     }
 }
 
+impl Hub {
+    /// No mark can rest on a member that has been declared lost, so it is left out.
+    pub(crate) fn members_holding(&self, roll: &Roll, lot: Lot) -> impl Iterator<Item = DeviceId> {
+        let receipts = self.ledger.receipts_for(lot.span.stream).filter(move |receipt| receipt.holdings.covers(lot));
+        receipts.map(|receipt| receipt.holder).filter(|&holder| !roll.is_lost(holder))
+    }
+
+    /// Whether a member wrote this entry, and must still have it, since it is waiting to hear that it is lasting.
+    pub(crate) fn is_in_outbox_of(&self, link: LinkId, Entry { write, place, .. }: &Entry) -> bool {
+        let awaited = self.ledger.awaited.get(&(Lane::of(&write.update), *place, link));
+        awaited.is_some_and(|&(id, told)| id == write.update.id && told < Standing::Lasting)
+    }
+
+    /// The last place in this run's stream that a keeper has given a receipt for.
+    pub(super) fn receipted_by(&self, stream: Stream, keeper: DeviceId) -> u32 {
+        let receipt = self.ledger.receipts.get(&stream).and_then(|receipts| receipts.get(&keeper));
+        receipt.and_then(|receipt| receipt.holdings.lots().map(|lot| lot.span.last).max()).unwrap_or(0)
+    }
+
+    /// A writer with a long outbox names its writes again from time to time, so any that do not fit are only put off.
+    pub(super) fn await_writes(&mut self, cx: &mut Context, from: LinkId, writes: Vec<Awaited>) {
+        for write in writes {
+            let most = if write.standing == Standing::Saved { 2 * MAX_AWAITED } else { MAX_AWAITED };
+            if self.ledger.awaited.len() < most {
+                self.ledger.expect(from, write);
+            }
+        }
+        cx.timers.set(Timer::Roundup, cx.now + ROUNDUP_DELAY);
+    }
+
+    /// The log's first places for those of these writes that are awaited only at `repeats`.
+    fn unawaited_first_places(
+        &self,
+        disk: &dyn Disk,
+        log: &IndexedLog,
+        repeats: &[(Place, UpdateId)],
+    ) -> Vec<(Place, UpdateId)> {
+        let (later, mut writes): (BTreeSet<_>, BTreeSet<_>) = repeats.iter().copied().unzip();
+        for (&(_, place, _), (id, _)) in &self.ledger.awaited {
+            if !later.contains(&place) || log.heads_below_floor().has(*id) {
+                writes.remove(id);
+            }
+        }
+        let mut places = Vec::new();
+        for device in writes.iter().map(|id| id.writer.device).collect::<BTreeSet<_>>() {
+            let mut known = log.heads().of(device);
+            writes.iter().for_each(|id| known.lower(id.writer, id.seq.saturating_sub(1)));
+            let found = log.places_of_writes(disk, device, &known, |it| writes.contains(&it.id));
+            places.extend(found.into_iter().map(|(id, _, place)| (place, id)));
+        }
+        places
+    }
+
+    /// Whether vehicles have long brought all their news, and some write is still left to holders that may be gone.
+    pub(crate) fn has_trusted_too_long(&self) -> bool {
+        self.ledger.entrusted.values().any(|&since| self.last_news - since >= STUCK_AFTER)
+    }
+
+    /// A writer remembers one place for a write, and its third holder may have it only at another.
+    pub(crate) fn await_other_places(&mut self, disk: &dyn Disk, log: &IndexedLog, roll: &Roll) {
+        if self.ledger.awaited.is_empty() || log.repeats().next().is_none() {
+            return;
+        }
+        let unmarked = self.ledger.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved);
+        let unmarked: BTreeMap<_, _> = unmarked.map(|(&(lane, _, writer), &(id, _))| (id, (lane, writer))).collect();
+        let mut places: Vec<_> = log.repeats().filter(|(_, id)| unmarked.contains_key(id)).collect();
+        // First places are slow to find. With enough shelters, every place of a write gets its three holders in the end.
+        if roll.has_few_shelters() {
+            places.extend(self.unawaited_first_places(disk, log, &places));
+        }
+        let ledger = &mut self.ledger;
+        for (place, id) in places {
+            let (lane, writer) = unmarked[&id];
+            if !ledger.awaited.contains_key(&(lane, place, writer)) {
+                ledger.expect(writer, Awaited { id, place, lane, standing: Standing::Saved });
+            }
+        }
+    }
+}
+
 impl Replica {
     /// A member's part: a receipt for each stream of which it now holds more.
     pub(crate) fn give_receipts(&mut self, streams: BTreeSet<Stream>) {
@@ -158,7 +243,11 @@ impl Replica {
     }
 
     pub(super) fn own_receipt(&self, stream: Stream) -> Receipt {
-        Receipt::sign(&self.enrolment.secret, self.me.device, self.pledgeable(&self.hold.held().within(stream)))
+        Receipt::sign(
+            &self.enrolment.secret,
+            self.me.device,
+            self.hollow.pledgeable(&self.log, &self.hold.held().within(stream)),
+        )
     }
 
     pub(super) fn take_receipt(&mut self, from: LinkId, receipt: Receipt) -> Result<(), Fault> {
@@ -191,19 +280,6 @@ impl Replica {
         Ok(())
     }
 
-    /// No mark can rest on a member that has been declared lost, so it is left out.
-    pub(crate) fn members_holding(&self, lot: Lot) -> impl Iterator<Item = DeviceId> {
-        let receipts =
-            self.hub.ledger.receipts_for(lot.span.stream).filter(move |receipt| receipt.holdings.covers(lot));
-        receipts.map(|receipt| receipt.holder).filter(|&holder| !self.roll.is_lost(holder))
-    }
-
-    /// Whether a member wrote this entry, and must still have it, since it is waiting to hear that it is lasting.
-    pub(crate) fn is_in_outbox_of(&self, link: LinkId, Entry { write, place, .. }: &Entry) -> bool {
-        let awaited = self.hub.ledger.awaited.get(&(Lane::of(&write.update), *place, link));
-        awaited.is_some_and(|&(id, told)| id == write.update.id && told < Standing::Lasting)
-    }
-
     /// Whether a handheld hub can do without a parcel: three members have it, and one will take it to a vehicle itself.
     /// This is how a camp that fills up spreads what it holds.
     /// That member may never hear a vehicle, so a hub with room to spare takes a parcel that has been left too long.
@@ -211,29 +287,14 @@ impl Replica {
     pub(crate) fn leaves_to_members(&self, lot: Lot, offer: Offer) -> bool {
         let is_overdue = || {
             let has_had_a_pass = self.hub.last_news > Millis(0) && self.cx.now - self.hub.last_news < STUCK_AFTER;
-            has_had_a_pass && Millis::hours(offer.age.into()) >= STUCK_AFTER && !self.holders_of(lot).has_firm()
+            has_had_a_pass
+                && Millis::hours(offer.age.into()) >= STUCK_AFTER
+                && !self.board.holders_of(&self.roll, lot).has_firm()
         };
         self.me.role == Role::Handheld
             && !(is_overdue() && self.fits(Use::Spare, offer.bytes.into()))
-            && self.members_holding(lot).count() >= COPIES
-            && !self.members_holding(lot).all(|holder| self.hub.is_steady_keeper(holder))
-    }
-
-    /// The last place in this run's stream that a keeper has given a receipt for.
-    pub(super) fn receipted_by(&self, keeper: DeviceId) -> u32 {
-        let receipt = self.hub.ledger.receipts.get(&self.stream).and_then(|receipts| receipts.get(&keeper));
-        receipt.and_then(|receipt| receipt.holdings.lots().map(|lot| lot.span.last).max()).unwrap_or(0)
-    }
-
-    /// A writer with a long outbox names its writes again from time to time, so any that do not fit are only put off.
-    pub(super) fn await_writes(&mut self, from: LinkId, writes: Vec<Awaited>) {
-        for write in writes {
-            let most = if write.standing == Standing::Saved { 2 * MAX_AWAITED } else { MAX_AWAITED };
-            if self.hub.ledger.awaited.len() < most {
-                self.hub.ledger.expect(from, write);
-            }
-        }
-        self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
+            && self.hub.members_holding(&self.roll, lot).count() >= COPIES
+            && !self.hub.members_holding(&self.roll, lot).all(|holder| self.hub.is_steady_keeper(holder))
     }
 
     /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the board.
@@ -259,9 +320,9 @@ impl Replica {
             devices.extend(holdings.covers(lot).then_some(device));
         }
         // Its own receipt leaves out what comes after a hole.
-        match self.sound_vector().get(place.stream) {
+        match self.hollow.sound_vector(&self.log).get(place.stream) {
             sound if place.n > sound => devices.retain(|&device| device != self.me.device),
-            sound if self.hollow.is_some() => until = until.min(sound),
+            sound if self.hollow.has_any() => until = until.min(sound),
             _ => {}
         }
         (Holders::new(&self.roll, devices), until)
@@ -277,61 +338,17 @@ impl Replica {
         writes.into_values().all(|is_custodied| is_custodied)
     }
 
-    /// A writer remembers one place for a write, and its third holder may have it only at another.
-    pub(crate) fn await_other_places(&mut self) {
-        if self.hub.ledger.awaited.is_empty() || self.log.repeats().next().is_none() {
-            return;
-        }
-        let unmarked = self.hub.ledger.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved);
-        let unmarked: BTreeMap<_, _> = unmarked.map(|(&(lane, _, writer), &(id, _))| (id, (lane, writer))).collect();
-        let mut places: Vec<_> = self.log.repeats().filter(|(_, id)| unmarked.contains_key(id)).collect();
-        // First places are slow to find. With enough shelters, every place of a write gets its three holders in the end.
-        if self.roll.has_few_shelters() {
-            places.extend(self.unawaited_first_places(&places));
-        }
-        let ledger = &mut self.hub.ledger;
-        for (place, id) in places {
-            let (lane, writer) = unmarked[&id];
-            if !ledger.awaited.contains_key(&(lane, place, writer)) {
-                ledger.expect(writer, Awaited { id, place, lane, standing: Standing::Saved });
-            }
-        }
-    }
-
-    /// The log's first places for those of these writes that are awaited only at `repeats`.
-    fn unawaited_first_places(&mut self, repeats: &[(Place, UpdateId)]) -> Vec<(Place, UpdateId)> {
-        let (later, mut writes): (BTreeSet<_>, BTreeSet<_>) = repeats.iter().copied().unzip();
-        for (&(_, place, _), (id, _)) in &self.hub.ledger.awaited {
-            if !later.contains(&place) || self.log.heads_below_floor().has(*id) {
-                writes.remove(id);
-            }
-        }
-        let mut places = Vec::new();
-        for device in writes.iter().map(|id| id.writer.device).collect::<BTreeSet<_>>() {
-            let mut known = self.log.heads().of(device);
-            writes.iter().for_each(|id| known.lower(id.writer, id.seq.saturating_sub(1)));
-            let found = self.log.places_of_writes(&*self.cx.disk, device, &known, |it| writes.contains(&it.id));
-            places.extend(found.into_iter().map(|(id, _, place)| (place, id)));
-        }
-        places
-    }
-
     /// Whether a handheld hub, which may have been full earlier, has left some write to holders that will not take it on.
     pub(crate) fn awaits_the_becalmed(&self) -> bool {
         let mut elsewhere = self.hub.ledger.awaited().filter(|&lot| !self.hold.held().covers(lot));
-        self.me.role == Role::Handheld && elsewhere.any(|lot| self.holders_of(lot).is_becalmed())
-    }
-
-    /// Whether vehicles have long brought all their news, and some write is still left to holders that may be gone.
-    pub(crate) fn has_trusted_too_long(&self) -> bool {
-        self.hub.ledger.entrusted.values().any(|&since| self.hub.last_news - since >= STUCK_AFTER)
+        self.me.role == Role::Handheld && elsewhere.any(|lot| self.board.holders_of(&self.roll, lot).is_becalmed())
     }
 
     /// Asks writers to hand in again whatever nobody is known to hold, as when a hub was lost just after taking it.
     pub(crate) fn round_up(&mut self) {
-        self.await_other_places();
+        self.hub.await_other_places(&*self.cx.disk, &self.log, &self.roll);
         let settling = self.exchanges.values().any(|exchange| exchange.bond == Bond::Camp && !exchange.is_drained());
-        if !self.is_sequencing() || (settling && self.cx.now - self.hub.informed < Millis::minutes(2)) {
+        if !self.duty.is_sequencing() || (settling && self.cx.now - self.hub.informed < Millis::minutes(2)) {
             if settling {
                 self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
             }
@@ -339,7 +356,7 @@ impl Replica {
         }
         let is_passing =
             |id: &LinkId| self.links.get(id).is_some_and(|link| self.cx.now - link.opened < Millis::minutes(2));
-        if self.is_full() && self.has_contact() && self.exchanges.keys().any(is_passing) {
+        if self.is_full() && self.exchanges.has_contact() && self.exchanges.keys().any(is_passing) {
             // A vehicle may have placed some, and has yet to give its receipt.
             return self.cx.timers.set(Timer::Roundup, self.cx.now + ROUNDUP_DELAY);
         }
@@ -360,7 +377,8 @@ impl Replica {
                 until = until.min(self.log.vector().get(place.stream));
             }
             let last = *last_run.insert((lane, Place { n: until, ..place }, LinkId(u64::MAX)));
-            let in_camp = self.hold.held().covers(lot) || (is_in_log && self.members_holding(lot).next().is_some());
+            let in_camp = self.hold.held().covers(lot)
+                || (is_in_log && self.hub.members_holding(&self.roll, lot).next().is_some());
             let (has_site, is_becalmed) = (!holders.sites().is_empty(), holders.is_becalmed());
             if in_camp || (is_in_log && holders.is_custodied() && !is_becalmed) {
                 continue;
@@ -507,13 +525,13 @@ mod tests {
         let (pin, pledged) = ((Topic::Holdings(Default::default()), lost.me.device), Holdings::from_iter(parcels));
         phone.take_notice(LOCAL, Notice::sign(&lost.enrolment.secret, pin, 1, &pledged).into()).unwrap();
         phone.outbox.advance(&mut *phone.cx.disk, write, Standing::Lasting, &Heads::default());
-        phone.await_writes(LOCAL, phone.outbox.awaited());
+        phone.hub.await_writes(&mut phone.cx, LOCAL, phone.outbox.awaited());
         phone.room = Room::Full;
 
         let asks_again = |phone: &mut Replica| {
-            phone.loopback.clear();
+            phone.links.loopback.clear();
             phone.round_up();
-            phone.loopback.iter().any(|it| matches!(it, Message::ToMember(ToMember::Resend(_))))
+            phone.links.loopback.iter().any(|it| matches!(it, Message::ToMember(ToMember::Resend(_))))
         };
         assert!(!asks_again(phone), "receipts may yet come");
         phone.hub.last_news = phone.cx.now + STUCK_AFTER;

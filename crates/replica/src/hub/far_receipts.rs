@@ -9,9 +9,12 @@ use floodline_record::DeviceId;
 
 use super::Hub;
 use super::evidence::MAX_RECEIPTS;
+use crate::context::Context;
 use crate::custody::Receipt;
+use crate::exchange::Exchanges;
 use crate::fault::Fault;
-use crate::link::message::{Bond, Trade};
+use crate::link::Links;
+use crate::link::message::Trade;
 use crate::timers::Timer;
 use crate::vector::{Place, Stream};
 use crate::{LinkId, Millis, Replica};
@@ -30,22 +33,25 @@ impl Hub {
     pub fn forget_far_receipts(&mut self, link: LinkId) {
         self.far_receipts.0.retain(|_, (from, _)| *from != link);
     }
+
+    /// A peer may now hold writes that this device awaits.
+    pub(crate) fn ask_for_receipts_soon(&mut self, cx: &mut Context, links: &Links, id: LinkId) {
+        if links.is_to_another_camp(id) && self.awaited().next().is_some() {
+            cx.timers.set(Timer::Evidence, cx.now + Millis::seconds(1));
+        }
+    }
+}
+
+impl Exchanges {
+    fn wanting_receipts(&self, stream: Stream) -> Vec<LinkId> {
+        let wanting = self.iter().filter(|(_, exchange)| exchange.receipts_wanted.contains(&stream));
+        wanting.map(|(&id, _)| id).collect()
+    }
 }
 
 impl Replica {
-    fn is_another_camp(&self, id: LinkId) -> bool {
-        self.peer(id).is_some_and(|peer| peer.bond == Bond::Far && !peer.role.is_vehicle())
-    }
-
-    /// A peer may now hold writes that this device awaits.
-    pub(crate) fn ask_for_receipts_soon(&mut self, id: LinkId) {
-        if self.is_another_camp(id) && self.hub.awaited().next().is_some() {
-            self.cx.timers.set(Timer::Evidence, self.cx.now + Millis::seconds(1));
-        }
-    }
-
     pub(super) fn ask_for_receipts(&mut self) {
-        for id in self.exchanges.keys().copied().filter(|&id| self.is_another_camp(id)).collect::<Vec<_>>() {
+        for id in self.exchanges.keys().copied().filter(|&id| self.links.is_to_another_camp(id)).collect::<Vec<_>>() {
             let Some(exchange) = self.exchanges.get_mut(&id) else { continue };
             let unmarked = self.hub.ledger.unmarked().map(|place| place.stream);
             let asked = &mut exchange.receipts_asked;
@@ -72,18 +78,16 @@ impl Replica {
         Ok(())
     }
 
-    fn wanting_receipts(&self, stream: Stream) -> Vec<LinkId> {
-        let wanting = self.exchanges.iter().filter(|(_, exchange)| exchange.receipts_wanted.contains(&stream));
-        wanting.map(|(&id, _)| id).collect()
-    }
-
     pub(super) fn pass_on_receipt(&mut self, stream: Stream, receipt: &Receipt) {
-        self.wanting_receipts(stream).into_iter().for_each(|id| self.send(id, Trade::Receipt(receipt.clone())));
+        self.exchanges
+            .wanting_receipts(stream)
+            .into_iter()
+            .for_each(|id| self.send(id, Trade::Receipt(receipt.clone())));
     }
 
     pub(super) fn pass_on_own_receipts(&mut self, streams: &BTreeSet<Stream>) {
         for &stream in streams {
-            for id in self.wanting_receipts(stream) {
+            for id in self.exchanges.wanting_receipts(stream) {
                 self.send(id, Trade::Receipt(self.own_receipt(stream)));
             }
         }

@@ -11,6 +11,7 @@ use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use super::subscription::Subscription;
+use crate::board::Board;
 use crate::custody::COPIES;
 use crate::hub::Hub;
 use crate::indexed_log::IndexedLog;
@@ -66,22 +67,21 @@ impl Hub {
     }
 }
 
+/// Whether some receipt speaks of more of a stream than the log has.
+fn is_on_its_way(board: &Board, hub: &Hub, roll: &Roll, log: &IndexedLog, stream: Stream) -> bool {
+    let mut pledges = board.holdings().iter().filter(|&(&holder, _)| hub.may_yet_bring(roll, holder));
+    pledges.any(|(_, holdings)| holdings.within(stream).lots().any(|lot| !log.vector().has(lot.span)))
+}
+
 impl Replica {
     /// A pocket is never taken back over what its device has shown. That is for a person to ask.
     pub(super) fn tell_of_loss(&mut self, member: LinkId, pocket: &Vector) {
         let log = self.log.vector();
         let lost: Vec<_> =
             pocket.beyond(log).iter().map(|(stream, last)| Span { stream, first: log.get(stream) + 1, last }).collect();
-        if self.is_sequencing() && !lost.is_empty() && self.forsaken.meets(&self.log, pocket) {
+        if self.duty.is_sequencing() && !lost.is_empty() && self.forsaken.meets(&self.log, pocket) {
             self.send(member, ToMember::Forsaken(lost));
         }
-    }
-
-    /// Whether some receipt speaks of more of a stream than the log has.
-    fn is_on_its_way(&self, stream: Stream) -> bool {
-        let mut pledges =
-            self.board.holdings().iter().filter(|&(&holder, _)| self.hub.may_yet_bring(&self.roll, holder));
-        pledges.any(|(_, holdings)| holdings.within(stream).lots().any(|lot| !self.log.vector().has(lot.span)))
     }
 
     pub(crate) fn review_forsaken(&mut self) {
@@ -90,14 +90,17 @@ impl Replica {
             _ => None,
         });
         let (mut absent, mut lost) = (BTreeMap::new(), Vector::default());
-        for (needs, witnesses) in parked.filter(|_| self.is_sequencing()) {
+        for (needs, witnesses) in parked.filter(|_| self.duty.is_sequencing()) {
             if self.forsaken.meets(&self.log, needs)
                 || witnesses.iter().any(|&witness| self.hub.may_yet_bring(&self.roll, witness))
             {
                 continue;
             }
             let grace = if witnesses.len() >= COPIES { GRACE } else { LONG_GRACE };
-            for (stream, n) in needs.beyond(self.log.vector()).iter().filter(|&(stream, _)| !self.is_on_its_way(stream))
+            for (stream, n) in needs
+                .beyond(self.log.vector())
+                .iter()
+                .filter(|&(stream, _)| !is_on_its_way(&self.board, &self.hub, &self.roll, &self.log, stream))
             {
                 let absence =
                     *self.forsaken.absent.get(&stream).unwrap_or(&Absence { since: self.cx.now, contacts: 0 });

@@ -39,7 +39,7 @@ impl Replica {
             return;
         }
         let able = self.hub.neighbours().filter(|&(id, member)| {
-            let has_room = !member.is_full() || self.follows_lean(id).is_some();
+            let has_room = !member.is_full() || self.exchanges.follows_lean(id).is_some();
             has_room && member.role != Role::Shelter && !self.hub.muster.stalled.contains(&id)
         });
         let needed = able.take(COPIES - 1).count();

@@ -5,6 +5,7 @@ use floodline_record::UpdateId;
 use super::waiting::Wait;
 use crate::client::Seen;
 use crate::custody::Standing;
+use crate::duty::Duty;
 use crate::fault::Fault;
 use crate::holdings::Lane;
 use crate::indexed_log::IndexedLog;
@@ -22,6 +23,14 @@ pub(super) fn has_past_of(log: &IndexedLog, id: UpdateId, wait: &Wait) -> bool {
     in_turn
         && (log.vector().covers(needs) || seen.is_in(log))
         && replaces.iter().all(|&replaced| log.writers().may_have(replaced))
+}
+
+fn can_place(duty: &Duty, log: &IndexedLog, id: UpdateId, wait: &Wait) -> bool {
+    duty.is_sequencing() && has_past_of(log, id, wait)
+}
+
+pub(crate) fn can_place_now(duty: &Duty, log: &IndexedLog, handed: &Handed) -> bool {
+    can_place(duty, log, handed.write.update.id, &Wait::of(handed))
 }
 
 impl Replica {
@@ -64,7 +73,7 @@ impl Replica {
             self.refuse_carry();
             return Ok(false);
         }
-        if self.can_place(id, &Wait::of(&handed)) {
+        if can_place(&self.duty, &self.log, id, &Wait::of(&handed)) {
             self.pass_to_stragglers(&handed);
             self.place(Some(from), handed);
             self.place_waiting();
@@ -73,20 +82,15 @@ impl Replica {
         if !known {
             self.waiting.put(&mut *self.cx.disk, handed, None);
             let others = self.exchanges.keys().copied().filter(|&to| to != from && self.would_hold(to));
-            others.collect::<Vec<_>>().into_iter().for_each(|to| self.pass_waiting_to(to, vec![id]));
+            others
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|to| self.exchanges.pass_waiting_to(&self.waiting, to, vec![id]));
         }
         if self.hub.members.contains_key(&from) {
             self.send(from, ToMember::Taken(id, None));
         }
         Ok(true)
-    }
-
-    fn can_place(&self, id: UpdateId, wait: &Wait) -> bool {
-        self.is_sequencing() && has_past_of(&self.log, id, wait)
-    }
-
-    pub(crate) fn can_place_now(&self, handed: &Handed) -> bool {
-        self.can_place(handed.write.update.id, &Wait::of(handed))
     }
 
     pub(crate) fn place_waiting(&mut self) {
@@ -95,7 +99,7 @@ impl Replica {
             if self.placed_from_waiting >= self.budget().movable_bytes() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + Millis(1));
             }
-            let ready = self.waiting.unplaced().find(|(id, wait)| self.can_place(*id, wait));
+            let ready = self.waiting.unplaced().find(|(id, wait)| can_place(&self.duty, &self.log, *id, wait));
             let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.cx.disk, id)) else { return };
             self.placed_from_waiting += handed.write.bytes();
             self.place(None, handed);
@@ -107,7 +111,9 @@ impl Replica {
     pub(crate) fn place_bare(&mut self, handed: Handed) -> Result<(), Fault> {
         let (id, bytes) = (handed.write.update.id, handed.write.bytes());
         handed.write.verify_summary(&self.roll)?;
-        if self.log.heads().has(id) || !self.can_place(id, &Wait::of(&handed)) || !self.make_room_for(Use::Carry, bytes)
+        if self.log.heads().has(id)
+            || !can_place(&self.duty, &self.log, id, &Wait::of(&handed))
+            || !self.make_room_for(Use::Carry, bytes)
         {
             return Ok(());
         }
@@ -152,7 +158,7 @@ impl Replica {
             self.hub.ledger.expect(writer, Awaited { id, place, lane, standing: Default::default() });
         }
         let waits_afar = |&link: &LinkId| {
-            self.peer(link).is_some_and(|peer| {
+            self.links.peer(link).is_some_and(|peer| {
                 let brought_it = from == Some(link) && (peer.role.is_vehicle() || peer.bond == Bond::Aside);
                 peer.bond != Bond::Camp && (peer.device == id.writer.device || brought_it)
             })
@@ -161,7 +167,7 @@ impl Replica {
             self.send(peer, Trade::Placed(id, place));
         }
         // A keeper is sent the entry, unless it takes slices only. One that has waited may be sealed before that.
-        let gets_entry = |link| self.hub.is_keeper(link) && self.follows_lean(link) == Some(false);
+        let gets_entry = |link| self.hub.is_keeper(link) && self.exchanges.follows_lean(link) == Some(false);
         let holders = self.hub.neighbours().filter(|(_, member)| member.laden).map(|(link, _)| link);
         let holders =
             holders.filter(|&link| Some(link) != writer && from.is_none_or(|from| from == link && !gets_entry(link)));

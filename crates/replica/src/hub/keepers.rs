@@ -15,7 +15,7 @@ use crate::roll::Roll;
 use crate::room::Room;
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis, Replica, duty};
 
 /// Keepers beyond the usual number, chosen because they go where the hub's other carriers do not.
 const MAX_WALKERS: usize = 4;
@@ -83,6 +83,16 @@ fn is_independent(roll: &Roll, me: DeviceId, member: &Member) -> bool {
     sponsor(member.device) != sponsor(me)
 }
 
+impl Links {
+    /// Adds one peer to the roll call, unless it has already failed to answer.
+    pub(super) fn call_on(&mut self, cx: &mut Context, id: LinkId) {
+        if !self.is_silent(cx.now, id, PONG_WITHIN) {
+            self.ping(cx, id);
+            cx.timers.set(Timer::RollCall, cx.now + PONG_WITHIN);
+        }
+    }
+}
+
 impl Replica {
     pub(crate) fn muster_soon(&mut self) {
         let needs_a_camp = self.me.role.is_vehicle() && self.hub.relay.has_requests() && !self.exchanges.is_empty();
@@ -102,7 +112,7 @@ impl Replica {
                 continue;
             }
             // A keeper that gives no receipts is as little use as one that takes nothing.
-            let receipted = self.receipted_by(self.hub.members[&id].device);
+            let receipted = self.hub.receipted_by(self.stream, self.hub.members[&id].device);
             let owes = |n| n > receipted && self.log.is_loose(Place { stream: self.stream, n });
             let has = |frontier: &Vector| confirmed.covers(frontier) && !owes(frontier.get(self.stream));
             // On a crowded radio a parcel can take longer than a muster, and a successor would be slower still.
@@ -139,22 +149,14 @@ impl Replica {
         self.hub.muster.next_roll_call = self.cx.now + ROLL_CALL_EVERY;
         let is_in_doubt = |id: &LinkId| !self.hub.is_keeper(*id) || self.hub.muster.stalled.contains(id);
         let others = self.hub.neighbours().map(|(id, _)| id).filter(is_in_doubt);
-        others.collect::<Vec<_>>().into_iter().for_each(|id| self.ping(id));
+        others.collect::<Vec<_>>().into_iter().for_each(|id| self.links.ping(&mut self.cx, id));
         self.cx.timers.set(Timer::RollCall, self.cx.now + PONG_WITHIN);
-    }
-
-    /// Adds one peer to the roll call, unless it has already failed to answer.
-    pub(super) fn call_on(&mut self, id: LinkId) {
-        if !self.links.is_silent(self.cx.now, id, PONG_WITHIN) {
-            self.ping(id);
-            self.cx.timers.set(Timer::RollCall, self.cx.now + PONG_WITHIN);
-        }
     }
 
     /// A vehicle has no members, so its own fresh writes rest on the hubs that it is linked to.
     fn check_on_camps(&mut self) {
         let hubs = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far).map(|(&id, _)| id);
-        hubs.collect::<Vec<_>>().into_iter().for_each(|id| self.ping(id));
+        hubs.collect::<Vec<_>>().into_iter().for_each(|id| self.links.ping(&mut self.cx, id));
         self.cx.timers.set(Timer::RollCall, self.cx.now + PONG_WITHIN);
     }
 
@@ -164,7 +166,7 @@ impl Replica {
             self.appoint(true);
         }
         self.hub.relay.review_soon(&mut self.cx);
-        self.reconsider();
+        duty::reconsider(&mut self.cx);
     }
 
     /// Chooses the keepers: every shelter, enough others to make three with the hub, and a few walkers.
@@ -223,7 +225,7 @@ impl Replica {
             if let Some(member) = self.hub.members.get_mut(&id) {
                 member.laden = true;
             }
-            self.cargo_changed();
+            self.exchanges.cargo_changed();
             self.muster_soon();
         }
         self.pass_on_waiting();

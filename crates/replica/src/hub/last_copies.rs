@@ -25,7 +25,7 @@ const SHARE: u64 = 32;
 
 impl Replica {
     pub(super) fn send_last_copies(&mut self, id: LinkId, refresh: &Refresh) {
-        let has_follower = self.hub.keepers.iter().any(|&keeper| self.follows_lean(keeper).is_some());
+        let has_follower = self.hub.keepers.iter().any(|&keeper| self.exchanges.follows_lean(keeper).is_some());
         if id == LOCAL || self.has_pocket() || has_follower || !self.hub.members[&id].is_full() {
             return;
         }

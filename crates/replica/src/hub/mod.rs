@@ -6,7 +6,7 @@ mod evidence;
 mod far_receipts;
 mod forsaking;
 mod holding_back;
-mod intake;
+pub(crate) mod intake;
 mod keepers;
 mod last_copies;
 mod own_bodies;
@@ -47,7 +47,7 @@ use crate::member::RecentEdits;
 use crate::room::Room;
 use crate::timers::Timer;
 use crate::vector::{Heads, Vector};
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis, Replica, duty};
 
 /// How long a hub waits for devices that already have a log, before it appoints others.
 const APPOINT_DELAY: Millis = Millis::seconds(2);
@@ -206,7 +206,7 @@ impl Replica {
     }
 
     pub(crate) fn admit_member(&mut self, id: LinkId, laden: bool, room: Room, free_mb: u32) {
-        let Some(peer) = self.peer(id) else { return };
+        let Some(peer) = self.links.peer(id) else { return };
         let (device, role, own, reach) = (peer.device, peer.role, self.scores.reach(self.cx.now), peer.reach.clone());
         let walker = reach.iter().any(|(camp, score)| Some(camp) != self.me.camp && score > own.to(camp));
         // A device that has started again may be heard from before its old link is known to be dead.
@@ -235,7 +235,7 @@ impl Replica {
         if !self.hub.is_keeper(id) || self.hub.muster.doubts(device, self.cx.now) {
             self.cx.timers.set(Timer::Appoint, self.cx.now + APPOINT_DELAY);
         }
-        self.reconsider();
+        duty::reconsider(&mut self.cx);
     }
 
     /// A member that has pledged something, and now has no log, has lost its disk. Others count on that receipt until
@@ -256,14 +256,16 @@ impl Replica {
         }
         match message {
             ToHub::Hand(handed) => self.take_write(id, *handed)?,
-            ToHub::Await(writes) => self.await_writes(id, writes),
+            ToHub::Await(writes) => self.hub.await_writes(&mut self.cx, id, writes),
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.hub.watch(id, record)?,
             ToHub::WatchNew(record) => self.watch_new(id, record)?,
             ToHub::Return(loans) => self.hub.take_back(id, loans)?,
-            ToHub::Fetch(record) => self.wish_for(record),
+            ToHub::Fetch(record) => self.wishes.wish_for(&mut self.cx, record),
             ToHub::Query(number, query) => self.query(id, number, &query)?,
-            ToHub::NextPart { wants_the_rest } => self.send_next_part(id, wants_the_rest),
+            ToHub::NextPart { wants_the_rest } => {
+                self.hub.send_next_part(&mut self.cx, &mut self.links, id, wants_the_rest)
+            }
             ToHub::ListWritten(listed) => self.list_written(id, &listed),
             ToHub::SendBodies(wanted) => self.send_bodies(id, &wanted)?,
             ToHub::Bodies(bodies) => self.take_asked_bodies(id, bodies),
@@ -276,7 +278,7 @@ impl Replica {
                 }
                 self.hub.relay.review_soon(&mut self.cx);
                 self.cx.timers.set(Timer::Appoint, self.cx.now);
-                self.reconsider();
+                duty::reconsider(&mut self.cx);
             }
         }
         Ok(())
@@ -303,9 +305,9 @@ mod tests {
         let pin = (Topic::Holdings(Default::default()), wiped.me.device);
         let receipt = Notice::sign(&wiped.enrolment.secret, pin, 1, &Holdings::from_iter(lots));
         bed.devices[0].take_notice(LOCAL, Arc::new(receipt)).unwrap();
-        assert_eq!(bed.devices[0].holders_of(lots[0]).count(), 1);
+        assert_eq!(bed.devices[0].board.holders_of(&bed.devices[0].roll, lots[0]).count(), 1);
         bed.gather();
         bed.wait(Millis::minutes(1));
-        assert_eq!(bed.devices[0].holders_of(lots[0]).count(), 0);
+        assert_eq!(bed.devices[0].board.holders_of(&bed.devices[0].roll, lots[0]).count(), 0);
     }
 }

@@ -7,7 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_record::{Body, Record, RecordId, UpdateId};
 
+use crate::context::Context;
 use crate::fault::Fault;
+use crate::hub::Hub;
+use crate::link::Links;
 use crate::link::message::{Part, ToMember};
 use crate::rows::encode;
 use crate::{LinkId, Replica};
@@ -64,6 +67,23 @@ fn records_changed_by(message: &ToMember) -> Option<Vec<RecordId>> {
     Some(records.collect::<BTreeSet<_>>().into_iter().collect())
 }
 
+impl Hub {
+    /// The member has the last part that it was sent. It may have no use for the rest of that message.
+    pub(super) fn send_next_part(&mut self, cx: &mut Context, links: &mut Links, id: LinkId, wants_the_rest: bool) {
+        let Some(outgoing) = self.members.get_mut(&id).map(|member| &mut member.outgoing) else { return };
+        let sent = outgoing.sent;
+        if !wants_the_rest && outgoing.messages.front().is_some_and(|(_, changed)| changed.is_none()) {
+            outgoing.declined_after = Some(sent);
+        }
+        if outgoing.messages.pop_front_if(|(message, _)| !wants_the_rest || sent == message.len()).is_some() {
+            outgoing.sent = 0;
+        }
+        if let Some(part) = outgoing.next_part() {
+            links.send(cx, id, ToMember::Part(part));
+        }
+    }
+}
+
 impl Replica {
     /// Refreshes and answers keep their order. Other messages may overtake them.
     pub(super) fn deliver(&mut self, id: LinkId, message: ToMember) {
@@ -79,21 +99,6 @@ impl Replica {
         if outgoing.backlog() > MAX_BACKLOG_BYTES {
             self.drop_link(id, Fault::Overloaded);
         } else if is_idle && let Some(part) = outgoing.next_part() {
-            self.send(id, ToMember::Part(part));
-        }
-    }
-
-    /// The member has the last part that it was sent. It may have no use for the rest of that message.
-    pub(super) fn send_next_part(&mut self, id: LinkId, wants_the_rest: bool) {
-        let Some(outgoing) = self.hub.members.get_mut(&id).map(|member| &mut member.outgoing) else { return };
-        let sent = outgoing.sent;
-        if !wants_the_rest && outgoing.messages.front().is_some_and(|(_, changed)| changed.is_none()) {
-            outgoing.declined_after = Some(sent);
-        }
-        if outgoing.messages.pop_front_if(|(message, _)| !wants_the_rest || sent == message.len()).is_some() {
-            outgoing.sent = 0;
-        }
-        if let Some(part) = outgoing.next_part() {
             self.send(id, ToMember::Part(part));
         }
     }

@@ -9,9 +9,12 @@ use floodline_api::{MAX_LINKS_ASKED, Scope, Search};
 use floodline_record::{Record, RecordId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
+use crate::cargo::Wishes;
 use crate::client::{Known, NO_REQUEST, marks};
+use crate::context::Context;
 use crate::fault::Fault;
 use crate::index::MAX_ANSWER_BYTES;
+use crate::indexed_log::IndexedLog;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Answered, Query, ToMember};
 use crate::{LinkId, Replica};
@@ -21,11 +24,24 @@ const MAX_SUBJECT_BYTES: usize = 64 << 10;
 /// A page for a member takes about half a second at 2 Mbps, so that it arrives while the member is still waiting.
 const MAX_SENT_PAGE_BYTES: usize = 128 << 10;
 
+/// A member repeats a search that it has sent out, perhaps through another hub. It wants no matches, but only to
+/// know whether a shelter has answered, which a scope of every record tells it.
+fn take_repeated_search(cx: &mut Context, log: &IndexedLog, wishes: &mut Wishes, search: &Search) -> Answer {
+    let is_answered = log.index().is_complete() || wishes.is_answered(&search.name, cx.now);
+    Answer::Matches {
+        search: crate::rows::fingerprint(search),
+        matches: Vec::new(),
+        scope: if is_answered { Scope::AllArrived } else { log.index().scope() },
+        more: true,
+        sent_out: !is_answered && wishes.inquire_after_name(cx, &search.name),
+    }
+}
+
 impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
         let live = matches!(self.hub.subscription(id)?, Subscription::Live(_));
         if let (NO_REQUEST, Query::Search(search)) = (number, query) {
-            let answer = self.take_repeated_search(search);
+            let answer = take_repeated_search(&mut self.cx, &self.log, &mut self.wishes, search);
             self.send(id, ToMember::Answer(Answered { number, answer, ..Answered::default() }));
             return Ok(());
         }
@@ -52,19 +68,6 @@ impl Replica {
             member.outgoing.trim(bodies, &record);
         }
         self.lend(id, Answered { number, answer, subjects: Vec::new(), held_back })
-    }
-
-    /// A member repeats a search that it has sent out, perhaps through another hub. It wants no matches, but only to
-    /// know whether a shelter has answered, which a scope of every record tells it.
-    fn take_repeated_search(&mut self, search: &Search) -> Answer {
-        let is_answered = self.log.index().is_complete() || self.wishes.is_answered(&search.name, self.cx.now);
-        Answer::Matches {
-            search: crate::rows::fingerprint(search),
-            matches: Vec::new(),
-            scope: if is_answered { Scope::AllArrived } else { self.log.index().scope() },
-            more: true,
-            sent_out: !is_answered && self.inquire_after_name(&search.name),
-        }
     }
 
     fn lend(&mut self, id: LinkId, mut answered: Answered) -> Result<(), Fault> {
@@ -107,14 +110,15 @@ impl Replica {
                 let lacks =
                     |record: &Record| record.bodies().keys().any(|id| !bodies.contains_key(id) && !except.contains(id));
                 if *fetch && record.as_ref().is_none_or(|record| record.origin.is_none() || lacks(record)) {
-                    self.wish_for(*id);
+                    self.wishes.wish_for(&mut self.cx, *id);
                 }
                 Answer::Copy { record: record.filter(|_| kept_with.is_none()).map(|record| (*id, record)), bodies }
             }
             Query::Search(search) => {
                 let (matches, more) = self.log.index().search(disk, search);
-                let sent_out =
-                    search.send_out && !self.log.index().is_complete() && self.inquire_after_name(&search.name);
+                let sent_out = search.send_out
+                    && !self.log.index().is_complete()
+                    && self.wishes.inquire_after_name(&mut self.cx, &search.name);
                 Answer::Matches { search: crate::rows::fingerprint(search), matches, scope, more, sent_out }
             }
             Query::Links(entries) => Answer::Links(marks::links_in_index(

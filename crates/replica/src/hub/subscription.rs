@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_disk::Disk;
-use floodline_record::{Record, RecordId, Update, UpdateId};
+use floodline_record::{DeviceId, Record, RecordId, Update, UpdateId};
 
 use super::{Hub, Member};
 use crate::fault::Fault;
+use crate::hollow::Holes;
 use crate::indexed_log::IndexedLog;
 use crate::link::LOCAL;
 use crate::link::message::{Lack, Refresh, Subscribe, ToMember};
@@ -139,6 +140,18 @@ impl Hub {
     }
 }
 
+/// What brings an empty pocket from that vector to the log's.
+pub(crate) fn refresh_from(log: &IndexedLog, hollow: &Holes, me: DeviceId, vector: &Vector, heads: Heads) -> Refresh {
+    let grown = log.vector().beyond(vector);
+    Refresh {
+        grown: grown.iter().map(|(stream, n)| (stream, n, log.last_written(stream))).collect(),
+        frontier: log.frontier().clone(),
+        witnesses: (!hollow.has_any()).then_some(me).into_iter().collect(),
+        heads,
+        ..Refresh::default()
+    }
+}
+
 impl Replica {
     pub(super) fn subscribe(&mut self, id: LinkId, subscribe: Subscribe) -> Result<(), Fault> {
         if self.hub.watchers.len() + subscribe.records().count() + subscribe.lent.len() > MAX_WATCHED {
@@ -167,7 +180,7 @@ impl Replica {
         let stays_behind = self.me.role.is_vehicle() && self.is_full();
         let is_due = (has_waited && !stays_behind && !self.log.vector().is_empty())
             || self.forsaken.meets(&self.log, &subscribe.vector);
-        let is_ready = is_due && self.is_sequencing() && !self.is_catching_up();
+        let is_ready = is_due && self.duty.is_sequencing() && !self.is_catching_up();
         includes(&self.log, subscribe)
             || (is_ready && subscribe.past.as_ref().is_some_and(|past| past.is_in(&self.log)))
     }
@@ -299,7 +312,7 @@ impl Replica {
             }
         }
         lacking.into_iter().for_each(|record| self.wishes.inquire_after_record(record));
-        self.inquire_after_gaps();
+        self.hub.inquire_after_gaps(&mut self.wishes);
         unserved.into_iter().for_each(|(id, lack)| self.send(id, ToMember::Unserved(lack)));
     }
 
@@ -398,7 +411,7 @@ impl Replica {
             afresh: std::mem::take(&mut feed.afresh),
             updates: std::mem::take(&mut feed.gathered),
             copies: copies.into_iter().collect(),
-            ..self.refresh_from(&before, heads)
+            ..refresh_from(&self.log, &self.hollow, self.me.device, &before, heads)
         };
         if id == LOCAL {
             refresh.frontier = self.log.basis().clone();
@@ -407,17 +420,5 @@ impl Replica {
             self.send_last_copies(id, &refresh);
         }
         self.tell(id, ToMember::Refresh(refresh));
-    }
-
-    /// What brings an empty pocket from that vector to the log's.
-    pub(crate) fn refresh_from(&self, vector: &Vector, heads: Heads) -> Refresh {
-        let grown = self.log.vector().beyond(vector);
-        Refresh {
-            grown: grown.iter().map(|(stream, n)| (stream, n, self.log.last_written(stream))).collect(),
-            frontier: self.log.frontier().clone(),
-            witnesses: self.hollow.is_none().then_some(self.me.device).into_iter().collect(),
-            heads,
-            ..Refresh::default()
-        }
     }
 }

@@ -11,8 +11,12 @@ use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::Seen;
 use crate::custody::{COPIES, Standing};
 use crate::duty::Duty;
+use crate::exchange::Exchanges;
+use crate::hearing::Hearing;
 use crate::holdings::{Lane, Lot};
 use crate::index::Mentions;
+use crate::indexed_log::IndexedLog;
+use crate::link::Links;
 use crate::link::message::{Awaited, Bond, Message, Trade};
 use crate::log::Handed;
 use crate::member::STUCK_AFTER;
@@ -194,17 +198,43 @@ impl Waiting {
             self.put(disk, handed, place.into());
         }
     }
+
+    /// The writes that a member's full hub has long left without a place. Their writers may be gone, so a vehicle must
+    /// place them.
+    pub(crate) fn stuck_waiting(&self, now: Millis, duty: &Duty, hearing: &Hearing) -> impl Iterator<Item = UpdateId> {
+        let is_old = move |wait: &Wait| wait.since.is_some_and(|since| now - since >= STUCK_AFTER);
+        let waiting = duty.has_unfit_hub(hearing).then(|| self.unplaced());
+        waiting.into_iter().flatten().filter(move |(_, wait)| is_old(wait)).map(|(id, _)| id)
+    }
+}
+
+impl Exchanges {
+    pub(super) fn pass_waiting_to(&mut self, waiting: &Waiting, to: LinkId, writes: Vec<UpdateId>) {
+        let Some(exchange) = self.get_mut(&to) else { return };
+        // A link within a camp lasts, and nothing would pass on the rest later.
+        exchange.waiting_due.extend(if exchange.bond == Bond::Camp { writes } else { waiting.first_few(writes) });
+    }
+
+    /// A vehicle that has no room for a peer's log may never place its waiting writes, so it gives the peer those that
+    /// it might.
+    pub(crate) fn pass_waiting_ahead(&mut self, waiting: &Waiting, to: LinkId) {
+        let writes = waiting.unplaced().filter(|(_, wait)| self[&to].confirmed.covers(&wait.needs));
+        self.pass_waiting_to(waiting, to, writes.map(|(id, _)| id).collect());
+    }
+
+    /// A shelter that lacks what this log has let go of can be sent no entries until a vehicle brings it the rest.
+    fn is_straggler(&self, links: &Links, log: &IndexedLog, link: LinkId) -> bool {
+        links.peer(link).is_some_and(|peer| peer.role == Role::Shelter)
+            && self.get(&link).is_some_and(|exchange| !exchange.confirmed.covers(log.floor()))
+    }
 }
 
 impl Replica {
-    /// A shelter that lacks what this log has let go of can be sent no entries until a vehicle brings it the rest.
-    fn is_straggler(&self, link: LinkId) -> bool {
-        self.peer(link).is_some_and(|peer| peer.role == Role::Shelter)
-            && self.exchanges.get(&link).is_some_and(|exchange| !exchange.confirmed.covers(self.log.floor()))
-    }
-
     fn is_short_of_keepers(&self) -> bool {
-        let able = self.hub.keepers.iter().filter(|&&link| self.hub.has_room_at(link) && !self.is_straggler(link));
+        let able =
+            self.hub.keepers.iter().filter(|&&link| {
+                self.hub.has_room_at(link) && !self.exchanges.is_straggler(&self.links, &self.log, link)
+            });
         self.duty == Duty::Hub && able.count() < COPIES - 1
     }
 
@@ -215,7 +245,9 @@ impl Replica {
                 .exchanges
                 .keys()
                 .copied()
-                .filter(|&to| self.is_straggler(to) && self.has_compared_rolls(to))
+                .filter(|&to| {
+                    self.exchanges.is_straggler(&self.links, &self.log, to) && self.links.has_compared_rolls(to)
+                })
                 .collect::<Vec<_>>()
             {
                 self.send(to, Trade::Waiting(Box::new(handed.clone())));
@@ -234,23 +266,8 @@ impl Replica {
         let holders = self.exchanges.keys().copied().filter(|&link| self.would_hold(link)).collect();
         let before = std::mem::replace(&mut self.hub.holding_waiting, holders);
         for to in self.hub.holding_waiting.difference(&before).copied().collect::<Vec<_>>() {
-            self.pass_waiting_to(to, self.waiting.unplaced().map(|(id, _)| id).collect());
+            self.exchanges.pass_waiting_to(&self.waiting, to, self.waiting.unplaced().map(|(id, _)| id).collect());
         }
-    }
-
-    /// A vehicle that has no room for a peer's log may never place its waiting writes, so it gives the peer those that
-    /// it might.
-    pub(crate) fn pass_waiting_ahead(&mut self, to: LinkId) {
-        let writes = self.waiting.unplaced().filter(|(_, wait)| self.exchanges[&to].confirmed.covers(&wait.needs));
-        self.pass_waiting_to(to, writes.map(|(id, _)| id).collect());
-    }
-
-    /// The writes that a member's full hub has long left without a place. Their writers may be gone, so a vehicle must
-    /// place them.
-    pub(crate) fn stuck_waiting(&self) -> impl Iterator<Item = UpdateId> {
-        let is_old = |wait: &Wait| wait.since.is_some_and(|since| self.cx.now - since >= STUCK_AFTER);
-        let waiting = self.duty.has_unfit_hub(&self.hearing).then(|| self.waiting.unplaced());
-        waiting.into_iter().flatten().filter(move |(_, wait)| is_old(wait)).map(|(id, _)| id)
     }
 
     /// The hub knows of nobody who holds these, so any that are kept here need another place.
@@ -261,15 +278,9 @@ impl Replica {
             self.waiting.note_placed(&mut *self.cx.disk, id, None);
         }
         match self.upstream.filter(|hub| self.exchanges.contains_key(hub)) {
-            Some(hub) => self.pass_waiting_to(hub, last_copies),
+            Some(hub) => self.exchanges.pass_waiting_to(&self.waiting, hub, last_copies),
             None => self.place_waiting(),
         }
-    }
-
-    pub(super) fn pass_waiting_to(&mut self, to: LinkId, writes: Vec<UpdateId>) {
-        let Some(exchange) = self.exchanges.get_mut(&to) else { return };
-        // A link within a camp lasts, and nothing would pass on the rest later.
-        exchange.waiting_due.extend(if exchange.bond == Bond::Camp { writes } else { self.waiting.first_few(writes) });
     }
 
     /// They go as bulk, so that a fresh write is not queued behind them.
@@ -305,7 +316,7 @@ impl Replica {
                         self.waiting.remove(&mut *self.cx.disk, id);
                         moved += write.bytes();
                     }
-                    self.cargo_changed();
+                    self.exchanges.cargo_changed();
                 }
             }
         }
@@ -313,7 +324,9 @@ impl Replica {
 
     pub(crate) fn drop_relieved_waiting(&mut self) {
         let is_held_twice = |lot: Lot| self.hold.held().covers(lot) && self.log.retains(lot.span);
-        let relieved = |&(_, lot): &(_, Lot)| is_held_twice(lot) || self.is_safe_elsewhere(lot.span, self.me.role);
+        let relieved = |&(_, lot): &(_, Lot)| {
+            is_held_twice(lot) || self.board.is_safe_elsewhere(&self.roll, lot.span, self.me.role)
+        };
         for (id, _) in self.waiting.placed().filter(relieved).collect::<Vec<_>>() {
             self.waiting.remove(&mut *self.cx.disk, id);
         }

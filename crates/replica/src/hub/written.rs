@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use floodline_disk::Disk;
 use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
 
+use crate::cargo::Wishes;
 use crate::hub::Hub;
 use crate::indexed_log::IndexedLog;
 use crate::link::message::{ToMember, WrittenPage};
@@ -101,32 +102,11 @@ impl Hub {
         }
         WrittenPage { records: with_sizes(disk, log, records), through, has_gap: gap.is_some() }
     }
-}
-
-impl Replica {
-    pub(super) fn list_written(&mut self, id: LinkId, listed: &Heads) {
-        let device = self.peer(id).map_or(self.me.device, |peer| peer.device);
-        let (page, gap) =
-            (self.hub.written_page(&*self.cx.disk, &self.log, device, listed), gap(&self.log, device, listed));
-        if let Some((member, gap)) = self.hub.members.get_mut(&id).zip(gap) {
-            // The floor may have risen since an earlier page.
-            member.gap = Some(Gap { listed: member.gap.take().map_or(gap.listed, |it| it.listed), ..gap });
-        }
-        self.send(id, ToMember::Written(page));
-    }
-
-    /// A shelter that is asked for a write's id answers with the record that the write made or edited.
-    pub(super) fn inquire_after_gaps(&mut self) {
-        for _ in 0..self.hub.gaps.batch.unwrap_or(usize::MAX) {
-            let Some(write) = self.wishes.has_room_to_spare().then(|| self.hub.gaps.pop()).flatten() else { break };
-            self.wishes.inquire_after_record(write);
-        }
-    }
 
     /// The report on these ids could not be used. One that was out of date is asked for again as it was. Any other is
     /// taken to be too large, and is asked for in halves, until a single record does not fit.
     pub(crate) fn requeue_gaps(&mut self, asked: &BTreeSet<UpdateId>, is_out_of_date: bool) {
-        let gaps = &mut self.hub.gaps;
+        let gaps = &mut self.gaps;
         let writes: Vec<_> = asked.iter().copied().filter(|&write| gaps.queued.has(write)).collect();
         if is_out_of_date {
             gaps.retries.extend(writes);
@@ -134,6 +114,27 @@ impl Replica {
             gaps.batch = Some(writes.len() / 2);
             gaps.retries.extend(writes);
         }
+    }
+
+    /// A shelter that is asked for a write's id answers with the record that the write made or edited.
+    pub(super) fn inquire_after_gaps(&mut self, wishes: &mut Wishes) {
+        for _ in 0..self.gaps.batch.unwrap_or(usize::MAX) {
+            let Some(write) = wishes.has_room_to_spare().then(|| self.gaps.pop()).flatten() else { break };
+            wishes.inquire_after_record(write);
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn list_written(&mut self, id: LinkId, listed: &Heads) {
+        let device = self.links.peer(id).map_or(self.me.device, |peer| peer.device);
+        let (page, gap) =
+            (self.hub.written_page(&*self.cx.disk, &self.log, device, listed), gap(&self.log, device, listed));
+        if let Some((member, gap)) = self.hub.members.get_mut(&id).zip(gap) {
+            // The floor may have risen since an earlier page.
+            member.gap = Some(Gap { listed: member.gap.take().map_or(gap.listed, |it| it.listed), ..gap });
+        }
+        self.send(id, ToMember::Written(page));
     }
 
     /// A shelter's copies of these records have come, and some may be from members' gaps.

@@ -439,7 +439,8 @@ mod tests {
         check_out(&mut bed, roster, "guest/1");
         bed.meet(HUB, DESK);
         forget_everything(&mut bed);
-        assert!(bed.devices[HUB].inquire_after_name("Yusuf Demirci"));
+        let hub = &mut bed.devices[HUB];
+        assert!(hub.wishes.inquire_after_name(&mut hub.cx, "Yusuf Demirci"));
         (0..2).for_each(|_| bed.meet(HUB, DESK));
         assert_eq!(matches(&bed, "Yusuf Demirci", true), [true]);
         assert!(matches(&bed, "Yusuf Demirci", false).is_empty());
@@ -465,7 +466,8 @@ mod tests {
             check_out(&mut bed, roster, "guest/2");
             step(&mut bed, 1);
             assert_eq!(matches(&bed, "Wanda Pilecki", true), [false], "{restarts:04b}");
-            assert!(bed.devices[HUB].inquire_after_name("Wanda Pilecki"));
+            let hub = &mut bed.devices[HUB];
+            assert!(hub.wishes.inquire_after_name(&mut hub.cx, "Wanda Pilecki"));
             bed.meet(HUB, DESK);
             (2..4).for_each(|nth| step(&mut bed, nth));
             assert_eq!(matches(&bed, "Wanda Pilecki", true), [true], "{restarts:04b}");

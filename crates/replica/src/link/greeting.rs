@@ -15,7 +15,7 @@ use crate::rows::fingerprint;
 use crate::score::Reach;
 use crate::timers::Timer;
 use crate::vector::Vector;
-use crate::{LinkId, Replica};
+use crate::{LinkId, Replica, duty};
 
 const MAX_LINKS_PER_PEER: usize = 3;
 
@@ -63,7 +63,7 @@ impl Replica {
             return Err(Fault::OutOfTurn);
         }
         if self.roll.is_revoked(device) {
-            self.turn_away(id);
+            self.links.turn_away(&mut self.cx, id);
             return Ok(());
         }
         let same = self.links.iter().filter(|(_, link)| link.certified == Some((device, role)));
@@ -154,7 +154,7 @@ impl Replica {
             Bond::Camp | Bond::Aside => peer.role.is_vehicle() || self.me.role.is_vehicle(),
             Bond::Handover => false,
         };
-        if self.peer(id).is_some_and(is_due) {
+        if self.links.peer(id).is_some_and(is_due) {
             self.start_exchange(id, shared);
         }
     }
@@ -166,7 +166,8 @@ impl Replica {
     ) -> Result<(), Fault> {
         let link = self.links.get(&id).filter(|link| !link.greeted).ok_or(Fault::OutOfTurn)?;
         let ((_, role), dialled) = (link.certified.ok_or(Fault::OutOfTurn)?, link.address.is_some());
-        let is_agreed = if dialled { link.bond == Some(bond) } else { self.welcomes(bond, role) };
+        let is_agreed =
+            if dialled { link.bond == Some(bond) } else { self.duty.welcomes(self.is_read_only, bond, role) };
         if !is_agreed {
             return Err(Fault::OutOfTurn);
         }
@@ -174,13 +175,13 @@ impl Replica {
         if !dialled {
             self.say_hello(id, bond);
         }
-        let shared = if self.peer(id).is_none() { self.bond_with(id, bond)? } else { Shared::default() };
+        let shared = if self.links.peer(id).is_none() { self.bond_with(id, bond)? } else { Shared::default() };
         if let Some(Link { peer: Some(peer), greeted, .. }) = self.links.get_mut(&id) {
             (peer.reach, *greeted) = (reach, true);
         }
         self.cx.timers.cancel(Timer::Greeting(id));
         self.cx.timers.cancel(Timer::Unanswered(id));
-        self.reconsider();
+        duty::reconsider(&mut self.cx);
         self.note_encounter(id);
         match (bond, dialled) {
             (Bond::Camp, true) => self.attach(Some(id)),

@@ -5,8 +5,9 @@
 use floodline_record::DeviceId;
 
 use super::message::Message;
+use crate::context::Context;
 use crate::copies::FRESH_FOR;
-use crate::link::LOCAL;
+use crate::link::{LOCAL, Links};
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 
@@ -15,19 +16,21 @@ pub(crate) const PONG_WITHIN: Millis = Millis::seconds(5);
 /// A peer that has not answered a ping in this long is given up on. That leaves time to put a write on three disks.
 const GIVE_UP_AFTER: Millis = Millis::seconds(20);
 
-impl Replica {
+impl Links {
     /// Sends a ping, unless one is still unanswered.
-    pub(crate) fn ping(&mut self, id: LinkId) {
-        if let Some(link) = self.links.get_mut(&id).filter(|link| link.greeted && link.pinged.is_none()) {
-            link.pinged = Some(self.cx.now);
-            self.send(id, Message::Ping);
+    pub(crate) fn ping(&mut self, cx: &mut Context, id: LinkId) {
+        if let Some(link) = self.get_mut(&id).filter(|link| link.greeted && link.pinged.is_none()) {
+            link.pinged = Some(cx.now);
+            self.send(cx, id, Message::Ping);
         }
     }
+}
 
+impl Replica {
     /// Pings the hub, and leaves it unless it answers in time.
     pub(crate) fn check_on_hub(&mut self) {
         let Some(hub) = self.upstream else { return };
-        self.ping(hub);
+        self.links.ping(&mut self.cx, hub);
         if let Some(deadline) = self.links.silent_from(hub, GIVE_UP_AFTER) {
             self.cx.timers.set(Timer::HubSilence, deadline);
         }
@@ -63,7 +66,7 @@ impl Replica {
         if self.links.is_silent(self.cx.now, id, GIVE_UP_AFTER) {
             return self.hang_up(id);
         } else if self.cx.now - link.last_heard >= GIVE_UP_AFTER {
-            self.ping(id);
+            self.links.ping(&mut self.cx, id);
         }
         self.cx.timers.set(Timer::KeepAlive(id), self.cx.now + GIVE_UP_AFTER);
     }

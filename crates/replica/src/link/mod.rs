@@ -25,6 +25,7 @@ pub(crate) use self::table::Links;
 pub(crate) use self::tunnel::Tunnels;
 use self::tunnel::{Tunnel, Window};
 use crate::board::Versions;
+use crate::context::Context;
 use crate::copies::Copying;
 use crate::fault::Fault;
 use crate::hearing::ANSWER_WITHIN;
@@ -105,6 +106,21 @@ pub(crate) struct Inbox {
     events: std::vec::IntoIter<Event>,
 }
 
+impl Links {
+    pub(crate) fn send(&mut self, cx: &mut Context, to: LinkId, message: impl Into<Message>) {
+        if to == LOCAL {
+            self.loopback.push_back(message.into());
+        } else if let Some(link) = self.open.get_mut(&to) {
+            link.channel.send(&encode(&message.into()));
+            link.listening_since = None;
+            self.sendable.insert(to);
+            if link.channel.queued() > MAX_QUEUED_BYTES {
+                cx.timers.set(Timer::Overflow(to), cx.now);
+            }
+        }
+    }
+}
+
 impl Replica {
     pub(crate) fn open_link(&mut self, dial: Option<(Address, Bond)>) -> LinkId {
         let id = self.add_link(dial, None);
@@ -144,7 +160,7 @@ impl Replica {
             is_own_turn: false,
         };
         self.links.insert(id, link);
-        self.sendable.extend(dial.map(|_| id));
+        self.links.sendable.extend(dial.map(|_| id));
         self.cx.timers.set(Timer::Greeting(id), self.cx.now + GREETING_TIME);
 
         let unproven = || self.links.iter().filter(|(_, link)| link.address.is_none() && link.certified.is_none());
@@ -156,26 +172,8 @@ impl Replica {
         id
     }
 
-    pub(crate) fn peer(&self, link: LinkId) -> Option<&Peer> {
-        self.links.get(&link)?.peer.as_ref()
-    }
-
-    /// Whether the peer has been sent every certificate that it lacked. Nothing that others have signed goes before.
-    pub(crate) fn has_compared_rolls(&self, link: LinkId) -> bool {
-        self.peer(link).is_some_and(|peer| peer.roll_versions.is_some())
-    }
-
     pub(crate) fn send(&mut self, to: LinkId, message: impl Into<Message>) {
-        if to == LOCAL {
-            self.loopback.push_back(message.into());
-        } else if let Some(link) = self.links.get_mut(&to) {
-            link.channel.send(&encode(&message.into()));
-            link.listening_since = None;
-            self.sendable.insert(to);
-            if link.channel.queued() > MAX_QUEUED_BYTES {
-                self.cx.timers.set(Timer::Overflow(to), self.cx.now);
-            }
-        }
+        self.links.send(&mut self.cx, to, message);
     }
 
     /// Sends a write that has fallen behind. It is worth compressing, which the log's are not until they are sealed.
@@ -225,9 +223,11 @@ impl Replica {
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         link.received += bytes.len() as u64;
         let events = link.channel.receive(bytes)?;
-        self.sendable.extend((link.peer.is_none() && link.channel.queued() > 0).then_some(id));
+        if link.peer.is_none() && link.channel.queued() > 0 {
+            self.links.sendable.insert(id);
+        }
         self.inboxes.push(Inbox { link: id, events: events.into_iter() });
-        self.acknowledge(id);
+        self.links.acknowledge(&mut self.cx, id);
         Ok(())
     }
 
@@ -235,8 +235,8 @@ impl Replica {
     /// fill an inbox of their own. Returns whether anything is left.
     pub(crate) fn read_inbox(&mut self, inbox: &mut Inbox) -> Result<bool, Fault> {
         let (id, others) = (inbox.link, self.inboxes.len());
-        self.verify_some(id).or_else(|fault| self.skip_item(id, fault))?;
-        while !self.is_verifying(id) && self.inboxes.len() == others {
+        self.verify_some(id).or_else(|fault| self.exchanges.skip_item(id, fault))?;
+        while !self.exchanges.is_verifying(id) && self.inboxes.len() == others {
             match inbox.events.next().filter(|_| self.links.contains_key(&id)) {
                 None => return Ok(false),
                 Some(Event::Introduced(introduction, key)) => self.introduce(id, introduction, &key)?,
@@ -251,7 +251,7 @@ impl Replica {
     }
 
     pub(crate) fn dispatch(&mut self, id: LinkId, message: Message) -> Result<(), Fault> {
-        let is_handover = self.peer(id).is_some_and(|peer| peer.bond == Bond::Handover);
+        let is_handover = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Handover);
         match message {
             _ if self.links.get(&id).is_some_and(|link| link.is_refused) => Ok(()),
             Message::Hello(hello) => self.greet(id, hello),
@@ -266,7 +266,7 @@ impl Replica {
             Message::Handover(message) if is_handover => self.take_handover(id, message),
             Message::Handover(_) => Err(Fault::OutOfTurn),
             Message::Tunnel(_) if is_handover => Err(Fault::OutOfTurn),
-            Message::Exchange(message) => self.trade(id, message).or_else(|fault| self.skip_item(id, fault)),
+            Message::Exchange(message) => self.trade(id, message).or_else(|fault| self.exchanges.skip_item(id, fault)),
             Message::Copying(message) => self.take_copying(id, message),
             Message::ToHub(message) => self.serve(id, message),
             Message::ToMember(message) if self.upstream == Some(id) => self.heed(message),
@@ -279,7 +279,7 @@ impl Replica {
             Message::Pong => Ok(()),
             Message::Tunnel(message) => self.take_tunnelled(id, message),
             Message::Received(bytes) => {
-                self.take_acknowledgement(id, bytes);
+                self.links.take_acknowledgement(id, bytes);
                 Ok(())
             }
         }
@@ -348,7 +348,7 @@ impl Replica {
         }
         let finished = self.end_exchange(id);
         self.hub.dismiss_member(&mut self.cx, id);
-        self.sendable.remove(&id);
+        self.links.sendable.remove(&id);
         self.cx.timers.cancel(Timer::Greeting(id));
         self.cx.timers.cancel(Timer::Unanswered(id));
         let Some(link) = self.links.remove(&id) else { return };

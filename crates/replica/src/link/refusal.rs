@@ -7,6 +7,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::DeviceId;
 
 use super::message::Message;
+use crate::context::Context;
 use crate::fault::Fault;
 use crate::link::Links;
 use crate::roll::Roll;
@@ -45,15 +46,17 @@ pub(crate) fn review_refusal(disk: &mut dyn Disk, me: DeviceId, roll: &Roll, rul
     }
 }
 
-impl Replica {
+impl Links {
     /// The peer has proved to be a revoked device.
-    pub(super) fn turn_away(&mut self, id: LinkId) {
+    pub(super) fn turn_away(&mut self, cx: &mut Context, id: LinkId) {
         tracing::warn!(link = id.0, "dropped a peer: {}", Fault::Revoked);
-        self.links.entry(id).and_modify(|link| link.is_refused = true);
-        self.send(id, Message::TurnedAway);
-        self.cx.timers.set(Timer::Greeting(id), self.cx.now + LINGER);
+        self.entry(id).and_modify(|link| link.is_refused = true);
+        self.send(cx, id, Message::TurnedAway);
+        cx.timers.set(Timer::Greeting(id), cx.now + LINGER);
     }
+}
 
+impl Replica {
     pub(super) fn take_refusal(&mut self, id: LinkId) -> Result<(), Fault> {
         let link = self.links.get(&id).filter(|link| !link.greeted);
         let (peer, _) = link.and_then(|link| link.certified).ok_or(Fault::OutOfTurn)?;

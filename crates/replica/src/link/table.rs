@@ -1,25 +1,34 @@
-//! The links that are open or being opened, and what can be told from them alone.
+//! The links that are open or being opened, and which of them have something to send.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Deref, DerefMut};
 
-use super::Link;
+use floodline_fleet::Role;
+
+use super::{Link, Peer};
+use crate::link::message::{Bond, Message};
 use crate::{Address, LinkId, Millis};
 
 #[derive(Default)]
-pub(crate) struct Links(BTreeMap<LinkId, Link>);
+pub(crate) struct Links {
+    pub(super) open: BTreeMap<LinkId, Link>,
+    /// Messages that this device has sent to itself. The next poll deals with them first.
+    pub loopback: VecDeque<Message>,
+    /// The links that have bytes to send, of which the next poll tells the host.
+    pub sendable: BTreeSet<LinkId>,
+}
 
 impl Deref for Links {
     type Target = BTreeMap<LinkId, Link>;
 
     fn deref(&self) -> &Self::Target {
-        &self.0
+        &self.open
     }
 }
 
 impl DerefMut for Links {
     fn deref_mut(&mut self) -> &mut Self::Target {
-        &mut self.0
+        &mut self.open
     }
 }
 
@@ -37,5 +46,23 @@ impl Links {
     /// Whether a link that was dialled at this address is open, or is being opened.
     pub fn is_dialling(&self, address: Address) -> bool {
         self.values().any(|link| link.address == Some(address))
+    }
+
+    pub fn peer(&self, link: LinkId) -> Option<&Peer> {
+        self.get(&link)?.peer.as_ref()
+    }
+
+    /// Whether the peer has been sent every certificate that it lacked. Nothing that others have signed goes before.
+    pub fn has_compared_rolls(&self, link: LinkId) -> bool {
+        self.peer(link).is_some_and(|peer| peer.roll_versions.is_some())
+    }
+
+    pub fn is_to_another_camp(&self, id: LinkId) -> bool {
+        self.peer(id).is_some_and(|peer| peer.bond == Bond::Far && !peer.role.is_vehicle())
+    }
+
+    /// Whether neither end of a link is a vehicle. Someone who has just walked into a camp may still be a hub.
+    pub fn is_on_foot(&self, role: Role, id: LinkId) -> bool {
+        !role.is_vehicle() && self.peer(id).is_some_and(|peer| !peer.role.is_vehicle())
     }
 }

@@ -12,9 +12,10 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use super::message::{Bond, Message};
-use super::{FRAME_BYTES, Link, MAX_QUEUED_BYTES};
+use super::{FRAME_BYTES, Link, Links, MAX_QUEUED_BYTES};
+use crate::context::Context;
 use crate::fault::Fault;
-use crate::{Action, Address, LinkId, Replica};
+use crate::{Action, Address, LinkId, Replica, duty};
 
 /// Half a second of the radio. More would only queue at the repeater, ahead of whatever is more urgent.
 const WINDOW_BYTES: u64 = 128 << 10;
@@ -102,6 +103,43 @@ impl Tunnels {
     }
 }
 
+impl Links {
+    /// The host knows nothing of tunnels, so it is told of the links that carry them.
+    pub(crate) fn take_sendable(&mut self) -> Vec<LinkId> {
+        let mut sendable = Vec::new();
+        // A tunnel is always newer than the link that carries it.
+        while let Some(id) = self.sendable.pop_last() {
+            match self.get(&id).and_then(|link| link.tunnel) {
+                Some((repeater, _)) => {
+                    self.entry(repeater).and_modify(|link| link.note_ready(id));
+                    self.sendable.insert(repeater);
+                }
+                None => sendable.push(id),
+            }
+        }
+        sendable.reverse();
+        sendable
+    }
+
+    /// Bytes have come on a link.
+    pub(super) fn acknowledge(&mut self, cx: &mut Context, id: LinkId) {
+        if let Some(Link { window: Some(window), received, greeted: true, .. }) = self.get_mut(&id)
+            && *received - window.to_peer >= ACKNOWLEDGE_EVERY
+        {
+            window.to_peer = *received;
+            let message = Message::Received(*received);
+            self.send(cx, id, message);
+        }
+    }
+
+    pub(super) fn take_acknowledgement(&mut self, id: LinkId, received: u64) {
+        if let Some(Link { window: Some(window), sent, .. }) = self.get_mut(&id) {
+            window.by_peer = received.clamp(window.by_peer, *sent);
+            self.sendable.insert(id);
+        }
+    }
+}
+
 impl Replica {
     pub(crate) fn accept_for_hub(&mut self) -> LinkId {
         self.check_on_hub();
@@ -139,7 +177,7 @@ impl Replica {
         pipe.to_hub.extend(bytes);
         if let Some((hub, link)) = self.upstream.and_then(|hub| Some((hub, self.links.get_mut(&hub)?))) {
             link.note_ready(id);
-            self.sendable.insert(hub);
+            self.links.sendable.insert(hub);
         }
         self.limit_buffers();
         true
@@ -172,8 +210,8 @@ impl Replica {
             self.tell_hub_of_pipe(Tunnel::Bytes(id, take_front(&mut pipe.to_hub, WINDOW_BYTES as usize)));
         }
         self.tell_hub_of_pipe(Tunnel::Closed(id));
-        self.sendable.remove(&id);
-        self.reconsider();
+        self.links.sendable.remove(&id);
+        duty::reconsider(&mut self.cx);
     }
 
     fn take_from_hub(&mut self, message: Tunnel) -> Result<(), Fault> {
@@ -182,7 +220,7 @@ impl Replica {
                 if let Some(pipe) = self.tunnels.pipes.get_mut(&id) {
                     pipe.answered += bytes.len() as u64;
                     pipe.from_hub.extend(bytes);
-                    self.sendable.insert(id);
+                    self.links.sendable.insert(id);
                     self.limit_buffers();
                 }
             }
@@ -240,23 +278,6 @@ impl Replica {
         self.tunnels.through(id).collect::<Vec<_>>().into_iter().for_each(|carried| self.forget_link(carried));
     }
 
-    /// The host knows nothing of tunnels, so it is told of the links that carry them.
-    pub(crate) fn take_sendable(&mut self) -> Vec<LinkId> {
-        let mut sendable = Vec::new();
-        // A tunnel is always newer than the link that carries it.
-        while let Some(id) = self.sendable.pop_last() {
-            match self.links.get(&id).and_then(|link| link.tunnel) {
-                Some((repeater, _)) => {
-                    self.links.entry(repeater).and_modify(|link| link.note_ready(id));
-                    self.sendable.insert(repeater);
-                }
-                None => sendable.push(id),
-            }
-        }
-        sendable.reverse();
-        sendable
-    }
-
     /// A piece from the next in turn of the tunnels or pipes that a link carries.
     pub(super) fn next_tunnelled(&mut self, id: LinkId) -> Option<Message> {
         loop {
@@ -270,24 +291,6 @@ impl Replica {
                 self.links.get_mut(&id)?.ready.push_back(carried);
                 return Some(Message::Tunnel(Tunnel::Bytes(pipe, bytes)));
             }
-        }
-    }
-
-    /// Bytes have come on a link.
-    pub(super) fn acknowledge(&mut self, id: LinkId) {
-        if let Some(Link { window: Some(window), received, greeted: true, .. }) = self.links.get_mut(&id)
-            && *received - window.to_peer >= ACKNOWLEDGE_EVERY
-        {
-            window.to_peer = *received;
-            let message = Message::Received(*received);
-            self.send(id, message);
-        }
-    }
-
-    pub(super) fn take_acknowledgement(&mut self, id: LinkId, received: u64) {
-        if let Some(Link { window: Some(window), sent, .. }) = self.links.get_mut(&id) {
-            window.by_peer = received.clamp(window.by_peer, *sent);
-            self.sendable.insert(id);
         }
     }
 }

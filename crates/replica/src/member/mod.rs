@@ -91,7 +91,7 @@ impl Replica {
     /// Turns to another hub: a neighbour, this device itself, or none while a link is being made.
     pub(crate) fn attach(&mut self, upstream: Option<LinkId>) {
         self.hub.dismiss_member(&mut self.cx, LOCAL);
-        self.loopback.clear();
+        self.links.loopback.clear();
         self.upstream = upstream;
         self.rescue.is_wanted = false;
         (self.incoming, self.outdated) = Default::default();
@@ -136,7 +136,7 @@ impl Replica {
 
     /// It then serves itself, which says nothing of what the next hub will send.
     fn is_between_hubs(&self) -> bool {
-        self.upstream == Some(LOCAL) && !self.is_sequencing()
+        self.upstream == Some(LOCAL) && !self.duty.is_sequencing()
     }
 
     /// Its own writes of which a refresh must say whether it includes them. One that goes back may leave out any.
@@ -174,7 +174,7 @@ impl Replica {
     }
 
     pub(crate) fn hand_in(&mut self) {
-        let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.is_sequencing()) else { return };
+        let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.duty.is_sequencing()) else { return };
         let mut writes = Vec::new();
         while let Some((id, due)) = self.outbox.backlog.request_next(self.cx.now) {
             let Some(write) = self.outbox.wanted(id) else {
@@ -194,7 +194,7 @@ impl Replica {
 
     /// Whether its hub has long had no room for its writes, or has lacked what they need.
     pub(crate) fn has_stuck_writes(&self) -> bool {
-        let patience = if self.is_sequencing() || self.is_without_hub() { Millis(0) } else { STUCK_AFTER };
+        let patience = if self.duty.is_sequencing() || self.is_without_hub() { Millis(0) } else { STUCK_AFTER };
         self.cx.now - self.unplaced_since >= patience && self.outbox.unplaced().next().is_some()
     }
 
@@ -239,7 +239,7 @@ impl Replica {
                     self.note_refreshed_after_repair(hub);
                 }
             }
-            ToMember::Unserved(lack) => self.note_unserved(lack),
+            ToMember::Unserved(lack) => self.rescue.note_unserved(&mut self.cx, lack),
             ToMember::Forsaken(places) => self.loss.places = places,
             ToMember::Recall(count) => self.take_recall(count),
             ToMember::Confirmed(id) => {

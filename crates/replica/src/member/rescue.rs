@@ -13,8 +13,10 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId, Update};
 
 use crate::client::Loss;
+use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::fault::Fault;
+use crate::hollow::Holes;
 use crate::hub::subscription;
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::indexed_log::IndexedLog;
@@ -22,7 +24,7 @@ use crate::link::message::{Contents, Lack, Plea, Refresh, Subscribe, Trade};
 use crate::log::Base;
 use crate::rows::{encode, fingerprint};
 use crate::vector::Vector;
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis, Replica, duty};
 
 /// A hub is given this long to catch up with a pocket, or to send for a record that was edited blind.
 const HUB_FIRST: Millis = Millis::hours(12);
@@ -77,15 +79,24 @@ fn copies_alongside(
     groups.flatten().collect()
 }
 
-impl Replica {
+impl Rescue {
     /// A pocket that gets nothing from its hub goes on asking at every pass. One that only lacks a copy waits again.
-    pub(super) fn note_unserved(&mut self, lack: Lack) {
-        let since = self.rescue.unserved_since.unwrap_or(self.cx.now);
-        self.rescue.is_wanted |= lack == Lack::Updates || self.cx.now - since >= HUB_FIRST;
-        self.rescue.unserved_since = (lack != Lack::Copy || !self.rescue.is_wanted).then_some(since);
-        self.reconsider();
+    pub(super) fn note_unserved(&mut self, cx: &mut Context, lack: Lack) {
+        let since = self.unserved_since.unwrap_or(cx.now);
+        self.is_wanted |= lack == Lack::Updates || cx.now - since >= HUB_FIRST;
+        self.unserved_since = (lack != Lack::Copy || !self.is_wanted).then_some(since);
+        duty::reconsider(cx);
     }
+}
 
+/// What leaves a pocket's vector the same as the log's.
+fn refresh_to_log(log: &IndexedLog, hollow: &Holes, me: DeviceId, device: DeviceId, pocket: &Subscribe) -> Refresh {
+    let afresh = !log.vector().covers(&pocket.vector);
+    let from = if afresh { &Vector::default() } else { &pocket.vector };
+    Refresh { afresh, ..subscription::refresh_from(log, hollow, me, from, log.heads().of(device)) }
+}
+
+impl Replica {
     pub(super) fn note_served(&mut self) {
         if self.subscribed && !self.is_between_hubs() {
             self.loss = Loss::default();
@@ -112,7 +123,7 @@ impl Replica {
             |peer: &Exchange| peer.confirmed.covers(self.log.vector()) && self.log.vector().covers(&peer.confirmed);
         self.me.role.is_vehicle()
             && self.cx.now >= self.rescue.not_before
-            && self.peer(id).is_some_and(|peer| peer.role == Role::Shelter)
+            && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter)
             && self.pocket.blind().next().is_some()
             && self.exchanges.get(&id).is_some_and(is_level)
     }
@@ -123,7 +134,7 @@ impl Replica {
 
     pub(crate) fn ask_for_rescue(&mut self, id: LinkId) {
         let is_able = (self.wants_rescue() || self.cannot_follow(id) || self.could_have_a_copy(id))
-            && self.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
+            && self.links.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
             && self.upstream != Some(id);
         let Some(exchange) = self.exchanges.get(&id).filter(|exchange| is_able && exchange.is_drained()) else {
             return;
@@ -178,11 +189,11 @@ impl Replica {
     /// The vehicle's part. It says nothing if it cannot help.
     pub(crate) fn rescue(&mut self, id: LinkId, plea: &Plea) {
         // It would put the pocket ahead of its hub, which could then neither answer that member nor place its writes.
-        if self.is_busy_with_a_hub() {
+        if self.exchanges.is_busy_with_a_hub(self.cx.now, &self.links) {
             return;
         }
         let is_sure = !plea.pocket.beyond.iter().any(|&write| self.log.writers().is_unsure_of(write));
-        let Some(device) = self.peer(id).map(|peer| peer.device).filter(|_| is_sure) else { return };
+        let Some(device) = self.links.peer(id).map(|peer| peer.device).filter(|_| is_sure) else { return };
         let recent = recent_base(&*self.cx.disk, &self.log);
         let refresh = (self.catch_up(device, &plea.pocket, &recent))
             .or_else(|| self.start_afresh(device, &plea.pocket, &recent))
@@ -201,7 +212,7 @@ impl Replica {
             pocket.inexact.iter().filter_map(|&id| with_subjects(&found, id)).flatten().collect();
         updates.retain(|update| !copies.contains_key(&update.record()));
         let (updates, copies) = (updates.into_iter().map(Arc::new).collect(), copies.into_iter().collect());
-        Some(Refresh { updates, copies, ..self.refresh_to_log(device, pocket) })
+        Some(Refresh { updates, copies, ..refresh_to_log(&self.log, &self.hollow, self.me.device, device, pocket) })
     }
 
     /// The log has at least all that the device has shown, and sends a copy of every record.
@@ -215,7 +226,11 @@ impl Replica {
         let mut copies: BTreeMap<_, _> = groups?.into_iter().flatten().collect();
         copies.extend(pocket.lent.iter().filter_map(|id| found.remove_entry(id)));
         let lapsed = pocket.lent.iter().copied().filter(|id| !copies.contains_key(id)).collect();
-        Some(Refresh { lapsed, copies: copies.into_iter().collect(), ..self.refresh_to_log(device, pocket) })
+        Some(Refresh {
+            lapsed,
+            copies: copies.into_iter().collect(),
+            ..refresh_to_log(&self.log, &self.hollow, self.me.device, device, pocket)
+        })
     }
 
     /// The device has shown what the log lacks, and may never have. The pocket keeps that, and gets all that the log
@@ -234,19 +249,18 @@ impl Replica {
         if !is_tail_known && may_repeat(&*self.cx.disk, &self.log, &updates, contents, recent) {
             return None;
         }
-        let mut refresh = self.refresh_from(&pocket.vector, self.log.heads().of(device));
+        let mut refresh = subscription::refresh_from(
+            &self.log,
+            &self.hollow,
+            self.me.device,
+            &pocket.vector,
+            self.log.heads().of(device),
+        );
         refresh.frontier.merge(&pocket.frontier);
         // Only they can bring what the log lacks.
         refresh.witnesses.clone_from(&pocket.witnesses);
         let (updates, copies) = (updates.into_iter().map(Arc::new).collect(), copies.into_iter().collect());
         Some(Refresh { updates, copies, ..refresh })
-    }
-
-    /// What leaves a pocket's vector the same as the log's.
-    fn refresh_to_log(&self, device: DeviceId, pocket: &Subscribe) -> Refresh {
-        let afresh = !self.log.vector().covers(&pocket.vector);
-        let from = if afresh { &Vector::default() } else { &pocket.vector };
-        Refresh { afresh, ..self.refresh_from(from, self.log.heads().of(device)) }
     }
 }
 

@@ -10,6 +10,7 @@ use crate::anchor::Anchors;
 use crate::board::Content;
 use crate::context::Context;
 use crate::custody::{COPIES, Holders, Standing};
+use crate::exchange::placed;
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::link::message::{Answer, Evidence, ToMember};
@@ -41,7 +42,11 @@ impl Replica {
             }
         }
         let own = self.stream;
-        let false_places = self.false_places(evidence.writes.iter().copied().filter(|(_, place)| place.stream != own));
+        let false_places = placed::false_places(
+            &*self.cx.disk,
+            &self.log,
+            evidence.writes.iter().copied().filter(|(_, place)| place.stream != own),
+        );
         // One write's mark may rest on the one before.
         evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
         for (id, place) in evidence.writes {

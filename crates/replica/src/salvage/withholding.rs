@@ -96,7 +96,7 @@ impl Replica {
     }
 
     fn note_neighbour_after_repair(&mut self, neighbour: LinkId, within_reach: Seen) {
-        let is_carrier = self.peer(neighbour).is_some_and(|peer| peer.role != Role::Handheld);
+        let is_carrier = self.links.peer(neighbour).is_some_and(|peer| peer.role != Role::Handheld);
         let view = View::new(&self.log, &self.pocket, self.has_pocket());
         self.repair_wait.note_neighbour(&mut *self.cx.disk, within_reach, is_carrier, self.me.device, view);
         self.review_rollback();
