@@ -7,6 +7,7 @@ Single bugs are in [bugs/](bugs/README.md).
 - [The baseline](baseline.md)
 - [Slices behind a lost place](blocked-slices.md)
 - [Bugs in the protocol](bugs.md)
+- [Build and test times](build-and-test-times.md)
 - [A handheld that has shown what no log has](carrying-on.md)
 - [Changes to the fault tests, reviewed](checker-reviews.md)
 - [Checking the promises](checking-the-promises.md)
@@ -32,6 +33,7 @@ Single bugs are in [bugs/](bugs/README.md).
 - [Mending a store in place](mending-in-place.md)
 - [Name search](name-search.md)
 - [Naming a write's past](naming-the-past.md)
+- [The baseline against later commits](old-against-new.md)
 - [A write that is on one disk only](only-copies.md)
 - [Overload](overload.md)
 - [Putting other stores in lockstep](peers.md)

@@ -39,6 +39,20 @@ of reads. Each timed write also spreads as a bit, at infinite speed, and a shelt
 That gives the physical limit for nothing: on `valley` it is 49.1 h at p95, as the benchmark's own scorer finds. It would
 also hide a leak, so the first look comes before any link has opened, and a write that is already there is counted as one.
 
+**A handheld is searched only when its answer can have changed.** Each search at a handheld costs its hub a whole search, and under a backlog
+the lab repeated them for every probe that was still on its way. It now waits until the camp has news, and somebody there may have the record.
+On `fork --write-hours 48 --hours 168 --probe-hours 24 48`, with 12 threads and one run each:
+
+| | `d0c3401` | `7277fd5` |
+| --- | --- | --- |
+| Run time | 234 s | 119 s |
+| CPU time | 1,196 s | 1,022 s |
+| Traffic inside camps | 1,025 MB | 545 MB |
+| Find with no laptop, p50 | 60.5 h | 60.3 h |
+
+The comparison includes every other fix between those commits, and a change to the release profile, so it does not show what this change gained by itself.
+[The results](../docs/results.md#the-latest-figures) have the machine and the other figures.
+
 **One socket for a process, not one for each link.** With a socket a link, the lab could never be sure that a device had
 gone quiet. With all links, beacons and the clock on one, a step is one round trip. Requests still go through HTTP:
 the lab numbers them in a header, and tells the device how many to wait for. The cost is that `run` does not exercise
