@@ -161,6 +161,7 @@ const WITHHOLD: Column = Column {
 };
 const CONSENT: Column = Column {
     headings: &["consent share", "consent publish", "consent disclose", "may share", "can share", "ok share", "public"],
+    synonyms: &["disclose", "publish", "share"],
     qualifiers: &["to", "given", "location", "details", "information", "y", "n", "yes", "no"],
     ..Column::new("consent", Important)
 };

@@ -19,7 +19,10 @@ const NO: &str = "no|n|false|0|non";
 const NOTHING: &str = "|-|n/a|na|none";
 /// How a status begins if its guest has gone. Any status that is in neither this list nor the next is asked about.
 const GONE: &str = "left|checked out|departed|discharged|transferred|moved|returned home|went home|deceased|dead|died";
-const PRESENT: &str = "here|still here|present|in|checked in|active|staying|sheltered|registered|arrived|new|ok|safe|\
+/// These begin like a departure, but may tell of an arrival.
+const MAY_HAVE_COME: &str =
+    "transferred in|transferred from|transferred here|moved in|moved into|moved from|moved here";
+const PRESENT: &str = "here|still here|present|in|checked in|active|staying|sheltered|registered|arrived|transferred in|moved in|new|ok|safe|\
     well|alive|injured|resident|evacuee|displaced|idp|refugee|presente|activo|présent";
 /// What a list of beds has for a name where a bed is free.
 const NOBODY: &str = "vacant|empty|unoccupied|n/a|none";
@@ -276,9 +279,10 @@ pub fn is_withheld(row: floodline_sheets::Row) -> bool {
 /// A date in the future is only a plan.
 fn left_by(row: floodline_sheets::Row, now: i64) -> Result<Option<i64>, String> {
     let [left, status] = ["left", "status"].map(|column| comparable(row.text(column)));
-    let is_gone = |cell: &str| {
-        GONE.split('|').any(|gone| format!("{} ", cell.replace(['-', '_'], " ")).starts_with(&format!("{gone} ")))
+    let begins_with_one_of = |list: &str, cell: &str| {
+        list.split('|').any(|words| format!("{} ", cell.replace(['-', '_'], " ")).starts_with(&format!("{words} ")))
     };
+    let is_gone = |cell: &str| begins_with_one_of(GONE, cell) && !begins_with_one_of(MAY_HAVE_COME, cell);
     let is_present = |cell: &str| is_among(NOTHING, cell) || is_among(PRESENT, &cell.replace(['-', '_'], " "));
     match row.date("left") {
         Some(date) if date.first <= now => Ok(Some(date.last)),

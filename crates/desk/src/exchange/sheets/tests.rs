@@ -563,6 +563,9 @@ fn a_status_checks_a_guest_in_only_if_it_says_that_they_are_here() {
         ("Checked-in", Some(false)),
         ("Transferred to hospital", Some(true)),
         ("Deceased", Some(true)),
+        ("Died in hospital", Some(true)),
+        ("Transferred in", Some(false)),
+        ("Moved from the school", None),
         ("Missing", None),
         ("Expected", None),
     ] {
@@ -573,6 +576,24 @@ fn a_status_checks_a_guest_in_only_if_it_says_that_they_are_here() {
             has_left,
             "{status}"
         );
+    }
+}
+
+#[test]
+fn a_column_that_refuses_disclosure_sets_the_mark_whichever_way_it_is_headed() {
+    for (heading, refusal, permission) in [
+        ("Disclose", "no", "yes"),
+        ("Publish?", "No", "Yes"),
+        ("Share details", "N", "Y"),
+        ("Do not disclose", "yes", "no"),
+        ("Do not publish", "x", ""),
+        ("Do not share", "yes", "no"),
+        ("Consent to share", "no", "yes"),
+    ] {
+        let file = format!("place,name,{heading}\nGym,Ana Ruiz,{refusal}\nGym,Bo Chen,{permission}");
+        let (sheet, _) = read(file.as_bytes(), Subject::Rosters, &Answers::default(), 0).unwrap();
+        assert!(sheet.questions().is_empty(), "{heading}");
+        assert_eq!(Vec::from_iter(sheet.rows().map(rows::is_withheld)), [true, false], "{heading}");
     }
 }
 
