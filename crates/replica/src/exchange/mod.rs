@@ -28,6 +28,7 @@ pub(crate) use self::table::Exchanges;
 use crate::board::{Pin, Topic, Versions};
 use crate::cargo::is_due_somewhere;
 use crate::fault::Fault;
+use crate::hub::Waiting;
 use crate::link::message::{Bond, Load, Message, Trade, Urgency};
 use crate::link::{Links, Shared};
 use crate::log::{Handed, Verifying};
@@ -67,7 +68,7 @@ const SEAL_BATCHES_AFTER: Millis = Millis::seconds(3);
 /// write keeps it and places it in the end, so a longer backlog waits for one that can.
 const FEW_WRITES: usize = 16;
 
-/// So that the list of the stuck writes that a peer keeps already is one message.
+/// So that the list of the waiting writes that a peer keeps already is one message.
 const MAX_KEPT_LISTED: usize = 1 << 14;
 
 /// A write that must be handed over whole.
@@ -130,7 +131,10 @@ pub(crate) struct Exchange {
     relaying: Option<Relaying>,
     /// Known once the summaries are through.
     stuck: Option<VecDeque<Stuck>>,
-    /// When the peer last sent a batch of its own.
+    /// The writes with no place that the peer has said it keeps, and whether this device has said the same.
+    kept_by_peer: BTreeSet<UpdateId>,
+    has_listed_kept: bool,
+    /// When the peer last sent a batch with anything new in it.
     last_batch: Option<Millis>,
     unblocking: Unblocking,
     /// Writes that go ahead of a flood of summaries.
@@ -181,6 +185,17 @@ impl Exchange {
     fn take_due_pasts(&mut self) -> Option<(Span, Need)> {
         let due = self.pasts_due.pop_front().map(|span| (span, Need::AfterSlices));
         due.or_else(|| Some((self.pasts_spare.pop_front_if(|_| self.loading.is_through())?, Need::AfterBodies)))
+    }
+
+    /// Lists every waiting write, once in a contact, when the peer sends one of them again. A backlog that nobody can
+    /// place would otherwise fill every pass, and keep out what it waits for.
+    fn answer_repeats(&mut self, writes: &[Handed], waiting: &Waiting) -> Option<Message> {
+        // A link within a camp lasts, so the list would go stale, and each write crosses it only once.
+        let is_due = self.bond != Bond::Camp
+            && !self.has_listed_kept
+            && writes.iter().any(|handed| waiting.has_unplaced(handed.write.update.id));
+        self.has_listed_kept |= is_due;
+        is_due.then(|| Message::from(Trade::Keeping(waiting.unplaced_ids().take(MAX_KEPT_LISTED).collect())).packed())
     }
 
     fn has_leftovers_due(&self) -> bool {
@@ -258,6 +273,8 @@ impl Replica {
             has_asked_to_relay: false,
             relaying: None,
             stuck: None,
+            kept_by_peer: BTreeSet::new(),
+            has_listed_kept: false,
             last_batch: None,
             unblocking: Unblocking::default(),
             overtakers: VecDeque::new(),
@@ -407,16 +424,18 @@ impl Replica {
             Trade::Entry(mut entry) => self.take_entry(id, &mut entry)?,
             Trade::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
-            Trade::Waiting(handed) => self.take_waiting(id, *handed)?,
+            Trade::Waiting(handed) => {
+                let keeping = exchange.answer_repeats(std::slice::from_ref(&*handed), &self.waiting);
+                keeping.into_iter().for_each(|keeping| self.send(id, keeping));
+                self.take_waiting(id, *handed)?;
+            }
             Trade::Stuck(writes) => {
-                // A backlog that no vehicle can place would otherwise fill every pass, and keep out what it waits for.
-                let is_first = exchange.last_batch.replace(self.cx.now).is_none();
-                if is_first && writes.iter().any(|handed| self.waiting.has_unplaced(handed.write.update.id)) {
-                    let writers: BTreeSet<_> = writes.iter().map(|it| it.write.update.id.writer.device).collect();
-                    let kept = self.waiting.unplaced_ids().filter(|id| writers.contains(&id.writer.device));
-                    let kept = kept.take(MAX_KEPT_LISTED).collect();
-                    self.send(id, Trade::Keeping(kept));
+                // A member that only repeats what is kept here does not hold on to its turn.
+                if !writes.iter().all(|handed| self.waiting.has_unplaced(handed.write.update.id)) {
+                    exchange.last_batch = Some(self.cx.now);
                 }
+                let keeping = exchange.answer_repeats(&writes, &self.waiting);
+                keeping.into_iter().for_each(|keeping| self.send(id, keeping));
                 for handed in writes {
                     if !self.take_handed(id, handed.clone())? && self.me.role.is_vehicle() {
                         let allowance = self.budget().for_transit();
@@ -426,15 +445,8 @@ impl Replica {
                 self.cx.timers.set(Timer::Seal, self.cx.now + SEAL_BATCHES_AFTER);
             }
             Trade::Keeping(writes) => {
-                let numbers: BTreeSet<_> = writes.iter().filter_map(|&id| Some(self.outbox.get(id)?.number)).collect();
-                let writes = BTreeSet::from_iter(writes);
-                let is_kept = |stuck: &Stuck| match stuck {
-                    Stuck::Own(number) | Stuck::Unplaced(number) => numbers.contains(number),
-                    Stuck::Waiting(write) | Stuck::InTransit(write) => writes.contains(write),
-                };
-                if let Some(stuck) = &mut exchange.stuck {
-                    stuck.retain(|it| !is_kept(it));
-                }
+                exchange.kept_by_peer = writes.into_iter().collect();
+                exchange.waiting_due.retain(|write| !exchange.kept_by_peer.contains(write));
             }
             Trade::Relay(request) => exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone())?),
             Trade::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
@@ -623,6 +635,7 @@ impl Replica {
                 Stuck::Waiting(write) => self.waiting.load(&*self.cx.disk, write),
                 Stuck::InTransit(write) => self.transit.write(&*self.cx.disk, write),
             };
+            let handed = handed.filter(|handed| !exchange.kept_by_peer.contains(&handed.write.update.id));
             bytes += handed.as_ref().map_or(0, |handed| handed.write.bytes());
             batch.extend(handed);
         }

@@ -332,3 +332,39 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Handheld, Truck};
+    use serde_json::json;
+
+    use crate::link::LOCAL;
+    use crate::member::Outbox;
+    use crate::testbed::{Testbed, noise};
+
+    #[test]
+    fn a_hub_stops_sending_a_truck_the_waiting_writes_that_it_keeps() {
+        let (writer, hub, truck) = (0, 1, 2);
+        let mut bed = Testbed::new(&[Handheld, Handheld, Truck]);
+        // Nobody is given the first write, so none of the rest can be placed.
+        bed.create(writer, json!({"status": "missing"}));
+        let mut backlog = 0;
+        for seed in 0..200 {
+            let id = bed.create(writer, json!({"text": noise(seed, 2000)}));
+            let source = &bed.devices[writer];
+            let handed = Outbox::row(&*source.cx.disk, source.outbox.get(id).unwrap().number).unwrap();
+            backlog += handed.write.bytes();
+            for holder in [hub, truck] {
+                assert_eq!(bed.devices[holder].take_handed(LOCAL, handed.clone()), Ok(true));
+                assert!(bed.devices[holder].waiting.has_unplaced(id));
+            }
+        }
+        let report = bed.create(hub, json!({"status": "seen"}));
+
+        bed.meet(truck, hub);
+
+        assert!(bed.devices[truck].log.heads().has(report));
+        let sent = bed.devices[truck].tally.contact.bodies;
+        assert!(sent < backlog / 2, "{sent} bytes crossed, of a backlog of {backlog}");
+    }
+}

@@ -150,7 +150,7 @@ pub(crate) enum Trade {
     Waiting(Box<Handed>),
     /// My hub cannot place these writes. Place them, or keep them until you can.
     Stuck(Vec<Handed>),
-    /// I keep these of your stuck writes already, and cannot place them yet, so do not send them again.
+    /// I keep these writes already, and cannot place them yet, so do not send them again.
     Keeping(Vec<UpdateId>),
     Relay(crate::transit::Request),
     /// What a slice that I have sent you leaves out.
