@@ -40,12 +40,17 @@ Each is one run with seed 1. The changes within a step were not measured apart.
 | With [transit](transit.md), and the new way of making third copies | 0 | 0 | 1,158 | 476,524 | 0 |
 | At `afb6f1a`, after further changes to room and to third copies | 3,204 | 3,204 | 1,076 | 406,723 | 6 |
 | With a vehicle naming the stuck writes that it keeps | 2,134 | 2,180 | 1,076 | 462,173 | 6 |
+| With a vehicle naming every waiting write that it keeps | 0 | 0 | 1,076 | 606,516 | 0 |
 
-**So the stall is not fixed.** Two runs drained by hour 250, and the last two fell into another livelock. About 880 writes wait
-on every vehicle and on most phones for something that no log has. Each pass is then spent on sending those again: the hub sends 700 KB
-to 1 MB as `Waiting`, and members send theirs as `Stuck`, which now go ahead of parcels. Some members' own writes never leave. We have
-not traced what the 880 wait for, and suspect a write on a member whose turn never comes. The next step is for `Keeping` to name
-every write that the vehicle keeps, and to answer `Waiting` too.
+The two runs before the last fell into another livelock. About 880 writes waited on every vehicle and on most phones for
+something that no log had, and each pass was spent on sending them again. The hub sent 700 KB to 1 MB as `Waiting`. The first
+three members to be served sent theirs as `Stuck`, ahead of parcels, and the other members never had a turn.
+
+The first attempt named only the writes of the writers in a member's first batch, and did not answer the hub at all. Now the first
+repeat in a contact is answered with `Keeping`, which lists every waiting write, and the sender skips those on both paths. A
+batch with nothing new in it no longer holds a member's turn. The list is sent only after a repeat, so other contacts pay nothing
+for it. In the last run, the slowest write was custodied after 173 hours and lasting after 203. We ran only seed 1, and did not
+trace what the 880 were waiting for.
 
 ## Wrong guesses
 
@@ -55,6 +60,8 @@ phone's own records their room by declining parcels, which two other paths bypas
 ## What is still so
 
 - Phones still refuse writes once the whole camp is full. A write takes four copies there: three compressed, and the writer's own.
+- A vehicle serves members in the order of their links, and stuck writes go ahead of parcels. New stuck writes can still delay
+  the rest, and so can repeats beyond the 16,384 that `Keeping` lists, or of writes that a vehicle keeps only in transit.
 - When only the hub has room, it seals each write into a slice of its own, which takes about ten times the bytes.
 - Four links share a pass, and each is cut in the middle of a parcel. With passes of 500 KB and parcels of 100 KB, a story like
   `cut-off-camp-drains-through-three-trucks` had not drained after 33 passes with room for about five times its bodies. We did not trace that further.
