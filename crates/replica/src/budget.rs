@@ -120,9 +120,10 @@ impl Budget {
         Self { is_lending: self.promised > self.share(MOST_WITHHELD) && will_get_it_back(), ..self }
     }
 
-    /// Copies in transit are dropped for anything else, so their room counts as free.
+    /// Copies in transit are dropped for anything else, so their room counts as free. A disk with no room may be overdrawn
+    /// by its uncommitted changes, and does not say how far, so then nothing counts as free until something has been dropped.
     pub fn with_transit(self, bytes: u64) -> Self {
-        Self { free: self.free + bytes, ..self }
+        Self { free: if self.free == 0 { 0 } else { self.free + bytes }, ..self }
     }
 
     /// How much may be in transit.
@@ -299,6 +300,14 @@ mod tests {
             assert!(!is_taken || after.for_transit() >= 200_000);
             assert!(budget.for_transit() <= budget.free);
         }
+    }
+
+    #[test]
+    fn copies_in_transit_do_not_hide_that_a_disk_may_be_overdrawn() {
+        let overdrawn = with_free(0).with_transit(10 * PERCENT);
+        assert!(!overdrawn.has_room_beside_parity(0));
+        assert_eq!(overdrawn.for_transit(), 0);
+        assert!(with_free(1).with_transit(10 * PERCENT).fits(Use::OwnWrite, PERCENT));
     }
 
     #[test]
