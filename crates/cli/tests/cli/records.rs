@@ -28,7 +28,11 @@ fn a_shelter_keeps_people_rosters_and_supplies_across_a_kill() {
     site.shows("desk", "search ruiz ana", &["Ana Ruiz", "alive", "Anna Ruis", "injured", "This covers"]);
     site.shows("desk", "search Bo Chen", &["on a roster", "School hall"]);
     site.shows("desk", "search Ife Okafor", &["Ife Okafor  checked out"]);
-    site.shows("desk", "search Ana Okafor", &["No match here yet", "less alike:\n  Ana Ruiz"]);
+    site.shows(
+        "desk",
+        "search Ana Okafor",
+        &["No match here yet", "less alike:\n  Ife Okafor  checked out", "\n  Ana Ruiz"],
+    );
     site.shows("desk", "list supply", &["water", "142"]);
     site.shows("desk", &format!("read {report}"), &["version 2", "Mill road"]);
     let fields = &site.json("desk", &format!("read {report}"))["fields"];
