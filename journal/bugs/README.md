@@ -12,7 +12,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A repaired device on a full drive cannot catch up with its camp](full-repaired-device-cannot-catch-up.md)
 - [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md)
 - [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md)
-- [A large camp that was cut off for four days left writes unmarked](large-cut-off-camp-stays-unmarked.md)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md)
 - [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md)
 - [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md)
@@ -204,6 +203,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The kiosk showed a stranger in place of the person sought](kiosk-hides-one-of-two-people.md)
 - [The kiosk left people out without saying so](kiosk-stops-short-silently.md)
 - [A wiped laptop said "catching up" for good](laptop-catching-up-for-good.md)
+- [A large camp that was cut off for four days left writes unmarked](large-cut-off-camp-stays-unmarked.md)
 - [A large store served no reads while its repair had no room](large-store-waits-for-room-to-repair.md)
 - [A small store's last block was not mended if it was cut off](last-block-cut-off.md)
 - [A write was called lasting at one shelter of three](lasting-at-one-of-three-shelters.md)
