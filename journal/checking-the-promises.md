@@ -98,3 +98,9 @@ Each has passed on a later build. No sweep of 100,000 has been played since `b73
 A further 21,584 new worlds (from seed 120000000, of ten kinds) were played on `98ac347` and five later builds. Eleven failed, and none lost a write or showed a wrong value. Six are fixed, of which the worst were [a drone that dropped a pledged copy](bugs/repaired-drone-drops-what-it-pledged.md) and [a full phone that kept stopping](bugs/own-text-takes-the-room-of-parity.md).
 In three [a third copy was late](bugs/third-copy-is-late-through-a-repeater.md), which is fixed too. Two were faults of the checker, and pass now. In 121000204, with `--patchy --tiny-disks`, it had not counted a value that a drone replaced as part of that drone's past.
 **Most large sweeps have found a new bug, so there are probably more.** The only one that broke nothing was of the seeds on which we had found bugs (`--from 1000000`, at `4a0a1fe`).
+
+## A sweep after the fixes by cause
+
+20,000 new worlds, from seed 200000000, were played on four builds: 3,000 on `afb6f1a`, 8,500 on two builds after it, and 8,500 on `b2c7c50`. Of these, 14,500 were of the default draw, as were all of those on the last build.
+None lost data or answered wrongly. One, seed 200000148, stopped a full phone because copies in transit hid an overdrawn disk. That is fixed, and has a story.
+A separate run of 1,600 worlds found seed 882299, in which [a repaired phone's write is held back for good](bugs/write-after-a-repair-waits-for-what-is-gone.md). That is open.
