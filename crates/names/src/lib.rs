@@ -11,11 +11,14 @@ mod folding;
 mod index;
 mod lexicon;
 mod likeness;
+mod linkage;
+mod linker;
 mod list;
 mod lookalikes;
 mod name;
 mod pages;
 mod part;
+mod person;
 mod postings;
 mod query;
 mod sounds;
@@ -28,9 +31,12 @@ use floodline_record::RecordId;
 pub use folding::fold;
 pub use index::NameIndex;
 pub use likeness::{LIKELY, THRESHOLD, similarity};
+pub use linkage::Linkage;
+pub use linker::Linker;
 pub use list::NameList;
 pub use lookalikes::Lookalikes;
 pub use name::{Agreement, Name, compare};
+pub use person::{Clue, Person, Sex};
 
 /// A place where a name appears.
 #[derive(Clone, Debug, PartialEq, Eq)]
