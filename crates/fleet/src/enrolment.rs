@@ -7,7 +7,10 @@ use floodline_record::{DeviceId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::delegation::SHARES;
-use crate::{CampId, Certificate, Claims, Delegation, DelegationError, PublicKey, Role, SecretKey, Signature};
+use crate::{
+    CampId, Certificate, Claims, Delegation, DelegationError, DistrictMap, PublicKey, Role, SecretKey, Signature,
+    SignedMap,
+};
 
 /// The numbers of devices that are enrolled after the founders. Volunteers have the numbers above these.
 const LATER_NUMBERS: std::ops::Range<u32> = 1 << 20..1 << 31;
@@ -31,6 +34,9 @@ pub struct Fleet {
     pub members: BTreeMap<DeviceId, Certificate>,
     /// How many were enrolled first, together. Every device knows of those.
     pub founders: u32,
+    /// The district map at the time of enrolment. It is kept in a file of its own, so the layout of this one is unchanged.
+    #[serde(skip)]
+    pub map: Option<Arc<SignedMap>>,
 }
 
 impl Fleet {
@@ -107,6 +113,7 @@ impl Authority {
             camps: Vec::new(),
             members: BTreeMap::new(),
             founders: 0,
+            map: None,
         };
         Self { fleet, secret, delegates: Vec::new() }
     }
@@ -123,6 +130,19 @@ impl Authority {
             .into_iter()
             .map(|(certificate, secret)| Enrolment { fleet: fleet.clone(), certificate, secret })
             .collect()
+    }
+
+    /// Signs a map, with its version raised above the last one's if need be. Devices enrolled from now on start with it.
+    pub fn issue_map(&mut self, mut map: DistrictMap) -> Arc<SignedMap> {
+        map.version = map.version.max(self.fleet.map.as_ref().map_or(0, |last| last.version) + 1);
+        self.fleet.map.insert(Arc::new(SignedMap::sign(map, &self.secret))).clone()
+    }
+
+    /// Issues a map, and gives it to devices that have just been enrolled together.
+    pub fn issue_map_to(&mut self, map: DistrictMap, enrolled: &mut [Enrolment]) {
+        self.issue_map(map);
+        let fleet = Arc::new(self.fleet.clone());
+        enrolled.iter_mut().for_each(|enrolment| enrolment.fleet = fleet.clone());
     }
 
     /// Lets a shelter enrol handhelds in its own camp. Asking again gives the same delegation.

@@ -2,10 +2,12 @@
 
 mod certificate;
 mod delegation;
+mod districts;
 mod enrolment;
 mod keys;
 
 pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, are_alike, is_good_name};
 pub use delegation::{Delegation, DelegationError, Volunteer};
+pub use districts::{District, DistrictId, DistrictMap, MappedCamp, PUBLISHERS, Position, SignedMap, TooManyDistricts};
 pub use enrolment::{Applicant, Authority, Enrolment, Fleet, later_camp_number};
 pub use keys::{PublicKey, SecretKey, Signature};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodline_api::{Create, DeviceId, RecordId};
-use floodline_fleet::{Applicant, Authority, Enrolment, Fleet};
+use floodline_fleet::{Applicant, Authority, DistrictMap, Enrolment, Fleet, MappedCamp, Position};
 use floodline_record::Timestamp;
 use floodline_replica::staging::{Batch, Numbering, Numbers, Staging};
 
@@ -22,6 +22,33 @@ const BATCH_RECORDS: usize = 8000;
 const FOUNDED_BEFORE_S: i64 = 30 * 86_400;
 
 type Pile = Vec<(DeviceId, Event)>;
+
+/// The map that a coordinator could draw from the lists of camps and devices alone, knowing nothing of the roads.
+///
+/// Camps with no district count as one district together. A map has room for 256, and camps of any more are left off it.
+fn district_map(scenario: &Scenario, settings: &Settings, members: &[Enrolment]) -> DistrictMap {
+    let claims = |index: usize| &members[index].certificate.claims;
+    let homes = scenario.devices.iter().enumerate();
+    let numbers: BTreeMap<_, _> = homes.filter_map(|(index, it)| it.camp.as_ref().zip(claims(index).camp)).collect();
+    let mut map = DistrictMap::default();
+    for spec in &scenario.camps {
+        let name = spec.district.as_ref().filter(|_| !settings.one_district).unwrap_or(&scenario.heading.name);
+        if let Some(&camp) = numbers.get(&spec.camp)
+            && let Ok(district) = map.find_or_add(name)
+        {
+            let position = Position::from_km(spec.x_km, spec.y_km);
+            map.camps.insert(camp, MappedCamp { name: spec.camp.clone(), district, position });
+        }
+    }
+    if map.is_divided() {
+        for (&vehicle, name) in &settings.vehicle_districts {
+            let district = name.as_ref().and_then(|name| map.find_or_add(name).ok());
+            map.vehicles.insert(claims(vehicle).device, district);
+        }
+        map.appoint_publishers(settings.publishers.iter().copied().chain(0..members.len()).map(claims));
+    }
+    map
+}
 
 /// Gathers the existing records by camp, and seals them into batches.
 pub(crate) struct Founder<'a> {
@@ -45,6 +72,10 @@ impl<'a> Founder<'a> {
             camp: spec.camp.clone(),
             seed: settings.draw("keys", index),
         }));
+        if !scenario.camps.is_empty() {
+            let map = district_map(scenario, settings, &members);
+            authority.issue_map_to(map, &mut members);
+        }
         if let Some(first) = members.first().filter(|_| !settings.latecomers.is_empty()) {
             let mut fleet = Fleet::clone(&first.fleet);
             for &index in &settings.latecomers {

@@ -27,6 +27,13 @@ pub struct Settings {
     pub careful_edits: bool,
     /// The devices, by index, that were enrolled after the fleet set out, so that no other knows of them at first.
     pub latecomers: BTreeSet<usize>,
+    /// The fleet is founded as one district, whatever the scenario's camps say. That gives the figures to compare a
+    /// divided fleet with. It is off because it is slower on any province (journal/districts.md).
+    pub one_district: bool,
+    /// The first districts of some vehicles, by index, with `None` for a border carrier. The others learn theirs.
+    pub vehicle_districts: BTreeMap<usize, Option<String>>,
+    /// Shelters, by index and in rank order, that are preferred as publishers to the first in the list of devices.
+    pub publishers: Vec<usize>,
     /// Pairs of devices, by index, of which the first does not hear the second, even in one camp or contact. Each has
     /// the time at which that ends, if it does.
     pub deaf: BTreeMap<(usize, usize), Option<Time>>,
@@ -52,6 +59,9 @@ impl Default for Settings {
             ragged: false,
             careful_edits: false,
             latecomers: BTreeSet::new(),
+            one_district: false,
+            vehicle_districts: BTreeMap::new(),
+            publishers: Vec::new(),
             deaf: BTreeMap::new(),
             samples: 0,
             meters_short_passes: false,

@@ -7,7 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use floodline_fleet::{Certificate, Delegation, Enrolment, Fleet, SecretKey};
+use floodline_fleet::{Certificate, Delegation, Enrolment, Fleet, SecretKey, SignedMap};
 use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ use crate::{Config, config};
 
 /// The same on every device that was enrolled at the same time.
 const FLEET: &str = "fleet";
+/// The district map that those devices started with, if the fleet had one. A later map is in the store.
+const MAP: &str = "districts";
 const KEY: &str = "device.key";
 /// A second copy, since there is none elsewhere, and without its key a device cannot hand on what it has written.
 const SPARE_KEY: &str = "spare.key";
@@ -112,6 +114,11 @@ impl Folder {
         if sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(FLEET), path.join(FLEET)).is_err()) {
             stamped::write(&path.join(FLEET), "fleet", &*enrolment.fleet)?;
         }
+        if let Some(map) = &enrolment.fleet.map
+            && sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(MAP), path.join(MAP)).is_err())
+        {
+            stamped::write(&path.join(MAP), "district map", &**map)?;
+        }
         if !path.join(CONFIG).try_exists().map_err(FileError::at(&path))? {
             stamped::replace(&path.join(CONFIG), config::template(capacity).as_bytes())?;
         }
@@ -138,6 +145,15 @@ impl Folder {
         if !certificate.is_issued_by(&fleet.root) {
             return Err(FolderError::Mismatched(self.0.clone()));
         }
+        fleet.map = match stamped::read::<SignedMap>(&self.0.join(MAP), "district map") {
+            Ok(map) if map.is_issued_by(&fleet.root) => Some(Arc::new(map)),
+            Ok(_) => return Err(FolderError::Mismatched(self.0.clone())),
+            Err(error) if error.is_missing() => None,
+            Err(error) => {
+                tracing::warn!(%error, "the district map will be taken from the store, or from the next peer");
+                None
+            }
+        };
         Ok(Enrolment { fleet: Arc::new(fleet), certificate, secret })
     }
 

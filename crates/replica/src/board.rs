@@ -1,10 +1,11 @@
 //! The notice board: each device's latest signed word on a few topics. Notices flood, and the newer replaces the older.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{Certificate, PublicKey, Role, SecretKey, Signature};
+use floodline_fleet::{Certificate, PublicKey, Role, SecretKey, Signature, SignedMap};
 use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ use crate::anchor::Anchor;
 use crate::fault::Fault;
 use crate::holdings::{Census, Holdings, Lot};
 use crate::roll::Roll;
-use crate::rows::{Rows, decode, encode};
+use crate::rows::{Rows, decode, encode, fingerprint};
 use crate::rulings::{Annulment, Ruled, Ruling, Stamp};
 use crate::vector::Place;
 use crate::volumes::Volume;
@@ -36,16 +37,20 @@ pub(crate) enum Topic {
     Found,
     /// The name of its author's camp, if that was added after the founders set out.
     CampName,
+    /// The district map. The fleet's key signs it, so its one pin is [`MAP`].
+    Map,
 }
 
 impl Topic {
     /// Whether every device needs it, and ahead of everything else.
     pub fn is_about_the_roll(self) -> bool {
-        self < Self::Asks || self == Self::CampName
+        self < Self::Asks || self == Self::CampName || self == Self::Map
     }
 }
 
 pub(crate) type Pin = (Topic, DeviceId);
+/// No device has the number 0.
+pub(crate) const MAP: Pin = (Topic::Map, DeviceId(0));
 pub(crate) type Versions = BTreeMap<Pin, u64>;
 
 /// What a device wants brought to it. Taking an ask down tells the carriers that it has been answered.
@@ -80,12 +85,29 @@ pub(crate) enum Content {
     Anchor(Anchor),
     Found,
     CampName(String),
+    /// The roll decodes the map when the notice is pinned.
+    Map,
 }
 
 impl Notice {
     pub fn sign(secret: &SecretKey, pin: Pin, version: u64, content: &impl Serialize) -> Self {
         let content = encode(content);
         Self { pin, version, signature: secret.sign(NOTICE, &encode(&(pin, version, &content))), content }
+    }
+
+    /// The low bits of the version choose between two maps to which two copies of the key gave one number.
+    pub fn of_map(map: &SignedMap) -> Self {
+        let [high, low, ..] = fingerprint(&map.signature);
+        let version = map.version << 16 | u64::from(u16::from_be_bytes([high, low]));
+        Self { pin: MAP, version, content: encode(&map.map), signature: map.signature }
+    }
+
+    /// The map in this notice, if the fleet's key signed it.
+    fn verified_map(&self, roll: &Roll) -> Result<Arc<SignedMap>, Fault> {
+        roll.checks.once(&[b"map", &encode(self)], || {
+            let map = SignedMap { map: decode(&self.content).ok_or(Fault::Garbled)?, signature: self.signature };
+            if Self::of_map(&map) == *self && map.is_issued_by(&roll.fleet.root) { Ok(map) } else { Err(Fault::Forged) }
+        })
     }
 
     pub fn bytes(&self) -> usize {
@@ -105,6 +127,7 @@ impl Notice {
             Topic::Holdings(_) => Content::Holdings(decode(&self.content)?),
             Topic::Anchor => Content::Anchor(decode(&self.content)?),
             Topic::Found => Content::Found,
+            Topic::Map => Content::Map,
             Topic::CampName => Content::CampName(decode(&self.content)?),
         })
     }
@@ -120,6 +143,9 @@ impl Notice {
 
     pub fn verify(&self, roll: &Roll) -> Result<Content, Fault> {
         let (topic, author) = self.pin;
+        if topic == Topic::Map {
+            return self.verified_map(roll).map(|_| Content::Map);
+        }
         let signed = encode(&(self.pin, self.version, &self.content));
         roll.checks.once(&[b"notice", &signed, &encode(&self.signature)], || {
             let entitled = match (topic, roll.get(author).ok_or(Fault::UnknownSigner)?.role) {
@@ -128,6 +154,7 @@ impl Notice {
                 }
                 (Topic::Ruling(_), role) => role == Role::Shelter,
                 (Topic::CampName, _) => true,
+                (Topic::Map, _) => false,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
             };
             if !entitled || self.content.len() > MAX_NOTICE_BYTES {
@@ -161,6 +188,14 @@ impl Board {
                 board.pin(roll, Arc::new(notice), content);
             }
         });
+        if let Some(map) = roll.fleet.map.clone() {
+            let input = [b"enrolled map", &encode(&map.signature)[..]];
+            let Ok(notice) = roll.checks.once(&input, || Ok::<_, Infallible>(Notice::of_map(&map)));
+            if notice.version > board.version(MAP) {
+                board.notices.insert(MAP, notice);
+                roll.map = Some(map);
+            }
+        }
         board
     }
 
@@ -209,6 +244,10 @@ impl Board {
             }
             // Two sites may turn out to be one.
             (Content::CampName(name), _) => roll.name_camp_of(author, name),
+            (Content::Map, _) => {
+                roll.map = self.notices[&(topic, author)].verified_map(roll).ok();
+                false
+            }
             (Content::Asks(asks), _) => {
                 self.asks.insert(author, asks);
                 false

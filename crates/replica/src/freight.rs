@@ -444,8 +444,8 @@ impl Replica {
         let (pin, version) = (notice.pin, notice.version);
         self.take_notice(LOCAL, notice)?;
         Ok(match self.roll.get(pin.1) {
+            _ if self.board.version(pin) >= version => Outcome::New,
             None => Outcome::Early,
-            Some(_) if self.board.version(pin) >= version => Outcome::New,
             Some(_) => Outcome::Had,
         })
     }

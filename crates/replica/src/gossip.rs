@@ -7,7 +7,7 @@ use floodline_fleet::{Certificate, Role};
 use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
-use crate::board::{Board, Content, Notice, Pin, Topic, Versions};
+use crate::board::{Board, Content, MAP, Notice, Pin, Topic, Versions};
 use crate::custody::COPIES;
 use crate::fault::Fault;
 use crate::holdings::Holdings;
@@ -144,6 +144,7 @@ impl Replica {
                 }
             }
             Content::CampName(name) => self.publish_above(version, topic, &name),
+            Content::Map => {}
             Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
             Content::Asks(_) => self.publish_above(version, topic, &self.wishes.asks()),
@@ -182,6 +183,9 @@ impl Replica {
             }
         } else {
             self.exchanges.values_mut().for_each(|exchange| _ = exchange.notices_due.insert(pin));
+        }
+        if pin == MAP {
+            self.districts.adopt(&mut self.cx, self.roll.map.clone());
         }
         if pin.0 == Topic::Enrolled {
             self.retry_skipped();
@@ -256,7 +260,7 @@ impl Replica {
         } else {
             self.exchanges.get_mut(&id).and_then(|exchange| exchange.their_notices.as_mut())
         };
-        if let Some(versions) = versions.filter(|_| self.roll.get(pin.1).is_some()) {
+        if let Some(versions) = versions.filter(|_| pin == MAP || self.roll.get(pin.1).is_some()) {
             let known = versions.entry(pin).or_default();
             *known = version.max(*known);
         }

@@ -16,6 +16,7 @@ mod client;
 mod context;
 mod copies;
 mod custody;
+mod districts;
 mod duty;
 mod exchange;
 mod fault;
@@ -74,6 +75,7 @@ pub use crate::checks::Checks;
 pub use crate::client::key_prefix;
 use crate::client::{Clients, History, Loss, Moment, SentFor, Tally};
 use crate::context::Context;
+use crate::districts::Districts;
 use crate::duty::Duty;
 use crate::exchange::{Exchanges, Partials};
 use crate::fault::Fault;
@@ -139,6 +141,7 @@ pub struct Replica {
     // What it knows and holds.
     roll: Roll,
     board: Board,
+    districts: Districts,
     scores: Scores,
     log: IndexedLog,
     hollow: Holes,
@@ -244,6 +247,7 @@ impl Replica {
             clock_saved: started,
             outbox: Outbox::open(&*disk, included),
             board: Board::open(&*disk, &mut roll),
+            districts: Districts::open(&*disk, &me, roll.map.clone()),
             history: History::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&*log)),
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
@@ -544,6 +548,11 @@ impl Replica {
             Timer::MakeRoom => self.make_room(),
             Timer::CompareRepeats => forks::compare_repeats(&mut self.cx, self.me.role, &self.log),
             Timer::Tidy => self.tidy(),
+            Timer::District => {
+                let to_hubs = self.links.values().filter(|link| link.is_joining() || self.me.role.is_vehicle());
+                self.districts.meet_all(&mut self.cx, &self.roll, to_hubs);
+                self.districts.announce(&mut self.cx, &mut self.links);
+            }
         }
     }
 
@@ -575,6 +584,7 @@ impl Replica {
     }
 
     fn tidy(&mut self) {
+        self.districts.meet_all(&mut self.cx, &self.roll, self.links.values());
         self.review_floor();
         self.review_forsaken();
         self.seal_leftovers();

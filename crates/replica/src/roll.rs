@@ -5,17 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_fleet::{
-    CampId, Certificate, Claims, Enrolment, Fleet, PublicKey, Role, Signature, are_alike, is_good_name,
+    CampId, Certificate, Claims, Enrolment, Fleet, PublicKey, Role, Signature, SignedMap, are_alike, is_good_name,
     later_camp_number,
 };
 use floodline_record::DeviceId;
+use serde::{Deserialize, Serialize};
 
 use crate::Checks;
 use crate::fault::Fault;
 use crate::rulings::{Annulment, Ruled, Ruling, Verdicts};
 
 /// Where one flood could take everything.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Site {
     Camp(CampId),
     Alone(DeviceId),
@@ -30,6 +31,8 @@ impl Site {
 pub(crate) struct Roll {
     pub fleet: Arc<Fleet>,
     pub checks: Checks,
+    /// The latest district map on the board.
+    pub map: Option<Arc<SignedMap>>,
     /// The camps of the devices in `fleet`.
     camps: BTreeSet<CampId>,
     /// The names of the camps that were added later and numbered by position, as release `0d8df1a` did. A copy of the
@@ -57,6 +60,7 @@ impl Roll {
         let mut roll = Self {
             fleet: enrolment.fleet.clone(),
             checks,
+            map: None,
             camps: enrolment.fleet.camp_numbers(),
             positional_camps: enrolment.fleet.later_camps_numbered_by_position(),
             announced_camps: BTreeMap::new(),

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use floodline_api::{Create, Edit, Kind, RecordView, Refusal, Reply, Request, Response, Session, Written};
 use floodline_disk::{Damage, Disk, MemoryDisk, Table};
-use floodline_fleet::{Applicant, Authority, Role};
+use floodline_fleet::{Applicant, Authority, DistrictId, DistrictMap, Enrolment, MappedCamp, Role};
 use floodline_record::{RecordId, Timestamp};
 use rand_chacha::rand_core::RngCore;
 use serde_json::{Value, json};
@@ -40,6 +40,37 @@ impl Testbed {
             Applicant { name: format!("{}-{n}", role.name()), role, camp, seed: [n; 32] }
         });
         let enrolments = Authority::found("valley", Timestamp(0), [255; 32]).enrol(applicants);
+        Self::of(enrolments)
+    }
+
+    /// Each device has a role and a district. All but the vehicles have a camp each, and a vehicle with no district is
+    /// a border carrier. A district's first three shelters are its publishers.
+    pub fn divided(devices: &[(Role, Option<u8>)]) -> Self {
+        let mut authority = Authority::found("province", Timestamp(0), [255; 32]);
+        let mut enrolments = authority.enrol(devices.iter().zip(0_u8..).map(|(&(role, _), n)| {
+            let camp = (!role.is_vehicle()).then(|| format!("camp-{n}"));
+            Applicant { name: format!("{}-{n}", role.name()), role, camp, seed: [n; 32] }
+        }));
+        let mut map = DistrictMap::default();
+        for number in 0..=devices.iter().filter_map(|&(_, district)| district).max().unwrap_or(0).max(1) {
+            map.find_or_add(&format!("district-{number}")).unwrap();
+        }
+        for (claims, &(_, district)) in authority.fleet.members.values().map(|it| &it.claims).zip(devices) {
+            match (claims.camp, district.map(DistrictId)) {
+                (Some(camp), Some(district)) => {
+                    let name = authority.fleet.camp_name(camp).unwrap().clone();
+                    map.camps.insert(camp, MappedCamp { name, district, position: None });
+                }
+                (Some(_), None) => {}
+                (None, district) => _ = map.vehicles.insert(claims.device, district),
+            }
+        }
+        map.appoint_publishers(authority.fleet.members.values().map(|it| &it.claims));
+        authority.issue_map_to(map, &mut enrolments);
+        Self::of(enrolments)
+    }
+
+    fn of(enrolments: Vec<Enrolment>) -> Self {
         let open = |(enrolment, n)| {
             let disk = Box::new(MemoryDisk::new(1 << 30));
             Replica::open(enrolment, disk, Options::default(), [n; 32], Now::default()).unwrap()

@@ -71,6 +71,8 @@ pub(crate) enum Timer {
     CompareRepeats,
     /// The occasional chores of a device that keeps a log.
     Tidy,
+    /// This device has changed its district, or has a new district map.
+    District,
 }
 
 #[derive(Default)]

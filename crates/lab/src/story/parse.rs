@@ -7,7 +7,7 @@ use floodline_api::{Create, DeviceId, Kind, List, Request, Search};
 
 use super::expect::Expectation;
 use super::{Story, words};
-use crate::scenario::{Contact, DeviceSpec, Event, Events, Fault, FaultKind, Move, Op, PASS};
+use crate::scenario::{CampSpec, Contact, DeviceSpec, Event, Events, Fault, FaultKind, Move, Op, PASS};
 use crate::{LabError, Scenario, Settings, Time};
 
 /// Time enough for a device to answer, so that the next step cannot cut it off.
@@ -78,6 +78,17 @@ impl Teller {
             ["radio", size] => self.scenario.heading.camp_bits_per_s = 8.0 * words::size(size)? as f64,
             ["camp", camp, ref devices @ ..] => self.enrol(devices, Some(camp))?,
             ["alone", ref devices @ ..] => self.enrol(devices, None)?,
+            ["district", name, ref members @ ..] => members.iter().for_each(|member| self.assign(member, name)),
+            ["border", ref vehicles @ ..] => {
+                for vehicle in vehicles {
+                    self.settings.vehicle_districts.insert(self.index(vehicle)?, None);
+                }
+            }
+            ["publishers", ref shelters @ ..] => {
+                for shelter in shelters {
+                    self.settings.publishers.push(self.index(shelter)?);
+                }
+            }
             ["capacity", size, ref devices @ ..] => {
                 for device in devices {
                     let index = self.index(device)?;
@@ -187,6 +198,15 @@ impl Teller {
             self.scenario.devices.push(DeviceSpec::usual(device, words::role(device)?, camp.map(String::from)));
         }
         Ok(())
+    }
+
+    /// Puts a vehicle, or else a camp, in a district.
+    fn assign(&mut self, member: &str, district: &str) {
+        let district = Some(district.to_string());
+        match self.index(member) {
+            Ok(vehicle) => _ = self.settings.vehicle_districts.insert(vehicle, district),
+            Err(_) => self.scenario.camps.push(CampSpec { camp: member.into(), x_km: 0.0, y_km: 0.0, district }),
+        }
     }
 
     fn strike(&mut self, device: &str, kind: FaultKind, span: Time) {

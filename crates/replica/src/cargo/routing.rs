@@ -439,7 +439,14 @@ mod tests {
                 role: Handheld,
                 duty: Duty::Hub,
                 own_reach: &Reach::default(),
-                peer: &Peer { device, role, bond: Bond::Far, reach: Reach::default(), roll_versions: None },
+                peer: &Peer {
+                    device,
+                    role,
+                    bond: Bond::Far,
+                    district: None,
+                    reach: Reach::default(),
+                    roll_versions: None,
+                },
                 peer_is_own_hub: false,
                 peer_is_keeper: false,
             };

@@ -10,6 +10,7 @@
 use super::message::{Bond, Credential, Fingerprints, Hello, Introduction, Message};
 use super::{Link, Peer, refusal};
 use crate::board::{Topic, Versions};
+use crate::districts::Affiliation;
 use crate::fault::Fault;
 use crate::rows::fingerprint;
 use crate::score::Reach;
@@ -46,7 +47,7 @@ impl Replica {
         let fingerprints =
             Fingerprints { vector: fingerprint(&vector), roll: fingerprint(&roll), board: fingerprint(&board) };
         let shared = Shared { vector: Some(vector), board: Some(board), roll: Some(roll) };
-        (Introduction { credential, fingerprints }, shared)
+        (Introduction { credential, fingerprints, affiliation: self.districts.affiliation() }, shared)
     }
 
     /// The peer has proved that it holds `key`.
@@ -72,6 +73,7 @@ impl Replica {
         }
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         link.certified = Some((device, role));
+        link.affiliation = introduction.affiliation;
         link.shared.keep_matching(introduction.fingerprints);
         match link.address.zip(link.bond) {
             Some((address, Bond::Camp)) => {
@@ -111,9 +113,12 @@ impl Replica {
     fn bond_with(&mut self, id: LinkId, bond: Bond) -> Result<Shared, Fault> {
         let link = self.links.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let ((device, role), mut shared) = (link.certified.ok_or(Fault::OutOfTurn)?, std::mem::take(&mut link.shared));
-        link.peer = Some(Peer { device, role, bond, reach: Reach::default(), roll_versions: None });
+        let district = link.affiliation.and_then(Affiliation::district);
+        link.peer = Some(Peer { device, role, bond, district, reach: Reach::default(), roll_versions: None });
         let is_joining = link.is_joining();
         crate::salvage::AloneSince::end(&mut *self.cx.disk);
+        self.districts.meet(&mut self.cx, &self.roll, link);
+        self.districts.announce(&mut self.cx, &mut self.links);
         match shared.roll.take() {
             Some(roll) => self.compare_rolls(id, roll),
             None => {

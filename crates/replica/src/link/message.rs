@@ -16,6 +16,7 @@ use crate::cargo::is_light;
 use crate::client::{Known, Seen};
 use crate::copies::Copying;
 use crate::custody::{Receipt, Standing};
+use crate::districts::Affiliation;
 use crate::handover::Handover;
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
@@ -49,6 +50,8 @@ pub(crate) enum Message {
     TurnedAway,
     Handover(Handover),
     Copying(Copying),
+    /// My district is no longer the one in my introduction.
+    District(Affiliation),
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.
@@ -90,6 +93,13 @@ pub(crate) enum Bond {
 pub(crate) struct Introduction {
     pub credential: Credential,
     pub fingerprints: Fingerprints,
+    /// It takes no bytes in a fleet of one district, and so must be the last field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "unless_ended")]
+    pub affiliation: Option<Affiliation>,
+}
+
+fn unless_ended<'de, D: serde::Deserializer<'de>>(rest: D) -> Result<Option<Affiliation>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or_default())
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ mod tunnel;
 use std::collections::VecDeque;
 
 use floodline_api::{Contact, Traffic};
-use floodline_fleet::Role;
+use floodline_fleet::{DistrictId, Role};
 use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
@@ -27,6 +27,7 @@ use self::tunnel::{Tunnel, Window};
 use crate::board::Versions;
 use crate::context::Context;
 use crate::copies::Copying;
+use crate::districts::Affiliation;
 use crate::fault::Fault;
 use crate::hearing::ANSWER_WITHIN;
 use crate::rows::encode;
@@ -53,6 +54,9 @@ pub(crate) struct Link {
     pub address: Option<Address>,
     bond: Option<Bond>,
     pub certified: Option<(DeviceId, Role)>,
+    /// What the peer last said of its district, and what this device last said of its own.
+    pub affiliation: Option<Affiliation>,
+    pub announced: Option<Affiliation>,
     /// What this device's introduction gave the fingerprints of, and later, what the peer's matched.
     shared: Shared,
     /// The peer has been told that it is refused. The link stays only so that the message can leave.
@@ -95,6 +99,8 @@ pub(crate) struct Peer {
     pub device: DeviceId,
     pub role: Role,
     pub bond: Bond,
+    /// `None` for a border carrier, and in a fleet of one district.
+    pub district: Option<DistrictId>,
     pub reach: Reach,
     /// The versions of the notices about the roll that it has, once known.
     pub roll_versions: Option<Versions>,
@@ -143,6 +149,8 @@ impl Replica {
             address: dial.map(|(address, _)| address),
             bond: dial.map(|(_, bond)| bond),
             certified: None,
+            affiliation: None,
+            announced: introduction.affiliation,
             shared,
             is_refused: false,
             fault: None,
@@ -277,6 +285,11 @@ impl Replica {
                 Ok(())
             }
             Message::Pong => Ok(()),
+            Message::District(theirs) => {
+                let link = self.links.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+                self.districts.take_announcement(&mut self.cx, &self.roll, link, theirs);
+                Ok(())
+            }
             Message::Tunnel(message) => self.take_tunnelled(id, message),
             Message::Received(bytes) => {
                 self.links.take_acknowledgement(id, bytes);
@@ -312,6 +325,7 @@ impl Replica {
             Message::Ping | Message::Pong | Message::Received(_) | Message::TurnedAway => traffic.bookkeeping += bytes,
             Message::Handover(_) | Message::Copying(Copying::Hold { .. }) => traffic.bodies += bytes,
             Message::Copying(_) => traffic.lookups += bytes,
+            Message::District(_) => traffic.handshakes += bytes,
             // Its bytes are counted on the link that they make.
             Message::Tunnel(_) => {}
             Message::Exchange(_) | Message::RollVersions(_) | Message::Packed(_) => traffic.bookkeeping += bytes,

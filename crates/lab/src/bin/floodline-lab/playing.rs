@@ -25,6 +25,9 @@ pub struct Play {
     /// How bodies choose their carriers: score, flood, random, spray or charge.
     #[arg(long, default_value = "score", value_parser = parse_word::<Policy>)]
     policy: Policy,
+    /// Found the fleet as one district, whatever camps.csv says.
+    #[arg(long)]
+    one_district: bool,
     /// The round trip on every link.
     #[arg(long, default_value_t = 0)]
     round_trip_ms: u32,
@@ -55,6 +58,7 @@ pub fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
         }),
         seed: arguments.seed,
         policy: arguments.policy,
+        one_district: arguments.one_district,
         latency: Time(i64::from(arguments.round_trip_ms) * 500),
         samples: arguments.samples,
         meters_short_passes: true,

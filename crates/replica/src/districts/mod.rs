@@ -1,0 +1,164 @@
+//! The district map, and this device's place in it. In a fleet of one district, nothing here sends or stores anything.
+
+mod affiliation;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use floodline_disk::{Disk, Table};
+use floodline_fleet::{CampId, Claims, DistrictId, Role, SignedMap};
+use floodline_record::DeviceId;
+
+pub(crate) use self::affiliation::Affiliation;
+use self::affiliation::Learner;
+use crate::context::Context;
+use crate::link::message::{Bond, Message};
+use crate::link::{Link, Links, Peer};
+use crate::roll::Roll;
+use crate::rows::Rows;
+use crate::timers::Timer;
+
+const LEARNER: &[u8] = b"district";
+
+pub(crate) struct Districts {
+    me: Claims,
+    map: Option<Arc<SignedMap>>,
+    learner: Learner,
+}
+
+#[allow(dead_code, reason = "editions will use these")]
+impl Districts {
+    /// This device's rank as a publisher of the district that it is in now, counting from 0.
+    pub fn own_rank(&self) -> Option<usize> {
+        self.rank_of(self.me.device).filter(|&(district, _)| self.own() == Some(district)).map(|(_, rank)| rank)
+    }
+
+    pub fn rank_of(&self, device: DeviceId) -> Option<(DistrictId, usize)> {
+        self.divided_map()?.rank_of(device)
+    }
+
+    /// Whether the device is or has been a publisher of the district, so that its editions are valid.
+    pub fn is_certified(&self, device: DeviceId, district: DistrictId) -> bool {
+        self.divided_map().is_some_and(|map| map.is_certified(device, district))
+    }
+
+    pub fn of_camp(&self, camp: CampId) -> Option<DistrictId> {
+        self.divided_map()?.of_camp(camp)
+    }
+
+    /// A fleet of one district may have a map too, for its camps' positions.
+    pub fn map(&self) -> Option<&Arc<SignedMap>> {
+        self.map.as_ref()
+    }
+
+    /// Whether what stays in this device's district may go to the peer.
+    pub fn is_home_of(&self, peer: &Peer) -> bool {
+        let is_camp_mate = peer.bond == Bond::Camp && !peer.role.is_vehicle() && !self.me.role.is_vehicle();
+        !self.is_divided() || is_camp_mate || (peer.district.is_some() && peer.district == self.own())
+    }
+}
+
+impl Districts {
+    pub fn open(disk: &dyn Disk, me: &Claims, map: Option<Arc<SignedMap>>) -> Self {
+        let mut districts = Self { me: me.clone(), map, learner: Learner::default() };
+        if districts.is_divided() {
+            districts.learner = disk.load(Table::State, LEARNER).unwrap_or_default();
+            districts.start_from_map();
+        }
+        districts
+    }
+
+    /// Takes a later map, which has been verified.
+    pub fn adopt(&mut self, cx: &mut Context, map: Option<Arc<SignedMap>>) {
+        self.map = map;
+        if self.is_divided() {
+            self.start_from_map();
+            cx.timers.set(Timer::District, cx.now);
+        }
+    }
+
+    /// Forgets what has been learnt, if the map now puts this device somewhere else.
+    fn start_from_map(&mut self) {
+        let mapped = self.map.as_ref().and_then(|map| match map.first_district(&self.me) {
+            Some(district) => Some(Affiliation::In(district)),
+            None => map.vehicles.contains_key(&self.me.device).then_some(Affiliation::Border(None)),
+        });
+        if mapped != self.learner.mapped() {
+            self.learner = Learner::new(mapped);
+        }
+    }
+
+    fn divided_map(&self) -> Option<&SignedMap> {
+        self.map.as_deref().filter(|map| map.is_divided())
+    }
+
+    pub fn is_divided(&self) -> bool {
+        self.divided_map().is_some()
+    }
+
+    /// `None` for a border carrier, and in a fleet of one district.
+    pub fn own(&self) -> Option<DistrictId> {
+        self.affiliation()?.district()
+    }
+
+    /// What this device tells its peers. In a fleet of one district it tells them nothing.
+    pub fn affiliation(&self) -> Option<Affiliation> {
+        self.is_divided().then(|| self.learner.affiliation())
+    }
+
+    /// Learns from the peer on a link, which may move this device to another district.
+    pub fn meet(&mut self, cx: &mut Context, roll: &Roll, link: &Link) {
+        let (Some(peer), Some(theirs), true) = (&link.peer, link.affiliation, self.is_divided()) else { return };
+        let (before, district_before) = (self.learner.clone(), self.own());
+        match (peer.bond, theirs) {
+            (Bond::Far | Bond::Camp, Affiliation::In(district)) if self.me.role.is_vehicle() => {
+                if let Some(hub) = roll.get(peer.device).filter(|it| !it.role.is_vehicle()) {
+                    self.learner.vehicle_visits(roll.site_of(hub), district, cx.now);
+                }
+            }
+            _ if self.me.role.is_vehicle() => {}
+            (Bond::Camp, Affiliation::In(district)) if link.is_joining() => self.learner.follow(district),
+            // A phone that walks past says nothing about which district serves a shelter's camp.
+            (Bond::Far, _) if self.me.role == Role::Handheld || peer.role != Role::Handheld => {
+                self.learner.hub_meets(theirs, cx.now);
+            }
+            _ => {}
+        }
+        if self.learner != before {
+            cx.disk.save(Table::State, LEARNER, &self.learner);
+        }
+        if self.own() != district_before {
+            cx.timers.set(Timer::District, cx.now);
+        }
+    }
+
+    /// A peer has changed its district, or has just learnt that the fleet is divided.
+    pub fn take_announcement(&mut self, cx: &mut Context, roll: &Roll, link: &mut Link, theirs: Affiliation) {
+        link.affiliation = Some(theirs);
+        if let Some(peer) = &mut link.peer {
+            peer.district = theirs.district();
+        }
+        // Two equals that each answered the other's change at once could trade districts for ever.
+        if link.is_joining() || self.me.role.is_vehicle() {
+            self.meet(cx, roll, link);
+        }
+    }
+
+    /// Counts each open link as an encounter, since a link may stay open for days.
+    pub fn meet_all<'a>(&mut self, cx: &mut Context, roll: &Roll, links: impl IntoIterator<Item = &'a Link>) {
+        links.into_iter().for_each(|link| self.meet(cx, roll, link));
+    }
+
+    /// Tells each peer of this device's district, if that has changed since the peer was last told.
+    pub fn announce(&self, cx: &mut Context, links: &mut Links) {
+        let Some(own) = self.affiliation() else { return };
+        let mut outdated = Vec::new();
+        for (&id, link) in links.iter_mut().filter(|(_, link)| link.peer.is_some()) {
+            if link.announced.replace(own).map(Affiliation::district) != Some(own.district()) {
+                outdated.push(id);
+            }
+        }
+        outdated.into_iter().for_each(|id| links.send(cx, id, Message::District(own)));
+    }
+}
