@@ -4,6 +4,7 @@
 mod entries;
 mod keys;
 mod lists;
+mod overview;
 mod places;
 mod reply;
 mod request;
@@ -14,6 +15,7 @@ pub use entries::*;
 pub use floodline_record::{ALIAS, BadId, DeviceId, GUEST, Kind, MAX_FIELDS, RecordId, UpdateId, check_exact};
 pub use keys::*;
 pub use lists::*;
+pub use overview::*;
 pub use places::*;
 pub use reply::*;
 pub use request::*;
