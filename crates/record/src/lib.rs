@@ -4,6 +4,7 @@
 
 mod again;
 mod claims;
+mod coder;
 mod columns;
 mod compact;
 mod compression;
@@ -13,11 +14,13 @@ mod id;
 mod json;
 mod merge;
 mod pack;
+mod shape;
 mod template;
 mod twins;
 mod update;
 
 pub use again::{AGAIN, Original, add_origin, is_late_marker, late_marker, original_in};
+pub use coder::{Coder, Costs, Digests, pack_adaptive};
 pub use compression::{deflate, inflate};
 pub use departed::departed_guest;
 pub use draft::{BadWrite, Draft, HEADLINE_FIELDS, MAX_AMOUNT};

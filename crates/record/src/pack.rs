@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use crate::columns::{ColumnReader, ColumnWriter};
+use crate::shape::{ABSORBS, EDIT, cut_action, cut_target, join_target, parse_action, split_at_action};
 use crate::template::{self, Filling, NUMBER, WORD};
-use crate::{About, Action, Change, DeviceId, Digest, Json, Kind, Target, Timestamp, Update, UpdateId, Writer};
+use crate::{Action, Change, Coder, DeviceId, Digest, Target, Timestamp, Update, UpdateId, Writer};
 
 /// The most updates in one pack.
 pub const MAX_PACKED: usize = 8192;
@@ -39,18 +40,6 @@ const FIRST_HOLE: usize = 15;
 
 /// What an edit replaces is mostly one of its record's last few updates, and is then named by how far back that is.
 const LOOK_BACK: usize = 127;
-
-const KINDS: [Kind; 4] = [Kind::Person, Kind::Sighting, Kind::Roster, Kind::Supply];
-/// A shape's first part is this for an edit, and otherwise `3 * kind + (0, or 1 + about.seen)`.
-const EDIT: u64 = 12;
-
-// A change's template is its field's, then one of these, then its value's.
-const SET: char = '\u{3}';
-const SET_LONG: char = '\u{4}';
-const UNSET: char = '\u{5}';
-const ADD: char = '\u{6}';
-/// Ends the template of a change whose `absorbed` is not zero.
-const ABSORBS: char = '\u{7}';
 
 /// The columns of a template's holes.
 #[derive(Default)]
@@ -105,12 +94,7 @@ impl<'a> Packer<'a> {
         self.out.signed(TIME, update.at.0.wrapping_sub(self.last_time));
         self.last_time = update.at.0;
 
-        let (target, named) = match update.target {
-            Target::Edit(record) => (EDIT, Some(record)),
-            Target::Create { kind, about } => {
-                (3 * kind as u64 + about.map_or(0, |about| 1 + u64::from(about.seen)), about.map(|about| about.record))
-            }
-        };
+        let (target, named) = cut_target(update.target);
         let (templates, fillings): (Vec<_>, Vec<_>) = update.changes.iter().map(cut_change).unzip();
         self.shape(target, update.replaces.len(), &templates);
         if let Some(record) = named
@@ -183,23 +167,7 @@ impl<'a> Packer<'a> {
 fn cut_change(change: &Change) -> (String, Vec<Filling<'_>>) {
     let (mut text, mut fillings) = (String::new(), Vec::new());
     template::cut(&change.field, &mut text, &mut fillings);
-    match &change.action {
-        Action::Set(json) => {
-            text.push(SET);
-            template::cut(&json.0, &mut text, &mut fillings);
-        }
-        Action::SetLong(None) => text.push(SET_LONG),
-        Action::SetLong(Some(name)) => {
-            text.extend([SET_LONG, '=']);
-            template::cut(&name.0, &mut text, &mut fillings);
-        }
-        Action::Unset => text.push(UNSET),
-        Action::Add(amount) => {
-            text.extend([ADD, if *amount < 0 { '-' } else { '+' }, NUMBER]);
-            fillings.push(Filling::Number(amount.unsigned_abs()));
-        }
-    }
-    text.extend((change.absorbed != 0).then_some(ABSORBS));
+    cut_action(change, &mut text, &mut fillings);
     (text, fillings)
 }
 
@@ -223,8 +191,12 @@ struct Unpacker {
     weight: usize,
 }
 
-/// The inverse of [`pack`]. It is safe on any bytes, and returns only well-formed updates.
+/// The inverse of [`pack`] and of [`crate::pack_adaptive`]. It is safe on any bytes, and returns only well-formed updates.
 pub fn unpack(packed: &[u8]) -> Result<Vec<Update>, Malformed> {
+    Coder::default().decode(packed)
+}
+
+pub(crate) fn unpack_columns(packed: &[u8]) -> Result<Vec<Update>, Malformed> {
     let mut unpacker = Unpacker {
         input: ColumnReader::new(packed)?,
         writers: Vec::new(),
@@ -261,13 +233,7 @@ impl Unpacker {
 
         let shape = self.shape()?;
         let Shape { target, replaces, .. } = self.shapes[shape];
-        let target = match (target, target % 3) {
-            (EDIT, _) => Target::Edit(self.record()?),
-            (_, about) => Target::Create {
-                kind: KINDS[target as usize / 3],
-                about: if about == 0 { None } else { Some(About { record: self.record()?, seen: about == 2 }) },
-            },
-        };
+        let target = join_target(target, || self.record())?;
         let record = if let Target::Edit(record) = target { record } else { id };
         let replaces = (0..replaces).map(|_| self.replaced(record)).collect::<Result<_, _>>()?;
         self.updates_of.entry(record).or_default().push(id);
@@ -363,15 +329,7 @@ impl Unpacker {
         *bytes += text.len();
 
         let absorbed = if text.ends_with(ABSORBS) { self.input.signed(ABSORBED)? } else { 0 };
-        let text = text.trim_end_matches(ABSORBS);
-        let (field, rest) = text.split_at(text.find([SET, SET_LONG, UNSET, ADD]).ok_or(Malformed)?);
-        let (mark, value) = (char::from(rest.as_bytes()[0]), &rest[1..]);
-        let action = match mark {
-            SET => Action::Set(Json(value.into())),
-            SET_LONG => Action::SetLong(value.strip_prefix('=').map(|name| Json(name.into()))),
-            UNSET => Action::Unset,
-            _ => Action::Add(value.parse().map_err(|_| Malformed)?),
-        };
-        Ok(Change { field: field.into(), action, absorbed })
+        let (field, action) = split_at_action(&text)?;
+        Ok(Change { field: field.into(), action: parse_action(action)?, absorbed })
     }
 }

@@ -7,6 +7,7 @@
 pub(crate) const NUMBER: char = '\u{1}';
 pub(crate) const WORD: char = '\u{2}';
 
+#[derive(Clone, Copy)]
 pub(crate) enum Filling<'a> {
     Number(u64),
     Word(&'a str),

@@ -53,6 +53,11 @@ impl Json {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 12]);
 
+impl Digest {
+    /// Stands for a digest that was left out of a batch. No body has it.
+    pub const OMITTED: Self = Self([0; 12]);
+}
+
 /// An update's long values, in the order of its changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Body(pub Vec<Json>);
@@ -111,7 +116,7 @@ impl Change {
         matches!(self.action, Action::Add(_))
     }
 
-    fn text(&self) -> &str {
+    pub(crate) fn text(&self) -> &str {
         match &self.action {
             Action::Set(json) | Action::SetLong(Some(json)) => &json.0,
             _ => "",
@@ -156,6 +161,13 @@ impl Update {
     /// Whether `body` is the one that this summary announces.
     pub fn matches(&self, body: Option<&Body>) -> bool {
         self.body == body.map(|body| body.digest(self.id))
+    }
+
+    /// Whether it is `original`, perhaps with its digest omitted.
+    pub fn is_copy_of(&self, original: &Self) -> bool {
+        let Self { id, at, target, changes, replaces, body } = original;
+        (&self.id, &self.at, &self.target, &self.changes, &self.replaces) == (id, at, target, changes, replaces)
+            && (self.body == *body || self.body == body.and(Some(Digest::OMITTED)))
     }
 
     /// Whether an honest writer could have made this. Only such updates can be packed.

@@ -345,6 +345,9 @@ proptest! {
                 updates.push(update);
             }
         }
+        let adaptive = pack_adaptive(&updates);
+        prop_assert_ne!(&adaptive, &pack(updates.iter()), "it fell back on columns");
+        prop_assert_eq!(unpack(&adaptive), Ok(updates.clone()));
         prop_assert_eq!(unpack(&pack(updates.iter())), Ok(updates));
         prop_assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&record).unwrap()), Ok(record));
     }

@@ -1,6 +1,7 @@
 //! `floodline-lab`: plays scenarios, and measures them.
 
 mod ageing;
+mod batching;
 mod checking;
 mod digesting;
 #[cfg(target_os = "linux")]
@@ -89,6 +90,8 @@ enum Command {
     Hostile(checking::Hostile),
     /// Print a digest of all that the devices do in stories and hostile worlds, to compare with another commit's.
     Digest(digesting::Arguments),
+    /// Turn a scenario's writes into batches of updates, for measuring how they are coded.
+    Batches(batching::Arguments),
     /// Play a story, and check it.
     Story {
         file: PathBuf,
@@ -223,6 +226,7 @@ fn run(command: Command) -> Result<ExitCode, LabError> {
             write(&outcome, &history, &out)?
         }
         Command::Digest(arguments) => digesting::digest(arguments)?,
+        Command::Batches(arguments) => batching::write_batches(arguments)?,
         Command::Drill(drill) => drill.run()?,
         Command::Report { results, out, svg } => report(&results, &out, svg.as_deref())?,
         #[cfg(target_os = "linux")]

@@ -1,0 +1,137 @@
+//! An adaptive range coder for batches of updates. See journal/edition-coding.md for what each part gains.
+//!
+//! The model starts empty, and learns field names, words and habits from the updates themselves. A batch is either a
+//! *key frame*, which decodes alone, or continues the model of the batches since the last key frame.
+//!
+//! Every constant, context and rule in the modules below is part of the stored format. To change one, add a new tag
+//! and keep the old model for reading. The test `stored_bytes_still_open` guards this.
+
+mod authors;
+mod channel;
+mod clock;
+mod counters;
+mod forms;
+mod history;
+mod logistic;
+mod model;
+mod spelling;
+mod symbols;
+mod tally;
+mod values;
+
+use serde::{Deserialize, Serialize};
+
+use self::channel::Channel;
+pub use self::channel::Costs;
+use self::model::Model;
+use crate::pack::unpack_columns;
+use crate::{Malformed, Update, pack};
+
+/// The first byte of a batch from this coder. A batch of columns is a zstd frame, whose first byte is 0x28.
+const TAG: u8 = 1;
+/// The most memory that a decoder's model may take. A handheld must have room for one.
+const MAX_MODEL_BYTES: usize = 3 << 20;
+
+/// Whether a batch holds the digests of its updates' bodies, which take 12 bytes each and do not compress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Digests {
+    Kept,
+    /// Each decodes as [`crate::Digest::OMITTED`].
+    Omitted,
+}
+
+/// A hash of the bytes of a batch, which include the fingerprint of the batch before. It names the state of the model.
+type Fingerprint = [u8; 8];
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    tag: u8,
+    digests: Digests,
+    /// Missing in a key frame.
+    follows: Option<Fingerprint>,
+}
+
+/// Encodes or decodes a sequence of batches. Both sides must see the same batches in the same order from a key frame.
+#[derive(Clone, Default)]
+pub struct Coder(Option<(Fingerprint, Box<Model>)>);
+
+/// Packs updates as a key frame, which [`crate::unpack`] opens. The limits are those of [`pack`].
+pub fn pack_adaptive<'a>(updates: impl IntoIterator<Item = &'a Update>) -> Vec<u8> {
+    Coder::default().encode(updates, Digests::Kept)
+}
+
+fn fingerprint(batch: &[u8]) -> Fingerprint {
+    let hash = blake3::hash(batch);
+    std::array::from_fn(|at| hash.as_bytes()[at])
+}
+
+fn header(batch: &[u8]) -> Option<(Header, &[u8])> {
+    postcard::take_from_bytes::<Header>(batch).ok().filter(|(header, _)| header.tag == TAG)
+}
+
+impl Coder {
+    /// Whether the batch decodes without any before it.
+    pub fn is_key_frame(batch: &[u8]) -> bool {
+        header(batch).is_none_or(|(header, _)| header.follows.is_none())
+    }
+
+    /// Whether the batch continues from the last one that this coder encoded or decoded.
+    pub fn is_just_before(&self, batch: &[u8]) -> bool {
+        let follows = header(batch).and_then(|(header, _)| header.follows);
+        self.0.as_ref().is_some_and(|(last, _)| follows == Some(*last))
+    }
+
+    /// About how much memory it takes as a decoder.
+    pub fn bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, |(_, model)| model.bytes())
+    }
+
+    /// Encodes the next batch, whose limits are those of [`pack`]. It is a key frame if the coder is new or its model
+    /// is full. Updates that are too bulky even for an empty model are packed as columns, which is a key frame too.
+    pub fn encode<'a>(&mut self, updates: impl IntoIterator<Item = &'a Update>, digests: Digests) -> Vec<u8> {
+        self.measure(updates, digests, None)
+    }
+
+    /// As [`Self::encode`], and adds the bits of each part of the updates to `costs`.
+    pub fn measure<'a>(
+        &mut self,
+        updates: impl IntoIterator<Item = &'a Update>,
+        digests: Digests,
+        mut costs: Option<&mut Costs>,
+    ) -> Vec<u8> {
+        let updates: Vec<_> = updates.into_iter().collect();
+        for state in self.0.take().map(Some).into_iter().chain([None]) {
+            let (follows, model) = state.unzip();
+            let mut model = model.unwrap_or_else(|| Box::new(Model::new()));
+            let mut new_costs = costs.as_deref().cloned();
+            let mut channel = Channel::encoding(new_costs.as_mut());
+            if let Ok(coded) = model.code(&mut channel, digests, Some(&updates)).and_then(|_| channel.finish()) {
+                let mut batch = postcard::to_stdvec(&Header { tag: TAG, digests, follows }).expect("a header encodes");
+                batch.extend(coded);
+                self.0 = Some((fingerprint(&batch), model));
+                if let Some((costs, new_costs)) = costs.take().zip(new_costs) {
+                    *costs = new_costs;
+                }
+                return batch;
+            }
+        }
+        pack(updates.into_iter())
+    }
+
+    /// Decodes a key frame, or the batch after the last one. It is safe on any bytes, and returns only well-formed
+    /// updates. After an error it can only go on from a key frame.
+    pub fn decode(&mut self, batch: &[u8]) -> Result<Vec<Update>, Malformed> {
+        let state = self.0.take();
+        let Some((header, coded)) = header(batch) else { return unpack_columns(batch) };
+        let mut model = match (header.follows, state.filter(|(last, _)| header.follows == Some(*last))) {
+            (None, _) => Box::new(Model::new()),
+            (Some(_), Some((_, model))) => model,
+            (Some(_), None) => return Err(Malformed),
+        };
+        let mut channel = Channel::decoding(coded)?;
+        let updates = model.code(&mut channel, header.digests, None)?;
+        channel.finish()?;
+        self.0 = Some((fingerprint(batch), model));
+        Ok(updates)
+    }
+}
