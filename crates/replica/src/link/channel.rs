@@ -20,7 +20,7 @@ use crate::fault::Fault;
 use crate::rows::{decode, encode};
 
 /// The first byte of every link and every beacon.
-pub const WIRE_VERSION: u8 = 11;
+pub const WIRE_VERSION: u8 = 12;
 const PATTERN: &str = "Noise_XXpsk0_25519_ChaChaPoly_BLAKE2s";
 /// The most plaintext in a frame, and so the most that a cut wastes.
 pub(crate) const FRAME_BYTES: usize = 8192;
