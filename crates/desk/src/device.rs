@@ -206,7 +206,7 @@ impl Device {
         }
         let mut listed = BTreeSet::new();
         found.hits.retain(|hit| hit.score >= floor && listed.insert((hit.record, hit.field.clone())));
-        let twins = crate::exchange::redundant_entries(found.hits.iter().flat_map(|hit| &hit.summary), self.now());
+        let (_, twins) = crate::exchange::Twins::among(found.hits.iter().flat_map(|hit| &hit.summary), self.now());
         found.hits.retain(|hit| !twins.contains(&EntryId::of_field(hit.record, &hit.field)));
         found.hits.sort_by(|a, b| b.score.total_cmp(&a.score));
         Ok(Found { more, ..found })

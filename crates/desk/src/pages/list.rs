@@ -71,9 +71,10 @@ impl List {
                 rows.push((key, view));
             }
         }
-        let twins = crate::exchange::redundant_entries(rows.iter().map(|(_, view)| view), device.now());
-        rows.retain(|(_, view)| {
-            let redundant = twins.iter().filter(|twin| twin.record == view.id).count();
+        let (twins, redundant) = crate::exchange::Twins::among(rows.iter().map(|(_, view)| view), device.now());
+        rows.retain_mut(|(_, view)| {
+            twins.add_amounts(view, device.now());
+            let redundant = redundant.iter().filter(|twin| twin.record == view.id).count();
             redundant == 0 || redundant < view.guests() + view.departed.len()
         });
         let scope = scope.expect("there has been a reply");

@@ -95,7 +95,8 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
     let (fleet, twins, mut supplies) =
         (fleet_mark(device), twins(device, Kind::Supply).await?, device.every(Kind::Supply));
     download.begin_with(header(Kind::Supply));
-    while let Some(page) = supplies.next_page(|_| true).await? {
+    while let Some(mut page) = supplies.next_page(|_| true).await? {
+        page.values_mut().for_each(|supply| twins.add_amounts(supply, device.now()));
         let stored: Vec<_> = page.values().flat_map(|supply| Stored::all_in(supply, device.now())).collect();
         for supply in stored.iter().filter(|supply| !twins.is_redundant(supply)) {
             if supply.is_incomplete() {

@@ -16,6 +16,7 @@ use super::cells::{GUEST_PARTS, Version, digest};
 use super::matching::{is_export_of, was_made_from};
 use super::rows::Row;
 use super::stored::{IMPORTED, Mark, Stored, cell_text, details};
+use super::twins::TWINS_COUNTED;
 use crate::entry::{NOTES, check_in_note};
 use crate::fields::values_here;
 use crate::words::term;
@@ -278,6 +279,9 @@ impl Merge<'_> {
             self.write(field, Some(new).filter(|new| new != ""), what, |merge, value| {
                 merge.has_shown(&[cell], field, value) || merge.order(value) == Order::Later
             });
+        }
+        if let Some(sums) = stored.view.value(TWINS_COUNTED).filter(|_| self.merged.edit.set.contains_key("quantity")) {
+            self.merged.edit.set.insert(TWINS_COUNTED.into(), sums.clone());
         }
     }
 

@@ -28,7 +28,7 @@ use self::cells::Cell;
 use self::rows::Rows;
 pub use self::stored::IMPORTED;
 use self::stored::Mark;
-pub use self::twins::redundant_entries;
+pub use self::twins::Twins;
 use super::{Import, ROWS_AHEAD, Subject, pfif, pfif_in};
 use crate::device::Device;
 use crate::fields::field;
@@ -122,6 +122,10 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Vec<u8>, opt
         }
         // A record's age is as of when it was read, so an earlier time would make its last change seem earlier than it was.
         context.now = import.device.now();
+        if kind == Kind::Supply {
+            let (twins, _) = Twins::among(views.iter(), context.now);
+            views.iter_mut().for_each(|view| twins.add_amounts(view, context.now));
+        }
         apply::apply(import, &context.camp, plan::plan(rows, &views, &context)).await?;
     }
     Ok(())

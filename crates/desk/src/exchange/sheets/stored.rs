@@ -166,11 +166,15 @@ impl<'a> Stored<'a> {
         others.map(account).collect::<Vec<_>>().join("; ")
     }
 
-    /// Whether a row made it, and nothing has happened to it since.
+    /// Whether a row made it, and nothing but receiving and handing out has happened to it since.
     pub fn is_untouched(&self) -> bool {
-        let [Mark { key: Some(_), by, .. }] = self.marks[..] else { return false };
+        let [Mark { key: Some(_), by, ref digests, .. }] = self.marks[..] else { return false };
         match self.id.guest_field() {
-            None => self.view.version.updates == 1,
+            None => {
+                let has_its_cells = [Cell::Unit, Cell::Notes].iter().all(|&it| self.digests[it] == digests[it]);
+                let has_only_amounts = has_its_cells && self.view.fields.values().flatten().all(|value| value.by == by);
+                self.view.version.updates == 1 || (has_only_amounts && self.view.pending.is_empty())
+            }
             Some(guest) => {
                 let mut own = fields_under(self.view, self.id.mark("")).flat_map(|(_, values)| values);
                 matches!(values_here(self.view, &guest), [only] if only.by == by) && own.all(|value| value.by == by)

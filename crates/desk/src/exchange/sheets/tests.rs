@@ -616,7 +616,7 @@ fn equal_rows_of_two_versions_that_one_camp_imported_apart_are_one_guest() {
     desk.import(&beds("Bo Chen,50,2;Bo Chen,50,2"));
     other.import(&beds("Bo Chen,50,2;Bo Chen,50,2;Li Na,60,3"));
     desk.records.append(&mut other.records);
-    let redundant = redundant_entries(desk.records.iter(), desk.now);
+    let redundant = Twins::among(desk.records.iter(), desk.now).1;
     assert_eq!(redundant.iter().map(|id| id.record.seq).collect::<Vec<_>>(), [51, 51]);
 }
 
@@ -657,7 +657,7 @@ fn two_camps_that_load_one_file_while_apart_each_keep_their_own() {
         let (mut north, mut south) = (Desk::new(kind), Desk { camp: "South", writes: 50, ..Desk::new(kind) });
         assert_eq!([&mut north, &mut south].map(|it| it.import(file)), ["aa", "aa"]);
         south.records.splice(0..0, north.records);
-        assert_eq!(redundant_entries(south.records.iter(), south.now), [].into());
+        assert_eq!(Twins::among(south.records.iter(), south.now).1, [].into());
         assert_eq!((south.import(file), &*south.said), ("hh".into(), ""));
         if kind == Kind::Supply {
             // South's import was cut short, and North's rice does not stand in for South's.

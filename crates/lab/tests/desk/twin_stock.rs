@@ -1,0 +1,32 @@
+//! One stock that two shelters import while they are apart.
+
+use crate::exchange::import;
+use crate::laptop::Laptop;
+
+#[test]
+fn hand_outs_from_two_imports_of_one_stock_are_added_up_and_a_stocktake_replaces_them() {
+    let (mut north, south) = Laptop::two_camps();
+    let hand_out = |laptop: &Laptop, amount| {
+        laptop.page("/supplies").send("Hand out", &[("amount", amount), ("way", "out")]);
+    };
+    for (laptop, amount) in [(&north, "10"), (&south, "20")] {
+        import(laptop, "supplies", "camp,place,item,quantity,unit,donor\nNorth,Gym,Rice,100,kg,Mill\n");
+        hand_out(laptop, amount);
+    }
+    let lists_only = |laptop: &Laptop, stock| {
+        let list = laptop.page("/supplies").text();
+        assert!(list.contains(stock) && list.matches("Rice").count() == 1, "{list}");
+    };
+    north.exchange_with(&south);
+    lists_only(&north, "Rice 70");
+    lists_only(&south, "Rice 70");
+
+    let export = south.page("/exchange/supplies").source;
+    assert!(export.contains(",70,") && export.matches("Rice").count() == 1, "{export}");
+    import(&south, "supplies", &export);
+    lists_only(&south, "Rice 70");
+    import(&south, "supplies", &export.replace(",70,", ",65,"));
+    lists_only(&south, "Rice 65");
+    hand_out(&south, "5");
+    lists_only(&south, "Rice 60");
+}
