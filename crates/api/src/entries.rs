@@ -67,6 +67,12 @@ impl EntryId {
         Self { record, guest: field.strip_prefix(GUEST).map(String::from) }
     }
 
+    /// The entry whose value or mark this field is.
+    pub fn owning(record: RecordId, field: &str) -> Self {
+        let guest = field.strip_prefix(GUEST).or_else(|| Some(field.strip_prefix(OF_GUEST)?.split_once('/')?.0));
+        Self { record, guest: guest.map(String::from) }
+    }
+
     /// Stands for an `IMPORT_KEY`: its links are the entries that have that key.
     pub fn imported_as(key: &str) -> Self {
         Self { record: NO_RECORD, guest: Some(key.into()) }

@@ -1,6 +1,7 @@
 //! What clients ask of a device, and what it answers. The HTTP API, the command line, the pages and
 //! the lab all speak in these types.
 
+mod description;
 mod entries;
 mod keys;
 mod lists;
@@ -11,8 +12,12 @@ mod request;
 pub mod schema;
 mod status;
 
+pub use description::*;
 pub use entries::*;
-pub use floodline_record::{ALIAS, BadId, DeviceId, GUEST, Kind, MAX_FIELDS, RecordId, UpdateId, check_exact};
+pub use floodline_record::{
+    ALIAS, BadId, DeviceId, GUEST, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, RecordId, SHORT_OBJECT_CHARS, UpdateId,
+    check_exact,
+};
 pub use keys::*;
 pub use lists::*;
 pub use overview::*;

@@ -6,7 +6,7 @@
 use floodline_names::fold;
 use serde::{Deserialize, Serialize};
 
-use crate::{ALIAS, CAMP, KEPT, Kind, PLACE, Place, RESTORED, RecordId, RecordView, SOURCE_DATE};
+use crate::{ALIAS, CAMP, Description, KEPT, Kind, PLACE, Place, RESTORED, RecordId, RecordView, SOURCE_DATE};
 
 /// The field that names a supply.
 pub const ITEM: &str = "item";
@@ -38,18 +38,27 @@ pub struct Window {
     filter: String,
     /// The reader's camp, whose rosters and supplies come first.
     home_camp: String,
+    /// If given, the list has only the people who fit it, the best first.
+    description: Option<Description>,
     pub after: Option<SortKey>,
     pub before: Option<SortKey>,
 }
 
 impl Window {
     pub fn new(filter: &str, home_camp: &str) -> Self {
-        Self { filter: fold(filter), home_camp: home_camp.to_lowercase(), after: None, before: None }
+        Self { filter: fold(filter), home_camp: home_camp.to_lowercase(), ..Self::default() }
+    }
+
+    pub fn best_fits(self, description: Description) -> Self {
+        Self { description: Some(description), ..self }
     }
 
     /// Whether a record's key, or its passing the filter, can depend on this field.
     pub fn reads(&self, kind: Option<Kind>, field: &str) -> bool {
-        if self.filter.is_empty() && !is_listed_by_place(kind) {
+        if self.description.is_some() && Description::FIELDS.contains(&field) {
+            return true;
+        }
+        if self.filter.is_empty() && self.description.is_none() && !is_listed_by_place(kind) {
             return field == "name";
         }
         let field = field.strip_prefix(KEPT).or_else(|| field.strip_prefix(RESTORED)).unwrap_or(field);
@@ -60,7 +69,10 @@ impl Window {
     pub fn key(&self, summary: &RecordView) -> Option<SortKey> {
         let cut = |part: String| part.chars().take(MAX_PART_CHARS).collect::<String>();
         let first = |field| cut(texts(summary, field).next().map(|text| fold(&text)).unwrap_or_default());
-        let text = if is_listed_by_place(summary.kind) {
+        let text = if let Some(description) = &self.description {
+            let (evidence, years) = description.fit(summary)?.order();
+            format!("{evidence:03}{years:03}")
+        } else if is_listed_by_place(summary.kind) {
             let (camp, name) = Place::of(summary).key();
             let folded_camp = if camp == self.home_camp { String::new() } else { format!(" {}", fold(&camp)) };
             // Places whose names differ but fold alike must not have their rows mixed.

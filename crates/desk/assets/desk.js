@@ -66,7 +66,36 @@ async function refresh() {
   setTimeout(refresh, Math.max(REFRESH_MS * (document.hidden ? 5 : 1), 4 * Math.min(performance.now() - began, 5000)));
 }
 
+// A browser reads whatever its camera writes, and the device then needs to decode only a small JPEG.
+const PHOTO_SIDE = 480;
+let photoIsRead = Promise.resolve();
+
+async function readPhoto(field) {
+  const [chooser, sent] = field.querySelectorAll("input");
+  field.querySelector("canvas")?.remove();
+  sent.value = "";
+  if (!chooser.files.length) return;
+  try {
+    const picture = await createImageBitmap(chooser.files[0]);
+    const scale = Math.min(1, PHOTO_SIDE / Math.max(picture.width, picture.height));
+    const [width, height] = [picture.width, picture.height].map((side) => Math.ceil(side * scale));
+    const canvas = Object.assign(document.createElement("canvas"), { width, height, className: "photo" });
+    Object.assign(canvas.getContext("2d"), { imageSmoothingQuality: "high" }).drawImage(picture, 0, 0, width, height);
+    sent.value = canvas.toDataURL("image/jpeg", 0.9);
+    field.append(canvas);
+  } catch {
+    chooser.value = "";
+    showProblem(field.dataset.photo);
+  }
+}
+
+for (const field of document.querySelectorAll("[data-photo]")) {
+  field.hidden = false;
+  field.addEventListener("change", () => (photoIsRead = readPhoto(field)));
+}
+
 async function send(form, button) {
+  await photoIsRead;
   const body = new URLSearchParams(new FormData(form));
   if (button?.name) body.append(button.name, button.value);
   const response = await ask(form.getAttribute("action"), { method: "POST", body });

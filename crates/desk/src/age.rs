@@ -5,7 +5,6 @@ use serde_json::Value;
 use crate::fields::text;
 
 const ADULT: u32 = 18;
-const OLDEST: u32 = 130;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Age {
@@ -49,28 +48,11 @@ impl Age {
         Self::parse(&format!("{}-{}", years(last).max(0), years(first)))
     }
 
-    /// Reads such ages as `34`, `34.5`, `30-35`, `34 years` and `18 months`, in any script's digits.
     fn parse(written: &str) -> Self {
-        let written = floodline_sheets::comparable(written);
-        if written.is_empty() {
-            return Self::Unknown;
-        }
-        let (numbers, unit) = written.split_at(written.find(char::is_alphabetic).unwrap_or(written.len()));
-        let in_a_year = match unit.trim_end_matches(" old").trim_end_matches('s') {
-            "" | "y" | "yo" | "y/o" | "yr" | "year" | "an" | "ano" | "año" => 1.0,
-            "mo" | "mth" | "month" | "moi" | "me" | "mese" => 12.0,
-            "wk" | "week" => 52.0,
-            "day" => 365.0,
-            _ => return Self::Unclear,
-        };
-        let years = |number: &str| {
-            let years = number.trim().replace(',', ".").parse::<f64>().ok()? / in_a_year;
-            (0.0..=f64::from(OLDEST)).contains(&years).then_some(years as u32)
-        };
-        let (low, high) = numbers.split_once('-').unwrap_or((numbers, numbers));
-        match (years(low), years(high)) {
-            (Some(low), Some(high)) if low <= high => Self::Years(low, high),
-            _ => Self::Unclear,
+        match floodline_names::parse_age(written) {
+            Some((lowest, highest)) => Self::Years(lowest, highest),
+            None if floodline_sheets::comparable(written).is_empty() => Self::Unknown,
+            None => Self::Unclear,
         }
     }
 

@@ -13,6 +13,8 @@ use floodline_node::Handle;
 use serde_json::Value;
 
 use crate::Desk;
+use crate::cases::history;
+use crate::cases::notices::Reader;
 use crate::problem::{Outcome, Problem};
 use crate::rows::Rows;
 
@@ -45,6 +47,8 @@ pub struct Device {
     /// What this visitor has been shown, so that a device on an old disk knows not to show less.
     session: Arc<Mutex<Option<Session>>>,
     known_marks: KnownMarks,
+    /// The member of staff whom the history of a person names for these writes.
+    pub author: Option<String>,
 }
 
 macro_rules! ask {
@@ -59,7 +63,12 @@ macro_rules! ask {
 
 impl Device {
     pub(crate) fn new(desk: &Desk) -> Self {
-        Self { handle: desk.handle.clone(), session: Arc::default(), known_marks: desk.known_marks.clone() }
+        Self {
+            handle: desk.handle.clone(),
+            session: Arc::default(),
+            known_marks: desk.known_marks.clone(),
+            author: None,
+        }
     }
 
     pub fn session(&self) -> MutexGuard<'_, Option<Session>> {
@@ -84,6 +93,13 @@ impl Device {
         self.handle.claims().camp.and_then(|camp| self.handle.fleet().camp_name(camp)).map_or("", String::as_str)
     }
 
+    pub fn reader(&self) -> Reader<'_> {
+        let (me, fleet) = (self.handle.claims(), self.handle.fleet());
+        let camp_of = |device| fleet.members.get(&device)?.claims.camp;
+        let is_local = move |device| device == me.device || camp_of(device).is_some_and(|camp| Some(camp) == me.camp);
+        Reader { camp: self.camp(), is_local: Box::new(is_local) }
+    }
+
     /// Seconds since 1970.
     pub fn now(&self) -> i64 {
         self.handle.now().0
@@ -93,14 +109,19 @@ impl Device {
         &self,
         kind: Kind,
         about: Option<RecordId>,
-        fields: BTreeMap<String, Value>,
+        mut fields: BTreeMap<String, Value>,
         key: String,
     ) -> Outcome<Written> {
+        let author = self.author.as_ref().filter(|_| matches!(kind, Kind::Person | Kind::Sighting));
+        fields.extend(author.map(|staff| history::first_note(staff)));
         ask!(self, Request::Create(Create { kind, about, fields, key: Some(key) }), Written)
     }
 
     /// Replaces only the values in `seen`, so that nothing is overwritten unseen.
-    pub async fn edit(&self, record: RecordId, edit: Edit, seen: Vec<UpdateId>, key: String) -> Outcome<Written> {
+    pub async fn edit(&self, record: RecordId, mut edit: Edit, seen: Vec<UpdateId>, key: String) -> Outcome<Written> {
+        let note =
+            self.author.as_ref().and_then(|staff| history::note_of(record, &edit, !seen.is_empty(), staff, &key));
+        edit.set.extend(note);
         ask!(self, Request::Edit(record, Edit { seen: Some(seen), key: Some(key), ..edit }), Written)
     }
 
@@ -256,6 +277,20 @@ impl Device {
         Every { device: self, kind, page: Vec::new().into_iter(), after: None, ended: false, gaps: Gaps::default() }
     }
 
+    /// Visits the summary of every record of a kind that was made by a device of this camp, or of no camp.
+    pub async fn each_of_this_camp(&self, kind: Kind, mut visit: impl FnMut(&RecordView)) -> Outcome<()> {
+        let is_ours = |view: &&RecordView| view.camp.as_ref().is_none_or(|camp| camp == self.camp());
+        let mut next = Some(None);
+        while let Some(after) = next {
+            let listing = self.list(kind, after).await?;
+            listing.records.iter().filter(is_ours).for_each(&mut visit);
+            // Records are listed by their writers, so the rest of another camp's device can be skipped.
+            let foreign = listing.records.last().filter(|last| !is_ours(last));
+            next = listing.next.map(|next| Some(next).max(foreign.map(|last| last_of_device(last.id))));
+        }
+        Ok(())
+    }
+
     pub async fn stage(&self, update: UpdateId) -> Outcome<Stage> {
         ask!(self, Request::Stage(update), Stage)
     }
@@ -271,6 +306,11 @@ impl Device {
     ) -> Outcome<T> {
         self.handle.desk(|rows| work(&mut Rows(rows))).await?
     }
+}
+
+fn last_of_device(mut record: RecordId) -> RecordId {
+    (record.writer.incarnation, record.seq) = (u32::MAX, u32::MAX);
+    record
 }
 
 /// Where the next page of hits starts. Only the part of `next` that counts the hub's hits may go back.

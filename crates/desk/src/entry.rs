@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::age::Age;
+use crate::appearance::{Appearance, is_unaccompanied};
 use crate::device::Device;
 use crate::fields::{distinct, is_disputed, text};
 use crate::imported::{
@@ -103,6 +104,10 @@ pub struct Entry {
     /// The lowest, where there is a range or a disagreement, so that a child is never taken for an adult.
     pub age: Option<u32>,
     pub ages: Age,
+    /// The age as it was written, unless it is disputed.
+    pub written_age: String,
+    pub appearance: Appearance,
+    pub is_unaccompanied: bool,
     /// Empty if it is not known, or is disputed.
     pub sex: String,
     /// When the person was `seen`, or else when the status was written. Correcting anything else does not change it.
@@ -237,6 +242,9 @@ impl Entry {
             place_is_stale: false,
             age: None,
             ages: Age::Unknown,
+            written_age: undisputed(view.values("age").map(|age| text(&age.value))),
+            appearance: if guest.is_none() { Appearance::of(view) } else { Appearance::default() },
+            is_unaccompanied: is_unaccompanied(view),
             sex: String::new(),
             at: now.saturating_sub_unsigned(view.age.seconds),
             seen: None,
@@ -297,6 +305,7 @@ impl Entry {
         self.names = distinct(guests.iter().map(|guest| text(guest.get("name").unwrap_or(guest))));
         self.rival_names = self.names.len().max(1);
         self.ages = Age::of(guests.iter().map(|guest| &guest["age"]));
+        self.written_age = undisputed(guests.iter().map(|guest| text(&guest["age"])));
         self.sex = undisputed(guests.iter().map(|guest| sex(text(&guest["sex"]))));
     }
 

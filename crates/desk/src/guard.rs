@@ -85,6 +85,7 @@ pub async fn admit(
 
     let mut response = match visit.identify(&method, &headers).await {
         Ok(()) => {
+            visit.device.author.clone_from(&visit.staff);
             request.extensions_mut().insert(visit.clone());
             // The prefix says how many writes there have been, which is not for the public.
             let prefix = if visit.staff.is_some() { visit.desk.handle.key_prefix().await.ok() } else { None };

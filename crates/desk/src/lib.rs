@@ -8,6 +8,8 @@ mod words;
 
 mod address;
 mod age;
+mod appearance;
+mod cases;
 mod device;
 mod entry;
 mod exchange;
@@ -17,6 +19,7 @@ mod imported;
 mod news;
 mod pages;
 mod people;
+mod photo;
 mod privacy;
 mod problem;
 mod ration;
@@ -59,6 +62,7 @@ struct Desk {
     admission: Admission,
     /// The standing searches.
     cards: Arc<watches::Cards>,
+    inbox: cases::Inbox,
     known_marks: KnownMarks,
     /// What addresses stand for. The public's are kept apart, so that they cannot crowd out the staff's.
     staff_stash: Stash,
@@ -78,6 +82,7 @@ pub fn router(handle: Handle, admission: Admission) -> Router {
         handle,
         admission,
         cards: Default::default(),
+        inbox: Default::default(),
         known_marks: Default::default(),
         staff_stash: Stash::new(),
         kiosk_stash: Stash::new(),
@@ -88,6 +93,7 @@ pub fn router(handle: Handle, admission: Admission) -> Router {
         exports: Default::default(),
     });
     desk.handle.spawn_vital(watches::stand(desk.clone()));
+    desk.handle.spawn_vital(cases::collect(desk.clone()));
     pages::routes().layer(from_fn_with_state(desk, guard::admit)).merge(pages::assets())
 }
 

@@ -7,6 +7,7 @@
 //!
 //! A score only ranks. Whether two names could be one person's is decided by `compare`, in `name`.
 
+mod age;
 mod folding;
 mod index;
 mod lexicon;
@@ -28,6 +29,7 @@ mod vocabulary;
 
 use floodline_record::RecordId;
 
+pub use age::parse_age;
 pub use folding::fold;
 pub use index::NameIndex;
 pub use likeness::{LIKELY, THRESHOLD, similarity};

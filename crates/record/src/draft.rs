@@ -13,7 +13,7 @@ use crate::{
 /// Text up to this many characters is a short value. More is prose, and travels in the body.
 const SHORT_TEXT_CHARS: usize = 40;
 /// The same for objects and lists, such as a roster's guest, as JSON.
-const SHORT_OBJECT_CHARS: usize = 160;
+pub const SHORT_OBJECT_CHARS: usize = 160;
 /// What a search result shows must be in the summary, so these fields may be longer.
 pub const HEADLINE_FIELDS: [&str; 4] = ["name", "status", "place", "camp"];
 const HEADLINE_CHARS: usize = 256;

@@ -23,7 +23,7 @@ pub use again::{AGAIN, Original, add_origin, is_late_marker, late_marker, origin
 pub use coder::{Coder, Costs, Digests, pack_adaptive};
 pub use compression::{deflate, inflate};
 pub use departed::departed_guest;
-pub use draft::{BadWrite, Draft, HEADLINE_FIELDS, MAX_AMOUNT};
+pub use draft::{BadWrite, Draft, HEADLINE_FIELDS, MAX_AMOUNT, SHORT_OBJECT_CHARS};
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use json::{Inexact, check_exact};
 pub use merge::{Field, Origin, Record, Slot, Value, Version};

@@ -486,6 +486,7 @@ impl People<'_> {
         let differs = |name: &&str| {
             let (ours, theirs) = (field(own, name), get(&incoming.fields, name));
             !theirs.is_empty()
+                && theirs != crate::appearance::Appearance::of(own).looks
                 && !own.pending.iter().any(|it| it == name)
                 && (ours.is_empty() || !theirs.contains(&ours))
         };

@@ -314,7 +314,8 @@ impl Dossier {
             let aliases = view.fields.keys().filter(|field| field.starts_with(ALIAS)).flat_map(|it| all(view, it));
             person.set("alternate_names", aliases.filter(|it| !names.contains(it)).collect::<Vec<_>>().join("\n"));
         }
-        person.set("description", all(view, "description").join("\n"));
+        let description = all(view, "description").into_iter().chain([head.appearance.looks.clone()]);
+        person.set("description", crate::fields::distinct(description).join("\n"));
         person.set("sex", SEXES.iter().find(|sex| sex.1 == head.sex).map_or("", |sex| sex.0));
         for (field, parts) in [("name", ["given_name", "family_name"]), ("age", ["age", "date_of_birth"])] {
             if !is_as_imported(view, field)
@@ -382,6 +383,7 @@ impl Dossier {
         let mut prose = Vec::new();
         if entry.source != Source::Guest {
             prose.extend(all(view, "text"));
+            prose.extend(Some(entry.appearance.looks.clone()).filter(|looks| !looks.is_empty()));
             prose.extend(
                 all(view, "description")
                     .into_iter()

@@ -3,16 +3,17 @@
 use floodline_api::{CampNews, Coverage, HeldBack, Scope};
 use maud::{Markup, html};
 
+use crate::device::Device;
 use crate::words::ago;
 
 /// News older than this is marked as old.
 const OLD_NEWS_S: u64 = 24 * 3600;
 
-pub fn show(coverage: &Coverage) -> Markup {
+pub fn show(coverage: &Coverage, device: &Device) -> Markup {
     html! {
         h2 { (say!("coverage.title")) }
         p {
-            (scope(coverage.scope))
+            (scope(coverage.scope, device))
             @if let Some(neighbour) = &coverage.copy_of { " " (say!("coverage.copy_of", device = neighbour)) }
         }
         (held_back(coverage.held_back.as_ref()))
@@ -21,9 +22,9 @@ pub fn show(coverage: &Coverage) -> Markup {
 }
 
 /// A phone is often named after its volunteer, and the public has no use for where each device is.
-pub fn show_to_the_public(mut coverage: Coverage) -> Markup {
+pub fn show_to_the_public(mut coverage: Coverage, device: &Device) -> Markup {
     coverage.news.iter_mut().for_each(|camp| camp.device = None);
-    show(&coverage)
+    show(&coverage, device)
 }
 
 pub fn held_back(held: Option<&HeldBack>) -> Markup {
@@ -32,9 +33,10 @@ pub fn held_back(held: Option<&HeldBack>) -> Markup {
     }
 }
 
-pub fn scope(scope: Scope) -> String {
+pub fn scope(scope: Scope, device: &Device) -> String {
     match scope {
         Scope::AllArrived => say!("coverage.all_arrived"),
+        _ if device.handle.claims().role.is_vehicle() => say!("coverage.not_the_cargo"),
         Scope::Recent => say!("coverage.recent"),
         Scope::OwnRecords => say!("coverage.own_records"),
     }

@@ -8,8 +8,8 @@ use maud::{Markup, html};
 use serde_json::{Map, Value, json};
 
 use super::form::{
-    self, AGE, CAMP, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEEN_DAY, SEEN_TIME, SEX, Shape, Typed,
-    follows_text, hidden, seen_text,
+    self, AGE, CAMP, CONTACT, DESCRIPTION, Input, LOOKS, NAME, NAME_IF_KNOWN, NOTES, PLACE, RELATIVES, SEEN_DAY,
+    SEEN_TIME, SEX, Shape, Typed, UNACCOMPANIED, follows_text, hidden, seen_text,
 };
 use super::frame::Page;
 use super::icons::icon;
@@ -18,12 +18,14 @@ use super::{dispute, parts, rosters};
 use crate::address::{Path, address};
 use crate::device::Device;
 use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, PLACE_FOLLOWS, Source};
-use crate::fields::{is_disputed, seen, setting, text, values_here, writers_of};
+use crate::fields::{is_disputed, seen, setting, values_here, writers_of};
 use crate::people::{Graph, keep_check_in};
+use crate::photo::PHOTO;
 use crate::problem::{Outcome, Problem};
 use crate::visit::Visitor;
 
 const STATUS: Input = Input::new("status", Shape::Choice(&["missing", "alive", "injured", "dead", "reunited"]));
+const REMOVE_PHOTO: Input = Input::new("remove_photo", Shape::Tick);
 
 /// Begins the name of a hidden input that holds what another had in it when the form was opened.
 const WAS: &str = "was-";
@@ -33,10 +35,13 @@ const GUEST_SHOWN: &str = "guest";
 const SEEN_SHOWN: &str = "was-seen";
 
 fn inputs(source: Source) -> &'static [Input] {
-    const REPORT: &[Input] = &[NAME, STATUS, PLACE, CAMP, AGE, SEX, DESCRIPTION, CONTACT.labelled("family")];
+    const REPORT: &[Input] =
+        &[NAME, STATUS, PLACE, CAMP, AGE, SEX, LOOKS, RELATIVES, DESCRIPTION, CONTACT.labelled("family")];
     match source {
         Source::Report => REPORT,
-        Source::Sighting => &[NAME, STATUS, PLACE, CAMP, AGE, SEX, NOTES, CONTACT],
+        Source::Sighting => {
+            &[NAME_IF_KNOWN, STATUS, PLACE, CAMP, AGE, SEX, UNACCOMPANIED, LOOKS, RELATIVES, NOTES, CONTACT]
+        }
         Source::Guest => rosters::GUEST_INPUTS,
     }
 }
@@ -63,7 +68,7 @@ fn page(view: &RecordView, entry: &Entry, typed: &Typed, now: i64) -> Page {
     disputed.dedup();
     let body = html! {
         h1 { (title) }
-        p.lead { (parts::traits(entry.age, &entry.sex)) @if !entry.places.is_empty() { " · " (parts::places(&entry.places)) } }
+        p.lead { (parts::traits_of(entry)) @if !entry.places.is_empty() { " · " (parts::places(&entry.places)) } }
         div.sheet { @for field in &disputed { (dispute::show(&entry.id, view, field, now)) } }
         div.card.sheet {
             (form::post(&(address(&entry.id) + "/edit"), typed, html! {
@@ -74,6 +79,8 @@ fn page(view: &RecordView, entry: &Entry, typed: &Typed, now: i64) -> Page {
                     (hidden(SEEN_SHOWN, typed.get(SEEN_SHOWN)))
                     (form::seen_inputs(typed))
                 }
+                @if entry.source != Source::Guest { (form::photo_input(typed)) }
+                @if entry.appearance.has_photo { (REMOVE_PHOTO.show(typed)) }
                 div.actions {
                     button.primary { (icon("tick")) (say!("form.save")) }
                     a.button href=(address(&entry.id)) { (say!("form.cancel")) }
@@ -98,7 +105,9 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
                 _ if id.guest.is_some() => &value[input.field],
                 _ => value,
             });
-            typed.0.extend([input.field.into(), was(input)].map(|name| (name, value.map(text).unwrap_or_default())));
+            typed.0.extend(
+                [input.field.into(), was(input)].map(|name| (name, value.map(|it| input.text(it)).unwrap_or_default())),
+            );
             shown.push(field);
         }
     }
@@ -110,7 +119,8 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
         let inputs = [(SEEN_SHOWN, format!("{day} {time}")), (SEEN_DAY, day), (SEEN_TIME, time)];
         typed.0.extend(inputs.map(|(name, text)| (name.into(), text)));
     }
-    let mut seen = seen(&view, |field| [FOLLOWS, SEEN_AT].contains(&field) || shown.iter().any(|shown| shown == field));
+    let mut seen =
+        seen(&view, |field| [FOLLOWS, SEEN_AT, PHOTO].contains(&field) || shown.iter().any(|shown| shown == field));
     seen.extend(shown.iter().filter_map(|field| view.pending_values.get(field)?.here.first()?.by));
     if let Some(field) = id.guest_field() {
         // A guest is one value. Saving replaces only the one that fills the form, since another may have other details.
@@ -138,6 +148,13 @@ fn changes(entry: &Entry, typed: &Typed, device: &Device) -> Outcome<Edit> {
                 None => edit.unset.push(input.field.into()),
             }
         }
+    }
+    match typed.photo()? {
+        None if !typed.get(REMOVE_PHOTO.field).is_empty() => edit.unset.push(PHOTO.into()),
+        photo => edit.set.extend(photo),
+    }
+    if edit.unset.iter().any(|field| field == NAME.field) && typed.get(LOOKS.field).is_empty() {
+        return Err(Problem::invalid(say!("sighting.needs_name_or_looks")));
     }
     // A new place is in this desk's camp, but correcting its spelling does not move it. With a new status it is no
     // correction: the person has been found at this camp's place of that name.
@@ -169,7 +186,7 @@ fn is_respelling(old: &str, new: &str) -> bool {
 /// Asks before an entry is typed over with somebody else. Any one of a name, an age and a sex may simply have been wrong.
 fn doubt(entry: &Entry, typed: &Typed) -> Option<Question> {
     let differences = contradictions(typed, std::slice::from_ref(entry));
-    let was = format!("{} ({})", entry.title(), parts::traits(entry.age, &entry.sex));
+    let was = format!("{} ({})", entry.title(), parts::traits_of(entry));
     (differences.name && differences.count() > 1).then(|| Question {
         text: say!("record.doubt", subject = was, typed = differences.typed),
         answers: vec![("yes", say!("record.save_anyway"))],

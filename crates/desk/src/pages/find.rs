@@ -13,7 +13,7 @@ use super::form::{self, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
 use super::parts::{self, entry_line, traits};
-use super::{coverage, kiosk};
+use super::{coverage, describe, kiosk};
 use crate::address::address;
 use crate::entry::{CHECKED_OUT, Entry, EntryId};
 use crate::news::Person;
@@ -58,7 +58,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let has_left = |hit: &Hit| hit.score >= LIKELY && Entry::of_hit(hit, now).is_some_and(|it| it.says(CHECKED_OUT));
     found.hits.extend(traced.hits.into_iter().filter(has_left));
 
-    let (ages, place) = (query.get("age").parse().ok().into(), fold(query.get("place")));
+    let (ages, place) = (query.age(), fold(query.get("place")));
     let is_there = |it: &Place| place.split(' ').all(|word| fold(&it.to_string()).contains(word));
     let could_be = |entry: &Entry| entry.could_be(ages, query.get("sex"), YEARS_OUT);
     let fits = |person: &Person| {
@@ -79,10 +79,12 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let lacks_links = graph.cut_short;
     let shown = close.iter().chain(&others).map(|person| person.principal().id.clone()).collect();
     let cautions = cautions(&visit.device, &mut graph, shown).await?;
-    let card = |person: &Person| card(person, &graph, cautions.get(&person.principal().id), now);
+    let subject = describe::linking(&visit, &query).await?;
+    let card = |person: &Person| card(person, &graph, cautions.get(&person.principal().id), subject.as_ref(), now);
 
     let body = html! {
         h1 { (say!("find.title")) }
+        (describe::linking_notice(subject.as_ref()))
         (search_box(&query, is_filtered))
         div.columns {
             div {
@@ -109,8 +111,9 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                         }
                     }
                 }
+                a.button href=(describe::search_address("/describe", subject.as_ref())) { (say!("describe.title")) }
             }
-            aside #coverage data-live { (coverage::show(&found.coverage)) }
+            aside #coverage data-live { (coverage::show(&found.coverage, &visit.device)) }
         }
     };
     let page = Page::new("find", say!("find.title"), body);
@@ -122,13 +125,16 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
     if visit.staff.is_none() {
         return kiosk::submit(&visit, typed.get("q"));
     }
-    Ok(Redirect::to(&visit.address_with("/", &["q", "age", "sex", "place"].map(|name| (name, typed.get(name))))))
+    Ok(Redirect::to(
+        &visit.address_with("/", &["q", "age", "sex", "place", describe::LINK].map(|name| (name, typed.get(name)))),
+    ))
 }
 
 fn search_box(query: &Typed, is_filtered: bool) -> Markup {
     html! {
         form role="search" method="post" action="/" autocomplete="off" {
             (form::search_field(query.get("q")))
+            (hidden(describe::LINK, query.get(describe::LINK)))
             details.narrow open[is_filtered] {
                 summary { (say!("find.narrow")) }
                 div.fields {
@@ -199,7 +205,7 @@ fn leads(found: &Found) -> Markup {
     }
 }
 
-fn card(person: &Person, graph: &Graph, caution: Option<&Caution>, now: i64) -> Markup {
+fn card(person: &Person, graph: &Graph, caution: Option<&Caution>, subject: Option<&Entry>, now: i64) -> Markup {
     let name = &person.principal().title();
     html! {
         article.card.person {
@@ -211,6 +217,9 @@ fn card(person: &Person, graph: &Graph, caution: Option<&Caution>, now: i64) -> 
             (parts::unknown_order(person))
             (parts::absent(graph, person))
             @for entry in &person.entries { (entry_line(entry, name, now)) }
+            @if let Some(subject) = subject.filter(|subject| person.entries.iter().all(|entry| entry.id != subject.id)) {
+                (describe::link_button(subject, person.principal()))
+            }
         }
     }
 }

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{KeyPrefix, Place, UpdateId};
+use floodline_api::{KeyPrefix, Place, SHORT_OBJECT_CHARS, UpdateId, brief_text};
+use floodline_names::parse_age;
 use maud::{Markup, html};
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::icons::icon;
+use crate::age::Age;
 use crate::entry::{FOLLOWS, WITHHELD};
 use crate::news::Person;
+use crate::photo::{self, PHOTO};
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
 use crate::visit::KEY_PREFIX;
@@ -18,6 +21,7 @@ use crate::{fingerprint, random_text};
 
 /// A longer name or place would not travel with its summary.
 const MAX_LINE: usize = 120;
+const MAX_AGE: usize = 24;
 const MAX_PROSE: usize = 8000;
 /// The name of the button that answers a `Question`.
 pub const ANSWER: &str = "answer";
@@ -54,6 +58,10 @@ impl Typed {
         !self.get(WITHHELD).is_empty()
     }
 
+    pub fn age(&self) -> Age {
+        Age::of([self.get(AGE.field).into()].iter())
+    }
+
     /// The place that was typed, which is in the desk's own camp unless another was given.
     pub fn place(&self, own_camp: &str) -> Place {
         let camp = Some(self.get(CAMP.field)).filter(|camp| !camp.is_empty()).unwrap_or(own_camp);
@@ -72,6 +80,13 @@ impl Typed {
             Some(seen) if seen.is_in_the_future(now) => Err(Problem::invalid(say!("problem.future_date"))),
             Some(_) => Ok(Seen::stored(&text)),
         }
+    }
+
+    /// The field for the photo that was chosen in `photo_input`, if one was.
+    pub fn photo(&self) -> Outcome<Option<(String, Value)>> {
+        let sent = Some(self.get(PHOTO)).filter(|sent| !sent.is_empty());
+        let shrunk = sent.map(|sent| photo::shrink(sent).ok_or_else(|| Problem::invalid(say!("problem.not_a_photo"))));
+        Ok(shrunk.transpose()?.map(|photo| (PHOTO.into(), photo.into())))
     }
 
     /// The values that were on the screen when the form was.
@@ -100,7 +115,13 @@ pub enum Shape {
     Line,
     /// A few characters, kept as a number if they are one.
     Code,
+    /// A line that is kept in a list, so that it travels with the summary.
+    Brief,
     Prose,
+    /// A number of years, or text such as "4-6" or "18 months".
+    Age,
+    /// True if it is ticked.
+    Tick,
     /// A whole number up to this.
     Number(u32),
     Choice(&'static [&'static str]),
@@ -141,7 +162,14 @@ impl Input {
             Shape::Code if length <= MAX_LINE => {
                 text.parse::<u32>().ok().filter(|number| number.to_string() == text).map_or(text.into(), Value::from)
             }
-            Shape::Prose | Shape::Line | Shape::Code => {
+            Shape::Brief if json!([text]).to_string().chars().count() <= SHORT_OBJECT_CHARS => json!([text]),
+            Shape::Tick => true.into(),
+            Shape::Age => match (parse_age(text), floodline_sheets::ascii_digits(text).parse::<u32>()) {
+                (Some(_), Ok(years)) => years.into(),
+                (Some(_), _) if length <= MAX_AGE => text.into(),
+                _ => return Err(Problem::invalid(say!("problem.not_an_age", field = field))),
+            },
+            Shape::Prose | Shape::Line | Shape::Code | Shape::Brief => {
                 return Err(Problem::invalid(say!("problem.too_long", field = field)));
             }
             Shape::Number(most) => match floodline_sheets::ascii_digits(text).parse::<u32>() {
@@ -151,6 +179,11 @@ impl Input {
             Shape::Choice(choices) if choices.contains(&text) => text.into(),
             Shape::Choice(_) => return Err(Problem::invalid(say!("problem.required", field = field))),
         }))
+    }
+
+    /// A stored value as it is put into the input.
+    pub fn text(&self, value: &Value) -> String {
+        if matches!(self.shape, Shape::Brief) { brief_text(value) } else { crate::fields::text(value) }
     }
 
     /// A browser drops the line breaks from an input of one line, and rewrites those of any other.
@@ -179,7 +212,13 @@ impl Input {
                     }
                 },
                 Shape::Prose => label.field { (label) textarea name=(field) rows="3" maxlength=(MAX_PROSE) dir="auto" { (value) } },
-                Shape::Line | Shape::Code => label.field.short[matches!(self.shape, Shape::Code)] {
+                Shape::Tick => label.field.check {
+                    // A box that is not ticked sends nothing, which would look like an input that the form lacked.
+                    (hidden(field, ""))
+                    input type="checkbox" name=(field) value="true" checked[value == "true"];
+                    span { (label) }
+                },
+                Shape::Line | Shape::Code | Shape::Brief | Shape::Age => label.field.short[matches!(self.shape, Shape::Code | Shape::Age)] {
                     (label)
                     input name=(field) value=(value) required[required] maxlength=(MAX_LINE) dir="auto" spellcheck="false";
                 },
@@ -192,12 +231,17 @@ impl Input {
 }
 
 pub const NAME: Input = Input::new("name", Shape::Line).required();
-pub const AGE: Input = Input::new("age", Shape::Number(130));
+pub const AGE: Input = Input::new("age", Shape::Age);
 pub const SEX: Input = Input::new("sex", Shape::Choice(&["f", "m", "x", ""]));
 pub const PLACE: Input = Input::new("place", Shape::Line);
 pub const CAMP: Input = Input::new(floodline_api::CAMP, Shape::Line);
 pub const CONTACT: Input = Input::new("contact", Shape::Line);
 pub const DESCRIPTION: Input = Input::new("description", Shape::Prose);
+pub const LOOKS: Input = Input::new(floodline_api::LOOKS, Shape::Brief);
+pub const RELATIVES: Input = Input::new(floodline_api::RELATIVES, Shape::Brief);
+pub const UNACCOMPANIED: Input = Input::new(floodline_api::UNACCOMPANIED, Shape::Tick);
+/// Somebody who is seen may be unable to give a name.
+pub const NAME_IF_KNOWN: Input = Input::new("name", Shape::Line).labelled("name_if_known");
 pub const NOTES: Input = Input::new("text", Shape::Prose);
 
 pub const SEEN_DAY: &str = "seen_day";
@@ -210,6 +254,17 @@ pub fn seen_inputs(typed: &Typed) -> Markup {
             legend { span.label { (say!("field.seen_when")) } span.hint { (say!("hint.seen_when")) } }
             input type="date" name=(SEEN_DAY) value=(typed.get(SEEN_DAY)) aria-label=(say!("field.day"));
             input type="time" name=(SEEN_TIME) value=(typed.get(SEEN_TIME)) aria-label=(say!("field.time"));
+        }
+    }
+}
+
+/// The page's script shows it, and puts a small copy of the chosen file into the hidden input.
+pub fn photo_input(typed: &Typed) -> Markup {
+    html! {
+        label.field data-photo=(say!("problem.not_a_photo")) hidden {
+            span.label { (say!("field.photo")) } span.hint { (say!("hint.photo")) }
+            input type="file" accept="image/*";
+            (hidden(PHOTO, typed.get(PHOTO)))
         }
     }
 }

@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Redirect, Response};
 use floodline_api::Written;
 use maud::{DOCTYPE, Markup, html};
 
-use super::banner::banner;
+use super::banner::{banner, notice};
 use super::form::Typed;
 use super::icons::icon;
 use super::parts::ticks;
@@ -19,8 +19,10 @@ use crate::visit::{LOCKED, Visit, Visitor};
 use crate::words::term;
 
 /// Each is its page's address, icon and wording.
-const SECTIONS: [&str; 11] =
-    ["find", "waiting", "report", "sighting", "rosters", "supplies", "missing", "sent", "exchange", "status", "staff"];
+const SECTIONS: [&str; 12] = [
+    "find", "waiting", "report", "sighting", "rosters", "supplies", "missing", "messages", "sent", "exchange",
+    "status", "staff",
+];
 /// How many of them fit along the bottom of a phone.
 const AT_HAND: usize = 4;
 
@@ -163,6 +165,8 @@ impl Visit {
             @if !self.uri.path().ends_with("/print") {
                 div #alerts data-live role="status" {
                     @if section != "waiting" { (banner(&self.desk.cards)) }
+                    @let unread = self.desk.inbox.count();
+                    @if section != "messages" && unread > 0 { (notice("/messages", say!("case.alert", n = unread))) }
                 }
             }
             div #just-sent data-live role="status" {

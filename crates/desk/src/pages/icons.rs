@@ -11,6 +11,8 @@ pub fn icon(name: &str) -> Markup {
         "rosters" => "M3 5v15M3 16h18v4M21 16v-3a3 3 0 0 0-3-3h-7v6M7 12v.1",
         "supplies" => "M4 7.5 12 3l8 4.5v9L12 21l-8-4.5zM4 7.5l8 4.5 8-4.5M12 12v9",
         "missing" => "M9 6h12M9 12h12M9 18h12M4 6v.1M4 12v.1M4 18v.1",
+        "messages" => "M4 5h16v11H10l-4 4v-4H4z",
+        "history" => "M21 12a9 9 0 1 1-18 0 9 9 0 0 1 18 0M12 7v5l3 3",
         "sent" => "m2 13 5 5L17 6M13 17l1 1 8-10",
         "exchange" => "M4 8h15l-4-4M20 16H5l4 4",
         "status" => "M2 12h5l3-8 4 16 3-8h5",

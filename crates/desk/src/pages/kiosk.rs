@@ -58,7 +58,7 @@ pub async fn page(visit: &Visit) -> Outcome<Markup> {
                     @for person in &people { (card(person, now)) }
                 }
                 p.notice { (icon("staff")) (say!("kiosk.desk_helps")) }
-                aside { (coverage::show_to_the_public(covered)) }
+                aside { (coverage::show_to_the_public(covered, &visit.device)) }
             }
         }
         p.staff-door { a href="/sign-in" { (say!("staff.sign_in")) } }

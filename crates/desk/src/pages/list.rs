@@ -111,6 +111,7 @@ impl List {
                 }
             }
             (self.caveats())
+            p.aside { (coverage::scope(self.scope, &visit.device)) }
         }
     }
 
@@ -118,7 +119,6 @@ impl List {
         html! {
             (parts::links_lacking(self.lacks_links))
             (coverage::held_back(self.held_back.as_ref()))
-            p.aside { (coverage::scope(self.scope)) }
         }
     }
 }

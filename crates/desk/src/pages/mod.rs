@@ -1,7 +1,9 @@
 //! The pages, and who may reach each.
 
 mod banner;
+mod case;
 mod coverage;
+mod describe;
 mod dispute;
 mod editing;
 mod exchange;
@@ -16,6 +18,7 @@ mod missing;
 mod others;
 mod parts;
 mod person;
+mod photos;
 mod question;
 mod record;
 mod rosters;
@@ -54,6 +57,12 @@ pub fn routes() -> Router {
         .route("/records/{entry}/withhold", post(marks::withhold))
         .route("/records/{entry}/reunite", post(marks::reunite))
         .route("/records/{entry}/check-out", post(rosters::check_out))
+        .route("/records/{entry}/photo", get(photos::serve))
+        .route("/records/{entry}/history", get(case::history_page))
+        .route("/records/{entry}/message", post(case::send))
+        .route("/records/{entry}/read", post(case::mark_read))
+        .route("/messages", get(case::inbox))
+        .route("/describe", get(describe::page).post(describe::submit))
         .route("/cautions", post(marks::cautions))
         .route("/waiting", get(waiting::page).post(waiting::start))
         .route("/waiting/{watch}/decide", post(waiting::decide))

@@ -7,10 +7,11 @@ use maud::{Markup, html};
 use super::form::{self, hidden};
 use super::icons::icon;
 use super::marks::{verdict_buttons, verdicts_shown};
-use super::parts::{self, entry_line, traits};
+use super::parts::{self, entry_line, traits_of};
+use super::photos;
 use crate::address::address;
 use crate::device::Device;
-use crate::entry::{CHECKED_OUT, Entry, EntryId, Verdict};
+use crate::entry::{CHECKED_OUT, Entry, EntryId, Source, Verdict};
 use crate::news::Person;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::privacy::{Caution, cautions};
@@ -30,6 +31,10 @@ pub struct Others {
     disputed: Vec<Entry>,
     /// For the page's own entry, and each of the others that is shown.
     pub cautions: BTreeMap<EntryId, Caution>,
+}
+
+fn is_an_open_report(entry: &Entry) -> bool {
+    entry.source == Source::Report && entry.says("missing")
 }
 
 impl Others {
@@ -61,11 +66,22 @@ impl Others {
                 None => others.maybe.push(other),
             }
         }
+        if entry.source != Source::Report {
+            others.maybe.sort_by_key(|other| !is_an_open_report(other));
+        }
+        // A hit has only a summary, and so no photo.
+        for other in others.maybe.iter_mut().take(SUGGESTIONS).filter(|other| other.appearance.awaits_photo) {
+            *other = Entry::read(device, &other.id, now).await?.unwrap_or_else(|| other.clone());
+        }
         let shown =
             others.maybe.iter().take(SUGGESTIONS).chain(&others.rejected).chain(&others.disputed).chain([entry]);
         let shown = shown.map(|entry| entry.id.clone()).collect();
         others.cautions = cautions(device, &mut Graph::new(now), shown).await?;
         Ok(others)
+    }
+
+    pub fn open_reports(&self) -> usize {
+        self.maybe.iter().filter(|other| is_an_open_report(other)).count()
     }
 
     pub fn show(&self, entry: &Entry, now: i64) -> Markup {
@@ -80,10 +96,11 @@ impl Others {
                 article.card.person {
                     div.who {
                         h3 { bdi { (other.title()) } }
-                        p { (traits(other.age, &other.sex)) }
+                        p { (traits_of(other)) }
                         (parts::caution(self.cautions.get(&other.id)))
                     }
                     (entry_line(other, &other.name, now))
+                    (photos::side_by_side([entry, other]))
                     (verdict(other, buttons))
                 }
             }

@@ -1,13 +1,14 @@
 //! The small pieces that say how a person, a field or a write stands.
 
-use floodline_api::{GUEST, Place, Stage};
+use floodline_api::{GUEST, LOOKS, Place, RELATIVES, Stage, brief_text};
 use maud::{Markup, html};
 use serde_json::Value;
 
 use super::icons::icon;
 use crate::address::address;
+use crate::age::Age;
 use crate::entry::{DISPUTED, Entry, Source};
-use crate::fields::text;
+use crate::fields::{distinct, text};
 use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::Caution;
@@ -119,6 +120,17 @@ pub fn traits(age: Option<u32>, sex: &str) -> String {
     if sex.is_empty() { age } else { format!("{age} · {}", term("sex", sex)) }
 }
 
+/// The same for an entry, whose age may be a range, or in months.
+pub fn traits_of(entry: &Entry) -> String {
+    let age = match entry.ages {
+        Age::Years(..) if entry.written_age.contains(char::is_alphabetic) => entry.written_age.clone(),
+        Age::Years(lowest, highest) if lowest < highest => say!("person.between", lowest = lowest, highest = highest),
+        _ => traits(entry.age, ""),
+    };
+    let alone = entry.is_unaccompanied.then(|| say!("field.unaccompanied"));
+    distinct([age, term("sex", &entry.sex)].into_iter().chain(alone)).join(" · ")
+}
+
 pub fn what_and_when(entry: &Entry, now: i64) -> String {
     let when = since(entry.at, now);
     match entry.source {
@@ -168,6 +180,8 @@ pub fn field_value(field: &str, value: &Value) -> Markup {
         @match value {
             Value::String(word) if field == "status" => (status(word)),
             Value::String(sex) if field == "sex" => (term("sex", sex)),
+            _ if [LOOKS, RELATIVES].contains(&field) => div.prose dir="auto" { (brief_text(value)) },
+            Value::String(url) if url.starts_with("data:image/") => (say!("field.photo")),
             Value::Object(parts) => @for (name, part) in parts { div { (field_label(name)) ": " bdi { (text(part)) } } },
             other => div.prose dir="auto" { (text(other)) },
         }

@@ -8,12 +8,15 @@ use floodline_api::{Kind, SEEN_AT};
 use maud::{Markup, html};
 use serde_json::Value;
 
-use super::form::{self, AGE, CAMP, CONTACT, DESCRIPTION, Input, NAME, NOTES, PLACE, SEX, Shape, Typed, hidden};
+use super::form::{
+    self, AGE, CAMP, CONTACT, DESCRIPTION, Input, LOOKS, NAME, NAME_IF_KNOWN, NOTES, PLACE, RELATIVES, SEX, Shape,
+    Typed, UNACCOMPANIED, hidden,
+};
 use super::frame::Page;
 use super::icons::icon;
 use super::parts::traits;
 use super::question::{Question, contradictions};
-use super::waiting;
+use super::{describe, waiting};
 use crate::address::address;
 use crate::entry::{EntryId, FOLLOWS, SAME, WITHHELD};
 use crate::news::Person;
@@ -24,8 +27,21 @@ use crate::visit::{Visit, Visitor};
 const SEEN_AS: Input =
     Input::new("status", Shape::Choice(&["alive", "injured", "dead"])).labelled("seen_as").required();
 
-const REPORT: &[Input] = &[NAME, AGE, SEX, PLACE.labelled("last_seen"), CAMP, DESCRIPTION, CONTACT.labelled("family")];
-const SIGHTING: &[Input] = &[NAME, SEEN_AS, PLACE.labelled("seen_where").required(), CAMP, AGE, SEX, NOTES, CONTACT];
+const REPORT: &[Input] =
+    &[NAME, AGE, SEX, PLACE.labelled("last_seen"), CAMP, LOOKS, RELATIVES, DESCRIPTION, CONTACT.labelled("family")];
+const SIGHTING: &[Input] = &[
+    NAME_IF_KNOWN,
+    SEEN_AS,
+    PLACE.labelled("seen_where").required(),
+    CAMP,
+    AGE,
+    SEX,
+    UNACCOMPANIED,
+    LOOKS,
+    RELATIVES,
+    NOTES,
+    CONTACT,
+];
 /// How many of those come before the inputs for when the person was seen.
 const BEFORE_WHEN: usize = 4;
 /// The answer that a sighting is of somebody other than the person from whose page it was logged.
@@ -36,7 +52,7 @@ fn new_form(section: &'static str, [title, submit]: [String; 2], lead: Markup, i
         h1 { (title) }
         (lead)
         div.card.sheet {
-            (form::post(&format!("/{section}"), typed, html! { (inputs) (form::withhold_box(typed)) button.primary { (submit) } }))
+            (form::post(&format!("/{section}"), typed, html! { (inputs) (form::photo_input(typed)) (form::withhold_box(typed)) button.primary { (submit) } }))
         }
     };
     Page::new(section, title, body)
@@ -79,6 +95,7 @@ fn described(person: &Person) -> String {
 
 fn new_fields(typed: &Typed, inputs: &[Input]) -> Outcome<BTreeMap<String, Value>> {
     let mut fields = typed.fields(inputs)?;
+    fields.extend(typed.photo()?);
     fields.extend(typed.withholds().then(|| (WITHHELD.into(), true.into())));
     Ok(fields)
 }
@@ -132,6 +149,10 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
     let subject = subject(&visit, &typed).await.unwrap_or_default();
     let log = async {
         let mut fields = new_fields(&typed, SIGHTING)?;
+        let name = Some(typed.get("name")).filter(|name| !name.is_empty());
+        if name.is_none() && !fields.contains_key(LOOKS.field) {
+            return Err(Problem::invalid(say!("sighting.needs_name_or_looks")));
+        }
         fields.extend(typed.seen_at(visit.device.now())?.map(|seen| (SEEN_AT.into(), seen.into())));
         if typed.answer().is_empty()
             && let Some(question) = subject.as_ref().and_then(|subject| doubt(&typed, subject))
@@ -149,8 +170,12 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
         if let Some(about) = &about {
             people::link(&visit.device, [about, &entry], true, &[], &typed.key()).await?;
         }
-        let next = address(&entry);
-        Ok(visit.wrote(&written, entry, say!("sent.sighting", name = typed.get("name")), &next).await.into_response())
+        let (what, next) = match name {
+            Some(name) => (say!("sent.sighting", name = name), address(&entry)),
+            // No standing search can find somebody with no name, so the likely reports are offered at once.
+            None => (say!("sent.unnamed"), format!("/describe?{}={entry}", describe::LINK)),
+        };
+        Ok(visit.wrote(&written, entry, what, &next).await.into_response())
     };
     visit.or_again(log.await, sighting_page(&typed, subject.as_ref())).await
 }

@@ -41,15 +41,15 @@ pub fn contradictions(typed: &Typed, entries: &[Entry]) -> Contradictions {
         let mut known = known.peekable();
         known.peek().is_some() && !known.any(fits)
     }
-    let (name, age, sex) = (typed.get("name"), typed.get("age").parse::<u32>().ok(), typed.get("sex"));
-    let is_alike = |theirs: &String| compare(name, theirs) > Agreement::Different;
+    let (name, age, sex) = (typed.get("name"), typed.age(), typed.get("sex"));
+    let is_alike = |theirs: &String| name.is_empty() || compare(name, theirs) > Agreement::Different;
     let ages = entries.iter().filter(|entry| entry.age.is_some()).map(|entry| entry.ages);
     let sexed = entries.iter().filter(|entry| !entry.sex.is_empty());
     Contradictions {
         name: fits_none(entries.iter().flat_map(|entry| &entry.names), is_alike),
-        age: fits_none(ages, |ages| ages.is_within(YEARS_OUT_FOR_A_STRANGER, age.into())),
+        age: fits_none(ages, |ages| ages.is_within(YEARS_OUT_FOR_A_STRANGER, age)),
         sex: fits_none(sexed, |entry| entry.could_be(None.into(), sex, 0)),
-        typed: format!("{name} ({})", traits(age, sex)),
+        typed: format!("{name} ({})", traits(age.lowest(), sex)),
     }
 }
 

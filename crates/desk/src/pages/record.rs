@@ -2,18 +2,22 @@
 
 use axum::Extension;
 use axum::response::Redirect;
-use floodline_api::{CAMP, GUEST, Kind, PLACE, Place, RESTORED, RecordView, SEEN_AT, UpdateId, WITHHELD_AS};
+use floodline_api::{
+    CAMP, GUEST, Kind, PLACE, Place, RESTORED, RecordView, SEEN_AT, UNACCOMPANIED, UpdateId, WITHHELD_AS,
+};
 use maud::{Markup, html};
 use serde_json::Value;
 
-use super::dispute;
+use super::case::{self, Case};
 use super::form::{self, hidden, seen_text};
 use super::frame::Page;
 use super::icons::icon;
 use super::marks::{marked, reunite_button};
 use super::others::Others;
-use super::parts::{self, field_label, field_value, traits};
+use super::parts::{self, field_label, field_value, traits_of};
+use super::{describe, dispute, photos};
 use crate::address::{Path, address, escaped};
+use crate::cases::is_case_field;
 use crate::entry::{
     CHECKED_OUT, Entry, EntryId, FOLLOWS, KEPT, NOTES, PLACE_FOLLOWS, SAME, SOURCE_DATE, Source, WITHHELD, has_expired,
 };
@@ -21,6 +25,7 @@ use crate::exchange::IMPORTED;
 use crate::fields::{field, is_disputed, text};
 use crate::news::Person;
 use crate::people::Graph;
+use crate::photo::{self, PHOTO};
 use crate::privacy::Caution;
 use crate::problem::Outcome;
 use crate::seen::Seen;
@@ -33,6 +38,7 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
     let entry = view.as_ref().and_then(|view| Entry::new(id.clone(), view, now));
     let graph = Graph::around(&visit.device, entry.iter().cloned().collect(), now).await?;
     let person = graph.person(&id);
+    let is_a_person = entry.is_some() && person.is_some();
     let (title, contents) = match (&view, entry.as_ref().zip(person)) {
         (None, _) => (
             say!("record.unavailable"),
@@ -56,7 +62,10 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
             (title.unwrap_or_else(|| say!("record.untitled")), contents)
         }
     };
-    let body = html! { div #record data-live { h1 { bdi { (title) } } (contents) } };
+    let body = html! {
+        div #record data-live { h1 { bdi { (title) } } (contents) }
+        @if is_a_person { div.columns.after-record { (case::message_form(&id)) } }
+    };
     Ok(visit.show(Page::new("find", say!("record.untitled"), body).live()).await)
 }
 
@@ -69,13 +78,14 @@ async fn about_a_person(
     now: i64,
 ) -> Outcome<Markup> {
     let is_latest = person.latest().iter().any(|latest| latest.id == entry.id);
+    let messages = Case::read(&visit.device, &person).await?.messages(&visit.device, now);
     let others = Others::find(&visit.device, entry, person, graph, now).await?;
     let marked = marked(graph, &entry.id);
     let marks = marked.own.iter().flat_map(|entry| entry.mark.clone()).flatten();
     let marks = (!marked.own.is_empty()).then(|| marks.collect());
     Ok(html! {
         p.summary {
-            (parts::standing(entry)) span { (traits(entry.age, &entry.sex)) } span { (parts::what_and_when(entry, now)) }
+            (parts::standing(entry)) span { (traits_of(entry)) } span { (parts::what_and_when(entry, now)) }
             (parts::caution(others.cautions.get(&entry.id).filter(|it| **it == Caution::Alike)))
         }
         @if !is_latest { p.notice { (say!("record.later_news")) } }
@@ -94,7 +104,7 @@ async fn about_a_person(
             }
         }
         div.columns {
-            div { (contents(visit, &entry.id, view, now)) (others.show(entry, now)) }
+            div { (contents(visit, &entry.id, view, now)) (others.show(entry, now)) (messages) }
             aside.deeds { (deeds(visit, view, entry, &others.person, marks)) }
         }
     })
@@ -110,6 +120,10 @@ fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks
         a.button href={ (visit.address_with("/sighting", &known)) "&about=" (escaped(&about)) } { (icon("sighting")) (say!("record.log_sighting")) }
         @if entry.status() != CHECKED_OUT { a.button href={ (here) "/edit" } { (icon("edit")) (say!("record.edit")) } }
         @if entry.source == Source::Guest { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
+        a.button href=(describe::search_address(if entry.name.is_empty() { "/describe" } else { "/" }, Some(entry))) {
+            (icon("find")) (say!("record.find_match"))
+        }
+        a.button href={ (here) "/history" } { (icon("history")) (say!("case.history")) }
         (form::action(&format!("{here}/withhold"), html! {
             @if let Some(marks) = &marks {
                 (hidden("seen", &seen_text(marks)))
@@ -131,6 +145,7 @@ fn is_shown(id: &EntryId, field: &str) -> bool {
         None => {
             ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS, PLACE_FOLLOWS].contains(&field)
                 && !field.starts_with(IMPORTED)
+                && !is_case_field(field)
                 && ![SAME, RESTORED, KEPT, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
         }
     }
@@ -140,7 +155,7 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
     let mut fields: Vec<_> = view.fields.keys().filter(|field| is_shown(id, field)).collect();
     fields.sort_by_key(|field| (*field != "place", *field == "contact"));
     let is_in_heading = |field: &str| {
-        ["name", "status", "age", "sex", CAMP].contains(&field)
+        ["name", "status", "age", "sex", CAMP, UNACCOMPANIED].contains(&field)
             || (field == SEEN_AT && view.values(field).all(|it| Seen::parse(&text(&it.value)).is_some()))
             || (id.guest.is_none() && field.starts_with(GUEST))
     };
@@ -158,6 +173,7 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
                         Some(Value::Object(guest)) if id.guest.is_some() => @for (name, value) in guest.iter().filter(|part| !is_in_heading(part.0)) {
                             dt { (field_label(name)) } dd dir="auto" { (text(value)) }
                         },
+                        Some(_) if *field == PHOTO && photo::of(view).is_some() => { dt { (field_label(field)) } dd { (photos::photo(id)) } },
                         Some(_) if *field == PLACE => { dt { (field_label(field)) } dd { (parts::places(&Place::all(view))) } },
                         Some(value) => { dt { (field_label(field)) } dd { (field_value(field, value)) } },
                         None => {}

@@ -9,10 +9,12 @@ use floodline_names::{Agreement, compare, fold};
 use maud::{Markup, html};
 use serde_json::{Map, json};
 
+use super::banner::notice;
 use super::form::{self, AGE, CAMP, Input, NAME, PLACE, SEX, Shape, Typed, hidden, seen_text};
 use super::frame::Page;
 use super::icons::icon;
 use super::list::{self, List};
+use super::others::Others;
 use super::parts;
 use super::question::Question;
 use crate::address::{Path, address};
@@ -30,6 +32,8 @@ const ROWS: usize = 60;
 /// The rosters lately used at this desk, which come first among the valley's thousands.
 const AT_HAND: &str = "rosters";
 const MAX_AT_HAND: usize = 6;
+/// In a roster's address: the guest who has just been checked in.
+const CHECKED_IN: &str = "checked-in";
 
 pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
     let (query, device) = (visit.query(), &visit.device);
@@ -108,7 +112,18 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
     let mut graph = Graph::around(&visit.device, guests.clone(), now).await?;
     let cautions = cautions(&visit.device, &mut graph, guests.iter().map(|guest| guest.id.clone()).collect()).await?;
     let place = parts::places_text(&Place::all(&roster));
+    let newcomer = visit.query().get(CHECKED_IN).parse::<EntryId>().ok();
+    let newcomer = guests.iter().find(|guest| Some(&guest.id) == newcomer.as_ref());
+    let reports = match newcomer {
+        Some(guest) => open_reports(&visit, guest, &graph, now).await?,
+        None => 0,
+    };
     let body = html! {
+        div #reported data-live role="status" {
+            @if let Some(guest) = newcomer.filter(|_| reports > 0) {
+                (notice(&address(&guest.id), say!("rosters.is_reported", n = reports, name = guest.title())))
+            }
+        }
         div.heading {
             h1 { bdi { (place) } }
             a.button href={ "/rosters/" (id) "/print" } { (icon("print")) (say!("list.print")) }
@@ -125,6 +140,12 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
         }
     };
     Ok(visit.show(Page::new("rosters", place, body).live()).await)
+}
+
+/// How many families, in any camp, may be looking for a guest. The guest's own page offers their reports.
+async fn open_reports(visit: &Visit, guest: &Entry, graph: &Graph, now: i64) -> Outcome<usize> {
+    let Some(person) = graph.person(&guest.id) else { return Ok(0) };
+    Ok(Others::find(&visit.device, guest, person, graph, now).await?.open_reports())
 }
 
 fn check_in_form(roster: RecordId, typed: &Typed) -> Markup {
@@ -199,7 +220,7 @@ fn table(
 async fn second_check_in(visit: &Visit, entry: &EntryId, typed: &Typed) -> Option<Question> {
     // A device that cannot read the roster can still check a guest in.
     let (_, guests) = open(visit, entry.record, visit.device.now()).await.ok()?;
-    let (name, age) = (typed.get("name"), typed.get("age").parse::<u32>().ok().into());
+    let (name, age) = (typed.get("name"), typed.age());
     let has_name = |guest: &Entry| guest.names.iter().any(|theirs| compare(name, theirs) >= Agreement::Likely);
     let guest = guests.iter().find(|guest| has_name(guest) && guest.could_be(age, typed.get("sex"), 0))?;
     guests.iter().all(|guest| guest.id != *entry).then(|| Question {
@@ -228,7 +249,8 @@ pub async fn check_in(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(
         let written = visit.device.edit(id, edit, Vec::new(), typed.key()).await?;
         keep_at_hand(&visit, id).await;
         let what = say!("sent.checked_in", name = typed.get("name"));
-        Ok(visit.wrote(&written, entry, what, &format!("/rosters/{id}")).await.into_response())
+        let next = format!("/rosters/{id}?{CHECKED_IN}={entry}");
+        Ok(visit.wrote(&written, entry, what, &next).await.into_response())
     };
     let again = Page::new("rosters", say!("rosters.check_in_title"), check_in_form(id, &typed));
     visit.or_again(check_in.await, again).await

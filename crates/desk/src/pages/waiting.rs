@@ -13,7 +13,8 @@ use super::form::{self, AGE, CONTACT, Input, NAME, SEX, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
 use super::marks::{reunite_button, verdict_buttons, verdicts_shown};
-use super::parts::{self, entry_line, traits};
+use super::parts::{self, entry_line, traits, traits_of};
+use super::photos;
 use crate::address::{Path, address, escaped};
 use crate::entry::{Entry, EntryId, Verdict};
 use crate::fields::{field, text, values_here};
@@ -130,7 +131,7 @@ impl Family {
                 return Default::default();
             }
             let contacts = values_here(view, "contact").iter().map(|contact| text(&contact.value));
-            (traits(report.age, &report.sex), contacts.filter(|it| !it.is_empty()).collect::<Vec<_>>().join(" / "))
+            (traits_of(report), contacts.filter(|it| !it.is_empty()).collect::<Vec<_>>().join(" / "))
         });
         html! {
             div.who { h2 { bdi { (sought.name) } } p { (traits) } @if is_withheld { (parts::withheld()) } }
@@ -265,10 +266,11 @@ fn candidate(
                     };
                     div.who {
                         h3 { bdi { (title) } }
-                        p { (traits(entry.age, &entry.sex)) }
+                        p { (traits_of(entry)) }
                         @if entry.is_withheld() { (parts::withheld()) } @else { (parts::caution(caution)) }
                     }
                     (entry_line(entry, &entry.name, now))
+                    @if let Some((report, _)) = pair.filter(|_| !is_the_report) { (photos::side_by_side([report, entry])) }
                     @if !view.pending.is_empty() { p.aside { (say!("waiting.details_coming")) } }
                     @else if !field(view, "text").is_empty() { p.prose.excerpt dir="auto" { (field(view, "text")) } }
                 }
@@ -319,7 +321,7 @@ pub async fn start(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Respo
         typed.fields(INPUTS)?;
         let watch = Watch {
             name: typed.get("name").into(),
-            age: typed.get("age").parse().ok(),
+            age: typed.age().lowest(),
             sex: typed.get("sex").into(),
             family: typed.get("contact").into(),
             since: visit.device.now(),

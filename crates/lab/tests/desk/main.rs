@@ -15,6 +15,7 @@ mod places;
 mod plain;
 mod ports;
 mod protecting;
+mod reuniting;
 mod seen;
 mod sheets;
 mod telling;

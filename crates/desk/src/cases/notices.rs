@@ -1,0 +1,99 @@
+//! What one camp writes on another camp's entry for it to read: a message, or a verdict of "Same person".
+
+use floodline_api::{DeviceId, Edit, EntryId, Kind, Place, RecordView, SAME, UpdateId, ValueView};
+
+use super::history::author;
+use super::marks;
+use crate::fields::{setting, text};
+
+/// Followed by the message's id: a list that holds its text. Each camp that it is for has a copy, on one of its entries.
+pub const MESSAGE: &str = "message/";
+/// Followed by the update that wrote a message or a verdict: staff of the entry's camp have read it.
+pub const READ: &str = "read/";
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Content {
+    Message { id: String, text: String },
+    SamePerson(EntryId),
+}
+
+/// Who wrote something, and when.
+#[derive(Clone, Debug)]
+pub struct Signature {
+    pub by: UpdateId,
+    pub at: i64,
+    pub device: String,
+    pub staff: Option<String>,
+    pub revoked: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Notice {
+    pub entry: EntryId,
+    pub content: Content,
+    pub from: Signature,
+    /// The camp that is to read it. It is for every camp if the entry's is not known.
+    pub to: Option<String>,
+    pub read: Option<Signature>,
+}
+
+/// The camp that deals with a record's people: for a report, where the family filed it, and otherwise where they are.
+pub fn camp_of(view: &RecordView) -> Option<String> {
+    let at = Some(Place::of(view).camp).filter(|camp| !camp.is_empty() && view.kind != Some(Kind::Person));
+    at.or(view.camp.clone())
+}
+
+/// Whether writing this field can add a notice, or end one.
+pub fn concerns(entry: &EntryId, field: &str) -> bool {
+    [MESSAGE, SAME, READ].iter().any(|prefix| field.starts_with(&entry.mark(prefix)))
+}
+
+impl Notice {
+    /// Those on any of a record's entries.
+    pub fn all_in(view: &RecordView) -> Vec<Self> {
+        let owners = view.fields.keys().map(|field| (EntryId::owning(view.id, field), field));
+        let mut entries: Vec<_> = owners.filter(|(entry, field)| concerns(entry, field)).map(|it| it.0).collect();
+        entries.dedup();
+        entries.iter().flat_map(|entry| Self::on(view, entry)).collect()
+    }
+
+    pub fn on(view: &RecordView, entry: &EntryId) -> Vec<Self> {
+        let signature = |value: &ValueView| {
+            let (device, staff) = (value.device.clone().unwrap_or_default(), author(view, entry, value.by));
+            Some(Signature { by: value.by?, at: value.at, device, staff, revoked: value.revoked })
+        };
+        let messages = marks(view, entry, MESSAGE).into_iter().map(|(id, value)| {
+            (Content::Message { id: id.into(), text: text(value.value.get(0).unwrap_or(&value.value)) }, value)
+        });
+        let verdicts = marks(view, entry, SAME).into_iter().filter(|(_, value)| value.value == true);
+        let verdicts = verdicts.filter(|(_, value)| value.by.is_some_and(|by| !view.is_create(by)));
+        // A report's camp is told of a verdict on the family's card.
+        let verdicts = verdicts.filter(|_| view.kind != Some(Kind::Person));
+        let verdicts = verdicts.filter_map(|(other, value)| Some((Content::SamePerson(other.parse().ok()?), value)));
+        let notice = |(content, value)| {
+            let from = signature(value)?;
+            let read = view.values(&entry.mark(&format!("{READ}{}", from.by))).find_map(signature);
+            Some(Self { entry: entry.clone(), content, from, to: camp_of(view), read })
+        };
+        messages.chain(verdicts).filter_map(notice).collect()
+    }
+
+    /// Whether staff here have yet to read it. The camp that made an entry is told too, since the camp that was typed
+    /// into it may be misspelt.
+    pub fn is_unread_at(&self, reader: &Reader, view: &RecordView) -> bool {
+        let is_ours = |camp: &String| camp.to_lowercase() == reader.camp.to_lowercase();
+        let is_for_us = self.to.as_ref().is_none_or(is_ours) || view.camp.as_ref().is_some_and(is_ours);
+        is_for_us && self.read.is_none() && !(reader.is_local)(self.from.by.writer.device)
+    }
+
+    pub fn marking_as_read(entry: &EntryId, notice: UpdateId) -> Edit {
+        setting(entry.mark(&format!("{READ}{notice}")), true)
+    }
+}
+
+/// A desk, as the recipient of notices.
+pub struct Reader<'a> {
+    pub camp: &'a str,
+    /// Whether a device is this one, or another of its camp.
+    pub is_local: Box<dyn Fn(DeviceId) -> bool + Send + Sync + 'a>,
+}
