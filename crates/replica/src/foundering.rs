@@ -17,7 +17,7 @@ use crate::link::LOCAL;
 use crate::roll::Roll;
 use crate::rows::Rows;
 use crate::salvage::Strays;
-use crate::vector::{Span, Stream, Vector};
+use crate::vector::{Place, Span, Stream, Vector};
 use crate::{LinkId, Millis, Replica};
 
 /// Carriers may only be out of date, and starting again costs some passes.
@@ -74,6 +74,7 @@ impl Foundering {
 /// Those of `places` that a peer with `theirs` lacks, and cannot get from this log.
 fn out_of_reach(log: &IndexedLog, places: &Vector, theirs: &Vector) -> Vector {
     let mut lacked = places.beyond(theirs);
+    lacked.retain(|stream, n| !log.cuts().is_within(theirs, Place { stream, n }));
     lacked.retain(|stream, n| !log.retains(Span { stream, first: theirs.get(stream) + 1, last: n }));
     lacked
 }
@@ -99,11 +100,9 @@ impl Replica {
 
     /// A contact has ended, or a member has had its hub for another while.
     pub(crate) fn sound_blockage(&mut self, id: LinkId) {
-        if let Some(exchange) = self
-            .exchanges
-            .get(&id)
-            .filter(|it| it.peer_drained && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id))
-        {
+        if let Some(exchange) = self.exchanges.get(&id).filter(|it| {
+            it.peer_drained && !it.scope.is_foreign() && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id)
+        }) {
             let mut needed = self.strays.needs();
             needed.merge(self.log.floor());
             let lacks = |places: &Vector| out_of_reach(&self.log, places, &exchange.confirmed);

@@ -455,7 +455,7 @@ impl Replica {
         if slice.span != span {
             return Err(Fault::Garbled);
         }
-        if !self.log.vector().admits(span, &slice.needs) {
+        if !self.log.admits(span, &slice.needs) {
             return Ok(Outcome::Early);
         }
         if !self

@@ -155,7 +155,7 @@ impl Replica {
     fn items_for(&self, receiver: Role, mut theirs: Vector) -> VecDeque<Item> {
         let mut items = VecDeque::new();
         for (position, item) in self.log.items_from(0) {
-            let is_next = !theirs.has(item.span) && theirs.admits(item.span, &item.needs);
+            let is_next = !theirs.has(item.span) && self.log.peer_admits(&theirs, item.span, &item.needs);
             // A handheld has no room for the valley's history.
             if is_next
                 && (receiver > Role::Handheld || !self.board.is_safe_elsewhere(&self.roll, item.span, Role::Handheld))
@@ -224,7 +224,7 @@ impl Replica {
     fn give_preview(&mut self, id: LinkId, mut theirs: Vector) {
         let (mut pieces, mut bytes) = (Vec::new(), 0);
         for (position, item) in self.log.items_from(0) {
-            if bytes < ROUND_BYTES && !theirs.has(item.span) && theirs.admits(item.span, &item.needs) {
+            if bytes < ROUND_BYTES && !theirs.has(item.span) && self.log.peer_admits(&theirs, item.span, &item.needs) {
                 theirs.raise(item.span.stream, item.span.last);
                 // A loose entry's slice comes ahead of its parcel, which is not needed.
                 let slice =

@@ -64,14 +64,14 @@ impl IndexedLog {
 
     /// Adds a verified entry that the vector admits. It is `own` if this device both wrote and placed it.
     pub fn append(&mut self, cx: &mut Context, entry: &Entry, own: bool, roll: &Roll) -> Result<Growth, Fault> {
-        assert!(self.log.vector().admits(entry.place.into(), &entry.needs), "an entry came before its dependencies");
+        assert!(self.log.admits(entry.place.into(), &entry.needs), "an entry came before its dependencies");
         let new = self.log.add_entry(&mut *cx.disk, entry, own, Some(roll))?;
         Ok(self.merge(cx, Vec::from_iter(new)))
     }
 
     /// Adds a verified slice that the vector admits.
     pub fn add_slice(&mut self, cx: &mut Context, slice: &Slice, bytes: &[u8], roll: &Roll) -> Result<Growth, Fault> {
-        assert!(self.log.vector().admits(slice.span, &slice.needs), "a slice came before its dependencies");
+        assert!(self.log.admits(slice.span, &slice.needs), "a slice came before its dependencies");
         let new = self.log.add_slice(&mut *cx.disk, slice, bytes, Some(roll))?;
         Ok(self.merge(cx, new.into_iter().cloned().collect()))
     }

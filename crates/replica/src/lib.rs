@@ -18,6 +18,7 @@ mod copies;
 mod custody;
 mod districts;
 mod duty;
+mod editions;
 mod exchange;
 mod fault;
 mod forks;
@@ -53,6 +54,7 @@ pub mod staging;
 #[cfg(test)]
 mod testbed;
 mod timers;
+mod trailing;
 mod transit;
 mod undoing;
 mod vector;
@@ -77,6 +79,7 @@ use crate::client::{Clients, History, Loss, Moment, SentFor, Tally};
 use crate::context::Context;
 use crate::districts::Districts;
 use crate::duty::Duty;
+use crate::editions::{Editions, Surroundings};
 use crate::exchange::{Exchanges, Partials};
 use crate::fault::Fault;
 use crate::foundering::Foundering;
@@ -144,6 +147,7 @@ pub struct Replica {
     districts: Districts,
     scores: Scores,
     log: IndexedLog,
+    editions: Editions,
     hollow: Holes,
     sheltered: Sheltered,
     on_three_disks: OnThreeDisks,
@@ -260,6 +264,7 @@ impl Replica {
             answers: Answers::open(&*disk),
             wishes: Wishes::open(&*disk),
             transit: transit::Transit::open(&*disk, started),
+            editions: Editions::open(&*disk, me.device),
             hollow: Holes::open(&*disk),
             room: Room::default(),
             sheltered: Sheltered::default(),
@@ -456,6 +461,10 @@ impl Replica {
             self.give_receipts(grown);
             self.send_evidence();
             self.release_held_back();
+            let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
+            if !self.is_read_only {
+                self.editions.advance(&mut self.cx, around, &mut self.links, &mut self.exchanges);
+            }
             self.advance_exchanges();
             if self.links.loopback.is_empty()
                 && (rung == MAX_RINGS || self.cx.timers.next().is_none_or(|due| due > self.cx.now))
@@ -543,8 +552,8 @@ impl Replica {
             Timer::Evidence => self.review_all_awaited(),
             Timer::Recount => self.recount_copies(),
             Timer::Roundup => self.round_up(),
-            // Exchanges are looked at in every poll.
-            Timer::Offer => {}
+            // Exchanges and editions are looked at in every poll.
+            Timer::Offer | Timer::Editions => {}
             Timer::MakeRoom => self.make_room(),
             Timer::CompareRepeats => forks::compare_repeats(&mut self.cx, self.me.role, &self.log),
             Timer::Tidy => self.tidy(),

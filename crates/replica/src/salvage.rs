@@ -411,7 +411,7 @@ impl Replica {
         let (span, needs) = self.strays.slices.get(&position)?;
         let (span, key) = (*span, position.to_be_bytes());
         let (is_skipped, is_needed) = (self.log.vector().has(span), !self.log.retains(span) && !self.has_passed(span));
-        if is_needed && !is_skipped && !self.log.vector().admits(span, needs) {
+        if is_needed && !is_skipped && !self.log.admits(span, needs) {
             return None;
         }
         let bytes = self.cx.disk.get(Table::Slices, &key)?;

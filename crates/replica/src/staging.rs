@@ -132,6 +132,7 @@ impl Part {
                 .map(|writer| Proof::of_writes(secret(writer.device), start.tie(), runs[writer].0, runs[writer].1))
                 .collect(),
             packed: pack(updates.iter()),
+            imprint: Default::default(),
         };
         let (slice, sealed) = (Slice::new(span, needs, &sealed.runs, updates), encode(&sealed));
         let long = slice

@@ -190,6 +190,15 @@ impl Testbed {
         (0..span.0 / STEP.0).for_each(|_| drop(self.step()));
     }
 
+    /// Lets a long time pass, in steps of some minutes. No link may be open.
+    pub fn skip(&mut self, span: Millis) {
+        let until = self.now + span;
+        while self.now < until {
+            self.now = self.now + Millis::minutes(10);
+            self.step();
+        }
+    }
+
     pub fn ask(&mut self, device: usize, request: Request) -> Reply {
         self.try_to_ask(device, request).unwrap()
     }

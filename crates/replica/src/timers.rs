@@ -43,6 +43,8 @@ pub(crate) enum Timer {
     Review,
     /// A pocket has been ahead of the log for a while.
     Parked,
+    /// An edition may be due, or a witness may have kept silent.
+    Editions,
     /// Fold a few more updates into the index.
     Fold,
     /// Salvaged rows may fit in now.

@@ -24,6 +24,12 @@ pub(crate) struct Span {
     pub last: u32,
 }
 
+impl Span {
+    pub fn end(self) -> Place {
+        Place { stream: self.stream, n: self.last }
+    }
+}
+
 impl From<Place> for Span {
     fn from(place: Place) -> Self {
         Self { stream: place.stream, first: place.n, last: place.n }

@@ -281,13 +281,13 @@ impl Replica {
                 continue;
             }
             let report = open_report(&*self.cx.disk, &self.roll, load);
-            if report.as_ref().is_some_and(|report| !self.log.vector().covers(&report.vector)) {
+            if report.as_ref().is_some_and(|report| !self.log.meets(&report.vector)) {
                 continue;
             }
             let unanswered = report.as_ref().map(|report| report.unanswered.clone()).unwrap_or_default();
             let as_of = report.as_ref().map(|report| report.vector.clone());
             let adopted = report.is_some_and(|report| self.adopt_report(report));
-            let is_out_of_date = as_of.is_none_or(|as_of| !as_of.covers(self.log.floor()));
+            let is_out_of_date = as_of.is_none_or(|as_of| !self.log.peer_meets(&as_of, self.log.floor()));
             self.answers.remove(&mut *self.cx.disk, load);
             // Whatever record is still lacking is asked for again in any case, but a write in a gap names none yet.
             if let Some((inquiry, _)) = self.wishes.inquiries.remove(&number) {
@@ -317,7 +317,7 @@ impl Replica {
         loads.retain(|load| self.answers.0.contains_key(load) && !self.wishes.shared.contains(load));
         for load in loads {
             if let Some(report) =
-                open_report(&*self.cx.disk, &self.roll, load).filter(|report| self.log.vector().covers(&report.vector))
+                open_report(&*self.cx.disk, &self.roll, load).filter(|report| self.log.meets(&report.vector))
             {
                 self.adopt_report(report);
                 self.wishes.shared.insert(load);
@@ -329,7 +329,7 @@ impl Replica {
     fn adopt_report(&mut self, report: Report) -> bool {
         // In this order, since making room may raise the floor.
         if !self.make_room_for(Use::Refresh, 2 * encode(&report).len() as u64)
-            || !report.vector.covers(self.log.floor())
+            || !self.log.peer_meets(&report.vector, self.log.floor())
         {
             return false;
         }

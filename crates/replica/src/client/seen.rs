@@ -44,6 +44,6 @@ impl Seen {
 
     /// Whether a log has all of it.
     pub fn is_in(&self, log: &Log) -> bool {
-        self.is_within(log.heads(), |base| log.vector().covers(base))
+        self.is_within(log.heads(), |base| log.meets(base))
     }
 }

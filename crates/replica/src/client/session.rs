@@ -160,7 +160,7 @@ impl Replica {
         let is_proven = has_recorded(&*self.cx.disk, self.me.device, &self.history, token)
             || token.seen == Seen::default()
             || self.view_vector().covers(&token.frontier)
-            || (!self.has_pocket() && token.seen.is_in(&self.log));
+            || (!self.has_pocket() && (self.log.meets(&token.frontier) || token.seen.is_in(&self.log)));
         (!is_proven).then(|| token.seen.clone())
     }
 

@@ -61,7 +61,7 @@ impl Replica {
         let is_due = self.me.role < Role::Truck
             && self.foundering.is_blocked(self.cx.now)
             && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id);
-        if !is_due || self.exchanges[&id].unblocking.listed.is_some() {
+        if !is_due || self.exchanges[&id].scope.is_foreign() || self.exchanges[&id].unblocking.listed.is_some() {
             return;
         }
         let Some(sent) = self.exchanges[&id].feeding.as_ref().map(|feeding| feeding.sent().clone()) else { return };

@@ -27,13 +27,15 @@ use self::summaries::{Feeding, Following};
 pub(crate) use self::table::Exchanges;
 use crate::board::{Pin, Topic, Versions};
 use crate::cargo::is_due_somewhere;
+use crate::editions::{self, Scope, Surroundings};
 use crate::fault::Fault;
 use crate::hub::Waiting;
 use crate::link::message::{Bond, Load, Message, Trade, Urgency};
 use crate::link::{Links, Shared};
-use crate::log::{Handed, Verifying};
+use crate::log::{Base, Handed, Log, Slice, Verifying};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::pasts::{Need, Pasts};
+use crate::room::Use;
 use crate::timers::Timer;
 use crate::transit::{Relaying, Transit};
 use crate::vector::{Place, Span, Stream, Vector};
@@ -84,6 +86,10 @@ enum Stuck {
 pub(crate) struct Exchange {
     pub bond: Bond,
     shared: Shared,
+    /// The items of the log that go to this peer.
+    pub scope: Scope,
+    /// An edition that the peer could not rebuild from its header.
+    wanted_whole: Option<Span>,
     /// This device has opened its side. Until then the peer sends no bulk.
     joined: bool,
     /// What the peer has on its disk, as far as it has said.
@@ -158,6 +164,18 @@ pub(crate) struct Exchange {
 impl Exchange {
     pub fn is_paused(&self) -> bool {
         self.paused.is_some()
+    }
+
+    /// The places that the peer has, or has no need of because they are another district's.
+    fn needless(&self, log: &Log) -> Vector {
+        let (mut places, cuts) = (self.confirmed.clone(), log.cuts());
+        for (stream, n) in log.vector().beyond(&self.confirmed).iter() {
+            let stays_home = !cuts.is_of_editions(stream) && self.confirmed.get(stream) >= cuts.common().get(stream);
+            if (stays_home && self.scope.is_foreign()) || cuts.is_within(&self.confirmed, Place { stream, n }) {
+                places.raise(stream, n);
+            }
+        }
+        places
     }
 
     fn knows_what_peer_has(&self) -> bool {
@@ -243,9 +261,12 @@ impl Replica {
         let is_stop = self.me.role.is_vehicle() && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
         let is_on_route = is_stop || (bond == Bond::Far && !self.links.is_on_foot(self.me.role, id));
         let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
+        let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
         let exchange = Exchange {
             bond,
             shared,
+            scope: self.editions.scope(self.cx.now, around, &self.links, id),
+            wanted_whole: None,
             joined: false,
             confirmed: Vector::default(),
             is_hollow: false,
@@ -335,7 +356,7 @@ impl Replica {
             // A contact that ended early may not have shown what the peer has, or what it wants for others.
             if exchange.feeding.is_some() || !exchange.confirmed.is_empty() {
                 let others = exchange.relaying.take().into_iter().flat_map(Relaying::into_needs).collect();
-                self.transit.needs.note_contact(peer, exchange.confirmed.clone(), others, &self.log, self.cx.now);
+                self.transit.needs.note_contact(peer, exchange.needless(&self.log), others, &self.log, self.cx.now);
             }
             let (board, roll, waiting) = (&self.board, &self.roll, Vec::from_iter(self.transit.needs.peers()));
             let has_arrived = |lot| !is_due_somewhere(lot, board, roll, &waiting);
@@ -349,7 +370,8 @@ impl Replica {
             if exchange.peer_drained && exchange.paused.is_none() {
                 self.forsaken.note_contact(&mut *self.cx.disk);
             }
-            if exchange.peer_drained && self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck) {
+            let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
+            if exchange.peer_drained && is_firm && !exchange.scope.is_foreign() {
                 self.sound_floor(&exchange.confirmed);
             }
             let starved = !exchange.is_drained() && !exchange.overdue;
@@ -420,7 +442,41 @@ impl Replica {
                 self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
                 duty::reconsider(&mut self.cx);
             }
-            Trade::Base(base, holes) => self.take_base(id, base, &holes)?,
+            Trade::Base(base, holes, cuts) => self.take_base(id, Base::with_cuts((*base, cuts)), &holes)?,
+            Trade::Draft(draft) => {
+                let (publisher, secret) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, &self.enrolment.secret);
+                let signature = editions::countersign(&*self.cx.disk, &self.log, &self.roll, secret, publisher, &draft);
+                self.send(id, Trade::Countersigned(signature));
+            }
+            Trade::Countersigned(signature) => {
+                let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
+                let (witness, secret) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, &self.enrolment.secret);
+                if let Some(bytes) =
+                    self.editions.take_countersignature(&self.cx, around, secret, (id, witness), signature)
+                {
+                    let edition = Slice::verify(&bytes, &self.roll)?;
+                    if self.make_room_for(Use::Summaries, bytes.len() as u64) {
+                        let growth = self.log.add_slice(&mut self.cx, &edition, &bytes, &self.roll)?;
+                        self.log_grew(growth);
+                    } else {
+                        self.editions.give_up_round();
+                    }
+                }
+            }
+            Trade::EditionHeader(span, _) if exchange.following.is_none() || self.log.vector().has(span) => {
+                self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
+            }
+            // What was on its way when this device followed again will be sent again.
+            Trade::EditionHeader(_, header) if !self.log.admits_header(&header)? => {}
+            Trade::EditionHeader(span, header) => match self.log.rebuild_edition(&*self.cx.disk, &self.roll, &header) {
+                Some(bytes) => _ = self.take_slice(id, &*Slice::verify(&bytes, &self.roll)?, &bytes)?,
+                None => {
+                    self.send(id, Trade::WantWhole(span));
+                    let follow = self.follow(id);
+                    self.send(id, Trade::Follow(follow));
+                }
+            },
+            Trade::WantWhole(span) => exchange.wanted_whole = Some(span),
             Trade::Entry(mut entry) => self.take_entry(id, &mut entry)?,
             Trade::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
             Trade::Sealed(_) => return Err(Fault::OutOfTurn),
@@ -482,7 +538,7 @@ impl Replica {
             && self.me.role != Role::Shelter
             && exchange.feeding.is_some()
         {
-            self.transit.save_need(&mut self.cx, peer, &exchange.confirmed, &self.log);
+            self.transit.save_need(&mut self.cx, peer, &exchange.needless(&self.log), &self.log);
         }
         Ok(())
     }
@@ -588,7 +644,11 @@ impl Replica {
             return;
         }
         let Some((device, role)) = self.links.peer(id).map(|peer| (peer.device, peer.role)) else { return };
-        let sent = exchange.feeding.as_ref().filter(|_| self.duty.is_sequencing()).map(Feeding::sent);
+        let sent = exchange
+            .feeding
+            .as_ref()
+            .filter(|_| self.duty.is_sequencing() && !exchange.scope.is_foreign())
+            .map(Feeding::sent);
         let unsettled = self.outbox.unsettled();
         let last_placed = unsettled.values().map_while(|&placed| placed).last();
         let is_on_another_carrier = |(place, when): (Place, Millis)| {
@@ -686,8 +746,9 @@ impl Replica {
             let is_through = feeding.is_idle(self.log.version()) && self.log.loose_spans().next().is_none();
             lead(if is_through { feeding.sent() } else { self.log.vector() }, &exchange.confirmed)
         });
-        let is_coming =
-            !exchange.peer_drained || exchange.incoming.is_some() || self.links.is_heard_lately(self.cx.now, id);
+        // In a divided fleet, a peer may have slices that it will never send here.
+        let may_go_on = !self.districts.is_divided() && self.links.is_heard_lately(self.cx.now, id);
+        let is_coming = !exchange.peer_drained || exchange.incoming.is_some() || may_go_on;
         let inbound =
             if exchange.following.is_some() && is_coming { lead(&exchange.confirmed, self.log.vector()) } else { 0 };
         let entries = (outbound + inbound).max(self.has_yet_to_compare_logs(id).into());

@@ -33,7 +33,8 @@ impl Exchanges {
 impl Replica {
     /// The writes that should go ahead of the slices, to a peer that has `theirs`.
     pub(super) fn find_overtakers(&self, id: LinkId, theirs: &Vector) -> VecDeque<Handed> {
-        let lacked = || self.log.items_from(0).filter(|(_, item)| item.sealed && !theirs.has(item.span));
+        let is_due = |at, span| !theirs.has(span) && self.exchanges[&id].scope.includes(self.log.cuts(), at, span);
+        let lacked = || self.log.items_from(0).filter(|&(at, item)| item.sealed && is_due(at, item.span));
         let places = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
         if !places || lacked().map(|(_, item)| u64::from(item.bytes)).sum::<u64>() <= FLOOD_BYTES {
             return VecDeque::new();

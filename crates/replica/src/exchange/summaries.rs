@@ -6,13 +6,14 @@
 use floodline_disk::Table;
 use floodline_fleet::Role;
 
+use crate::editions::Scope;
 use crate::exchange::Exchanges;
 use crate::fault::Fault;
 use crate::growth::LEAN_SEAL;
 use crate::hub::Hub;
 use crate::indexed_log::IndexedLog;
 use crate::link::message::{Bond, Follow, Load, Message, Trade};
-use crate::log::{Base, Entry, Position, Slice};
+use crate::log::{Base, Entry, Position, Slice, header_for};
 use crate::pasts::Need;
 use crate::room::Use;
 use crate::timers::Timer;
@@ -128,7 +129,7 @@ impl Exchanges {
 
     pub(crate) fn has_caught_up_with(&self, log: &IndexedLog, id: LinkId) -> bool {
         let exchange = self.get(&id).filter(|exchange| exchange.peer_drained && exchange.following.is_some());
-        exchange.is_some_and(|exchange| log.vector().covers(&exchange.confirmed))
+        exchange.is_some_and(|exchange| log.meets(&exchange.confirmed))
     }
 
     /// The first item that the peer lacks and could take.
@@ -144,9 +145,9 @@ impl Exchanges {
                 // Stay on a loose entry's position, which a longer slice may take.
                 feeding.from = position;
             }
-            if !feeding.sent.has(item.span) {
+            if !feeding.sent.has(item.span) && exchange.scope.includes(log.cuts(), position, item.span) {
                 if (item.sealed || (exchange.bond == Bond::Camp && !feeding.lean))
-                    && feeding.sent.admits(item.span, &item.needs)
+                    && log.peer_admits(&feeding.sent, item.span, &item.needs)
                 {
                     return Some(position);
                 }
@@ -171,7 +172,18 @@ impl Exchanges {
             return self[&id].next_in_transit(transit).is_some();
         };
         let sent = self[&id].feeding.as_ref().map(Feeding::sent);
-        log.items_from(next).any(|(_, item)| item.sealed && sent.is_some_and(|sent| !sent.has(item.span)))
+        let mut in_scope =
+            log.items_from(next).filter(|&(at, item)| self[&id].scope.includes(log.cuts(), at, item.span));
+        in_scope.any(|(_, item)| item.sealed && sent.is_some_and(|sent| !sent.has(item.span)))
+    }
+
+    /// A feed may have passed items that a new scope includes.
+    pub(crate) fn set_scope(&mut self, id: LinkId, scope: Scope) {
+        let Some(exchange) = self.get_mut(&id).filter(|exchange| exchange.scope != scope) else { return };
+        exchange.scope = scope;
+        if let Some(feeding) = &mut exchange.feeding {
+            (feeding.from, feeding.idle_at) = (0, None);
+        }
     }
 
     /// Sealing moves entries to earlier positions, which a feed may have passed.
@@ -271,9 +283,15 @@ impl Replica {
         }
         if let Some(bytes) = follow.at_most {
             self.sheltered.find(&self.board, &self.roll, &self.log);
+            // A peer in another district lacks nothing but editions.
+            let (cuts, is_foreign) = (self.log.cuts(), self.exchanges[&id].scope.is_foreign());
+            let lacks = |end: Place| {
+                let goes_everywhere = cuts.is_of_editions(end.stream) || cuts.common().has(end.into());
+                !cuts.is_within(&sent, end) && (goes_everywhere || !is_foreign)
+            };
             let end = self.log.prefix(
                 bytes,
-                |item| !sent.has(item.span),
+                |item| lacks(item.span.end()),
                 |item| {
                     // Where there is no laptop, a keeper may become the hub, and have to pass those bodies on.
                     let is_needed = self.me.role == Role::Handheld && self.hold.has_any_of(item.span);
@@ -284,12 +302,15 @@ impl Replica {
             );
             // What is under the floor and still here sank with something else, and may be safe nowhere.
             let skipped = self.log.items_from(0).filter(|&(at, item)| at < end || self.log.floor().has(item.span));
-            let skipped = skipped.map(|(_, item)| item.span).filter(|&span| !sent.has(span));
+            let skipped = skipped.map(|(_, item)| item.span).filter(|&span| lacks(span.end()));
             let (safe, mut holes): (Vec<_>, Vec<_>) = skipped.partition(|&span| {
                 self.sheltered.has(span) || self.board.is_safe_elsewhere(&self.roll, span, Role::Handheld)
             });
             holes.extend(self.hollow.spans().filter(|&hole| !sent.has(hole)));
-            let is_gone = |(stream, last)| !self.log.retains(Span { stream, first: sent.get(stream) + 1, last });
+            let is_gone = |(stream, last)| {
+                let span = Span { stream, first: sent.get(stream) + 1, last };
+                lacks(span.end()) && !self.log.retains(span)
+            };
             let must_skip = self.log.floor().beyond(&sent).iter().any(is_gone);
             // Skipping costs the peer its index, so it is not done for nothing. Only its keepers have reason
             // to take on a device's holes, so that they can hold its camp's writes.
@@ -299,7 +320,8 @@ impl Replica {
                 let base = self.log.base_before(&*self.cx.disk, end);
                 sent.merge(&base.vector);
                 self.exchanges.entry(id).and_modify(|exchange| exchange.is_hollow |= !holes.is_empty());
-                self.send(id, Trade::Base(base, holes));
+                let cuts = base.trailing_cuts();
+                self.send(id, Trade::Base(Box::new(base), holes, cuts));
             }
         }
         let is_first = self.exchanges[&id].feeding.is_none();
@@ -369,7 +391,12 @@ impl Replica {
                 Need::AfterBodies => exchange.pasts_spare.push_back(row),
             }
         }
-        self.exchanges.start_load(id, Load::Slice(span), self.cx.disk.get(Table::Slices, &key)?, offset)
+        let bytes = self.cx.disk.get(Table::Slices, &key)?;
+        let may_rebuild = self.log.cuts().is_of_editions(span.stream) && exchange.wanted_whole != Some(span);
+        if may_rebuild && let Some(header) = header_for(&bytes, exchange.feeding.as_ref()?.sent()) {
+            return Some(Trade::EditionHeader(span, header).into());
+        }
+        self.exchanges.start_load(id, Load::Slice(span), bytes, offset)
     }
 
     /// Whether an item from this peer should go into the log. `bytes` is all that it may take on disk, if it is to be kept.
@@ -386,7 +413,7 @@ impl Replica {
             return Ok(false);
         }
         // What is already on its way when a device follows again may come too soon. It will be sent again.
-        if !self.log.vector().admits(span, needs) {
+        if !self.log.admits(span, needs) {
             return Ok(false);
         }
         let Some(bytes) = bytes else { return Ok(true) };
@@ -427,7 +454,7 @@ impl Replica {
             self.may_pass_over(id, slice.span) && (is_useless || !self.make_room_for(Use::Summaries, on_disk));
         // While the pocket is ahead of the log, it would miss what is passed over. That can come at a later contact.
         let cut = &self.pocket.cut.vector;
-        if passing && !self.log.vector().covers(cut) && cut.get(slice.span.stream) < slice.span.first {
+        if passing && !self.log.meets(cut) && cut.get(slice.span.stream) < slice.span.first {
             return Ok(false);
         }
         if !self.wants_item(id, slice.span, &slice.needs, (!passing).then_some(on_disk), false)? {

@@ -56,7 +56,7 @@ impl Forsaken {
 
     /// Whether the log has all of `needs` that is still worth waiting for.
     pub(super) fn meets(&self, log: &IndexedLog, needs: &Vector) -> bool {
-        needs.iter().all(|(stream, n)| n <= log.vector().get(stream).max(self.vector.get(stream)))
+        needs.iter().all(|(stream, n)| n <= log.known(stream).max(self.vector.get(stream)))
     }
 }
 
@@ -76,9 +76,8 @@ fn is_on_its_way(board: &Board, hub: &Hub, roll: &Roll, log: &IndexedLog, stream
 impl Replica {
     /// A pocket is never taken back over what its device has shown. That is for a person to ask.
     pub(super) fn tell_of_loss(&mut self, member: LinkId, pocket: &Vector) {
-        let log = self.log.vector();
-        let lost: Vec<_> =
-            pocket.beyond(log).iter().map(|(stream, last)| Span { stream, first: log.get(stream) + 1, last }).collect();
+        let ahead = pocket.iter().map(|(stream, last)| Span { stream, first: self.log.known(stream) + 1, last });
+        let lost: Vec<_> = ahead.filter(|span| span.first <= span.last).collect();
         if self.duty.is_sequencing() && !lost.is_empty() && self.forsaken.meets(&self.log, pocket) {
             self.send(member, ToMember::Forsaken(lost));
         }

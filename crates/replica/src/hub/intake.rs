@@ -21,7 +21,7 @@ pub(super) fn has_past_of(log: &IndexedLog, id: UpdateId, wait: &Wait) -> bool {
     let (Wait { needs, seen, after, is_first, replaces, .. }, heads) = (wait, log.heads());
     let in_turn = (*is_first || heads.get(id.writer) >= id.seq - 1) && after.is_none_or(|after| heads.has(after));
     in_turn
-        && (log.vector().covers(needs) || seen.is_in(log))
+        && (log.meets(needs) || seen.is_in(log))
         && replaces.iter().all(|&replaced| log.writers().may_have(replaced))
 }
 
@@ -129,7 +129,7 @@ impl Replica {
     fn next_entry(&mut self, mut handed: Handed) -> Entry {
         if handed.seen.is_long() {
             // It has done its work, and would crowd the other writes' pasts out of their share of each disk.
-            let has_needs = self.log.vector().covers(&handed.needs);
+            let has_needs = self.log.meets(&handed.needs);
             handed.seen = Seen::everything_in(if has_needs { &handed.needs } else { self.log.frontier() });
         }
         let stream = self.stream;

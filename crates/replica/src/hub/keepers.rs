@@ -197,7 +197,7 @@ impl Replica {
         for (id, member) in candidates {
             // A shelter that is catching up may be days from being of any use.
             let counts = member.role != Role::Shelter
-                || self.exchanges.get(&id).is_some_and(|e| e.confirmed.covers(self.log.floor()));
+                || self.exchanges.get(&id).is_some_and(|e| self.log.peer_meets(&e.confirmed, self.log.floor()));
             let walks = member.walker && !member.is_full() && walkers < MAX_WALKERS;
             if member.role == Role::Shelter || steady < COPIES || walks {
                 chosen.insert(id);

@@ -64,7 +64,7 @@ pub(super) struct Feed {
 /// Whether the log has all that a pocket has. It may have the member's own writes at other places than the
 /// pocket's, which were lost or are far away.
 pub(crate) fn includes(log: &IndexedLog, Subscribe { vector, frontier, own, .. }: &Subscribe) -> bool {
-    log.vector().covers(vector) || (log.vector().covers(frontier) && log.heads().covers(own))
+    log.meets(vector) || (log.meets(frontier) && log.heads().covers(own))
 }
 
 /// The updates to a pocket's records at places that it lacks, but for those that it `has` from other places.
@@ -77,7 +77,7 @@ pub(crate) fn missed(
     floor: &Vector,
 ) -> Option<Vec<Update>> {
     let wanted: BTreeSet<_> = subscribe.records().chain(subscribe.lent.iter().copied()).collect();
-    match subscribe.vector.covers(floor) {
+    match log.peer_meets(&subscribe.vector, floor) {
         false => None,
         true if wanted.is_empty() => Some(Vec::new()),
         true => log.since_to(disk, &subscribe.vector, &wanted, |update| !has.has(update.id)),

@@ -105,7 +105,7 @@ impl Waiting {
         let previous = (!wait.is_first).then(|| UpdateId { seq: id.seq - 1, ..id });
         let updates = wait.seen.updates.lasts().chain(wait.after).chain(previous).chain(wait.replaces.iter().copied());
         let missing = updates.filter(|&id| !log.heads().has(id) && !self.has_unplaced(id));
-        let streams = wait.seen.base.iter().filter(|&(stream, n)| log.vector().get(stream) < n);
+        let streams = wait.seen.base.iter().filter(|&(stream, n)| log.known(stream) < n);
         missing.map(|id| id.writer.device).chain(streams.map(|(stream, _)| stream.0.device))
     }
 

@@ -225,7 +225,7 @@ impl Exchanges {
     /// A shelter that lacks what this log has let go of can be sent no entries until a vehicle brings it the rest.
     fn is_straggler(&self, links: &Links, log: &IndexedLog, link: LinkId) -> bool {
         links.peer(link).is_some_and(|peer| peer.role == Role::Shelter)
-            && self.get(&link).is_some_and(|exchange| !exchange.confirmed.covers(log.floor()))
+            && self.get(&link).is_some_and(|exchange| !log.peer_meets(&exchange.confirmed, log.floor()))
     }
 }
 

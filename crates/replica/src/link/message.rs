@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use floodline_api::{EntryId, HeldBack, Links, List, Marks, Scope, Search};
-use floodline_fleet::Certificate;
+use floodline_fleet::{Certificate, Signature};
 use floodline_record::{Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
@@ -20,12 +20,13 @@ use crate::districts::Affiliation;
 use crate::handover::Handover;
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
-use crate::log::{Base, Entry, Handed, Omitted};
+use crate::log::{Base, Cuts, Draft, Entry, Handed, Omitted};
 use crate::member::{Edits, Tail};
 use crate::pasts;
 use crate::room::Room;
 use crate::rows::{decode, encode};
 use crate::score::Reach;
+use crate::trailing::Trailing;
 use crate::vector::{Heads, Place, Prefixes, Span, Stream, Vector};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -153,7 +154,7 @@ pub(crate) enum Trade {
     /// I have sent all the summaries and notices that you lacked when we met.
     Drained,
     /// Carry on from here. All below it is safe elsewhere, but for these holes.
-    Base(Base, Vec<Span>),
+    Base(Box<Base>, Vec<Span>, Trailing<Box<Cuts>>),
     Entry(Box<Entry>),
     /// The hub has sealed up to here, and its keepers should make the same slices.
     Sealed(Vector),
@@ -201,6 +202,14 @@ pub(crate) enum Trade {
     /// Send me your camp's receipts for these streams, now and as they grow.
     WantReceipts(Vec<Stream>),
     Receipt(Receipt),
+    /// Build this edition from your own slices, and sign it.
+    Draft(Box<Draft>),
+    /// The answer. There is no signature if my log does not give a sound edition.
+    Countersigned(Option<Signature>),
+    /// An edition without its packed updates, since you have its slices.
+    EditionHeader(Span, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// I could not rebuild that edition. A `Follow` comes next.
+    WantWhole(Span),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

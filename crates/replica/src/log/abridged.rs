@@ -85,7 +85,10 @@ mod tests {
             written: Timestamp(i64::from(day) * DAY_S),
             own: false,
         };
-        log.remember(log.next, Shelved { item, heads: Default::default(), early: Vec::new() });
+        log.remember(
+            log.next,
+            Shelved { item, heads: Default::default(), early: Vec::new(), overlap: Default::default() },
+        );
     }
 
     /// Forty hubs each restart daily.

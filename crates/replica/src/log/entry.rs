@@ -26,7 +26,7 @@ pub(crate) struct Chain([u8; 16]);
 pub(crate) struct Tie([u8; 12]);
 
 impl Chain {
-    fn of(contents: &impl Serialize) -> Self {
+    pub(super) fn of(contents: &impl Serialize) -> Self {
         let hash = blake3::hash(&encode(contents));
         Self(std::array::from_fn(|at| hash.as_bytes()[at]))
     }

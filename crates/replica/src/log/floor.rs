@@ -6,8 +6,9 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
-use super::{Item, Log, Position, Shelved, Slice, Writers, needing_advice};
+use super::{Cuts, Item, Log, Position, Shelved, Slice, Writers, needing_advice};
 use crate::rows::{Rows, number_in};
+use crate::trailing::Trailing;
 use crate::vector::{Place, Span, Vector};
 
 pub(super) const KEY: &[u8] = b"floor";
@@ -21,6 +22,9 @@ pub(crate) struct Base {
     pub early: BTreeSet<RecordId>,
     /// Records that it has an edit to, though the create is above it. To whoever carries on from it, they are early.
     undercut: BTreeSet<RecordId>,
+    /// Stored and sent after the rest, and only if there are any. See `trailing_cuts`.
+    #[serde(skip)]
+    cuts: Cuts,
 }
 
 impl Base {
@@ -28,7 +32,18 @@ impl Base {
         self.writers.may_have(id) || self.early.contains(&id) || self.undercut.contains(&id)
     }
 
+    pub fn trailing_cuts(&self) -> Trailing<Box<Cuts>> {
+        Trailing((!self.cuts.is_empty()).then(|| Box::new(self.cuts.clone())))
+    }
+
+    pub fn with_cuts((base, cuts): (Self, Trailing<Box<Cuts>>)) -> Self {
+        Self { cuts: *cuts.0.unwrap_or_default(), ..base }
+    }
+
     fn add(&mut self, shelved: Shelved) {
+        if let Some(cut) = shelved.cut() {
+            self.cuts.add(shelved.item.span, &shelved.item.needs, cut, |_| false);
+        }
         self.vector.raise(shelved.item.span.stream, shelved.item.span.last);
         self.writers.heads.merge(&shelved.heads);
         self.early.extend(shelved.early);
@@ -46,6 +61,8 @@ impl Log {
         self.vector.merge(&base.vector);
         self.writers.merge(&base.writers);
         self.early.extend(&base.early);
+        self.cuts.merge(&base.cuts);
+        self.floor.cuts.merge(&base.cuts);
         self.floor.vector.merge(&base.vector);
         self.floor.writers.merge(&base.writers);
         self.floor.early.extend(base.early);
@@ -58,7 +75,8 @@ impl Log {
             self.floor.writers.forget_old(&mut self.writers, own);
         }
         self.floor.undercut.retain(|&record| !self.floor.writers.may_have(record));
-        disk.save(Table::State, KEY, &self.floor);
+        self.cuts.forget_below(&self.floor.cuts);
+        disk.save(Table::State, KEY, &(&self.floor, self.floor.trailing_cuts()));
     }
 
     /// Carries on from a peer's base, without the summaries below it.
@@ -110,6 +128,8 @@ impl Log {
         let Some((&last, item)) = self.items.last_key_value() else { return };
         let end = Place { stream: item.span.stream, n: item.span.last };
         let mut needed: Vector = [(end.stream, end.n)].into_iter().collect();
+        // Some of what it depends on may have come only in editions.
+        needed.merge(self.cuts.frontier());
         let sinking = self.walk_past(&mut needed).filter(|(_, item)| !self.floor.vector.has(item.span));
         for position in sinking.map(|(position, _)| position).collect::<Vec<_>>() {
             disk.load(Table::Shelf, &position.to_be_bytes()).into_iter().for_each(|shelved| self.floor.add(shelved));
@@ -154,7 +174,7 @@ impl Log {
             written: self.last_written(span.stream),
             own: false,
         };
-        let shelved = Shelved { item, heads: Default::default(), early: Vec::new() };
+        let shelved = Shelved { item, heads: Default::default(), early: Vec::new(), overlap: Default::default() };
         disk.save(Table::Shelf, &position.to_be_bytes(), &shelved);
         disk.put(Table::Slices, &position.to_be_bytes(), bytes);
         self.remember(position, shelved);

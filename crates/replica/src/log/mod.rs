@@ -4,6 +4,8 @@
 
 mod abridged;
 mod advice;
+mod cuts;
+mod edition;
 mod entry;
 mod floor;
 mod past;
@@ -22,6 +24,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::abridged::Omitted;
 pub(crate) use self::advice::needing_advice;
+pub(crate) use self::cuts::Cuts;
+pub(crate) use self::edition::{Draft, MAX_CUT_SPANS, header_for, may_witness};
 pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Tie, Write};
 pub(crate) use self::floor::Base;
 use self::since::Touched;
@@ -32,6 +36,7 @@ use crate::Checks;
 use crate::fault::Fault;
 use crate::roll::Roll;
 use crate::rows::{Rows, encode, number_in};
+use crate::trailing::Trailing;
 use crate::vector::{Heads, Place, Span, Stream, Vector};
 
 /// An item's position in this device's log.
@@ -85,6 +90,40 @@ struct Shelved {
     item: Item,
     heads: Heads,
     early: Vec<RecordId>,
+    overlap: Trailing<Overlap>,
+}
+
+/// How an item relates to the other form of its updates: an edition to slices, or a slice to editions.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Overlap {
+    /// Empty unless the item is an edition.
+    cut: Vec<Span>,
+    /// The first and last of each run of its places that the log had had in the other form. They are not `repeats`.
+    known: Vec<(u32, u32)>,
+}
+
+impl Overlap {
+    fn at(disk: &dyn Disk, position: Position) -> Self {
+        let shelved = disk.load::<Shelved>(Table::Shelf, &position.to_be_bytes());
+        shelved.and_then(|shelved| shelved.overlap.0).unwrap_or_default()
+    }
+
+    fn note_known(&mut self, n: u32) {
+        match self.known.last_mut() {
+            Some((_, last)) if *last + 1 == n => *last = n,
+            _ => self.known.push((n, n)),
+        }
+    }
+
+    fn was_known(&self, n: u32) -> bool {
+        self.known.get(self.known.partition_point(|&(_, last)| last < n)).is_some_and(|&(first, _)| first <= n)
+    }
+}
+
+impl Shelved {
+    fn cut(&self) -> Option<&[Span]> {
+        self.overlap.0.as_ref().map(|overlap| &overlap.cut[..]).filter(|cut| !cut.is_empty())
+    }
 }
 
 #[derive(Default)]
@@ -97,6 +136,9 @@ pub(crate) struct Log {
     /// What has been let go, or skipped.
     floor: Base,
     vector: Vector,
+    cuts: Cuts,
+    /// The streams of which some item needs places that only an edition has brought.
+    needed_through_cuts: BTreeSet<Stream>,
     /// The few entries of `vector` that imply the rest.
     frontier: Vector,
     /// The same, for all but the `own` items. Those may be on no other disk, and can be placed again.
@@ -125,7 +167,7 @@ pub(crate) struct Log {
 impl Log {
     pub fn open(disk: &dyn Disk) -> Self {
         let mut log = Self::default();
-        log.stand_on(disk.load(Table::State, floor::KEY).unwrap_or_default());
+        log.stand_on(disk.load(Table::State, floor::KEY).map(Base::with_cuts).unwrap_or_default());
         disk.each(Table::Shelf, &[], |key, shelved: Shelved| log.remember(number_in(key), shelved));
         disk.each(Table::Loose, &[], |_, entry: Entry| _ = log.loose.insert(entry.write.update.id, entry.place));
         log
@@ -136,7 +178,13 @@ impl Log {
         self.next = self.next.max(position);
     }
 
-    fn remember(&mut self, position: Position, Shelved { item, heads, early }: Shelved) {
+    fn remember(&mut self, position: Position, shelved: Shelved) {
+        if let Some(cut) = shelved.cut() {
+            let is_followed = |stream| self.vector.get(stream) > 0 || self.needed_through_cuts.contains(&stream);
+            self.cuts.add(shelved.item.span, &shelved.item.needs, cut, is_followed);
+        }
+        let Shelved { item, heads, early, .. } = shelved;
+        self.needed_through_cuts.extend(item.needs.beyond(&self.vector).iter().map(|(stream, _)| stream));
         let Span { stream, last, .. } = item.span;
         self.frontier.retain(|stream, n| n > item.needs.get(stream));
         self.frontier.raise(stream, last);
@@ -159,6 +207,11 @@ impl Log {
 
     pub fn vector(&self) -> &Vector {
         &self.vector
+    }
+
+    /// The position that the next item will have.
+    pub fn end(&self) -> Position {
+        self.next
     }
 
     pub fn frontier(&self) -> &Vector {
@@ -263,20 +316,23 @@ impl Log {
     fn shelve<'a>(
         &mut self,
         disk: &mut dyn Disk,
-        &Slice { span, ref needs, ref updates, ref firsts }: &'a Slice,
+        slice @ &Slice { span, ref needs, ref updates, ref firsts, ref cut }: &'a Slice,
         form: Form,
         bytes: usize,
         roll: Option<&Roll>,
     ) -> Result<(Position, Vec<&'a Arc<Update>>), Fault> {
         let new_from = self.vector.get(span.stream) + 1;
         let (mut heads, mut early, mut repeats, mut new) = (Heads::default(), Vec::new(), Vec::new(), Vec::new());
-        let mut doubted = Vec::new();
-        for (n, update) in (span.first..=span.last).zip(updates).filter(|(n, _)| *n >= new_from) {
+        let (mut doubted, mut overlap) = (Vec::new(), Overlap { cut: cut.clone(), known: Vec::new() });
+        let entries = (span.first..=span.last).zip(slice.camp_places().zip(updates));
+        for (n, (place, update)) in entries.filter(|(n, _)| *n >= new_from) {
             let may_have = |id| heads.has(id) || self.writers.may_have(id);
             let (id, record) = (update.id, update.record());
-            if heads.has(id) || self.heads().has(id) {
+            if place.n <= self.known(place.stream) && self.writers.may_have(id) {
+                overlap.note_known(n);
+            } else if heads.has(id) || self.heads().has(id) {
                 repeats.push((n, id));
-            } else if firsts.contains(&id) || may_have(UpdateId { seq: id.seq - 1, ..id }) {
+            } else if !cut.is_empty() || firsts.contains(&id) || may_have(UpdateId { seq: id.seq - 1, ..id }) {
                 early.extend((!update.is_create() && !may_have(record)).then_some(record));
                 if self.writers.is_unsure_of(id) { doubted.push(record) } else { new.push(update) }
             } else {
@@ -285,12 +341,14 @@ impl Log {
             }
             heads.add(id);
         }
-        let dates_news = |writer| roll.is_none_or(|roll| roll.dates_news(span.stream.0.device, writer));
+        let dates_news =
+            |writer| !cut.is_empty() || roll.is_none_or(|roll| roll.dates_news(span.stream.0.device, writer));
         let written = typical_time(updates.iter().map(Arc::as_ref).filter(|it| dates_news(it.id.writer.device)));
         let written = if self.wall.is_some_and(|now| is_in_the_future(written, now)) { UNDATED } else { written };
         let (sealed, own) = (matches!(form, Form::Sealed), matches!(form, Form::Loose { own: true }));
         let item = Item { span, needs: needs.clone(), sealed, bytes: bytes as u32, new_from, repeats, written, own };
-        let (position, shelved) = (self.next, Shelved { item, heads, early });
+        let overlap = Trailing(Some(overlap).filter(|overlap| *overlap != Overlap::default()));
+        let (position, shelved) = (self.next, Shelved { item, heads, early, overlap });
         disk.save(Table::Shelf, &position.to_be_bytes(), &shelved);
         self.remember(position, shelved);
         self.doubted.extend(doubted);
@@ -343,6 +401,9 @@ impl Log {
                     merged.item.repeats.extend(shelved.item.repeats);
                     merged.heads.merge(&shelved.heads);
                     merged.early.extend(shelved.early);
+                    if shelved.overlap.0.is_some() {
+                        merged.overlap.0.get_or_insert_default().note_known(entry.place.n);
+                    }
                 }
             }
         }

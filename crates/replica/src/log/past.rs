@@ -35,7 +35,7 @@ impl Log {
         loop {
             let before = rest.total();
             for item in self.items.values() {
-                if !rest.covers(&item.needs) {
+                if !self.peer_meets(&rest, &item.needs) {
                     rest.lower(item.span.stream, item.span.first.saturating_sub(1));
                 }
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId, Update, UpdateId};
 
-use super::{Log, Position, Shelved, Slice};
+use super::{Log, Overlap, Position, Shelved, Slice};
 use crate::holdings::Lane;
 use crate::rows::{decode, number_in};
 use crate::vector::{Heads, Place, Vector};
@@ -93,8 +93,8 @@ impl Log {
         for position in items_with_writes(disk, device, known, usize::MAX) {
             let Some(slice) = self.contents(disk, position) else { continue };
             let is_wanted = |it: &Update| wanted(it) && it.id.writer.device == device && !known.has(it.id);
-            let (stream, writes) = (slice.span.stream, slice.entries().filter(|(_, update)| is_wanted(update)));
-            places.extend(writes.map(|(n, update)| (update.id, Lane::of(update), Place { stream, n })));
+            let writes = slice.camp_places().zip(&slice.updates).filter(|(_, update)| is_wanted(update));
+            places.extend(writes.map(|(place, update)| (update.id, Lane::of(update), place)));
         }
         self.close_slice();
         places
@@ -112,6 +112,17 @@ impl Log {
             .is_none_or(|touched| records.iter().any(|&record| touched.may_have(record)))
     }
 
+    /// The camp places that the editions in `vector` cover, counting only those from this position on.
+    fn covered_from(&self, disk: &dyn Disk, from: Position, vector: &Vector) -> Vector {
+        let mut covered = Vector::default();
+        for (position, item) in self.items_from(from) {
+            if self.cuts.is_of_editions(item.span.stream) && vector.has(item.span) {
+                Overlap::at(disk, position).cut.iter().for_each(|span| covered.raise(span.stream, span.last));
+            }
+        }
+        covered
+    }
+
     fn read_since(
         &self,
         disk: &dyn Disk,
@@ -124,15 +135,23 @@ impl Log {
             outside(item.span.stream, item.span.last) && records.is_none_or(|records| self.may_touch(position, records))
         });
         let (mut found, mut first_seen_outside) = (Vec::new(), BTreeSet::new());
-        for position in unread.map(|(position, _)| position).collect::<Vec<_>>() {
+        let unread: Vec<_> = unread.map(|(position, _)| position).collect();
+        let covered = unread.first().map(|&first| self.covered_from(disk, first, cut)).unwrap_or_default();
+        let mut inside = Vec::new();
+        for position in unread {
             let Some(slice) = self.contents(disk, position) else { continue };
             let item = &self.items[&position];
             // A handheld has no memory to spare, and a short log.
             if records.is_some() && item.sealed && self.handheld.is_none() {
                 self.touched.borrow_mut().entry(position).or_insert_with(|| Touched::by(&slice));
             }
-            for (n, update) in slice.entries() {
-                if n >= item.new_from && outside(item.span.stream, n) && wanted(update) {
+            let overlap = if self.cuts.is_empty() { Overlap::default() } else { Overlap::at(disk, position) };
+            for ((n, update), place) in slice.entries().zip(slice.camp_places()) {
+                if n >= item.new_from && outside(item.span.stream, n) && !overlap.was_known(n) && wanted(update) {
+                    // The vector may have this place in its other form: as a slice, or through an edition.
+                    if !outside(place.stream, place.n) || covered.has(place.into()) {
+                        inside.push(update.id);
+                    }
                     if item.repeats.binary_search(&(n, update.id)).is_err() && !self.floor.writers.heads.has(update.id)
                     {
                         first_seen_outside.insert(update.id);
@@ -147,6 +166,9 @@ impl Log {
             for (_, id) in item.repeats.iter().filter(|(n, _)| !outside(item.span.stream, *n)) {
                 first_seen_outside.remove(id);
             }
+        }
+        for id in inside {
+            first_seen_outside.remove(&id);
         }
         found.retain(|update| first_seen_outside.remove(&update.id));
         for (index, advised) in self.advise(disk, &Vec::from_iter(&found)) {

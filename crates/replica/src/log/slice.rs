@@ -6,9 +6,11 @@ use std::sync::Arc;
 use floodline_record::{MAX_PACKED, MAX_PACKED_WEIGHT, Update, UpdateId, Writer, pack, unpack};
 use serde::{Deserialize, Serialize};
 
+use super::edition::Imprint;
 use super::entry::{Chain, Entry, Proof};
 use crate::index::index_bytes;
 use crate::rows::{decode, encode};
+use crate::trailing::Trailing;
 use crate::vector::{Span, Vector};
 
 /// Ordinary summaries stay far below this. Bulky ones are split, so that a nearly full device can take some.
@@ -28,6 +30,8 @@ pub(crate) struct Sealed {
     pub runs: Vec<Proof>,
     #[serde(with = "serde_bytes")]
     pub packed: Vec<u8>,
+    /// Present if this is an edition.
+    pub imprint: Trailing<Imprint>,
 }
 
 pub(crate) struct Slice {
@@ -36,6 +40,8 @@ pub(crate) struct Slice {
     pub updates: Vec<Arc<Update>>,
     /// The updates that are their writers' first.
     pub firsts: BTreeSet<UpdateId>,
+    /// The spans of camp streams that an edition stands for. A camp's own slice has none.
+    pub cut: Vec<Span>,
 }
 
 /// Numbers the runs of a sequence of updates.
@@ -92,7 +98,7 @@ impl Slice {
                 firsts.insert(id);
             }
         }
-        Self { span, needs, updates: updates.into_iter().map(Arc::new).collect(), firsts }
+        Self { span, needs, updates: updates.into_iter().map(Arc::new).collect(), firsts, cut: Vec::new() }
     }
 
     /// Seals the first of `entries`, and says how many. Any device that holds them makes the same bytes.
@@ -122,12 +128,16 @@ impl Slice {
             proof: Proof { before: first.proof.before, signature: last.proof.signature },
             runs,
             packed: pack(entries.iter().map(|entry| &entry.write.update)),
+            imprint: Trailing(None),
         })
     }
 
     /// Opens a slice from this device's own disk, which was verified when it came.
     pub fn reopen(bytes: &[u8]) -> Option<Self> {
         let sealed: Sealed = decode(bytes)?;
+        if sealed.imprint.0.is_some() {
+            return sealed.open_edition();
+        }
         Some(Self::new(sealed.span, sealed.needs, &sealed.runs, unpack(&sealed.packed).ok()?))
     }
 

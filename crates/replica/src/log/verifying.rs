@@ -57,6 +57,9 @@ impl Verifying {
             return Ok(Verification::Passed(slice));
         }
         let Ok((sealed, [])) = postcard::take_from_bytes::<Sealed>(bytes) else { return Err(Fault::Garbled) };
+        if sealed.imprint.0.is_some() {
+            return Ok(Verification::Passed(roll.checks.remember(&[b"slice", bytes], sealed.verify_edition(roll)?)));
+        }
         let (updates, span) = (unpack(&sealed.packed)?, sealed.span);
         if span.first == 0 || span.last.checked_sub(span.first).map(|gap| gap as usize + 1) != Some(updates.len()) {
             return Err(Fault::Garbled);

@@ -44,12 +44,12 @@ impl Tail {
 
     /// Every edit that the pocket may have from places that a log lacks. Nothing if the tail does not reach back so far.
     pub fn edits_beyond(&self, log: &Log) -> Option<impl Iterator<Item = UpdateId>> {
-        log.vector().covers(&self.base).then(|| self.edits.iter().map(|&(id, _)| id))
+        log.meets(&self.base).then(|| self.edits.iter().map(|&(id, _)| id))
     }
 
     /// Whether a log has every edit to a record that the pocket's vector includes.
     pub fn adds_nothing_to(&self, record: RecordId, log: &Log) -> bool {
-        log.vector().covers(&self.base) && self.edits.iter().all(|&(id, to)| to != record || log.heads().has(id))
+        log.meets(&self.base) && self.edits.iter().all(|&(id, to)| to != record || log.heads().has(id))
     }
 }
 

@@ -40,7 +40,7 @@ impl<'a> View<'a> {
 
     /// A pocket cannot name other devices' updates, but one that is as new as the log has all of the log's.
     fn has(self, past: &Seen) -> bool {
-        let is_in_log = || past.is_within(self.log.heads(), |base| self.log.vector().covers(base));
+        let is_in_log = || past.is_within(self.log.heads(), |base| self.log.meets(base));
         let Some(Pocket { cut, .. }) = self.pocket else { return is_in_log() };
         past.is_within(&cut.heads, |base| cut.vector.covers(base))
             || (is_in_log() && cut.vector.covers(self.log.vector()))

@@ -1,0 +1,203 @@
+//! Editions carry each district's news to the others: who publishes, when, and which slices stay at home.
+//!
+//! `log/edition.rs` has the format. In a fleet of one district, nothing here sends or stores anything.
+//! See journal/editions.md.
+
+mod publisher;
+mod scope;
+#[cfg(test)]
+mod tests;
+
+use floodline_disk::Disk;
+use floodline_fleet::{DistrictId, SecretKey, Signature};
+use floodline_record::DeviceId;
+
+pub(crate) use self::publisher::countersign;
+use self::publisher::{Publisher, unpublished};
+pub(crate) use self::scope::Scope;
+use self::scope::{Arrivals, OVERDUE_AFTER};
+use crate::context::Context;
+use crate::districts::Districts;
+use crate::exchange::Exchanges;
+use crate::link::Links;
+use crate::link::message::{Bond, Trade};
+use crate::log::{Log, Position, may_witness};
+use crate::roll::Roll;
+use crate::timers::Timer;
+use crate::{LinkId, Millis};
+
+/// With no border contact of its own, a publisher publishes this often, for the borders elsewhere in its district.
+const PUBLISH_EVERY: Millis = Millis::hours(6);
+/// The same while a link to another district stays open. Every edition costs the whole province about 200 bytes.
+const PUBLISH_ON_LINK_EVERY: Millis = Millis::minutes(10);
+/// A publisher that has found no witness for this long gives its slices to a border carrier, which can then be one.
+const FIND_WITNESS_WITHIN: Millis = Millis::seconds(20);
+/// The first standby takes over after this long without an edition from a higher rank. Each later one waits a day more.
+const TAKE_OVER_AFTER_HOURS: u64 = 48;
+/// A standby publishes a slice that has waited this long even if editions do come, since their publisher is leaving it out.
+const LEFT_OUT_AFTER_HOURS: u64 = 6 * 24;
+
+/// The parts of a replica that editions read.
+#[derive(Clone, Copy)]
+pub(crate) struct Surroundings<'a> {
+    pub log: &'a Log,
+    pub roll: &'a Roll,
+    pub districts: &'a Districts,
+}
+
+impl Surroundings<'_> {
+    /// The publishers of this device's district that are not known to be lost or revoked, highest rank first.
+    fn publishers(&self) -> impl Iterator<Item = DeviceId> {
+        let district = self.districts.own().and_then(|own| self.districts.map()?.district(own));
+        district.into_iter().flat_map(|it| &it.publishers).copied().filter(|&it| !self.roll.is_lost(it))
+    }
+}
+
+pub(crate) struct Editions {
+    me: DeviceId,
+    arrivals: Arrivals,
+    publisher: Publisher,
+    /// When this device last looked for something to publish.
+    last_round: Millis,
+    /// While it has something to publish: the end of the log when the round began, and when it last made progress.
+    round: Option<(Position, Millis)>,
+    /// The newest link to another district for which it has looked.
+    last_border_link: Option<LinkId>,
+}
+
+impl Editions {
+    pub fn open(disk: &dyn Disk, me: DeviceId) -> Self {
+        let (arrivals, publisher) = (Arrivals::open(disk), Publisher::default());
+        Self { me, arrivals, publisher, last_round: Millis(0), round: None, last_border_link: None }
+    }
+
+    /// Whether the fleet has been divided, or this device has changed district, since the last `advance`.
+    pub fn has_moved(&self, districts: &Districts) -> bool {
+        districts.is_divided() && !self.arrivals.is_in(districts.own())
+    }
+
+    /// Publishes if that is due, and keeps each exchange's scope up to date. It is called in every poll.
+    pub fn advance(&mut self, cx: &mut Context, around: Surroundings, links: &mut Links, exchanges: &mut Exchanges) {
+        if !around.districts.is_divided() {
+            return;
+        }
+        if self.has_moved(around.districts) {
+            self.arrivals.begin_stay(&mut *cx.disk, around.log.end(), around.districts.own());
+            // One slice must not have entries of two stays.
+            cx.timers.set(Timer::Seal, cx.now);
+        }
+        self.arrivals.mark(&mut *cx.disk, around.log.end(), cx.now);
+        match around.districts.own().filter(|_| around.publishers().any(|it| it == self.me)) {
+            Some(district) => {
+                self.begin_round_if_due(cx, around, exchanges);
+                self.seek_witness(cx, around, district, links, exchanges);
+            }
+            None => self.round = None,
+        }
+        for id in exchanges.keys().copied().collect::<Vec<_>>() {
+            exchanges.set_scope(id, self.scope(cx.now, around, links, id));
+        }
+    }
+
+    pub fn scope(&self, now: Millis, around: Surroundings, links: &Links, id: LinkId) -> Scope {
+        let Some((link, peer)) = links.get(&id).zip(links.peer(id)).filter(|_| around.districts.is_divided()) else {
+            return Scope::default();
+        };
+        // A keeper must be able to follow a hub that has brought slices from another district.
+        let is_keeper = peer.bond == Bond::Camp && !link.is_joining();
+        let lacks_witness = self.round.is_some_and(|(_, since)| now - since >= FIND_WITNESS_WITHIN);
+        let uncovered_before = if is_keeper || lacks_witness || around.publishers().next().is_none() {
+            Position::MAX
+        } else {
+            self.arrivals.older_than(OVERDUE_AFTER, now)
+        };
+        self.arrivals.scope(self.me, peer.district, uncovered_before, around.log.cuts())
+    }
+
+    fn begin_round_if_due(&mut self, cx: &mut Context, around: Surroundings, exchanges: &Exchanges) {
+        let border = exchanges.iter().rfind(|(_, it)| it.bond != Bond::Camp && it.scope.is_foreign()).map(|it| *it.0);
+        let interval = if border.is_some() { PUBLISH_ON_LINK_EVERY } else { PUBLISH_EVERY };
+        if border > self.last_border_link || cx.now >= self.last_round + interval {
+            (self.last_round, self.last_border_link) = (cx.now, border.max(self.last_border_link));
+            if self.is_its_turn(around, cx.now) {
+                self.round = Some((around.log.end(), self.round.map_or(cx.now, |(_, since)| since)));
+                cx.timers.set(Timer::Seal, cx.now);
+            } else {
+                self.round = None;
+            }
+        }
+        cx.timers.set(Timer::Editions, self.last_round + interval);
+    }
+
+    /// Whether there is something to publish, and no higher rank can be counted on for it. Two publishers at once cost
+    /// bytes, and nothing else.
+    fn is_its_turn(&self, around: Surroundings, now: Millis) -> bool {
+        let log = around.log;
+        let Some((oldest, _)) = unpublished(log, self.arrivals.divided_from()).next() else { return false };
+        let seniors: Vec<_> = around.publishers().take_while(|&it| it != self.me).collect();
+        if seniors.is_empty() {
+            return true;
+        }
+        let latest_by = |publishers: &[DeviceId]| {
+            let mut editions = log.items_from(0).filter(|(_, item)| log.cuts().is_of_editions(item.span.stream));
+            editions.rfind(|(_, item)| publishers.contains(&item.span.stream.0.device)).map(|(position, _)| position)
+        };
+        let older_than = |hours| self.arrivals.older_than(Millis::hours(hours + 24 * (seniors.len() as u64 - 1)), now);
+        let latest_senior = latest_by(&seniors);
+        latest_by(&[self.me]) > latest_senior
+            || oldest.max(latest_senior.unwrap_or(0)) < older_than(TAKE_OVER_AFTER_HOURS)
+            || oldest < older_than(LEFT_OUT_AFTER_HOURS)
+    }
+
+    fn seek_witness(
+        &mut self,
+        cx: &mut Context,
+        Surroundings { log, roll, .. }: Surroundings,
+        district: DistrictId,
+        links: &mut Links,
+        exchanges: &Exchanges,
+    ) {
+        let (Some((end, since)), from) = (self.round, self.arrivals.divided_from()) else { return };
+        if cx.now < since + FIND_WITNESS_WITHIN {
+            cx.timers.set(Timer::Editions, since + FIND_WITNESS_WITHIN);
+        }
+        if self.publisher.awaits_witness(cx, |link| exchanges.contains_key(&link)) {
+            return;
+        }
+        let Some((_, first)) = unpublished(log, from).next().filter(|&(position, _)| position < end) else {
+            self.round = None;
+            return;
+        };
+        let mut able: Vec<_> = exchanges
+            .iter()
+            .filter(|&(&id, _)| links.peer(id).is_some_and(|peer| may_witness(roll, peer.device, self.me)))
+            .filter(|(_, it)| it.confirmed.has(first.span) && it.confirmed.covers(log.cuts().frontier()))
+            .collect();
+        // A camp's own radio has time to spare.
+        able.sort_by_key(|(_, exchange)| exchange.bond != Bond::Camp);
+        if let Some((&id, exchange)) = able.into_iter().find(|&(&id, _)| self.publisher.may_ask(cx, id))
+            && let Some(draft) = self.publisher.propose(cx, log, (self.me, district), from, (id, &exchange.confirmed))
+        {
+            links.send(cx, id, Trade::Draft(Box::new(draft)));
+        }
+    }
+
+    /// Takes a witness's answer. Returns the sealed edition, which the caller adds to the log.
+    pub fn take_countersignature(
+        &mut self,
+        cx: &Context,
+        around: Surroundings,
+        secret: &SecretKey,
+        witness: (LinkId, DeviceId),
+        signature: Option<Signature>,
+    ) -> Option<Vec<u8>> {
+        let edition = self.publisher.take_answer(cx, around.log, around.roll, secret, witness, signature)?;
+        self.round = self.round.map(|(end, _)| (end, cx.now));
+        Some(edition)
+    }
+
+    /// The disk had no room for an edition, so the next attempt waits for the next round.
+    pub fn give_up_round(&mut self) {
+        self.round = None;
+    }
+}

@@ -1,0 +1,167 @@
+//! Drafting editions, and having a second device countersign each.
+
+use std::collections::BTreeMap;
+
+use floodline_disk::Disk;
+use floodline_fleet::{DistrictId, SecretKey, Signature};
+use floodline_record::{DeviceId, MAX_PACKED, MAX_PACKED_WEIGHT, Writer};
+use rand_chacha::rand_core::RngCore;
+
+use crate::context::Context;
+use crate::log::{Chain, Draft, Item, Log, MAX_CUT_SPANS, Position};
+use crate::roll::Roll;
+use crate::timers::Timer;
+use crate::vector::{Span, Stream, Vector};
+use crate::{LinkId, Millis};
+
+/// A witness that has not answered by then is passed over. A phone needs about a second for the largest edition.
+const WITNESS_ANSWERS_WITHIN: Millis = Millis::seconds(8);
+/// A witness that declines usually has an edition on its way here. The wait doubles with each refusal, up to the second.
+const ASK_AGAIN_AFTER: (Millis, Millis) = (Millis::seconds(1), Millis::minutes(30));
+/// An edition stands for at most this many bytes of slices, so that a small device that is nearly full can take it.
+const MAX_SLICE_BYTES: u32 = 256 << 10;
+
+/// The items from `from` on that still need an edition, in log order.
+pub(super) fn unpublished(log: &Log, from: Position) -> impl Iterator<Item = (Position, &Item)> {
+    let cuts = log.cuts();
+    log.items_from(from)
+        .filter(|(_, it)| !cuts.is_of_editions(it.span.stream) && cuts.published(it.span.stream) < it.span.last)
+}
+
+/// The longest run of unpublished slices that fits in an edition, and that a witness with the vector `theirs` has too.
+fn next_cut(disk: &dyn Disk, log: &Log, from: Position, common: &Vector, theirs: &Vector) -> Vec<Span> {
+    let (mut cut, mut taken) = (Vec::<Span>::new(), common.clone());
+    let (mut count, mut weight, mut bytes) = (0, 0, 0);
+    for (_, item) in unpublished(log, from).take_while(|(_, item)| item.sealed && theirs.has(item.span)) {
+        let stream = item.span.stream;
+        let span = Span { first: taken.get(stream).max(log.cuts().published(stream)) + 1, ..item.span };
+        if span.first > span.last {
+            continue;
+        }
+        log.visit(disk, span, |_, update| (count, weight) = (count + 1, weight + update.weight()));
+        bytes += item.bytes;
+        let fits = count <= MAX_PACKED && weight <= MAX_PACKED_WEIGHT && bytes <= MAX_SLICE_BYTES;
+        if !cut.is_empty() && (!fits || cut.len() == MAX_CUT_SPANS) {
+            break;
+        }
+        taken.raise(stream, span.last);
+        match cut.last_mut() {
+            Some(last) if last.stream == stream => last.last = span.last,
+            _ => cut.push(span),
+        }
+    }
+    cut
+}
+
+/// A witness's answer to a draft from `publisher`: its signature, if its own log gives a sound edition.
+pub(crate) fn countersign(
+    disk: &dyn Disk,
+    log: &Log,
+    roll: &Roll,
+    secret: &SecretKey,
+    publisher: DeviceId,
+    draft: &Draft,
+) -> Option<Signature> {
+    let is_sound = draft.span.stream.0.device == publisher && draft.is_certified(roll) && log.is_causally_closed(draft);
+    is_sound.then(|| log.pack_edition(disk, draft))?.map(|packed| draft.countersign(&packed, secret))
+}
+
+struct Proposal {
+    witness: LinkId,
+    draft: Draft,
+    expires: Millis,
+}
+
+/// Nothing here is stored: a publisher cannot tell a restart from an old disk, so each run begins a new stream.
+#[derive(Default)]
+pub(super) struct Publisher {
+    stream: Option<Stream>,
+    /// The last place that it has signed in that stream, and that edition's hash.
+    signed: (u32, Chain),
+    proposal: Option<Proposal>,
+    /// Witnesses that have declined or kept silent: when each may be asked again, and how long that wait is.
+    passed_over: BTreeMap<LinkId, (Millis, Millis)>,
+}
+
+impl Publisher {
+    /// Gives up on a witness that has gone or is silent. Returns whether an answer is still awaited.
+    pub fn awaits_witness(&mut self, cx: &mut Context, is_open: impl Fn(LinkId) -> bool) -> bool {
+        self.passed_over.retain(|&link, _| is_open(link));
+        if let Some(failed) = self.proposal.take_if(|it| cx.now >= it.expires || !is_open(it.witness)) {
+            self.pass_over(cx, failed.witness, Millis::minutes(1));
+        }
+        self.proposal.iter().for_each(|proposal| cx.timers.set(Timer::Editions, proposal.expires));
+        self.proposal.is_some()
+    }
+
+    fn pass_over(&mut self, cx: &Context, witness: LinkId, at_least: Millis) {
+        let last = self.passed_over.get(&witness).map_or(Millis(0), |&(_, wait)| wait);
+        let wait = (last + last).clamp(at_least, ASK_AGAIN_AFTER.1);
+        self.passed_over.insert(witness, (cx.now + wait, wait));
+    }
+
+    pub fn may_ask(&self, cx: &mut Context, witness: LinkId) -> bool {
+        let until = self.passed_over.get(&witness).map(|&(until, _)| until).filter(|&until| cx.now < until);
+        until.inspect(|&until| cx.timers.set(Timer::Editions, until)).is_none()
+    }
+
+    /// Drafts the next edition for a witness that has `theirs`. The items before `divided_from` are not published: every
+    /// district has them as slices, and the edition depends on them.
+    pub fn propose(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        (me, district): (DeviceId, DistrictId),
+        divided_from: Position,
+        (witness, theirs): (LinkId, &Vector),
+    ) -> Option<Draft> {
+        let mut needs = Vector::default();
+        for (_, item) in unpublished(log, 0).take_while(|&(position, _)| position < divided_from) {
+            needs.raise(item.span.stream, item.span.last);
+        }
+        let cut = next_cut(&*cx.disk, log, divided_from, &needs, theirs);
+        if cut.is_empty() {
+            return None;
+        }
+        // An edition that was signed and never reached the log must not be signed again with other contents.
+        if self.stream.is_none_or(|stream| log.vector().get(stream) != self.signed.0) {
+            self.stream = Some(Stream(Writer { device: me, incarnation: cx.rng.next_u32() }));
+            self.signed = Default::default();
+        }
+        let (stream, (last, before)) = (self.stream?, self.signed);
+        needs.merge(log.cuts().frontier());
+        needs.retain(|other, _| other != stream);
+        let count: u32 = cut.iter().map(|span| span.last - span.first + 1).sum();
+        let draft = Draft { span: Span { stream, first: last + 1, last: last + count }, needs, before, district, cut };
+        let expires = cx.now + WITNESS_ANSWERS_WITHIN;
+        cx.timers.set(Timer::Editions, expires);
+        self.proposal = Some(Proposal { witness, draft: draft.clone(), expires });
+        Some(draft)
+    }
+
+    /// Takes a witness's answer. Returns the sealed edition, if the witness built the same one as this log gives.
+    pub fn take_answer(
+        &mut self,
+        cx: &Context,
+        log: &Log,
+        roll: &Roll,
+        secret: &SecretKey,
+        (link, witness): (LinkId, DeviceId),
+        signature: Option<Signature>,
+    ) -> Option<Vec<u8>> {
+        let Proposal { draft, .. } = self.proposal.take_if(|proposal| proposal.witness == link)?;
+        let agreed = signature.and_then(|signature| {
+            let packed = log.pack_edition(&*cx.disk, &draft)?;
+            draft.is_countersigned(roll, &packed, witness, &signature).then_some((packed, signature))
+        });
+        let Some((packed, signature)) = agreed else {
+            self.pass_over(cx, link, ASK_AGAIN_AFTER.0);
+            return None;
+        };
+        self.passed_over.remove(&link);
+        let last = draft.span.last;
+        let (edition, head) = draft.seal(packed, (witness, signature), secret);
+        self.signed = (last, head);
+        Some(edition)
+    }
+}

@@ -1,0 +1,233 @@
+//! Whole replicas publishing, carrying and admitting editions.
+
+use floodline_disk::Table;
+use floodline_fleet::Role::{Handheld, Shelter, Truck};
+use floodline_record::{RecordId, pack};
+use serde_json::json;
+
+use super::*;
+use crate::fault::Fault;
+use crate::log::{Draft, Slice};
+use crate::testbed::Testbed;
+use crate::vector::{Span, Stream, Vector};
+
+const TOWN: [usize; 3] = [0, 1, 2];
+/// The first district's standby, and a truck that stays in that district.
+const CAMP: usize = 3;
+const LOCAL_TRUCK: usize = 4;
+const TRUNK: [usize; 2] = [5, 6];
+const PHONE: usize = 7;
+
+fn province() -> Testbed {
+    let (shelter, truck) = (|district| (Shelter, Some(district)), |district| (Truck, district));
+    let phone = (Handheld, Some(0));
+    Testbed::divided(&[shelter(0), shelter(1), shelter(2), shelter(0), truck(Some(0)), truck(None), truck(None), phone])
+}
+
+/// One device meets each of the others in turn.
+fn tour(bed: &mut Testbed, traveller: usize, stops: &[usize]) {
+    stops.iter().for_each(|&stop| bed.meet(traveller, stop));
+}
+
+fn has(bed: &Testbed, device: usize, update: RecordId) -> bool {
+    bed.devices[device].log.heads().has(update)
+}
+
+/// The index of the publisher of each edition in the device's log.
+fn publishers(bed: &Testbed, device: usize) -> Vec<usize> {
+    let log = &bed.devices[device].log;
+    let streams = log.items_from(0).map(|(_, item)| item.span.stream).filter(|&it| log.cuts().is_of_editions(it));
+    streams.filter_map(|stream| bed.devices.iter().position(|it| it.me.device == stream.0.device)).collect()
+}
+
+/// A sighting is logged at the camp, and brought to its town.
+fn sighting_in_town(bed: &mut Testbed) -> RecordId {
+    let sighting = bed.create(CAMP, json!({"name": "Grace Achebe", "blankets": 0}));
+    tour(bed, LOCAL_TRUCK, &[CAMP, TOWN[0]]);
+    sighting
+}
+
+#[test]
+fn a_name_crosses_three_districts_and_its_slice_stays_at_home() {
+    let mut bed = province();
+    let sighting = sighting_in_town(&mut bed);
+    tour(&mut bed, TRUNK[0], &[TOWN[0], TOWN[1]]);
+    tour(&mut bed, TRUNK[1], &[TOWN[1], TOWN[2]]);
+    for town in [TOWN[1], TOWN[2]] {
+        bed.restart(town, false);
+        assert!(bed.read(town, sighting).is_some());
+        assert_eq!(bed.devices[town].log.vector().len(), 1, "it has more streams than the editions'");
+    }
+}
+
+#[test]
+fn the_home_district_rebuilds_an_edition_from_its_header() {
+    let mut bed = province();
+    sighting_in_town(&mut bed);
+    bed.meet(TRUNK[0], TOWN[0]);
+    let before = bed.devices[CAMP].tally.contact.summaries;
+    tour(&mut bed, LOCAL_TRUCK, &[TOWN[0], CAMP]);
+    assert_eq!(publishers(&bed, CAMP), [TOWN[0]]);
+    assert_eq!(bed.devices[CAMP].tally.contact.summaries, before);
+    assert_eq!(bed.devices[CAMP].log.repeats().count(), 0);
+}
+
+#[test]
+fn a_handheld_that_has_dropped_its_log_takes_an_edition_whole_and_remembers_its_cut() {
+    let mut bed = province();
+    sighting_in_town(&mut bed);
+    let drop_log = |bed: &mut Testbed| {
+        let phone = &mut bed.devices[PHONE];
+        let positions: Vec<_> = phone.log.items_from(0).map(|(position, _)| position).collect();
+        phone.log.drop_slices(&mut phone.cx, &positions);
+    };
+    bed.meet(PHONE, TOWN[0]);
+    drop_log(&mut bed);
+    bed.create(TOWN[1], json!({"name": "Xiu Zhou"}));
+    tour(&mut bed, TRUNK[0], &[TOWN[1], TOWN[0]]);
+    bed.meet(PHONE, TOWN[0]);
+    assert_eq!(publishers(&bed, PHONE), [TOWN[1], TOWN[0]]);
+    drop_log(&mut bed);
+    bed.restart(PHONE, false);
+    assert!(bed.devices[PHONE].log.meets(bed.devices[TOWN[1]].log.vector()));
+}
+
+#[test]
+fn a_posted_phone_counts_each_amount_once_and_its_write_waits_for_its_past() {
+    let mut bed = province();
+    let stock = bed.create(PHONE, json!({"blankets": 0}));
+    bed.meet(PHONE, TOWN[0]);
+    bed.edit(TOWN[0], stock, json!({"add": {"blankets": 10}}));
+    bed.meet(PHONE, TOWN[0]);
+    bed.read(PHONE, stock);
+    let pocket = bed.devices[PHONE].pocket.cut.vector.clone();
+    let unseen = bed.edit(TOWN[0], stock, json!({"add": {"blankets": 5}})).update;
+
+    let later = bed.edit(PHONE, stock, json!({"add": {"blankets": 1}})).update;
+    let handed = bed.devices[PHONE].outbox.handed(&*bed.devices[PHONE].cx.disk, later).unwrap();
+    bed.devices[TOWN[1]].take_waiting(crate::link::LOCAL, handed).unwrap();
+    assert!(!has(&bed, TOWN[1], later));
+    tour(&mut bed, TRUNK[0], &[TOWN[0], TOWN[1]]);
+
+    let hub = &bed.devices[TOWN[1]];
+    assert!(hub.log.meets(&pocket));
+    let missed = hub.log.since(&*hub.cx.disk, &pocket, |_| true).unwrap();
+    assert_eq!(Vec::from_iter(missed.iter().map(|update| update.id)), [unseen, later]);
+
+    // The other way round, a cache that has the edition lacks nothing of the slices.
+    let home = &bed.devices[TOWN[0]];
+    assert_eq!(home.log.since(&*home.cx.disk, hub.log.vector(), |_| true), Some(Vec::new()));
+}
+
+#[test]
+fn a_standby_takes_over_from_a_silent_publisher_and_stops_when_it_is_back() {
+    let mut bed = province();
+    let first = bed.create(CAMP, json!({"name": "Grace Achebe"}));
+    bed.skip(Millis::hours(40));
+    tour(&mut bed, TRUNK[0], &[CAMP, TOWN[1]]);
+    assert!(!has(&bed, TOWN[1], first));
+    bed.skip(Millis::hours(12));
+    tour(&mut bed, TRUNK[0], &[CAMP, TOWN[1]]);
+    assert!(has(&bed, TOWN[1], first));
+
+    bed.create(TOWN[0], json!({"name": "Xiu Zhou"}));
+    tour(&mut bed, TRUNK[0], &[TOWN[0], CAMP]);
+    bed.create(CAMP, json!({"name": "Wanda Pilecki"}));
+    bed.meet(TRUNK[0], CAMP);
+    assert_eq!(publishers(&bed, CAMP), [CAMP, TOWN[0]]);
+}
+
+#[test]
+fn a_slice_that_no_edition_covers_leaves_its_district_in_the_end() {
+    let mut bed = province();
+    let sighting = bed.create(PHONE, json!({"name": "Grace Achebe"}));
+    tour(&mut bed, TRUNK[0], &[PHONE, TOWN[1]]);
+    assert!(!has(&bed, TOWN[1], sighting));
+    bed.skip(OVERDUE_AFTER + Millis::hours(4));
+    bed.meet(TRUNK[1], PHONE);
+    assert_eq!(bed.devices[PHONE].districts.own(), Some(DistrictId(0)));
+    bed.meet(TRUNK[1], TOWN[1]);
+    assert!(has(&bed, TOWN[1], sighting));
+}
+
+#[test]
+fn a_repaired_shelter_takes_its_editions_back() {
+    let mut bed = province();
+    let sighting = sighting_in_town(&mut bed);
+    tour(&mut bed, TRUNK[0], &[TOWN[0], TOWN[1]]);
+    let edit = bed.edit(TOWN[1], sighting, json!({"add": {"blankets": 2}})).update;
+    bed.repair(TOWN[1], |table, _| table == Table::Shelf);
+    bed.wait(Millis::minutes(1));
+    assert!(has(&bed, TOWN[1], sighting) && has(&bed, TOWN[1], edit));
+}
+
+/// The town's draft of an edition of these spans, in a stream that it has not used.
+fn draft_of(bed: &Testbed, cut: &[Span]) -> Draft {
+    let stream = Stream(floodline_record::Writer { device: bed.devices[TOWN[0]].me.device, incarnation: 1 });
+    let span = Span { stream, first: 1, last: cut.len() as u32 };
+    Draft { span, needs: Vector::default(), before: Default::default(), district: DistrictId(0), cut: cut.into() }
+}
+
+fn first_place(bed: &Testbed, hub: usize) -> Span {
+    Span { stream: bed.devices[hub].stream, first: 1, last: 1 }
+}
+
+fn witness(bed: &Testbed, device: usize, draft: &Draft) -> Option<(DeviceId, Signature)> {
+    let (it, publisher) = (&bed.devices[device], draft.span.stream.0.device);
+    Some((it.me.device, countersign(&*it.cx.disk, &it.log, &it.roll, &it.enrolment.secret, publisher, draft)?))
+}
+
+#[test]
+fn a_publisher_alone_cannot_forge_an_update() {
+    let mut bed = province();
+    sighting_in_town(&mut bed);
+    let (town, draft) = (&bed.devices[TOWN[0]], draft_of(&bed, &[first_place(&bed, CAMP)]));
+    let verdict = |packed: &[u8], witnessed| {
+        let (edition, _) = draft.clone().seal(packed.into(), witnessed, &town.enrolment.secret);
+        Slice::verify(&edition, &bed.devices[TOWN[1]].roll).map(drop)
+    };
+    let genuine = town.log.pack_edition(&*town.cx.disk, &draft).unwrap();
+    let mut update = floodline_record::unpack(&genuine).unwrap().remove(0);
+    update.changes.pop();
+    let (forged, witnessed) = (pack([&update].into_iter()), witness(&bed, LOCAL_TRUCK, &draft).unwrap());
+
+    assert_eq!(verdict(&genuine, witnessed), Ok(()));
+    assert_eq!(verdict(&forged, witnessed), Err(Fault::Forged));
+    let by_itself = (town.me.device, draft.countersign(&forged, &town.enrolment.secret));
+    assert_eq!(verdict(&forged, by_itself), Err(Fault::Forged));
+}
+
+#[test]
+fn a_witness_refuses_a_draft_that_leaves_out_an_updates_past() {
+    let mut bed = province();
+    let sighting = bed.create(TOWN[0], json!({"name": "Grace Achebe"}));
+    tour(&mut bed, LOCAL_TRUCK, &[TOWN[0], CAMP]);
+    for status in ["seen", "reunited"] {
+        bed.edit(CAMP, sighting, json!({"set": {"status": status}}));
+    }
+    bed.meet(LOCAL_TRUCK, CAMP);
+    let (create, edit) = (first_place(&bed, TOWN[0]), first_place(&bed, CAMP));
+    let second_edit = Span { first: 2, last: 2, ..edit };
+    let is_signed = |cut: &[Span]| witness(&bed, LOCAL_TRUCK, &draft_of(&bed, cut)).is_some();
+    assert!(is_signed(&[create, edit, second_edit]));
+    assert!(!is_signed(&[edit]) && !is_signed(&[edit, create]) && !is_signed(&[create, second_edit]));
+}
+
+/// Like any hub, a modified publisher can give one place of its own stream two contents.
+#[test]
+#[should_panic(expected = "the update is suppressed")]
+fn known_bug_a_publisher_cannot_hide_an_edition_behind_another_with_the_same_place() {
+    let mut bed = province();
+    let sighting = bed.create(CAMP, json!({"name": "Grace Achebe"}));
+    bed.create(TOWN[0], json!({"name": "Xiu Zhou"}));
+    tour(&mut bed, LOCAL_TRUCK, &[CAMP, TOWN[0]]);
+    for (hub, receiver) in [(CAMP, TOWN[1]), (TOWN[0], TOWN[2])] {
+        let (town, draft) = (&bed.devices[TOWN[0]], draft_of(&bed, &[first_place(&bed, hub)]));
+        let (packed, witnessed) = (town.log.pack_edition(&*town.cx.disk, &draft), witness(&bed, LOCAL_TRUCK, &draft));
+        let (bytes, _) = draft.seal(packed.unwrap(), witnessed.unwrap(), &town.enrolment.secret);
+        let it = &mut bed.devices[receiver];
+        drop(it.log.add_slice(&mut it.cx, &Slice::verify(&bytes, &it.roll).unwrap(), &bytes, &it.roll).unwrap());
+    }
+    tour(&mut bed, TRUNK[0], &[TOWN[1], TOWN[2]]);
+    assert!(has(&bed, TOWN[2], sighting), "the update is suppressed");
+}

@@ -1,0 +1,183 @@
+//! What a log knows through its editions: which places of camp streams they cover.
+//!
+//! This is kept apart from the log's version vector, so that the vector names only the streams that the log holds.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Log;
+use crate::vector::{Place, Span, Stream, Vector};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Cuts {
+    /// From the end of a covered prefix of a camp stream to the end of the first edition that covered it.
+    ends: BTreeMap<Place, Place>,
+    /// The streams of editions.
+    editions: Vector,
+    /// The entries of `editions` that no edition depends on. They imply the rest.
+    frontier: Vector,
+    /// The camp places that editions depend on. They date from before the fleet was divided, and go everywhere as slices.
+    common: Vector,
+}
+
+impl Cuts {
+    pub fn is_empty(&self) -> bool {
+        self.editions.is_empty()
+    }
+
+    pub fn is_of_editions(&self, stream: Stream) -> bool {
+        self.editions.get(stream) > 0
+    }
+
+    pub fn frontier(&self) -> &Vector {
+        &self.frontier
+    }
+
+    pub fn common(&self) -> &Vector {
+        &self.common
+    }
+
+    /// The last place of a camp stream that editions cover.
+    pub fn covered(&self, stream: Stream) -> u32 {
+        self.ends_from(Place { stream, n: 0 }).next_back().map_or(0, |(end, _)| end.n)
+    }
+
+    /// The last place of a camp stream that needs no further edition.
+    pub fn published(&self, stream: Stream) -> u32 {
+        self.covered(stream).max(self.common.get(stream))
+    }
+
+    fn ends_from(&self, place: Place) -> impl DoubleEndedIterator<Item = (&Place, &Place)> {
+        self.ends.range(place..=Place { n: u32::MAX, ..place })
+    }
+
+    /// Whether a log with that vector certainly has the place, as a slice or through one of these editions.
+    pub fn is_within(&self, vector: &Vector, place: Place) -> bool {
+        vector.has(place.into()) || self.ends_from(place).next().is_some_and(|(_, &it)| vector.has(it.into()))
+    }
+
+    /// Adds an edition. Only the latest end of a stream is kept, unless `is_followed` says that `is_within` will be asked
+    /// about its earlier places.
+    pub fn add(&mut self, edition: Span, needs: &Vector, cut: &[Span], is_followed: impl Fn(Stream) -> bool) {
+        if self.editions.has(edition) {
+            return;
+        }
+        for (stream, n) in needs.iter() {
+            if !self.is_of_editions(stream) {
+                self.common.raise(stream, n);
+            }
+        }
+        self.editions.raise(edition.stream, edition.last);
+        self.frontier.retain(|stream, n| n > needs.get(stream));
+        self.frontier.raise(edition.stream, edition.last);
+        for span in cut {
+            self.cover(span.end(), edition.end(), is_followed(span.stream));
+        }
+    }
+
+    fn cover(&mut self, end: Place, edition: Place, keeps_earlier: bool) {
+        let covered = self.covered(end.stream);
+        if end.n > covered {
+            if !keeps_earlier {
+                self.ends.remove(&Place { n: covered, ..end });
+            }
+            self.ends.insert(end, edition);
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        // An edition stays in the frontier unless one side has it and has gone past it.
+        let has_passed = |side: &Self, stream, n| side.editions.get(stream) >= n && side.frontier.get(stream) != n;
+        let mut frontier = self.frontier.clone();
+        frontier.merge(&other.frontier);
+        frontier.retain(|stream, n| !has_passed(self, stream, n) && !has_passed(other, stream, n));
+        self.frontier = frontier;
+        self.editions.merge(&other.editions);
+        self.common.merge(&other.common);
+        other.ends.iter().for_each(|(&end, &edition)| self.cover(end, edition, true));
+    }
+
+    /// Keeps only the last end of each stream among the editions that are below the floor.
+    pub fn forget_below(&mut self, floor: &Self) {
+        self.ends.retain(|end, _| end.n >= floor.covered(end.stream));
+    }
+}
+
+impl Log {
+    pub fn cuts(&self) -> &Cuts {
+        &self.cuts
+    }
+
+    /// The last place of a stream whose update the log has had, from a slice or from an edition.
+    pub fn known(&self, stream: Stream) -> u32 {
+        self.vector.get(stream).max(self.cuts.covered(stream))
+    }
+
+    /// Whether the log has had the updates at all these places, from slices or from editions.
+    pub fn meets(&self, needs: &Vector) -> bool {
+        needs.iter().all(|(stream, n)| self.vector.get(stream) >= n || self.cuts.covered(stream) >= n)
+    }
+
+    /// Whether `span`, which depends on `needs`, could be added next.
+    pub fn admits(&self, span: Span, needs: &Vector) -> bool {
+        self.known(span.stream) >= span.first.saturating_sub(1) && self.meets(needs)
+    }
+
+    /// Whether another log, which has the vector `theirs`, certainly meets `needs`.
+    pub fn peer_meets(&self, theirs: &Vector, needs: &Vector) -> bool {
+        needs.iter().all(|(stream, n)| self.cuts.is_within(theirs, Place { stream, n }))
+    }
+
+    /// Whether another log, which has the vector `theirs`, certainly admits `span`.
+    pub fn peer_admits(&self, theirs: &Vector, span: Span, needs: &Vector) -> bool {
+        let previous = Place { stream: span.stream, n: span.first.saturating_sub(1) };
+        self.cuts.is_within(theirs, previous) && self.peer_meets(theirs, needs)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_record::{DeviceId, Writer};
+
+    use super::*;
+
+    fn span(device: u32, first: u32, last: u32) -> Span {
+        Span { stream: Stream(Writer { device: DeviceId(device), incarnation: 0 }), first, last }
+    }
+
+    fn ends(spans: &[Span]) -> Vector {
+        spans.iter().map(|span| (span.stream, span.last)).collect()
+    }
+
+    #[test]
+    fn a_peer_has_a_place_only_through_an_edition_that_covers_it() {
+        let (first, second, camp) = (span(1, 1, 10), span(1, 11, 15), span(7, 1, 10));
+        for is_followed in [true, false] {
+            let mut cuts = Cuts::default();
+            cuts.add(first, &Vector::default(), &[camp], |_| is_followed);
+            cuts.add(second, &Vector::default(), &[span(7, 11, 15)], |_| is_followed);
+            assert_eq!(cuts.covered(camp.stream), 15);
+            assert_eq!(cuts.ends.len(), if is_followed { 2 } else { 1 });
+            assert_eq!(cuts.is_within(&ends(&[first]), camp.end()), is_followed);
+            assert!(!cuts.is_within(&ends(&[first]), span(7, 11, 11).end()));
+            assert!(cuts.is_within(&ends(&[second]), camp.end()));
+        }
+    }
+
+    #[test]
+    fn merging_gives_the_frontier_that_adding_the_same_editions_would() {
+        let (north, south, east) = (span(1, 1, 1), span(2, 1, 1), span(3, 1, 1));
+        let with = |editions: &[(Span, &[Span])]| {
+            let mut cuts = Cuts::default();
+            editions.iter().for_each(|&(edition, needs)| cuts.add(edition, &ends(needs), &[], |_| false));
+            cuts
+        };
+        let (one, other) = (with(&[(north, &[]), (south, &[north])]), with(&[(north, &[]), (east, &[])]));
+        for (mut merged, rest) in [(one.clone(), &other), (other.clone(), &one)] {
+            merged.merge(rest);
+            assert_eq!(merged, with(&[(north, &[]), (south, &[north]), (east, &[])]));
+            assert_eq!(merged.frontier, ends(&[south, east]));
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! An edition: the summaries of many of one district's slices, packed together for the other districts.
+//!
+//! It is sealed, stored and sent like a slice, in a stream of its own. It has no writers' signatures. Its publisher and a
+//! witness sign it instead, each having built it from the slices on its own disk. Its packed bytes are a function of its
+//! cut, so a device that has those slices needs only the header. See journal/editions.md.
+
+use std::sync::Arc;
+
+use floodline_disk::Disk;
+use floodline_fleet::{DistrictId, SecretKey, Signature};
+use floodline_record::{DeviceId, MAX_PACKED, MAX_PACKED_WEIGHT, Update, pack, unpack};
+use serde::{Deserialize, Serialize};
+
+use super::{Chain, Log, Proof, Sealed, Slice};
+use crate::fault::Fault;
+use crate::roll::Roll;
+use crate::rows::{decode, encode};
+use crate::trailing::Trailing;
+use crate::vector::{Place, Span, Vector};
+
+const WITNESS: &str = "edition witness";
+/// Keeps a header to about 20 KB, so that it is one message.
+pub(crate) const MAX_CUT_SPANS: usize = 2048;
+
+/// What an edition has beyond the fields of a slice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Imprint {
+    pub district: DistrictId,
+    /// The spans of camp streams whose updates the edition has, in the order in which it has them.
+    pub cut: Vec<Span>,
+    pub witness: DeviceId,
+    pub countersignature: Signature,
+}
+
+/// An edition that nobody has signed yet, without its packed updates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Draft {
+    pub span: Span,
+    /// The editions that come before it, and any slices from before the fleet was divided. It never needs its own cut.
+    pub needs: Vector,
+    /// The hash of the previous edition in its stream.
+    pub before: Chain,
+    pub district: DistrictId,
+    pub cut: Vec<Span>,
+}
+
+/// What the witness signs. It is long because a dishonest publisher would gain from any collision.
+pub(crate) type EditionHash = [u8; 32];
+
+/// A shelter can enrol devices of its own, so only one that the fleet's key certified counts as a second device.
+pub(crate) fn may_witness(roll: &Roll, witness: DeviceId, publisher: DeviceId) -> bool {
+    witness != publisher && roll.certificate(witness).is_some_and(|it| it.sponsor().is_none())
+}
+
+fn length(span: Span) -> Option<usize> {
+    span.last.checked_sub(span.first).filter(|_| span.first > 0).map(|gap| gap as usize + 1)
+}
+
+impl Draft {
+    fn publisher(&self) -> DeviceId {
+        self.span.stream.0.device
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let count = length(self.span).filter(|&count| count <= MAX_PACKED);
+        count.is_some()
+            && self.cut.len() <= MAX_CUT_SPANS
+            && self.cut.iter().map(|&span| length(span)).sum::<Option<usize>>() == count
+    }
+
+    pub fn is_certified(&self, roll: &Roll) -> bool {
+        roll.map.as_ref().is_some_and(|map| map.is_certified(self.publisher(), self.district))
+    }
+
+    pub fn hash(&self, packed: &[u8]) -> EditionHash {
+        *blake3::Hasher::new().update(&encode(self)).update(packed).finalize().as_bytes()
+    }
+
+    pub fn countersign(&self, packed: &[u8], secret: &SecretKey) -> Signature {
+        secret.sign(WITNESS, &self.hash(packed))
+    }
+
+    pub fn is_countersigned(&self, roll: &Roll, packed: &[u8], witness: DeviceId, signature: &Signature) -> bool {
+        roll.verify(witness, WITNESS, &self.hash(packed), signature).is_ok()
+    }
+
+    /// Returns the sealed edition and the hash that the next one goes on from. The publisher signs last, so a witness
+    /// cannot complete a draft that was abandoned.
+    pub fn seal(self, packed: Vec<u8>, witnessed: (DeviceId, Signature), secret: &SecretKey) -> (Vec<u8>, Chain) {
+        let (witness, countersignature) = witnessed;
+        let head = Chain::of(&(self.hash(&packed), witness));
+        let Self { span, needs, before, district, cut } = self;
+        let imprint = Trailing(Some(Imprint { district, cut, witness, countersignature }));
+        let proof = Proof::of_places(secret, before, span.end(), head);
+        (encode(&Sealed { span, needs, proof, runs: Vec::new(), packed, imprint }), head)
+    }
+}
+
+impl Sealed {
+    fn draft(&self) -> Option<Draft> {
+        let Imprint { district, cut, .. } = self.imprint.0.clone()?;
+        let draft = Draft { span: self.span, needs: self.needs.clone(), before: self.proof.before, district, cut };
+        (draft.is_well_formed() && self.runs.is_empty()).then_some(draft)
+    }
+
+    fn verify_signers(&self, roll: &Roll) -> Result<(), Fault> {
+        let (draft, imprint) = self.draft().zip(self.imprint.0.as_ref()).ok_or(Fault::Garbled)?;
+        let hash = draft.hash(&self.packed);
+        self.proof.verify_places(roll, self.span.end(), Chain::of(&(hash, imprint.witness)))?;
+        roll.verify(imprint.witness, WITNESS, &hash, &imprint.countersignature)?;
+        if !may_witness(roll, imprint.witness, draft.publisher()) {
+            return Err(Fault::Forged);
+        }
+        // The map that certifies it may still be on its way.
+        if draft.is_certified(roll) { Ok(()) } else { Err(Fault::UnknownSigner) }
+    }
+
+    /// Opens an edition from a peer. Nothing is decoded until both signatures have passed.
+    pub(super) fn verify_edition(self, roll: &Roll) -> Result<Slice, Fault> {
+        self.verify_signers(roll)?;
+        self.open_edition().ok_or(Fault::Garbled)
+    }
+
+    /// The only place where an edition is decoded.
+    pub(super) fn open_edition(self) -> Option<Slice> {
+        let updates = unpack(&self.packed).ok().filter(|updates| Some(updates.len()) == length(self.span))?;
+        Some(Slice { cut: self.imprint.0?.cut, ..Slice::new(self.span, self.needs, &[], updates) })
+    }
+}
+
+/// The edition without its packed updates, if a peer with that vector has had all its slices.
+pub(crate) fn header_for(edition: &[u8], theirs: &Vector) -> Option<Vec<u8>> {
+    let sealed: Sealed = decode(edition)?;
+    let has_cut = sealed.imprint.0.as_ref()?.cut.iter().all(|&span| theirs.has(span));
+    has_cut.then(|| encode(&Sealed { packed: Vec::new(), ..sealed }))
+}
+
+impl Slice {
+    /// The place that each update has in its camp's stream.
+    pub fn camp_places(&self) -> impl Iterator<Item = Place> {
+        let spans = if self.cut.is_empty() { std::slice::from_ref(&self.span) } else { &self.cut };
+        spans.iter().flat_map(|span| (span.first..=span.last).map(|n| Place { stream: span.stream, n }))
+    }
+}
+
+impl Log {
+    /// The packed updates of a draft, if the log retains its slices and they fit in one edition. This is the only place
+    /// where an edition is encoded.
+    pub fn pack_edition(&self, disk: &dyn Disk, draft: &Draft) -> Option<Vec<u8>> {
+        if !draft.is_well_formed() {
+            return None;
+        }
+        let (mut updates, mut weight) = (Vec::<Update>::new(), 0);
+        for &span in &draft.cut {
+            let is_whole = self.visit(disk, span, |_, update| {
+                weight += update.weight();
+                updates.extend((weight <= MAX_PACKED_WEIGHT).then(|| update.clone()));
+            });
+            if !is_whole || weight > MAX_PACKED_WEIGHT {
+                return None;
+            }
+        }
+        self.close_slice();
+        Some(pack(updates.iter()))
+    }
+
+    pub fn admits_header(&self, header: &[u8]) -> Result<bool, Fault> {
+        decode(header).map(|Sealed { span, needs, .. }| self.admits(span, &needs)).ok_or(Fault::Garbled)
+    }
+
+    /// Makes a whole edition from its header and the slices in this log, if they give the bytes that were signed.
+    pub fn rebuild_edition(&self, disk: &dyn Disk, roll: &Roll, header: &[u8]) -> Option<Arc<Vec<u8>>> {
+        let sealed: Sealed = decode(header)?;
+        let draft = sealed.draft().filter(|draft| draft.cut.iter().all(|&span| self.retains(span)))?;
+        let rebuild = || {
+            let whole = Sealed { packed: self.pack_edition(disk, &draft).ok_or(Fault::Garbled)?, ..sealed };
+            whole.verify_signers(roll).map(|()| encode(&whole))
+        };
+        self.checks.once(&[b"edition header", header], rebuild).ok()
+    }
+
+    /// Whether every log that admits this draft would have the whole past of each of its updates before that update.
+    pub fn is_causally_closed(&self, draft: &Draft) -> bool {
+        let mut before = draft.needs.clone();
+        before.raise(draft.span.stream, draft.span.first.saturating_sub(1));
+        // The check below counts on this log's cuts, so the draft must depend on all the editions that they come from.
+        if !before.covers(self.cuts.frontier()) {
+            return false;
+        }
+        let last = self.known(draft.span.stream);
+        if draft.span.first.checked_sub(1) != Some(last) || (last > 0 && !self.cuts.is_of_editions(draft.span.stream)) {
+            return false;
+        }
+        draft.cut.iter().all(|&span| {
+            let has = |(stream, n)| n <= before.get(stream).max(self.cuts.published(stream));
+            let is_met = |need: (_, _)| self.cuts.is_of_editions(need.0) || has(need);
+            let is_next = !self.cuts.is_of_editions(span.stream)
+                && has((span.stream, span.first.saturating_sub(1)))
+                && self.retains(span)
+                && self.overlapping(span).all(|(position, _)| self.items[&position].needs.iter().all(is_met));
+            before.raise(span.stream, span.last);
+            is_next
+        })
+    }
+}
