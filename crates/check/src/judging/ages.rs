@@ -43,18 +43,13 @@ impl Judge<'_> {
         bounds: &Bounds,
         verdict: &mut Verdict,
     ) {
-        let entries = |set: &'_ [bool]| -> Vec<_> {
-            self.ledger.entries_of(record).map(|(_, entry)| entry).filter(|entry| set[entry.slot]).collect()
-        };
-        let (surely, perhaps) = (entries(&bounds.surely), entries(&bounds.perhaps));
-        let Some(latest) = perhaps.iter().map(|entry| entry.clock.1).max() else { return };
-        let earliest = surely.iter().map(|entry| entry.clock.0).max().unwrap_or(i64::MIN / 2);
+        let Some((earliest, latest)) = bounds.latest_stamp else { return };
+        let perhaps = || self.ledger.entries_of(record).map(|(_, entry)| entry).filter(|it| bounds.perhaps[it.slot]);
         let readers = [device, view.copy_of.unwrap_or(device)];
 
-        let honest =
-            self.is_honest_age(view.age, (earliest, latest), &readers, perhaps.iter().map(|entry| entry.device));
+        let honest = self.is_honest_age(view.age, (earliest, latest), &readers, perhaps().map(|entry| entry.device));
         verdict.expect(Clause::Age, honest, || {
-            let last = perhaps.iter().max_by_key(|entry| entry.clock.1).map(|entry| record.writes[entry.slot]);
+            let last = perhaps().max_by_key(|entry| entry.clock.1).map(|entry| record.writes[entry.slot]);
             let mut story: Vec<_> = last.map(|number| self.tell_write(number)).into_iter().collect();
             let (skew, written) = (self.standing(device).skew, latest - self.history.start);
             let complaint =

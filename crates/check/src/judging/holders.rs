@@ -20,7 +20,11 @@ pub struct Hold {
     /// It held the write when it lost a disk. Nobody else need know yet, so its receipt may still be relied on.
     pub lost: bool,
     /// When it last came to have the summary.
-    since: Duration,
+    since_ns: u64,
+}
+
+fn position(holds: &[Hold], device: DeviceId) -> Result<usize, usize> {
+    holds.binary_search_by_key(&device, |hold| hold.device)
 }
 
 impl Hold {
@@ -47,6 +51,7 @@ enum Claim {
 }
 
 pub struct Holders {
+    /// For each write, in order of device.
     pub holds: Vec<Vec<Hold>>,
     pub stages: Vec<Stage>,
     claims: Vec<(WriteNo, Claim)>,
@@ -71,28 +76,32 @@ impl Holders {
     }
 
     pub fn lose(&mut self, device: DeviceId) {
-        for hold in self.holds.iter_mut().flatten().filter(|hold| hold.device == device) {
-            hold.lost |= hold.is_whole();
-            hold.rows = [0; 3];
+        for holds in &mut self.holds {
+            if let Ok(at) = position(holds, device) {
+                holds[at].lost |= holds[at].is_whole();
+                holds[at].rows = [0; 3];
+            }
         }
     }
 
     pub fn has_summary(&self, device: DeviceId, number: WriteNo) -> bool {
-        self.holds[number].iter().any(|hold| hold.device == device && hold.has_summary())
+        self.has_summary_since(number, device, Duration::MAX)
     }
 
     pub fn has_summary_since(&self, number: WriteNo, device: DeviceId, then: Duration) -> bool {
-        self.holds[number].iter().any(|hold| hold.device == device && hold.has_summary() && hold.since <= then)
+        let holds = &self.holds[number];
+        position(holds, device)
+            .is_ok_and(|at| holds[at].has_summary() && Duration::from_nanos(holds[at].since_ns) <= then)
     }
 
     fn hold(&mut self, device: DeviceId, number: WriteNo, now: Duration) -> &mut Hold {
         let holds = &mut self.holds[number];
-        let at = holds.iter().position(|hold| hold.device == device).unwrap_or_else(|| {
-            holds.push(Hold { device, rows: [0; 3], lost: false, since: Duration::ZERO });
-            holds.len() - 1
+        let at = position(holds, device).unwrap_or_else(|at| {
+            holds.insert(at, Hold { device, rows: [0; 3], lost: false, since_ns: 0 });
+            at
         });
         if !holds[at].has_summary() {
-            holds[at].since = now;
+            holds[at].since_ns = now.as_nanos() as u64;
         }
         &mut holds[at]
     }

@@ -14,6 +14,7 @@ pub type WriteNo = usize;
 /// How long before the start the first records may have been written.
 const STAGING_SECONDS: i64 = 60 * 86_400;
 
+#[derive(Clone, Copy)]
 pub struct Entry<'h> {
     pub write: &'h Write,
     pub device: DeviceId,
@@ -30,6 +31,10 @@ pub struct Entry<'h> {
     /// The least and the most that its device's clock can have read.
     pub clock: (i64, i64),
     pub camp: Option<&'h str>,
+    /// A number for `camp`, from 0.
+    pub camp_number: usize,
+    /// When its client sent it. Zero for a record that existed when the run began.
+    pub asked: Duration,
     /// At the end, no surviving disk has even its summary.
     pub perished: bool,
 }
@@ -42,10 +47,27 @@ pub struct Touch {
     pub replaced_by: Vec<usize>,
 }
 
+/// The part of an entry that every view of its record is held against.
+#[derive(Clone, Copy)]
+pub struct Author {
+    pub device: DeviceId,
+    pub writer: u32,
+    pub place: u32,
+}
+
+impl Entry<'_> {
+    pub fn author(&self) -> Author {
+        Author { device: self.device, writer: self.writer as u32, place: self.place }
+    }
+}
+
 #[derive(Default)]
 pub struct Chronicle<'h> {
     /// In the order in which they were acknowledged.
     pub writes: Vec<WriteNo>,
+    /// Copies for the same writes, side by side in memory, because a busy record's thousands are read at every view.
+    pub authors: Vec<Author>,
+    entries: Vec<Entry<'h>>,
     pub fields: BTreeMap<&'h str, Vec<Touch>>,
     /// A write to it was made but never answered, so not all of its updates are known.
     pub uncertain: bool,
@@ -59,6 +81,8 @@ pub struct Ledger<'h> {
     pub records: HashMap<RecordId, Chronicle<'h>>,
     /// The writes that bring each name, with the field.
     pub by_name: HashMap<u64, Vec<(WriteNo, &'h str)>>,
+    /// How many camp numbers there are.
+    pub camps: usize,
     /// Devices that left a write unanswered.
     pub interrupted: HashSet<DeviceId>,
 }
@@ -67,6 +91,7 @@ impl<'h> Ledger<'h> {
     pub fn new(history: &'h History) -> Self {
         let mut ledger = Self::default();
         let mut writers = HashMap::<Writer, usize>::new();
+        let mut camp_numbers = HashMap::new();
         let mut skews = vec![0; history.devices.len()];
         let mut camps: Vec<_> = history.devices.iter().map(|device| device.camp.as_deref()).collect();
         for (number, event) in history.events.iter().enumerate() {
@@ -78,6 +103,8 @@ impl<'h> Ledger<'h> {
                     let next = writers.len();
                     let writer = *writers.entry(write.id.writer).or_insert(next);
                     ledger.by_writer.resize(writers.len(), Vec::new());
+                    let camp_number = *camp_numbers.entry(camps[device]).or_insert(ledger.camps);
+                    ledger.camps = camp_numbers.len();
                     let clock = |at: Duration| history.start + at.as_secs() as i64 + skews[device];
                     ledger.add(Entry {
                         write,
@@ -90,6 +117,8 @@ impl<'h> Ledger<'h> {
                         digest: digest(write.id),
                         clock: (write.asked.map_or(history.start - STAGING_SECONDS, clock), clock(event.at)),
                         camp: camps[device],
+                        camp_number,
+                        asked: write.asked.unwrap_or_default(),
                         perished: true,
                     });
                 }
@@ -117,6 +146,8 @@ impl<'h> Ledger<'h> {
             }
         }
         record.writes.push(number);
+        record.authors.push(entry.author());
+        record.entries.push(entry);
         self.by_id.insert(write.id, number);
         self.by_writer[entry.writer].push(number);
         self.entries.push(entry);
@@ -157,9 +188,9 @@ impl<'h> Ledger<'h> {
 
     pub fn entries_of<'a>(
         &'a self,
-        record: &'a Chronicle,
+        record: &'a Chronicle<'h>,
     ) -> impl DoubleEndedIterator<Item = (WriteNo, &'a Entry<'h>)> {
-        record.writes.iter().map(|&number| (number, &self.entries[number]))
+        record.writes.iter().copied().zip(&record.entries)
     }
 }
 

@@ -52,6 +52,7 @@ struct Judge<'h> {
     event: usize,
     devices: Vec<Standing<'h>>,
     shelters: Vec<DeviceId>,
+    smallest_disk_bytes: u64,
     /// Disks destroyed, wiped, rolled back or damaged so far.
     losses: Vec<DeviceId>,
     /// When anything last befell any device.
@@ -61,7 +62,7 @@ struct Judge<'h> {
     holders: holders::Holders,
     sights: sights::Sights<'h>,
     values: values::Values<'h>,
-    versions: versions::Versions<'h>,
+    versions: versions::Versions,
     origins: Vec<writes::Origin>,
     closing: Option<ending::Closing<'h>>,
 }
@@ -117,6 +118,7 @@ impl<'h> Judge<'h> {
             event: 0,
             devices: history.devices.iter().map(standing).collect(),
             shelters: history.device_ids().filter(|id| history.device(*id).role == Role::Shelter).collect(),
+            smallest_disk_bytes: history.devices.iter().map(|device| device.capacity_bytes).min().unwrap_or(0),
             losses: Vec::new(),
             last_upset: Duration::ZERO,
             rulings: Vec::new(),

@@ -105,7 +105,7 @@ impl<'h> Judge<'h> {
             && sight.view.extent != Extent::Summary
             && self.standing(sight.device).disk_lost_at.is_none_or(|lost| lost < sight.at)
             && self.has_room(sight.device)
-            && self.history.device_ids().all(|device| self.history.device(device).capacity_bytes >= ROOMY_BYTES)
+            && self.smallest_disk_bytes >= ROOMY_BYTES
     }
 
     pub(super) fn searched(&mut self, device: DeviceId, search: &'h Search, verdict: &mut Verdict) {
@@ -152,12 +152,14 @@ impl<'h> Judge<'h> {
         };
         self.check_count_has_not_fallen(device, view, verdict);
         let bounds = self.resolve(device, record, view, verdict)?;
-        for (number, entry) in ledger.entries_of(record).rev() {
-            if bounds.surely[entry.slot] {
-                self.pasts.learn(ledger, device, number, self.now);
-                self.versions.heard(view.copy_of.unwrap_or(device), entry);
-            }
+        let news: Vec<_> = {
+            let is_in_past = self.pasts.of(device);
+            (0..record.authors.len()).filter(|&slot| bounds.surely[slot] && !is_in_past(record.authors[slot])).collect()
+        };
+        for slot in news.into_iter().rev() {
+            self.pasts.learn(ledger, device, record.writes[slot], self.now);
         }
+        self.versions.heard(ledger, view.copy_of.unwrap_or(device), &bounds);
         self.check_past_is_included(device, record, view, &bounds, verdict);
         self.check_values(device, record, view, &bounds, verdict);
         self.check_age(device, record, view, &bounds, verdict);
@@ -258,17 +260,17 @@ impl<'h> Judge<'h> {
         bounds: &Bounds,
         verdict: &mut Verdict,
     ) {
-        let entries = || self.ledger.entries_of(record);
+        let is_in_past = self.pasts.of(device);
         let last = self.sights.last(device, view.record);
         let mut owed = [(Clause::OwnWrites, None), (Clause::NeverBackward, None), (Clause::Dependencies, None)];
-        for (number, entry) in entries().filter(|(number, _)| self.is_owed(device, *number)) {
+        for (slot, author) in record.authors.iter().enumerate().filter(|(_, author)| is_in_past(**author)) {
             let kind = match last {
-                _ if entry.device == device => 0,
-                Some(last) if last.bounds.surely[entry.slot] => 1,
+                _ if author.device == device => 0,
+                Some(last) if last.bounds.surely[slot] => 1,
                 _ => 2,
             };
             let missing: &mut Option<WriteNo> = owed[kind].1.get_or_insert(None);
-            *missing = missing.or((!bounds.perhaps[entry.slot]).then_some(number));
+            *missing = missing.or((!bounds.perhaps[slot]).then(|| record.writes[slot]));
         }
         for (clause, missing) in owed {
             match missing {
@@ -283,7 +285,7 @@ impl<'h> Judge<'h> {
     }
 
     pub(super) fn is_made(&self, number: WriteNo) -> bool {
-        self.ledger.entries[number].write.asked.is_none_or(|asked| asked <= self.now)
+        self.ledger.entries[number].asked <= self.now
     }
 
     /// It is in the device's past, so the device may not show its record without it.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use floodline_api::DeviceId;
 
-use super::ledger::{Entry, Ledger, WriteNo};
+use super::ledger::{Author, Entry, Ledger, WriteNo};
 use crate::history::index;
 
 /// A write that a device made or showed, and when.
@@ -38,7 +38,13 @@ impl Pasts {
     }
 
     pub fn includes(&self, device: DeviceId, entry: &Entry) -> bool {
-        self.devices[index(device)].counts[entry.writer] >= entry.place
+        self.of(device)(entry.author())
+    }
+
+    /// As `includes`, for asking about many writes.
+    pub fn of(&self, device: DeviceId) -> impl Fn(Author) -> bool {
+        let counts = &self.devices[index(device)].counts[..];
+        move |author| counts[author.writer as usize] >= author.place
     }
 
     pub fn wrote(&mut self, ledger: &Ledger, number: WriteNo) {

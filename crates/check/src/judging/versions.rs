@@ -3,14 +3,14 @@
 //! That is a subset sum, so it takes guesses. A guess proves itself by matching the digest: a bad one costs
 //! time, and cannot sway the verdict.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, VersionView};
 
 use super::Judge;
-use super::ledger::{Chronicle, Entry, WriteNo};
+use super::ledger::{Chronicle, Entry, Ledger, WriteNo};
 use crate::history::View;
 use crate::{Clause, Verdict};
 
@@ -25,21 +25,44 @@ pub type Set = Vec<bool>;
 pub struct Bounds {
     pub surely: Rc<Set>,
     pub perhaps: Rc<Set>,
+    /// The least and the most that the latest timestamp among them can be. Nothing if there can be none.
+    pub latest_stamp: Option<(i64, i64)>,
+    /// Each camp's latest write that is surely among them.
+    latest_by_camp: Rc<[(usize, Duration)]>,
+}
+
+impl Bounds {
+    fn new(ledger: &Ledger, record: &Chronicle, surely: Rc<Set>, perhaps: Rc<Set>) -> Self {
+        let entries = || ledger.entries_of(record).map(|(_, entry)| entry);
+        let earliest = entries().filter(|entry| surely[entry.slot]).map(|entry| entry.clock.0).max();
+        let latest = entries().filter(|entry| perhaps[entry.slot]).map(|entry| entry.clock.1).max();
+        let mut is_met = vec![false; ledger.camps];
+        let lasts =
+            entries().rev().filter(|it| surely[it.slot] && !std::mem::replace(&mut is_met[it.camp_number], true));
+        Self {
+            latest_stamp: latest.map(|latest| (earliest.unwrap_or(i64::MIN / 2), latest)),
+            latest_by_camp: lasts.map(|entry| (entry.camp_number, entry.at)).collect(),
+            surely,
+            perhaps,
+        }
+    }
 }
 
 #[derive(Default)]
-pub struct Versions<'h> {
-    resolved: HashMap<(RecordId, u32, u32), Rc<Set>>,
+pub struct Versions {
+    resolved: HashMap<(RecordId, u32, u32), Bounds>,
     /// The latest write from each camp that each device's copies have included. Only for guessing.
-    heard: HashMap<(DeviceId, Option<&'h str>), Duration>,
+    heard: HashMap<DeviceId, Vec<Option<Duration>>>,
     pub exact: u64,
     pub bounded: u64,
 }
 
-impl<'h> Versions<'h> {
-    pub fn heard(&mut self, device: DeviceId, entry: &Entry<'h>) {
-        let latest = self.heard.entry((device, entry.camp)).or_default();
-        *latest = entry.at.max(*latest);
+impl Versions {
+    pub fn heard(&mut self, ledger: &Ledger, device: DeviceId, bounds: &Bounds) {
+        let latest = self.heard.entry(device).or_insert_with(|| vec![None; ledger.camps]);
+        for &(camp, at) in bounds.latest_by_camp.iter() {
+            latest[camp] = latest[camp].max(Some(at));
+        }
     }
 }
 
@@ -53,8 +76,9 @@ impl Judge<'_> {
     ) -> Option<Bounds> {
         let VersionView { updates, digest } = view.version;
         let known = self.versions.resolved.get(&(view.record, updates, digest)).cloned();
-        let set = match known.map_or_else(|| self.solve(device, record, view), Ok) {
-            Ok(set) => set,
+        let exactly = |set: Rc<Set>| Bounds::new(self.ledger, record, set.clone(), set);
+        let bounds = match known.map_or_else(|| self.solve(device, record, view).map(exactly), Ok) {
+            Ok(bounds) => bounds,
             Err(Some(bounds)) => {
                 self.versions.bounded += 1;
                 verdict.held(Clause::Version);
@@ -67,9 +91,9 @@ impl Judge<'_> {
             }
         };
         self.versions.exact += 1;
-        self.versions.resolved.insert((view.record, updates, digest), set.clone());
+        self.versions.resolved.insert((view.record, updates, digest), bounds.clone());
         verdict.held(Clause::Version);
-        Some(Bounds { surely: set.clone(), perhaps: set })
+        Some(bounds)
     }
 
     /// The exact updates of a version; or else bounds on them, unless it is certainly wrong.
@@ -79,25 +103,33 @@ impl Judge<'_> {
         let set = |is_in: &dyn Fn(WriteNo, &Entry) -> bool| -> Set {
             self.ledger.entries_of(record).map(|(number, entry)| is_in(number, entry)).collect()
         };
-        let made = set(&|number, _| self.is_made(number));
+        let made = set(&|_, entry| entry.asked <= self.now);
         let puzzle = Puzzle { writes: &writes, version: view.version, made: &made };
 
-        let named: HashSet<_> =
-            view.fields.iter().flat_map(|(_, values)| values).filter_map(|value| value.by).collect();
-        let owed =
-            set(&|number, entry| made[entry.slot] && (self.is_owed(device, number) || named.contains(&entry.write.id)));
+        if puzzle.is_solved_by(&made) {
+            return Ok(Rc::new(made));
+        }
+        let is_in_past = self.pasts.of(device);
+        let mut owed: Set =
+            record.authors.iter().zip(&made).map(|(author, made)| *made && is_in_past(*author)).collect();
+        let named = view.fields.iter().flat_map(|(_, values)| values).filter_map(|value| value.by);
+        for entry in named.filter_map(|id| Some(&self.ledger.entries[*self.ledger.by_id.get(&id)?])) {
+            if entry.write.record == view.record {
+                owed[entry.slot] = made[entry.slot];
+            }
+        }
         let on_disk = set(&|number, entry| owed[entry.slot] || self.holders.has_summary(source, number));
-        if let Some(guess) = [&made, &on_disk].into_iter().find(|guess| puzzle.is_solved_by(guess)) {
-            return Ok(Rc::new(guess.clone()));
+        if puzzle.is_solved_by(&on_disk) {
+            return Ok(Rc::new(on_disk));
         }
         // News from one camp mostly arrives in the order in which it was written.
-        let heard = &self.versions.heard;
-        let is_old_news = |entry: &Entry| heard.get(&(source, entry.camp)).is_some_and(|latest| entry.at <= *latest);
+        let heard = self.versions.heard.get(&source);
+        let is_old_news = |entry: &Entry| heard.is_some_and(|latest| Some(entry.at) <= latest[entry.camp_number]);
         let old_news = set(&|_, entry| owed[entry.slot] || is_old_news(entry));
         let local =
             set(&|_, entry| old_news[entry.slot] || (made[entry.slot] && entry.camp == self.standing(source).camp));
         for base in [&local, &old_news, &owed] {
-            if let Attempt::Found(set) = puzzle.search(base, |entry| entry.camp.map(String::from)) {
+            if let Attempt::Found(set) = puzzle.search(base, |entry| entry.camp) {
                 return Ok(Rc::new(set));
             }
         }
@@ -108,7 +140,7 @@ impl Judge<'_> {
         }
         match (with_past, puzzle.search(&vec![false; writes.len()], |entry| entry.writer)) {
             (_, Attempt::Found(set)) => Ok(Rc::new(set)),
-            (Attempt::GaveUp, _) => Err(Some(Bounds { surely: Rc::new(owed), perhaps: Rc::new(made) })),
+            (Attempt::GaveUp, _) => Err(Some(Bounds::new(self.ledger, record, Rc::new(owed), Rc::new(made)))),
             _ => Err(None),
         }
     }
@@ -133,7 +165,7 @@ struct Walk<'a> {
     steps: u32,
 }
 
-impl Puzzle<'_> {
+impl<'a> Puzzle<'a> {
     /// The count and digest that `set` falls short by.
     fn shortfall(&self, set: &[bool]) -> Option<(usize, u32)> {
         let mut members = self.writes.iter().zip(set).filter(|(_, is_in)| **is_in);
@@ -147,7 +179,7 @@ impl Puzzle<'_> {
     }
 
     /// Tries `base` with the first few of each lane's other writes.
-    fn search<Lane: Ord>(&self, base: &[bool], lane: impl Fn(&Entry) -> Lane) -> Attempt {
+    fn search<Lane: Ord>(&self, base: &[bool], lane: impl Fn(&Entry<'a>) -> Lane) -> Attempt {
         let Some((count, digest)) = self.shortfall(base) else { return Attempt::NoneExists };
         let mut lanes = BTreeMap::<Lane, Vec<usize>>::new();
         for slot in (0..base.len()).filter(|&slot| self.made[slot] && !base[slot]) {
