@@ -1,5 +1,7 @@
 //! Signing and link keys.
 
+use std::sync::Arc;
+
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +17,11 @@ pub struct Signature([[u8; 32]; 2]);
 pub struct SecretKey {
     seed: [u8; 32],
     signing: SigningKey,
+    listener: Option<Arc<Listener>>,
 }
+
+/// Is given the purpose, the message and the signature.
+type Listener = dyn Fn(&str, &[u8], &Signature) + Send + Sync;
 
 /// `purpose` is signed along with the message, so that a signature on one kind of thing is never good for another.
 fn statement(purpose: &str, message: &[u8]) -> blake3::Hash {
@@ -26,7 +32,16 @@ fn statement(purpose: &str, message: &[u8]) -> blake3::Hash {
 impl SecretKey {
     pub fn sign(&self, purpose: &str, message: &[u8]) -> Signature {
         let signature = self.signing.sign(statement(purpose, message).as_bytes());
-        Signature([*signature.r_bytes(), *signature.s_bytes()])
+        let signature = Signature([*signature.r_bytes(), *signature.s_bytes()]);
+        if let Some(listener) = &self.listener {
+            listener(purpose, message, &signature);
+        }
+        signature
+    }
+
+    /// Calls `listener` with every signature that this key, or a clone of it, makes from now on.
+    pub fn on_signing(&mut self, listener: impl Fn(&str, &[u8], &Signature) + Send + Sync + 'static) {
+        self.listener = Some(Arc::new(listener));
     }
 
     /// A short message authentication code, for what this device alone will check.
@@ -61,7 +76,8 @@ impl SecretKey {
 
 impl From<[u8; 32]> for SecretKey {
     fn from(seed: [u8; 32]) -> Self {
-        Self { seed, signing: SigningKey::from_bytes(&blake3::derive_key("floodline 1 signing key", &seed)) }
+        let signing = SigningKey::from_bytes(&blake3::derive_key("floodline 1 signing key", &seed));
+        Self { seed, signing, listener: None }
     }
 }
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::again::AGAIN;
 use crate::twins::{LACKS_CREATE, NOTE};
 use crate::update::name_in;
 use crate::{About, Action, DeviceId, Digest, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
@@ -96,16 +97,22 @@ fn note_last(list: &mut Option<Vec<UpdateId>>, id: UpdateId, most: usize) {
     }
 }
 
+/// One device's entries in a list that is in order of writer.
+fn editors_on(editors: &[UpdateId], device: DeviceId) -> impl Iterator<Item = &UpdateId> {
+    let first = editors.partition_point(|last| last.writer.device < device);
+    editors[first..].iter().take_while(move |last| last.writer.device == device)
+}
+
 /// The earliest of one device's editors, if there are so many that earlier ones may have been dropped.
 fn horizon(editors: &[UpdateId], device: DeviceId) -> Option<UpdateId> {
-    let of_device = || editors.iter().filter(|last| last.writer.device == device);
+    let of_device = || editors_on(editors, device);
     of_device().min_by_key(|last| (last.seq, last.writer)).copied().filter(|_| of_device().count() >= EDITORS_A_DEVICE)
 }
 
 fn note_editor(list: &mut Option<Vec<UpdateId>>, id: UpdateId) {
     note_last(list, id, MAX_EDITORS + 1);
     let Some(editors) = list else { return };
-    if editors.iter().filter(|last| last.writer.device == id.writer.device).count() > EDITORS_A_DEVICE {
+    if editors_on(editors, id.writer.device).count() > EDITORS_A_DEVICE {
         let earliest = horizon(editors, id.writer.device);
         editors.retain(|&last| Some(last) != earliest);
     }
@@ -218,7 +225,15 @@ impl Record {
         replaces: &[UpdateId],
         own: UpdateId,
     ) {
+        // Most records have no markers, and each value is then its own twin.
+        let has_markers = self.fields_under(AGAIN).next().is_some();
         for name in fields {
+            if !has_markers {
+                if let Some(field) = self.fields.get_mut(name) {
+                    field.values.retain(|value| value.by == own || !replaces.contains(&value.by));
+                }
+                continue;
+            }
             let Some(field) = self.fields.get(name) else { continue };
             let writes = || field.values.iter().map(|value| value.by);
             let named = writes().filter(|by| replaces.contains(by));

@@ -4,6 +4,10 @@ use std::any::Any;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use floodline_fleet::SecretKey;
+
+use crate::rows::encode;
+
 type Key = [u8; 32];
 
 /// Results of checks on immutable bytes: signatures, slices and parcels. All who share one must be of one fleet.
@@ -59,8 +63,8 @@ impl Checks {
         passed
     }
 
-    /// Runs `verify`, unless it has passed lately on the same `input`.
-    pub(crate) fn signature(&self, input: &[&[u8]], verify: impl FnOnce() -> bool) -> bool {
+    /// Runs `verify`, unless it has passed lately on the same `input`: a key, a purpose, a message and a signature.
+    pub(crate) fn signature(&self, input: &[&[u8]; 4], verify: impl FnOnce() -> bool) -> bool {
         let Some(shards) = &self.0 else { return verify() };
         let (key, shard) = find(shards, input);
         if shard().signatures.contains(&key) {
@@ -73,5 +77,32 @@ impl Checks {
             shard.signatures.push_front(key);
         }
         good
+    }
+
+    /// Counts each signature that `secret` makes as checked, for exactly that key, purpose and message.
+    pub fn vouch_for(&self, secret: &mut SecretKey) {
+        let (checks, key) = (self.clone(), secret.signing_key());
+        secret.on_signing(move |purpose, message, signature| {
+            checks.signature(&[&key.0, purpose.as_bytes(), message, &encode(signature)], || true);
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn vouching_covers_only_what_the_key_has_signed() {
+        let (checks, mut secret) = (Checks::remembering(), SecretKey::from([1; 32]));
+        checks.vouch_for(&mut secret);
+        let (key, signature) = (secret.signing_key().0, encode(&secret.sign("write", b"alive")));
+        let signed = [&key[..], b"write", b"alive", &signature];
+        assert!(checks.signature(&signed, || false));
+        for part in 0..signed.len() {
+            let mut altered = signed;
+            altered[part] = b"other";
+            assert!(!checks.signature(&altered, || false));
+        }
     }
 }

@@ -180,8 +180,11 @@ impl Island<'_> {
         })
     }
 
-    /// At the scenario's end, for each probe that was found here.
+    /// At the scenario's end, for each probe that was found here. The results report that only of shelters.
     pub fn search_again(&mut self, slot: Slot) {
+        if self.stations[slot].lookout.as_ref().is_none_or(|lookout| !lookout.at_shelter) {
+            return;
+        }
         let arrivals = self.stations[slot].tally.arrivals.iter().filter(|(_, arrival)| arrival.rank.is_some());
         for watch in arrivals.map(|(&watch, _)| watch).collect::<Vec<_>>() {
             self.look(slot, Look { watch, step: Step::SearchAtEnd { limit: FIRST_LIMIT } });

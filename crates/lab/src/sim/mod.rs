@@ -59,8 +59,10 @@ fn devices(
         }
         let digest = digest_of(index);
         disk.digest_into(digest.clone());
+        let mut enrolment = enrolment.clone();
+        options.checks.vouch_for(&mut enrolment.secret);
         Ok(Box::new(Simulated {
-            enrolment: enrolment.clone(),
+            enrolment,
             options: options.clone(),
             disk,
             images: BTreeMap::new(),

@@ -184,15 +184,14 @@ impl Site {
 
 #[derive(Args)]
 struct Threads {
-    /// For the simulation. All cores, unless given.
+    /// For the simulation. `RAYON_NUM_THREADS` or else all cores, unless given.
     #[arg(long)]
     threads: Option<usize>,
 }
 
 impl Threads {
     fn settings(&self) -> Settings {
-        let usual = Settings::default();
-        Settings { threads: self.threads.unwrap_or(usual.threads).max(1), ..usual }
+        Settings { threads: self.threads.unwrap_or_else(rayon::current_num_threads).max(1), ..Settings::default() }
     }
 }
 
