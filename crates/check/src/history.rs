@@ -87,6 +87,8 @@ pub enum What {
     ShowedOthers(usize),
     /// A person told the device to stop waiting for what it had lost, whether or not it then did.
     ToldToCarryOn,
+    /// One commit deleted these rows, which the device was only carrying for others.
+    DroppedFromTransit(Vec<u32>),
 }
 
 /// What the world does to a device.

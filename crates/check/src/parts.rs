@@ -15,6 +15,8 @@ impl History {
             for mut event in part.events.into_iter().filter(|event| owners[index(event.device)] == number) {
                 if let What::Disk { gained, dropped, .. } = &mut event.what {
                     gained.iter_mut().chain(dropped).for_each(|row| *row += first_row);
+                } else if let What::DroppedFromTransit(rows) = &mut event.what {
+                    rows.iter_mut().for_each(|row| *row += first_row);
                 }
                 events.push(event);
             }

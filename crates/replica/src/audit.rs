@@ -21,6 +21,11 @@ pub struct Contents {
 /// The tables in which a device holds updates. The others are indexes and spare copies.
 pub const HOLDING: [Table; 5] = [Table::Outbox, Table::Waiting, Table::Loose, Table::Slices, Table::Parcels];
 
+/// If the row with that key is a slice or a parcel in transit, the table to decode it as. No receipt speaks of such a copy.
+pub fn in_transit(table: Table, key: &[u8]) -> Option<Table> {
+    (table == Table::Answers).then(|| crate::transit::layout_of(key))?
+}
+
 /// False only if the device's log has certainly never had that update.
 pub fn log_may_have(replica: &Replica, id: UpdateId) -> bool {
     replica.log.writers().may_have(id)

@@ -71,6 +71,14 @@ const LEAST_NOTICES: u64 = 2;
 /// The first is enough for the largest parcel on a disk of 8 MB.
 const TRANSIT: (u64, u64) = (3, 25);
 
+/// How many bytes may be in transit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct TransitRoom {
+    pub total: u64,
+    /// The part of that which may be pinned, and so cannot be won back for the device's own writes.
+    pub pinned: u64,
+}
+
 /// A disk's figures at one moment, in bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Budget {
@@ -85,6 +93,8 @@ pub(crate) struct Budget {
     for_the_log: u64,
     /// What the index has in memory, and has yet to store.
     owed: u64,
+    /// Copies in transit that may not be dropped.
+    pinned: u64,
     outbox: u64,
     pocket: u64,
     parity: u64,
@@ -102,6 +112,7 @@ impl Budget {
             is_handheld: false,
             for_the_log: 0,
             owed: 0,
+            pinned: 0,
             outbox: disk.bytes(Table::Outbox),
             pocket: disk.bytes(Table::Pocket),
             parity: disk.bytes(Table::Parity),
@@ -120,19 +131,19 @@ impl Budget {
         Self { is_lending: self.promised > self.share(MOST_WITHHELD) && will_get_it_back(), ..self }
     }
 
-    /// Copies in transit are dropped for anything else, so their room counts as free. A disk with no room may be overdrawn
-    /// by its uncommitted changes, and does not say how far, so then nothing counts as free until something has been dropped.
-    pub fn with_transit(self, bytes: u64) -> Self {
-        Self { free: if self.free == 0 { 0 } else { self.free + bytes }, ..self }
+    /// The room of `droppable` copies in transit counts as free. A disk with no room may be overdrawn by its uncommitted
+    /// changes, and does not say how far, so then nothing counts as free until something has been dropped.
+    pub fn with_transit(self, droppable: u64, pinned: u64) -> Self {
+        Self { free: if self.free == 0 { 0 } else { self.free + droppable }, pinned, ..self }
     }
 
-    /// How much may be in transit.
-    pub fn for_transit(&self) -> u64 {
+    pub fn for_transit(&self) -> TransitRoom {
         // A handheld's index goes by what is really free.
         let spares = self.share(if self.is_handheld { FULL_BELOW } else { Use::Notice.leaves() });
-        let beyond = |kept: u64| self.free.saturating_sub(kept + self.promised + self.owed);
+        let beyond = |kept: u64| (self.free + self.pinned).saturating_sub(kept + self.promised + self.owed);
         let least = self.share(TRANSIT.0).min(beyond(self.share(Use::Refresh.leaves())));
-        beyond(spares).clamp(least, self.share(TRANSIT.1))
+        let total = beyond(spares).clamp(least, self.share(TRANSIT.1));
+        TransitRoom { total, pinned: beyond(self.share(Use::Summaries.leaves() - TRANSIT.0)).clamp(least, total) }
     }
 
     /// Sets aside the log's share.
@@ -173,7 +184,10 @@ impl Budget {
             Use::Refresh => (self.free, self.share(what.leaves())),
             Use::OwnWrite if self.promised > self.share(MOST_PROMISED) && !self.is_lending => return false,
             // Parity costs them nothing. It lives in what they leave, and is trimmed to that.
-            Use::OwnWrite => (self.free + self.parity, self.share(Use::Refresh.leaves() + TRANSIT.0) + self.promised),
+            Use::OwnWrite => {
+                let for_transit = self.share(TRANSIT.0).saturating_sub(self.pinned);
+                (self.free + self.parity, self.share(Use::Refresh.leaves()) + for_transit + self.promised)
+            }
             Use::Spare => (self.free, self.share(what.leaves()) + self.promised),
             Use::Carry | Use::FreshCopy => (self.free, self.left_by_bodies(what.leaves())),
             // Most of what summaries leave is for own writes, and some of those may be here already.
@@ -297,17 +311,17 @@ mod tests {
         for budget in (0..=100).map(with_free).flat_map(|budget| [budget, budget.on_a_handheld()]) {
             let is_taken = budget.fits(Use::OwnWrite, PERCENT) || budget.fits(Use::Carry, PERCENT);
             let after = Budget { free: budget.free.saturating_sub(PERCENT), ..budget };
-            assert!(!is_taken || after.for_transit() >= 200_000);
-            assert!(budget.for_transit() <= budget.free);
+            assert!(!is_taken || after.for_transit().pinned >= 200_000);
+            assert!(budget.for_transit().total <= budget.free);
         }
     }
 
     #[test]
     fn copies_in_transit_do_not_hide_that_a_disk_may_be_overdrawn() {
-        let overdrawn = with_free(0).with_transit(10 * PERCENT);
+        let overdrawn = with_free(0).with_transit(10 * PERCENT, 0);
         assert!(!overdrawn.has_room_beside_parity(0));
-        assert_eq!(overdrawn.for_transit(), 0);
-        assert!(with_free(1).with_transit(10 * PERCENT).fits(Use::OwnWrite, PERCENT));
+        assert_eq!(overdrawn.for_transit().total, 0);
+        assert!(with_free(1).with_transit(10 * PERCENT, 0).fits(Use::OwnWrite, PERCENT));
     }
 
     #[test]

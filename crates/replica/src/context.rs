@@ -20,3 +20,15 @@ pub(crate) struct Context {
     /// What the next poll will return.
     pub actions: Vec<Action>,
 }
+
+#[cfg(test)]
+impl Context {
+    /// An empty disk of 1 MB, at time zero.
+    pub fn in_memory() -> Self {
+        let (disk, rng) = (
+            Box::new(floodline_disk::MemoryDisk::new(1 << 20)),
+            rand_chacha::rand_core::SeedableRng::from_seed([0; 32]),
+        );
+        Self { disk, wall: Timestamp(0), now: Millis(0), rng, timers: Timers::default(), actions: Vec::new() }
+    }
+}

@@ -318,6 +318,9 @@ impl Replica {
     }
 
     fn start(&mut self) {
+        let elsewhere =
+            transit::Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+        self.transit.review_custody(&elsewhere);
         self.review_damaged_pocket();
         self.restore_own_writes();
         if let Some(at) = self.past.next_review(self.cx.now) {
@@ -479,10 +482,12 @@ impl Replica {
             let has_room = self.fits(room::Use::Notice, bytes);
             self.recorder().save_long_past(has_room);
         }
-        // Whatever has been stored counted the room that is in transit as free.
-        while self.transit.bytes() > 0 && !self.is_read_only && self.transit.bytes() > self.budget().for_transit() {
-            let allowance = self.budget().for_transit();
-            self.transit.trim(&mut *self.cx.disk, &self.log, allowance);
+        // Whatever has been stored counted the room of droppable copies in transit as free.
+        while self.transit.droppable_bytes() > 0 && !self.is_read_only {
+            let allowance = self.budget().for_transit().total;
+            if !self.transit.trim(&mut *self.cx.disk, &self.log, allowance) {
+                break;
+            }
         }
         self.cx.disk.commit()?;
         self.placed_from_waiting = 0;

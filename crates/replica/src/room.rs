@@ -47,7 +47,7 @@ impl Replica {
     pub(crate) fn budget(&self) -> Budget {
         let promised = if self.has_pocket() { self.outbox.beyond_bytes() } else { 0 };
         let budget = Budget::of(&*self.cx.disk)
-            .with_transit(self.transit.bytes())
+            .with_transit(self.transit.droppable_bytes(), self.transit.pinned_bytes())
             .owing(promised, self.log.index().owed_bytes());
         // Own writes that have no place cannot enter the pocket yet, and trucks will take the borrowed copies on.
         let budget = budget.lending_if(|| {

@@ -19,6 +19,8 @@ pub struct Hold {
     rows: [u8; 3],
     /// It held the write when it lost a disk. Nobody else need know yet, so its receipt may still be relied on.
     pub lost: bool,
+    /// The same, for the summary alone.
+    pub lost_summary: bool,
     /// When it last came to have the summary.
     since_ns: u64,
 }
@@ -79,6 +81,7 @@ impl Holders {
         for holds in &mut self.holds {
             if let Ok(at) = position(holds, device) {
                 holds[at].lost |= holds[at].is_whole();
+                holds[at].lost_summary |= holds[at].has_summary();
                 holds[at].rows = [0; 3];
             }
         }
@@ -97,7 +100,7 @@ impl Holders {
     fn hold(&mut self, device: DeviceId, number: WriteNo, now: Duration) -> &mut Hold {
         let holds = &mut self.holds[number];
         let at = position(holds, device).unwrap_or_else(|at| {
-            holds.insert(at, Hold { device, rows: [0; 3], lost: false, since_ns: 0 });
+            holds.insert(at, Hold { device, rows: [0; 3], lost: false, lost_summary: false, since_ns: 0 });
             at
         });
         if !holds[at].has_summary() {

@@ -9,6 +9,7 @@ mod order;
 mod past;
 mod sights;
 mod stories;
+mod transit;
 mod values;
 mod versions;
 mod writes;
@@ -158,6 +159,7 @@ impl<'h> Judge<'h> {
             What::ToldToCarryOn => self.standing_mut(device).was_told_to_carry_on = true,
             What::Befell(fate) => self.befell(device, fate, verdict),
             What::Disk { gained, dropped, bytes } => self.disk_changed(device, gained, dropped, *bytes, verdict),
+            What::DroppedFromTransit(rows) => self.dropped_from_transit(device, rows, verdict),
             What::Closing => self.closing = Some(self.begin_closing()),
             What::NewSession | What::Unanswered(_) | What::Census => {}
         }

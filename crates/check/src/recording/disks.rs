@@ -25,6 +25,8 @@ pub struct Rows {
 #[derive(Default)]
 pub struct Known {
     rows: BTreeMap<Key, u32>,
+    /// The same, for the copies that it only carries.
+    in_transit: BTreeMap<Vec<u8>, u32>,
     /// How full it was last noted to be, in 64ths.
     level: u64,
 }
@@ -39,16 +41,36 @@ impl Recorder {
         bytes: u64,
     ) {
         self.every_commit.store(true, Ordering::Relaxed);
-        let holding = rows.filter(|(table, ..)| audit::HOLDING.contains(table));
         let row = |table, value: Option<&[u8]>| self.row(table, value?);
-        let changes: Vec<_> = holding.map(|(table, key, value)| ((table, key.to_vec()), row(table, value))).collect();
+        let (mut changes, mut dropped) = (Vec::new(), Vec::new());
+        for (table, key, value) in rows {
+            if audit::HOLDING.contains(&table) {
+                changes.push(((table, key.to_vec()), row(table, value)));
+            } else if let Some(layout) = audit::in_transit(table, key) {
+                let (new, known) = (row(layout, value), &mut lock(&self.disks[index(device)]).in_transit);
+                match new {
+                    Some(row) => _ = known.insert(key.to_vec(), row),
+                    None => dropped.extend(known.remove(key)),
+                }
+            }
+        }
         self.changed(at, device, changes, bytes);
+        if !dropped.is_empty() {
+            self.note(at, device, What::DroppedFromTransit(dropped));
+        }
     }
 
     /// Looks through a disk that has nothing uncommitted. `bytes` is the size of all the device's files.
     pub fn inspected(&self, at: Duration, device: DeviceId, disk: &dyn Disk, bytes: u64) {
         let before: Vec<_> = lock(&self.disks[index(device)]).rows.keys().cloned().collect();
         let mut changes: BTreeMap<_, _> = before.into_iter().map(|key| (key, None)).collect();
+        let mut in_transit = BTreeMap::new();
+        disk.scan(Table::Answers, &[], &mut |key, value| {
+            let row = audit::in_transit(Table::Answers, key).and_then(|layout| self.row(layout, value));
+            in_transit.extend(row.map(|row| (key.to_vec(), row)));
+            true
+        });
+        lock(&self.disks[index(device)]).in_transit = in_transit;
         for table in audit::HOLDING {
             disk.scan(table, &[], &mut |key, value| {
                 if let Some(row) = self.row(table, value) {

@@ -24,6 +24,7 @@ use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::roll::{Roll, Site};
 use crate::room::Use;
 use crate::score::Reach;
+use crate::transit::{CarriedParcel, Elsewhere, Retention};
 use crate::{LinkId, Millis, Policy, Replica};
 
 /// A parcel that has not been heard of for this long is given to any carrier again.
@@ -280,7 +281,9 @@ impl Replica {
                 age,
             }));
         }
-        for (lot, bytes, source) in self.transit.parcels().filter(|_| peer.bond != Bond::Camp) {
+        for CarriedParcel { lot, bytes, source, is_suspect } in
+            self.transit.parcels().filter(|_| peer.bond != Bond::Camp)
+        {
             let holders = self.board.holders_of(&self.roll, lot);
             let sites = holders.sites();
             // With few shelters, its third copy may have to be a handheld's.
@@ -288,7 +291,13 @@ impl Replica {
             let (worth, own_worth) = (worth(&self.roll, &peer.reach, &sites), worth(&self.roll, &own_reach, &sites));
             let travels = worth > own_worth || (!self.me.role.is_vehicle() && source != Some(peer.device));
             if (peer.role == Role::Shelter || travels || is_short) && !theirs.is_some_and(|theirs| theirs.covers(lot)) {
-                let urgency = if sites.is_empty() { Urgency::Custody } else { Urgency::Delivery };
+                let urgency = if is_suspect {
+                    Urgency::Spread
+                } else if sites.is_empty() {
+                    Urgency::Custody
+                } else {
+                    Urgency::Delivery
+                };
                 offers.push(Offer::new(urgency, Load::Parcel(lot), bytes));
             }
         }
@@ -301,7 +310,13 @@ impl Replica {
 
     /// What an offered parcel is worth carrying in transit, on top of the bytes that are `expected`. It is nothing if the
     /// hold can take it, or will be able to soon, or if it has got where it was going.
-    pub(crate) fn worth_in_transit(&self, id: LinkId, lot: Lot, offer: Offer, expected: u64) -> Option<f32> {
+    pub(crate) fn worth_in_transit(
+        &self,
+        id: LinkId,
+        lot: Lot,
+        offer: Offer,
+        expected: u64,
+    ) -> Option<(f32, Retention)> {
         let is_far =
             self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far) && !self.links.is_on_foot(self.me.role, id);
         let carries = self.me.role.is_vehicle() || (self.me.role == Role::Handheld && is_far);
@@ -323,9 +338,11 @@ impl Replica {
             sites => worth(&self.roll, &self.scores.reach(self.cx.now), &sites),
         };
         let waiting = Vec::from_iter(self.transit.needs.peers());
+        let retention = Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log))
+            .retention_of_parcel(lot);
         (is_due_somewhere(lot, &self.board, &self.roll, &waiting)
-            && self.transit.has_room_for_parcel(bytes, worth, budget.for_transit()))
-        .then_some(worth)
+            && self.transit.has_room_for_parcel(bytes, worth, retention, budget.for_transit()))
+        .then_some((worth, retention))
     }
 
     /// What a handheld pledges to the whole valley: only the parcels whose custody may hang on its copy.

@@ -472,8 +472,8 @@ impl Replica {
             let (Load::Parcel(lot), Some(source)) = (load, self.links.peer(id).map(|peer| peer.device)) else {
                 return Ok(false);
             };
-            let Some(worth) = self.worth_in_transit(id, lot, offer, 0) else { return Ok(false) };
-            self.transit.put_parcel(&mut *self.cx.disk, lot, bytes, (source, worth), self.cx.now);
+            let Some((worth, retention)) = self.worth_in_transit(id, lot, offer, 0) else { return Ok(false) };
+            self.transit.put_parcel(&mut self.cx, lot, bytes, (source, worth), retention);
             return Ok(true);
         }
         if let Load::Parcel(lot) = load {

@@ -37,7 +37,7 @@ use crate::member::{Outbox, STUCK_AFTER};
 use crate::pasts::{Need, Pasts};
 use crate::room::Use;
 use crate::timers::Timer;
-use crate::transit::{Relaying, Transit};
+use crate::transit::{Elsewhere, Relaying, Transit};
 use crate::vector::{Place, Span, Stream, Vector};
 use crate::{LinkId, Millis, Replica, duty};
 
@@ -135,6 +135,8 @@ pub(crate) struct Exchange {
     /// This device has asked the peer for slices to carry in transit, and the other way round.
     has_asked_to_relay: bool,
     relaying: Option<Relaying>,
+    /// It has had no room for one of those slices. Any that follow may depend on that one.
+    has_refused_to_relay: bool,
     /// Known once the summaries are through.
     stuck: Option<VecDeque<Stuck>>,
     /// The writes with no place that the peer has said it keeps, and whether this device has said the same.
@@ -293,6 +295,7 @@ impl Replica {
             takes_from_transit: is_on_route && (is_firm || self.transit.needs.is_stalled(self.cx.now)),
             has_asked_to_relay: false,
             relaying: None,
+            has_refused_to_relay: false,
             stuck: None,
             kept_by_peer: BTreeSet::new(),
             has_listed_kept: false,
@@ -357,7 +360,13 @@ impl Replica {
             if exchange.feeding.is_some() || !exchange.confirmed.is_empty() {
                 let others = exchange.relaying.take().into_iter().flat_map(Relaying::into_needs).collect();
                 self.transit.needs.note_contact(peer, exchange.needless(&self.log), others, &self.log, self.cx.now);
+                if peer.1 == Role::Shelter {
+                    self.transit.note_shelter(&mut *self.cx.disk, peer.0, &exchange.confirmed);
+                }
             }
+            let elsewhere =
+                Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+            self.transit.review_custody(&elsewhere);
             let (board, roll, waiting) = (&self.board, &self.roll, Vec::from_iter(self.transit.needs.peers()));
             let has_arrived = |lot| !is_due_somewhere(lot, board, roll, &waiting);
             self.transit.review(&mut *self.cx.disk, &self.log, self.cx.now, has_arrived);
@@ -427,7 +436,12 @@ impl Replica {
                 // This device's own news has come first.
                 let is_on_route = exchange.is_on_route;
                 let source = self.links.peer(id).filter(|_| is_on_route).map(|peer| peer.device);
-                let request = source.and_then(|it| self.transit.request(it, &self.log, self.budget().for_transit()));
+                // The receipts that have just come may make room for more.
+                let elsewhere =
+                    Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+                self.transit.review_custody(&elsewhere);
+                let request =
+                    source.and_then(|it| self.transit.request(it, &self.log, self.budget().for_transit().total));
                 if let Some(mut request) = request {
                     request.partial = self.partials.slices(true);
                     self.exchanges.entry(id).and_modify(|exchange| exchange.has_asked_to_relay = true);
@@ -494,7 +508,7 @@ impl Replica {
                 keeping.into_iter().for_each(|keeping| self.send(id, keeping));
                 for handed in writes {
                     if !self.take_handed(id, handed.clone())? && self.me.role.is_vehicle() {
-                        let allowance = self.budget().for_transit();
+                        let allowance = self.budget().for_transit().total;
                         self.transit.put_write(&mut *self.cx.disk, &handed, allowance, self.cx.now);
                     }
                 }
@@ -505,6 +519,7 @@ impl Replica {
                 exchange.waiting_due.retain(|write| !exchange.kept_by_peer.contains(write));
             }
             Trade::Relay(request) => exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone())?),
+            Trade::StopRelaying => exchange.relaying.iter_mut().for_each(Relaying::stop),
             Trade::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
             Trade::Blocked(writes) => self.answer_blocked(id, writes),
             Trade::Lacking(writes) => exchange.unblocking.take_want(writes),

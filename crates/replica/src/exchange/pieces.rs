@@ -8,6 +8,7 @@ use crate::fault::Fault;
 use crate::link::FRAME_BYTES;
 use crate::link::message::{Load, Message, Piece, Trade};
 use crate::log::{Slice, Verification, Verifying};
+use crate::transit::Elsewhere;
 use crate::vector::Span;
 use crate::{LinkId, Replica};
 
@@ -125,10 +126,20 @@ impl Replica {
                 let is_asked_for = self.exchanges[&id].has_asked_to_relay;
                 match Slice::verify(&incoming.bytes, &self.roll) {
                     Ok(slice) if slice.span != span || !is_asked_for => return Err(Fault::OutOfTurn),
-                    Ok(_) => self.transit.put_slice(&mut *self.cx.disk, span, &incoming.bytes, self.cx.now),
+                    Ok(_) => {}
                     Err(fault) => return self.ask_again_if_resumed(id, &incoming, fault),
                 }
-                true
+                let (source, room) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, self.budget().for_transit());
+                let elsewhere =
+                    Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+                if !self.exchanges[&id].has_refused_to_relay
+                    && !self.transit.put_slice(&mut self.cx, (span, &incoming.bytes), source, &elsewhere, room)
+                {
+                    self.exchanges.entry(id).and_modify(|exchange| exchange.has_refused_to_relay = true);
+                    self.tally.refused_carries += 1;
+                    self.send(id, Trade::StopRelaying);
+                }
+                !self.exchanges[&id].has_refused_to_relay
             }
             load => match self.take_load(id, load, &incoming.bytes) {
                 Err(fault) => return self.ask_again_if_resumed(id, &incoming, fault),

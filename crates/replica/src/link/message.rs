@@ -164,6 +164,8 @@ pub(crate) enum Trade {
     /// I keep these writes already, and cannot place them yet, so do not send them again.
     Keeping(Vec<UpdateId>),
     Relay(crate::transit::Request),
+    /// I have no room for more of those.
+    StopRelaying,
     /// What a slice that I have sent you leaves out.
     Pasts(Span, pasts::Row, pasts::Need),
     /// These writes are in slices that nobody can take.

@@ -67,6 +67,11 @@ impl Relaying {
         self.is_done
     }
 
+    /// The peer has no room for more.
+    pub fn stop(&mut self) {
+        self.is_done = true;
+    }
+
     /// The next slice to send, from the log or from transit, and how much of it the peer has. The needs take turns.
     pub fn next(&mut self, disk: &dyn Disk, log: &Log, transit: &Transit) -> Option<(Span, Vec<u8>, u32)> {
         let Request { wants, floor, partial } = &mut self.request;

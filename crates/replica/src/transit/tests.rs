@@ -17,6 +17,12 @@ fn lot(n: u32) -> Lot {
     Lot { lane: Lane::Creates, span: span(1, n) }
 }
 
+/// A copy of 100 bytes that is custodied elsewhere.
+fn put_spare(transit: &mut Transit, disk: &mut dyn Disk, key: Key) {
+    transit.put(disk, key, &[0xff; 100], NOW).worth = 0.5;
+    transit.set_retention(key, Retention::Spare);
+}
+
 /// A stalled vehicle with ten slices of 100 bytes in each of two streams. Each of two shelters lacks one stream.
 fn with_two_needs(disk: &mut dyn Disk, log: &Log) -> Transit {
     let mut transit = Transit::default();
@@ -24,7 +30,7 @@ fn with_two_needs(disk: &mut dyn Disk, log: &Log) -> Transit {
     for (shelter, other) in [(1, 2), (2, 1)] {
         let has = [(span(other, 10).stream, 10)].into_iter().collect();
         transit.needs.note_contact((DeviceId(shelter), Role::Shelter), has, Vec::new(), log, NOW);
-        (1..=10).for_each(|n| transit.put_slice(disk, span(shelter, n), &[0xff; 100], NOW));
+        (1..=10).for_each(|n| put_spare(&mut transit, disk, Key::Slice(span(shelter, n))));
     }
     transit
 }
@@ -54,19 +60,20 @@ fn slices_go_once_their_peer_has_them_or_has_left_the_route() {
 #[test]
 fn a_parcel_takes_the_room_of_those_that_are_worth_less() {
     let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
-    (1..=2).for_each(|n| transit.put_parcel(&mut disk, lot(n), &[0; 100], (DeviceId(1), 0.5), NOW));
-    assert!(!transit.has_room_for_parcel(100, 0.5, 200));
+    (1..=2).for_each(|n| put_spare(&mut transit, &mut disk, Key::Parcel(lot(n))));
+    let room = TransitRoom { total: 200, pinned: 0 };
+    assert!(!transit.has_room_for_parcel(100, 0.5, Retention::Spare, room));
     transit.note_delivered(lot(1));
-    assert!(transit.has_room_for_parcel(100, 0.5, 200));
-    transit.put_parcel(&mut disk, lot(3), &[0; 100], (DeviceId(1), 0.5), NOW);
+    assert!(transit.has_room_for_parcel(100, 0.5, Retention::Spare, room));
+    put_spare(&mut transit, &mut disk, Key::Parcel(lot(3)));
     transit.trim(&mut disk, &log, 200);
-    assert_eq!(transit.parcels().map(|(lot, ..)| lot).collect::<Vec<_>>(), [lot(2), lot(3)]);
+    assert_eq!(transit.parcels().map(|it| it.lot).collect::<Vec<_>>(), [lot(2), lot(3)]);
 }
 
 #[test]
-fn a_parcel_that_no_peer_confirms_is_dropped() {
+fn a_spare_parcel_that_no_peer_confirms_is_dropped() {
     let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
-    transit.put_parcel(&mut disk, lot(1), b"garbled", (DeviceId(1), 0.5), NOW);
+    put_spare(&mut transit, &mut disk, Key::Parcel(lot(1)));
     for _ in 0..MAX_SENDS {
         assert!(transit.send_parcel(&disk, lot(1)).is_some());
         transit.review(&mut disk, &log, NOW, |_| false);
