@@ -14,11 +14,11 @@ and competed with everything else that was.
 ## The rule
 
 **What a device only carries is outside its log and its hold, and no receipt speaks of it.** Since no device counts on such a
-copy, dropping it changes no mark. It has the standing of an answer to an ask. Slices and parcels are dropped for room or for age,
-even before custody, since their sources keep pledged copies. That reads the promise on eviction as being about pledged copies.
+copy, dropping it changes no mark. Even so, the promise on eviction covers it. A slice or a parcel is *pinned* until three other
+devices, one of them a shelter, are known to have it, and a carrier with no room to pin another refuses it.
 A write with no place may be the only copy outside its phone, so it is never dropped for room or for age.
 
-| in transit | taken when | dropped when |
+| in transit | taken when | dropped, once custodied, when |
 | --- | --- | --- |
 | Slices | A peer on the route is behind this device's floor, or this vehicle's log has had no room | No remembered peer lacks them |
 | Parcels | The hold lacks their summaries, or has no room and the fleet has few shelters | They are lasting, or one that is worth more needs the room |
@@ -26,6 +26,12 @@ A write with no place may be the only copy outside its phone, so it is never dro
 
 Transit may use up to a quarter of the disk while that is idle, and gives it back in the commit that needs it. Own writes
 leave it 3%. Peers that wait for slices share the room equally, so one that stays away starves nobody.
+
+Pinned copies cannot give their room back, so they get only that 3%, and whatever is idle beyond the room that is kept for own writes.
+Parcels may take half of that. Slices that some peer can take get a quarter, which leaves room for the earlier slices that a wiped peer needs first.
+
+With fewer than three shelters, a copy that one shelter has may make room. [That falls short of the promise](bugs/transit-drops-what-is-not-custodied.md).
+We considered waiting for every shelter there, and did not build it: one dead shelter would then fill the allowance for good.
 
 ## What was considered
 
@@ -51,4 +57,4 @@ leave it 3%. Peers that wait for slices share the room equally, so one that stay
 
 A vehicle whose log has stalled moves at most its transit room in a tour, which is about 1 MB on a disk of 8 MB. With few
 shelters a vehicle now pledges until it is full, where it used to stop at 60% if others had pledged. A parcel cannot be checked
-without its summaries, so a false one can end up to four of an honest carrier's contacts before it is dropped.
+without its summaries, so a false one can end four of an honest carrier's contacts. After that it is offered last, and keeps its room.

@@ -1,14 +1,14 @@
 # A carrier drops copies in transit before they are custodied
 
-Status: open
+Status: open, tried
 
 **How it showed.** A review compared [copies in transit](../transit.md) with the promise that no device evicts an update unless custody is confirmed elsewhere, and that none is dropped for its age.
 
-**Cause.** A slice or a parcel in transit is dropped when anything else needs its room, when a parcel that is worth more comes, after four unconfirmed sends, or after seven days. Nothing asks whether it is custodied.
-The checker does not count these copies as held, so it does not see them go.
+**Cause.** A slice or a parcel in transit was dropped when anything else needed its room, after four unconfirmed sends, or after seven days. Nothing asked whether it was custodied, and the checker did not see these copies.
 
-**Effect.** No receipt or mark rests on such a copy, and the device that it came from keeps a pledged one. An update can be lost this way only if it is not custodied and all its pledged holders are lost. Before there was transit, the carrier would have refused it.
+**Fix.** Such a copy is now pinned until receipts show that three other devices have it, one of them a shelter. The checker judges every drop from transit.
 
-**Fix.** A write with no place is now kept until it has one, since it may have no other copy than its writer's. Keeping slices and parcels too would let a small vehicle fill for good again, which transit was built to prevent.
+One case is left, in a fleet with fewer than three shelters. There, a carrier that needs the room drops a copy that a shelter has, even if no third device does. It never does so for age.
+Two shelters and a small drone have no three other devices, so the promises on eviction and on convergence cannot both hold: the drone would fill and never carry again. We keep convergence.
 
-**Test.** `known_bug_a_full_carrier_refuses_a_new_parcel_instead_of_dropping_an_undelivered_one` and `known_bug_a_parcel_in_transit_is_not_dropped_for_its_age`, in `crates/replica/src/transit/eviction_tests.rs`, are expected to fail.
+**Test.** `crates/replica/src/transit/eviction_tests.rs`, in which `known_bug_among_few_shelters_a_parcel_stays_until_three_other_devices_have_it` is expected to fail.
