@@ -17,6 +17,11 @@ fn linked_camps() -> (Laptop, Laptop) {
     (north, south)
 }
 
+/// Camps that stay linked send news once a minute, and a new contact sends it at once.
+fn make_contact(north: &mut Laptop) {
+    north.start_again();
+}
+
 /// Chooses a large PNG of a drawn face, as if from a camera.
 fn choose_photo(browser: &Browser, shirt: &str) {
     browser.run(&format!(
@@ -37,14 +42,17 @@ fn choose_photo(browser: &Browser, shirt: &str) {
 
 #[test]
 fn families_are_reunited_by_a_nickname_and_across_scripts_and_the_other_camp_is_told() {
-    let (north, south) = linked_camps();
+    let (mut north, south) = linked_camps();
     let (desk, far_desk) = (north.sign_in(Browser::laptop()), south.sign_in(Browser::phone()));
     for (reported, seen) in [("William Okafor", "Bill Okafor"), ("Fatima Khalil", "فاطمة خليل")] {
         let report = north.report(&[("name", reported), ("age", "40")]);
         south.create(Kind::Sighting, json!({"name": seen, "age": 42, "status": "alive", "place": "Gym"}));
+        make_contact(&mut north);
         desk.go(&format!("{}/waiting", north.url));
         desk.sees(seen);
         desk.press("Same person");
+        desk.sees("Mark as reunited");
+        make_contact(&mut north);
 
         far_desk.go(&south.url);
         far_desk.press("Another camp has sent a message");
@@ -56,8 +64,11 @@ fn families_are_reunited_by_a_nickname_and_across_scripts_and_the_other_camp_is_
         desk.fill(&[("Message", "A brother is coming, <keep> them there")]);
         desk.press("Send the message");
         desk.sees("No word yet that it has been read in South");
+        make_contact(&mut north);
         far_desk.sees("A brother is coming, <keep> them there Noor (desk)");
         far_desk.press("Mark as read");
+        far_desk.sees("There are no unread messages");
+        make_contact(&mut north);
         desk.sees("Read in South by Noor (south)");
 
         desk.press("Mark as reunited");
