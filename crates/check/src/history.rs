@@ -8,7 +8,7 @@ use floodline_api::{Age, DeviceId, Kind, RecordId, Scope, Stage, UpdateId, Versi
 use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
 
-const FORMAT: &[u8] = b"floodline history 3\n";
+const FORMAT: &[u8] = b"floodline history 4\n";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -203,6 +203,8 @@ pub struct Search {
 pub struct Piece {
     pub id: UpdateId,
     pub part: Part,
+    /// It is in an edition, which lacks its writer's signature. That is a summary to show, and never a copy for custody.
+    pub in_edition: bool,
     /// The sum of the hashes of the fields and values in it.
     pub mark: u64,
 }

@@ -52,7 +52,7 @@ impl Tale {
         let incarnation = 1 + self.history.events.iter().filter(is_loss).count() as u32;
         let id = UpdateId { writer: Writer { device, incarnation }, seq: number as u32 + 1 };
         let create = edits.map(|create| self.writes[create].0.id);
-        self.history.rows.push(vec![Piece { id, part: Part::Whole, mark: 0 }]);
+        self.history.rows.push(vec![Piece { id, part: Part::Whole, in_edition: false, mark: 0 }]);
         self.store(device, number);
         let write = Write {
             id,
@@ -149,6 +149,21 @@ fn custody_needs_three_disks_and_a_shelter() {
         tale.tell(ANA, What::Reached(tale.writes[write].0.id, Stage::Custodied));
         assert_eq!(tale.broken() == [Clause::Custodied], broken, "{holders:?}");
     }
+}
+
+#[test]
+fn an_edition_is_no_copy_for_custody_or_for_eviction() {
+    let mut tale = Tale::new();
+    let write = tale.write(ANA, None);
+    let edition = tale.history.rows.len();
+    tale.history.rows.push(vec![Piece { in_edition: true, ..tale.history.rows[write][0] }]);
+    tale.store(SHELTER, write);
+    tale.store(CHE, edition);
+    tale.tell(ANA, What::Reached(tale.writes[write].0.id, Stage::Custodied));
+    assert_eq!(tale.broken(), [Clause::Custodied]);
+    tale.store(BEN, write);
+    tale.drop(ANA, write);
+    assert!(tale.broken().contains(&Clause::Eviction));
 }
 
 #[test]

@@ -16,6 +16,8 @@ use crate::rows::decode;
 pub struct Contents {
     pub summaries: Vec<Update>,
     pub bodies: Vec<(UpdateId, Body)>,
+    /// The summaries have their publishers' signatures, and not their writers'.
+    pub is_edition: bool,
 }
 
 /// The tables in which a device holds updates. The others are indexes and spare copies.
@@ -36,18 +38,20 @@ pub fn row(table: Table, value: &[u8]) -> Option<Contents> {
     let whole = |Write { update, body, .. }| Contents {
         bodies: body.map(|body| (update.id, body)).into_iter().collect(),
         summaries: vec![update],
+        is_edition: false,
     };
     match table {
         Table::Outbox => decode::<Handed>(value).map(|handed| whole(handed.write)),
         Table::Waiting => Waiting::decode(value).map(|handed| whole(handed.write)),
         Table::Loose => decode::<Entry>(value).map(|entry| whole(entry.write)),
         Table::Slices => {
-            let summaries = Slice::reopen(value)?.updates.into_iter().map(Arc::unwrap_or_clone).collect();
-            Some(Contents { summaries, bodies: Vec::new() })
+            let Slice { updates, cut, .. } = Slice::reopen(value)?;
+            let summaries = updates.into_iter().map(Arc::unwrap_or_clone).collect();
+            Some(Contents { summaries, bodies: Vec::new(), is_edition: !cut.is_empty() })
         }
         Table::Parcels => match decode::<Parcel>(value)? {
             spare if spare.lot.lane == Lane::Remains => Some(Contents::default()),
-            parcel => Some(Contents { summaries: Vec::new(), bodies: parcel.open()? }),
+            parcel => Some(Contents { bodies: parcel.open()?, ..Contents::default() }),
         },
         _ => None,
     }

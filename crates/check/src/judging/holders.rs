@@ -11,12 +11,14 @@ use crate::history::Part;
 use crate::{Clause, Verdict};
 
 const THREE_DISKS_WITHIN: Duration = Duration::from_secs(120);
+const EDITIONS: usize = 3;
 
 /// How many of one device's rows have each part of one write.
 #[derive(Clone, Copy)]
 pub struct Hold {
     pub device: DeviceId,
-    rows: [u8; 3],
+    /// By `Part`, and then the editions.
+    rows: [u8; 4],
     /// It held the write when it lost a disk. Nobody else need know yet, so its receipt may still be relied on.
     pub lost: bool,
     /// The same, for the summary alone.
@@ -35,7 +37,7 @@ impl Hold {
     }
 
     pub fn has_summary(&self) -> bool {
-        self.has(Part::Whole) || self.has(Part::Summary)
+        self.has(Part::Whole) || self.has(Part::Summary) || self.rows[EDITIONS] > 0
     }
 
     fn has(&self, part: Part) -> bool {
@@ -82,7 +84,7 @@ impl Holders {
             if let Ok(at) = position(holds, device) {
                 holds[at].lost |= holds[at].is_whole();
                 holds[at].lost_summary |= holds[at].has_summary();
-                holds[at].rows = [0; 3];
+                holds[at].rows = [0; 4];
             }
         }
     }
@@ -100,7 +102,7 @@ impl Holders {
     fn hold(&mut self, device: DeviceId, number: WriteNo, now: Duration) -> &mut Hold {
         let holds = &mut self.holds[number];
         let at = position(holds, device).unwrap_or_else(|at| {
-            holds.insert(at, Hold { device, rows: [0; 3], lost: false, lost_summary: false, since_ns: 0 });
+            holds.insert(at, Hold { device, rows: [0; 4], lost: false, lost_summary: false, since_ns: 0 });
             at
         });
         if !holds[at].has_summary() {
@@ -159,7 +161,7 @@ impl Judge<'_> {
                 let Some(&number) = self.ledger.by_id.get(&piece.id) else { continue };
                 let hold = self.holders.hold(device, number, self.now);
                 let was_whole = hold.is_whole();
-                let copies = &mut hold.rows[piece.part as usize];
+                let copies = &mut hold.rows[if piece.in_edition { EDITIONS } else { piece.part as usize }];
                 *copies = if is_gain { copies.saturating_add(1) } else { copies.saturating_sub(1) };
                 if was_whole && !hold.is_whole() {
                     self.holders.claims.push((number, Claim::Dropped(device)));

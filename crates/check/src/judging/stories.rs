@@ -7,7 +7,17 @@ use floodline_api::DeviceId;
 
 use super::Judge;
 use super::ledger::WriteNo;
-use crate::history::{Change, Fate, Part, View, What};
+use crate::history::{Change, Fate, Piece, View, What};
+
+/// A piece on a disk, as a story names it.
+#[derive(PartialEq)]
+struct Stored<'h>(&'h Piece);
+
+impl std::fmt::Debug for Stored<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if self.0.in_edition { f.write_str("Edition") } else { self.0.part.fmt(f) }
+    }
+}
 
 impl Judge<'_> {
     pub(super) fn name(&self, device: DeviceId) -> &str {
@@ -62,9 +72,9 @@ impl Judge<'_> {
     /// A write, where it has been since, and how the story ends.
     pub(super) fn tell_travels(&self, number: WriteNo, device: DeviceId, ending: impl Display) -> Vec<String> {
         let entry = &self.ledger.entries[number];
-        let parts = |rows: &[u32]| -> Vec<Part> {
+        let parts = |rows: &[u32]| -> Vec<Stored> {
             let pieces = rows.iter().flat_map(|row| &self.history.rows[*row as usize]);
-            pieces.filter(|piece| piece.id == entry.write.id).map(|piece| piece.part).collect()
+            pieces.filter(|piece| piece.id == entry.write.id).map(Stored).collect()
         };
         let mut story = self.tell_fates(entry.device, entry.at);
         for event in self.history.events[..=self.event].iter().filter(|event| event.at >= entry.at) {

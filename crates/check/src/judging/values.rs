@@ -1,6 +1,6 @@
 //! Holds a view's fields against the updates that it includes.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use floodline_api::{DeviceId, UpdateId};
 
@@ -94,7 +94,14 @@ impl<'h> Judge<'h> {
         let complaint = ", with a kind, a subject or a field that is not its own";
         verdict.expect(Clause::Version, real, || vec![self.tell_view(self.now, device, view, complaint)]);
 
-        for (&field, touches) in &record.fields {
+        // A summary may leave out any guest, and a busy roster has had thousands.
+        let (first_guest, after_guests) = if view.extent == Extent::Summary { ("guest/", "guest0") } else { ("", "") };
+        let names = view.fields.iter().map(|(field, _)| &**field).chain(view.pending.iter().map(|field| &**field));
+        let guests: BTreeSet<_> = names.filter(|field| (first_guest..after_guests).contains(field)).collect();
+        let guests = guests.into_iter().filter_map(|field| record.fields.get_key_value(field));
+        for (&field, touches) in
+            record.fields.range(..first_guest).chain(guests).chain(record.fields.range(after_guests..))
+        {
             let case = Case { device, record, view, bounds, field, touches };
             let values =
                 view.fields.binary_search_by_key(&field, |(name, _)| name).map_or(&[][..], |at| &view.fields[at].1);

@@ -95,7 +95,7 @@ impl Recorder {
         }
         let contents = audit::row(table, value)?;
         let summaries = contents.summaries.iter().filter(|update| self.follows(update.record()));
-        let mut pieces: Vec<_> = summaries.map(reduce::summary).collect();
+        let mut pieces: Vec<_> = summaries.map(|update| reduce::summary(update, contents.is_edition)).collect();
         pieces.iter().for_each(|piece| self.follow(piece.id));
         let partial = self.partial.load(Ordering::Relaxed);
         let bodies = contents.bodies.iter().filter(|(id, _)| partial || self.follows_update(*id));

@@ -106,7 +106,7 @@ fn mark_of_write(record: RecordId, changes: &[(Box<str>, Change)]) -> u64 {
     marks.fold(hash(&record.to_key()), u64::wrapping_add)
 }
 
-pub fn summary(update: &Update) -> Piece {
+pub fn summary(update: &Update, in_edition: bool) -> Piece {
     let marks = update.changes.iter().map(|change| match &change.action {
         Action::Set(json) => mark_of_set(&change.field).wrapping_add(mark_of_json(json)),
         Action::SetLong(_) => mark_of_set(&change.field),
@@ -114,11 +114,11 @@ pub fn summary(update: &Update) -> Piece {
         Action::Add(amount) => mark_of_add(&change.field, *amount),
     });
     let mark = marks.fold(hash(&update.record().to_key()), u64::wrapping_add);
-    Piece { id: update.id, part: if update.body.is_some() { Part::Summary } else { Part::Whole }, mark }
+    Piece { id: update.id, part: if update.body.is_some() { Part::Summary } else { Part::Whole }, in_edition, mark }
 }
 
 pub fn body(id: UpdateId, body: &Body) -> Piece {
-    Piece { id, part: Part::Body, mark: body.0.iter().map(mark_of_json).fold(0, u64::wrapping_add) }
+    Piece { id, part: Part::Body, in_edition: false, mark: body.0.iter().map(mark_of_json).fold(0, u64::wrapping_add) }
 }
 
 fn mark_of_set(field: &str) -> u64 {
