@@ -12,6 +12,7 @@ mod error;
 pub mod field;
 mod founding;
 pub mod hostile;
+mod lateness;
 pub mod observer;
 pub mod outcome;
 #[cfg(target_os = "linux")]
@@ -30,6 +31,7 @@ pub use device::Host;
 pub use engine::{Share, Valley};
 pub use error::LabError;
 pub use founding::Founding;
+pub use lateness::Lateness;
 pub use outcome::Outcome;
 pub use recall::Recall;
 pub use report::Report;

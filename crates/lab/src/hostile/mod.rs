@@ -1,6 +1,7 @@
 //! Small hostile worlds, drawn from seeds, played in the simulator and judged by the checker.
 
 mod crowded;
+mod province;
 mod shrink;
 mod world;
 
@@ -10,6 +11,7 @@ use std::ops::Range;
 use floodline_check::{Clause, Verdict};
 use rayon::prelude::*;
 
+pub use self::province::Trouble;
 pub use self::shrink::shrink;
 pub use self::world::{Draw, Harm, world};
 use crate::story::Story;

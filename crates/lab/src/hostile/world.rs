@@ -2,11 +2,13 @@
 //!
 //! Steps in a burst are from microseconds to seconds apart, so that faults and cuts land inside exchanges.
 
-use std::fmt::Write;
+use std::collections::BTreeMap;
 
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+use super::Trouble;
 
 const NAMES: [&str; 6] = ["Ana_Ruiz", "Omar_Haddad", "Mei_Lin", "Kofi_Mensah", "Ivana_Horvat", "Tomas_Berg"];
 /// In worlds with small disks.
@@ -52,37 +54,51 @@ pub struct Draw {
     // keeps its world. Turn it on after a change to links. See journal/bugs/sightings-stop-at-the-edge-of-a-camp.md.
     #[arg(long, conflicts_with = "crowded_radio")]
     pub patchy: bool,
+    /// Draw worlds of two to four districts, whose vehicles keep to routes.
+    // It is the only kind of world with editions. It is off so that a seed keeps its world. Turn it on after any change
+    // to how districts exchange news. See journal/hostile-districts.md.
+    #[arg(long, conflicts_with_all = ["crowded_radio", "patchy", "aftermath"])]
+    pub districts: bool,
+    /// The only trouble in worlds of several districts. Each seed picks one or more, unless given.
+    #[arg(long, requires = "districts")]
+    pub trouble: Option<Trouble>,
 }
 
-struct World {
-    rng: ChaCha8Rng,
-    story: String,
+pub(super) struct World {
+    pub rng: ChaCha8Rng,
+    pub story: String,
     harm: Harm,
-    losses_left: u32,
+    pub losses_left: u32,
     /// The most characters in a long value.
     prose: u32,
-    camps: Vec<String>,
+    pub camps: Vec<String>,
     /// Each device that is not gone, and where it is.
-    devices: Vec<(String, Option<String>)>,
+    pub devices: Vec<(String, Option<String>)>,
     /// Destroyed, and not yet declared lost.
-    missed: Vec<String>,
+    pub missed: Vec<String>,
     /// Each record's kind and subject. The first few are hot.
     records: Vec<(&'static str, Option<usize>)>,
     serial: u32,
     is_patchy: bool,
     /// In a patchy world, one handheld of each camp hears everyone, and comes to no harm. So each camp stays connected.
     bridges: Vec<String>,
+    /// In a world of several districts, the stops of each carrier.
+    routes: BTreeMap<String, Vec<String>>,
 }
 
 macro_rules! tell {
     ($world:expr, $($words:tt)*) => {{
         let line = format!($($words)*);
-        _ = writeln!($world.story, "{line}");
+        $world.story += &(line + "\n");
     }};
 }
+pub(super) use tell;
 
 /// The story of the world that this seed draws.
-pub fn world(seed: u64, Draw { harm, tiny_disks, aftermath, crowded_radio, patchy }: Draw) -> String {
+pub fn world(
+    seed: u64,
+    Draw { harm, tiny_disks, aftermath, crowded_radio, patchy, districts, trouble }: Draw,
+) -> String {
     if crowded_radio {
         return super::crowded::world(seed, harm.unwrap_or(Harm::None));
     }
@@ -96,7 +112,7 @@ pub fn world(seed: u64, Draw { harm, tiny_disks, aftermath, crowded_radio, patch
     let harm = harm.unwrap_or(drawn);
     let losses_left = [0, 0, 2, 6][harm as usize];
     let story = format!("seed {seed}  # {harm:?}\n");
-    let (camps, devices, missed, records, bridges) = Default::default();
+    let (camps, devices, missed, records, bridges, routes) = Default::default();
     let mut world = World {
         rng,
         story,
@@ -110,7 +126,11 @@ pub fn world(seed: u64, Draw { harm, tiny_disks, aftermath, crowded_radio, patch
         serial: 0,
         is_patchy: patchy,
         bridges,
+        routes,
     };
+    if districts {
+        return super::province::story(world, trouble, tiny_disks);
+    }
     world.settle(tiny_disks);
     for _ in 0..world.rng.gen_range(4..16) {
         world.burst();
@@ -127,11 +147,11 @@ pub fn world(seed: u64, Draw { harm, tiny_disks, aftermath, crowded_radio, patch
 
 impl World {
     /// As likely to be small as large.
-    fn between(&mut self, least: f64, most: f64) -> u64 {
+    pub fn between(&mut self, least: f64, most: f64) -> u64 {
         self.rng.gen_range(least.ln()..most.ln()).exp() as u64
     }
 
-    fn pick<T: Clone>(&mut self, items: &[T]) -> T {
+    pub fn pick<T: Clone>(&mut self, items: &[T]) -> T {
         items.choose(&mut self.rng).expect("there is always a choice").clone()
     }
 
@@ -149,14 +169,19 @@ impl World {
         self.device(|name, at| (anywhere || at == Some(camp)) && name.starts_with(['h', 's'])).unwrap_or("s0".into())
     }
 
-    fn enrol(&mut self, letter: char, camp: Option<&str>) {
+    pub fn enrol(&mut self, letter: char, camp: Option<&str>) -> String {
         let name = format!("{letter}{}", self.devices.iter().filter(|(name, _)| name.starts_with(letter)).count());
         tell!(self, "{} {name}", camp.map_or("alone".into(), |camp| format!("camp {camp}")));
-        self.devices.push((name, camp.map(String::from)));
+        self.devices.push((name.clone(), camp.map(String::from)));
+        name
     }
 
-    /// `s0` and `t0` are never destroyed, so that there is something to heal with.
-    fn settle(&mut self, tiny_disks: bool) {
+    pub fn route(&mut self, carrier: &str, stops: Vec<String>) {
+        tell!(self, "route {carrier} {}", stops.join(" "));
+        self.routes.insert(carrier.into(), stops);
+    }
+
+    pub fn choose_radios(&mut self) {
         for option in ["ragged", "careful"] {
             if self.rng.gen_bool(0.5) {
                 tell!(self, "{option}");
@@ -164,18 +189,27 @@ impl World {
         }
         tell!(self, "latency {}us", self.between(100.0, 200_000.0));
         tell!(self, "radio {}", self.pick(&["250KB", "250KB", "30KB"]));
+    }
+
+    /// `s0` and `t0` are never destroyed, so that there is something to heal with.
+    fn settle(&mut self, tiny_disks: bool) {
+        self.choose_radios();
         for number in 0..self.rng.gen_range(1..=5) {
             let camp = format!("c{number}");
             let shelters = self.pick(&[0, 0, 0, 1, 1, 1, 1, 1, 1, 2]).max(u32::from(number == 0));
             let handhelds =
                 self.pick(&[0, 1, 1, 2, 2, 3, 4, 6]).max(if number == 0 { 2 } else { u32::from(shelters == 0) });
-            (0..shelters).for_each(|_| self.enrol('s', Some(&camp)));
-            (0..handhelds).for_each(|_| self.enrol('h', Some(&camp)));
+            (0..shelters).for_each(|_| _ = self.enrol('s', Some(&camp)));
+            (0..handhelds).for_each(|_| _ = self.enrol('h', Some(&camp)));
             self.camps.push(camp);
         }
         for letter in ['t', 'd', 't'].into_iter().take(self.rng.gen_range(1..=3)) {
             self.enrol(letter, None);
         }
+        self.equip(tiny_disks);
+    }
+
+    pub fn equip(&mut self, tiny_disks: bool) {
         if self.rng.gen_bool(0.2) || tiny_disks {
             self.prose = LONG_PROSE;
             for (name, _) in self.devices.clone().iter().filter(|(name, _)| name.starts_with(['h', 'd'])) {
@@ -216,7 +250,7 @@ impl World {
         }
     }
 
-    fn burst(&mut self) {
+    pub fn burst(&mut self) {
         let mut camp = self.pick(&self.camps.clone());
         if self.prose == LONG_PROSE && self.rng.gen_bool(0.15) {
             self.glut(&camp);
@@ -256,7 +290,7 @@ impl World {
         (!self.records.is_empty()).then(|| self.between(1.0, self.records.len() as f64 + 1.0) as usize - 1)
     }
 
-    fn create(&mut self, verb: &str, camp: &str) {
+    pub fn create(&mut self, verb: &str, camp: &str) {
         let (device, kind, name) = (self.person(camp), self.pick(&KINDS), self.pick(&NAMES));
         let subject = self.hot_record().filter(|_| verb == "create" && kind == "sighting");
         let mut fields = match kind {
@@ -272,10 +306,21 @@ impl World {
         self.records.push((kind, subject));
     }
 
-    fn edit(&mut self, camp: &str) {
+    pub fn edit(&mut self, camp: &str) {
         let Some(record) = self.hot_record() else { return self.create("create", camp) };
+        let device = self.person(camp);
+        self.change(&device, record);
+    }
+
+    pub fn edit_on(&mut self, device: &str) {
+        if let Some(record) = self.hot_record() {
+            self.change(device, record);
+        }
+    }
+
+    fn change(&mut self, device: &str, record: usize) {
         self.serial += 1;
-        let (device, serial, guest) = (self.person(camp), self.serial, self.rng.gen_range(0..3));
+        let (serial, guest) = (self.serial, self.rng.gen_range(0..3));
         let change = match (self.records[record].0, self.rng.gen_range(0..10)) {
             (_, 0..2) => format!("text=~{} round={serial}", self.prose()),
             ("supply", 2) => format!("quantity={}", serial * 1000),
@@ -310,7 +355,10 @@ impl World {
 
     /// Mostly a vehicle passing the camp, but any device or camp may come in range of any other.
     fn meet(&mut self, camp: &str) {
-        let vehicle = self.device(|name, at| name.starts_with(['t', 'd']) && at.is_none()).unwrap_or("t0".into());
+        let routes = self.routes.clone();
+        let serves = |name: &str| routes.get(name).is_none_or(|stops| stops.iter().any(|stop| stop == camp));
+        let vehicle = self.device(|name, at| name.starts_with(['t', 'd']) && at.is_none() && serves(name));
+        let vehicle = vehicle.unwrap_or("t0".into());
         let (a, b) = match self.rng.gen_range(0..12) {
             0 => (self.pick(&self.camps.clone()), camp.into()),
             1 => (self.device(|_, at| at != Some(camp)).unwrap_or(vehicle), camp.into()),
@@ -337,6 +385,10 @@ impl World {
         let Some(walker) = self.device(walks) else { return };
         // A handheld on its own might never hear a vehicle.
         let to = Some(self.pick(&self.camps.clone())).filter(|_| arrives || self.is_patchy || self.rng.gen_bool(0.7));
+        self.move_to(&walker, to);
+    }
+
+    pub fn move_to(&mut self, walker: &str, to: Option<String>) {
         tell!(self, "move {walker} {}", to.as_deref().unwrap_or_default());
         self.devices.iter_mut().filter(|(name, _)| *name == walker).for_each(|(_, camp)| camp.clone_from(&to));
     }
@@ -390,11 +442,15 @@ impl World {
         }
     }
 
-    fn heal(&mut self) {
+    pub fn declare_losses(&mut self) {
         tell!(self, "wait 9h");
         while !self.missed.is_empty() && self.rng.gen_bool(0.8) {
             self.declare_lost();
         }
+    }
+
+    fn heal(&mut self) {
+        self.declare_losses();
         tell!(self, "heal");
     }
 }

@@ -21,7 +21,7 @@ pub use spread::Spread;
 pub use summary::{Summary, Timing, Waits};
 
 use crate::device::DiskUse;
-use crate::scenario::{CampSpec, DeviceSpec, Heading, write_csv};
+use crate::scenario::{CampSpec, DeviceSpec, Heading, read_csv, write_csv};
 use crate::{LabError, Time};
 
 #[derive(Serialize, Deserialize)]
@@ -145,6 +145,11 @@ impl Tally {
 }
 
 impl Outcome {
+    /// The bytes that crossed each contact, from a result folder.
+    pub fn read_contact_bytes(folder: &Path) -> Result<Vec<u64>, LabError> {
+        Ok(read_csv::<(usize, u64)>(&folder.join("links.csv"))?.into_iter().map(|(_, bytes)| bytes).collect())
+    }
+
     /// Writes the result files, with the summary as `summary.json`.
     pub fn write(&self, folder: &Path) -> Result<Summary, LabError> {
         fs::create_dir_all(folder).map_err(LabError::in_file(folder))?;

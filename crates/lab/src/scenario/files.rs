@@ -44,7 +44,7 @@ impl Scenario {
     }
 }
 
-fn read_csv<Row: DeserializeOwned>(path: &Path) -> Result<Vec<Row>, LabError> {
+pub(crate) fn read_csv<Row: DeserializeOwned>(path: &Path) -> Result<Vec<Row>, LabError> {
     let mut reader = csv::Reader::from_path(path).map_err(LabError::in_file(path))?;
     reader.deserialize().collect::<Result<_, _>>().map_err(LabError::in_file(path))
 }

@@ -7,7 +7,7 @@ mod generate;
 mod words;
 
 pub use events::{Event, Events, Fields, Op};
-pub(crate) use files::write_csv;
+pub(crate) use files::{read_csv, write_csv};
 use floodline_fleet::Role;
 pub use generate::Recipe;
 use serde::{Deserialize, Serialize};

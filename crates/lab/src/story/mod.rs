@@ -12,7 +12,7 @@ use self::expect::Expectation;
 use crate::{Host, LabError, Scenario, Settings, Valley, Witness};
 
 pub struct Story {
-    scenario: Scenario,
+    pub(crate) scenario: Scenario,
     settings: Settings,
     expectations: Vec<Expectation>,
 }

@@ -1,6 +1,6 @@
 //! Turns a story's lines into a scenario.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use floodline_api::{Create, DeviceId, Kind, List, Request, Search};
@@ -16,6 +16,8 @@ const PASS_BYTES: u64 = 7_500_000;
 /// In healing, every vehicle passes every camp and every lone device once a round.
 const HEALING_ROUNDS: usize = 12;
 const BETWEEN_ROUNDS: Time = Time::hours(3);
+/// The rounds in a healing of a given length. News may need one round for each vehicle on its way.
+const LONG_HEALING_ROUNDS: usize = 40;
 
 #[derive(Default)]
 struct Teller {
@@ -27,6 +29,8 @@ struct Teller {
     /// Destroyed, declared lost or revoked.
     gone: BTreeSet<String>,
     healed: bool,
+    /// The stops of each carrier that has a route. A walker goes to the first of its stops next.
+    routes: BTreeMap<String, Vec<String>>,
 }
 
 impl FromStr for Story {
@@ -118,7 +122,15 @@ impl Teller {
                 let camp = camp.first().map(|camp| camp.to_string());
                 self.scenario.moves.push(Move { t: self.now, device: device.into(), camp });
             }
-            ["heal"] => self.heal()?,
+            ["route", carrier, ref stops @ ..] => {
+                self.index(carrier)?;
+                self.routes.insert(carrier.into(), stops.iter().map(|stop| stop.to_string()).collect());
+            }
+            ["round"] => self.round()?,
+            ["heal"] => self.heal(HEALING_ROUNDS, BETWEEN_ROUNDS)?,
+            ["heal", span] => {
+                self.heal(LONG_HEALING_ROUNDS, Time(words::span(span)?.0.max(0) / LONG_HEALING_ROUNDS as i64))?
+            }
             ["expect", device, ref claim @ ..] => {
                 let devices = match device {
                     "someone" => (1..=self.scenario.devices.len() as u32).map(DeviceId).collect(),
@@ -231,28 +243,47 @@ impl Teller {
         self.now = self.now + Time::minutes(2);
     }
 
-    fn heal(&mut self) -> Result<(), String> {
+    fn heal(&mut self, rounds: usize, between_rounds: Time) -> Result<(), String> {
         let outages =
             self.scenario.faults.iter().filter(|fault| !matches!(fault.kind, FaultKind::Skew | FaultKind::Rollback));
         let ends =
             outages.map(|fault| fault.t + fault.span).chain(self.scenario.contacts.iter().map(|contact| contact.end));
         self.now = ends.fold(self.now, Time::max) + Time::minutes(10);
         (self.scenario.heading.writes_end, self.healed) = (self.now, true);
+        for _ in 0..rounds {
+            self.round()?;
+            self.now = self.now + between_rounds;
+        }
+        Ok(())
+    }
 
-        let (mut vehicles, mut stops) = (Vec::new(), BTreeSet::new());
+    /// Each vehicle on the road passes the stops of its route, or else every camp and lone device. The first also passes
+    /// the lone devices in any case. Each handheld that has a route walks on to its next stop.
+    fn round(&mut self) -> Result<(), String> {
+        let (mut vehicles, mut stops, mut loners) = (Vec::new(), BTreeSet::new(), Vec::new());
         for spec in self.scenario.devices.iter().filter(|spec| !self.gone.contains(&spec.device)) {
-            let moved = self.scenario.moves.iter().rfind(|step| step.device == spec.device);
+            let device = spec.device.clone();
+            if let Some(route) = self.routes.get_mut(&device).filter(|it| !spec.role.is_vehicle() && !it.is_empty()) {
+                self.scenario.moves.push(Move { t: self.now, device: device.clone(), camp: Some(route[0].clone()) });
+                route.rotate_left(1);
+            }
+            let moved = self.scenario.moves.iter().rfind(|step| step.device == device);
             match moved.map_or(&spec.camp, |step| &step.camp) {
-                None if spec.role.is_vehicle() => vehicles.push(spec.device.clone()),
-                camp => _ = stops.insert(camp.clone().unwrap_or_else(|| spec.device.clone())),
+                Some(camp) => _ = stops.insert(camp.clone()),
+                None if spec.role.is_vehicle() => vehicles.push(device),
+                None => loners.push(device),
             }
         }
         if vehicles.is_empty() {
-            return Err("healing needs a vehicle that is on the road".into());
+            return Err("that needs a vehicle that is on the road".into());
         }
-        for _ in 0..HEALING_ROUNDS {
-            vehicles.iter().for_each(|vehicle| stops.iter().for_each(|stop| self.pass(vehicle, stop)));
-            self.now = self.now + BETWEEN_ROUNDS;
+        stops.extend(loners.clone());
+        for vehicle in &vehicles {
+            let loners = std::mem::take(&mut loners);
+            let route = self.routes.get(vehicle).map(|route| [route.clone(), loners].concat());
+            for stop in route.unwrap_or_else(|| stops.iter().cloned().collect()) {
+                self.pass(vehicle, &stop);
+            }
         }
         Ok(())
     }

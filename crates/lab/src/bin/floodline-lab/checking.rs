@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use clap::Args;
-use floodline_check::{History, judge};
+use floodline_check::{Clause, History, judge};
 use floodline_lab::hostile::{self, Draw};
 use floodline_lab::{Host, LabError, Story};
 use indicatif::ProgressBar;
@@ -24,6 +24,14 @@ pub struct Hostile {
     /// For each broken clause, cut its first world down to the lines that matter, and write that to this folder.
     #[arg(long)]
     shrink: Option<PathBuf>,
+    /// Shrink only for this clause, as the verdict names it.
+    #[arg(long, requires = "shrink", value_parser = parse_clause)]
+    clause: Option<Clause>,
+}
+
+fn parse_clause(name: &str) -> Result<Clause, String> {
+    let clause = Clause::ALL.iter().find(|clause| format!("{clause:?}").eq_ignore_ascii_case(name));
+    clause.copied().ok_or_else(|| format!("give one of {:?}", Clause::ALL))
 }
 
 pub fn check(result: &Path) -> Result<bool, LabError> {
@@ -39,7 +47,7 @@ pub fn story(file: &Path, host: &dyn Host) -> Result<bool, LabError> {
     Ok(ending.is_happy())
 }
 
-pub fn hostile(Hostile { from, seeds, draw, print, shrink }: Hostile) -> Result<bool, LabError> {
+pub fn hostile(Hostile { from, seeds, draw, print, shrink, clause: only }: Hostile) -> Result<bool, LabError> {
     if print {
         print!("{}", hostile::world(from, draw));
         return Ok(true);
@@ -50,7 +58,7 @@ pub fn hostile(Hostile { from, seeds, draw, print, shrink }: Hostile) -> Result<
     println!("{}\n{} worlds, from seed {from}", trial.verdict, trial.worlds);
     for (clause, seeds) in &trial.failures {
         println!("{clause:?} broke in {} of them, first with seeds {:?}", seeds.len(), &seeds[..seeds.len().min(8)]);
-        if let Some(folder) = &shrink {
+        if let Some(folder) = shrink.as_ref().filter(|_| only.is_none_or(|only| only == *clause)) {
             let file = folder.join(format!("{clause:?}-{}.story", seeds[0]).to_lowercase());
             let story = hostile::shrink(&hostile::world(seeds[0], draw), *clause);
             std::fs::create_dir_all(folder)

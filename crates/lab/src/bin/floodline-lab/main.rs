@@ -4,6 +4,7 @@ mod ageing;
 mod batching;
 mod checking;
 mod digesting;
+mod explaining;
 #[cfg(target_os = "linux")]
 mod passing;
 mod playing;
@@ -72,6 +73,8 @@ enum Command {
         /// The folder that `run` or `sim` wrote.
         result: PathBuf,
     },
+    /// Say which contacts made a simulated run's summaries late, and by how many hours.
+    Late(explaining::Arguments),
     /// Record real clients of plain processes on real machines, while you break those machines.
     #[command(subcommand)]
     Drill(floodline_lab::drill::Drill),
@@ -226,6 +229,7 @@ fn run(command: Command) -> Result<ExitCode, LabError> {
         }
         Command::Digest(arguments) => digesting::digest(arguments)?,
         Command::Batches(arguments) => batching::write_batches(arguments)?,
+        Command::Late(arguments) => explaining::explain(arguments)?,
         Command::Drill(drill) => drill.run()?,
         Command::Report { results, out, svg } => report(&results, &out, svg.as_deref())?,
         #[cfg(target_os = "linux")]
