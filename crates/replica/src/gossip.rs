@@ -166,6 +166,14 @@ impl Replica {
         if is_own || pin.0.is_about_the_roll() || self.fits(Use::Notice, notice.bytes() as u64) {
             Board::save(&mut *self.cx.disk, &notice);
         }
+        if let Content::Holdings(after) = &content
+            && pin.1 != self.me.device
+        {
+            let before = self.board.volumes_of(pin.1).find(|&(volume, _)| volume == pin);
+            self.hold.note_receipt(before.map_or(&Holdings::default(), |(_, before)| before), after);
+        } else if pin.0.is_about_the_roll() {
+            self.hold.note_all_changed();
+        }
         let is_setback = self.board.pin(&mut self.roll, notice, content);
         if is_setback {
             self.hold.note_setback(&mut *self.cx.disk);

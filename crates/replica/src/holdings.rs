@@ -85,6 +85,26 @@ impl Ranges {
         self.reaching(span.first).is_some_and(|(first, last)| first <= span.first && span.last <= last)
     }
 
+    fn without(&self, mut others: &[(u32, u32)]) -> Vec<(u32, u32)> {
+        let mut left = Vec::new();
+        for &(mut first, last) in &self.0 {
+            loop {
+                match others.first() {
+                    Some(&(_, end)) if end < first => others = &others[1..],
+                    Some(&(start, end)) if start <= last => {
+                        left.extend((first < start).then(|| (first, start - 1)));
+                        if end >= last {
+                            break;
+                        }
+                        first = end + 1;
+                    }
+                    _ => break left.push((first, last)),
+                }
+            }
+        }
+        left
+    }
+
     pub fn last(&self) -> Option<u32> {
         self.0.last().map(|&(_, last)| last)
     }
@@ -144,6 +164,19 @@ impl Holdings {
         })
     }
 
+    /// The runs of places that it has, and `other` does not.
+    pub fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Lot> + 'a {
+        let lanes =
+            self.0.iter().flat_map(|(&stream, lanes)| Lane::ALL.into_iter().zip(lanes).map(move |it| (stream, it)));
+        lanes.flat_map(|(stream, (lane, ranges))| {
+            let theirs = other.0.get(&stream).map_or(&[][..], |lanes| &lanes[lane as usize].0);
+            ranges
+                .without(theirs)
+                .into_iter()
+                .map(move |(first, last)| Lot { lane, span: Span { stream, first, last } })
+        })
+    }
+
     /// The last place that is held in each stream.
     pub fn ends(&self) -> Vector {
         let mut ends = Vector::default();
@@ -154,6 +187,10 @@ impl Holdings {
     /// The part that is in one stream.
     pub fn within(&self, stream: Stream) -> Self {
         Self(self.0.get(&stream).map(|lanes| (stream, lanes.clone())).into_iter().collect())
+    }
+
+    pub fn has_any_of(&self, stream: Stream) -> bool {
+        self.0.contains_key(&stream)
     }
 
     pub fn streams(&self) -> impl Iterator<Item = Stream> + '_ {
@@ -212,6 +249,9 @@ mod tests {
                 let Span { first, last, .. } = asked.span;
                 assert_eq!(holdings.covers(asked), (first..=last).all(is_held));
                 assert!(!holdings.covers(Lot { lane: Lane::Creates, ..asked }));
+                let only_asked = Holdings::from_iter([asked]);
+                let beyond = holdings.beyond(&only_asked).flat_map(|lot| lot.span.first..=lot.span.last);
+                assert!(beyond.eq((1..=6).filter(|&n| is_held(n) && !(first..=last).contains(&n))));
                 let changes_after = (first..=6).find(|&n| is_held(n + 1) != is_held(first));
                 assert_eq!(holdings.alike_until(asked), changes_after.unwrap_or(u32::MAX));
             }

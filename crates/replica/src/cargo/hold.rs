@@ -1,7 +1,7 @@
 //! The hold: the bodies that this device has pledged to keep.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_disk::{Disk, Table};
 use floodline_record::{Body, DeviceId, UpdateId};
@@ -19,6 +19,13 @@ use crate::vector::{Place, Span, Stream};
 
 const SETBACKS: &[u8] = b"setbacks";
 const CARRIER_COMES_WITHIN: Millis = Millis::hours(48);
+
+/// A reader that is further behind than this weighs every parcel again, which then costs little more than the changes would.
+const MAX_CHANGES: usize = 1 << 12;
+
+/// Counts the changes to the hold's parcels, and to what is known of their other holders.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Revision(usize);
 
 /// How a parcel came to be here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +102,9 @@ pub(crate) struct Hold {
     /// How often this disk has had word that what was lasting may be so no longer.
     setbacks: u32,
     unpacked: RefCell<Unpacked>,
+    revision: Revision,
+    /// The parcel of each of the latest revisions.
+    changes: VecDeque<Lot>,
 }
 
 impl Hold {
@@ -112,6 +122,42 @@ impl Hold {
 
     pub fn held(&self) -> &Holdings {
         &self.held
+    }
+
+    pub(super) fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// In order. It is nothing if any parcel may have changed.
+    pub(super) fn changed_since(&self, then: Revision) -> Option<Vec<Lot>> {
+        let first = self.changes.len().checked_sub(self.revision.0 - then.0)?;
+        Some(Vec::from_iter(BTreeSet::from_iter(self.changes.range(first..).copied())))
+    }
+
+    fn note_change(&mut self, lot: Lot) {
+        if self.changes.len() == MAX_CHANGES {
+            self.changes.pop_front();
+        }
+        self.changes.push_back(lot);
+        self.revision.0 += 1;
+    }
+
+    /// Something has happened that may bear on every parcel.
+    pub fn note_all_changed(&mut self) {
+        self.changes.clear();
+        self.revision.0 += 1;
+    }
+
+    /// Another device's receipt has replaced an earlier one.
+    pub fn note_receipt(&mut self, before: &Holdings, after: &Holdings) {
+        for Lot { lane, span } in after.beyond(before).chain(before.beyond(after)) {
+            let earlier = self.parcels.range(..=Lot { lane, span: Span { first: span.last, last: u32::MAX, ..span } });
+            // This can miss a parcel that has a shorter one within it, which then waits for the next queue.
+            let overlaps =
+                |lot: &Lot| lot.lane == lane && lot.span.stream == span.stream && lot.span.last >= span.first;
+            let lots: Vec<_> = earlier.rev().map(|(&lot, _)| lot).take_while(overlaps).collect();
+            lots.into_iter().for_each(|lot| self.note_change(lot));
+        }
     }
 
     pub fn has_any_of(&self, span: Span) -> bool {
@@ -205,6 +251,7 @@ impl Hold {
         disk.put(Table::Parcels, &encode(&lot), bytes);
         disk.save(Table::Manifest, &encode(&lot), &manifest);
         self.parcels.insert(lot, manifest);
+        self.note_change(lot);
         self.held.insert(lot);
         self.grown.insert(lot.span.stream);
     }
@@ -213,6 +260,7 @@ impl Hold {
         self.setbacks = self.setbacks.wrapping_add(1);
         disk.save(Table::State, SETBACKS, &self.setbacks);
         self.parcels.values_mut().for_each(|manifest| manifest.is_lasting = false);
+        self.note_all_changed();
     }
 
     /// Whether there has been a setback since the parcel last moved.
@@ -237,6 +285,7 @@ impl Hold {
             manifest.moved = now;
             manifest.setbacks = self.setbacks;
             disk.save(Table::Manifest, &encode(&lot), manifest);
+            self.note_change(lot);
         }
     }
 
@@ -269,6 +318,7 @@ impl Hold {
             disk.delete(Table::Parcels, &encode(lot));
             disk.delete(Table::Manifest, &encode(lot));
             self.parcels.remove(lot);
+            self.note_change(*lot);
         }
         if !lots.is_empty() {
             self.recount(log);

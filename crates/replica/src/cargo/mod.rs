@@ -3,6 +3,7 @@
 pub(crate) mod answers;
 mod gaps;
 mod hold;
+mod offer_queue;
 mod parcel;
 pub(crate) mod remains;
 mod reuniting;
@@ -12,6 +13,7 @@ mod wishes;
 
 pub(crate) use self::answers::Answers;
 pub(crate) use self::hold::{Hold, Provenance};
+pub(crate) use self::offer_queue::OfferQueue;
 pub(crate) use self::parcel::Parcel;
 pub(crate) use self::remains::is_light;
 pub(crate) use self::routing::is_due_somewhere;

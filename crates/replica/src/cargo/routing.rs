@@ -14,6 +14,7 @@ use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
 use super::hold::{Manifest, Provenance};
+use super::offer_queue::Relation;
 use super::remains::is_light;
 use crate::board::Board;
 use crate::custody::{COPIES, Holders};
@@ -209,21 +210,26 @@ impl Encounter<'_> {
 }
 
 impl Replica {
-    /// By rank, and among equals the oldest first.
-    pub(crate) fn offers_for(&mut self, id: LinkId) -> Vec<Offer> {
+    /// By rank, and among equals the oldest first. Of the hold's parcels, it has the first `count` that have not been offered.
+    pub(crate) fn offers_for(&mut self, id: LinkId, count: usize) -> Vec<Offer> {
         let mut offers: Vec<_> = self.answers_for(id);
         let (luck, own_reach) = (self.cx.rng.next_u64(), self.scores.reach(self.cx.now));
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
+        let mut queue = self.exchanges.offer_queue(id).map(std::mem::take).unwrap_or_default();
         let (theirs, mut lasting) = (self.board.holdings().get(&peer.device), Vec::new());
         // Weighing a parcel is slow, and a shelter may hold ten thousand that are not yet lasting.
         let only_keeps = self.hub.is_keeper(id) && !self.hub.is_carrier(id) && peer.role == Role::Handheld;
+        let only_reads = peer.bond == Bond::Camp
+            && peer.role == Role::Handheld
+            && !self.hub.is_keeper(id)
+            && self.upstream != Some(id);
         let only_native = only_keeps && !self.roll.has_few_shelters();
         let is_open = |lot, manifest: &Manifest| {
             let is_its_business = || {
                 manifest.provenance == Provenance::Native
                     && 1 + self.hub.members_holding(&self.roll, lot).count() < COPIES
             };
-            (!only_native || is_its_business()) && !self.exchanges.has_offered(id, Load::Parcel(lot))
+            !only_reads && (!only_native || is_its_business()) && !self.exchanges.has_offered(id, Load::Parcel(lot))
         };
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
         let firms_up = peer.role >= Role::Truck && self.roll.has_few_shelters();
@@ -241,7 +247,14 @@ impl Replica {
             peer_is_keeper: self.hub.is_keeper(id),
         };
         let mut census = self.board.census();
-        for (&lot, manifest) in self.hold.parcels.iter().filter(|&(&lot, manifest)| is_open(lot, manifest)) {
+        let relation = Relation {
+            duty: self.duty,
+            is_own_hub: encounter.peer_is_own_hub,
+            is_keeper: encounter.peer_is_keeper,
+            is_carrier: self.hub.is_carrier(id),
+            departures: self.hub.departures(),
+        };
+        for (lot, manifest) in queue.take_outdated(&self.hold, relation).filter(|&(lot, it)| is_open(lot, it)) {
             let known_lasting = lot.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
             let spreads = manifest.spreads(lot)
                 && (peer.role != Role::Handheld
@@ -274,12 +287,13 @@ impl Replica {
                     ((spreads || is_frail).then_some(Urgency::Spread), age)
                 }
             };
-            offers.extend(urgency.map(|urgency| Offer {
-                urgency,
-                load: Load::Parcel(lot),
-                bytes: manifest.bytes,
-                age,
-            }));
+            if let Some(urgency) = urgency {
+                queue.insert(lot, Offer { urgency, load: Load::Parcel(lot), bytes: manifest.bytes, age });
+            }
+        }
+        offers.extend(queue.first(count, |lot| !self.exchanges.has_offered(id, Load::Parcel(lot))));
+        if let Some(kept) = self.exchanges.offer_queue(id) {
+            *kept = queue;
         }
         for CarriedParcel { lot, bytes, source, is_suspect } in
             self.transit.parcels().filter(|_| peer.bond != Bond::Camp)

@@ -216,8 +216,8 @@ impl Replica {
             own.extend(self.pocket.search(&*self.cx.disk, &search.name));
         }
         own.retain(|(own, _)| {
-            (self.pocket.owns(own.record) || !self.has_pocket() || self.pocket.has_loan_of(&self.cx, own.record))
-                && self.own_copy(own.record).is_some()
+            let is_lent = || self.pocket.grip(own.record).is_some() && self.pocket.has_loan_of(&self.cx, own.record);
+            !self.has_pocket() || self.pocket.owns(own.record) || is_lent()
         });
         own.sort_by(|a, b| b.1.total_cmp(&a.1));
         let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();

@@ -10,7 +10,7 @@ use floodline_fleet::Role;
 use super::pieces::Outgoing;
 use super::turns::LOOK_AGAIN;
 use super::{Exchange, Exchanges};
-use crate::cargo::{Hold, Provenance, answers, remains};
+use crate::cargo::{Hold, OfferQueue, Provenance, answers, remains};
 use crate::context::Context;
 use crate::fault::Fault;
 use crate::holdings::{Lane, Lot};
@@ -38,6 +38,7 @@ const PUT_OFF_EVERY: Millis = Millis::seconds(10);
 #[derive(Default)]
 pub(super) struct Loading {
     offered: BTreeSet<Load>,
+    queue: OfferQueue,
     /// The answers that this device had when the exchange opened, until the peer has said whether it has the same.
     answers: Vec<Load>,
     /// The offer that the peer has yet to answer.
@@ -98,7 +99,7 @@ impl Loading {
             self.offered.clear();
             self.more = true;
         }
-        self.stale = true;
+        (self.stale, self.queue) = (true, OfferQueue::default());
     }
 
     pub fn look_again(&mut self) {
@@ -169,6 +170,10 @@ impl Exchanges {
 
     pub(crate) fn has_offered(&self, id: LinkId, load: Load) -> bool {
         self.get(&id).is_some_and(|exchange| exchange.loading.offered.contains(&load))
+    }
+
+    pub(crate) fn offer_queue(&mut self, id: LinkId) -> Option<&mut OfferQueue> {
+        self.get_mut(&id).map(|exchange| &mut exchange.loading.queue)
     }
 
     /// What a peer declined long ago, it may want now.
@@ -249,7 +254,7 @@ impl Replica {
 
     /// The little that may go ahead of summaries: what somebody is waiting for, and what is overdue.
     fn early_offers(&mut self, id: LinkId) -> Vec<Offer> {
-        let mut offers = self.offers_for(id);
+        let mut offers = self.offers_for(id, usize::MAX);
         let Some(Exchange { loading, confirmed, overdue, .. }) = self.exchanges.get_mut(&id) else {
             return Vec::new();
         };
@@ -274,7 +279,7 @@ impl Replica {
     fn next_offers(&mut self, id: LinkId) -> Vec<Offer> {
         // With plenty queued, only what somebody is waiting for is worth looking for.
         let queued = self.exchanges[&id].loading.queued_bytes() >= OFFER_BYTES / 4;
-        let mut offers = if queued { self.answers_for(id) } else { self.offers_for(id) };
+        let mut offers = if queued { self.answers_for(id) } else { self.offers_for(id, MAX_OFFERS + 1) };
         let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return Vec::new() };
         offers.retain(|offer| !loading.offered.contains(&offer.load));
         let mut room = OFFER_BYTES.saturating_sub(loading.queued_bytes());

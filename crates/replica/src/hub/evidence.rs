@@ -46,6 +46,8 @@ pub(super) struct Ledger {
     unreviewed: BTreeMap<Stream, u32>,
     /// The members that give receipts for older streams only when asked, each with the streams asked for so far.
     asked: BTreeMap<LinkId, BTreeSet<Stream>>,
+    /// How often a member has left, and its receipts have been forgotten.
+    departures: u64,
 }
 
 impl Ledger {
@@ -101,6 +103,7 @@ impl Ledger {
     }
 
     fn forget_receipts(&mut self, device: DeviceId) {
+        self.departures += u64::from(self.receipts.values().any(|receipts| receipts.contains_key(&device)));
         self.receipts.retain(|_, receipts| {
             receipts.remove(&device);
             !receipts.is_empty()
@@ -113,6 +116,10 @@ impl Hub {
     pub(crate) fn members_holding(&self, roll: &Roll, lot: Lot) -> impl Iterator<Item = DeviceId> {
         let receipts = self.ledger.receipts_for(lot.span.stream).filter(move |receipt| receipt.holdings.covers(lot));
         receipts.map(|receipt| receipt.holder).filter(|&holder| !roll.is_lost(holder))
+    }
+
+    pub(crate) fn departures(&self) -> u64 {
+        self.ledger.departures
     }
 
     /// Whether a member wrote this entry, and must still have it, since it is waiting to hear that it is lasting.
@@ -269,11 +276,8 @@ impl Replica {
         let ledger = &mut self.hub.ledger;
         let receipts = ledger.receipts.entry(stream).or_default();
         let before = receipts.remove(&receipt.holder).map(|old| old.holdings).unwrap_or_default();
-        let first_new = |lot: Lot| {
-            let start = Lot { span: Span { last: lot.span.first, ..lot.span }, ..lot };
-            if before.covers(start) { before.alike_until(start).saturating_add(1) } else { lot.span.first }
-        };
-        let news = receipt.holdings.lots().filter(|&lot| !before.covers(lot)).map(first_new).min();
+        let news = receipt.holdings.beyond(&before).map(|lot| lot.span.first).min();
+        self.hold.note_receipt(&before, &receipt.holdings);
         receipts.insert(receipt.holder, receipt);
         news.into_iter().for_each(|n| ledger.review_from(Place { stream, n }));
         self.hub.relay.review_soon(&mut self.cx);
@@ -304,7 +308,8 @@ impl Replica {
         let is_here = move |device| {
             device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.members[id].device == device)
         };
-        let notices = self.board.holdings().iter().filter(move |&(&device, _)| !is_here(device));
+        let notices =
+            self.board.holdings().iter().filter(move |&(&device, held)| held.has_any_of(stream) && !is_here(device));
         let here =
             receipts.map(|(&device, receipt)| (device, &receipt.holdings)).chain([(self.me.device, self.hold.held())]);
         let afar = self.hub.far_receipts.of(stream).filter(move |receipt| !is_here(receipt.holder));
@@ -371,16 +376,20 @@ impl Replica {
         let (ledger, mut unheld, mut last_run) = (&self.hub.ledger, BTreeSet::new(), None);
         // Writes are weighed a run at a time, so those that are safely held cost nothing, however many they are.
         while let Some(first @ (lane, place, _)) = ledger.first_after(last_run) {
-            let (lot, (holders, mut until)) = (Lot { lane, span: place.into() }, self.holders_at(lane, place));
-            let is_in_log = self.log.vector().has(lot.span);
-            if is_in_log {
-                until = until.min(self.log.vector().get(place.stream));
+            let (lot, logged) = (Lot { lane, span: place.into() }, self.log.vector().get(place.stream));
+            let (is_in_log, run_to) = (place.n <= logged, |n| (lane, Place { n, ..place }, LinkId(u64::MAX)));
+            // What the camp holds is passed over whole. Other devices' receipts would cut it into thousands of runs.
+            let held_until = |held: &Holdings| held.covers(lot).then(|| held.alike_until(lot));
+            let members = ledger.receipts_for(place.stream).filter(|it| is_in_log && !self.roll.is_lost(it.holder));
+            let by_members = members.filter_map(|receipt| Some(held_until(&receipt.holdings)?.min(logged)));
+            if let Some(until) = by_members.chain(held_until(self.hold.held())).max() {
+                last_run = Some(run_to(until));
+                continue;
             }
-            let last = *last_run.insert((lane, Place { n: until, ..place }, LinkId(u64::MAX)));
-            let in_camp = self.hold.held().covers(lot)
-                || (is_in_log && self.hub.members_holding(&self.roll, lot).next().is_some());
+            let (holders, until) = self.holders_at(lane, place);
+            let last = *last_run.insert(run_to(if is_in_log { until.min(logged) } else { until }));
             let (has_site, is_becalmed) = (!holders.sites().is_empty(), holders.is_becalmed());
-            if in_camp || (is_in_log && holders.is_custodied() && !is_becalmed) {
+            if is_in_log && holders.is_custodied() && !is_becalmed {
                 continue;
             }
             for (&key @ (_, place, _), &(id, told)) in ledger.awaited.range(first..=last) {
