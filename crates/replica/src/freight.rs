@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::board::{Board, Content, Notice, Topic};
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::{doubt_drive, review_drive_doubts};
+use crate::editions::Surroundings;
 use crate::fault::Fault;
 use crate::holdings::Lot;
 use crate::hub::Waiting;
@@ -465,6 +466,8 @@ impl Replica {
         }
         forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.roll, bytes);
         let growth = self.log.add_slice(&mut self.cx, &slice, bytes, &self.roll)?;
+        let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
+        self.editions.note_unloaded(&mut *self.cx.disk, around);
         self.last_slice = self.cx.now;
         self.log_grew(growth);
         Ok(Outcome::New)

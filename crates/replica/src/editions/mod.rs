@@ -37,6 +37,10 @@ const TAKE_OVER_AFTER_HOURS: u64 = 48;
 /// A standby publishes a slice that has waited this long even if editions do come, since their publisher is leaving it out.
 const LEFT_OUT_AFTER_HOURS: u64 = 6 * 24;
 
+/// A hub or a vehicle that has changed district offers there the slices that it has held uncovered for this long. Their
+/// camps may have lost the road to their old publisher too.
+const BRING_ALONG_AFTER: Millis = Millis::hours(48);
+
 /// The parts of a replica that editions read.
 #[derive(Clone, Copy)]
 pub(crate) struct Surroundings<'a> {
@@ -71,9 +75,15 @@ impl Editions {
         Self { me, arrivals, publisher, last_round: Millis(0), round: None, last_border_link: None }
     }
 
-    /// Whether the fleet has been divided, or this device has changed district, since the last `advance`.
-    pub fn has_moved(&self, districts: &Districts) -> bool {
-        districts.is_divided() && !self.arrivals.is_in(districts.own())
+    /// The log's last item came from a drive. If it is another district's, it is passed on as a border carrier would: only
+    /// while no edition covers it. One drive would otherwise flood this district with the other's whole history.
+    pub fn note_unloaded(&mut self, disk: &mut dyn Disk, Surroundings { log, roll, districts }: Surroundings) {
+        let (Some(own), Some((position, item))) = (districts.own(), log.items_from(0).next_back()) else { return };
+        let origin = roll.camp_of(item.span.stream.0.device).and_then(|camp| districts.of_camp(camp));
+        if origin.is_some_and(|origin| origin != own) || log.cuts().is_of_editions(item.span.stream) {
+            self.arrivals.begin_stay(disk, position, None);
+            self.arrivals.begin_stay(disk, log.end(), Some(own));
+        }
     }
 
     /// Publishes if that is due, and keeps each exchange's scope up to date. It is called in every poll.
@@ -81,7 +91,7 @@ impl Editions {
         if !around.districts.is_divided() {
             return;
         }
-        if self.has_moved(around.districts) {
+        if !self.arrivals.is_in(around.districts.own()) {
             self.arrivals.begin_stay(&mut *cx.disk, around.log.end(), around.districts.own());
             // One slice must not have entries of two stays.
             cx.timers.set(Timer::Seal, cx.now);
@@ -106,8 +116,12 @@ impl Editions {
         // A keeper must be able to follow a hub that has brought slices from another district.
         let is_keeper = peer.bond == Bond::Camp && !link.is_joining();
         let lacks_witness = self.round.is_some_and(|(_, since)| now - since >= FIND_WITNESS_WITHIN);
-        let uncovered_before = if is_keeper || lacks_witness || around.publishers().next().is_none() {
+        let own = around.districts.own();
+        let lacks_publisher = own.is_some() && around.publishers().next().is_none();
+        let uncovered_before = if is_keeper || lacks_witness || lacks_publisher {
             Position::MAX
+        } else if peer.bond == Bond::Far && (own.is_none() || own == peer.district) {
+            self.arrivals.older_than(BRING_ALONG_AFTER, now)
         } else {
             self.arrivals.older_than(OVERDUE_AFTER, now)
         };

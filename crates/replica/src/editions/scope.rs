@@ -41,7 +41,9 @@ impl Arrivals {
 
     pub fn begin_stay(&mut self, disk: &mut dyn Disk, end: Position, district: Option<DistrictId>) {
         self.stays.pop_if(|&mut (from, _)| from == end);
-        self.stays.push((end, district));
+        if !self.is_in(district) {
+            self.stays.push((end, district));
+        }
         disk.save(Table::State, KEY, self);
     }
 

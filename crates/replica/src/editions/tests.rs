@@ -10,6 +10,7 @@ use crate::fault::Fault;
 use crate::log::{Draft, Slice};
 use crate::testbed::Testbed;
 use crate::vector::{Span, Stream, Vector};
+use crate::{Consignment, Source};
 
 const TOWN: [usize; 3] = [0, 1, 2];
 /// The first district's standby, and a truck that stays in that district.
@@ -159,6 +160,32 @@ fn a_repaired_shelter_takes_its_editions_back() {
     bed.repair(TOWN[1], |table, _| table == Table::Shelf);
     bed.wait(Millis::minutes(1));
     assert!(has(&bed, TOWN[1], sighting) && has(&bed, TOWN[1], edit));
+}
+
+#[test]
+fn a_drive_brings_another_districts_news_without_flooding_its_history() {
+    let mut bed = province();
+    let published = bed.create(TOWN[1], json!({"name": "Grace Achebe"}));
+    bed.meet(TRUNK[0], TOWN[1]);
+    let fresh = bed.create(TOWN[1], json!({"name": "Xiu Zhou"}));
+    let freight = bed.devices[TOWN[1]].load(Default::default()).freight;
+    bed.devices[CAMP].unload(&Consignment { freight, source: Source::Trusted, after_slices: true, last_box: [0; 16] });
+    tour(&mut bed, LOCAL_TRUCK, &[CAMP, TOWN[0]]);
+    assert!(has(&bed, TOWN[0], published) && has(&bed, TOWN[0], fresh));
+    assert!(!bed.devices[TOWN[0]].log.retains(first_place(&bed, TOWN[1])));
+    tour(&mut bed, TRUNK[1], &[TOWN[0], TOWN[2]]);
+    assert!(has(&bed, TOWN[2], fresh));
+}
+
+#[test]
+fn a_truck_that_is_sent_to_another_district_brings_the_slices_that_nobody_has_published() {
+    let mut bed = province();
+    let sighting = bed.create(PHONE, json!({"name": "Grace Achebe"}));
+    tour(&mut bed, LOCAL_TRUCK, &[PHONE, TOWN[1]]);
+    assert!(!has(&bed, TOWN[1], sighting));
+    bed.skip(BRING_ALONG_AFTER + Millis::hours(4));
+    bed.meet(LOCAL_TRUCK, TOWN[1]);
+    assert!(has(&bed, TOWN[1], sighting));
 }
 
 /// The town's draft of an edition of these spans, in a stream that it has not used.

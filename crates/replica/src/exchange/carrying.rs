@@ -49,7 +49,8 @@ impl Replica {
         let (listed, count) = (exchange.unplaced_listed, self.waiting.count_taken());
         let Some(role) = carrier.filter(|_| exchange.bond == Bond::Far && is_time && listed < count) else { return };
         let delivers = self.me.role.is_vehicle() && role == Role::Shelter;
-        let writes: Vec<_> = self.waiting.to_be_carried(listed, delivers, self.cx.now).collect();
+        let writes: Vec<_> =
+            self.waiting.to_be_carried(listed, delivers, self.districts.is_divided(), self.cx.now).collect();
         self.exchanges.entry(id).and_modify(|exchange| exchange.unplaced_listed = count);
         for part in writes.chunks(MAX_LISTED) {
             self.send(id, Trade::Unplaced(part.to_vec()));

@@ -30,6 +30,8 @@ use crate::{LinkId, Millis, Replica};
 const MAX_PASSED_BYTES: u64 = 2 << 20;
 /// A write that has waited this long may wait for good, so it spreads to every shelter and vehicle.
 const SPREAD_AFTER: Millis = Millis::hours(24);
+/// In a divided fleet, a phone that has been posted to another district often waits days for the news that it had seen.
+const SPREAD_AFTER_IF_DIVIDED: Millis = Millis::hours(10 * 24);
 
 /// Whole writes that cannot be placed yet, because their writer has seen things that this log has not.
 #[derive(Default)]
@@ -146,9 +148,16 @@ impl Waiting {
     }
 
     /// The writes that another carrier should have, from this count on. `delivers` is for a vehicle at a shelter.
-    pub fn to_be_carried(&self, from: u64, delivers: bool, now: Millis) -> impl Iterator<Item = UpdateId> {
+    pub fn to_be_carried(
+        &self,
+        from: u64,
+        delivers: bool,
+        is_divided: bool,
+        now: Millis,
+    ) -> impl Iterator<Item = UpdateId> {
+        let spread_after = if is_divided { SPREAD_AFTER_IF_DIVIDED } else { SPREAD_AFTER };
         let is_due = move |wait: &Wait| {
-            let is_old = wait.since.is_some_and(|since| now - since >= SPREAD_AFTER);
+            let is_old = wait.since.is_some_and(|since| now - since >= spread_after);
             wait.deliveries.is_none_or(|deliveries| is_old || (delivers && deliveries < COPIES - 1))
         };
         self.unplaced().filter(move |(_, wait)| wait.number >= from && is_due(wait)).map(|(id, _)| id)

@@ -9,10 +9,22 @@ use serde::{Deserialize, Serialize};
 use super::Log;
 use crate::vector::{Place, Span, Stream, Vector};
 
+/// How many streams that it does not hold a handheld remembers below its floor, at about 20 bytes each. That is two weeks
+/// of daily restarts in 2,000 camps. A slice that needs an older one holds the handheld up until it skips ahead.
+const MAX_REMEMBERED: usize = 1 << 15;
+
+/// The first edition that covered some prefix of a camp stream.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Cover {
+    edition: Place,
+    /// How many updates the log's editions had by then. It orders covers by age.
+    serial: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Cuts {
-    /// From the end of a covered prefix of a camp stream to the end of the first edition that covered it.
-    ends: BTreeMap<Place, Place>,
+    /// By the end of each covered prefix of a camp stream.
+    ends: BTreeMap<Place, Cover>,
     /// The streams of editions.
     editions: Vector,
     /// The entries of `editions` that no edition depends on. They imply the rest.
@@ -48,13 +60,13 @@ impl Cuts {
         self.covered(stream).max(self.common.get(stream))
     }
 
-    fn ends_from(&self, place: Place) -> impl DoubleEndedIterator<Item = (&Place, &Place)> {
+    fn ends_from(&self, place: Place) -> impl DoubleEndedIterator<Item = (&Place, &Cover)> {
         self.ends.range(place..=Place { n: u32::MAX, ..place })
     }
 
     /// Whether a log with that vector certainly has the place, as a slice or through one of these editions.
     pub fn is_within(&self, vector: &Vector, place: Place) -> bool {
-        vector.has(place.into()) || self.ends_from(place).next().is_some_and(|(_, &it)| vector.has(it.into()))
+        vector.has(place.into()) || self.ends_from(place).next().is_some_and(|(_, it)| vector.has(it.edition.into()))
     }
 
     /// Adds an edition. Only the latest end of a stream is kept, unless `is_followed` says that `is_within` will be asked
@@ -71,18 +83,19 @@ impl Cuts {
         self.editions.raise(edition.stream, edition.last);
         self.frontier.retain(|stream, n| n > needs.get(stream));
         self.frontier.raise(edition.stream, edition.last);
+        let cover = Cover { edition: edition.end(), serial: self.editions.total() };
         for span in cut {
-            self.cover(span.end(), edition.end(), is_followed(span.stream));
+            self.cover(span.end(), cover, is_followed(span.stream));
         }
     }
 
-    fn cover(&mut self, end: Place, edition: Place, keeps_earlier: bool) {
+    fn cover(&mut self, end: Place, cover: Cover, keeps_earlier: bool) {
         let covered = self.covered(end.stream);
         if end.n > covered {
             if !keeps_earlier {
                 self.ends.remove(&Place { n: covered, ..end });
             }
-            self.ends.insert(end, edition);
+            self.ends.insert(end, cover);
         }
     }
 
@@ -95,7 +108,21 @@ impl Cuts {
         self.frontier = frontier;
         self.editions.merge(&other.editions);
         self.common.merge(&other.common);
-        other.ends.iter().for_each(|(&end, &edition)| self.cover(end, edition, true));
+        other.ends.iter().for_each(|(&end, &cover)| self.cover(end, cover, true));
+    }
+
+    /// Forgets the longest-quiet streams that are not `held`, in this floor and in `whole`, which includes it.
+    pub fn forget_old(&mut self, whole: &mut Self, held: &Vector) {
+        if self.ends.len() <= MAX_REMEMBERED {
+            return;
+        }
+        let foreign = self.ends.iter().filter(|(end, _)| held.get(end.stream) == 0);
+        let mut oldest: Vec<_> = foreign.map(|(&end, cover)| (cover.serial, end)).collect();
+        oldest.sort_unstable();
+        for (_, end) in &oldest[..oldest.len().saturating_sub(MAX_REMEMBERED)] {
+            self.ends.remove(end);
+            whole.ends.remove(end);
+        }
     }
 
     /// Keeps only the last end of each stream among the editions that are below the floor.
@@ -163,6 +190,16 @@ mod tests {
             assert!(!cuts.is_within(&ends(&[first]), span(7, 11, 11).end()));
             assert!(cuts.is_within(&ends(&[second]), camp.end()));
         }
+    }
+
+    #[test]
+    fn a_floor_forgets_only_the_oldest_streams_of_other_districts() {
+        let (mut floor, count) = (Cuts::default(), MAX_REMEMBERED as u32 + 3);
+        (1..=count).for_each(|n| floor.add(span(0, n, n), &Vector::default(), &[span(n, 1, 1)], |_| false));
+        let mut whole = floor.clone();
+        floor.forget_old(&mut whole, &ends(&[span(1, 1, 1)]));
+        assert_eq!([1, 2, 3, 4, count].map(|n| whole.covered(span(n, 1, 1).stream)), [1, 0, 0, 1, 1]);
+        assert_eq!(floor, whole);
     }
 
     #[test]

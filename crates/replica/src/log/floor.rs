@@ -71,11 +71,12 @@ impl Log {
     }
 
     fn save_floor(&mut self, disk: &mut dyn Disk) {
+        self.cuts.forget_below(&self.floor.cuts);
         if let Some(own) = self.handheld {
+            self.floor.cuts.forget_old(&mut self.cuts, &self.vector);
             self.floor.writers.forget_old(&mut self.writers, own);
         }
         self.floor.undercut.retain(|&record| !self.floor.writers.may_have(record));
-        self.cuts.forget_below(&self.floor.cuts);
         disk.save(Table::State, KEY, &(&self.floor, self.floor.trailing_cuts()));
     }
 

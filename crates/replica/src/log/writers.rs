@@ -11,6 +11,8 @@ use crate::vector::{Heads, Prefixes};
 
 /// How many of each device's latest writers a handheld remembers below its floor.
 const REMEMBERED: usize = 8;
+/// In a fleet of over 8,000 devices it remembers fewer of each, down to two, to keep to about this many.
+const REMEMBERED_IN_ALL: usize = 1 << 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Writers {
@@ -47,8 +49,9 @@ impl Writers {
         lasts.retain(|last| last.writer.device != own);
         lasts.sort_by_key(|last| (last.writer.device, std::cmp::Reverse(last.seq)));
         let devices = lasts.chunk_by(|one, next| one.writer.device == next.writer.device);
+        let remembered = (REMEMBERED_IN_ALL / devices.clone().count().max(1)).clamp(2, REMEMBERED);
         let old: Heads =
-            devices.flat_map(|lasts| lasts.iter().skip(REMEMBERED)).map(|id| (id.writer, id.seq)).collect();
+            devices.flat_map(|lasts| lasts.iter().skip(remembered)).map(|id| (id.writer, id.seq)).collect();
         for writers in [self, whole] {
             old.iter().for_each(|(writer, seq)| writers.horizons.raise(writer.device, seq));
             writers.heads.retain(|writer, seq| seq > old.get(writer));
