@@ -18,6 +18,8 @@ pub struct Coordinates {
 impl Coordinates {
     /// The length of a degree of latitude.
     pub const KM_PER_DEGREE: f64 = 111.195;
+    /// What to tell a person whose position is not valid.
+    pub const LIMITS: &str = "a latitude is from -90 to 90 degrees, and a longitude from -180 to 180";
 
     /// The point that lies so far east and north of where the equator meets the prime meridian.
     pub fn from_km(east: f64, north: f64) -> Self {

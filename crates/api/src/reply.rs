@@ -27,6 +27,7 @@ pub enum Reply {
     Stage(Stage),
     Stranded(Stranded),
     Status(Box<Status>),
+    Overview(crate::Overview),
     Done,
 }
 

@@ -7,7 +7,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::schema::{Id, KindName};
-use crate::{DeviceId, EntryId, Kind, RecordId, UpdateId, VersionView, Window};
+use crate::{DeviceId, EntryId, Kind, Locate, RecordId, UpdateId, VersionView, Window};
 
 /// Names what a client has seen of a device. Every reply carries one, and the client sends the
 /// latest back, so that a device restored from an old disk can tell that it is behind.
@@ -55,6 +55,10 @@ pub enum Request {
     HeldBack { from: u64 },
     /// Answered by `Status`.
     Status,
+    /// Answered by `Overview`.
+    Overview,
+    /// At a shelter: set a camp's position. Answered by `Done`.
+    Locate(Locate),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

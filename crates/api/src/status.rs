@@ -151,6 +151,9 @@ pub struct Traffic {
     /// Working out what to send: vectors, offers, acknowledgements.
     pub bookkeeping: u64,
     pub scores: u64,
+    /// Reports of where vehicles have been, for the overview.
+    #[serde(default)]
+    pub encounters: u64,
     /// Receipts, and other notices.
     pub receipts: u64,
     pub summaries: u64,
@@ -166,7 +169,7 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn by_purpose(&self) -> [(&'static str, u64); 9] {
+    pub fn by_purpose(&self) -> [(&'static str, u64); 10] {
         [
             ("handshakes", self.handshakes),
             ("bookkeeping", self.bookkeeping),
@@ -177,6 +180,7 @@ impl Traffic {
             ("lookups", self.lookups),
             ("duplicates", self.duplicates),
             ("cut", self.cut),
+            ("encounters", self.encounters),
         ]
     }
 }

@@ -5,6 +5,7 @@ mod connection;
 mod desk;
 mod drive;
 mod enrol;
+mod ferries;
 mod fleet;
 mod import;
 mod logging;
@@ -107,6 +108,8 @@ enum Command {
     Volunteers(volunteers::Command),
     #[command(flatten)]
     Rulings(rulings::Command),
+    #[command(flatten)]
+    Ferries(ferries::Command),
     /// Carry records on a USB drive, or back a shelter up to one
     #[command(subcommand)]
     Drive(drive::Command),
@@ -133,6 +136,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Fleet(command) => command.run(output),
         Command::Volunteers(command) => command.run(global),
         Command::Rulings(command) => command.run(global),
+        Command::Ferries(command) => command.run(&mut device()?, output),
         Command::Drive(command) => command.run(global),
         Command::Stranded(writes) => writes.run(stranded::Whose::Own, &mut device()?, output),
         Command::HeldBack(writes) => writes.run(stranded::Whose::HeldBack, &mut device()?, output),

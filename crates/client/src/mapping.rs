@@ -40,6 +40,8 @@ impl Call {
             Request::Revoke(device) => ("POST", format!("devices/{device}/revoke"), Vec::new()),
             Request::HeldBack { from } => ("GET", format!("held-back?from={from}"), Vec::new()),
             Request::Stranded { from } => ("GET", format!("stranded?from={from}"), Vec::new()),
+            Request::Overview => ("GET", "overview".into(), Vec::new()),
+            Request::Locate(locate) => ("POST", "positions".into(), json(locate)),
             Request::Status => ("GET", "status".into(), Vec::new()),
         };
         Self { method, path: format!("/v1/{path}"), body }
@@ -68,7 +70,8 @@ pub fn decode(request: &Request, body: &[u8]) -> Result<Response, ClientError> {
             Request::List(_) => Reply::Listing(from_slice(body)?),
             Request::Links(_) => Reply::Links(from_slice(body)?),
             Request::Marks { .. } => Reply::Marks(from_slice(body)?),
-            Request::AcceptMarks => Reply::Done,
+            Request::Overview => Reply::Overview(from_slice(body)?),
+            Request::AcceptMarks | Request::Locate(_) => Reply::Done,
             Request::Stage(_) => {
                 Reply::Stage(stage.ok_or(<serde_json::Error as serde::de::Error>::missing_field("stage"))?)
             }

@@ -4,6 +4,8 @@
 //! camp is older than `w`. So one sweep over the calls, with a vector clock for each camp and vehicle, gives the share
 //! of all news that is late. Bandwidth is taken to be unlimited.
 
+use std::fmt;
+
 use serde::Serialize;
 
 use crate::Network;
@@ -24,6 +26,13 @@ const TOTAL_WEIGHT: f64 = 30_000.0;
 pub struct Wait {
     pub p50_h: Option<f64>,
     pub p95_h: Option<f64>,
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let hours = |wait: Option<f64>| wait.map_or("over two weeks".into(), |hours| format!("{hours:.1} h"));
+        write!(f, "p50 {}, p95 {}", hours(self.p50_h), hours(self.p95_h))
+    }
 }
 
 /// Where news is written, and where it is wanted.

@@ -72,7 +72,8 @@ impl Default for Spare {
 }
 
 impl Spare {
-    pub(crate) fn check(&self, network: &Network) -> Result<(), PlanError> {
+    /// Whether the figures make sense, and the unreachable camps exist.
+    pub fn check(&self, network: &Network) -> Result<(), PlanError> {
         let limits = [
             ("the number of vehicles", f64::from(self.vehicles), 1.0, 50.0),
             ("the kilometres a day", self.km_per_day, 1.0, 100_000.0),

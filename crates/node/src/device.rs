@@ -76,7 +76,8 @@ fn only_reads(request: &Request) -> bool {
     match request {
         Read(_) | Fetch(_) | Search(_) | List(_) | Links(_) | Marks { .. } => true,
         Stage(_) | Stranded { .. } | HeldBack { .. } | Status => true,
-        Create(_) | Edit(..) | AcceptMarks | Release(_) | CarryOn | DeclareLost(_) | Revoke(_) => false,
+        Create(_) | Edit(..) | AcceptMarks | Release(_) | CarryOn | DeclareLost(_) | Revoke(_) | Locate(_) => false,
+        Overview => true,
     }
 }
 

@@ -10,6 +10,7 @@ use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::anchor::Anchor;
+use crate::encounters::positions::Positions;
 use crate::fault::Fault;
 use crate::holdings::{Census, Holdings, Lot};
 use crate::roll::Roll;
@@ -39,6 +40,8 @@ pub(crate) enum Topic {
     CampName,
     /// The district map. The fleet's key signs it, so its one pin is [`MAP`].
     Map,
+    /// The positions that staff have given camps at this shelter.
+    Positions,
 }
 
 impl Topic {
@@ -87,6 +90,7 @@ pub(crate) enum Content {
     CampName(String),
     /// The roll decodes the map when the notice is pinned.
     Map,
+    Positions(Positions),
 }
 
 impl Notice {
@@ -128,6 +132,7 @@ impl Notice {
             Topic::Anchor => Content::Anchor(decode(&self.content)?),
             Topic::Found => Content::Found,
             Topic::Map => Content::Map,
+            Topic::Positions => Content::Positions(decode(&self.content)?),
             Topic::CampName => Content::CampName(decode(&self.content)?),
         })
     }
@@ -152,7 +157,7 @@ impl Notice {
                 (Topic::Ruling(Ruling::Annulled(_)), _) => {
                     decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&roll.fleet.root))
                 }
-                (Topic::Ruling(_), role) => role == Role::Shelter,
+                (Topic::Ruling(_) | Topic::Positions, role) => role == Role::Shelter,
                 (Topic::CampName, _) => true,
                 (Topic::Map, _) => false,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
@@ -252,7 +257,7 @@ impl Board {
                 self.asks.insert(author, asks);
                 false
             }
-            (Content::Holdings(_) | Content::Anchor(_) | Content::Found, _) => false,
+            (Content::Holdings(_) | Content::Anchor(_) | Content::Found | Content::Positions(_), _) => false,
         }
     }
 

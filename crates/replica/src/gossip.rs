@@ -145,6 +145,9 @@ impl Replica {
             }
             Content::CampName(name) => self.publish_above(version, topic, &name),
             Content::Map => {}
+            Content::Positions(old) => {
+                self.publish_above(version, topic, &old.with_those_of(self.me.device, &self.board))
+            }
             Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
             Content::Asks(_) => self.publish_above(version, topic, &self.wishes.asks()),

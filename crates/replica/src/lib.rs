@@ -19,6 +19,7 @@ mod custody;
 mod districts;
 mod duty;
 mod editions;
+mod encounters;
 mod exchange;
 mod fault;
 mod forks;
@@ -80,6 +81,7 @@ use crate::context::Context;
 use crate::districts::Districts;
 use crate::duty::Duty;
 use crate::editions::{Editions, Surroundings};
+use crate::encounters::Encounters;
 use crate::exchange::{Exchanges, Partials};
 use crate::fault::Fault;
 use crate::foundering::Foundering;
@@ -146,6 +148,7 @@ pub struct Replica {
     board: Board,
     districts: Districts,
     scores: Scores,
+    encounters: Encounters,
     log: IndexedLog,
     editions: Editions,
     hollow: Holes,
@@ -257,6 +260,7 @@ impl Replica {
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
             repair_wait: RepairWait::open(&*disk),
+            encounters: Encounters::open(&*disk, &me, started, now.wall),
             pasts: Pasts::open(&*disk),
             stand_ins: StandIns::open(&*disk),
             forsaken: Forsaken::open(&*disk),
@@ -482,6 +486,12 @@ impl Replica {
             let has_room = self.fits(room::Use::Notice, bytes);
             self.recorder().save_long_past(has_room);
         }
+        if let Some(row) = self.encounters.take_unsaved(&self.cx)
+            && self.has_room_to_spare()
+            && self.fits(room::Use::Notice, row.len() as u64)
+        {
+            Encounters::save(&mut *self.cx.disk, &row);
+        }
         // Whatever has been stored counted the room of droppable copies in transit as free.
         while self.transit.droppable_bytes() > 0 && !self.is_read_only {
             let allowance = self.budget().for_transit().total;
@@ -619,6 +629,9 @@ impl Replica {
         self.review_pasts();
         forks::compare_repeats(&mut self.cx, self.me.role, &self.log);
         self.waiting.note_time(self.cx.now);
+        let around =
+            encounters::Surroundings { roll: &self.roll, districts: &self.districts, traffic: &self.tally.contact };
+        self.encounters.review(&mut self.cx, &mut self.links, around);
         self.exchanges.offer_afresh();
         self.make_room();
         if self.is_full() || self.awaits_the_becalmed() || self.hub.has_trusted_too_long() {

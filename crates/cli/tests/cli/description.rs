@@ -98,7 +98,13 @@ fn real_replies_have_exactly_the_described_form() {
     api.send("POST", "/v1/links", "", Some(&json!([ana, format!("{hall}.1")])));
     api.send("POST", "/v1/invitations", "", Some(&json!({"seconds": 60})));
     until("it is custodied", || api.send("GET", "/v1/updates/{id}/stage", &ana, None)["stage"] != "saved");
-    for route in ["/v1/key", "/v1/marks", "/v1/stranded", "/v1/held-back", "/v1/status"] {
+    api.send(
+        "POST",
+        "/v1/positions",
+        "",
+        Some(&json!({"camp": "North", "position": {"latitude": -1.5, "longitude": 30}})),
+    );
+    for route in ["/v1/key", "/v1/overview", "/v1/marks", "/v1/stranded", "/v1/held-back", "/v1/status"] {
         api.send("GET", route, "", None);
     }
     api.send("POST", "/v1/records/{id}/release", &ana, None);

@@ -37,7 +37,7 @@ fn labels(pairs: &[(&str, &str)]) -> String {
     format!("{{{}}}", pairs.join(","))
 }
 
-fn purposes(link: &str, traffic: Traffic) -> [(String, u64); 9] {
+fn purposes(link: &str, traffic: Traffic) -> [(String, u64); 10] {
     traffic.by_purpose().map(|(purpose, bytes)| (labels(&[("link", link), ("purpose", purpose)]), bytes))
 }
 

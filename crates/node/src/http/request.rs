@@ -98,6 +98,7 @@ impl Client {
             Reply::Marks(marks) => answer(marks, session),
             Reply::Stranded(stranded) => answer(stranded, session),
             Reply::Status(status) => answer(status, session),
+            Reply::Overview(overview) => answer(overview, session),
             Reply::Done => answer(Done {}, session),
         })
     }

@@ -8,8 +8,8 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use floodline_api::schema::{Entries, Entry, Id, KindName};
 use floodline_api::{
-    Create, DeviceId, Edit, EntryId, Found, Kind, Links, List, Listing, Marks, Reading, RecordId, Request, Search,
-    Status, Stranded, UpdateId, Written,
+    Create, DeviceId, Edit, EntryId, Found, Kind, Links, List, Listing, Locate, Marks, Overview, Reading, RecordId,
+    Request, Search, Status, Stranded, UpdateId, Written,
 };
 use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi, ToSchema};
@@ -38,6 +38,8 @@ pub fn v1() -> Router<Handle> {
         .route("/devices/{number}/revoke", post(revoke))
         .route("/invitations", post(invite))
         .route("/status", get(status))
+        .route("/overview", get(overview))
+        .route("/positions", post(locate))
         .nest("/roll", super::roll::routes())
         .nest("/freight", super::freight::routes())
         .method_not_allowed_fallback(move || lost_way(StatusCode::METHOD_NOT_ALLOWED))
@@ -47,7 +49,7 @@ pub fn v1() -> Router<Handle> {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Floodline", description = "One device's view of the valley's records."),
-    paths(create, list, read, edit, fetch, release, super::keys::key, search, links, marks, accept_marks, stage, stranded, held_back, carry_on, lost, revoke, invite, status),
+    paths(create, list, read, edit, fetch, release, super::keys::key, search, links, marks, accept_marks, stage, stranded, held_back, carry_on, lost, revoke, invite, status, overview, locate),
     components(schemas(Problem, Id, Entry, KindName)),
     security(("token" = []))
 )]
@@ -213,6 +215,18 @@ async fn invite(State(handle): State<Handle>, client: Client, Body(invite): Body
             _ => Problem::new(StatusCode::FORBIDDEN, "not_delegated", error),
         }
     })
+}
+
+/// Ask what the device has heard of the camps, and of the vehicles that pass them
+#[utoipa::path(get, path = "/v1/overview", responses((status = OK, body = Answer<Overview>)))]
+async fn overview(client: Client) -> Outcome {
+    client.ask(Request::Overview).await
+}
+
+/// At a shelter: set or correct a camp's position
+#[utoipa::path(post, path = "/v1/positions", request_body = Locate, responses((status = OK, body = Answer<Done>)))]
+async fn locate(client: Client, Body(locate): Body<Locate>) -> Outcome {
+    client.ask(Request::Locate(locate)).await
 }
 
 /// Ask how the device is doing

@@ -43,7 +43,10 @@ use self::session::Token;
 pub(crate) use self::shown::Known;
 pub(crate) use self::sights::Moment;
 pub(crate) use self::status::Tally;
+use crate::board::Topic;
 use crate::custody::Standing;
+use crate::encounters::overview::Sources;
+use crate::encounters::positions::Positions;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
 use crate::member::{Pocket, Settled, recovery};
@@ -155,7 +158,10 @@ impl Replica {
         let (deadline, doubt) = (pending.deadline, pending.token.as_ref().and_then(|token| self.unproven(token)));
         if !self.has_pocket() {
             let first_word = self.started + FIRST_WORD;
-            let is_local = matches!(pending.request, Request::Status | Request::DeclareLost(_) | Request::Revoke(_));
+            let is_local = matches!(
+                pending.request,
+                Request::Status | Request::Overview | Request::DeclareLost(_) | Request::Revoke(_)
+            );
             let doubt = behind || self.is_suspect();
             if !is_local && self.cx.now < deadline && (doubt || self.cx.now < first_word) {
                 return self.cx.timers.set(Timer::Requests, if doubt { deadline } else { first_word });
@@ -163,7 +169,8 @@ impl Replica {
             let answer = query.filter(|_| !behind).map(|query| self.answer(&query));
             return self.respond(number, answer.unwrap_or_default());
         }
-        let unsure = !matches!(pending.request, Request::Status) && (behind || !self.clients.vouched_for);
+        let unsure =
+            !matches!(pending.request, Request::Status | Request::Overview) && (behind || !self.clients.vouched_for);
         // A hub that has already been silent for as long as a request would wait is not waited for again.
         let is_hub_silent = self.upstream.is_some_and(|hub| self.links.is_silent(self.cx.now, hub, PATIENCE));
         match (query.or(unsure.then_some(Query::Nothing)), self.upstream) {
@@ -289,6 +296,16 @@ impl Replica {
             Request::Status => {
                 Ok(Reply::Status(Box::new(self.status(behind || recovering || self.is_listing_own_records()))))
             }
+            Request::Overview => {
+                let news = view::camp_news(self.cx.wall, &self.log, &self.pocket, &self.roll);
+                let Self { roll, districts, board, log, .. } = &*self;
+                let sources = Sources { roll, districts, board, vector: log.vector(), news };
+                Ok(Reply::Overview(self.encounters.overview(self.cx.now, &sources)))
+            }
+            Request::Locate(locate) => Positions::after(&locate, &self.me, &self.board, &self.roll).map(|positions| {
+                self.publish(Topic::Positions, &positions);
+                Reply::Done
+            }),
             // A client that made those writes finds the device behind for good.
             Request::Stranded { from } => Ok(Reply::Stranded(self.stranded(from))),
             Request::HeldBack { from } => self.list_held_back(from).map(Reply::Stranded),

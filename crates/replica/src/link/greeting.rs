@@ -11,6 +11,7 @@ use super::message::{Bond, Credential, Fingerprints, Hello, Introduction, Messag
 use super::{Link, Peer, refusal};
 use crate::board::{Topic, Versions};
 use crate::districts::Affiliation;
+use crate::encounters::Surroundings;
 use crate::fault::Fault;
 use crate::rows::fingerprint;
 use crate::score::Reach;
@@ -199,6 +200,8 @@ impl Replica {
             self.drop_second_way(id);
             self.keep_alive(id);
         }
+        let around = Surroundings { roll: &self.roll, districts: &self.districts, traffic: &self.tally.contact };
+        self.encounters.meet(&mut self.cx, &mut self.links, around, id);
         Ok(())
     }
 

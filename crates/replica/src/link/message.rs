@@ -17,6 +17,7 @@ use crate::client::{Known, Seen};
 use crate::copies::Copying;
 use crate::custody::{Receipt, Standing};
 use crate::districts::Affiliation;
+use crate::encounters::Gossip;
 use crate::handover::Handover;
 use crate::holdings::{Lane, Lot};
 use crate::index::Match;
@@ -53,6 +54,7 @@ pub(crate) enum Message {
     Copying(Copying),
     /// My district is no longer the one in my introduction.
     District(Affiliation),
+    Encounters(Gossip),
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.

@@ -28,6 +28,7 @@ use crate::board::Versions;
 use crate::context::Context;
 use crate::copies::Copying;
 use crate::districts::Affiliation;
+use crate::encounters::Surroundings;
 use crate::fault::Fault;
 use crate::hearing::ANSWER_WITHIN;
 use crate::rows::encode;
@@ -285,6 +286,12 @@ impl Replica {
                 Ok(())
             }
             Message::Pong => Ok(()),
+            Message::Encounters(gossip) => {
+                let around =
+                    Surroundings { roll: &self.roll, districts: &self.districts, traffic: &self.tally.contact };
+                self.encounters.take(&mut self.cx, &mut self.links, around, id, gossip);
+                Ok(())
+            }
             Message::District(theirs) => {
                 let link = self.links.get_mut(&id).ok_or(Fault::OutOfTurn)?;
                 self.districts.take_announcement(&mut self.cx, &self.roll, link, theirs);
@@ -319,6 +326,7 @@ impl Replica {
                 traffic.handshakes += bytes - scores;
             }
             Message::Notice(_) => traffic.receipts += bytes,
+            Message::Encounters(_) => traffic.encounters += bytes,
             Message::Exchange(
                 Trade::Entry(_) | Trade::Waiting(_) | Trade::Stuck(_) | Trade::Carried(_) | Trade::Overtaking(_),
             ) => traffic.bodies += bytes,
@@ -359,6 +367,10 @@ impl Replica {
         if self.upstream == Some(id) {
             // A long stay counts as one more encounter, as of its end.
             self.note_encounter(id);
+        }
+        if let Some(peer) = self.links.peer(id) {
+            let is_drained = self.exchanges.get(&id).is_some_and(|exchange| exchange.is_drained());
+            self.encounters.part(self.cx.now, &self.roll, peer, is_drained);
         }
         let finished = self.end_exchange(id);
         self.hub.dismiss_member(&mut self.cx, id);

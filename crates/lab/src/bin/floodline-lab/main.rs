@@ -7,6 +7,7 @@ mod digesting;
 mod explaining;
 #[cfg(target_os = "linux")]
 mod passing;
+mod planning;
 mod playing;
 mod progress;
 
@@ -126,6 +127,8 @@ enum Command {
         #[command(flatten)]
         threads: Threads,
     },
+    /// Simulate the first hours of a scenario, and plan ferries from what one shelter has heard by then.
+    Plan(planning::Arguments),
     /// Copy a scenario, and add a failure of the busiest camp's laptop in its busiest hour.
     Strike {
         scenario: PathBuf,
@@ -236,6 +239,7 @@ fn run(command: Command) -> Result<ExitCode, LabError> {
         Command::Pass(arguments) => passing::measure(arguments)?,
         #[cfg(target_os = "linux")]
         Command::Device(arguments) => passing::try_device(arguments)?,
+        Command::Plan(arguments) => planning::plan(arguments)?,
         Command::Age(arguments) => ageing::age(arguments)?,
         Command::Recall { scenario, hour, samples, threads } => recall(&scenario, hour, samples, threads)?,
         Command::Strike { scenario, out, fault, hours } => strike(&scenario, &out, fault, Time::hours(hours.into()))?,

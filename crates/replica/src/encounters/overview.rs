@@ -1,0 +1,149 @@
+//! The answer to `Request::Overview`: the reports that have been heard, joined with what the roll and the board say.
+
+use std::collections::BTreeMap;
+
+use floodline_api::{
+    CampNews, CampOverview, Coordinates, DistrictOverview, DistrictReport, HubReport, Overview, PassOverview,
+    SilentDevice, VehicleOverview,
+};
+use floodline_fleet::{CampId, DistrictId, Role};
+use floodline_record::DeviceId;
+
+use super::Encounters;
+use super::positions::Positions;
+use super::reports::{CampState, Content, DistrictState, Minutes, is_recent};
+use crate::Millis;
+use crate::board::Board;
+use crate::custody::Holders;
+use crate::districts::Districts;
+use crate::holdings::Lot;
+use crate::roll::Roll;
+use crate::vector::{Place, Stream, Vector};
+
+/// What the overview is made from, besides the reports.
+pub(crate) struct Sources<'a> {
+    pub roll: &'a Roll,
+    pub districts: &'a Districts,
+    pub board: &'a Board,
+    /// The log's version vector.
+    pub vector: &'a Vector,
+    pub news: Vec<CampNews>,
+}
+
+fn age_s(at: Minutes, now: Minutes) -> u64 {
+    u64::from(now.saturating_sub(at)) * 60
+}
+
+impl Encounters {
+    pub fn overview(&self, now: Millis, sources: &Sources) -> Overview {
+        let (now, districts) = (self.clock(now), sources.districts);
+        let numbered = districts.map().filter(|map| map.is_divided()).into_iter().flat_map(|map| map.numbered());
+        let report = |district| self.district_report(district, districts, now);
+        Overview {
+            district: district_name(districts, districts.own()),
+            camps: self.camps(sources, now),
+            vehicles: self.vehicles(sources.roll, now),
+            districts: numbered
+                .map(|(id, it)| DistrictOverview { name: it.name.clone(), report: report(id) })
+                .collect(),
+        }
+    }
+
+    fn camps(&self, sources: &Sources, now: Minutes) -> Vec<CampOverview> {
+        let &Sources { roll, districts, board, vector, .. } = sources;
+        let (positions, reports) = (Positions::of_all(board, roll), self.state.reports.by_camp());
+        let news: BTreeMap<_, _> = sources.news.iter().map(|news| (&news.camp, news.age_s)).collect();
+        let describe = |camp: CampId| {
+            let position = positions.get(camp).or_else(|| districts.map()?.camps.get(&camp)?.position);
+            let (name, district) = (roll.camp_name(camp), districts.of_camp(camp));
+            CampOverview {
+                district: district_name(districts, district),
+                position: position
+                    .map(|it| it.degrees())
+                    .map(|(latitude, longitude)| Coordinates { latitude, longitude }),
+                news_age_s: news.get(&name).copied().flatten(),
+                not_lasting: (self.me.role == Role::Shelter && district == districts.own()).then_some(0),
+                report: reports.get(&camp).map(|&(hub, at, state)| hub_report(hub, age_s(at, now), state, roll)),
+                name,
+                ..CampOverview::default()
+            }
+        };
+        let mut camps: BTreeMap<_, _> =
+            roll.camps().into_iter().map(describe).map(|it| (it.name.clone(), it)).collect();
+        for device in roll.certificates().map(|it| &it.claims).filter(|it| !roll.is_lost(it.device)) {
+            if let Some(camp) = device.camp.and_then(|camp| camps.get_mut(&roll.camp_name(camp))) {
+                camp.shelters += u32::from(device.role == Role::Shelter);
+                camp.handhelds += u32::from(device.role == Role::Handheld);
+            }
+        }
+        for (stream, length) in vector.iter() {
+            let camp = roll.home_camp(stream.0.device).and_then(|name| camps.get_mut(&name));
+            if let Some(count) = camp.and_then(|camp| camp.not_lasting.as_mut()) {
+                *count += not_lasting(stream, length, board, roll);
+            }
+        }
+        camps.into_values().collect()
+    }
+
+    fn vehicles(&self, roll: &Roll, now: Minutes) -> Vec<VehicleOverview> {
+        let describe = |(device, content): (DeviceId, &Content)| {
+            let Content::Trail(passes) = content else { return None };
+            let first = passes.partition_point(|pass| !is_recent(pass.at, now)).min(passes.len().checked_sub(1)?);
+            let passes = passes[first..]
+                .iter()
+                .map(|pass| PassOverview { camp: roll.camp_name(pass.camp), age_s: age_s(pass.at, now) });
+            let role = roll.get(device).filter(|_| !roll.is_lost(device))?.role.name().into();
+            Some(VehicleOverview { name: roll.name(device), role, passes: passes.collect() })
+        };
+        self.state.reports.iter().filter_map(describe).collect()
+    }
+
+    fn district_report(&self, district: DistrictId, districts: &Districts, now: Minutes) -> Option<DistrictReport> {
+        let reported = |&publisher| match self.state.reports.get(publisher)? {
+            Content::Camp(at, state) => Some((*at, state.district?)),
+            Content::Trail(_) => None,
+        };
+        let publishers = &districts.map()?.district(district)?.publishers;
+        let (at, state) = publishers.iter().filter_map(reported).max_by_key(|&(at, _)| at)?;
+        let DistrictState { vehicles, passes_per_day, camps_with_short_passes, silent } = state;
+        Some(DistrictReport { age_s: age_s(at, now), vehicles, passes_per_day, camps_with_short_passes, silent })
+    }
+}
+
+fn district_name(districts: &Districts, district: Option<DistrictId>) -> Option<String> {
+    Some(districts.map()?.district(district?)?.name.clone())
+}
+
+fn hub_report(hub: DeviceId, age_s: u64, state: &CampState, roll: &Roll) -> HubReport {
+    let silent = |&(device, hours): &(DeviceId, u16)| SilentDevice {
+        name: roll.name(device),
+        last_seen_s_ago: age_s + u64::from(hours) * 3600,
+    };
+    HubReport {
+        hub: roll.name(hub),
+        age_s,
+        passes: state.passes.into(),
+        short_passes: state.short_passes.into(),
+        uplinks: state.uplinks.iter().map(|&camp| roll.camp_name(camp)).collect(),
+        silent: state.silent.into(),
+        silent_devices: state.silent_devices.iter().map(silent).collect(),
+    }
+}
+
+/// How many of a stream's first `length` positions lack receipts from enough shelters.
+fn not_lasting(stream: Stream, length: u32, board: &Board, roll: &Roll) -> u64 {
+    let receipts = Vec::from_iter(board.holdings().iter().filter(|(_, it)| it.streams().any(|other| other == stream)));
+    let (mut done, mut count) = (0, 0);
+    while done < length {
+        let lots = Lot::both(Place { stream, n: done + 1 });
+        let changes = receipts.iter().flat_map(|(_, holdings)| lots.map(|lot| holdings.alike_until(lot)));
+        let alike_until = changes.fold(length, u32::min);
+        let holders =
+            |lot| Holders::new(roll, receipts.iter().filter(|(_, it)| it.covers(lot)).map(|(holder, _)| **holder));
+        if !lots.into_iter().all(|lot| holders(lot).is_spread()) {
+            count += u64::from(alike_until - done);
+        }
+        done = alike_until;
+    }
+    count
+}

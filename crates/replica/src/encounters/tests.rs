@@ -1,0 +1,113 @@
+use floodline_api::{Coordinates, Locate, Overview, Refusal, Reply, Request};
+use floodline_disk::MemoryDisk;
+use floodline_fleet::Role::{Handheld, Shelter, Truck};
+use serde_json::json;
+
+use super::*;
+use crate::testbed::Testbed;
+
+fn overview(bed: &mut Testbed, device: usize) -> Overview {
+    let Reply::Overview(overview) = bed.ask(device, Request::Overview) else { panic!("there is always an overview") };
+    overview
+}
+
+/// Each vehicle's passes, as camps and whole hours ago.
+fn trails(overview: &Overview) -> Vec<Vec<(&str, u64)>> {
+    let passes = overview.vehicles.iter().map(|vehicle| &vehicle.passes);
+    passes.map(|passes| passes.iter().map(|pass| (&*pass.camp, (pass.age_s + 1800) / 3600)).collect()).collect()
+}
+
+/// Three shelters in three camps, and a truck.
+fn valley() -> Testbed {
+    Testbed::divided(&[(Shelter, Some(0)), (Shelter, Some(0)), (Shelter, Some(0)), (Truck, Some(0))])
+}
+
+fn drive(bed: &mut Testbed, truck: usize, camps: &[usize]) {
+    for &camp in camps {
+        bed.wait(Millis::hours(4));
+        bed.meet(truck, camp);
+    }
+}
+
+#[test]
+fn a_shelter_hears_where_the_truck_has_been_and_remembers_it_after_a_restart() {
+    let mut bed = valley();
+    drive(&mut bed, 3, &[0, 1, 2]);
+    bed.restart(2, false);
+    let heard = overview(&mut bed, 2);
+    assert_eq!(trails(&heard), [[("camp-0", 8), ("camp-1", 4), ("camp-2", 0)]]);
+    assert!(heard.camps.iter().all(|camp| camp.report.is_some() && camp.shelters == 1));
+}
+
+#[test]
+fn reports_age_while_a_device_is_off_and_a_clock_that_went_back_does_not_make_them_younger() {
+    let (me, mut disk) = (valley().devices[0].me.clone(), MemoryDisk::new(1 << 20));
+    Encounters::save(&mut disk, &encode(&(State::default(), EPOCH, Timestamp(50_000))));
+    let clock_at = |wall| Encounters::open(&disk, &me, Millis(0), Timestamp(wall)).clock(Millis(0));
+    assert_eq!([clock_at(50_000 + 7200), clock_at(0)], [EPOCH + 120, EPOCH]);
+}
+
+#[test]
+fn another_district_hears_only_the_border_carrier_and_the_sums() {
+    let mut bed = Testbed::divided(&[
+        (Shelter, Some(0)),
+        (Handheld, Some(0)),
+        (Shelter, Some(1)),
+        (Truck, Some(0)),
+        (Truck, None),
+    ]);
+    drive(&mut bed, 3, &[1, 0]);
+    assert!(overview(&mut bed, 0).camps[1].report.is_some());
+    drive(&mut bed, 4, &[0, 2]);
+    let heard = overview(&mut bed, 2);
+    assert_eq!(trails(&heard), [[("camp-0", 4), ("camp-2", 0)]]);
+    assert_eq!(heard.camps[1].report, None);
+    assert_eq!(heard.districts[0].report.map(|it| (it.vehicles, it.passes_per_day)), Some((1, 2)));
+}
+
+#[test]
+fn writes_count_as_not_lasting_until_three_shelters_have_them() {
+    let mut bed = valley();
+    bed.create(0, json!({ "name": "Ana Ruiz" }));
+    let not_lasting = |bed: &mut Testbed| Vec::from_iter(overview(bed, 0).camps.iter().map(|it| it.not_lasting));
+    drive(&mut bed, 3, &[0, 1, 0]);
+    assert_eq!(not_lasting(&mut bed), [Some(1), Some(0), Some(0)]);
+    drive(&mut bed, 3, &[1, 2, 1, 2, 0]);
+    assert_eq!(not_lasting(&mut bed), [Some(0); 3]);
+}
+
+#[test]
+fn a_hub_reports_a_pass_that_was_cut_short_and_a_phone_that_has_gone_silent() {
+    let mut bed = Testbed::new(&[Shelter, Handheld, Truck]);
+    let truck = bed.devices.pop().unwrap();
+    bed.gather();
+    bed.wait(Millis::minutes(1));
+    bed.scatter();
+    bed.devices.push(truck);
+    bed.create(2, json!({ "name": "Ana Ruiz" }));
+    bed.meet_until(2, 0, |devices| devices[0].links.values().any(|link| link.greeted));
+    bed.wait(Millis::hours(30));
+    bed.meet(2, 0);
+    let report = overview(&mut bed, 2).camps[0].report.clone().unwrap();
+    assert_eq!((report.passes, report.short_passes, report.silent), (1, 1, 1));
+    assert_eq!((&*report.silent_devices[0].name, report.silent_devices[0].last_seen_s_ago / 3600), ("handheld-1", 30));
+}
+
+#[test]
+fn a_position_spreads_and_any_shelter_can_correct_it() {
+    let mut bed = valley();
+    let at = |latitude| Coordinates { latitude, longitude: -3.5 };
+    let locate = |camp: &str, latitude| Request::Locate(Locate { camp: camp.into(), position: at(latitude) });
+    bed.ask(1, locate("camp-2", 10.0));
+    drive(&mut bed, 3, &[1, 0]);
+    assert_eq!(overview(&mut bed, 0).camps[2].position, Some(at(10.0)));
+    bed.ask(0, locate("camp-2", 11.0));
+    drive(&mut bed, 3, &[0, 1]);
+    bed.restart(1, false);
+    assert_eq!(overview(&mut bed, 1).camps[2].position, Some(at(11.0)));
+
+    assert_eq!(bed.try_to_ask(3, locate("camp-2", 1.0)), Err(Refusal::NotAShelter));
+    for bad in [locate("nowhere", 1.0), locate("camp-2", 91.0)] {
+        assert!(matches!(bed.try_to_ask(0, bad), Err(Refusal::Invalid(_))));
+    }
+}
