@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
-    Create, Doubt, Edit, EntryId, Found, Hit, Kind, Links, List, Listing, MAX_RESULTS, MarkedEntry, Marks, OWN_STEP,
-    Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId, Window,
-    Written,
+    Create, Doubt, Edit, EntryId, Found, Hit, Kind, Links, List, Listing, Locate, MAX_RESULTS, MarkedEntry, Marks,
+    OWN_STEP, Overview, Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status,
+    UpdateId, Window, Written,
 };
 use floodline_names::{Agreement, LIKELY, Name, THRESHOLD};
 use floodline_node::Handle;
@@ -297,6 +297,14 @@ impl Device {
 
     pub async fn status(&self) -> Outcome<Box<Status>> {
         ask!(self, Request::Status, Status)
+    }
+
+    pub async fn overview(&self) -> Outcome<Overview> {
+        ask!(self, Request::Overview, Overview)
+    }
+
+    pub async fn locate(&self, locate: Locate) -> Outcome<()> {
+        Ok(self.request(Request::Locate(locate)).await?.map(drop)?)
     }
 
     /// Works on the rows that the desk keeps on this device alone, atomically.

@@ -74,6 +74,7 @@ struct Desk {
     /// The import that is under way, or else the last one.
     import: Mutex<Progress>,
     exports: exchange::Exports,
+    plans: pages::overview::Plans,
 }
 
 /// The desk's routes, for `Setup::with_pages`. It also starts the task that runs the standing searches.
@@ -91,6 +92,7 @@ pub fn router(handle: Handle, admission: Admission) -> Router {
         hashing: Default::default(),
         import: Default::default(),
         exports: Default::default(),
+        plans: Default::default(),
     });
     desk.handle.spawn_vital(watches::stand(desk.clone()));
     desk.handle.spawn_vital(cases::collect(desk.clone()));

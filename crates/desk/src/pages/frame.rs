@@ -19,9 +19,9 @@ use crate::visit::{LOCKED, Visit, Visitor};
 use crate::words::term;
 
 /// Each is its page's address, icon and wording.
-const SECTIONS: [&str; 12] = [
-    "find", "waiting", "report", "sighting", "rosters", "supplies", "missing", "messages", "sent", "exchange",
-    "status", "staff",
+const SECTIONS: [&str; 13] = [
+    "find", "waiting", "report", "sighting", "rosters", "supplies", "missing", "messages", "overview", "sent",
+    "exchange", "status", "staff",
 ];
 /// How many of them fit along the bottom of a phone.
 const AT_HAND: usize = 4;

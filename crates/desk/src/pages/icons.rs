@@ -13,6 +13,7 @@ pub fn icon(name: &str) -> Markup {
         "missing" => "M9 6h12M9 12h12M9 18h12M4 6v.1M4 12v.1M4 18v.1",
         "messages" => "M4 5h16v11H10l-4 4v-4H4z",
         "history" => "M21 12a9 9 0 1 1-18 0 9 9 0 0 1 18 0M12 7v5l3 3",
+        "overview" => "M3 6l6-2 6 2 6-2v14l-6 2-6-2-6 2zM9 4v14M15 6v14",
         "sent" => "m2 13 5 5L17 6M13 17l1 1 8-10",
         "exchange" => "M4 8h15l-4-4M20 16H5l4 4",
         "status" => "M2 12h5l3-8 4 16 3-8h5",

@@ -5,6 +5,7 @@ mod case;
 mod coverage;
 mod describe;
 mod dispute;
+mod driver;
 mod editing;
 mod exchange;
 mod find;
@@ -16,6 +17,7 @@ mod list;
 mod marks;
 mod missing;
 mod others;
+pub mod overview;
 mod parts;
 mod person;
 mod photos;
@@ -88,9 +90,10 @@ pub fn routes() -> Router {
         .route("/status/accept-marks", post(status::accept_marks))
         .route("/staff", get(staff::page).post(staff::add))
         .route("/staff/remove", post(staff::remove))
+        .merge(overview::routes())
         .route_layer(from_fn(staff_only));
     Router::new()
-        .route("/", get(find::page).post(find::submit))
+        .route("/", get(driver::or_find).post(find::submit))
         .route("/sign-in", get(sign_in::form).post(sign_in::submit))
         .layer(DefaultBodyLimit::max(MAX_PUBLIC_FORM_BYTES))
         .route("/sign-out", post(sign_in::sign_out))

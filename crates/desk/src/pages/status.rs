@@ -111,7 +111,7 @@ pub async fn carry_on(Extension(visit): Visitor) -> Outcome<Redirect> {
     Ok(Redirect::to("/status"))
 }
 
-fn driver_advice(status: &Status) -> Markup {
+pub fn driver_advice(status: &Status) -> Markup {
     html! {
         @match status.neighbours.iter().filter_map(Neighbour::seconds_to_finish).max() {
             None => p.notice { (say!("device.nobody")) },

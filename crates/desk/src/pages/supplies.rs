@@ -66,7 +66,7 @@ fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup 
 }
 
 /// The lowest of a supply's counts, which differ only in a dispute.
-fn in_stock(supply: &RecordView) -> Option<i64> {
+pub fn in_stock(supply: &RecordView) -> Option<i64> {
     supply.values(QUANTITY).filter_map(|count| count.value.as_i64()).min()
 }
 
@@ -119,7 +119,7 @@ fn address_of(place: &Place) -> String {
 }
 
 /// An item's name without differences of case, accents, spacing or an English plural.
-fn item_key(item: &str) -> String {
+pub fn item_key(item: &str) -> String {
     fold(item).split(' ').map(|word| word.trim_end_matches('s').trim_end_matches('e')).collect::<Vec<_>>().join(" ")
 }
 

@@ -11,7 +11,7 @@ const NOTE: &str = "Came down from the upper farms by boat this morning, with he
     well, and staying in the school hall. She asks that someone tell her son.";
 
 impl Living {
-    fn ask(&mut self, member: usize, request: Request) -> Result<Option<Reply>, LabError> {
+    pub fn ask(&mut self, member: usize, request: Request) -> Result<Option<Reply>, LabError> {
         if self.members[member].destroyed {
             return Ok(None);
         }

@@ -4,16 +4,18 @@ use std::collections::VecDeque;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use floodline_api::DeviceId;
+use floodline_api::{DeviceId, Reply, Request};
+use floodline_ferry::Network;
 use floodline_fleet::Role;
 use floodline_node::Folder;
 use parking_lot::Mutex;
 
 use super::Options;
+use super::ferrying::{self, Ferrying, Launch, SPARE_DRONE};
 use super::holdings::Holdings;
-use super::roads::Driver;
+use super::roads::{CAMPS_APART_KM, Driver};
 use super::scene::{Control, Followed, Hold, Line, Member, Scene, Sighting};
-use crate::scenario::{Contact, DeviceSpec, Fault, FaultKind, PASS, RADIO_BITS_PER_S, Recipe};
+use crate::scenario::{CampSpec, Contact, DeviceSpec, Fault, FaultKind, PASS, RADIO_BITS_PER_S, Recipe};
 use crate::{LabError, Processes, Settings, Time, Valley};
 
 /// A device acts only when it is stepped, so this is also how long a person's request may wait.
@@ -33,6 +35,9 @@ pub struct Living {
     pub followed: Option<Followed>,
     pub camps: Vec<String>,
     drivers: Vec<Driver>,
+    ferrying: Ferrying,
+    /// The valley's time zero, in seconds since 1970.
+    began: i64,
     speed: f64,
     /// Devices whose disks are to be read, and from when.
     unread: VecDeque<(Time, usize)>,
@@ -63,6 +68,10 @@ impl Living {
         scenario.heading.start = jiff::Timestamp::now();
         let drivers = Driver::fleet(recipe.camps);
         scenario.devices.extend(drivers.iter().map(|driver| DeviceSpec::usual(&driver.name, driver.role(), None)));
+        scenario.devices.push(DeviceSpec::usual(SPARE_DRONE, Role::Drone, None));
+        let along_the_river =
+            |camp| CampSpec { camp: recipe.camp(camp), x_km: camp as f64 * CAMPS_APART_KM, y_km: 0.0, district: None };
+        scenario.camps = (0..recipe.camps).map(along_the_river).collect();
         let settings = Settings { progress: options.progress.clone(), threads: 1, ..Settings::default() };
         let mut valley = Valley::new(&scenario, host, settings)?;
         valley.run_until(SETTLE)?;
@@ -76,6 +85,8 @@ impl Living {
             followed: None,
             camps: (0..recipe.camps).map(|camp| recipe.camp(camp)).collect(),
             drivers,
+            ferrying: Ferrying::default(),
+            began: scenario.heading.start.as_second(),
             speed: options.speed,
             unread: VecDeque::new(),
             story: Vec::new(),
@@ -131,8 +142,43 @@ impl Living {
             return Ok(());
         }
         let holdings = &mut self.holdings[member];
-        self.valley.inspect(id(member), &mut |disk| *holdings = Holdings::read(disk))?;
+        let mut earlier = None;
+        self.valley
+            .inspect(id(member), &mut |disk| earlier = Some(std::mem::replace(holdings, Holdings::read(disk))))?;
+        if let Some(earlier) = earlier.filter(|_| self.is_shelter(member)) {
+            self.time_arrivals(member, &earlier);
+        }
         self.follow_to(member)
+    }
+
+    /// Notes the waits of the other camps' sightings that a shelter has gained since its disk was last read.
+    fn time_arrivals(&mut self, shelter: usize, earlier: &Holdings) {
+        for (record, (at, _)) in &self.holdings[shelter].sightings {
+            let writer = self.members.get(record.writer.device.0 as usize - 1);
+            let is_far = writer.is_some_and(|writer| writer.camp != self.members[shelter].camp);
+            if is_far && at.0 >= self.began && !earlier.sightings.contains_key(record) {
+                self.ferrying.note_arrival(Time::seconds(at.0 - self.began), self.valley.now());
+            }
+        }
+    }
+
+    fn launch_ferry(&mut self) -> Result<(), LabError> {
+        let is_running_shelter = |&member: &usize| self.is_shelter(member) && !self.members[member].destroyed;
+        let Some(shelter) = (0..self.members.len()).rfind(is_running_shelter) else { return Ok(()) };
+        let Some(Reply::Overview(overview)) = self.ask(shelter, Request::Overview)? else { return Ok(()) };
+        let desk = self.members[shelter].name.clone();
+        match floodline_ferry::plan(&Network::from_overview(&overview), &ferrying::spare()) {
+            Ok(plan) => {
+                let (km, hours) = (plan.schedule.routes[0].km, plan.schedule.period_h);
+                self.say(format!(
+                    "{desk} plans a round of {km:.0} km every {hours:.1} hours, and {SPARE_DRONE} takes off."
+                ));
+                self.drivers.push(Driver::of_plan(SPARE_DRONE, &plan.schedule));
+                self.ferrying.launch = Some(Launch { at: self.valley.now(), before: plan.before, after: plan.after });
+            }
+            Err(why) => self.say(format!("{desk} cannot plan a ferry: {why}.")),
+        }
+        Ok(())
     }
 
     fn obey(&mut self, control: Control) -> Result<(), LabError> {
@@ -159,7 +205,8 @@ impl Living {
                     self.follow(sighting);
                 }
             }
-            Control::Speed { .. } | Control::Destroy { .. } | Control::Log { .. } => {}
+            Control::Launch if self.ferrying.launch.is_none() => self.launch_ferry()?,
+            Control::Speed { .. } | Control::Destroy { .. } | Control::Launch | Control::Log { .. } => {}
         }
         Ok(())
     }
@@ -192,6 +239,7 @@ impl Living {
             followed: self.followed.clone(),
             sightings: self.sightings(),
             story: self.story.clone(),
+            ferrying: self.ferrying.clone(),
         }
     }
 

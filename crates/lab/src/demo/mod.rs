@@ -1,5 +1,6 @@
 //! A small living valley of real processes, with a page that shows it.
 
+mod ferrying;
 mod holdings;
 mod journey;
 mod living;

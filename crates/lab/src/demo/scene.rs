@@ -7,6 +7,7 @@ use floodline_api::{RecordId, Stage};
 use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
 
+use super::ferrying::Ferrying;
 use crate::Time;
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -21,6 +22,7 @@ pub struct Scene {
     /// The latest, newest first.
     pub sightings: Vec<Sighting>,
     pub story: Vec<Line>,
+    pub ferrying: Ferrying,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -113,4 +115,6 @@ pub enum Control {
     Follow {
         record: RecordId,
     },
+    /// Plans a route for the spare drone from what one shelter has heard, and sends the drone off.
+    Launch,
 }

@@ -10,6 +10,7 @@ mod laptop;
 mod lists;
 mod names;
 mod news;
+mod overview;
 mod pfif;
 mod places;
 mod plain;

@@ -29,6 +29,9 @@ pub struct Arguments {
     /// The shelter to ask, if not the scenario's first.
     #[arg(long)]
     shelter: Option<String>,
+    /// Keep the shelter's answer in this JSON file. If the file exists, plan from it, and simulate nothing.
+    #[arg(long, value_name = "FILE")]
+    heard: Option<PathBuf>,
     /// The file to write, with a row of `drone,t,camp` for each pass until the scenario ends.
     #[arg(long)]
     out: PathBuf,
@@ -43,7 +46,16 @@ pub fn plan(arguments: Arguments) -> Result<(), LabError> {
     if start >= scenario.heading.end {
         return Err(LabError::Scenario("it ends before the plan would begin: give an earlier --hour".into()));
     }
-    let overview = ask_shelter(&arguments, &scenario, start)?;
+    let overview = match &arguments.heard {
+        Some(file) if file.exists() => {
+            let text = std::fs::read(file).map_err(LabError::in_file(file))?;
+            serde_json::from_slice(&text).map_err(LabError::in_file(file))?
+        }
+        _ => ask_shelter(&arguments, &scenario, start)?,
+    };
+    if let Some(file) = &arguments.heard {
+        std::fs::write(file, serde_json::json!(overview).to_string()).map_err(LabError::in_file(file))?;
+    }
     let began = Instant::now();
     let plan = floodline_ferry::plan(&Network::from_overview(&overview), &spare).map_err(LabError::setup)?;
     println!("planned for {} camps in {:.1} s", plan.camps.len(), began.elapsed().as_secs_f64());

@@ -3,7 +3,7 @@
 const POLL_MS = 100;
 const RETRY_MS = 2000;
 const ROAD_Y = 165;
-const SKY_Y = 62;
+const SKY_Y = 44;
 const CAMP_Y = 215;
 
 const $ = (selector) => document.querySelector(selector);
@@ -55,18 +55,21 @@ function drawCamp(scene, name, index) {
   return camp;
 }
 
+function drawVehicle(scene, vehicle) {
+  const device = scene.devices.find((device) => device.name === vehicle.name);
+  const node = make("svg:g", { class: "vehicle" }, drawDevice(device, 0, 0, vehicle.name, -23));
+  const dronesAbove = [...nodes.vehicles.values()].filter((other) => other.role === "drone").length;
+  const y = device.role === "drone" ? SKY_Y + 50 * dronesAbove : ROAD_Y - 16;
+  nodes.vehicles.set(vehicle.name, { node, role: device.role, y, to: vehicle.to });
+  $("#vehicles").append(node);
+  const button = make("button");
+  button.onclick = () => control({ do: "stop", vehicle: vehicle.name, stopped: button.dataset.stopped !== "true" });
+  nodes.stops.set(vehicle.name, button);
+  $("#stops").append(button);
+}
+
 function draw(scene) {
   $("#camps").append(...scene.camps.map((name, index) => drawCamp(scene, name, index)));
-  for (const vehicle of scene.vehicles) {
-    const device = scene.devices.find((device) => device.name === vehicle.name);
-    const node = make("svg:g", { class: "vehicle" }, drawDevice(device, 0, 0, vehicle.name, -23));
-    nodes.vehicles.set(vehicle.name, { node, y: device.role === "drone" ? SKY_Y : ROAD_Y - 16, to: vehicle.to });
-    $("#vehicles").append(node);
-    const button = make("button");
-    button.onclick = () => control({ do: "stop", vehicle: vehicle.name, stopped: button.dataset.stopped !== "true" });
-    nodes.stops.set(vehicle.name, button);
-    $("#stops").append(button);
-  }
   // A phone shows a part of the map, and the first sighting starts in the middle.
   const scroller = $(".scroller");
   scroller.scrollLeft = (scroller.scrollWidth - scroller.clientWidth) / 2;
@@ -74,7 +77,9 @@ function draw(scene) {
 
 function showMap(scene) {
   const held = { nothing: "none of it", summary: "its summary", whole: "the whole record" };
-  for (const device of scene.devices) {
+  // The spare drone is drawn only once it has been launched.
+  scene.vehicles.filter((vehicle) => !nodes.vehicles.has(vehicle.name)).forEach((vehicle) => drawVehicle(scene, vehicle));
+  for (const device of scene.devices.filter((device) => nodes.devices.has(device.name))) {
     const link = nodes.devices.get(device.name);
     const writer = device.name === scene.followed?.writer ? "writer" : "";
     link.setAttribute("class", `device ${device.destroyed ? "destroyed" : device.holds} ${writer}`);
@@ -150,6 +155,29 @@ function showControls(scene) {
   fill($("#follow select"), scene.sightings, (it) => make("option", { value: it.record }, `${it.name}, from ${it.writer}`));
 }
 
+function showFerry({ now, ferrying }) {
+  const { launch } = ferrying;
+  $("#launch button").hidden = launch !== null;
+  const dots = [];
+  ["before", "after"].forEach((period, column) => {
+    const [forecast, measured] = [launch?.[period].p95_h, ferrying[period].p95];
+    setText($("#forecast").cells[column + 1], forecast ? span(forecast * 3600) : "–");
+    setText($("#measured").cells[column + 1], measured ? span(measured) : "–");
+    dots.push(...ferrying[period].waits.map(([logged, wait]) => ({ period, logged, wait })));
+  });
+  const first = Math.min(launch?.at ?? now, ...dots.map((dot) => dot.logged));
+  const hours = Math.ceil(Math.max(1, ...dots.map((dot) => dot.wait)) / 3600);
+  const x = (time) => Math.round(50 + (480 * (time - first)) / Math.max(now - first, 1));
+  const shapes = [
+    ["svg:path", { d: "M44 20V190H560" }],
+    ["svg:text", { x: 22, y: 25 }, `${hours} h`],
+    ["svg:text", { x: 22, y: 194 }, "0"],
+    ...dots.map((dot) => ["svg:circle", { class: dot.period, cx: x(dot.logged), cy: 190 - (170 * dot.wait) / 3600 / hours, r: 3 }]),
+    ...(launch ? [["svg:path", { d: `M${x(launch.at)} 20V190` }], ["svg:text", { x: x(launch.at), y: 14 }, "launch"]] : []),
+  ];
+  fill($("#waits"), shapes, (shape) => make(...shape));
+}
+
 for (const form of document.forms) {
   form.onsubmit = (event) => {
     event.preventDefault();
@@ -170,6 +198,7 @@ async function poll() {
     showMap(scene);
     showJourney(scene);
     showControls(scene);
+    showFerry(scene);
   }
   setTimeout(poll, scene ? POLL_MS : RETRY_MS);
 }
