@@ -85,14 +85,20 @@ fn ask_shelter(arguments: &Arguments, scenario: &Scenario, when: Time) -> Result
 fn write(arguments: &Arguments, plan: &Plan, start: Time, end: Time) -> csv::Result<()> {
     let mut passes = Vec::new();
     for (itinerary, drone) in plan.schedule.itineraries().zip(1..) {
-        let timed = itinerary.map(|stop| ((start.as_seconds() + stop.hour * 3600.0).round() as i64, drone, stop.camp));
+        let timed = itinerary.map(|stop| ((start.as_seconds() + stop.hour * 3600.0).round() as i64, drone, stop));
         passes.extend(timed.take_while(|&(t, ..)| Time::seconds(t) + PASS <= end));
     }
-    passes.sort_unstable();
+    passes.sort_by_key(|&(t, drone, _)| (t, drone));
+    // A round that is flown at full speed runs ahead of the daily budget, so the last one may have to be cut short.
+    let mut km_left = arguments.km_per_day * (end - start).as_hours() / 24.0;
     let mut file = csv::Writer::from_path(&arguments.out)?;
     file.write_record(["drone", "t", "camp"])?;
-    for (t, drone, camp) in passes {
-        file.serialize((format!("ferry-{drone}"), t, &plan.camps[camp]))?;
+    for (t, drone, stop) in passes {
+        file.serialize((format!("ferry-{drone}"), t, &plan.camps[stop.camp]))?;
+        km_left -= stop.km_to_next;
+        if km_left < 0.0 {
+            break;
+        }
     }
     Ok(file.flush()?)
 }
