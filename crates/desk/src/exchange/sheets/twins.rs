@@ -22,8 +22,8 @@ pub const TWINS_COUNTED: &str = "imported-twins";
 pub struct Twins(BTreeMap<String, Group>);
 
 struct Group {
-    /// The entry that is kept, after whether it is untouched.
-    kept: (bool, EntryId),
+    /// The entry that is kept, after whether it is untouched, and whether it has no amounts.
+    kept: (bool, bool, EntryId),
     /// Its count was imported, so it says which of the others' amounts it includes.
     takes_amounts: bool,
     /// For each untouched supply that has had amounts: their sum, and the age of the last.
@@ -64,7 +64,7 @@ impl Twins {
     }
 
     pub(super) fn note(&mut self, stored: &Stored) {
-        let (rank, view) = ((stored.is_untouched(), stored.id.clone()), stored.view);
+        let (rank, view) = ((stored.is_untouched(), amounts(stored.view) == 0, stored.id.clone()), stored.view);
         let is_imported = |count: &ValueView| stored.marks.iter().any(|mark| mark.by == count.by);
         let takes_amounts = view.fields.get("quantity").is_some_and(|counts| counts.iter().all(is_imported));
         for key in keys(stored) {
@@ -79,7 +79,7 @@ impl Twins {
 
     pub(super) fn is_redundant(&self, stored: &Stored) -> bool {
         let is_replaced =
-            |group: &Group| group.kept.1 != stored.id && (group.takes_amounts || amounts(stored.view) == 0);
+            |group: &Group| group.kept.2 != stored.id && (group.takes_amounts || amounts(stored.view) == 0);
         stored.is_untouched() && keys(stored).any(|key| self.0.get(&key).is_some_and(is_replaced))
     }
 
@@ -90,7 +90,7 @@ impl Twins {
         }
         let stored = Stored::all_in(supply, now);
         let groups = stored.iter().flat_map(keys).filter_map(|key| self.0.get(&key));
-        let own = groups.filter(|group| group.takes_amounts && group.kept.1.record == supply.id);
+        let own = groups.filter(|group| group.takes_amounts && group.kept.2.record == supply.id);
         let others: BTreeMap<_, _> = own.flat_map(|group| &group.amounts).filter(|(id, _)| **id != supply.id).collect();
         if others.is_empty() && !supply.fields.contains_key(TWINS_COUNTED) {
             return;
