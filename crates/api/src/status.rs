@@ -158,6 +158,9 @@ pub struct Traffic {
     pub receipts: u64,
     pub summaries: u64,
     pub bodies: u64,
+    /// Bodies that were sent ahead to camps that are waiting for them, and the offers of those.
+    #[serde(default)]
+    pub pushed: u64,
     /// Questions to a neighbour, and its answers.
     pub lookups: u64,
     /// What the device already had.
@@ -169,7 +172,7 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    pub fn by_purpose(&self) -> [(&'static str, u64); 10] {
+    pub fn by_purpose(&self) -> [(&'static str, u64); 11] {
         [
             ("handshakes", self.handshakes),
             ("bookkeeping", self.bookkeeping),
@@ -177,6 +180,7 @@ impl Traffic {
             ("receipts", self.receipts),
             ("summaries", self.summaries),
             ("bodies", self.bodies),
+            ("pushed", self.pushed),
             ("lookups", self.lookups),
             ("duplicates", self.duplicates),
             ("cut", self.cut),

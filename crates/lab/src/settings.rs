@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
-use floodline_replica::Policy;
+use floodline_replica::{Policy, PushPolicy};
 use rayon::prelude::*;
 
 use crate::observer::Observer;
@@ -17,6 +17,8 @@ pub struct Settings {
     /// With 1, everything happens on the calling thread.
     pub threads: usize,
     pub policy: Policy,
+    /// Only simulated devices can be given another than the default.
+    pub push: PushPolicy,
     /// One way, on every link.
     pub latency: Time,
     /// Simulated devices hand over their bytes in small pieces of random sizes. That tests framing, and the gain was
@@ -55,6 +57,7 @@ impl Default for Settings {
             seed: 1,
             threads: std::thread::available_parallelism().map_or(1, usize::from),
             policy: Policy::default(),
+            push: PushPolicy::default(),
             latency: Time::ZERO,
             ragged: false,
             careful_edits: false,

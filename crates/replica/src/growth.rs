@@ -24,6 +24,7 @@ impl Replica {
         let own = entry.place.stream == self.stream && self.outbox.pen.written.has(entry.write.update.id);
         let growth = self.log.append(&mut self.cx, entry, own, &self.roll)?;
         self.hold.note_loose(&mut *self.cx.disk, entry);
+        self.pushes.note_entry(&mut self.cx, &entry.write.update);
         let (id, lane) = (entry.write.update.id, Lane::of(&entry.write.update));
         if self.waiting.remove(&mut *self.cx.disk, id) && entry.place.stream != self.stream {
             // Another hub had placed it after all, and its writer may not know.

@@ -72,6 +72,8 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 use crate::anchor::OnThreeDisks;
 use crate::board::Board;
+pub use crate::cargo::push::PushPolicy;
+use crate::cargo::push::{self, Pushes};
 use crate::cargo::{Answers, Hold, Wishes};
 use crate::catch_up::CatchUp;
 pub use crate::checks::Checks;
@@ -166,6 +168,7 @@ pub struct Replica {
     loss: Loss,
     foundering: Foundering,
     answers: Answers,
+    pushes: Pushes,
     wishes: Wishes,
     room: Room,
     last_eviction: Option<room::Eviction>,
@@ -266,6 +269,7 @@ impl Replica {
             forsaken: Forsaken::open(&*disk),
             loss: Loss::default(),
             answers: Answers::open(&*disk),
+            pushes: Pushes::open(&*disk, me.role, options.push),
             wishes: Wishes::open(&*disk),
             transit: transit::Transit::open(&*disk, started),
             editions: Editions::open(&*disk, me.device),
@@ -570,6 +574,10 @@ impl Replica {
             // Exchanges and editions are looked at in every poll.
             Timer::Offer | Timer::Editions => {}
             Timer::MakeRoom => self.make_room(),
+            Timer::Match => {
+                let parts = push::parts!(self);
+                self.pushes.match_some(parts);
+            }
             Timer::CompareRepeats => forks::compare_repeats(&mut self.cx, self.me.role, &self.log),
             Timer::Tidy => self.tidy(),
             Timer::District => {
@@ -589,6 +597,7 @@ impl Replica {
         }
         self.fold_soon();
         self.feed_watchers(new);
+        self.pushes.note_updates(&mut self.cx, growth.updates.iter().map(AsRef::as_ref));
         self.muster_soon();
         self.cx.timers.set(Timer::Review, self.cx.now);
         if !self.has_room_to_spare() || new.len() > 1 {

@@ -129,6 +129,7 @@ pub enum Policy {
 #[derive(Clone, Default)]
 pub struct Options {
     pub policy: Policy,
+    pub push: crate::PushPolicy,
     /// Replicas in one process may share this, to check each signature once between them.
     pub checks: Checks,
     /// For a disk whose commits save nothing. The replica shows what the disk has and hands it over to its neighbours,

@@ -157,7 +157,7 @@ impl Replica {
 
     /// Lets go of what is safe elsewhere: all of it if room is `low`. It tries to make room for a `load` of that size.
     fn evict(&mut self, low: bool, load: u64) {
-        self.drop_answers(low || self.me.role.is_vehicle());
+        self.drop_answers(low);
         if self.me.role != Role::Shelter {
             self.evict_parcels(low);
             for (table, most, least) in SHARES {

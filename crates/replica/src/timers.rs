@@ -66,6 +66,8 @@ pub(crate) enum Timer {
     Recount,
     Offer,
     MakeRoom,
+    /// Match more of the new sightings and reports with each other.
+    Match,
     AskWriters,
     /// Save the running time, early in a run.
     CountRun,

@@ -98,6 +98,9 @@ pub(crate) fn open_store(folder: &Path, cap: u64) -> Result<Store, LabError> {
 
 impl Host for Processes {
     fn devices(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError> {
+        if settings.push != floodline_replica::PushPolicy::default() {
+            return Err(LabError::setup("real processes always use the default --push: compare the others with `sim`"));
+        }
         let folders = self.prepare(founding, settings)?.into_iter().zip(&founding.specs);
         let processes =
             folders.map(|(folder, spec)| Process::new(self.site.clone(), folder, spec.capacity_bytes, settings.policy));

@@ -43,7 +43,8 @@ fn devices(
     let mut common = SimDisk::new(u64::MAX, values.clone());
     founding.staging.fill_common_to_shelters(&mut common);
     let common = common.into_shared_image();
-    let options = Options { policy: settings.policy, checks: Checks::remembering(), is_read_only: false };
+    let options =
+        Options { policy: settings.policy, push: settings.push, checks: Checks::remembering(), is_read_only: false };
     let members: Vec<_> = founding.members.iter().zip(&founding.specs).enumerate().collect();
     let devices = settings.map(&members, |&(index, (enrolment, spec))| {
         let id = enrolment.certificate.claims.device;

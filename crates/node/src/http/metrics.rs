@@ -37,7 +37,7 @@ fn labels(pairs: &[(&str, &str)]) -> String {
     format!("{{{}}}", pairs.join(","))
 }
 
-fn purposes(link: &str, traffic: Traffic) -> [(String, u64); 10] {
+fn purposes(link: &str, traffic: Traffic) -> [(String, u64); 11] {
     traffic.by_purpose().map(|(purpose, bytes)| (labels(&[("link", link), ("purpose", purpose)]), bytes))
 }
 

@@ -85,6 +85,49 @@ impl Answers {
         self.0.contains_key(&Load::Body(id))
     }
 
+    pub(super) fn body_bytes(&self, id: UpdateId) -> Option<u32> {
+        self.0.get(&Load::Body(id)).copied()
+    }
+
+    /// A body's row without its compression, to be compressed together with others.
+    pub(super) fn unpacked(&self, disk: &dyn Disk, id: UpdateId) -> Option<Vec<u8>> {
+        inflate(&disk.get(Table::Answers, &encode(&Load::Body(id)))?, 4 * MAX_WRITE_BYTES).ok()
+    }
+
+    /// Makes a copy that will outlast the body's parcel, unless there is one. Returns whether there is one then.
+    pub(super) fn copy_from_hold(&mut self, disk: &mut dyn Disk, hold: &Hold, log: &IndexedLog, id: UpdateId) -> bool {
+        if !self.has_body(id)
+            && hold.has_body(disk, id)
+            && let Some(bytes) = answer_bytes(disk, hold, log, Load::Body(id))
+        {
+            self.put(disk, Load::Body(id), &bytes);
+        }
+        self.has_body(id)
+    }
+
+    /// Keeps an `unpacked` body that nobody has asked for, in at most `most_bytes`. Returns whether it did.
+    ///
+    /// A device that has the record drops a false body. Any other takes it on trust, since it is checked when it is shown.
+    pub(super) fn keep_pushed(
+        &mut self,
+        disk: &mut dyn Disk,
+        log: &IndexedLog,
+        id: UpdateId,
+        unpacked: &[u8],
+        most_bytes: u32,
+    ) -> Result<bool, Fault> {
+        let row = deflate(unpacked);
+        let digest = open_body(&row).ok_or(Fault::Garbled)?.digest(id);
+        let announced = log.index().get(disk, id).and_then(|record| record.bodies().get(&id).copied());
+        // Another build's compressor may have done a little better.
+        let fits = row.len() <= 2 * most_bytes as usize;
+        let keeps = fits && !self.has_body(id) && announced.is_none_or(|it| it == digest);
+        if keeps {
+            self.put(disk, Load::Body(id), &row);
+        }
+        Ok(keeps)
+    }
+
     fn put(&mut self, disk: &mut dyn Disk, load: Load, bytes: &[u8]) {
         disk.put(Table::Answers, &encode(&load), bytes);
         self.0.insert(load, bytes.len() as u32);
@@ -119,7 +162,7 @@ fn is_asked_for(board: &Board, load: Load) -> bool {
         Load::Report(asker, number) => {
             board.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number))
         }
-        Load::Slice(_) | Load::Relayed(_) | Load::Parcel(_) => false,
+        Load::Slice(_) | Load::Relayed(_) | Load::Parcel(_) | Load::Pushed(_) => false,
     }
 }
 
@@ -350,11 +393,17 @@ impl Replica {
         true
     }
 
-    /// Drops the answers that nobody is waiting for. Bodies may be read again, so they go only if `bodies_too`.
-    pub(crate) fn drop_answers(&mut self, bodies_too: bool) {
+    /// Drops the answers that nobody is waiting for. Bodies may be read again, so only a vehicle drops
+    /// them, unless room is `low` or they were only passing through.
+    pub(crate) fn drop_answers(&mut self, low: bool) {
+        let expired = BTreeSet::from_iter(self.pushes.expire(&mut self.cx, low));
         let granted = self.answers.granted_lately(&self.cx, &self.wishes);
         let is_awaited = |load: &Load| granted.contains(load) || is_asked_for(&self.board, *load);
-        let spare = |load: &Load| (bodies_too || !matches!(load, Load::Body(_))) && !is_awaited(load);
+        let is_done_with = |load: &Load| match *load {
+            Load::Body(id) => low || expired.contains(&id) || (self.me.role.is_vehicle() && !self.pushes.needs(id)),
+            _ => true,
+        };
+        let spare = |load: &Load| is_done_with(load) && !is_awaited(load);
         for load in self.answers.0.keys().copied().filter(spare).collect::<Vec<_>>() {
             self.answers.remove(&mut *self.cx.disk, load);
         }

@@ -5,6 +5,7 @@ mod gaps;
 mod hold;
 mod offer_queue;
 mod parcel;
+pub(crate) mod push;
 pub(crate) mod remains;
 mod reuniting;
 mod routing;

@@ -10,6 +10,7 @@ use floodline_fleet::Role;
 use super::pieces::Outgoing;
 use super::turns::LOOK_AGAIN;
 use super::{Exchange, Exchanges};
+use crate::cargo::push::{Phase, PushLink, Pushes, parts};
 use crate::cargo::{Hold, OfferQueue, Provenance, answers, remains};
 use crate::context::Context;
 use crate::fault::Fault;
@@ -68,6 +69,7 @@ pub(super) struct Loading {
     /// When those that were put off were last invited again.
     invited: Option<Millis>,
     expected: BTreeMap<Load, Offer>,
+    pub pushing: PushLink,
 }
 
 impl Loading {
@@ -139,8 +141,11 @@ impl Loading {
     }
 
     pub fn next_wanted(&self) -> Option<Offer> {
-        let &(offer, _) = self.wanted.front()?;
-        let its_turn = self.has_answered && self.expected.values().all(|coming| coming.rank() >= offer.rank());
+        // Pushed bodies are ranked against parcels, so they wait until the peer has said which of those it wants.
+        let pushed = self.pushing.next_batch().filter(|_| self.is_early() || self.unanswered.is_none());
+        let offer = self.wanted.front().map(|&(offer, _)| offer).into_iter().chain(pushed).min_by_key(Offer::rank)?;
+        let mut coming = self.expected.values().copied().chain(self.pushing.expected());
+        let its_turn = self.has_answered && coming.all(|coming| coming.rank() >= offer.rank());
         (its_turn || self.is_early()).then_some(offer)
     }
 
@@ -153,7 +158,7 @@ impl Loading {
     }
 
     pub fn backlog_bytes(&self) -> u64 {
-        self.queued_bytes() + self.expected_bytes()
+        self.queued_bytes() + self.expected_bytes() + self.pushing.pressing_bytes()
     }
 }
 
@@ -220,6 +225,18 @@ impl Replica {
     }
 
     pub(super) fn offer(&mut self, id: LinkId) {
+        let (exchange, now) = (&self.exchanges[&id], self.cx.now);
+        let phase = match self.links.get(&id).filter(|_| exchange.loading.is_early()) {
+            Some(link) => Phase::Summaries { crossed: link.received + link.sent },
+            None => Phase::Bodies,
+        };
+        if self.pushes.is_due(&exchange.loading.pushing, phase, now) {
+            let parts = parts!(self);
+            let (Some(exchange), Some(peer)) = (self.exchanges.get_mut(&id), self.links.peer(id)) else { return };
+            for message in self.pushes.advance(parts, &mut exchange.loading.pushing, peer, phase) {
+                self.send(id, Trade::Push(message));
+            }
+        }
         let exchange = &self.exchanges[&id];
         let (loading, early) = (&exchange.loading, !exchange.is_drained());
         if loading.unanswered.is_some() || (early && exchange.bond != Bond::Far) {
@@ -435,13 +452,16 @@ impl Replica {
         match load {
             Load::Parcel(lot) => self.log.retains(lot.span) && !self.hold.held().covers(lot),
             Load::Body(_) | Load::Report(..) => self.lacks_answer(load),
-            Load::Slice(_) | Load::Relayed(_) => false,
+            Load::Slice(_) | Load::Relayed(_) | Load::Pushed(_) => false,
         }
     }
 
     pub(super) fn next_load(&mut self, id: LinkId) -> Option<Message> {
         let loading = &mut self.exchanges.get_mut(&id)?.loading;
-        loading.next_wanted()?;
+        if let load @ Load::Pushed(batch) = loading.next_wanted()?.load {
+            let bytes = Pushes::pack(&*self.cx.disk, &self.answers, &mut loading.pushing, batch);
+            return self.exchanges.start_load(id, load, bytes, 0);
+        }
         let (Offer { load, bytes: length, .. }, offset) = loading.wanted.pop_front()?;
         let bytes = match load {
             Load::Parcel(lot) if self.transit.has_parcel(lot) => self.transit.send_parcel(&*self.cx.disk, lot),
@@ -463,6 +483,14 @@ impl Replica {
 
     /// Returns whether it was of use.
     pub(super) fn take_load(&mut self, id: LinkId, load: Load, bytes: &[u8]) -> Result<bool, Fault> {
+        if let Load::Pushed(batch) = load {
+            let parts = parts!(self);
+            let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+            self.pushes.unpack(parts, &mut exchange.loading.pushing, batch, bytes)?;
+            self.send(id, Trade::Got(load));
+            self.wishes.review_soon(&mut self.cx);
+            return Ok(true);
+        }
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let offer = exchange.loading.expected.remove(&load).ok_or(Fault::OutOfTurn)?;
         exchange.loading.offered.insert(load);
@@ -492,6 +520,9 @@ impl Replica {
                 _ => Provenance::Charge,
             };
             self.hold.stow(&mut *self.cx.disk, lot, bytes, &bodies, provenance, self.cx.now);
+            for &(_, record) in bodies.iter().filter(|_| lot.lane == Lane::Creates) {
+                self.pushes.note_body(&mut self.cx, &self.roll, self.me.device, record);
+            }
             self.hold.note_age(&mut *self.cx.disk, lot, offer.age);
             if offer.urgency == Urgency::Spread && self.me.role == Role::Handheld {
                 self.hold.parcels.entry(lot).and_modify(|manifest| manifest.awaits_a_carrier = true);
@@ -515,7 +546,12 @@ impl Replica {
     }
 
     pub(super) fn note_got(&mut self, id: LinkId, load: Load) {
-        if let Load::Parcel(lot) = load {
+        if let Load::Pushed(batch) = load {
+            let parts = parts!(self);
+            if let Some((exchange, peer)) = self.exchanges.get_mut(&id).zip(self.links.peer(id)) {
+                self.pushes.note_got(parts, &mut exchange.loading.pushing, peer, batch);
+            }
+        } else if let Load::Parcel(lot) = load {
             self.note_handed(id, lot);
             self.transit.note_delivered(lot);
             self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);

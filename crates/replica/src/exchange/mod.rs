@@ -527,6 +527,7 @@ impl Replica {
             Trade::Placed(write, place) => self.take_placed(id, write, place)?,
             Trade::Piece(piece) => self.take_piece(id, piece)?,
             Trade::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
+            Trade::Push(message) => exchange.loading.pushing.receive(message)?,
             Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,
             Trade::OfferAfresh => {
                 exchange.loading.start_afresh();

@@ -197,6 +197,7 @@ impl Replica {
         *match incoming.load {
             _ if !useful => &mut traffic.duplicates,
             Load::Slice(_) | Load::Relayed(_) => &mut traffic.summaries,
+            Load::Pushed(_) => &mut traffic.pushed,
             _ => &mut traffic.bodies,
         } += incoming.cost;
     }
@@ -209,6 +210,8 @@ impl Replica {
         let (mut count, mut bytes, mut wasted) = (0, 0, 0);
         partials.0.retain(|partial| {
             let done = matches!(partial.load, Load::Slice(span) if self.has_no_use_for(span));
+            // No later contact will have the same batch of pushed bodies.
+            let done = done || matches!(partial.load, Load::Pushed(_));
             let keep = !done && count < MAX_PARTIALS && bytes + partial.bytes.len() <= MAX_PARTIAL_BYTES;
             if keep {
                 (count, bytes) = (count + 1, bytes + partial.bytes.len());

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::tunnel::Tunnel;
 use crate::board::{Notice, Versions};
 use crate::cargo::is_light;
+use crate::cargo::push::PushMessage;
 use crate::client::{Known, Seen};
 use crate::copies::Copying;
 use crate::custody::{Receipt, Standing};
@@ -184,6 +185,7 @@ pub(crate) enum Trade {
         /// It comes ahead of the summaries, and a full offer will follow.
         early: bool,
     },
+    Push(PushMessage),
     /// Indexes into the last offer, each with the bytes of it that I already have.
     Want(Vec<(u16, u32)>),
     /// It is on my disk.
@@ -244,6 +246,8 @@ pub(crate) enum Load {
     Report(DeviceId, u32),
     /// A slice that the receiver has asked for, to carry in transit.
     Relayed(Span),
+    /// A batch of bodies that are sent ahead to waiting camps, by its number on this link.
+    Pushed(u32),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

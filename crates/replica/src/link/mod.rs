@@ -325,6 +325,8 @@ impl Replica {
                 traffic.scores += scores;
                 traffic.handshakes += bytes - scores;
             }
+            Message::Exchange(Trade::Push(crate::cargo::push::PushMessage::Delays(_))) => traffic.scores += bytes,
+            Message::Exchange(Trade::Push(_)) => traffic.pushed += bytes,
             Message::Notice(_) => traffic.receipts += bytes,
             Message::Encounters(_) => traffic.encounters += bytes,
             Message::Exchange(

@@ -8,7 +8,7 @@ use clap::Args;
 use floodline_check::History;
 use floodline_lab::outcome::{Outcome, Part, Spread};
 use floodline_lab::{Host, LabError, Recall, Scenario, Settings, Share, Time, Valley, Witness};
-use floodline_replica::Policy;
+use floodline_replica::{Policy, PushPolicy};
 
 use crate::progress::{showing_progress, stop_on_ctrl_c};
 use crate::{Threads, parse_word};
@@ -25,6 +25,10 @@ pub struct Play {
     /// How bodies choose their carriers: score, flood, random, spray or charge.
     #[arg(long, default_value = "score", value_parser = parse_word::<Policy>)]
     policy: Policy,
+    /// How simulated devices send bodies ahead to waiting camps: delay:HOURS, prophet:HOURS, spray:COPIES,
+    /// random:PERCENT, flood or off.
+    #[arg(long)]
+    push: Option<PushPolicy>,
     /// Found the fleet as one district, whatever camps.csv says.
     #[arg(long)]
     one_district: bool,
@@ -58,6 +62,7 @@ pub fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
         }),
         seed: arguments.seed,
         policy: arguments.policy,
+        push: arguments.push.unwrap_or_default(),
         one_district: arguments.one_district,
         latency: Time(i64::from(arguments.round_trip_ms) * 500),
         samples: arguments.samples,

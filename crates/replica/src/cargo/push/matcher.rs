@@ -1,0 +1,144 @@
+//! Finding the camps that are waiting for a sighting whose body this shelter holds.
+//!
+//! A report and its sighting may arrive in either order, so the latest of both are kept in memory, and each new one is
+//! looked for among the others. A restart forgets them, which costs only some pushes: a family can always ask.
+
+use std::collections::VecDeque;
+
+use floodline_api::Search;
+use floodline_disk::Disk;
+use floodline_names::{LIKELY, Linker, Person, similarity};
+use floodline_record::{Kind, Record, RecordId, Slot, Target, Update};
+
+use crate::index::Index;
+
+/// How many reports and how many sightings are remembered. It is two days of a valley's reports, in a few megabytes.
+const MAX_RECENT: usize = 24_000;
+/// How many results of a search of the index are looked through for older reports.
+const SEARCHED: u32 = 24;
+
+/// The latest entries of one kind.
+#[derive(Default)]
+struct Recent {
+    linker: Linker<RecordId>,
+    order: VecDeque<RecordId>,
+}
+
+impl Recent {
+    fn insert(&mut self, id: RecordId, person: Person) {
+        self.linker.insert(id, person);
+        if self.linker.len() > self.order.len() {
+            self.order.push_back(id);
+        }
+        if self.order.len() > MAX_RECENT
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.linker.remove(&oldest);
+        }
+    }
+}
+
+pub(super) enum Arrival {
+    /// A missing-person report has entered the log.
+    Report(RecordId),
+    /// The body of this record's create is now held. If this is the first shelter to have it, the whole index is searched.
+    Body { record: RecordId, is_first_shelter: bool },
+}
+
+pub(super) struct Match {
+    pub sighting: RecordId,
+    pub report: RecordId,
+    pub probability: f32,
+}
+
+#[derive(Default)]
+pub(super) struct Matcher {
+    reports: Recent,
+    sightings: Recent,
+    arrivals: VecDeque<Arrival>,
+}
+
+/// Only names are compared. A family opens a namesake's sighting even if a stranger guessed another age for them, and a
+/// wrong push costs only bytes.
+fn person(record: &Record) -> Person {
+    Person { names: record.names().map(|(_, name)| name).collect(), ..Person::default() }
+}
+
+fn is_open_report(record: &Record) -> bool {
+    let says_missing = |slot: &Slot| matches!(slot, Slot::Short(json) if json.parse() == "missing");
+    record.origin.is_some_and(|origin| origin.kind == Kind::Person)
+        && record.fields.get("status").is_none_or(|field| field.values.iter().any(|it| says_missing(&it.slot)))
+}
+
+/// Whether the update creates a record of one person.
+pub(super) fn created_kind(update: &Update) -> Option<Kind> {
+    match update.target {
+        Target::Create { kind: kind @ (Kind::Person | Kind::Sighting), .. } => Some(kind),
+        _ => None,
+    }
+}
+
+impl Matcher {
+    pub fn note(&mut self, arrival: Arrival) {
+        self.arrivals.push_back(arrival);
+        // A shelter that is catching up on months of news would forget these again at once.
+        if self.arrivals.len() > 2 * MAX_RECENT {
+            self.arrivals.pop_front();
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.arrivals.is_empty()
+    }
+
+    /// Looks for the next arrival among the others. The most probable matches come first.
+    pub fn match_next(&mut self, disk: &dyn Disk, index: &Index) -> Vec<Match> {
+        match self.arrivals.pop_front() {
+            Some(Arrival::Report(id)) => index.get(disk, id).map(|it| self.match_report(id, &it)),
+            Some(Arrival::Body { record, is_first_shelter }) => {
+                index.get(disk, record).map(|it| self.match_sighting(disk, index, (record, &it), is_first_shelter))
+            }
+            None => None,
+        }
+        .unwrap_or_default()
+    }
+
+    fn match_report(&mut self, report: RecordId, record: &Record) -> Vec<Match> {
+        if !is_open_report(record) {
+            return Vec::new();
+        }
+        let person = person(record);
+        let found = self.sightings.linker.matches(&person);
+        self.reports.insert(report, person);
+        found.into_iter().map(|(sighting, it)| Match { sighting, report, probability: it.probability }).collect()
+    }
+
+    fn match_sighting(
+        &mut self,
+        disk: &dyn Disk,
+        index: &Index,
+        (sighting, record): (RecordId, &Record),
+        searches_index: bool,
+    ) -> Vec<Match> {
+        let is_of_a_person = |kind| kind == Kind::Sighting || (kind == Kind::Person && !is_open_report(record));
+        let Some(origin) = record.origin.filter(|origin| is_of_a_person(origin.kind)) else { return Vec::new() };
+        let seen = person(record);
+        if searches_index && let Some(name) = seen.names.first() {
+            let search = Search { name: name.clone(), limit: SEARCHED, ..Search::default() };
+            for found in
+                index.search(disk, &search).0.into_iter().filter(|found| similarity(name, &found.name) >= LIKELY)
+            {
+                if let Some(report) = found.copy.filter(is_open_report) {
+                    self.reports.insert(found.record, person(&report));
+                }
+            }
+        }
+        let alike = self.reports.linker.matches(&seen).into_iter().map(|(report, it)| (report, it.probability));
+        let found = origin.about.map(|about| (about.record, 1.0)).into_iter().chain(alike);
+        let open = found.filter(|&(report, _)| index.get(disk, report).is_some_and(|it| is_open_report(&it)));
+        let matches = open.take(SEARCHED as usize).map(|(report, probability)| Match { sighting, report, probability });
+        let matches = matches.collect();
+        self.sightings.insert(sighting, seen);
+        matches
+    }
+}
