@@ -18,7 +18,7 @@ use crate::report::chart::{self, Axis, Line, Stroke};
 use crate::scenario::{Event, Events, Fault, FaultKind, Op, Recipe, write_csv};
 use crate::{LabError, Scenario, Settings, Simulator, Time, Valley};
 
-const METADATA: &str = "vectors, scores and receipts";
+pub(crate) const METADATA: &str = "vectors, scores and receipts";
 /// A count, a status, and a note that is long enough to be a body.
 const BUSY: [&str; 3] = ["busy-count", "busy-status", "busy-note"];
 

@@ -37,6 +37,11 @@ pub trait Device: Send {
 
     fn disk_use(&mut self) -> DiskUse;
 
+    /// The most that its process has had resident since it last started. Zero if it has no process, or that is not known.
+    fn peak_memory_bytes(&self) -> u64 {
+        0
+    }
+
     /// Shows what is durably on the disk.
     fn inspect(&mut self, visit: &mut dyn FnMut(&dyn Disk)) -> Result<(), Trouble>;
 }

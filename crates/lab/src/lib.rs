@@ -12,6 +12,7 @@ mod error;
 pub mod field;
 mod founding;
 pub mod hostile;
+pub mod intake;
 mod lateness;
 pub mod observer;
 pub mod outcome;

@@ -21,6 +21,9 @@ const RECENT_SIGNATURES: usize = 32;
 #[derive(Default)]
 struct Shard {
     passed: BTreeMap<Key, Arc<dyn Any + Send + Sync>>,
+    /// The keys of `passed`, oldest first, and how many it may have.
+    order: VecDeque<Key>,
+    most: usize,
     signatures: VecDeque<Key>,
 }
 
@@ -37,7 +40,13 @@ fn find<'a>(shards: &'a [Mutex<Shard>], input: &[&[u8]]) -> (Key, impl Fn() -> M
 impl Checks {
     /// Remembers what has passed. The default remembers nothing.
     pub fn remembering() -> Self {
-        Self(Some((0..SHARDS).map(|_| Mutex::default()).collect()))
+        Self::remembering_latest(usize::MAX)
+    }
+
+    /// Remembers only about the latest `count` slices and parcels.
+    pub fn remembering_latest(count: usize) -> Self {
+        let shard = |_| Mutex::new(Shard { most: count.div_ceil(SHARDS), ..Shard::default() });
+        Self(Some((0..SHARDS).map(shard).collect()))
     }
 
     /// Runs `check`, unless it has passed before on the same `input`.
@@ -58,7 +67,15 @@ impl Checks {
         let passed = Arc::new(passed);
         if let Some(shards) = &self.0 {
             let (key, shard) = find(shards, input);
-            shard().passed.insert(key, passed.clone());
+            let shard = &mut *shard();
+            if shard.passed.insert(key, passed.clone()).is_none() {
+                shard.order.push_back(key);
+            }
+            if shard.order.len() > shard.most
+                && let Some(oldest) = shard.order.pop_front()
+            {
+                shard.passed.remove(&oldest);
+            }
         }
         passed
     }

@@ -42,6 +42,10 @@ impl Freight {
         Piece::Write(Box::new(handed)).into()
     }
 
+    pub(crate) fn of_slice(span: Span, sealed: Vec<u8>) -> Self {
+        Piece::Slice(span, sealed).into()
+    }
+
     pub fn bytes(&self) -> &[u8] {
         &self.0
     }

@@ -42,6 +42,7 @@ mod member;
 mod migrations;
 mod pasts;
 mod port;
+pub mod press;
 mod repeater;
 mod roll;
 mod room;

@@ -60,6 +60,9 @@ impl Living {
             (Role::Truck | Role::Drone, Hold::Whole) => {
                 self.say(format!("{name} passes, and takes on the whole record."))
             }
+            (Role::Truck | Role::Drone, _) if self.holdings[member].published.contains(&record) => self.say(format!(
+                "{name} passes, and takes on an edition that has its summary: one district's news, signed by two devices."
+            )),
             (Role::Truck | Role::Drone, _) => self.say(format!("{name} passes, and takes on its summary.")),
             _ => {}
         }

@@ -16,7 +16,7 @@ use super::holdings::Holdings;
 use super::roads::{CAMPS_APART_KM, Driver};
 use super::scene::{Control, Followed, Hold, Line, Member, Scene, Sighting};
 use crate::scenario::{CampSpec, Contact, DeviceSpec, Fault, FaultKind, PASS, RADIO_BITS_PER_S, Recipe};
-use crate::{LabError, Processes, Settings, Time, Valley};
+use crate::{LabError, Processes, Scenario, Settings, Time, Valley};
 
 /// A device acts only when it is stepped, so this is also how long a person's request may wait.
 const TICK: Duration = Duration::from_millis(10);
@@ -34,6 +34,7 @@ pub struct Living {
     pub holdings: Vec<Holdings>,
     pub followed: Option<Followed>,
     pub camps: Vec<String>,
+    districts: Vec<String>,
     drivers: Vec<Driver>,
     ferrying: Ferrying,
     /// The valley's time zero, in seconds since 1970.
@@ -66,13 +67,16 @@ impl Living {
         };
         let mut scenario = recipe.scenario("Demonstration");
         scenario.heading.start = jiff::Timestamp::now();
-        let drivers = Driver::fleet(recipe.camps);
+        let drivers = Driver::fleet(recipe.camps, options.districts);
         scenario.devices.extend(drivers.iter().map(|driver| DeviceSpec::usual(&driver.name, driver.role(), None)));
         scenario.devices.push(DeviceSpec::usual(SPARE_DRONE, Role::Drone, None));
         let along_the_river =
             |camp| CampSpec { camp: recipe.camp(camp), x_km: camp as f64 * CAMPS_APART_KM, y_km: 0.0, district: None };
         scenario.camps = (0..recipe.camps).map(along_the_river).collect();
-        let settings = Settings { progress: options.progress.clone(), threads: 1, ..Settings::default() };
+        let mut settings = Settings { progress: options.progress.clone(), threads: 1, ..Settings::default() };
+        if options.districts {
+            divide(&recipe, &mut scenario, &mut settings);
+        }
         let mut valley = Valley::new(&scenario, host, settings)?;
         valley.run_until(SETTLE)?;
 
@@ -84,6 +88,7 @@ impl Living {
             members,
             followed: None,
             camps: (0..recipe.camps).map(|camp| recipe.camp(camp)).collect(),
+            districts: scenario.camps.into_iter().filter_map(|camp| camp.district).collect(),
             drivers,
             ferrying: Ferrying::default(),
             began: scenario.heading.start.as_second(),
@@ -234,6 +239,7 @@ impl Living {
             now: self.valley.now(),
             speed: self.speed,
             camps: self.camps.clone(),
+            districts: self.districts.clone(),
             devices: self.members.clone(),
             vehicles: self.drivers.iter().map(Driver::shown).collect(),
             followed: self.followed.clone(),
@@ -246,6 +252,16 @@ impl Living {
     pub fn is_shelter(&self, member: usize) -> bool {
         self.members[member].role == Role::Shelter
     }
+}
+
+/// The border is just below the middle camp. The laptop above that camp publishes, because the drone calls there.
+fn divide(recipe: &Recipe, scenario: &mut Scenario, settings: &mut Settings) {
+    let middle = recipe.camps / 2;
+    for (number, camp) in scenario.camps.iter_mut().enumerate() {
+        camp.district = Some(if number <= middle { "Upper Valley" } else { "Lower Valley" }.into());
+    }
+    let publisher = recipe.laptop(middle - 1);
+    settings.publishers.extend(scenario.devices.iter().position(|spec| Some(&spec.device) == publisher.as_ref()));
 }
 
 fn member(host: &Processes, index: usize, spec: DeviceSpec) -> Result<Member, LabError> {

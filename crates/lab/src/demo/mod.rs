@@ -26,13 +26,15 @@ pub struct Options {
     pub port: u16,
     /// How many of the valley's seconds pass in one of ours.
     pub speed: f64,
+    /// Whether the valley is two districts, which only the drone connects.
+    pub districts: bool,
     /// Interrupting it stops the valley.
     pub progress: Arc<Progress>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { port: 7300, speed: 300.0, progress: Arc::default() }
+        Self { port: 7300, speed: 300.0, districts: false, progress: Arc::default() }
     }
 }
 

@@ -26,7 +26,8 @@ fn timed(camps: &[usize], minutes_a_camp: i64) -> Vec<(usize, Time)> {
 
 impl Driver {
     /// Two trucks share the middle camp. A drone flies between the ends of their stretches.
-    pub fn fleet(camps: usize) -> Vec<Self> {
+    /// With two districts, each truck keeps to its own, and the drone flies between the laptops nearest the border.
+    pub fn fleet(camps: usize, has_districts: bool) -> Vec<Self> {
         let there_and_back = |first: usize, last: usize| (first..last).chain((first + 1..=last).rev()).collect();
         let driver = |name: &str, role, round: Vec<usize>, minutes| Self {
             name: name.into(),
@@ -36,10 +37,12 @@ impl Driver {
             legs: 0,
             driven: Time::minutes(minutes),
         };
+        let middle = camps / 2;
+        let flight = if has_districts { vec![middle + 1, middle - 1] } else { vec![camps - 1, 1, camps - 2, 0] };
         vec![
-            driver("truck-1", Role::Truck, there_and_back(0, camps / 2), 25),
-            driver("truck-2", Role::Truck, there_and_back(camps / 2, camps - 1), 1),
-            driver("drone-1", Role::Drone, vec![camps - 1, 1, camps - 2, 0], 5),
+            driver("truck-1", Role::Truck, there_and_back(0, middle), 25),
+            driver("truck-2", Role::Truck, there_and_back(middle + usize::from(has_districts), camps - 1), 1),
+            driver("drone-1", Role::Drone, flight, 5),
         ]
     }
 

@@ -16,6 +16,8 @@ pub struct Scene {
     pub speed: f64,
     /// From upstream down.
     pub camps: Vec<String>,
+    /// Each camp's district, if the valley has several.
+    pub districts: Vec<String>,
     pub devices: Vec<Member>,
     pub vehicles: Vec<Vehicle>,
     pub followed: Option<Followed>,

@@ -237,6 +237,10 @@ impl Valley {
         station.device.inspect(visit).map_err(|trouble| self.shared.breakdown(station, self.now, trouble))
     }
 
+    pub fn peak_memory_bytes(&self, device: DeviceId) -> Result<u64, LabError> {
+        Ok(self.stations[self.index_of(device)?].device.peak_memory_bytes())
+    }
+
     fn index_of(&self, device: DeviceId) -> Result<usize, LabError> {
         let index = (device.0 as usize).checked_sub(1).filter(|&index| index < self.stations.len());
         index.ok_or_else(|| LabError::Scenario(format!("there is no device number {device}")))

@@ -11,6 +11,7 @@ use floodline_client::Client;
 use floodline_node::Folder;
 
 use super::network::Network;
+use crate::run::memory_bytes;
 use crate::{LabError, Processes, Progress};
 
 pub const POLL: Duration = Duration::from_millis(20);
@@ -88,18 +89,12 @@ impl<'a> Plain<'a> {
 
     /// The most that it has had resident, the program's own pages included.
     pub fn peak_memory_bytes(&self) -> u64 {
-        self.memory("VmHWM:")
+        memory_bytes(&self.child, "VmHWM:")
     }
 
     /// The program's own resident pages, which the system can drop and read again.
     pub fn program_bytes(&self) -> u64 {
-        self.memory("RssFile:")
-    }
-
-    fn memory(&self, figure: &str) -> u64 {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap_or_default();
-        let kibibytes = status.lines().find_map(|line| line.strip_prefix(figure)?.split_whitespace().next());
-        kibibytes.and_then(|it| it.parse::<u64>().ok()).unwrap_or(0) * 1024
+        memory_bytes(&self.child, "RssFile:")
     }
 
     pub fn cpu_time(&self) -> Duration {

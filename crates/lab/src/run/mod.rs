@@ -92,6 +92,13 @@ fn setup(error: impl ToString) -> LabError {
     LabError::Setup(format!("cannot prepare a device's data folder: {}", error.to_string()))
 }
 
+/// One of the figures in a process's status file on Linux, or else zero.
+pub(crate) fn memory_bytes(child: &std::process::Child, figure: &str) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap_or_default();
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix(figure)?.split_whitespace().next());
+    kibibytes.and_then(|it| it.parse::<u64>().ok()).unwrap_or(0) * 1024
+}
+
 pub(crate) fn open_store(folder: &Path, cap: u64) -> Result<Store, LabError> {
     Store::open(folder, floodline_store::Settings { cap, syncing: Syncing::Simulated }).map_err(setup)
 }

@@ -179,6 +179,10 @@ impl Device for Process {
         DiskUse { bytes, peak_bytes: self.peak_bytes }
     }
 
+    fn peak_memory_bytes(&self) -> u64 {
+        self.running.as_ref().map_or(0, |running| super::memory_bytes(&running.child, "VmHWM:"))
+    }
+
     /// Reads a copy of the files, as they would be found after a power cut.
     fn inspect(&mut self, visit: &mut dyn FnMut(&dyn Disk)) -> Result<(), Trouble> {
         let copy = self.beside("copy");

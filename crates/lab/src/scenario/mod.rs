@@ -4,7 +4,7 @@ mod busiest;
 mod events;
 mod files;
 mod generate;
-mod words;
+pub(crate) mod words;
 
 pub use events::{Event, Events, Fields, Op};
 pub(crate) use files::{read_csv, write_csv};

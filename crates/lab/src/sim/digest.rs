@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use floodline_replica::Checks;
 use parking_lot::Mutex;
 use serde::Serialize;
 use xxhash_rust::xxh3::Xxh3;
@@ -54,7 +55,10 @@ impl DigestingSimulator {
 impl Host for DigestingSimulator {
     fn devices(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError> {
         let named: Vec<_> = founding.specs.iter().map(|spec| (spec.device.clone(), Digest::default())).collect();
-        let devices = super::devices(founding, settings, |index| Some(named[index].1.clone()));
+        let devices = super::devices(founding, settings, Checks::remembering(), |index, device| {
+            device.digest = Some(named[index].1.clone());
+            device.disk.digest_into(device.digest.clone());
+        });
         *self.devices.lock() = named;
         devices
     }

@@ -2,22 +2,25 @@
 
 mod digest;
 mod disk;
+mod supply;
 mod values;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 
 use floodline_api::RecordId;
 use floodline_disk::Disk;
 use floodline_fleet::{Enrolment, Role};
 use floodline_node::driven::{SEND_BUFFER_BYTES, Switchboard};
-use floodline_replica::{Action, Checks, Now, Options, Replica, Ticket, audit};
+use floodline_replica::{Action, Checks, Consignment, Now, Options, Replica, Ticket, audit};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::digest::Digest;
 pub use self::digest::DigestingSimulator;
 use self::disk::{Image, SimDisk};
+pub(crate) use self::supply::SuppliedSimulator;
 use self::values::Values;
 use crate::device::{Call, Device, DiskUse, Input, Tampering, Trouble, Turn};
 use crate::{Founding, Host, LabError, Settings, Time};
@@ -26,7 +29,7 @@ pub struct Simulator;
 
 impl Host for Simulator {
     fn devices(&self, founding: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError> {
-        devices(founding, settings, |_| None)
+        devices(founding, settings, Checks::remembering(), |_, _| {})
     }
 
     fn reports_commits(&self) -> bool {
@@ -34,17 +37,18 @@ impl Host for Simulator {
     }
 }
 
+/// `equip` is given each device and its index, before it starts.
 fn devices(
     founding: &Founding,
     settings: &Settings,
-    digest_of: impl Fn(usize) -> Option<Digest> + Sync,
+    checks: Checks,
+    equip: impl Fn(usize, &mut Simulated) + Sync,
 ) -> Result<Vec<Box<dyn Device>>, LabError> {
     let values = Arc::new(Values::default());
     let mut common = SimDisk::new(u64::MAX, values.clone());
     founding.staging.fill_common_to_shelters(&mut common);
     let common = common.into_shared_image();
-    let options =
-        Options { policy: settings.policy, push: settings.push, checks: Checks::remembering(), is_read_only: false };
+    let options = Options { policy: settings.policy, push: settings.push, checks, is_read_only: false };
     let members: Vec<_> = founding.members.iter().zip(&founding.specs).enumerate().collect();
     let devices = settings.map(&members, |&(index, (enrolment, spec))| {
         let id = enrolment.certificate.claims.device;
@@ -58,19 +62,20 @@ fn devices(
         if let Some(observer) = settings.observer.clone().filter(|observer| observer.wants_commits()) {
             disk.report_to(observer, id);
         }
-        let digest = digest_of(index);
-        disk.digest_into(digest.clone());
         let mut enrolment = enrolment.clone();
         options.checks.vouch_for(&mut enrolment.secret);
-        Ok(Box::new(Simulated {
+        let mut device = Simulated {
             enrolment,
             options: options.clone(),
             disk,
             images: BTreeMap::new(),
             ragged: settings.ragged.then(|| ChaCha8Rng::from_seed(settings.draw("pieces", id.0 as usize))),
             running: None,
-            digest,
-        }) as Box<dyn Device>)
+            digest: None,
+            supply: None,
+        };
+        equip(index, &mut device);
+        Ok(Box::new(device) as Box<dyn Device>)
     });
     devices.into_iter().collect()
 }
@@ -83,6 +88,7 @@ struct Simulated {
     ragged: Option<ChaCha8Rng>,
     running: Option<Running>,
     digest: Option<Digest>,
+    supply: Option<Receiver<Consignment>>,
 }
 
 struct Running {
@@ -107,6 +113,9 @@ impl Device for Simulated {
         let Running { replica, switchboard, tickets } =
             self.running.as_mut().expect("the engine steps only what it has started");
         switchboard.deliver(replica, now, inputs);
+        for consignment in self.supply.iter().flat_map(Receiver::try_iter) {
+            replica.unload(&consignment);
+        }
         for Call { ticket, request, session } in calls {
             tickets.insert(replica.request(request, session.as_ref()), ticket);
         }

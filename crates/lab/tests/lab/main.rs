@@ -11,6 +11,7 @@ mod gathering;
 mod hostile_peers;
 mod hosts;
 mod importing;
+mod intake;
 mod loans;
 mod measuring;
 mod overload;

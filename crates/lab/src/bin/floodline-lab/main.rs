@@ -5,6 +5,7 @@ mod batching;
 mod checking;
 mod digesting;
 mod explaining;
+mod intake;
 #[cfg(target_os = "linux")]
 mod passing;
 mod planning;
@@ -46,6 +47,9 @@ enum Command {
         /// How many of the valley's seconds pass in one real one.
         #[arg(long, default_value_t = demo::Options::default().speed)]
         speed: f64,
+        /// Divide the valley into two districts, between which news travels in editions.
+        #[arg(long)]
+        districts: bool,
         /// Do not open a browser.
         #[arg(long)]
         no_open: bool,
@@ -115,6 +119,8 @@ enum Command {
     Device(passing::Device),
     /// Simulate months of daily restarts and busy records, and see whether what devices keep levels off.
     Age(ageing::Arguments),
+    /// Give one real shelter and one real handheld the news of a whole province, and measure them each day.
+    Intake(intake::Arguments),
     /// Ask camps that have no laptop for names of every age, and send out a search for those that they lack.
     Recall {
         scenario: PathBuf,
@@ -221,8 +227,8 @@ fn run(command: Command) -> Result<ExitCode, LabError> {
         Command::Story { file, .. } => return checking::story(&file, &Simulator).map(judged),
         Command::Field(field) => return field.run().map(ExitCode::from),
 
-        Command::Demo { port, speed, no_open, site } => {
-            demonstrate(site, demo::Options { port, speed, ..demo::Options::default() }, !no_open)?
+        Command::Demo { port, speed, districts, no_open, site } => {
+            demonstrate(site, demo::Options { port, speed, districts, ..demo::Options::default() }, !no_open)?
         }
         Command::Run { play: arguments, site } => play(arguments, &site.processes()?)?,
         Command::Sim(arguments) => play(arguments, &Simulator)?,
@@ -240,6 +246,7 @@ fn run(command: Command) -> Result<ExitCode, LabError> {
         #[cfg(target_os = "linux")]
         Command::Device(arguments) => passing::try_device(arguments)?,
         Command::Plan(arguments) => planning::plan(arguments)?,
+        Command::Intake(arguments) => intake::measure(arguments)?,
         Command::Age(arguments) => ageing::age(arguments)?,
         Command::Recall { scenario, hour, samples, threads } => recall(&scenario, hour, samples, threads)?,
         Command::Strike { scenario, out, fault, hours } => strike(&scenario, &out, fault, Time::hours(hours.into()))?,

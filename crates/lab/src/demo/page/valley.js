@@ -68,7 +68,17 @@ function drawVehicle(scene, vehicle) {
   $("#stops").append(button);
 }
 
+// Names each district below its camps, and draws the border between neighbours.
+function drawDistricts(scene) {
+  return [...new Set(scene.districts)].flatMap((name) => {
+    const [first, last] = [scene.districts.indexOf(name), scene.districts.lastIndexOf(name)];
+    const label = make("svg:text", { class: "name", x: campX(scene, (first + last) / 2), y: 472 }, `${name} district`);
+    return first ? [label, make("svg:path", { class: "border", d: `M${campX(scene, first - 0.5)} 0V500` })] : [label];
+  });
+}
+
 function draw(scene) {
+  $("#camps").append(...drawDistricts(scene));
   $("#camps").append(...scene.camps.map((name, index) => drawCamp(scene, name, index)));
   // A phone shows a part of the map, and the first sighting starts in the middle.
   const scroller = $(".scroller");
