@@ -17,6 +17,7 @@ mod measuring;
 mod overload;
 mod pass;
 mod promises;
+mod province;
 mod radio;
 mod requests;
 mod rulings;

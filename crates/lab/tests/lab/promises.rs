@@ -8,7 +8,7 @@ use floodline_lab::hostile::Draw;
 use floodline_lab::{Host, Processes, Simulator, Story, Time, find_program, hostile};
 use rayon::prelude::*;
 
-fn assert_ends_well(story: &str, host: &dyn Host) {
+pub fn assert_ends_well(story: &str, host: &dyn Host) {
     let ending = story.parse::<Story>().unwrap().play(host).unwrap();
     assert!(ending.is_happy(), "{story}\n{ending}");
 }
@@ -52,13 +52,14 @@ stories! {
     shelter_wiped
     shelters_declared_lost
     summary_outlives_body
+    three_districts
     writer_and_laptop_destroyed
     writer_destroyed_far_from_a_laptop
     writer_forgotten
     wrong_clocks
 }
 
-fn stories_in(folder: &str) -> Vec<PathBuf> {
+pub fn stories_in(folder: &str) -> Vec<PathBuf> {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stories").join(folder);
     let files = std::fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
     files.filter(|file| file.extension().is_some_and(|extension| extension == "story")).collect()
