@@ -11,12 +11,15 @@ use std::sync::{Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
+use floodline_fleet::Role;
 use floodline_record::Timestamp;
 
 use crate::history::{Device, Event, Fate, History, What, index};
 
 /// Beyond this many writes, only a sample of the records is followed.
 const MOST_WRITES_FOLLOWED: u64 = 150_000;
+/// Every shelter holds and shows every write, so a fleet with hundreds of shelters has a smaller sample.
+const MOST_COPIES_AT_SHELTERS: u64 = 30_000_000;
 
 /// Any thread may tell it things. Events are ordered by their time from the start, and then as they were told.
 pub struct Recorder {
@@ -45,9 +48,11 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Recorder {
     /// `devices` are in the order of their ids. `writes` is about how many there will be, staged ones included.
     pub fn new(devices: Vec<Device>, start: Timestamp, writes: u64) -> Self {
+        let shelters = devices.iter().filter(|device| device.role == Role::Shelter).count() as u64;
+        let most_followed = MOST_WRITES_FOLLOWED.min(MOST_COPIES_AT_SHELTERS / shelters.max(1));
         Self {
             start,
-            one_record_in: writes.div_ceil(MOST_WRITES_FOLLOWED).max(1) as u32,
+            one_record_in: writes.div_ceil(most_followed).max(1) as u32,
             by_name: devices.iter().zip(1..).map(|(device, id)| (device.name.clone(), DeviceId(id))).collect(),
             followed: RwLock::default(),
             events: Mutex::default(),

@@ -21,6 +21,8 @@ use crate::{Scenario, Time};
 const FIRST_PAGE: u32 = 20;
 /// Enough for most names' namesakes. If it is not, the search is made again for as many as there can be.
 const FIRST_LIMIT: u32 = 60;
+/// A handheld's lookout costs many times a shelter's, so a large fleet's camps with no laptop are sampled.
+const MOST_HANDHELD_LOOKOUTS: usize = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
@@ -44,7 +46,7 @@ struct Awaited {
     too_soon: bool,
 }
 
-/// Stands at every shelter, and at one handheld of each camp that has none.
+/// Stands at every shelter, and at one handheld of each sampled camp that has none.
 pub struct Lookout {
     pub at_shelter: bool,
     awaited: BTreeMap<usize, Awaited>,
@@ -70,14 +72,17 @@ pub fn post(scenario: &Scenario, stations: &mut [Station]) {
     let mut watched: BTreeSet<_> = shelters.map(|spec| &spec.camp).chain([&None]).collect();
     let faulty = scenario.faults.iter().map(|fault| &fault.device);
     let unsteady: BTreeSet<_> = faulty.chain(scenario.moves.iter().map(|step| &step.device)).collect();
+    let mut handhelds = Vec::new();
     // The last of a camp's handhelds, since the first may be likelier to become its hub.
     for (spec, station) in scenario.devices.iter().zip(stations).rev() {
         if spec.role == Role::Shelter {
             station.lookout = Some(Lookout::new(true));
         } else if spec.role == Role::Handheld && !unsteady.contains(&spec.device) && watched.insert(&spec.camp) {
-            station.lookout = Some(Lookout::new(false));
+            handhelds.push(station);
         }
     }
+    let step = handhelds.len().div_ceil(MOST_HANDHELD_LOOKOUTS).max(1);
+    handhelds.into_iter().step_by(step).for_each(|station| station.lookout = Some(Lookout::new(false)));
 }
 
 impl Island<'_> {
