@@ -41,7 +41,8 @@ impl Living {
         let holders: Vec<String> =
             self.members.iter().filter(|it| it.holds > Hold::Nothing).map(|it| it.name.clone()).collect();
         self.read_soon(self.valley.now(), |member| holders.contains(&member.name));
-        self.followed = Some(Followed { sighting, stage: Stage::Saved, found_at: Vec::new(), opened: false });
+        self.followed =
+            Some(Followed { sighting, stage: Stage::Saved, published: false, found_at: Vec::new(), opened: false });
     }
 
     /// The member's disk has just been read.
@@ -60,11 +61,11 @@ impl Living {
             (Role::Truck | Role::Drone, Hold::Whole) => {
                 self.say(format!("{name} passes, and takes on the whole record."))
             }
-            (Role::Truck | Role::Drone, _) if self.holdings[member].published.contains(&record) => self.say(format!(
-                "{name} passes, and takes on an edition that has its summary: one district's news, signed by two devices."
-            )),
             (Role::Truck | Role::Drone, _) => self.say(format!("{name} passes, and takes on its summary.")),
             _ => {}
+        }
+        if self.holdings[member].published.contains(&record) && !std::mem::replace(&mut followed.published, true) {
+            self.say(format!("{name} has it in an edition, which carries one district's summaries to the others."));
         }
         if is_writer {
             self.ask_stage(member, &mut followed)?;

@@ -22,7 +22,7 @@ fn with_districts_its_sighting_crosses_the_border_in_an_edition_and_is_opened_th
     let demo = Demo::start(host, options, |_| {}).unwrap();
     until("every shelter finds it", || demo.scene().followed.is_some_and(|it| it.found_at.len() == 4 && it.opened));
     let story = demo.scene().story;
-    assert!(story.iter().any(|line| line.text.contains("takes on an edition")), "{story:#?}");
+    assert!(story.iter().any(|line| line.text.contains("has it in an edition")), "{story:#?}");
 }
 
 #[test]
