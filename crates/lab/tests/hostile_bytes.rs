@@ -11,7 +11,7 @@ use floodline_disk::Table;
 use floodline_lab::observer::{Happening, Observer};
 use floodline_lab::scenario::Recipe;
 use floodline_lab::{Settings, Simulator, Time, Valley};
-use floodline_record::{inflate, pack, unpack};
+use floodline_record::{inflate, pack, pack_adaptive, unpack};
 use floodline_replica::audit;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -46,7 +46,17 @@ fn real_rows() -> Vec<(Table, Vec<u8>)> {
     let settings = Settings { observer: Some(rows.clone()), threads: 1, ..Settings::default() };
     let mut valley = Valley::new(&Recipe::default().scenario("brook"), &Simulator, settings).unwrap();
     valley.run_until(Time::hours(12)).unwrap();
-    std::mem::take(&mut rows.0.lock().unwrap())
+    let mut rows = std::mem::take(&mut *rows.0.lock().unwrap());
+    let slices = rows.iter().filter(|row| row.0 == Table::Slices);
+    rows.extend(slices.filter_map(|(table, row)| Some((*table, as_columns(row)?))).collect::<Vec<_>>());
+    rows
+}
+
+/// The slice with its updates packed as columns, as older and very bulky slices are.
+fn as_columns(row: &[u8]) -> Option<Vec<u8>> {
+    let updates = audit::row(Table::Slices, row)?.summaries;
+    let header = row.strip_suffix(&*postcard::to_stdvec(&pack_adaptive(&updates)).unwrap())?;
+    Some([header, &postcard::to_stdvec(&pack(updates.iter())).unwrap()].concat())
 }
 
 fn mutate(bytes: &mut [u8], rng: &mut ChaCha8Rng) {

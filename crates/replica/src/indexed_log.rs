@@ -15,10 +15,14 @@ use crate::Checks;
 use crate::context::Context;
 use crate::fault::Fault;
 use crate::index::{Index, MAX_ABOUT_DEPTH};
-use crate::log::{Base, Entry, Log, Position, Slice, needing_advice};
+use crate::log::{Base, Deltas, Entry, Log, Position, Slice, needing_advice};
 use crate::port::Millis;
 use crate::roll::Roll;
-use crate::vector::Place;
+use crate::timers::Timer;
+use crate::vector::{Place, Span};
+
+/// The rest between slices that are learnt again after a restart, in which clients and links are served.
+const RELEARN_EVERY: Millis = Millis(10);
 
 pub(crate) struct IndexedLog {
     log: Log,
@@ -50,6 +54,7 @@ impl IndexedLog {
         log.wall = Some(wall);
         log.handheld = (me.role == Role::Handheld).then_some(me.device);
         log.checks = checks;
+        log.deltas = Deltas::new(me.role, disk.capacity(), !log.vector().is_empty());
         log.keep_clear_of(first_free);
         Self { index: Index::open(disk, &log, me.role, me.device), log }
     }
@@ -89,6 +94,23 @@ impl IndexedLog {
             self.forget_records(cx, &doubted);
         }
         Growth { updates, has_dropped_records: !doubted.is_empty() }
+    }
+
+    /// See [`Deltas::restore`].
+    pub fn restore_delta(&mut self, span: Span, delta: &[u8]) -> Option<Vec<u8>> {
+        self.log.deltas.restore(&self.log.checks, span, delta)
+    }
+
+    /// Rebuilds some more of the models that deltas need, which are lost in a restart.
+    pub fn relearn_deltas(&mut self, cx: &mut Context) {
+        self.log.relearn_slice(&*cx.disk);
+        self.relearn_deltas_soon(cx);
+    }
+
+    pub fn relearn_deltas_soon(&self, cx: &mut Context) {
+        if self.log.deltas.is_learning() {
+            cx.timers.set(Timer::RelearnDeltas, cx.now + RELEARN_EVERY);
+        }
     }
 
     /// See [`Log::seal`].

@@ -357,6 +357,7 @@ impl Replica {
         self.review_strays();
         self.announce_self();
         self.fold_soon();
+        self.log.relearn_deltas_soon(&mut self.cx);
         if self.me.role.is_vehicle() {
             self.attach(Some(LOCAL));
             self.took_office();
@@ -535,6 +536,7 @@ impl Replica {
             Timer::KeepAlive(link) => self.keep_alive(link),
             Timer::HubSilence => self.review_hub_silence(),
             Timer::Lag => self.review_past(),
+            Timer::RelearnDeltas => self.log.relearn_deltas(&mut self.cx),
             Timer::Muster => self.muster(),
             Timer::RollCall => self.end_roll_call(),
             Timer::Copies => self.review_copies(),

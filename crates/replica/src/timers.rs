@@ -47,6 +47,8 @@ pub(crate) enum Timer {
     Editions,
     /// Fold a few more updates into the index.
     Fold,
+    /// Learn another slice again, so that the later ones of its stream can cross as deltas.
+    RelearnDeltas,
     /// Salvaged rows may fit in now.
     Reclaim,
     /// Take a few more settled writes out of the outbox.

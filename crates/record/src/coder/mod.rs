@@ -29,8 +29,10 @@ use crate::{Malformed, Update, pack};
 
 /// The first byte of a batch from this coder. A batch of columns is a zstd frame, whose first byte is 0x28.
 const TAG: u8 = 1;
-/// The most memory that a decoder's model may take. A handheld must have room for one.
-const MAX_MODEL_BYTES: usize = 3 << 20;
+/// The most memory that a decoder's model may take for a key frame. A handheld must have room for that.
+const MAX_KEY_FRAME_BYTES: usize = 3 << 20;
+/// The same once it is continued. It is enough for about 250,000 updates of a hundred camps.
+const MAX_MODEL_BYTES: usize = 14 << 20;
 
 /// Whether a batch holds the digests of its updates' bodies, which take 12 bytes each and do not compress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,10 +77,9 @@ impl Coder {
         header(batch).is_none_or(|(header, _)| header.follows.is_none())
     }
 
-    /// Whether the batch continues from the last one that this coder encoded or decoded.
-    pub fn is_just_before(&self, batch: &[u8]) -> bool {
-        let follows = header(batch).and_then(|(header, _)| header.follows);
-        self.0.as_ref().is_some_and(|(last, _)| follows == Some(*last))
+    /// What the batch does with digests, unless it is packed as columns.
+    pub fn digests_of(batch: &[u8]) -> Option<Digests> {
+        header(batch).map(|(header, _)| header.digests)
     }
 
     /// About how much memory it takes as a decoder.

@@ -11,7 +11,7 @@ use super::spelling::{SPELLER_BYTES, Speller};
 use super::symbols::Symbols;
 use super::tally::{Skew, Tally};
 use super::values::Column;
-use super::{Digests, MAX_MODEL_BYTES};
+use super::{Digests, MAX_KEY_FRAME_BYTES, MAX_MODEL_BYTES};
 use crate::shape::{EDIT, cut_target, join_target};
 use crate::{
     Action, DeviceId, Digest, MAX_PACKED, MAX_PACKED_WEIGHT, MAX_WRITE_BYTES, Malformed, RecordId, Target, Update,
@@ -23,6 +23,8 @@ const COUNTERS: usize = 1 << 13;
 pub(super) struct Model {
     counters: Counters,
     speller: Speller,
+    /// The most memory that it may take by the end of the next batch, and how much of that is left.
+    limit: usize,
     room: usize,
     tables: Tables,
 }
@@ -48,12 +50,12 @@ struct Records {
 
 impl Model {
     pub fn new() -> Self {
-        let room = MAX_MODEL_BYTES - SPELLER_BYTES - 4 * COUNTERS;
-        Self { counters: Counters::new(COUNTERS), speller: Speller::new(), room, tables: Tables::default() }
+        let (limit, room) = (MAX_KEY_FRAME_BYTES, MAX_KEY_FRAME_BYTES - SPELLER_BYTES - 4 * COUNTERS);
+        Self { counters: Counters::new(COUNTERS), speller: Speller::new(), limit, room, tables: Tables::default() }
     }
 
     pub fn bytes(&self) -> usize {
-        MAX_MODEL_BYTES - self.room
+        self.limit - self.room
     }
 
     /// Codes a batch. After an error the model is of no further use.
@@ -78,6 +80,7 @@ impl Model {
                 updates.push(update);
             }
         }
+        (self.limit, self.room) = (MAX_MODEL_BYTES, MAX_MODEL_BYTES - self.bytes());
         Ok(updates)
     }
 }

@@ -64,7 +64,6 @@ fn a_continued_batch_is_refused_unless_it_follows_the_same_batches() {
 
     let mut decoder = Coder::default();
     decoder.decode(&first).unwrap();
-    assert!(decoder.is_just_before(&second) && !decoder.is_just_before(&third));
     assert_eq!(decoder.decode(&third), Err(Malformed));
     assert!([first, second, third].iter().all(|batch| decoder.decode(batch).is_ok()));
 }
@@ -117,18 +116,21 @@ fn a_full_model_starts_a_key_frame_and_its_size_is_not_understated() {
     let _lock = MEMORY.write();
     let (mut traffic, [mut encoder, mut decoder]) = (Traffic::new(5), <[Coder; 2]>::default());
     for round in 0.. {
-        let bytes = encoder.encode(&traffic.batch(400), Digests::Kept);
+        let guests = || (10..40).map(|n| (format!("guest/{n}"), json!({"name": "Ana Ruiz", "bed": n})));
+        let mut batch = traffic.batch(320);
+        batch.extend((1..=400).map(|n| setting(400 * round + n, guests())));
+        let bytes = encoder.encode(&batch, Digests::Kept);
         if round > 0 && Coder::is_key_frame(&bytes) {
             assert_eq!(unpack(&bytes).unwrap().len(), 2000);
             break;
         }
         decoder.decode(&bytes).unwrap();
-        assert!(decoder.bytes() <= 3 << 20);
+        assert!(decoder.bytes() <= 14 << 20);
     }
     let (claimed, before) = (decoder.bytes(), ALLOCATOR.current_usage());
     drop(decoder);
     let taken = before - ALLOCATOR.current_usage();
-    assert!(claimed > 2 << 20 && taken < claimed * 5 / 4, "it claimed {claimed} bytes and took {taken}");
+    assert!(claimed > 12 << 20 && taken < claimed * 5 / 4, "it claimed {claimed} bytes and took {taken}");
 }
 
 #[test]

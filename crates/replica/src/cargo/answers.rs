@@ -162,7 +162,7 @@ fn is_asked_for(board: &Board, load: Load) -> bool {
         Load::Report(asker, number) => {
             board.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number))
         }
-        Load::Slice(_) | Load::Relayed(_) | Load::Parcel(_) | Load::Pushed(_) => false,
+        Load::Slice(_) | Load::Relayed(_) | Load::Delta(_) | Load::Parcel(_) | Load::Pushed(_) => false,
     }
 }
 

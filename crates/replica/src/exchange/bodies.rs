@@ -452,7 +452,7 @@ impl Replica {
         match load {
             Load::Parcel(lot) => self.log.retains(lot.span) && !self.hold.held().covers(lot),
             Load::Body(_) | Load::Report(..) => self.lacks_answer(load),
-            Load::Slice(_) | Load::Relayed(_) | Load::Pushed(_) => false,
+            Load::Slice(_) | Load::Relayed(_) | Load::Delta(_) | Load::Pushed(_) => false,
         }
     }
 

@@ -108,6 +108,8 @@ pub(crate) struct Exchange {
     awaits_vector: bool,
     /// While this device follows the peer's log.
     following: Option<Following>,
+    /// How many deltas from the peer this device could not restore.
+    failed_deltas: u8,
     /// This device stopped following, for lack of this much room.
     paused: Option<u64>,
     /// The peer's versions of notices, once it has joined.
@@ -278,6 +280,7 @@ impl Replica {
             feeding: None,
             awaits_vector: false,
             following: None,
+            failed_deltas: 0,
             paused: None,
             their_notices: None,
             notices_due: BTreeSet::new(),
@@ -443,7 +446,7 @@ impl Replica {
                 let request =
                     source.and_then(|it| self.transit.request(it, &self.log, self.budget().for_transit().total));
                 if let Some(mut request) = request {
-                    request.partial = self.partials.slices(true);
+                    request.partial = self.partials.slices(Load::Relayed);
                     self.exchanges.entry(id).and_modify(|exchange| exchange.has_asked_to_relay = true);
                     self.send(id, Trade::Relay(request));
                 }

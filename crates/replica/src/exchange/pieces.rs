@@ -7,7 +7,7 @@ use crate::exchange::Exchanges;
 use crate::fault::Fault;
 use crate::link::FRAME_BYTES;
 use crate::link::message::{Load, Message, Piece, Trade};
-use crate::log::{Slice, Verification, Verifying};
+use crate::log::{Slice, Verification, Verifying, delta_header};
 use crate::transit::Elsewhere;
 use crate::vector::Span;
 use crate::{LinkId, Replica};
@@ -26,7 +26,7 @@ pub(super) struct Outgoing {
 
 impl Outgoing {
     pub fn is_slice(&self) -> bool {
-        matches!(self.load, Load::Slice(_))
+        matches!(self.load, Load::Slice(_) | Load::Delta(_))
     }
 }
 
@@ -37,8 +37,9 @@ pub(super) struct Incoming {
     bytes: Vec<u8>,
     /// What the bytes so far took on links.
     cost: u64,
-    /// Its first bytes are not this peer's. Two carriers may have compressed one load differently.
-    is_resumed: bool,
+    /// It may fail its checks through no fault of this peer's: its first bytes came from another carrier, which may have
+    /// compressed it differently, or it is a delta against slices that this device lacks.
+    may_differ: bool,
 }
 
 /// Loads that were cut short, the latest first.
@@ -46,11 +47,12 @@ pub(super) struct Incoming {
 pub(crate) struct Partials(VecDeque<Incoming>);
 
 impl Partials {
-    /// Those that were for the log, or those that were `relayed`.
-    pub(super) fn slices(&self, relayed: bool) -> Vec<(Span, u32)> {
+    /// The slices that were coming in that form, and how much has come of each.
+    pub(super) fn slices(&self, form: fn(Span) -> Load) -> Vec<(Span, u32)> {
         let slice = |partial: &Incoming| match partial.load {
-            Load::Slice(span) if !relayed => Some((span, partial.bytes.len() as u32)),
-            Load::Relayed(span) if relayed => Some((span, partial.bytes.len() as u32)),
+            Load::Slice(span) | Load::Relayed(span) | Load::Delta(span) if partial.load == form(span) => {
+                Some((span, partial.bytes.len() as u32))
+            }
             _ => None,
         };
         self.0.iter().filter_map(slice).collect()
@@ -106,7 +108,7 @@ impl Replica {
                 let partial = self.partials.take(load).filter(|partial| offset > 0 && partial.length == length);
                 let (mut bytes, cost) = partial.map(|partial| (partial.bytes, partial.cost)).unwrap_or_default();
                 bytes.resize(offset as usize, 0);
-                Incoming { load, length, bytes, cost, is_resumed: offset > 0 }
+                Incoming { load, length, bytes, cost, may_differ: offset > 0 }
             }
             _ => return Err(Fault::OutOfTurn),
         };
@@ -117,7 +119,23 @@ impl Replica {
             return Ok(());
         }
         let useful = match incoming.load {
-            Load::Slice(span) if self.has_no_use_for(span) => false,
+            Load::Slice(span) | Load::Delta(span) if self.has_no_use_for(span) => false,
+            Load::Delta(span) => {
+                let Some((_, needs)) = delta_header(&incoming.bytes).filter(|header| header.0 == span) else {
+                    return self.ask_again_if_blameless(id, &incoming, Fault::Garbled);
+                };
+                self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
+                // What was on its way when this device followed again will be sent again.
+                if self.exchanges[&id].expects_deltas(span.stream) && self.log.admits(span, &needs) {
+                    if let Some(bytes) = self.log.restore_delta(span, &incoming.bytes) {
+                        let verification = Verifying::begin(&bytes, &self.roll);
+                        return self.take_if_verified(id, Incoming { bytes, ..incoming }, verification);
+                    }
+                    self.exchanges.entry(id).and_modify(|exchange| exchange.failed_deltas += 1);
+                    return self.ask_again_if_blameless(id, &Incoming { may_differ: true, ..incoming }, Fault::Garbled);
+                }
+                false
+            }
             Load::Slice(_) => {
                 let verification = Verifying::begin(&incoming.bytes, &self.roll);
                 return self.take_if_verified(id, incoming, verification);
@@ -127,7 +145,7 @@ impl Replica {
                 match Slice::verify(&incoming.bytes, &self.roll) {
                     Ok(slice) if slice.span != span || !is_asked_for => return Err(Fault::OutOfTurn),
                     Ok(_) => {}
-                    Err(fault) => return self.ask_again_if_resumed(id, &incoming, fault),
+                    Err(fault) => return self.ask_again_if_blameless(id, &incoming, fault),
                 }
                 let (source, room) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, self.budget().for_transit());
                 let elsewhere =
@@ -142,7 +160,7 @@ impl Replica {
                 !self.exchanges[&id].has_refused_to_relay
             }
             load => match self.take_load(id, load, &incoming.bytes) {
-                Err(fault) => return self.ask_again_if_resumed(id, &incoming, fault),
+                Err(fault) => return self.ask_again_if_blameless(id, &incoming, fault),
                 Ok(useful) => useful,
             },
         };
@@ -164,7 +182,7 @@ impl Replica {
         verification: Result<Verification, Fault>,
     ) -> Result<(), Fault> {
         match verification {
-            Err(fault) => self.ask_again_if_resumed(id, &incoming, fault)?,
+            Err(fault) => self.ask_again_if_blameless(id, &incoming, fault)?,
             Ok(Verification::Unfinished(verifying)) => {
                 self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, verifying));
             }
@@ -177,15 +195,15 @@ impl Replica {
     }
 
     /// A load that fails its checks is this peer's fault only if all of it came from this peer.
-    fn ask_again_if_resumed(&mut self, id: LinkId, incoming: &Incoming, fault: Fault) -> Result<(), Fault> {
-        if !incoming.is_resumed || !matches!(fault, Fault::Garbled | Fault::Forged) {
+    fn ask_again_if_blameless(&mut self, id: LinkId, incoming: &Incoming, fault: Fault) -> Result<(), Fault> {
+        if !incoming.may_differ || !matches!(fault, Fault::Garbled | Fault::Forged) {
             return Err(fault);
         }
         self.count_load(id, incoming, false);
         let Some(exchange) = self.exchanges.get_mut(&id) else { return Ok(()) };
         // A slice's parcels may have been declined for want of it.
         exchange.loading.put_off();
-        if matches!(incoming.load, Load::Slice(_)) && exchange.following.is_some() {
+        if matches!(incoming.load, Load::Slice(_) | Load::Delta(_)) && exchange.following.is_some() {
             let follow = self.follow(id);
             self.send(id, Trade::Follow(follow));
         }
@@ -196,7 +214,7 @@ impl Replica {
         let traffic = self.traffic(id);
         *match incoming.load {
             _ if !useful => &mut traffic.duplicates,
-            Load::Slice(_) | Load::Relayed(_) => &mut traffic.summaries,
+            Load::Slice(_) | Load::Relayed(_) | Load::Delta(_) => &mut traffic.summaries,
             Load::Pushed(_) => &mut traffic.pushed,
             _ => &mut traffic.bodies,
         } += incoming.cost;
@@ -209,7 +227,7 @@ impl Replica {
         partials.0.push_front(incoming);
         let (mut count, mut bytes, mut wasted) = (0, 0, 0);
         partials.0.retain(|partial| {
-            let done = matches!(partial.load, Load::Slice(span) if self.has_no_use_for(span));
+            let done = matches!(partial.load, Load::Slice(span) | Load::Delta(span) if self.has_no_use_for(span));
             // No later contact will have the same batch of pushed bodies.
             let done = done || matches!(partial.load, Load::Pushed(_));
             let keep = !done && count < MAX_PARTIALS && bytes + partial.bytes.len() <= MAX_PARTIAL_BYTES;

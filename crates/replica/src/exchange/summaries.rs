@@ -7,18 +7,18 @@ use floodline_disk::Table;
 use floodline_fleet::Role;
 
 use crate::editions::Scope;
-use crate::exchange::Exchanges;
+use crate::exchange::{Exchange, Exchanges};
 use crate::fault::Fault;
 use crate::growth::LEAN_SEAL;
 use crate::hub::Hub;
 use crate::indexed_log::IndexedLog;
-use crate::link::message::{Bond, Follow, Load, Message, Trade};
-use crate::log::{Base, Entry, Position, Slice, header_for};
+use crate::link::message::{Bond, DeltaTerms, Follow, Load, Message, Trade};
+use crate::log::{Base, Deltas, Entry, Position, Slice, header_for};
 use crate::pasts::Need;
 use crate::room::Use;
 use crate::timers::Timer;
 use crate::transit::Transit;
-use crate::vector::{Place, Span, Vector};
+use crate::vector::{Place, Span, Stream, Vector};
 use crate::{LinkId, Millis, Replica, forks, foundering};
 
 /// The most streams that a peer may claim to have. A vector of so many is about all that one pass can carry.
@@ -31,6 +31,10 @@ const PASS_OVER_AFTER: Millis = Millis::hours(24);
 const NEW_KEEPER_BYTES: u64 = 8 << 20;
 /// In a contact, this much news goes ahead of the slices that the peer wants again.
 const NEWS_FIRST_BYTES: u64 = 96 << 10;
+/// A delta that cannot be restored wastes all that is behind it on the link. After this many, slices are sent whole.
+const MAX_FAILED_DELTAS: u8 = 3;
+/// A delta that saves fewer bytes than this is not worth the receiver's work of restoring it.
+const LEAST_SAVING: usize = 16;
 
 pub(super) struct Feeding {
     /// What the peer has, or has been sent.
@@ -47,6 +51,7 @@ pub(super) struct Feeding {
     idle_at: Option<u64>,
     lean: bool,
     partial: Vec<(Span, u32)>,
+    deltas: Option<DeltaTerms>,
 }
 
 impl Feeding {
@@ -61,7 +66,20 @@ impl Feeding {
 
     /// How much of a slice the peer has from an earlier contact.
     fn offset(&self, span: Span) -> u32 {
-        self.partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset)
+        offset_in(&self.partial, span)
+    }
+
+    /// The form in which a slice of the log is sent, its bytes in that form, and how many of them the peer has.
+    fn cheapest_form(&self, deltas: &Deltas, span: Span, stored: Vec<u8>) -> (Load, Vec<u8>, u32) {
+        // A peer that wants an old slice again has taken its model past that one.
+        if let Some(terms) = self.deltas.as_ref().filter(|_| self.wound_back_from.is_none())
+            && !terms.except.contains(&span.stream)
+            && self.offset(span) == 0
+            && let Some(delta) = deltas.get(span).filter(|delta| delta.len() + LEAST_SAVING <= stored.len())
+        {
+            return (Load::Delta(span), delta.to_vec(), offset_in(&terms.partial, span));
+        }
+        (Load::Slice(span), stored, self.offset(span))
     }
 
     /// Turns to the slices that the peer wants again. Returns whether there are any.
@@ -86,6 +104,10 @@ impl Feeding {
     }
 }
 
+fn offset_in(partial: &[(Span, u32)], span: Span) -> u32 {
+    partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset)
+}
+
 pub(super) struct Following {
     /// What the peer has been told that this device has, and the log's version then.
     told: Vector,
@@ -94,6 +116,15 @@ pub(super) struct Following {
     brought: Vector,
     may_skip: bool,
     lean: bool,
+    /// The streams that the peer was asked to send whole, unless all were.
+    deltas_except: Option<Vec<Stream>>,
+}
+
+impl Exchange {
+    pub(super) fn expects_deltas(&self, stream: Stream) -> bool {
+        let except = self.following.as_ref().and_then(|following| following.deltas_except.as_ref());
+        except.is_some_and(|except| !except.contains(&stream))
+    }
 }
 
 impl Exchanges {
@@ -203,22 +234,26 @@ impl Replica {
             ),
             _ => (exchange.bond == Bond::Camp || self.cx.now - self.last_slice >= SKIP_AFTER).then_some(u64::MAX),
         };
+        let deltas_except = self.log.deltas.accepted_except().filter(|_| exchange.failed_deltas < MAX_FAILED_DELTAS);
         exchange.following = Some(Following {
             told: vector.clone(),
             version: self.log.version(),
             brought: exchange.confirmed.beyond(&vector),
             may_skip: at_most.is_some(),
             lean: full,
+            deltas_except: deltas_except.clone(),
         });
         exchange.paused = None;
         let vector = (exchange.shared.vector.as_ref() != Some(&vector)).then_some(vector);
+        let terms = |except| DeltaTerms { except, partial: self.partials.slices(Load::Delta) };
         Follow {
             vector,
-            partial: self.partials.slices(false),
+            partial: self.partials.slices(Load::Slice),
             at_most,
             lean: full,
             again,
             hollow: self.hollow.has_any(),
+            deltas: deltas_except.map(terms),
         }
     }
 
@@ -339,6 +374,7 @@ impl Replica {
                 idle_at: None,
                 lean: follow.lean,
                 partial: follow.partial,
+                deltas: follow.deltas,
             });
         }
         Ok(())
@@ -382,7 +418,6 @@ impl Replica {
             }
             return Some(Trade::Entry(entry).into());
         }
-        let offset = feeding.offset(span);
         let rows: Vec<_> = self.pasts.within(span).filter_map(|row| Some((row, self.needs_pasts(id, row)?))).collect();
         let exchange = self.exchanges.get_mut(&id)?;
         for (row, need) in rows {
@@ -396,7 +431,8 @@ impl Replica {
         if may_rebuild && let Some(header) = header_for(&bytes, exchange.feeding.as_ref()?.sent()) {
             return Some(Trade::EditionHeader(span, header).into());
         }
-        self.exchanges.start_load(id, Load::Slice(span), bytes, offset)
+        let (load, bytes, offset) = exchange.feeding.as_ref()?.cheapest_form(&self.log.deltas, span, bytes);
+        self.exchanges.start_load(id, load, bytes, offset)
     }
 
     /// Whether an item from this peer should go into the log. `bytes` is all that it may take on disk, if it is to be kept.
@@ -513,7 +549,6 @@ mod tests {
 
     use super::*;
     use crate::testbed::Testbed;
-    use crate::vector::Stream;
 
     #[test]
     fn a_peer_that_has_had_very_many_streams_keeps_its_link() {

@@ -233,6 +233,16 @@ pub(crate) struct Follow {
     pub again: Vec<Place>,
     /// My vector counts slices that I did not keep.
     pub hollow: bool,
+    /// Present if I can take slices as deltas.
+    pub deltas: Option<DeltaTerms>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct DeltaTerms {
+    /// I lack the models of these streams, so send their slices whole.
+    pub except: Vec<Stream>,
+    /// Deltas that an earlier contact cut short, and how much of each I have.
+    pub partial: Vec<(Span, u32)>,
 }
 
 /// Something sent in pieces, which any later contact can finish.
@@ -248,6 +258,8 @@ pub(crate) enum Load {
     Relayed(Span),
     /// A batch of bodies that are sent ahead to waiting camps, by its number on this link.
     Pushed(u32),
+    /// A slice that is coded against the earlier ones of its stream.
+    Delta(Span),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 mod abridged;
 mod advice;
 mod cuts;
+mod deltas;
 mod edition;
 mod entry;
 mod floor;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::abridged::Omitted;
 pub(crate) use self::advice::needing_advice;
 pub(crate) use self::cuts::Cuts;
+pub(crate) use self::deltas::{Deltas, delta_header};
 pub(crate) use self::edition::{Draft, MAX_CUT_SPANS, header_for, may_witness};
 pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Tie, Write};
 pub(crate) use self::floor::Base;
@@ -148,6 +150,8 @@ pub(crate) struct Log {
     pub handheld: Option<DeviceId>,
     /// Another replica in the process may have opened the same slice.
     pub checks: Checks,
+    /// The shorter forms in which its slices can cross a link.
+    pub deltas: Deltas,
     /// Records that have had an update which may or may not have been a repeat, since `take_doubted`.
     doubted: BTreeSet<RecordId>,
     /// Records to which an edit came before the create.
@@ -295,6 +299,7 @@ impl Log {
     ) -> Result<Vec<&'a Arc<Update>>, Fault> {
         let (position, new) = self.shelve(disk, slice, Form::Sealed, bytes.len(), roll)?;
         disk.put(Table::Slices, &position.to_be_bytes(), bytes);
+        self.deltas.note(&self.checks, slice.span, bytes);
         Ok(new)
     }
 
@@ -410,6 +415,7 @@ impl Log {
         let Some(mut shelved) = merged else { return };
         shelved.item = Item { sealed: true, bytes: bytes.len() as u32, ..shelved.item };
         disk.put(Table::Slices, &positions[0].to_be_bytes(), bytes);
+        self.deltas.note(&self.checks, shelved.item.span, bytes);
         disk.save(Table::Shelf, &positions[0].to_be_bytes(), &shelved);
         self.by_end.insert(Place { stream: shelved.item.span.stream, n: shelved.item.span.last }, positions[0]);
         self.items.insert(positions[0], shelved.item);

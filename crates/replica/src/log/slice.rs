@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_record::{MAX_PACKED, MAX_PACKED_WEIGHT, Update, UpdateId, Writer, pack, unpack};
+use floodline_record::{MAX_PACKED, MAX_PACKED_WEIGHT, Update, UpdateId, Writer, pack_adaptive, unpack};
 use serde::{Deserialize, Serialize};
 
 use super::edition::Imprint;
@@ -127,7 +127,7 @@ impl Slice {
             needs: first.needs.clone(),
             proof: Proof { before: first.proof.before, signature: last.proof.signature },
             runs,
-            packed: pack(entries.iter().map(|entry| &entry.write.update)),
+            packed: pack_adaptive(entries.iter().map(|entry| &entry.write.update)),
             imprint: Trailing(None),
         })
     }

@@ -1,0 +1,88 @@
+//! Turns a sealed slice into its delta and back, given what the slices before it in its stream have taught.
+
+use std::collections::BTreeMap;
+
+use floodline_fleet::Signature;
+use floodline_record::{Coder, Update, Writer, unpack};
+use serde::{Deserialize, Serialize};
+
+use crate::log::slice::Runs;
+use crate::log::{Proof, Sealed, Tie};
+use crate::rows::{decode, encode, fingerprint};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Delta {
+    /// The fingerprint of the slice's stored bytes.
+    restores: [u8; 8],
+    /// The signature of each run.
+    signatures: Vec<Signature>,
+    /// The hash that a run starts from, by the run's number, unless that is where its writer's last run ended.
+    ties: BTreeMap<usize, Tie>,
+    /// The slice with no runs, and with its updates coded by the stream's model.
+    pub sealed: Sealed,
+}
+
+#[derive(Default)]
+pub(super) struct Codec {
+    coder: Coder,
+    /// The head of each writer's hash chain.
+    ties: BTreeMap<Writer, Tie>,
+}
+
+impl Codec {
+    /// About how much memory it takes. An encoder also has an index of its words, which the half covers.
+    pub fn bytes(&self) -> usize {
+        self.coder.bytes() * 3 / 2 + 40 * self.ties.len()
+    }
+
+    /// Returns nothing for a slice that is packed as columns. The codec is then of no further use.
+    pub fn compress(&mut self, slice: &[u8]) -> Option<Vec<u8>> {
+        let mut sealed: Sealed = decode(slice)?;
+        let digests = Coder::digests_of(&sealed.packed)?;
+        let (updates, runs) = (unpack(&sealed.packed).ok()?, std::mem::take(&mut sealed.runs));
+        sealed.packed = self.coder.encode(&updates, digests);
+        let mut ties = BTreeMap::new();
+        self.follow_runs(&updates, runs.len(), |run, expected| {
+            if runs[run].before != expected {
+                ties.insert(run, runs[run].before);
+            }
+            runs[run].before
+        })?;
+        let signatures = runs.iter().map(|run| run.signature).collect();
+        Some(encode(&Delta { restores: fingerprint(slice), signatures, ties, sealed }))
+    }
+
+    /// Returns the slice's stored bytes, which are not verified yet. After a failure the codec is of no further use.
+    pub fn restore(&mut self, delta: &[u8]) -> Option<Vec<u8>> {
+        let (Delta { restores, mut sealed, .. }, updates) = self.learn(delta)?;
+        sealed.packed = Coder::default().encode(&updates, Coder::digests_of(&sealed.packed)?);
+        Some(encode(&sealed)).filter(|slice| fingerprint(&slice[..]) == restores)
+    }
+
+    /// Decodes a delta, and puts back its slice's runs.
+    pub fn learn(&mut self, delta: &[u8]) -> Option<(Delta, Vec<Update>)> {
+        let mut delta: Delta = decode(delta)?;
+        let updates = self.coder.decode(&delta.sealed.packed).ok()?;
+        self.follow_runs(&updates, delta.signatures.len(), |run, expected| {
+            let before = delta.ties.get(&run).copied().unwrap_or(expected);
+            delta.sealed.runs.push(Proof { before, signature: delta.signatures[run] });
+            before
+        })?;
+        Some((delta, updates))
+    }
+
+    /// Extends each writer's hash chain. `start` is given each run's number and expected start, and returns the true one.
+    /// An edition has no runs.
+    fn follow_runs(&mut self, updates: &[Update], runs: usize, mut start: impl FnMut(usize, Tie) -> Tie) -> Option<()> {
+        let (mut numbers, mut begun) = (Runs::default(), 0);
+        for update in updates.iter().filter(|_| runs > 0) {
+            let tie = self.ties.entry(update.id.writer).or_default();
+            if numbers.of(update.id) == begun {
+                *tie = (begun < runs).then(|| start(begun, *tie))?;
+                begun += 1;
+            }
+            *tie = tie.written(update).tie();
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,119 @@
+//! The deltas of consecutive slices of one stream, from a key frame on.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use super::codec::Codec;
+use crate::Checks;
+use crate::vector::Span;
+
+/// A model takes at least 300 KB, and a window with fewer updates than this is decoded again in a few milliseconds.
+const FEW_UPDATES: u32 = 256;
+
+/// One slice's delta. Simulated devices that have had the same slices share it, through [`Checks`].
+struct Step {
+    /// A hash of the window's deltas up to this one.
+    key: [u8; 32],
+    span: Span,
+    delta: Vec<u8>,
+    /// The codec as this delta left it, until the next step takes it. It is only a cache, so sharing changes no result.
+    codec: Mutex<Option<Codec>>,
+    codec_bytes: usize,
+}
+
+impl Step {
+    fn codec(&self) -> MutexGuard<'_, Option<Codec>> {
+        self.codec.lock().expect("a replica panicked")
+    }
+}
+
+/// A slice's stored bytes, and its step.
+type Converted = (Vec<u8>, Arc<Step>);
+
+#[derive(Clone, Copy)]
+pub(super) enum Form<'a> {
+    Stored(&'a [u8]),
+    Delta(&'a [u8]),
+}
+
+#[derive(Default)]
+pub(super) struct Window {
+    steps: Vec<Arc<Step>>,
+    delta_bytes: usize,
+}
+
+impl Window {
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.delta_bytes + 256 * self.steps.len() + self.steps.last().map_or(0, |step| step.codec_bytes)
+    }
+
+    /// How many steps come before `span`, if it follows one of them directly.
+    pub fn steps_before(&self, span: Span) -> Option<usize> {
+        let index = self.steps.binary_search_by_key(&span.first.checked_sub(1)?, |step| step.span.last);
+        index.ok().map(|index| index + 1)
+    }
+
+    pub fn delta(&self, span: Span) -> Option<&[u8]> {
+        let step = &self.steps[self.steps.binary_search_by_key(&span.last, |step| step.span.last).ok()?];
+        (step.span == span).then_some(&step.delta)
+    }
+
+    /// Adds a slice after the first `kept` steps, in place of any later ones. Returns its stored bytes.
+    pub fn add(&mut self, checks: &Checks, kept: usize, span: Span, form: Form) -> Option<Vec<u8>> {
+        let (slice, step) = Arc::unwrap_or_clone(convert(checks, &self.steps[..kept], span, form)?);
+        self.delta_bytes -= self.steps.drain(kept..).map(|step| step.delta.len()).sum::<usize>();
+        self.delta_bytes += step.delta.len();
+        self.steps.push(step);
+        Some(slice)
+    }
+
+    /// Frees the model, which [`Checks`] would otherwise keep for a whole simulation.
+    pub fn discard(self) {
+        if let Some(last) = self.steps.last() {
+            *last.codec() = None;
+        }
+    }
+}
+
+fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Option<Arc<Converted>> {
+    let key = earlier.last().map_or([0; 32], |step| step.key);
+    // The lock is held to the end, so that simulated devices do not make the same step at once.
+    let mut cached = earlier.last().map(|step| step.codec());
+    let known = match form {
+        Form::Stored(slice) => checks.recall::<Arc<Converted>>(&[b"delta of", &key, slice]),
+        Form::Delta(delta) => checks.recall(&[b"slice of", &key, delta]),
+    };
+    if let Some(converted) = known {
+        return Some(Arc::clone(&converted));
+    }
+
+    let mut codec = cached.as_mut().and_then(|codec| codec.take()).or_else(|| replay(earlier))?;
+    let (slice, delta) = match form {
+        Form::Stored(slice) => (slice.to_vec(), codec.compress(slice)?),
+        Form::Delta(delta) => (codec.restore(delta)?, delta.to_vec()),
+    };
+    let updates = span.last - earlier.first().map_or(span.first, |step| step.span.first);
+    let codec = (updates >= FEW_UPDATES).then_some(codec);
+    let step = Step {
+        key: *blake3::keyed_hash(&key, &delta).as_bytes(),
+        span,
+        delta,
+        codec_bytes: codec.as_ref().map_or(0, Codec::bytes),
+        codec: Mutex::new(codec),
+    };
+    let converted = Arc::new((slice, Arc::new(step)));
+    checks.remember(&[b"slice of", &key, &converted.1.delta], converted.clone());
+    // A peer's delta may restore the slice and yet not be the one that `compress` would make.
+    if let Form::Stored(slice) = form {
+        checks.remember(&[b"delta of", &key, slice], converted.clone());
+    }
+    Some(converted)
+}
+
+fn replay(steps: &[Arc<Step>]) -> Option<Codec> {
+    let mut codec = Codec::default();
+    for step in steps {
+        codec.learn(&step.delta)?;
+    }
+    Some(codec)
+}
