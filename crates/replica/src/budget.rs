@@ -70,6 +70,8 @@ const LEAST_NOTICES: u64 = 2;
 /// The percentage that even own writes leave for copies in transit, and the most that those may take of what is unused.
 /// The first is enough for the largest parcel on a disk of 8 MB.
 const TRANSIT: (u64, u64) = (3, 25);
+/// The row of a report or a sighting is within this. A few bulky rows would use up the room that is left for those.
+const SMALL_ROW_BYTES: u64 = 1024;
 
 /// How many bytes may be in transit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -234,9 +236,11 @@ impl Budget {
         self.free >= bytes.saturating_add(self.share(Use::Refresh.leaves()) + self.promised)
     }
 
-    /// Whether a small device's index may store a record or a link of that size.
+    /// Whether a small device's index may store a record or a link of that size. A small one may take the disk a
+    /// little below the threshold of summaries, so that a person in a slice that only just fitted can still be shown.
     pub fn has_room_to_index(&self, bytes: u64) -> bool {
-        self.free >= self.share(Use::Carry.leaves()) + bytes
+        let percent = if bytes <= SMALL_ROW_BYTES { Use::Summaries.leaves() - 1 } else { Use::Carry.leaves() };
+        self.free >= self.share(percent) + bytes
     }
 
     pub fn has_room_for_names(&self) -> bool {
