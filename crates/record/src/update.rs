@@ -56,6 +56,12 @@ pub struct Digest(pub [u8; 12]);
 impl Digest {
     /// Stands for a digest that was left out of a batch. No body has it.
     pub const OMITTED: Self = Self([0; 12]);
+
+    /// Whether `body` may be that of the update `id`. An omitted digest allows any, so the body must then come from a
+    /// source that has checked it, such as the hub that supplied the record.
+    pub fn allows(self, id: UpdateId, body: &Body) -> bool {
+        self == Self::OMITTED || self == body.digest(id)
+    }
 }
 
 /// An update's long values, in the order of its changes.

@@ -57,7 +57,8 @@ pub(crate) fn compare_repeats(cx: &mut Context, role: Role, log: &IndexedLog) {
     }
     let mut forks = Vec::new();
     log.visit_originals(&*cx.disk, repeats.keys().copied().collect(), |original| {
-        let others = repeats[&original.id].iter().filter(|&repeat| repeat != original);
+        let others =
+            repeats[&original.id].iter().filter(|&repeat| !repeat.is_copy_of(original) && !original.is_copy_of(repeat));
         forks.extend(others.map(|other| (original.id.writer.device, [original.record(), other.record()])));
     });
     for (device, records) in forks {

@@ -9,6 +9,7 @@ use floodline_names::LIKELY;
 use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Record, RecordId, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
+use super::sent_body::SentBody;
 use super::wishes::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
 use crate::board::{Board, Inquiry, Topic};
 use crate::cargo::{Hold, Wishes};
@@ -62,10 +63,6 @@ fn compress(value: &impl Serialize) -> Vec<u8> {
     deflate(&encode(value))
 }
 
-fn open_body(bytes: &[u8]) -> Option<Body> {
-    decode(&inflate(bytes, 4 * MAX_WRITE_BYTES).ok()?)
-}
-
 impl Answers {
     pub fn open(disk: &dyn Disk) -> Self {
         let mut answers = Self::default();
@@ -76,9 +73,9 @@ impl Answers {
         answers
     }
 
-    pub fn body(&self, disk: &dyn Disk, id: UpdateId) -> Option<Body> {
+    pub(super) fn body(&self, disk: &dyn Disk, id: UpdateId) -> Option<SentBody> {
         self.0.get(&Load::Body(id))?;
-        open_body(&disk.get(Table::Answers, &encode(&Load::Body(id)))?)
+        SentBody::unpack(&disk.get(Table::Answers, &encode(&Load::Body(id)))?)
     }
 
     pub(super) fn has_body(&self, id: UpdateId) -> bool {
@@ -95,10 +92,17 @@ impl Answers {
     }
 
     /// Makes a copy that will outlast the body's parcel, unless there is one. Returns whether there is one then.
-    pub(super) fn copy_from_hold(&mut self, disk: &mut dyn Disk, hold: &Hold, log: &IndexedLog, id: UpdateId) -> bool {
+    pub(super) fn copy_from_hold(
+        &mut self,
+        disk: &mut dyn Disk,
+        hold: &Hold,
+        log: &IndexedLog,
+        roll: &Roll,
+        id: UpdateId,
+    ) -> bool {
         if !self.has_body(id)
             && hold.has_body(disk, id)
-            && let Some(bytes) = answer_bytes(disk, hold, log, Load::Body(id))
+            && let Some(bytes) = answer_bytes(disk, hold, log, roll, Load::Body(id))
         {
             self.put(disk, Load::Body(id), &bytes);
         }
@@ -107,21 +111,22 @@ impl Answers {
 
     /// Keeps an `unpacked` body that nobody has asked for, in at most `most_bytes`. Returns whether it did.
     ///
-    /// A device that has the record drops a false body. Any other takes it on trust, since it is checked when it is shown.
+    /// A device that can tell drops a false body. Any other takes it on trust, since it is checked when it is shown.
     pub(super) fn keep_pushed(
         &mut self,
         disk: &mut dyn Disk,
         log: &IndexedLog,
+        roll: &Roll,
         id: UpdateId,
         unpacked: &[u8],
         most_bytes: u32,
     ) -> Result<bool, Fault> {
         let row = deflate(unpacked);
-        let digest = open_body(&row).ok_or(Fault::Garbled)?.digest(id);
+        let sent = SentBody::unpack(&row).ok_or(Fault::Garbled)?;
         let announced = log.index().get(disk, id).and_then(|record| record.bodies().get(&id).copied());
         // Another build's compressor may have done a little better.
         let fits = row.len() <= 2 * most_bytes as usize;
-        let keeps = fits && !self.has_body(id) && announced.is_none_or(|it| it == digest);
+        let keeps = fits && !self.has_body(id) && sent.verify(disk, log, roll, id, announced).is_some();
         if keeps {
             self.put(disk, Load::Body(id), &row);
         }
@@ -166,9 +171,10 @@ fn is_asked_for(board: &Board, load: Load) -> bool {
     }
 }
 
-pub(crate) fn answer_bytes(disk: &dyn Disk, hold: &Hold, log: &IndexedLog, load: Load) -> Option<Vec<u8>> {
-    let held = if let Load::Body(id) = load { hold.body(disk, log, id) } else { None };
-    held.map(|body| compress(&body)).or_else(|| disk.get(Table::Answers, &encode(&load)))
+pub(crate) fn answer_bytes(disk: &dyn Disk, hold: &Hold, log: &IndexedLog, roll: &Roll, load: Load) -> Option<Vec<u8>> {
+    let from_hold = |id| SentBody::pack(disk, log, roll, id, hold.body(disk, log, id)?);
+    let held = if let Load::Body(id) = load { from_hold(id) } else { None };
+    held.or_else(|| disk.get(Table::Answers, &encode(&load)))
 }
 
 /// Nothing if it cannot be read, or its shelter has been revoked.
@@ -289,8 +295,9 @@ impl Replica {
 
     /// Keeps a body that its writer has supplied, if it is still asked for and there is room.
     pub(crate) fn keep_as_answer(&mut self, id: UpdateId, body: &Body) {
-        let (load, bytes) = (Load::Body(id), compress(body));
+        let load = Load::Body(id);
         if self.lacks_answer(load)
+            && let Some(bytes) = SentBody::pack(&*self.cx.disk, &self.log, &self.roll, id, body.clone())
             && self.make_room_for(Use::Carry, bytes.len() as u64)
             && self.take_answer(load, &bytes).is_ok()
         {
@@ -301,8 +308,8 @@ impl Replica {
 
     pub(crate) fn take_answer(&mut self, load: Load, bytes: &[u8]) -> Result<(), Fault> {
         if let Load::Body(id) = load {
-            let digest = open_body(bytes).ok_or(Fault::Garbled)?.digest(id);
-            if self.wishes.bodies.get(&id).is_some_and(|&wanted| wanted != digest) {
+            let (sent, wanted) = (SentBody::unpack(bytes).ok_or(Fault::Garbled)?, self.wishes.bodies.get(&id).copied());
+            if sent.verify(&*self.cx.disk, &self.log, &self.roll, id, wanted).is_none() {
                 return Ok(());
             }
         } else {

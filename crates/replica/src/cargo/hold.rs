@@ -329,6 +329,11 @@ impl Hold {
         }
     }
 
+    /// The place of an update whose body is or was here.
+    pub fn place_of(disk: &dyn Disk, id: UpdateId) -> Option<Place> {
+        disk.load::<(Lane, Place)>(Table::BodyIndex, &id.to_key()).map(|(_, place)| place)
+    }
+
     pub fn has_body(&self, disk: &dyn Disk, id: UpdateId) -> bool {
         let found = disk.load::<(Lane, Place)>(Table::BodyIndex, &id.to_key());
         found.is_some_and(|(lane, place)| self.held.covers(Lot { lane, span: place.into() }))

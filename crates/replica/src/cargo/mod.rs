@@ -9,6 +9,7 @@ pub(crate) mod push;
 pub(crate) mod remains;
 mod reuniting;
 mod routing;
+mod sent_body;
 mod unpacked;
 mod wishes;
 

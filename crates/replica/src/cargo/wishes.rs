@@ -174,8 +174,12 @@ impl Replica {
     }
 
     pub(crate) fn body(&self, id: UpdateId, digest: Digest) -> Option<Body> {
-        let body = self.hold.body(&*self.cx.disk, &self.log, id).or_else(|| self.answers.body(&*self.cx.disk, id))?;
-        (body.digest(id) == digest).then_some(body)
+        // A body in the hold was checked against its writer's own summary when it came.
+        let disk = &*self.cx.disk;
+        match self.hold.body(disk, &self.log, id) {
+            Some(body) => digest.allows(id, &body).then_some(body),
+            None => self.answers.body(disk, id)?.verify(disk, &self.log, &self.roll, id, Some(digest)),
+        }
     }
 
     /// The record's bodies that are here, but for those in `except`.

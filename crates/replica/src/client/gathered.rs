@@ -35,7 +35,7 @@ impl Gathered {
             return;
         }
         if let Some(needed) = record.map(Record::bodies) {
-            bodies.retain(|by, body| needed.get(by) == Some(&body.digest(*by)));
+            bodies.retain(|by, body| needed.get(by).is_some_and(|digest| digest.allows(*by, body)));
         }
         self.0.push_front((id, bodies.clone()));
         while self.0.len() > MAX_RECORDS || self.0.iter().map(|(_, bodies)| bytes(bodies)).sum::<usize>() > MAX_BYTES {

@@ -124,7 +124,7 @@ impl Replica {
             };
         };
         let needed = record.bodies();
-        bodies.retain(|id, body| needed.get(id) == Some(&body.digest(*id)));
+        bodies.retain(|id, body| needed.get(id).is_some_and(|digest| digest.allows(*id, body)));
         if self.pocket.keeps(id) && self.has_room_to_spare() {
             bodies.iter().for_each(|(&by, body)| Pocket::put_body(&mut *self.cx.disk, id, by, body));
         }

@@ -466,7 +466,7 @@ impl Replica {
         let bytes = match load {
             Load::Parcel(lot) if self.transit.has_parcel(lot) => self.transit.send_parcel(&*self.cx.disk, lot),
             Load::Parcel(lot) => self.cx.disk.get(Table::Parcels, &encode(&lot)),
-            _ => answers::answer_bytes(&*self.cx.disk, &self.hold, &self.log, load),
+            _ => answers::answer_bytes(&*self.cx.disk, &self.hold, &self.log, &self.roll, load),
         };
         match bytes {
             // Two shelters' reports on one inquiry differ, as do their remains of one parcel, so those cannot be resumed.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use floodline_disk::Disk;
 use floodline_fleet::{DistrictId, SecretKey, Signature};
-use floodline_record::{DeviceId, MAX_PACKED, MAX_PACKED_WEIGHT, Update, pack_adaptive, unpack};
+use floodline_record::{Coder, DeviceId, Digests, MAX_PACKED, MAX_PACKED_WEIGHT, Update, unpack};
 use serde::{Deserialize, Serialize};
 
 use super::{Chain, Log, Proof, Sealed, Slice};
@@ -161,7 +161,7 @@ impl Log {
             }
         }
         self.close_slice();
-        Some(pack_adaptive(&updates))
+        Some(Coder::default().encode(&updates, Digests::Omitted))
     }
 
     pub fn admits_header(&self, header: &[u8]) -> Result<bool, Fault> {

@@ -3,7 +3,7 @@
 //! Both sign the head of a hash chain, so the last signature of any run vouches for the whole run,
 //! and the others can be left out when it is sealed.
 
-use floodline_fleet::{SecretKey, Signature};
+use floodline_fleet::{PublicKey, SecretKey, Signature};
 use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,11 @@ pub(crate) struct Proof<Start = Tie> {
 impl Proof {
     pub fn of_writes(secret: &SecretKey, before: Tie, last: UpdateId, head: Chain) -> Self {
         Self { before, signature: secret.sign(WRITE, &encode(&(last, head))) }
+    }
+
+    /// As `verify_writes`, for a writer that is not on the roll.
+    pub fn is_on_writes(&self, key: PublicKey, last: UpdateId, head: Chain) -> bool {
+        key.verifies(WRITE, &encode(&(last, head)), &self.signature)
     }
 
     pub fn verify_writes(&self, roll: &Roll, last: UpdateId, head: Chain) -> Result<(), Fault> {

@@ -13,6 +13,7 @@ mod past;
 mod since;
 mod slice;
 mod verifying;
+mod writer_proof;
 mod writers;
 
 use std::cell::RefCell;
@@ -33,6 +34,7 @@ pub(crate) use self::floor::Base;
 use self::since::Touched;
 pub(crate) use self::slice::{Sealed, Slice};
 pub(crate) use self::verifying::{Verification, Verifying};
+pub(crate) use self::writer_proof::WriterProof;
 use self::writers::Writers;
 use crate::Checks;
 use crate::fault::Fault;

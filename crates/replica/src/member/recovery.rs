@@ -395,7 +395,8 @@ impl Replica {
 
     pub(super) fn take_own_bodies(&mut self, bodies: Vec<(RecordId, UpdateId, Body)>) {
         for (id, by, body) in bodies {
-            let is_lacking = self.own_bodies_lacking(id).contains(&(by, body.digest(by)));
+            let is_lacking =
+                self.own_bodies_lacking(id).iter().any(|&(it, digest)| it == by && digest.allows(by, &body));
             if is_lacking && self.make_room_for(Use::OwnWrite, body.bytes() as u64) {
                 Pocket::put_body(&mut *self.cx.disk, id, by, &body);
                 self.recovery.sent_for = self.recovery.sent_for.saturating_sub(1);

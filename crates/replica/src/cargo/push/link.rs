@@ -388,7 +388,8 @@ impl Pushes {
             if !parts.budget.fits(Use::Spare, taken) {
                 break;
             }
-            let has_just_come = parts.answers.keep_pushed(&mut *parts.cx.disk, parts.log, id, &body, most)?;
+            let has_just_come =
+                parts.answers.keep_pushed(&mut *parts.cx.disk, parts.log, parts.roll, id, &body, most)?;
             for &offered in batch.labels.iter().filter(|it| it.id == id) {
                 self.take_label(parts, offered, has_just_come);
             }

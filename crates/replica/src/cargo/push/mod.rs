@@ -4,8 +4,8 @@
 //! each camp that made one (`store`). Labels and bodies then go to the carriers (`link`) that the delivery score
 //! (`delays`) prefers (`policy`).
 //!
-//! These are spare copies. They earn no receipt, may be dropped at any time, and are shown only through a summary whose
-//! digest they match, so no promise rests on them.
+//! These are spare copies. They earn no receipt, may be dropped at any time, and are checked like any answer before
+//! they are shown, so no promise rests on them.
 
 mod delays;
 mod link;
@@ -173,7 +173,7 @@ impl Pushes {
     fn address(&mut self, parts: &mut Parts, id: UpdateId, label: Label, life: Millis, has_just_come: bool) -> bool {
         let disk = &mut *parts.cx.disk;
         let was_asked_for = parts.answers.has_body(id) && !has_just_come && self.labels.of(id).is_none();
-        let is_here = parts.answers.copy_from_hold(disk, parts.hold, parts.log, id);
+        let is_here = parts.answers.copy_from_hold(disk, parts.hold, parts.log, parts.roll, id);
         if is_here {
             self.labels.add(disk, id, label, parts.cx.now + life, label.is_delivered || was_asked_for);
         }
