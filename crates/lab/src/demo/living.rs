@@ -113,6 +113,12 @@ impl Living {
                 self.unread.push_front((Time::ZERO, turn));
             }
             let now = self.valley.now();
+            // Waits are timed by these reads, so a shelter does not queue behind the other disks.
+            while let Some(at) = self.unread.iter().position(|&(from, member)| from <= now && self.is_shelter(member))
+                && let Some((_, shelter)) = self.unread.remove(at)
+            {
+                self.read_disk(shelter)?;
+            }
             if let Some((_, member)) = self.unread.pop_front_if(|(from, _)| *from <= now) {
                 self.read_disk(member)?;
             }
