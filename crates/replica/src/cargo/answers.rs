@@ -212,10 +212,15 @@ impl Replica {
                 }
             }
         }
+        let receiver = peer.device;
         for (load, inquiry) in unreported {
             sizes.extend(self.report(load, &inquiry).map(|size| (load, size)));
         }
-        sizes.into_iter().map(|(load, bytes)| Offer::new(Urgency::Asked, load, bytes)).collect()
+        let urgency = |load| match load {
+            Load::Body(body) if self.pushes.serves_askers(&self.board, &self.roll, body, receiver) => Urgency::Race,
+            _ => Urgency::Asked,
+        };
+        sizes.into_iter().map(|(load, bytes)| Offer::new(urgency(load), load, bytes)).collect()
     }
 
     fn report(&mut self, load: Load, inquiry: &Inquiry) -> Option<u32> {

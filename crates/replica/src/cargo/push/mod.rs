@@ -26,6 +26,7 @@ pub use self::policy::PushPolicy;
 use self::store::{Label, Labels};
 use super::{Answers, Hold};
 use crate::Millis;
+use crate::board::Board;
 use crate::budget::{Budget, Use};
 use crate::context::Context;
 use crate::districts::Districts;
@@ -78,12 +79,17 @@ macro_rules! parts {
 }
 pub(crate) use parts;
 
-/// The camp in which a device is enrolled, if it has a shelter.
-fn sheltered_camp(roll: &Roll, device: DeviceId) -> Option<CampId> {
+/// The camp in which a device is enrolled, by the one number that the whole fleet uses for it.
+fn camp_of(roll: &Roll, device: DeviceId) -> Option<CampId> {
     match roll.site_of(roll.get(device)?) {
-        site @ Site::Camp(camp) if roll.shelter_sites().contains(&site) => Some(camp),
-        _ => None,
+        Site::Camp(camp) => Some(camp),
+        Site::Alone(_) => None,
     }
+}
+
+/// The same, if that camp has a shelter.
+fn sheltered_camp(roll: &Roll, device: DeviceId) -> Option<CampId> {
+    camp_of(roll, device).filter(|&camp| roll.shelter_sites().contains(&Site::Camp(camp)))
 }
 
 impl Parts<'_> {
@@ -146,8 +152,7 @@ impl Pushes {
         }
         let (own, own_camp) = (self.advert(parts), parts.camp_served_by(parts.me.device));
         for Match { sighting, report, probability } in matches {
-            let reporter = parts.roll.get(report.writer.device).map(|it| parts.roll.site_of(it));
-            let Some(Site::Camp(camp)) = reporter.filter(|&site| Some(site) != own_camp.map(Site::Camp)) else {
+            let Some(camp) = camp_of(parts.roll, report.writer.device).filter(|&it| Some(it) != own_camp) else {
                 continue;
             };
             let district = parts.districts.of_camp(camp);
@@ -198,6 +203,14 @@ impl Pushes {
             parts.cx.disk.save(Table::State, DELAYS, &self.delays);
         }
         advert.after_learning(&own, is_same_district, rule)
+    }
+
+    /// Whether the body is being pushed to the camp of everybody who asks for it, and `receiver` would only relay it.
+    /// Such an answer still floods, in case the push fails, but with the room that is left.
+    pub fn serves_askers(&self, board: &Board, roll: &Roll, id: UpdateId, receiver: DeviceId) -> bool {
+        let is_served = |camp| self.labels.get(id, camp).is_some() && camp_of(roll, receiver) != Some(camp);
+        let mut askers = board.asks().iter().filter(|(_, asks)| asks.bodies.contains(&id));
+        self.labels.of(id).is_some() && askers.all(|(&asker, _)| camp_of(roll, asker).is_some_and(is_served))
     }
 
     /// Whether the body has yet to reach some camp, or is waiting here for its family.

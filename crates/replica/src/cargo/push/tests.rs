@@ -5,7 +5,8 @@ use floodline_record::{Body, Json, RecordId, deflate};
 use serde_json::json;
 
 use super::*;
-use crate::link::message::Load;
+use crate::board::{Asks, Topic};
+use crate::link::message::{Load, Urgency};
 use crate::rows::encode;
 use crate::testbed::{Testbed, noise};
 
@@ -126,4 +127,51 @@ fn only_the_waiting_camp_keeps_a_body_once_its_label_has_expired() {
     }
     assert_eq!([SEEN_AT, ELSEWHERE, WAITING].map(|it| has_pushed_copy(&bed, it, sought)), [false, false, true]);
     assert_eq!(bed.devices[ELSEWHERE].cx.disk.bytes(Table::Answers), 0);
+}
+
+#[test]
+fn an_answer_that_is_being_pushed_goes_first_only_to_the_askers_camp() {
+    let mut bed = valley();
+    report(&mut bed, "Ana Ruiz");
+    drive(&mut bed, &[WAITING, SEEN_AT]);
+    let (sought, stranger) = (sight(&mut bed, "Ana Ruiz"), sight(&mut bed, "Pedro Kolb"));
+    let asks = Asks { bodies: [sought, stranger].into(), ..Asks::default() };
+    bed.devices[WAITING].publish(Topic::Asks, &asks);
+    drive(&mut bed, &[WAITING]);
+    for (peer, expected) in [(TRUCK, Urgency::Race), (WAITING, Urgency::Asked)] {
+        let contact = bed.connect(peer, SEEN_AT);
+        bed.run(contact, Millis::seconds(5), |_| false);
+        let offers = bed.devices[SEEN_AT].answers_for(contact.0[1].1);
+        let urgencies = Vec::from_iter(offers.iter().map(|it| (it.load, it.urgency)));
+        assert_eq!(urgencies, [(Load::Body(sought), expected), (Load::Body(stranger), Urgency::Asked)]);
+        bed.cut(contact);
+    }
+}
+
+#[test]
+fn a_body_crosses_two_borders_without_its_parcel() {
+    let mut bed =
+        Testbed::divided(&[(Shelter, Some(0)), (Shelter, Some(2)), (Shelter, Some(1)), (Truck, None), (Truck, None)]);
+    let sought = sight(&mut bed, "Ana Ruiz");
+    let camp = bed.devices[WAITING].me.camp.unwrap();
+    let label = Label { camp, doubt: 0, best_delay: u8::MAX, copies: 0, hand_overs: 0, is_delivered: false };
+    let source = &mut bed.devices[SEEN_AT];
+    let parts = parts!(source);
+    assert!(source.pushes.address(parts, sought, label, LIFE.1, false));
+    drive(&mut bed, &[SEEN_AT, ELSEWHERE]);
+    bed.meet(TRUCK + 1, ELSEWHERE);
+    bed.meet(TRUCK + 1, WAITING);
+    assert!(has_pushed_copy(&bed, WAITING, sought));
+}
+
+#[test]
+fn a_nearer_carrier_is_pressing_a_slower_one_takes_spare_room_and_a_far_slower_one_gets_nothing() {
+    let priority = |peer_delay, doubt, hand_overs| {
+        let label = Label { camp: CampId(0), doubt, best_delay: 30, copies: 0, hand_overs, is_delivered: false };
+        PushPolicy::default().priority(&policy::Choice { label, own_delay: 60, peer_delay, draw: 0 })
+    };
+    assert!(priority(10, 0, 5) > priority(20, 0, 5) && priority(20, 0, 5) > Some(0));
+    assert!(priority(40, 0, 5).is_some_and(|it| it < 0));
+    assert!(priority(40, 1, 5) < priority(40, 0, 5) && priority(40, 0, 9) < priority(40, 0, 5));
+    assert_eq!((priority(70, 0, 5), priority(40, 0, 40)), (None, None));
 }
