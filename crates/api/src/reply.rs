@@ -324,6 +324,10 @@ pub struct Hit {
     pub name: String,
     /// 1 for the same name, and towards 0 for less alike.
     pub score: f32,
+    /// The probability that this is the person sought, from the two names and how common their parts are on the device.
+    pub probability: f32,
+    /// Whether a family who were waiting for this name would be alerted, if nothing else were known of the two.
+    pub likely: bool,
     /// The record's short values; of a roster's guests, only this one. Long values are `pending`.
     /// Missing for a lead: the name has passed by, but the record must be fetched.
     pub summary: Option<RecordView>,

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use floodline_disk::{Disk, Table};
 use floodline_record::RecordId;
 
+use crate::evidence::Population;
 use crate::likeness::{Likeness, Sought, THRESHOLD};
-use crate::name::Name;
 use crate::pages::Pages;
 use crate::postings::{Block, Tail};
 use crate::query::{Best, Reading, SAME_WORDS};
-use crate::spelling::words;
+use crate::spelling::{words, written_words};
 use crate::superseded::{EVERY_FIELD, Superseded};
 use crate::vocabulary::{Vocabulary, term};
 use crate::{Mention, Row, is_small};
@@ -82,11 +82,11 @@ impl NameIndex {
     }
 
     fn post(&mut self, name: &str) {
-        let mut words = words(name);
+        let mut words = written_words(name);
         words.sort_unstable();
-        words.dedup();
-        words.iter().for_each(|word| self.vocabulary.learn(word));
-        self.tail.push(&words.iter().map(|word| term(word)).collect::<Vec<_>>());
+        words.dedup_by(|one, other| one.0 == other.0);
+        words.iter().for_each(|(word, writing)| self.vocabulary.learn(word, *writing));
+        self.tail.push(&words.iter().map(|(word, _)| term(word)).collect::<Vec<_>>());
         if self.tail.len() >= self.block_mentions {
             self.blocks.push(self.tail.to_block(self.pages.first(), |_| true));
             self.tail = Tail::starting_at(self.tail.end());
@@ -144,12 +144,12 @@ impl NameIndex {
         }
     }
 
-    /// Best first by `Likeness::rank`, and last added first among equals. A mention that was added twice is listed once.
+    /// Best first by the rank that `Sought::likeness` gives, and last added first among equals. A mention that was added twice is listed once.
     ///
     /// A score is as `similarity` gives it, except that the query's rarer words count for more.
-    pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<(Mention, f32)> {
+    pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<(Mention, Likeness)> {
         let words = words(query);
-        let readings = Reading::all(&words, Name::new(query).own_words(), &self.vocabulary, self.blocks.len());
+        let readings = Reading::all(query, &self.vocabulary, self.blocks.len());
         let mut wanted = vec![false; 1 << 14];
         readings.iter().flat_map(Reading::terms).for_each(|term| wanted[term as usize % (1 << 14)] = true);
         let tail = self.tail.to_block(self.pages.first(), |term| wanted[term as usize % (1 << 14)]);
@@ -157,6 +157,8 @@ impl NameIndex {
         let lookups: Vec<_> = readings.iter().map(|reading| reading.look_up(&blocks)).collect();
         let weights = words.iter().map(|word| lookups[0].weight(word)).collect();
         let sought = Sought::new(query, words, weights);
+        let bearers = |term| lookups.iter().find_map(|lookup| lookup.bearers(term)).unwrap_or(0);
+        let population = Population { names: blocks.iter().map(|it| it.lengths.len()).sum(), bearers: &bearers };
 
         let enough = limit.saturating_add(SPARE_CANDIDATES);
         let (mut found, mut listed, mut namesakes) = (Vec::new(), BTreeSet::new(), 0);
@@ -172,9 +174,9 @@ impl NameIndex {
                 }
                 let Some(mention) = self.pages.get(disk, number) else { continue };
                 if listed.insert((mention.record, mention.field.clone(), mention.name.clone())) {
-                    let Likeness { score, rank } = sought.likeness(&mention.name);
-                    namesakes += (score == 1.0) as usize;
-                    found.extend((score >= THRESHOLD).then_some((rank, number, mention, score)));
+                    let (likeness, rank) = sought.likeness(&mention.name, &population);
+                    namesakes += (likeness.score == 1.0) as usize;
+                    found.extend((likeness.score >= THRESHOLD).then_some((rank, number, mention, likeness)));
                 }
             }
             if candidates.len() < room {
@@ -183,6 +185,6 @@ impl NameIndex {
             (read, room) = (room, room.saturating_mul(16));
         }
         found.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
-        found.into_iter().take(limit).map(|(_, _, mention, score)| (mention, score)).collect()
+        found.into_iter().take(limit).map(|(_, _, mention, likeness)| (mention, likeness)).collect()
     }
 }

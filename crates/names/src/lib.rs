@@ -8,6 +8,7 @@
 //! A score only ranks. Whether two names could be one person's is decided by `compare`, in `name`.
 
 mod age;
+mod evidence;
 mod folding;
 mod index;
 mod lexicon;
@@ -17,6 +18,7 @@ mod linker;
 mod list;
 mod lookalikes;
 mod name;
+mod outline;
 mod pages;
 mod part;
 mod person;
@@ -25,20 +27,30 @@ mod query;
 mod sounds;
 mod spelling;
 mod superseded;
+mod transliteration;
 mod vocabulary;
+mod writing;
 
 use floodline_record::RecordId;
 
 pub use age::parse_age;
 pub use folding::fold;
 pub use index::NameIndex;
-pub use likeness::{LIKELY, THRESHOLD, similarity};
+pub use likeness::{LIKELY, Likeness, THRESHOLD, similarity};
 pub use linkage::Linkage;
 pub use linker::Linker;
 pub use list::NameList;
 pub use lookalikes::Lookalikes;
 pub use name::{Agreement, Name, compare};
 pub use person::{Clue, Person, Sex};
+
+/// What `examples/train.rs` must do just as the crate does.
+#[doc(hidden)]
+pub mod training {
+    pub use crate::spelling::written_words;
+    pub use crate::transliteration::{SLOTS, SYMBOLS, contexts, symbol};
+    pub use crate::writing::Writing;
+}
 
 /// A place where a name appears.
 #[derive(Clone, Debug, PartialEq, Eq)]

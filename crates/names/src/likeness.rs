@@ -1,36 +1,46 @@
 //! How alike two whole names are.
 
+use serde::{Deserialize, Serialize};
+
+use crate::evidence::{Population, weigh};
+use crate::linkage::Linkage;
 use crate::name::{Agreement, Name};
+use crate::person::Person;
 use crate::spelling::{Word, resemblance, slips, sound, words};
 
 /// Below this, two names are no match. One part in common out of two or three is just above it.
 pub const THRESHOLD: f32 = 0.3;
-/// Names whose `Agreement` is at least `Possible` score this or more, and those that are `Different` score less.
+/// Names that are likely, or whose `Agreement` is at least `Possible`, score this or more. Other `Different` ones score less.
 pub const LIKELY: f32 = 0.76;
 /// The scores of different names are squeezed between this and `LIKELY`, and keep their order.
 const SQUEEZED_FROM: f32 = 0.6;
+
+/// So many bits of evidence count as much as the same spelling does.
+const CONCLUSIVE_BITS: f32 = 30.0;
+/// How far the evidence raises a rank from that of the spelling, and how far it lowers one. It lowers it less, since
+/// only the spelling finds a name that is badly garbled.
+const RAISED_BY: f32 = 0.8;
+const LOWERED_BY: f32 = 0.5;
+/// A name that agrees ranks at least this high, so that whoever reads down to a lower score has seen them all.
+const AGREEING_RANK: f32 = 0.56;
 
 /// How much of a score is for accounting for the query. The rest is for accounting for the name.
 pub(crate) const QUERY_SHARE: f32 = 0.6;
 
 /// How alike two names are: 1 for the same name, and below `THRESHOLD` for no match.
 pub fn similarity(query: &str, name: &str) -> f32 {
-    similarity_to(query)(name)
+    Sought::alone(query).likeness(name, &Population::UNKNOWN).0.score
 }
 
-/// As `similarity`, for comparing one name with many.
-pub(crate) fn similarity_to(query: &str) -> impl Fn(&str) -> f32 + use<> {
-    let words = words(query);
-    let weights = words.iter().map(|word| (word.len().min(8) + 8) as f32).collect();
-    let sought = Sought::new(query, words, weights);
-    move |name| sought.likeness(name).score
-}
-
-pub(crate) struct Likeness {
+/// How a name compares with the one that was searched for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Likeness {
+    /// 1 for the same name, and towards 0 for less alike.
     pub score: f32,
-    /// Decides which names make a page of results. A query that was cut short or badly mistyped is `Different` from the
-    /// name that was meant, so this goes by spelling, except that a likely name counts as at least `LIKELY`.
-    pub rank: f32,
+    /// The probability that its entry is of the person sought, going by the names alone.
+    pub probability: f32,
+    /// Whether that is enough for an alert.
+    pub is_likely: bool,
 }
 
 /// A name, ready to be compared with many others.
@@ -45,6 +55,13 @@ pub(crate) struct Sought {
 }
 
 impl Sought {
+    /// For when nothing is known of how common its words are.
+    pub fn alone(name: &str) -> Self {
+        let words = words(name);
+        let weights = words.iter().map(|word| (word.len().min(8) + 8) as f32).collect();
+        Self::new(name, words, weights)
+    }
+
     pub fn new(name: &str, words: Vec<Word>, weights: Vec<f32>) -> Self {
         let sounds = words.iter().map(|word| sound(word)).collect();
         Self {
@@ -57,19 +74,27 @@ impl Sought {
         }
     }
 
-    pub fn likeness(&self, name: &str) -> Likeness {
-        let written = as_written(name);
-        if written == self.as_written {
-            return Likeness { score: 1.0, rank: 1.0 };
+    /// With it comes the rank that decides which names make a page of results. A query that was cut short or badly mistyped
+    /// is `Different` from the name that was meant, so the rank depends less on the agreement than the score does.
+    pub fn likeness(&self, name: &str, population: &Population) -> (Likeness, f32) {
+        let (names, nobody) = ([&self.name, &Name::new(name)], Person::default());
+        let (evidence, spelling) = (weigh(names, population), self.spelling(name));
+        let Linkage { probability, is_likely, agreement, .. } = Linkage::new(names, evidence.probability, [&nobody; 2]);
+        if spelling == 1.0 {
+            return (Likeness { score: 1.0, probability, is_likely }, 1.0);
         }
-        let theirs = words(name);
-        let in_plain_letters = self.part_by_part(&theirs).max(self.ignoring_spaces(&theirs));
-        // Plain letters lose accents, and make one of many Chinese characters. Those break ties.
-        let shared = self.as_written.iter().filter(|letter| written.contains(letter)).count();
-        let score = in_plain_letters * (0.97 + 0.02 * shared as f32 / self.as_written.len().max(written.len()) as f32);
-        let agreement = self.name.compare(&Name::new(name));
-        let rank = if agreement >= Agreement::Likely { score.max(LIKELY) } else { score };
+        let strength = THRESHOLD + (1.0 - THRESHOLD) * rough_log2(evidence.ratio) / CONCLUSIVE_BITS;
+        let gain = strength.clamp(0.0, 1.0) - spelling;
+        let blend = spelling + gain * if gain > 0.0 { RAISED_BY } else { LOWERED_BY };
+        let rank = blend.max(match agreement {
+            _ if is_likely => AGREEING_RANK,
+            Agreement::Same | Agreement::Likely => AGREEING_RANK,
+            Agreement::Possible | Agreement::OnePart => AGREEING_RANK.min(spelling),
+            Agreement::Different => 0.0,
+        });
+        let score = blend.max(spelling.min(THRESHOLD));
         let score = match agreement {
+            _ if is_likely => LIKELY + score * (1.0 - LIKELY),
             Agreement::Different if score > SQUEEZED_FROM => {
                 SQUEEZED_FROM + (score - SQUEEZED_FROM) * (LIKELY - SQUEEZED_FROM) / (1.0 - SQUEEZED_FROM)
             }
@@ -77,7 +102,20 @@ impl Sought {
             Agreement::OnePart => score.max(SQUEEZED_FROM),
             _ => LIKELY + score * (1.0 - LIKELY),
         };
-        Likeness { score, rank }
+        (Likeness { score, probability, is_likely }, rank)
+    }
+
+    /// How alike the two are spelt, which is 1 only for the same name. It costs much less than `likeness`.
+    pub fn spelling(&self, name: &str) -> f32 {
+        let written = as_written(name);
+        if written == self.as_written {
+            return 1.0;
+        }
+        let theirs = words(name);
+        let in_plain_letters = self.part_by_part(&theirs).max(self.ignoring_spaces(&theirs));
+        // Plain letters lose accents, and make one of many Chinese characters. Those break ties.
+        let shared = self.as_written.iter().filter(|letter| written.contains(letter)).count();
+        in_plain_letters * (0.97 + 0.02 * shared as f32 / self.as_written.len().max(written.len()) as f32)
     }
 
     /// Pairs off the words, the most alike first.
@@ -122,4 +160,9 @@ fn as_written(name: &str) -> Vec<char> {
         written.push(' ');
     }
     written
+}
+
+/// Within a tenth of the logarithm, and the same on every processor.
+fn rough_log2(number: f64) -> f32 {
+    (number.to_bits() >> 40) as f32 / 4096.0 - 1023.0
 }

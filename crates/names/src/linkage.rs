@@ -3,8 +3,15 @@
 use crate::name::{Agreement, Name};
 use crate::person::{Clue, Person};
 
-/// Below this, a match is not worth a person's look unless the names are the same.
-const WORTH_A_LOOK: f32 = 0.001;
+/// From this probability a match is likely, whatever its names' `Agreement`.
+const PROBABLE: f32 = 0.5;
+/// A missed reunion costs far more than a look at a stranger's entry. So much less is enough for names that anybody
+/// can see may be one, and that are improbable only because they are common.
+const WORTH_A_LOOK: f32 = 0.01;
+const WORTH_A_LOOK_IF_POSSIBLE: f32 = 0.1;
+const WORTH_A_LOOK_ACROSS_SCRIPTS: f32 = 0.25;
+/// A name never proves so much that age and sex no longer matter.
+const SUREST_BY_NAME: f32 = 0.9999;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Linkage {
@@ -17,13 +24,25 @@ pub struct Linkage {
 }
 
 impl Linkage {
-    /// `by_name` is the probability from these two names alone.
+    /// `by_name` is the probability from these two names alone, as a search gives it. The one who is sought comes first.
     pub fn new(names: [&Name; 2], by_name: f32, [sought, found]: [&Person; 2]) -> Self {
-        let (agreement, clues) = (names[0].compare(names[1]), sought.clues(found));
+        let (agreement, clues) = (names[0].compare(names[1]), sought.weighed_clues(found));
+        let by_name = by_name.min(SUREST_BY_NAME);
         let for_it = by_name * clues.iter().map(|clue| clue.1).product::<f32>();
         let probability = for_it / (for_it + 1.0 - by_name);
+        let crosses_scripts = names[0].is_in_another_script_than(names[1]);
+        let enough = match agreement {
+            Agreement::Same => 0.0,
+            Agreement::Likely if crosses_scripts => WORTH_A_LOOK_ACROSS_SCRIPTS,
+            Agreement::Possible if crosses_scripts => PROBABLE,
+            Agreement::Likely => WORTH_A_LOOK,
+            // Somebody who is known by a single word could be anybody who has it.
+            Agreement::OnePart if names[0].is_one_word() => WORTH_A_LOOK_IF_POSSIBLE,
+            Agreement::Possible => WORTH_A_LOOK_IF_POSSIBLE,
+            Agreement::OnePart | Agreement::Different => PROBABLE,
+        };
         let clues: Vec<_> = clues.into_iter().map(|clue| clue.0).collect();
-        let is_enough = agreement == Agreement::Same || probability >= WORTH_A_LOOK;
-        Self { probability, is_likely: is_enough && !clues.iter().any(|it| it.rules_out()), agreement, clues }
+        let is_likely = probability >= enough && !clues.iter().any(|clue| clue.rules_out());
+        Self { probability, is_likely, agreement, clues }
     }
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use floodline_record::RecordId;
 
-use crate::likeness::similarity_to;
+use crate::evidence::Population;
+use crate::likeness::{Likeness, Sought};
 use crate::spelling::{hash, words};
 use crate::{Mention, THRESHOLD};
 
@@ -29,12 +30,14 @@ impl NameList {
     }
 
     /// The mentions that are like `query`, in no useful order.
-    pub fn search(&self, query: &str) -> Vec<(Mention, f32)> {
-        let (sought, similarity) = (letter_pairs(query), similarity_to(query));
+    pub fn search(&self, query: &str) -> Vec<(Mention, Likeness)> {
+        let (sought, name) = (letter_pairs(query), Sought::alone(query));
         let is_near = |pairs: u128| 3 * (pairs & sought).count_ones() >= pairs.count_ones().min(sought.count_ones());
-        let near = self.pairs.iter().filter(|&(_, &pairs)| is_near(pairs)).map(|(key, _)| (key, similarity(&key.2)));
-        near.filter(|&(_, score)| score >= THRESHOLD)
-            .map(|(key, score)| (Mention { record: key.0, field: key.1.clone(), name: key.2.clone() }, score))
+        let near = self.pairs.iter().filter(|&(_, &pairs)| is_near(pairs)).map(|(key, _)| key);
+        let near = near.filter(|key| name.spelling(&key.2) >= THRESHOLD);
+        let near = near.map(|key| (key, name.likeness(&key.2, &Population::UNKNOWN).0));
+        near.filter(|(_, likeness)| likeness.score >= THRESHOLD)
+            .map(|(key, it)| (Mention { record: key.0, field: key.1.clone(), name: key.2.clone() }, it))
             .collect()
     }
 }

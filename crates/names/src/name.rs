@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::lexicon::{is_title_or_particle, look_up};
 use crate::part::{Fit, Part};
 use crate::sounds::{Script, sounds};
-use crate::spelling::{Word, words};
+use crate::spelling::{Word, written_words};
 
 /// Each of these starts the name of a relative, as in "Leela Devi W/o Ram Prasad". The list is model-made.
 const RELATIONS: [&str; 13] =
@@ -35,7 +35,7 @@ pub enum Agreement {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Role {
+pub(crate) enum Role {
     Own,
     /// A title or a particle. It may be paired, since some are names too, but it need not be.
     Optional,
@@ -75,7 +75,10 @@ impl Name {
             for (start, run) in all.windows(length).enumerate() {
                 if roles[start + length - 1] != Role::Relative {
                     let spelt = run.iter().flat_map(|part| &part.spelt).copied().collect();
-                    joined.push((Part::new(spelt, run[length - 1].script, true), start..start + length));
+                    joined.push((
+                        Part::new(spelt, run[length - 1].script, run[length - 1].writing, true),
+                        start..start + length,
+                    ));
                 }
             }
         }
@@ -93,6 +96,28 @@ impl Name {
         self.pieces.iter().map(|(part, _)| part)
     }
 
+    pub(crate) fn placed_pieces(&self) -> &[(Part, Range<usize>)] {
+        &self.pieces
+    }
+
+    /// The role of a piece, which is the person's own if any of its parts is.
+    pub(crate) fn role(&self, at: &Range<usize>) -> Role {
+        if self.roles[at.clone()].contains(&Role::Own) { Role::Own } else { self.roles[at.start] }
+    }
+
+    /// Whether these paired parts include some of a relative's name, and not the person's own first one.
+    /// "Ram Prasad" is not "Leela W/o Ram Prasad", though "Leela Prasad" may be.
+    pub(crate) fn pairs_only_as_the_relative(&self, paired: u32) -> bool {
+        let is_a_paired_relative = |(at, role): (usize, &Role)| *role == Role::Relative && paired >> at & 1 == 1;
+        let first = 1 << self.own().trailing_zeros().min(31);
+        self.roles.iter().enumerate().any(is_a_paired_relative) && self.own() & !paired & first != 0
+    }
+
+    /// Whether one is in Latin letters and the other is not.
+    pub fn is_in_another_script_than(&self, other: &Self) -> bool {
+        self.is_latin != other.is_latin
+    }
+
     /// Whether another name can agree with this one though they share only one whole word.
     pub(crate) fn is_brief(&self) -> bool {
         self.is_one_word() || self.pieces().any(Part::is_initial)
@@ -101,15 +126,11 @@ impl Name {
     /// The words of the person's own name, as the index spells them.
     pub(crate) fn own_words(&self) -> Vec<Word> {
         let own = self.pieces().zip(&self.roles).filter(|(_, role)| **role == Role::Own);
-        let word = |part: &Part| match part.script {
-            Script::Unvowelled => part.spelt.to_ascii_uppercase(),
-            _ => part.spelt.clone(),
-        };
-        own.map(|(part, _)| word(part)).collect()
+        own.map(|(part, _)| part.word()).collect()
     }
 
     /// A bit for the position of each part that must be accounted for.
-    fn own(&self) -> u32 {
+    pub(crate) fn own(&self) -> u32 {
         self.roles.iter().enumerate().filter(|(_, role)| **role == Role::Own).map(|(at, _)| 1 << at).sum()
     }
 
@@ -130,7 +151,7 @@ struct Pair {
     is_slight: bool,
 }
 
-fn bits(positions: &Range<usize>) -> u32 {
+pub(crate) fn bits(positions: &Range<usize>) -> u32 {
     (1 << positions.end) - (1 << positions.start)
 }
 
@@ -168,15 +189,10 @@ fn judge(names: [&Name; 2], pairs: &[Pair]) -> Agreement {
     let unpaired = [0, 1].map(|side| names[side].own() & !paired[side]);
     let close = pairs.iter().filter(|pair| pair.fit >= Fit::Close && !pair.is_slight).count();
     let loose = pairs.iter().filter(|pair| pair.fit == Fit::Loose).count();
-    // "Ram Prasad" is not "Leela W/o Ram Prasad", though "Leela Prasad" may be.
-    let is_the_relative = |side: usize| {
-        let own = names[side].own();
-        pairs.iter().any(|pair| names[side].roles[pair.at[side].start] == Role::Relative)
-            && unpaired[side] & (1 << own.trailing_zeros().min(31)) != 0
-    };
+    let is_the_relative = |side: usize| names[side].pairs_only_as_the_relative(paired[side]);
     let is_whole = unpaired == [0, 0];
     // A transliteration can blur every part of a name. Within one script, that is two names.
-    let crosses_scripts = names[0].is_latin != names[1].is_latin;
+    let crosses_scripts = names[0].is_in_another_script_than(names[1]);
     let has_support = close > 0 || (is_whole && loose > 0 && (pairs.len() == 1 || crosses_scripts));
     if is_whole && !pairs.is_empty() && pairs.iter().all(|pair| pair.fit == Fit::Exact) {
         Agreement::Same
@@ -229,16 +245,16 @@ fn parts(text: &str) -> Vec<Part> {
     }
     let is_syllabic = text.chars().any(|letter| matches!(letter, '\u{3040}'..='\u{9fff}' | '\u{ac00}'..='\u{d7af}'));
     let mut parts = Vec::new();
-    for word in words(&respell(text)) {
+    for (word, writing) in written_words(&respell(text)) {
         let script = match word[0].is_ascii_uppercase() {
             true => Script::Unvowelled,
             false if is_syllabic => Script::Syllabic,
             false => Script::Alphabet,
         };
         if script == Script::Alphabet && is_initials(&word, text) {
-            parts.extend(word.iter().map(|&letter| Part::new(vec![letter], script, false)));
+            parts.extend(word.iter().map(|&letter| Part::new(vec![letter], script, writing, false)));
         } else {
-            parts.push(Part::new(word.to_ascii_lowercase(), script, false));
+            parts.push(Part::new(word.to_ascii_lowercase(), script, writing, false));
         }
     }
     parts

@@ -2,7 +2,8 @@
 
 use crate::lexicon::{self, Known, Relation};
 use crate::sounds::{Script, consonant_families, distance, is_vowel, sounds_in};
-use crate::spelling::slips;
+use crate::spelling::{Word, slips};
+use crate::writing::Writing;
 
 /// The distance in sound that is allowed for a close match and for a loose one, in tenths for each sound of the words.
 /// `journal/comparing-names.md` has what other values gave.
@@ -32,17 +33,18 @@ pub(crate) struct Part {
     /// In lower-case ASCII.
     pub spelt: Vec<u8>,
     pub script: Script,
+    pub writing: Writing,
     /// It was made by joining neighbouring parts.
     pub is_joined: bool,
     sounds: Vec<u8>,
     families: u8,
-    has_digits: bool,
+    pub has_digits: bool,
     is_courtesy_name: bool,
     known: Option<&'static Known>,
 }
 
 impl Part {
-    pub fn new(spelt: Vec<u8>, script: Script, is_joined: bool) -> Self {
+    pub fn new(spelt: Vec<u8>, script: Script, writing: Writing, is_joined: bool) -> Self {
         let sounds = sounds_in(&spelt, script);
         let is_a_word = !is_joined && script != Script::Unvowelled && spelt.len() > 1;
         Self {
@@ -52,9 +54,35 @@ impl Part {
             known: is_a_word.then(|| lexicon::look_up(&sounds)).flatten(),
             spelt,
             script,
+            writing,
             is_joined,
             sounds,
         }
+    }
+
+    /// As the index spells it.
+    pub fn word(&self) -> Word {
+        match self.script {
+            Script::Unvowelled => self.spelt.to_ascii_uppercase(),
+            _ => self.spelt.clone(),
+        }
+    }
+
+    fn relation(&self, other: &Self) -> Relation {
+        self.known.zip(other.known).map_or(Relation::Unknown, |(ours, theirs)| ours.relation(theirs))
+    }
+
+    /// Whether the lists give the two as one name.
+    pub fn is_listed_as(&self, other: &Self) -> bool {
+        self.relation(other) == Relation::SameName
+    }
+
+    /// Whether one person might go by both, though they need not be spelt alike: Liz and Beth, or Begum and Khatun.
+    pub fn is_related_to(&self, other: &Self) -> bool {
+        self.relation(other) == Relation::Siblings
+            || (self.is_courtesy_name && other.is_courtesy_name)
+            || self.begins(other)
+            || other.begins(self)
     }
 
     pub fn is_initial(&self) -> bool {
@@ -80,17 +108,12 @@ impl Part {
             let begin_alike = self.spelt[0] == other.spelt[0] || self.sounds[0] == other.sounds[0];
             return begin_alike.then_some(Fit::Initial);
         }
-        let relation = self.known.zip(other.known).map_or(Relation::Unknown, |(ours, theirs)| ours.relation(theirs));
-        match relation {
+        match self.relation(other) {
             Relation::SameName => Some(Fit::Close),
             Relation::Distinct => self.fit_by_slips(other).map(|_| Fit::Loose),
             Relation::Siblings | Relation::Unknown => {
-                let may_be_one = relation == Relation::Siblings
-                    || (self.is_courtesy_name && other.is_courtesy_name)
-                    || self.begins(other)
-                    || other.begins(self);
                 let by_letters = self.is_near(other).then(|| self.fit_by_sound(other).max(self.fit_by_slips(other)));
-                by_letters.flatten().max(may_be_one.then_some(Fit::Loose))
+                by_letters.flatten().max(self.is_related_to(other).then_some(Fit::Loose))
             }
         }
     }
@@ -103,10 +126,9 @@ impl Part {
             ([stem @ .., doubled, b'e'], [.., last]) => stem == his && doubled == last,
             _ => false,
         };
-        let is_listed_as_one = self.known.zip(other.known).is_some_and(|(a, b)| a.relation(b) == Relation::SameName);
         [self.script, other.script] == [Script::Alphabet; 2]
             && (is_feminine_of(&self.spelt, &other.spelt) || is_feminine_of(&other.spelt, &self.spelt))
-            && !is_listed_as_one
+            && !self.is_listed_as(other)
     }
 
     /// A quick test that most pairs of unrelated words fail.

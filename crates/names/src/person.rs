@@ -70,8 +70,12 @@ impl Person {
         Self { names: vec![name.into()], ..Self::default() }
     }
 
+    pub fn clues(&self, other: &Self) -> Vec<Clue> {
+        self.weighed_clues(other).into_iter().map(|(clue, _)| clue).collect()
+    }
+
     /// Each clue, with the factor by which it multiplies the odds that the two are one person.
-    pub(crate) fn clues(&self, other: &Self) -> Vec<(Clue, f32)> {
+    pub(crate) fn weighed_clues(&self, other: &Self) -> Vec<(Clue, f32)> {
         let mut clues = Vec::new();
         if let Some((ours, theirs)) = self.age.zip(other.age) {
             clues.push(compare_ages(ours, theirs));

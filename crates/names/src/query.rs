@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use crate::likeness::{QUERY_SHARE, THRESHOLD};
+use crate::name::Name;
 use crate::postings::Block;
-use crate::spelling::Word;
+use crate::spelling::{Word, syllables, written_words};
 use crate::vocabulary::{Term, Vocabulary, term};
 
 /// A longer query is narrowed down by its longest words, and the rest count when mentions are read.
@@ -34,9 +35,12 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    /// The query as it was typed, then its `own` words if it has titles or a relative's name besides, and then the query
+    /// The query as it was typed, then its own words if it has titles or a relative's name besides, and then the query
     /// with a space taken out or put in.
-    pub fn all(words: &[Word], own: Vec<Word>, vocabulary: &Vocabulary, blocks: usize) -> Vec<Self> {
+    pub fn all(query: &str, vocabulary: &Vocabulary, blocks: usize) -> Vec<Self> {
+        let (words, writings): (Vec<_>, Vec<_>) = written_words(query).into_iter().unzip();
+        let (words, own) = (&words[..], Name::new(query).own_words());
+        let writing_of = |part: &Word| writings[words.iter().position(|word| word == part).unwrap_or(0)];
         let most = (LOOKUPS_A_WORD / (blocks + 1)).clamp(SPELLINGS.0, SPELLINGS.1);
         let mut known: BTreeMap<Word, Vec<(Term, f32)>> = BTreeMap::new();
         let mut read = |mut parts: Vec<Word>, guessed| {
@@ -47,7 +51,7 @@ impl Reading {
             for (at, part) in parts.iter().enumerate() {
                 let alike = known.entry(part.clone()).or_insert_with(|| match guessed && vocabulary.knows(part) {
                     true => vec![(term(part), 1.0)],
-                    false => vocabulary.resembling(part, most),
+                    false => vocabulary.resembling(part, writing_of(part), 0, most),
                 });
                 for &(term, alike) in &*alike {
                     let spelling = (at, (alike * SAME as f32) as u8);
@@ -63,6 +67,12 @@ impl Reading {
         if (1..words.len()).contains(&own.len()) {
             readings.push(read(own, false));
         }
+        if let Some(syllables) = syllables(query) {
+            readings.push(read(syllables, false));
+        }
+        if query.contains('-') {
+            readings.push(read(crate::spelling::words(&query.replace('-', "")), true));
+        }
         readings.extend(respacings(words, vocabulary).into_iter().map(|parts| read(parts, true)));
         readings
     }
@@ -74,8 +84,13 @@ impl Reading {
     /// Looks up every spelling in every block.
     pub fn look_up<'a>(&'a self, blocks: &[&'a Block]) -> Lookup<'a> {
         let mut bearers = [0.0; MAX_PARTS];
+        let mut counts: Vec<_> = self.terms().map(|term| (term, 0)).collect();
         let mut runs_in = |block: &'a Block| {
-            let runs = self.spellings.iter().map(|(&term, &(part, alike))| (part, alike, block.members(term)));
+            let runs = self.spellings.values().zip(&mut counts).map(|(&(part, alike), (term, count))| {
+                let members = block.members(*term);
+                *count += members.len();
+                (part, alike, members)
+            });
             let runs: Vec<_> = runs.filter(|run| !run.2.is_empty()).collect();
             for &(part, alike, members) in &runs {
                 let alike = alike as f32 / SAME as f32;
@@ -88,7 +103,7 @@ impl Reading {
         // A rare word says more about who is meant. The logarithm is a whole one, to be the same on every processor.
         let weights =
             bearers.map(|bearers| 16.0 + ((mentions as f32 / (bearers + 1.0)) as u64 + 1).pow(2).ilog2() as f32);
-        Lookup { reading: self, found, weights }
+        Lookup { reading: self, found, weights, counts }
     }
 }
 
@@ -133,11 +148,18 @@ pub(crate) struct Lookup<'a> {
     /// Newest block first.
     found: Vec<(&'a Block, Vec<Bearers<'a>>)>,
     weights: [f32; MAX_PARTS],
+    /// How many mentions have each spelling, in the order of their terms.
+    counts: Vec<(Term, usize)>,
 }
 
 impl Lookup<'_> {
     pub fn weight(&self, word: &Word) -> f32 {
         self.reading.parts.iter().position(|part| part == word).map_or(16.0, |at| self.weights[at])
+    }
+
+    /// How many mentions have this word, if it was looked up.
+    pub fn bearers(&self, term: Term) -> Option<usize> {
+        Some(self.counts[self.counts.binary_search_by_key(&term, |it| it.0).ok()?].1)
     }
 
     /// Offers every mention that has any of the spellings.

@@ -2,6 +2,8 @@
 
 use any_ascii::any_ascii_char;
 
+use crate::writing::Writing;
+
 /// Longer words and names are cut, which bounds the cost of comparing them.
 const MAX_LETTERS: usize = 48;
 const MAX_WORDS: usize = 12;
@@ -11,11 +13,16 @@ pub(crate) type Word = Vec<u8>;
 
 /// A name's words. There is always at least one.
 pub(crate) fn words(name: &str) -> Vec<Word> {
+    written_words(name).into_iter().map(|(word, _)| word).collect()
+}
+
+/// As `words`, with the writing that each was in.
+pub fn written_words(name: &str) -> Vec<(Word, Writing)> {
     // Chinese and Korean names are written as one run, of which the first syllable is the family's.
     let mut family_first = name.trim().chars().all(is_syllable);
     let mut words = Vec::new();
     let mut word = Word::new();
-    let mut unvowelled = false;
+    let (mut unvowelled, mut writing) = (false, Writing::Latin);
     for letter in name.trim().chars().chain([' ']) {
         if letter.is_ascii_alphanumeric() {
             word.push(letter as u8);
@@ -23,6 +30,7 @@ pub(crate) fn words(name: &str) -> Vec<Word> {
         }
         word.extend(any_ascii_char(letter).bytes().filter(u8::is_ascii_alphanumeric));
         unvowelled |= omits_vowels(letter);
+        writing = writing.max(Writing::of(letter));
         if (parts_words(letter) || std::mem::take(&mut family_first)) && !word.is_empty() {
             word.truncate(MAX_LETTERS);
             if std::mem::take(&mut unvowelled) {
@@ -30,14 +38,21 @@ pub(crate) fn words(name: &str) -> Vec<Word> {
             } else {
                 word.make_ascii_lowercase()
             }
-            words.push(std::mem::take(&mut word));
+            words.push((std::mem::take(&mut word), std::mem::take(&mut writing)));
         }
     }
     words.truncate(MAX_WORDS);
     if words.is_empty() {
-        words.push(b"0".to_vec());
+        words.push((b"0".to_vec(), Writing::Latin));
     }
     words
+}
+
+/// A Chinese or Korean name of three syllables as three words, which is how Kim Min-jun is written in Latin letters.
+pub(crate) fn syllables(name: &str) -> Option<Vec<Word>> {
+    let letters = || name.chars().filter(|letter| !letter.is_whitespace());
+    let is_such = letters().count() == 3 && letters().all(is_syllable);
+    is_such.then(|| letters().flat_map(|letter| words(&letter.to_string())).collect())
 }
 
 pub(crate) fn parts_words(letter: char) -> bool {

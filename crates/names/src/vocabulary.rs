@@ -1,12 +1,22 @@
 //! Every word that the index has met, kept in memory to be scanned for misspellings.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
+use crate::evidence::ratio_across;
 use crate::lexicon::other_forms;
+use crate::outline::Outline;
 use crate::spelling::{at_most, hash, letters, resemblance, slips_allowed, sound};
+use crate::writing::Writing;
 
 /// How much a listed form of a name, such as Bill for William, resembles it: about as much as after one slip.
 const OTHER_FORM: f32 = 0.85;
+
+/// How much a word in another writing resembles one, by the bits of evidence that it is a transliteration.
+const WORST_TRANSLITERATION: f32 = 0.5;
+const FOR_EACH_BIT: f32 = 0.035;
+const BEST_TRANSLITERATION: f32 = 0.96;
+/// So many words of other writings are weighed for each that is wanted. Weighing one takes about 0.2 microseconds.
+const WEIGHED_FOR_EACH: usize = 8;
 
 /// Stands for a word in the postings. Two words may share one: that costs a wasted read, no more.
 pub(crate) type Term = u32;
@@ -15,29 +25,51 @@ pub(crate) fn term(word: &[u8]) -> Term {
     hash(word.iter().copied()) as Term
 }
 
+fn best(mut spellings: Vec<(Term, f32)>, limit: usize) -> Vec<(Term, f32)> {
+    spellings.sort_by(|a, b| b.1.total_cmp(&a.1));
+    spellings.truncate(limit);
+    spellings
+}
+
+fn tagged_words(text: &[u8]) -> impl Iterator<Item = (&[u8], Writing)> {
+    let words = text.split_inclusive(|byte| !byte.is_ascii_alphanumeric()).filter_map(<[u8]>::split_last);
+    let writing = |tag| Writing::ALL.into_iter().find(|it| it.tag() == tag).unwrap_or_default();
+    words.filter(|(_, word)| !word.is_empty()).map(move |(&tag, word)| (word, writing(tag)))
+}
+
 #[derive(Default)]
 pub(crate) struct Vocabulary {
-    /// The words in the order met, each followed by a space. This is also their form on disk.
+    /// The words in the order met, each followed by its writing's tag. This is also their form on disk.
     text: Vec<u8>,
     ends: Vec<u32>,
     letters: Vec<u64>,
     sounds: Vec<u32>,
-    known: BTreeSet<u64>,
+    /// For the hash of each word, a bit for each writing that it has been met in.
+    known: BTreeMap<u64, u16>,
+    /// For each writing, the position and the outline of each of its words.
+    outlines: [Vec<(u32, Outline)>; Writing::ALL.len()],
 }
 
 impl Vocabulary {
-    pub fn learn(&mut self, word: &[u8]) {
-        if self.known.insert(hash(word.iter().copied())) {
+    pub fn learn(&mut self, word: &[u8], writing: Writing) {
+        let writings = self.known.entry(hash(word.iter().copied())).or_default();
+        if *writings >> writing as u8 & 1 == 0 {
+            *writings |= 1 << writing as u8;
+            self.outlines[writing as usize].push((self.ends.len() as u32, Outline::of(word)));
             self.text.extend(word);
             self.ends.push(self.text.len() as u32);
-            self.text.push(b' ');
+            self.text.push(writing.tag());
             self.letters.push(letters(word));
             self.sounds.push(sound(word));
         }
     }
 
     pub fn learn_text(&mut self, text: &[u8]) {
-        text.split(|&byte| byte == b' ').filter(|word| !word.is_empty()).for_each(|word| self.learn(word));
+        tagged_words(text).for_each(|(word, writing)| self.learn(word, writing));
+    }
+
+    pub fn len(&self) -> usize {
+        self.ends.len()
     }
 
     pub fn text(&self) -> &[u8] {
@@ -45,22 +77,23 @@ impl Vocabulary {
     }
 
     pub fn knows(&self, word: &[u8]) -> bool {
-        self.known.contains(&hash(word.iter().copied()))
+        self.known.contains_key(&hash(word.iter().copied()))
     }
 
     pub fn retain(&mut self, keep: impl Fn(Term) -> bool) {
         let old = std::mem::take(self);
-        (0..old.ends.len()).map(|at| old.word(at)).filter(|word| keep(term(word))).for_each(|word| self.learn(word));
+        tagged_words(&old.text).filter(|(word, _)| keep(term(word))).for_each(|(word, it)| self.learn(word, it));
     }
 
-    /// The words that most resemble this one, best first. The word itself is always among them.
-    pub fn resembling(&self, word: &[u8], limit: usize) -> Vec<(Term, f32)> {
+    /// The words that most resemble this one. The word itself is always among them.
+    /// It skips the first `from` words that were learnt.
+    pub fn resembling(&self, word: &[u8], writing: Writing, from: usize, limit: usize) -> Vec<(Term, f32)> {
         let our_sound = sound(word);
         let mut found = vec![(term(word), 1.0)];
         let candidates = match slips_allowed(word.len() + 1) {
-            1 => self.candidates::<1>(word),
-            2 => self.candidates::<2>(word),
-            _ => self.candidates::<3>(word),
+            1 => self.candidates::<1>(word, from),
+            2 => self.candidates::<2>(word, from),
+            _ => self.candidates::<3>(word, from),
         };
         for at in candidates {
             let alike = resemblance(word, self.word(at), self.sounds[at] == our_sound);
@@ -69,17 +102,37 @@ impl Vocabulary {
             }
         }
         found.extend(other_forms(word).filter(|form| self.knows(form)).map(|form| (term(form), OTHER_FORM)));
-        found.sort_by(|a, b| b.1.total_cmp(&a.1));
-        found.truncate(limit);
-        found
+        // Each kind has its own limit, so that neither can crowd out the other.
+        let transliterations = self.transliterations(word, writing, from, limit * WEIGHED_FOR_EACH);
+        [best(found, limit), best(transliterations, limit / 4)].concat()
+    }
+
+    /// The words of other writings that may be this one. It weighs at most `most`: those with the nearest outlines.
+    fn transliterations(&self, word: &[u8], writing: Writing, from: usize, most: usize) -> Vec<(Term, f32)> {
+        let outline = Outline::of(word);
+        let mut by_distance: [Vec<(u32, Writing)>; Outline::FAR] = Default::default();
+        for other in Writing::ALL.into_iter().filter(|&other| other != writing) {
+            let outlines = &self.outlines[other as usize];
+            for &(at, theirs) in &outlines[outlines.partition_point(|it| (it.0 as usize) < from)..] {
+                if let Some(near) = by_distance.get_mut(outline.distance(theirs)) {
+                    near.push((at, other));
+                }
+            }
+        }
+        let weighed = by_distance.into_iter().flatten().take(most).filter_map(|(at, other)| {
+            let theirs = self.word(at as usize);
+            let bits = (ratio_across((word, writing), (theirs, other)) as u64).checked_ilog2()?;
+            Some((term(theirs), BEST_TRANSLITERATION.min(WORST_TRANSLITERATION + FOR_EACH_BIT * bits as f32)))
+        });
+        weighed.collect()
     }
 
     /// The words that may be within so many slips of this one, sound like it, or begin it or begin with it.
-    fn candidates<const SLIPS: usize>(&self, word: &[u8]) -> Vec<usize> {
+    fn candidates<const SLIPS: usize>(&self, word: &[u8], from: usize) -> Vec<usize> {
         let (ours, our_sound) = (letters(word), sound(word));
         // Few pass this first look, which has no branches, so that the processor takes several words at once.
-        let mut may_pass = vec![false; self.letters.len()];
-        for ((may_pass, &theirs), &sound) in may_pass.iter_mut().zip(&self.letters).zip(&self.sounds) {
+        let mut may_pass = vec![false; self.letters.len() - from];
+        for ((may_pass, &theirs), &sound) in may_pass.iter_mut().zip(&self.letters[from..]).zip(&self.sounds[from..]) {
             let (lacks, adds) = (ours & !theirs, theirs & !ours);
             *may_pass =
                 (at_most(lacks, SLIPS) & at_most(adds, SLIPS)) | (sound == our_sound) | (lacks == 0) | (adds == 0);
@@ -91,7 +144,7 @@ impl Vocabulary {
                 || self.sounds[at] == our_sound
                 || other.first() == word.first()
         };
-        (0..may_pass.len()).filter(|&at| may_pass[at]).filter(passes).collect()
+        (0..may_pass.len()).filter(|&at| may_pass[at]).map(|at| at + from).filter(passes).collect()
     }
 
     fn word(&self, at: usize) -> &[u8] {

@@ -63,8 +63,10 @@ fn exact_namesakes_come_first_and_newest_first_however_many_others_are_close() {
     (0..300).for_each(|seq| index.add(mention(seq, "Ana Ruiz")));
     (300..5000).for_each(|seq| index.add(mention(seq, ["Ruiz Ana", "Ána Ruiz"][seq as usize % 2])));
     let found = index.search(&disk, "ana  RUIZ", 301);
-    assert!(found[..300].iter().map(|found| (found.0.record.seq, found.1)).eq((0..300).rev().map(|seq| (seq, 1.0))));
-    assert!(found[300].1 < 1.0);
+    assert!(
+        found[..300].iter().map(|found| (found.0.record.seq, found.1.score)).eq((0..300).rev().map(|seq| (seq, 1.0)))
+    );
+    assert!(found[300].1.score < 1.0);
 }
 
 #[test]
@@ -73,8 +75,8 @@ fn any_text_at_all_finds_itself() {
     let names = ["", "?", "🙂", "Li Li", "a b c d e f g h i j k l m n o p", &"x".repeat(300), "李"];
     names.iter().zip(500..).for_each(|(name, seq)| index.add(mention(seq, name)));
     for name in names {
-        let (found, score) = index.search(&disk, name, 1).remove(0);
-        assert_eq!((&*found.name, score), (name, 1.0));
+        let (found, likeness) = index.search(&disk, name, 1).remove(0);
+        assert_eq!((&*found.name, likeness.score), (name, 1.0));
     }
 }
 

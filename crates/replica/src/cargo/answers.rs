@@ -240,8 +240,10 @@ impl Replica {
         for (name, departed) in inquiry.names.iter().take(MAX_INQUIRY_NAMES).flat_map(|it| [(it, false), (it, true)]) {
             let search = Search { name: name.clone(), limit: MATCHES_PER_NAME.1 as u32, departed, ..Search::default() };
             let ranked = self.log.index().search(disk, &search).0.into_iter().enumerate();
-            let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.score == 1.0);
-            named.extend(kept.map(|(rank, found)| (rank > 0 && found.score < LIKELY, rank, found.record, Some(name))));
+            let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.likeness.score == 1.0);
+            named.extend(
+                kept.map(|(rank, found)| (rank > 0 && found.likeness.score < LIKELY, rank, found.record, Some(name))),
+            );
         }
         // If the report fills, it is the commonest names that are cut short.
         named.sort();

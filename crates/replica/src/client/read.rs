@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{
     Age, Edit, Found, Hit, List, Listing, MAX_RESULTS, OWN_STEP, OwnWrite, Reading, Refusal, Scope, Search,
 };
-use floodline_names::{Mention, NameList};
+use floodline_names::{Likeness, Mention, NameList};
 use floodline_record::{Action, Body, Change, DeviceId, Digest, Record, RecordId, Update, UpdateId, is_note};
 
 use super::{pending, values, view};
@@ -219,21 +219,23 @@ impl Replica {
             let is_lent = || self.pocket.grip(own.record).is_some() && self.pocket.has_loan_of(&self.cx, own.record);
             !self.has_pocket() || self.pocket.owns(own.record) || is_lent()
         });
-        own.sort_by(|a, b| b.1.total_cmp(&a.1));
+        own.sort_by(|a, b| b.1.score.total_cmp(&a.1.score));
         let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();
         let own = own.into_iter().zip(1..).skip((search.skip / OWN_STEP) as usize);
         let own = own.filter(|((own, _), _)| !theirs.contains(&(own.record, &own.field, &own.name)));
-        let own = own.map(|((Mention { record, field, name }, score), count)| {
-            (Match { record, field, name, score, copy: None, abridged: false }, Some(count))
+        let own = own.map(|((Mention { record, field, name }, likeness), count)| {
+            (Match { record, field, name, likeness, copy: None, abridged: false }, Some(count))
         });
         let mut merged: Vec<_> = own.collect();
         merged.extend(matches.into_iter().map(|found| (found, None)));
         // By a later page the pocket has loans of the earlier pages' hits, which must not crowd out the hub's others.
         let is_put_off = |own: &Option<u32>| search.skip > 0 && own.is_some();
-        merged.sort_by(|a, b| is_put_off(&a.1).cmp(&is_put_off(&b.1)).then(b.0.score.total_cmp(&a.0.score)));
+        merged.sort_by(|a, b| {
+            is_put_off(&a.1).cmp(&is_put_off(&b.1)).then(b.0.likeness.score.total_cmp(&a.0.likeness.score))
+        });
 
         let (mut hits, mut given, mut next) = (Vec::new(), self.clients.paging.given_before(search), search.skip);
-        for (Match { record, field, name, score, copy, .. }, own_count) in merged {
+        for (Match { record, field, name, likeness, copy, .. }, own_count) in merged {
             let chosen = self.choose(record, copy);
             let is_current = match &chosen {
                 Some((copy, _)) => is_listed(copy, &field, &name, search.departed),
@@ -251,7 +253,8 @@ impl Replica {
             }
             given.insert(hit);
             let summary = chosen.map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
-            hits.push(Hit { record, field, name, score, summary });
+            let Likeness { score, probability, is_likely: likely } = likeness;
+            hits.push(Hit { record, field, name, score, probability, likely, summary });
         }
         hits.sort_by(|a, b| b.score.total_cmp(&a.score));
         if more && next != search.skip && self.has_pocket() {

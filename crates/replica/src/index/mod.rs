@@ -13,7 +13,7 @@ use std::sync::Arc;
 use floodline_api::{Doubt, EntryId, LEFT_AS, List, MAX_RESULTS, MarkedEntry, Scope, Search};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_names::{Mention, NameIndex};
+use floodline_names::{Likeness, Mention, NameIndex};
 use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Record, RecordId, Slot, Update, departed_guest};
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +44,7 @@ pub(crate) struct Match {
     pub record: RecordId,
     pub field: String,
     pub name: String,
-    pub score: f32,
+    pub likeness: Likeness,
     pub copy: Option<Record>,
     /// The copy leaves out other guests.
     pub abridged: bool,
@@ -314,7 +314,7 @@ impl Index {
             let is_exhausted = mentions.len() < asked;
             let found = Vec::from_iter(mentions.iter().map(|(it, _)| it));
             let superseded = self.names.are_superseded(disk, &found, search.departed);
-            for ((Mention { record, field, name }, score), is_superseded) in mentions.into_iter().zip(superseded) {
+            for ((Mention { record, field, name }, likeness), is_superseded) in mentions.into_iter().zip(superseded) {
                 if !judged.insert((record, field.clone(), name.clone())) {
                     continue;
                 }
@@ -331,14 +331,14 @@ impl Index {
                 let abridged = whole.as_ref().is_some_and(|whole| whole.fields.len() > MAX_UNABRIDGED_FIELDS);
                 let copy = whole.clone().map(|whole| if abridged { headline(whole, &field) } else { whole });
                 bytes += encode(&copy).len();
-                matches.push(Match { record, field, name, score, copy, abridged });
+                matches.push(Match { record, field, name, likeness, copy, abridged });
             }
             if is_exhausted || asked >= MAX_CANDIDATES {
                 break !is_exhausted;
             }
             asked = MAX_CANDIDATES.min(4 * asked);
         };
-        matches.sort_by(|a, b| b.score.total_cmp(&a.score));
+        matches.sort_by(|a, b| b.likeness.score.total_cmp(&a.likeness.score));
         (matches, more)
     }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
-use floodline_names::{Mention, NameList};
+use floodline_names::{Likeness, Mention, NameList};
 use floodline_record::{Action, Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
@@ -308,7 +308,7 @@ impl Pocket {
     }
 
     /// Mentions in kept records, loans included. Some may have gone stale.
-    pub fn search(&mut self, disk: &dyn Disk, query: &str) -> Vec<(Mention, f32)> {
+    pub fn search(&mut self, disk: &dyn Disk, query: &str) -> Vec<(Mention, Likeness)> {
         self.names.take_if(|(names, built_with)| names.count() > 2 * *built_with + MAX_STALE_NAMES);
         let names = self.names.take().unwrap_or_else(|| {
             let mut names = NameList::default();
