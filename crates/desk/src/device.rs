@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
-    Create, Doubt, Edit, EntryId, Found, Hit, Kind, Links, List, Listing, Locate, MAX_RESULTS, MarkedEntry, Marks,
-    OWN_STEP, Overview, Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status,
-    UpdateId, Window, Written,
+    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, Locate, MAX_RESULTS, MarkedEntry, Marks, OWN_STEP,
+    Overview, Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId,
+    Window, Written,
 };
 use floodline_names::{Agreement, LIKELY, Name, THRESHOLD};
 use floodline_node::Handle;
@@ -39,6 +39,15 @@ pub struct MarkLists {
     pub entries: Arc<Vec<MarkedEntry>>,
     pub own: Vec<MarkedEntry>,
     pub held_back: Vec<MarkedEntry>,
+}
+
+/// How far down its hits a search for a person goes.
+#[derive(Clone, Copy)]
+pub enum Depth {
+    Thorough,
+    /// It stops after a page that ends in different names. It is for searching for thousands of people at once, and it
+    /// may miss a name in a very different form among many near misses.
+    Quick,
 }
 
 #[derive(Clone)]
@@ -165,32 +174,19 @@ impl Device {
 
     /// Every hit that could be of the person with this name, even if they have checked out.
     pub async fn matches(&self, name: &str) -> Outcome<Found> {
-        let (sought, mut found) = (Name::new(name), self.agreeing(name).await?);
+        let (sought, mut found) = (Name::new(name), self.alike(name, Depth::Thorough).await?);
         found.hits.retain(|hit| is_worth_offering(&sought, sought.compare(&Name::new(&hit.name))));
         Ok(found)
     }
 
-    /// As `matches`, with those who were logged under only one part of the name.
-    pub async fn agreeing(&self, name: &str) -> Outcome<Found> {
-        self.matches_down_to(name, if Name::new(name).is_one_word() { THRESHOLD } else { LOOK_DOWN_TO }).await
-    }
-
-    /// As `agreeing`, but it stops after a page that ends in different names. It is for searching for thousands of people
-    /// at once, and it may miss a name in a very different form among many near misses.
-    pub async fn best_matches(&self, name: &str) -> Outcome<Found> {
-        self.matches_down_to(name, LIKELY).await
-    }
-
-    async fn matches_down_to(&self, name: &str, floor: f32) -> Outcome<Found> {
-        let sought = Name::new(name);
-        let mut found = self.search_pages(name, floor, true).await?;
-        found.hits.retain(|hit| sought.compare(&Name::new(&hit.name)) > Agreement::Different);
-        Ok(found)
-    }
-
-    /// What staff are offered for a name.
-    pub async fn candidates(&self, name: &str) -> Outcome<Vec<Hit>> {
-        Ok(self.matches(name).await?.hits)
+    /// The hits that could be of the person with this name, among others that are only like it.
+    pub async fn alike(&self, name: &str, depth: Depth) -> Outcome<Found> {
+        let floor = match depth {
+            Depth::Quick => LIKELY,
+            Depth::Thorough if Name::new(name).is_one_word() => THRESHOLD,
+            Depth::Thorough => LOOK_DOWN_TO,
+        };
+        self.search_pages(name, floor, true).await
     }
 
     /// Fails if the device has lost some of what this visitor was shown. Every request for records does so anyway.
@@ -200,9 +196,12 @@ impl Device {
 
     /// Every hit that scores at least `floor`, however many pages that takes. `more` says if it could not get them all.
     pub async fn search_all(&self, name: &str, floor: f32) -> Outcome<Found> {
-        self.search_pages(name, floor, false).await
+        let mut found = self.search_pages(name, floor, false).await?;
+        found.hits.retain(|hit| hit.score >= floor);
+        Ok(found)
     }
 
+    /// It stops after a page that ends below `floor`.
     async fn search_pages(&self, name: &str, floor: f32, departed: bool) -> Outcome<Found> {
         let page = |skip, limit| self.search_for(Search { name: name.into(), limit, send_out: false, skip, departed });
         let goes_on = |page: &Found| page.more && page.hits.last().is_none_or(|last| last.score >= floor);
@@ -226,7 +225,7 @@ impl Device {
             }
         }
         let mut listed = BTreeSet::new();
-        found.hits.retain(|hit| hit.score >= floor && listed.insert((hit.record, hit.field.clone())));
+        found.hits.retain(|hit| listed.insert((hit.record, hit.field.clone())));
         let (_, twins) = crate::exchange::Twins::among(found.hits.iter().flat_map(|hit| &hit.summary), self.now());
         found.hits.retain(|hit| !twins.contains(&EntryId::of_field(hit.record, &hit.field)));
         found.hits.sort_by(|a, b| b.score.total_cmp(&a.score));
@@ -327,7 +326,7 @@ fn overlapping(next: u32) -> u32 {
 }
 
 /// Somebody who is known by a single word could be anybody who has it.
-pub fn is_worth_offering(sought: &Name, agreement: Agreement) -> bool {
+fn is_worth_offering(sought: &Name, agreement: Agreement) -> bool {
     agreement >= Agreement::Possible || (agreement == Agreement::OnePart && sought.is_one_word())
 }
 

@@ -16,6 +16,7 @@ mod exchange;
 mod fields;
 mod guard;
 mod imported;
+mod matching;
 mod news;
 mod pages;
 mod people;

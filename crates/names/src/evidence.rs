@@ -113,6 +113,11 @@ pub(crate) fn weigh(names: [&Name; 2], population: &Population) -> Evidence {
 
     let unpaired = [0, 1].map(|side| (names[side].own() & !paired[side]).count_ones());
     let is_the_relative = (0..2).any(|side| names[side].pairs_only_as_the_relative(paired[side]));
+    // A number is a label, as in "Unknown man 12", and the next number is somebody else's.
+    let has_own_number = |side: usize| {
+        names[side].placed_pieces().iter().any(|(part, at)| part.has_digits && bits(at) & paired[side] == 0)
+    };
+    let is_ruled_out = is_the_relative || (0..2).all(has_own_number);
     let contradicted = unpaired[0].min(unpaired[1]);
     let is_reordered = pairs.iter().any(|(_, a)| pairs.iter().any(|(_, b)| a[0] < b[0] && a[1] > b[1]));
     let ratio = pairs.iter().map(|pair| pair.0).product::<f64>()
@@ -121,7 +126,7 @@ pub(crate) fn weigh(names: [&Name; 2], population: &Population) -> Evidence {
         * if is_reordered { REORDERED } else { 1.0 };
     // The other person is either a stranger or a relative.
     let relatives = RELATIVES * pairs.first().map_or(0.0, |pair| pair.0);
-    let probability = if is_the_relative {
+    let probability = if is_ruled_out {
         0.0
     } else {
         ratio / (ratio + (population.names as f64 + UNSEEN_STRANGERS + relatives) / IS_LISTED)

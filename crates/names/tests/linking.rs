@@ -25,3 +25,73 @@ fn reports_are_ranked_by_probability_and_ruled_out_by_age_or_sex() {
     reports.insert(1, person("Amos Banda", 48, Sex::Male));
     assert!(keys(&mut reports, &seen).is_empty());
 }
+
+fn probability(reports: &mut Linker<u32>, person: &Person) -> f32 {
+    reports.matches(person).first().map_or(0.0, |(_, linkage)| linkage.probability)
+}
+
+#[test]
+fn hard_pairs_are_linked_both_ways_and_relatives_are_not() {
+    let same = [
+        ("Catherine Mwangi", "Kathryn Mwangy"),
+        ("Margaret Okafor", "Peggy Okafor"),
+        ("Haji Abdul Rahman", "Abdurrahman"),
+        ("Ana Carvalho Duarte", "Ana Carvalho"),
+        ("Katherine Walsh", "K. Walsh"),
+        ("Muhammad Qasim", "محمد قاسم"),
+        ("Rahima Khatun", "রহিমা খাতুন"),
+        ("Deepak Sharma", "दीपक शर्मा"),
+        ("Murugan Selvam", "முருகன் செல்வம்"),
+        ("Lakshmi Reddy", "లక్ష్మి రెడ్డి"),
+        ("Gurpreet Singh", "ਗੁਰਪ੍ਰੀਤ ਸਿੰਘ"),
+        ("Lee Min-jun", "이민준"),
+        ("Robert Miller", "ロバート・ミラー"),
+        ("Yevgeny Shcherbakov", "Щербаков, Евгений"),
+        ("Фатима Халил", "فاطمة خليل"),
+    ];
+    let different = [
+        ("Karim Szczepanski", "Fatima Szczepanski"),
+        ("Leela W/o Ram Prasad", "Ram Prasad"),
+        ("Unknown man 12", "Unknown man 13"),
+        ("Karim Khalil", "فاطمة خليل"),
+    ];
+    let mut wrong = Vec::new();
+    for (pairs, expected) in [(&same[..], true), (&different[..], false)] {
+        for (sought, seen) in pairs.iter().flat_map(|&(one, other)| [(one, other), (other, one)]) {
+            let mut reports = Linker::default();
+            reports.insert(1, Person::named(sought));
+            if keys(&mut reports, &Person::named(seen)).is_empty() == expected {
+                wrong.push((sought, seen));
+            }
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
+fn a_name_says_less_where_its_parts_are_common_and_other_clues_make_up_for_that() {
+    let mut reports = Linker::default();
+    for number in 0..1000 {
+        reports.insert(number, Person::named(&format!("{} {number}", ["Maria", "Santos"][number as usize % 2])));
+    }
+    let rare = Person::named("Ingrid Solberg");
+    let common =
+        Person { place: "Riverside".into(), relatives: vec!["Jose Cruz".into()], ..Person::named("Maria Santos") };
+    reports.insert(1000, rare.clone());
+    reports.insert(1001, common.clone());
+    let with_place = Person { relatives: Vec::new(), ..common.clone() };
+    let rising = [&Person::named("Maria Santos"), &with_place, &common, &rare].map(|it| probability(&mut reports, it));
+    assert!(rising.is_sorted() && rising[0] < 0.1 && rising[2] > 0.9, "{rising:?}");
+}
+
+#[test]
+fn a_person_is_found_by_any_of_their_names_and_a_slot_that_is_used_again_has_none_of_its_old_ones() {
+    let mut reports = Linker::default();
+    reports.insert(1, Person { names: vec!["Grace Banda".into(), "Chisomo Phiri".into()], ..Person::default() });
+    assert_eq!(keys(&mut reports, &Person::named("Chisomo Piri")), [1]);
+    reports.remove(&1);
+    reports.insert(2, Person::named("Amos Tembo"));
+    assert!(keys(&mut reports, &Person::named("Chisomo Piri")).is_empty());
+    reports.insert(3, Person::named("Chisomo Phiri"));
+    assert_eq!(keys(&mut reports, &Person::named("Chisomo Piri")), [3]);
+}

@@ -52,8 +52,8 @@ impl Change {
         }
     }
 
-    /// The names of people that it wrote.
-    pub fn names(&self) -> impl Iterator<Item = String> {
-        self.0.names().map(|(_, name)| name)
+    /// The names of people that it wrote, each with its field.
+    pub fn names(&self) -> impl Iterator<Item = (&str, String)> {
+        self.0.names()
     }
 }

@@ -22,6 +22,7 @@ mod parts;
 mod person;
 mod photos;
 mod question;
+mod reasons;
 mod record;
 mod rosters;
 mod sent;

@@ -9,11 +9,13 @@ use super::icons::icon;
 use super::marks::{verdict_buttons, verdicts_shown};
 use super::parts::{self, entry_line, traits_of};
 use super::photos;
+use super::reasons::reasons;
 use crate::address::address;
-use crate::device::Device;
+use crate::device::{Depth, Device};
 use crate::entry::{CHECKED_OUT, Entry, EntryId, Source, Verdict};
+use crate::matching::{self, Candidate};
 use crate::news::Person;
-use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
+use crate::people::Graph;
 use crate::privacy::{Caution, cautions};
 use crate::problem::Outcome;
 
@@ -29,6 +31,8 @@ pub struct Others {
     rejected: Vec<Entry>,
     /// Judged both ways.
     disputed: Vec<Entry>,
+    /// For each entry that was found by its name.
+    probabilities: BTreeMap<EntryId, f32>,
     /// For the page's own entry, and each of the others that is shown.
     pub cautions: BTreeMap<EntryId, Caution>,
 }
@@ -46,18 +50,30 @@ impl Others {
         for id in entry.links.keys().filter(|id| !id.is_a_key()) {
             candidates.extend(Entry::read(device, id, now).await?);
         }
-        let mut hits = device.candidates(&entry.name).await?;
+        let (mut alike, mut probabilities) = (Vec::new(), BTreeMap::new());
+        for Candidate { entry: other, linkage, .. } in
+            matching::candidates(device, &entry.person(), Depth::Thorough).await?
+        {
+            let is_shown = |other: &Entry| !other.expired && (linkage.is_likely || entry.verdict_on(other).is_some());
+            if let Some(other) = other.filter(is_shown) {
+                probabilities.entry(other.id.clone()).or_insert(linkage.probability);
+                alike.push(other);
+            }
+        }
         // Guests who have left are offered last.
-        hits.sort_by_cached_key(|hit| Entry::of_hit(hit, now).is_some_and(|entry| entry.says(CHECKED_OUT)));
-        candidates.extend(hits.iter().filter_map(|hit| Entry::of_hit(hit, now)).filter(|other| {
-            let could_be = other.could_be(entry.ages, &entry.sex, YEARS_OUT_FOR_A_STRANGER);
-            !other.expired && (could_be || entry.verdict_on(other).is_some())
-        }));
+        alike.sort_by_key(|other| other.says(CHECKED_OUT));
+        candidates.extend(alike);
 
         let candidates = crate::people::without_hidden_notes(device, candidates).await?;
         let mut placed: BTreeSet<_> = person.entries.iter().map(|entry| entry.id.clone()).collect();
-        let mut others =
-            Self { person, maybe: Vec::new(), rejected: Vec::new(), disputed: Vec::new(), cautions: BTreeMap::new() };
+        let mut others = Self {
+            person,
+            maybe: Vec::new(),
+            rejected: Vec::new(),
+            disputed: Vec::new(),
+            cautions: BTreeMap::new(),
+            probabilities,
+        };
         for other in candidates.into_iter().filter(|other| placed.insert(other.id.clone())) {
             match entry.verdict_on(&other) {
                 Some(Verdict::Different) => others.rejected.push(other),
@@ -100,6 +116,7 @@ impl Others {
                         (parts::caution(self.cautions.get(&other.id)))
                     }
                     (entry_line(other, &other.name, now))
+                    (reasons(&entry.person(), &other.person(), self.probabilities.get(&other.id).copied()))
                     (photos::side_by_side([entry, other]))
                     (verdict(other, buttons))
                 }

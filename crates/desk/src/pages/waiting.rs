@@ -15,6 +15,7 @@ use super::icons::icon;
 use super::marks::{reunite_button, verdict_buttons, verdicts_shown};
 use super::parts::{self, entry_line, traits, traits_of};
 use super::photos;
+use super::reasons::reasons;
 use crate::address::{Path, address, escaped};
 use crate::entry::{Entry, EntryId, Verdict};
 use crate::fields::{field, text, values_here};
@@ -239,6 +240,7 @@ fn candidate(
     let (view, entry) = shown.unzip();
     let (watch, name) = (&family.watch, &family.card.sought.name);
     let pair = family.report.as_ref().map(|(_, report)| report).zip(entry.as_ref());
+    let sought = pair.map_or_else(|| watch.person(), |(report, _)| report.person());
     let verdict = pair.and_then(|(report, entry)| report.verdict_on(entry));
     let is_judged = pair.is_some_and(|(report, entry)| report.links_with(entry).any(|link| link.says_same));
     // Reading news of a match that has been judged is no new verdict.
@@ -270,6 +272,7 @@ fn candidate(
                         @if entry.is_withheld() { (parts::withheld()) } @else { (parts::caution(caution)) }
                     }
                     (entry_line(entry, &entry.name, now))
+                    @if found.verdict.is_none() { (reasons(&sought, &entry.person(), found.probability)) }
                     @if let Some((report, _)) = pair.filter(|_| !is_the_report) { (photos::side_by_side([report, entry])) }
                     @if !view.pending.is_empty() { p.aside { (say!("waiting.details_coming")) } }
                     @else if !field(view, "text").is_empty() { p.prose.excerpt dir="auto" { (field(view, "text")) } }

@@ -58,6 +58,7 @@ impl Sought {
 #[derive(Clone, Default)]
 pub struct Card {
     pub sought: Sought,
+    has_row: bool,
     is_stopped: bool,
     is_end_noted: bool,
     has_news: bool,
@@ -119,9 +120,14 @@ impl Cards {
     pub fn list(&self, are_open: bool, from: usize, most: usize) -> Listed {
         let state = self.state();
         let mut all: Vec<_> = state.cards.iter().filter(|(_, card)| card.is_open() == are_open).collect();
-        all.sort_by_key(|(_, card)| card.rank());
+        let (total, end) = (all.len(), from.saturating_add(most));
+        if end < total {
+            all.select_nth_unstable_by_key(end, |&(id, card)| (card.rank(), id));
+            all.truncate(end);
+        }
+        all.sort_unstable_by_key(|&(id, card)| (card.rank(), id));
         let page = all.iter().skip(from).take(most).map(|&(id, card)| (id.clone(), card.clone()));
-        Listed { cards: page.collect(), total: all.len() }
+        Listed { cards: page.collect(), total }
     }
 
     pub fn alerts(&self, are_open: bool) -> Alerts {
@@ -153,6 +159,10 @@ impl Cards {
         std::mem::take(&mut self.state().requested)
     }
 
+    pub(super) fn has_row(&self, id: &str) -> bool {
+        self.state().cards.get(id).is_some_and(|card| card.has_row)
+    }
+
     pub(super) fn ids(&self) -> Vec<String> {
         self.state().cards.keys().cloned().collect()
     }
@@ -173,6 +183,7 @@ impl Cards {
             let new = || Card { sought: Sought::of_row(watch), ..Card::default() };
             let card = state.cards.entry(id.into()).or_insert_with(new);
             (card.is_stopped, card.is_end_noted) = (watch.is_stopped, watch.is_end_noted);
+            card.has_row = true;
             card.has_news = watch.matches.iter().any(|found| found.needs_attention());
             card.has_confirmed = watch.matches.iter().any(|found| found.verdict == Some(true));
         } else if let Some(card) = state.cards.get_mut(id) {

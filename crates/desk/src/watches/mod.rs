@@ -5,17 +5,20 @@
 //! whole of a search that has no report. A phone or a vehicle has a row for each report that its own form filed.
 //!
 //! `task` follows the device's changes, `schedule` decides which searches those may affect, `search` runs one, and
-//! `cards` holds what the pages list.
+//! `cards` holds what the pages list. `sweep` stands in for the first runs of a great many reports.
 
+mod arrivals;
 mod cards;
 mod schedule;
 mod search;
+mod sweep;
 mod task;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use floodline_api::RecordId;
+use floodline_names::Person;
 use serde::{Deserialize, Serialize};
 
 pub use self::cards::{Card, Cards, Ending, Sought};
@@ -64,6 +67,9 @@ pub struct Match {
     pub is_unread: bool,
     #[serde(default)]
     pub record: Sending,
+    /// That it is of the person sought, as it was when the entry was found by its name.
+    #[serde(default)]
+    pub probability: Option<f32>,
 }
 
 /// How far a match's whole record has got.
@@ -77,7 +83,7 @@ pub enum Sending {
 
 impl Match {
     fn new(entry: EntryId) -> Self {
-        Self { entry, verdict: None, news: None, is_unread: false, record: Sending::NotAsked }
+        Self { entry, verdict: None, news: None, is_unread: false, record: Sending::NotAsked, probability: None }
     }
 
     pub fn needs_attention(&self) -> bool {
@@ -86,6 +92,11 @@ impl Match {
 }
 
 impl Watch {
+    /// Whom it is for, if it has no report.
+    pub fn person(&self) -> Person {
+        crate::matching::person(vec![self.name.clone()], self.age.into(), &self.sex, "", "")
+    }
+
     /// The matches whose turn it is to be sent for.
     fn awaited(&self) -> impl Iterator<Item = &Match> {
         let is_wanted = |found: &&Match| found.record != Sending::Whole && found.verdict != Some(false);

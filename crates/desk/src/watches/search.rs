@@ -4,17 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Reading, RecordView, Scope};
 use floodline_fleet::Role;
-use floodline_names::Name;
+use floodline_names::Person;
 
 use super::schedule::{Interests, Urgency};
 use super::{Match, Search, Sending, Sought, Watch};
-use crate::device::{Device, is_worth_offering};
+use crate::device::{Depth, Device};
 use crate::entry::{Entry, EntryId, Source, Verdict};
+use crate::matching::{Candidate, candidates};
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER, without_hidden_notes};
 use crate::problem::Outcome;
-
-/// One part of a name says little, so an entry with no more is offered only if its age is known to be this close.
-const YEARS_OUT_FOR_ONE_PART: u32 = 5;
 
 /// Whether this is a shelter that searches for the reports of the record's writer. A writer with no camp, such as a
 /// vehicle, could have met the family anywhere, so every shelter searches for its reports.
@@ -41,7 +39,9 @@ struct Findings {
     news: BTreeMap<EntryId, String>,
     /// What the records say of the matches that had been offered before.
     verdicts: BTreeMap<EntryId, Verdict>,
-    /// Every entry that was looked at, whether or not it fitted.
+    /// For each entry that was found by its name.
+    probabilities: BTreeMap<EntryId, f32>,
+    /// Every entry that was linked or had a likely name, whether or not it was offered.
     looked_at: BTreeSet<EntryId>,
 }
 
@@ -66,6 +66,7 @@ impl Findings {
                 (Some(Verdict::Same), Some(false)) | (Some(Verdict::Disputed), Some(_)) => found.verdict = None,
                 _ => {}
             }
+            found.probability = found.probability.or(self.probabilities.get(&found.entry).copied());
             if let Some(news) = self.news.get(&found.entry) {
                 let has_changed = found.news.replace(news.clone()).is_some_and(|earlier| earlier != *news);
                 found.is_unread |= has_changed && found.verdict == Some(true);
@@ -74,7 +75,7 @@ impl Findings {
     }
 }
 
-fn is_news(entry: &Entry) -> bool {
+pub fn is_news(entry: &Entry) -> bool {
     entry.source != Source::Report || entry.statuses.iter().any(|status| status != "missing")
 }
 
@@ -106,14 +107,13 @@ impl Search<'_> {
             Some(sought) => self.cards.describe(self.id, sought),
             None => self.cards.remove(self.id),
         }
-        let mut names = Vec::new();
+        let mut person = Person::default();
         if is_open && is_missing {
-            names = report.as_ref().map_or_else(|| vec![watch.name.clone()], |report| report.names.clone());
-            names.retain(|name| !name.is_empty());
-            self.send_out(&watch, &names).await?;
-            self.match_names(&names, &watch, report.as_ref(), urgency, &mut findings).await?;
+            person = report.as_ref().map_or_else(|| watch.person(), Entry::person);
+            self.send_out(&watch, &person.names).await?;
+            self.match_names(&person, &watch, report.as_ref(), urgency, &mut findings).await?;
         }
-        let entries = std::mem::take(&mut findings.looked_at);
+        let entries = std::mem::take(&mut findings.looked_at).into_iter().collect();
         if is_open && (row.is_some() || !findings.offered.is_empty()) {
             let update = move |row: &mut Watch| {
                 findings.add_to(row, &watch.matches);
@@ -121,7 +121,7 @@ impl Search<'_> {
             };
             self.edit(update).await?;
         }
-        Ok(Interests { names, entries, is_imported })
+        Ok(Interests { person, entries, is_imported })
     }
 
     /// Offers whatever is linked to the report, or to a confirmed match, under any name. It returns false for an
@@ -159,10 +159,10 @@ impl Search<'_> {
         Ok(!people.first().is_some_and(|person| was_found(person.latest())))
     }
 
-    /// Offers the entries whose names agree, unless age or sex rules them out.
+    /// Offers the entries that are likely to be of this person.
     async fn match_names(
         &self,
-        names: &[String],
+        sought: &Person,
         watch: &Watch,
         report: Option<&Entry>,
         urgency: Urgency,
@@ -180,31 +180,19 @@ impl Search<'_> {
                 || report.is_some_and(|it| it.id == entry.id || it.verdict_on(entry) == Some(Verdict::Same))
         };
         let (mut fitting, mut other_reports, mut leads) = (Vec::new(), Vec::new(), Vec::new());
-        for name in names {
-            let found = if urgency == Urgency::Imported {
-                device.best_matches(name).await
-            } else {
-                device.agreeing(name).await
-            };
-            let sought = Name::new(name);
-            for hit in found?.hits {
-                let id = EntryId::of_field(hit.record, &hit.field);
-                findings.looked_at.insert(id.clone());
-                let entry = Entry::of_hit(&hit, now);
-                let is_of_their_age = |it: &Entry| {
-                    it.age.is_some() && ages.lowest().is_some() && it.ages.is_within(YEARS_OUT_FOR_ONE_PART, ages)
-                };
-                if !is_worth_offering(&sought, sought.compare(&Name::new(&hit.name)))
-                    && !entry.as_ref().is_some_and(is_of_their_age)
-                {
-                    continue;
-                }
-                match entry.filter(|it| !it.expired && could_be(it) && !is_linked(it)) {
-                    Some(entry) if is_news(&entry) => fitting.push(entry),
-                    Some(entry) => other_reports.push(entry),
-                    // Of a lead only the name is known, and the name fits.
-                    None => leads.extend(hit.summary.is_none().then_some(id)),
-                }
+        let depth = if urgency == Urgency::Imported { Depth::Quick } else { Depth::Thorough };
+        for Candidate { hit, entry, linkage } in candidates(device, sought, depth).await? {
+            let id = EntryId::of_field(hit.record, &hit.field);
+            findings.looked_at.insert(id.clone());
+            if !linkage.is_likely {
+                continue;
+            }
+            findings.probabilities.entry(id.clone()).or_insert(linkage.probability);
+            match entry.filter(|it| !it.expired && could_be(it) && !is_linked(it)) {
+                Some(entry) if is_news(&entry) => fitting.push(entry),
+                Some(entry) => other_reports.push(entry),
+                // Of a lead only the name is known, and the name fits.
+                None => leads.extend(hit.summary.is_none().then_some(id)),
             }
         }
         // Somebody else's report of the person may have been answered under another of their names.

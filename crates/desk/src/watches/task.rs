@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodline_api::{DeviceId, EntryId, GUEST, IMPORT_KEY, Kind, RecordId};
+use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RELATIVES, RecordId, RecordView};
 use floodline_fleet::Role;
 use floodline_node::{Change, Changes};
 use tokio::sync::broadcast::error::{RecvError, TryRecvError};
@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep_until};
 
 use super::schedule::{Schedule, Urgency};
 use super::search::{is_searched_for, stands_here};
-use super::{Search, Sought, WATCH, Watch};
+use super::sweep::{Progress, Sweep};
+use super::{Search, Sought, WATCH, Watch, arrivals};
 use crate::Desk;
 use crate::device::Device;
 use crate::entry::Entry;
@@ -30,6 +31,12 @@ const MAX_REST: Duration = Duration::from_secs(1);
 const MATCHING_STEP: Duration = Duration::from_millis(10);
 /// With more changes waiting than this, which is about 50 MB of them, they are dropped and every search runs instead.
 const MAX_CHANGES: usize = 200_000;
+/// From this many first runs, which take some seconds, a sweep may be quicker.
+const SWEEP_FROM: usize = 300;
+/// A correction of one of these can make an entry a likely match.
+const MATCHED_FIELDS: [&str; 5] = ["name", "status", "age", "sex", RELATIVES];
+/// So many changed records are read at once.
+const READS_A_STEP: usize = 32;
 
 struct Task {
     desk: Arc<Desk>,
@@ -43,6 +50,14 @@ struct Task {
     /// The searches that failed, or that have matches still to send for.
     unfinished: BTreeSet<Arc<str>>,
     rests_until: Instant,
+    /// Reports and sightings that were edited or answered, and so may now be news for a search that had passed them by.
+    unread: VecDeque<(RecordId, Urgency)>,
+    sweep: Option<Sweep>,
+    /// A sweep could not stand in for the first runs that are queued now.
+    has_sweep_failed: bool,
+    /// Nobody knows whether the sweep or the runs will finish sooner, so each gets half of the time. These are their totals.
+    swept_for: Duration,
+    ran_for: Duration,
 }
 
 /// Runs until the device stops.
@@ -59,6 +74,11 @@ pub async fn stand(desk: Arc<Desk>) {
         must_read_all: true,
         unfinished: BTreeSet::new(),
         rests_until: Instant::now(),
+        unread: VecDeque::new(),
+        sweep: None,
+        has_sweep_failed: false,
+        swept_for: Duration::ZERO,
+        ran_for: Duration::ZERO,
     };
     loop {
         tokio::select! {
@@ -108,7 +128,11 @@ impl Task {
 
     fn next_work(&self) -> Option<Instant> {
         let is_due = self.must_read_all || !self.schedule.is_idle();
-        if self.changes.is_empty() { is_due.then_some(self.rests_until) } else { Some(Instant::now()) }
+        if self.changes.is_empty() && self.unread.is_empty() {
+            is_due.then_some(self.rests_until)
+        } else {
+            Some(Instant::now())
+        }
     }
 
     async fn step(&mut self, device: &Device) {
@@ -118,19 +142,42 @@ impl Task {
         {
             self.must_read_all |= self.note(device, &change).await.is_err();
         }
+        self.must_read_all |= self.read_changed(device).await.is_err();
         let began = Instant::now();
         if began < self.rests_until {
             return;
         }
         if self.must_read_all {
+            self.sweep = None;
             self.must_read_all = self.read_all(device).await.is_err();
             self.rests_until = if self.must_read_all { Instant::now() + READ_AGAIN_AFTER } else { began };
+            return;
+        }
+        if self.schedule.first_runs() == 0 {
+            (self.sweep, self.has_sweep_failed) = (None, false);
+        } else if self.is_shelter
+            && self.schedule.first_runs() >= SWEEP_FROM
+            && self.sweep.is_none()
+            && !self.has_sweep_failed
+        {
+            (self.sweep, self.swept_for) = (Some(Sweep::new(&self.schedule)), self.ran_for);
+        }
+        if self.swept_for < self.ran_for
+            && !self.schedule.has_urgent_news()
+            && let Some(mut sweep) = self.sweep.take()
+        {
+            match sweep.step(device, &self.desk.cards, &mut self.schedule).await {
+                Ok(Progress::Going) => self.sweep = Some(sweep),
+                Ok(Progress::Finished) => {}
+                Ok(Progress::Incomplete) | Err(_) => self.has_sweep_failed = true,
+            }
+            self.swept_for += began.elapsed();
         } else if let Some((id, urgency)) = self.schedule.next() {
             let search = Search { cards: &self.desk.cards, device, id: &id };
             let is_finished = match search.run(urgency).await {
                 Ok(interests) => {
-                    let sends_for_matches = !interests.is_imported && !interests.names.is_empty();
-                    self.schedule.ran(id.clone(), interests);
+                    let sends_for_matches = !interests.is_imported && !interests.person.names.is_empty();
+                    self.schedule.watch(id.clone(), interests);
                     !sends_for_matches || search.send_for_matches().await.unwrap_or(false)
                 }
                 Err(problem) => {
@@ -139,8 +186,11 @@ impl Task {
                 }
             };
             self.unfinished.extend((!is_finished).then_some(id));
-            self.rests_until = Instant::now() + (began.elapsed() * (SHARE_OF_TIME - 1)).min(MAX_REST);
+            self.ran_for += began.elapsed();
+        } else {
+            return;
         }
+        self.rests_until = Instant::now() + (began.elapsed() * (SHARE_OF_TIME - 1)).min(MAX_REST);
     }
 
     /// Queues the searches that a write may concern, and a new one if it files a report that stands here.
@@ -148,25 +198,48 @@ impl Task {
         let record = change.record();
         let is_missing = change.value("status").is_some_and(|status| status == "missing");
         let is_new_report = change.created() == Some(Kind::Person);
-        for name in change.names() {
-            match is_new_report && is_missing {
-                true => self.schedule.report_arrived(&name, record),
-                false => self.schedule.name_arrived(&name),
-            }
+        let (mut people, is_imported) = (arrivals::in_change(change), change.fields().any(|field| field == IMPORT_KEY));
+        let urgency = if is_imported || people.len() > 1 { Urgency::BulkNews } else { Urgency::HasNews };
+        // Another family's report is no news until it is answered.
+        if !(is_new_report && is_missing) {
+            people.iter().for_each(|person| self.schedule.person_arrived(person, urgency));
         }
-        change.about().iter().for_each(|&about| self.schedule.entry_changed(&about.into()));
+        let (mut own, mut others) = (BTreeSet::new(), BTreeSet::from_iter(change.about().map(EntryId::from)));
         for field in change.fields() {
-            EntryId::linked_by(record, field).iter().for_each(|(_, other)| self.schedule.entry_changed(other));
-            match guest_of(record, field) {
-                Some(guest) => self.schedule.entry_changed(&guest),
-                // A search may be waiting for a linked record, but it has only just taken an interest in a new report.
-                None if !(is_new_report && is_missing) => self.schedule.record_changed(record),
-                None => {}
+            own.insert(EntryId::owning(record, field));
+            others.extend(EntryId::linked_by(record, field).map(|(_, other)| other));
+        }
+        if own.contains(&record.into()) {
+            self.schedule.record_changed(record, urgency);
+        }
+        own.iter().chain(&others).for_each(|entry| self.schedule.entry_changed(entry, urgency));
+        let is_corrected = change.created().is_none() && change.fields().any(|field| MATCHED_FIELDS.contains(&field));
+        if is_corrected || (!others.is_empty() && change.created() != Some(Kind::Sighting)) {
+            others.extend(own);
+        }
+        for entry in others.iter().filter(|entry| entry.guest.is_none()) {
+            match urgency {
+                Urgency::HasNews => self.unread.push_front((entry.record, urgency)),
+                _ => self.unread.push_back((entry.record, urgency)),
             }
         }
         if (is_new_report || (is_missing && change.created().is_none())) && self.is_local(device, record).await? {
-            let is_imported = change.fields().any(|field| field == IMPORT_KEY);
-            self.schedule.queue(&record.to_string(), if is_imported { Urgency::Imported } else { Urgency::New });
+            match (is_new_report, if is_imported { Urgency::Imported } else { Urgency::New }) {
+                (true, first_run) => self.schedule.add_report(record, people.pop().unwrap_or_default(), first_run),
+                (false, _) => self.schedule.queue(&record.to_string(), urgency),
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_changed(&mut self, device: &Device) -> Outcome<()> {
+        let batch: Vec<_> = self.unread.drain(..self.unread.len().min(READS_A_STEP)).collect();
+        let read = |record: RecordId| async move { Entry::read(device, &record.into(), device.now()).await };
+        let entries = futures_util::future::try_join_all(batch.iter().map(|it| read(it.0))).await?;
+        for (entry, (_, urgency)) in entries.iter().zip(batch) {
+            if let Some(entry) = entry {
+                self.schedule.person_arrived(&entry.person(), urgency);
+            }
         }
         Ok(())
     }
@@ -189,37 +262,24 @@ impl Task {
             Ok(())
         });
         read_rows.await?;
-        let (cards, me, mut imported) = (&self.desk.cards, device.handle.claims().device, BTreeSet::new());
-        let mut next = self.is_shelter.then_some(None);
-        while let Some(after) = next {
-            let listing = device.list(Kind::Person, after).await?;
-            for view in listing.records.iter().filter(|view| stands_here(device, view)) {
-                let Some(report) = Entry::even_if_expired(view.id.into(), view, device.now()) else { continue };
-                // Only a run can tell whether an imported person is still missing.
-                if report.imported.is_some() {
-                    imported.insert(view.id.to_string());
-                } else if is_searched_for(view, &report) {
-                    cards.describe(&view.id.to_string(), Sought::of_report(view, &report, me));
-                }
+        let (cards, me, schedule) = (&self.desk.cards, device.handle.claims().device, &mut self.schedule);
+        let mut unlisted = BTreeSet::from_iter(cards.ids());
+        let take = |view: &RecordView| {
+            let Some(report) = Entry::even_if_expired(view.id.into(), view, device.now()) else { return };
+            // Only a run or a sweep can tell whether an imported person is still missing.
+            if report.imported.is_some() {
+                schedule.add_report(view.id, report.person(), Urgency::Imported);
+                unlisted.remove(&view.id.to_string());
+            } else if is_searched_for(view, &report) {
+                cards.describe(&view.id.to_string(), Sought::of_report(view, &report, me));
+                schedule.add_report(view.id, report.person(), Urgency::Restarted);
             }
-            // Records are listed by their writers, so the rest of another camp's device can be skipped.
-            let foreign = listing.records.last().filter(|last| !stands_here(device, last));
-            next = listing.next.map(|next| Some(next).max(foreign.map(|last| last_of_device(last.id))));
+        };
+        if self.is_shelter {
+            device.each_of_this_camp(Kind::Person, take).await?;
         }
-        imported.iter().for_each(|id| self.schedule.queue(id, Urgency::Imported));
-        cards.ids().iter().filter(|id| !imported.contains(*id)).for_each(|id| self.schedule.queue(id, Urgency::New));
+        unlisted.iter().for_each(|id| schedule.queue(id, Urgency::Restarted));
         cards.set_complete();
         Ok(())
     }
-}
-
-fn last_of_device(mut record: RecordId) -> RecordId {
-    (record.writer.incarnation, record.seq) = (u32::MAX, u32::MAX);
-    record
-}
-
-/// The guest whose value or mark this field of a roster is.
-fn guest_of(record: RecordId, field: &str) -> Option<EntryId> {
-    let guest = field.strip_prefix(GUEST).or_else(|| Some(field.strip_prefix("of/")?.split_once('/')?.0))?;
-    Some(EntryId { record, guest: Some(guest.into()) })
 }

@@ -7,6 +7,7 @@ mod exchange;
 mod imports;
 mod keys;
 mod laptop;
+mod linkage;
 mod lists;
 mod names;
 mod news;
