@@ -3,7 +3,7 @@
 //! Each pair of parts has a likelihood ratio: how much more often two entries of one person have those two words than
 //! two strangers do. `journal/record-linkage.md` says how the constants were chosen.
 
-use crate::name::{Name, Role, bits};
+use crate::name::{Agreement, Name, Role, bits};
 use crate::part::{Fit, Part};
 use crate::sounds::Script;
 use crate::spelling::{slips, slips_allowed};
@@ -17,7 +17,7 @@ const UNSEEN_NAMES: f64 = 2000.0;
 const UNSEEN_STRANGERS: f64 = 200.0;
 /// The chance that somebody who is looked for has an entry at all.
 const IS_LISTED: f64 = 0.5;
-/// How many people share the most telling part of somebody's name because they are relatives, however rare it is.
+/// How many people share all but one part of somebody's name because they are relatives, however rare it is.
 const RELATIVES: f64 = 1.0;
 
 // The chances that the second writer of a word changes it in each way.
@@ -124,8 +124,10 @@ pub(crate) fn weigh(names: [&Name; 2], population: &Population) -> Evidence {
         * power(CONTRADICTED_PART, contradicted)
         * power(MISSING_PART, unpaired[0].abs_diff(unpaired[1]))
         * if is_reordered { REORDERED } else { 1.0 };
-    // The other person is either a stranger or a relative.
-    let relatives = RELATIVES * pairs.first().map_or(0.0, |pair| pair.0);
+    // If they are two people, the other is a stranger, or a relative who has all of the name but one part.
+    let has_own_part = contradicted > 0 && pairs.len() > 1 && names[0].compare(names[1]) == Agreement::Different;
+    let shared = if has_own_part { pairs.len() } else { pairs.len().saturating_sub(1).max(1) };
+    let relatives = RELATIVES * pairs.iter().take(shared).map(|pair| pair.0).product::<f64>();
     let probability = if is_ruled_out {
         0.0
     } else {
@@ -152,7 +154,7 @@ fn ratio(parts: [&Part; 2], shares: [f64; 2]) -> f64 {
     }
     let by_letters = if one.spelt == other.spelt {
         1.0 / chance_of(one)
-    } else if one.has_digits && other.has_digits {
+    } else if (one.has_digits && other.has_digits) || one.is_another_name_than(other) {
         0.0
     } else if one.writing == other.writing {
         let from = |side: usize| {

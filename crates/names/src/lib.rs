@@ -5,7 +5,8 @@
 //! reads only the most promising mentions from the `pages` to give each its `likeness`.
 //! The options that were tried are in `journal/name-search.md`.
 //!
-//! A score only ranks. Whether two names could be one person's is decided by `compare`, in `name`.
+//! A score only ranks. Whether two names could be one person's is decided by `compare`, in `name`, on which privacy
+//! rests. How probable it is comes from `evidence` for the names and `person` for the rest, which `linkage` combines.
 
 mod age;
 mod evidence;

@@ -3,13 +3,18 @@
 use crate::name::{Agreement, Name};
 use crate::person::{Clue, Person};
 
-/// From this probability a match is likely, whatever its names' `Agreement`.
+/// Brothers and sisters often have like names, ages and places. So names in one script that `compare` finds different
+/// must reach this by themselves.
+const NEARLY_CERTAIN: f32 = 0.95;
+/// Otherwise a match is likely if it is more probable than not.
 const PROBABLE: f32 = 0.5;
 /// A missed reunion costs far more than a look at a stranger's entry. So much less is enough for names that anybody
 /// can see may be one, and that are improbable only because they are common.
 const WORTH_A_LOOK: f32 = 0.01;
 const WORTH_A_LOOK_IF_POSSIBLE: f32 = 0.1;
 const WORTH_A_LOOK_ACROSS_SCRIPTS: f32 = 0.25;
+/// One part of a name is shared with relatives, so it reaches this only with a close age, the place or a relative.
+const ENOUGH_FOR_ONE_PART: f32 = 0.2;
 /// A name never proves so much that age and sex no longer matter.
 const SUREST_BY_NAME: f32 = 0.9999;
 
@@ -34,12 +39,14 @@ impl Linkage {
         let enough = match agreement {
             Agreement::Same => 0.0,
             Agreement::Likely if crosses_scripts => WORTH_A_LOOK_ACROSS_SCRIPTS,
-            Agreement::Possible if crosses_scripts => PROBABLE,
+            Agreement::Possible | Agreement::Different if crosses_scripts => PROBABLE,
             Agreement::Likely => WORTH_A_LOOK,
             // Somebody who is known by a single word could be anybody who has it.
-            Agreement::OnePart if names[0].is_one_word() => WORTH_A_LOOK_IF_POSSIBLE,
+            Agreement::OnePart if names[0].is_one_word() => WORTH_A_LOOK,
             Agreement::Possible => WORTH_A_LOOK_IF_POSSIBLE,
-            Agreement::OnePart | Agreement::Different => PROBABLE,
+            Agreement::OnePart => ENOUGH_FOR_ONE_PART,
+            Agreement::Different if by_name < NEARLY_CERTAIN => f32::INFINITY,
+            Agreement::Different => PROBABLE,
         };
         let clues: Vec<_> = clues.into_iter().map(|clue| clue.0).collect();
         let is_likely = probability >= enough && !clues.iter().any(|clue| clue.rules_out());

@@ -77,6 +77,11 @@ impl Part {
         self.relation(other) == Relation::SameName
     }
 
+    /// Whether the lists give them as two names, such as Hassan and Hussein, and no slip makes one of the other.
+    pub fn is_another_name_than(&self, other: &Self) -> bool {
+        self.writing == other.writing && self.relation(other) == Relation::Distinct && self.fit(other).is_none()
+    }
+
     /// Whether one person might go by both, though they need not be spelt alike: Liz and Beth, or Begum and Khatun.
     pub fn is_related_to(&self, other: &Self) -> bool {
         self.relation(other) == Relation::Siblings

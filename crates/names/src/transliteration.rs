@@ -93,6 +93,9 @@ impl Model {
 /// The probability that `word`, which was romanised from `writing`, is spelt as `latin`. For `Writing::Latin`, that is
 /// given that it is spelt in some other way.
 pub(crate) fn chance_of_spelling(word: &[u8], writing: Writing, latin: &[u8]) -> f64 {
+    if latin.iter().any(u8::is_ascii_digit) {
+        return 0.0;
+    }
     let (model, length) = (Model::of(writing), latin.len().min(MAX_LETTERS));
     let mut symbols = [0; MAX_LETTERS];
     symbols.iter_mut().zip(latin).for_each(|(it, &letter)| *it = symbol(letter));

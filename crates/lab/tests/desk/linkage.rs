@@ -45,10 +45,8 @@ fn among_too_many_reports_to_search_for_one_by_one_each_gets_the_news_that_came_
              <source_date>2020-01-01T00:00:00Z</source_date><full_name>{name}</full_name></person>"
         )
     });
-    let file = tempfile::NamedTempFile::new().unwrap();
     let people: String = people.collect();
-    std::fs::write(&file, format!(r#"<pfif xmlns="http://zesty.ca/pfif/1.4">{people}</pfif>"#)).unwrap();
-    laptop.says(&["import", "people", file.path().to_str().unwrap()]);
+    laptop.says(&["import", "people", &laptop.file("people.xml", &format!("<pfif>{people}</pfif>"))]);
     ["Field clinic", "Town hall", "Stadium", "news for 3 families"].iter().for_each(|it| comes_to_say(&laptop, it));
 
     laptop.create(Kind::Sighting, json!({ "name": "Unknown 17", "status": "alive", "place": "Bus depot" }));
