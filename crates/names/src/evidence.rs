@@ -119,10 +119,12 @@ pub(crate) fn weigh(names: [&Name; 2], population: &Population) -> Evidence {
     };
     let is_ruled_out = is_the_relative || (0..2).all(has_own_number);
     let contradicted = unpaired[0].min(unpaired[1]);
+    // Somebody who gives only one name leaves out all the others at once.
+    let most_missing = if names.iter().any(|name| name.is_one_word()) { 1 } else { u32::MAX };
     let is_reordered = pairs.iter().any(|(_, a)| pairs.iter().any(|(_, b)| a[0] < b[0] && a[1] > b[1]));
     let ratio = pairs.iter().map(|pair| pair.0).product::<f64>()
         * power(CONTRADICTED_PART, contradicted)
-        * power(MISSING_PART, unpaired[0].abs_diff(unpaired[1]))
+        * power(MISSING_PART, unpaired[0].abs_diff(unpaired[1]).min(most_missing))
         * if is_reordered { REORDERED } else { 1.0 };
     // If they are two people, the other is a stranger, or a relative who has all of the name but one part.
     let has_own_part = contradicted > 0 && pairs.len() > 1 && names[0].compare(names[1]) == Agreement::Different;

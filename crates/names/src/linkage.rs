@@ -15,6 +15,9 @@ const WORTH_A_LOOK_IF_POSSIBLE: f32 = 0.1;
 const WORTH_A_LOOK_ACROSS_SCRIPTS: f32 = 0.25;
 /// One part of a name is shared with relatives, so it reaches this only with a close age, the place or a relative.
 const ENOUGH_FOR_ONE_PART: f32 = 0.2;
+/// The same name is always likely. So is another spelling of it, however common, if the other clues multiply its odds
+/// by this much, as an age within a year does. Otherwise a family with a common name would never be told.
+const STRONG_SUPPORT: f32 = 5.0;
 /// A name never proves so much that age and sex no longer matter.
 const SUREST_BY_NAME: f32 = 0.9999;
 
@@ -33,11 +36,13 @@ impl Linkage {
     pub fn new(names: [&Name; 2], by_name: f32, [sought, found]: [&Person; 2]) -> Self {
         let (agreement, clues) = (names[0].compare(names[1]), sought.weighed_clues(found));
         let by_name = by_name.min(SUREST_BY_NAME);
-        let for_it = by_name * clues.iter().map(|clue| clue.1).product::<f32>();
+        let support: f32 = clues.iter().map(|clue| clue.1).product();
+        let for_it = by_name * support;
         let probability = for_it / (for_it + 1.0 - by_name);
         let crosses_scripts = names[0].is_in_another_script_than(names[1]);
         let enough = match agreement {
             Agreement::Same => 0.0,
+            Agreement::Likely if support >= STRONG_SUPPORT && !crosses_scripts => 0.0,
             Agreement::Likely if crosses_scripts => WORTH_A_LOOK_ACROSS_SCRIPTS,
             Agreement::Possible | Agreement::Different if crosses_scripts => PROBABLE,
             Agreement::Likely => WORTH_A_LOOK,
@@ -49,7 +54,7 @@ impl Linkage {
             Agreement::Different => PROBABLE,
         };
         let clues: Vec<_> = clues.into_iter().map(|clue| clue.0).collect();
-        let is_likely = probability >= enough && !clues.iter().any(|clue| clue.rules_out());
+        let is_likely = probability >= enough && !sought.is_ruled_out_as(found);
         Self { probability, is_likely, agreement, clues }
     }
 }

@@ -20,6 +20,8 @@ const MAX_REMEMBERED: usize = 20_000;
 /// Two words of a name must together resemble the entry's this much, or its only word the second much.
 const ENOUGH_FOR_TWO: f32 = 1.4;
 const ENOUGH_FOR_ONE: f32 = 0.7;
+/// A common word says little even when it is spelt the same, so its loose spellings are not followed up.
+const ENOUGH_IF_COMMON: f32 = 0.8;
 /// How much a word resembles neighbouring words that sound like it when they are joined.
 const JOINED: f32 = 0.7;
 /// Where more strangers than this would share as much, no agreement in age and sex makes a name likely unless it is the same.
@@ -137,7 +139,8 @@ impl<K: Ord + Clone> Linker<K> {
         for name in if self.is_empty() { Vec::new() } else { names_of(person) } {
             let candidates = self.candidates(&name);
             let population = Population { names: self.len(), bearers: &|term| self.bearers_of(term).len() };
-            for (key, other) in candidates.into_iter().map(|slot| self.at(slot)) {
+            let people = candidates.into_iter().map(|slot| self.at(slot));
+            for (key, other) in people.filter(|(_, other)| !other.is_ruled_out_as(person)) {
                 for theirs in names_of(other) {
                     let names = [&theirs, &name];
                     let linkage = Linkage::new(names, weigh(names, &population).probability, [other, person]);
@@ -169,6 +172,9 @@ impl<K: Ord + Clone> Linker<K> {
             let mut as_alike = 0;
             for (term, alike) in self.spellings(part) {
                 let slots = self.bearers_of(term);
+                if as_alike > MAX_STRANGERS && alike < ENOUGH_IF_COMMON {
+                    break;
+                }
                 as_alike += slots.len();
                 let is_telling = alike >= ENOUGH_FOR_ONE && as_alike <= MAX_STRANGERS;
                 let is_enough_for_any = name_is_brief || as_alike <= MAX_FOR_A_RARE_WORD;

@@ -59,15 +59,14 @@ pub enum Clue {
     SharedRelative(bool),
 }
 
-impl Clue {
-    pub(crate) fn rules_out(self) -> bool {
-        matches!(self, Self::SameSex(false)) || matches!(self, Self::YearsApart(years) if years > MAX_YEARS_APART)
-    }
-}
-
 impl Person {
     pub fn named(name: &str) -> Self {
         Self { names: vec![name.into()], ..Self::default() }
+    }
+
+    pub(crate) fn is_ruled_out_as(&self, other: &Self) -> bool {
+        self.sex.zip(other.sex).is_some_and(|(ours, theirs)| ours != theirs)
+            || self.age.zip(other.age).is_some_and(|(ours, theirs)| years_apart(ours, theirs) > MAX_YEARS_APART)
     }
 
     pub fn clues(&self, other: &Self) -> Vec<Clue> {
@@ -96,9 +95,13 @@ impl Person {
     }
 }
 
+fn years_apart(one: (u32, u32), other: (u32, u32)) -> u32 {
+    one.0.saturating_sub(other.1).max(other.0.saturating_sub(one.1))
+}
+
 /// An age is either told, and then right to within a year, or guessed, with an error that grows with the age.
 fn compare_ages(one: (u32, u32), other: (u32, u32)) -> (Clue, f32) {
-    let apart = one.0.saturating_sub(other.1).max(other.0.saturating_sub(one.1));
+    let apart = years_apart(one, other);
     if apart > MAX_YEARS_APART {
         return (Clue::YearsApart(apart), AGES_FAR_APART);
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RELATIVES, RecordId, RecordView};
 use floodline_fleet::Role;
+use floodline_names::Person;
 use floodline_node::{Change, Changes};
 use tokio::sync::broadcast::error::{RecvError, TryRecvError};
 use tokio::time::{Instant, sleep_until};
@@ -52,6 +53,8 @@ struct Task {
     rests_until: Instant,
     /// Reports and sightings that were edited or answered, and so may now be news for a search that had passed them by.
     unread: VecDeque<(RecordId, Urgency)>,
+    /// The people from a file or a whole roster, who are matched whenever no other change waits.
+    unmatched: VecDeque<Person>,
     sweep: Option<Sweep>,
     /// A sweep could not stand in for the first runs that are queued now.
     has_sweep_failed: bool,
@@ -75,6 +78,7 @@ pub async fn stand(desk: Arc<Desk>) {
         unfinished: BTreeSet::new(),
         rests_until: Instant::now(),
         unread: VecDeque::new(),
+        unmatched: VecDeque::new(),
         sweep: None,
         has_sweep_failed: false,
         swept_for: Duration::ZERO,
@@ -119,16 +123,18 @@ impl Task {
             Some(Changes::Written(_)) if !self.is_shelter => {
                 self.desk.cards.ids().iter().for_each(|id| self.schedule.queue(id, Urgency::HasNews));
             }
-            Some(Changes::Written(changes)) if self.changes.len() + changes.len() <= MAX_CHANGES => {
+            Some(Changes::Written(changes))
+                if self.changes.len() + self.unmatched.len() + changes.len() <= MAX_CHANGES =>
+            {
                 self.changes.extend(changes.iter().cloned());
             }
-            _ => (self.must_read_all, self.changes) = (true, VecDeque::new()),
+            _ => (self.must_read_all, self.changes, self.unmatched) = (true, VecDeque::new(), VecDeque::new()),
         }
     }
 
     fn next_work(&self) -> Option<Instant> {
         let is_due = self.must_read_all || !self.schedule.is_idle();
-        if self.changes.is_empty() && self.unread.is_empty() {
+        if self.changes.is_empty() && self.unread.is_empty() && self.unmatched.is_empty() {
             is_due.then_some(self.rests_until)
         } else {
             Some(Instant::now())
@@ -141,6 +147,11 @@ impl Task {
             && let Some(change) = self.changes.pop_front()
         {
             self.must_read_all |= self.note(device, &change).await.is_err();
+        }
+        while began.elapsed() < MATCHING_STEP
+            && let Some(person) = self.unmatched.pop_front()
+        {
+            self.schedule.person_arrived(&person, Urgency::BulkNews);
         }
         self.must_read_all |= self.read_changed(device).await.is_err();
         let began = Instant::now();
@@ -202,7 +213,10 @@ impl Task {
         let urgency = if is_imported || people.len() > 1 { Urgency::BulkNews } else { Urgency::HasNews };
         // Another family's report is no news until it is answered.
         if !(is_new_report && is_missing) {
-            people.iter().for_each(|person| self.schedule.person_arrived(person, urgency));
+            match urgency {
+                Urgency::HasNews => people.iter().for_each(|person| self.schedule.person_arrived(person, urgency)),
+                _ => self.unmatched.extend(people.iter().cloned()),
+            }
         }
         let (mut own, mut others) = (BTreeSet::new(), BTreeSet::from_iter(change.about().map(EntryId::from)));
         for field in change.fields() {
