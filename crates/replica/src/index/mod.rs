@@ -77,7 +77,8 @@ impl Index {
             links.add(disk, Mentions::in_update(update), &|id| records.get(disk, id));
         }
         let mut index = Self { role, records, names: NameIndex::open(disk), links, owed: (folding, 0) };
-        recent.into_iter().for_each(|update| index.gather(disk, log, &Arc::new(update)));
+        let recent: Vec<_> = recent.into_iter().map(Arc::new).collect();
+        index.gather(disk, log, &Vec::from_iter(&recent));
         index
     }
 
@@ -94,19 +95,22 @@ impl Index {
         }
     }
 
-    fn gather(&mut self, disk: &dyn Disk, log: &Log, update: &Arc<Update>) {
-        let record = update.record();
+    fn gather(&mut self, disk: &dyn Disk, log: &Log, updates: &[&Arc<Update>]) {
         // A guest who moves bed is named again. A handheld has no room for that, and an old guest is not news.
-        // Without the roster it cannot tell that from a corrected name, which a family may be waiting for.
-        let is_stale = |field: &str, name: &str| {
-            self.role == Role::Handheld
-                && field != "name"
-                && !update.replaces.is_empty()
-                && self.records.get(disk, record).is_some_and(|roster| roster.names_in(field).any(|old| old == name))
+        let repeated = match self.role {
+            Role::Handheld => self.records.repeated_names(disk, log, updates),
+            _ => BTreeSet::new(),
         };
+        for (at, update) in updates.iter().enumerate() {
+            self.gather_one(disk, log, update, |field| repeated.contains(&(at, field)));
+        }
+    }
+
+    fn gather_one(&mut self, disk: &dyn Disk, log: &Log, update: &Arc<Update>, is_repeated: impl Fn(&str) -> bool) {
+        let record = update.record();
         if !self.role.is_vehicle() {
             self.owed.1 += index_bytes(update, self.is_complete());
-            for (field, name) in update.names().filter(|(field, name)| !is_stale(field, name)) {
+            for (field, name) in update.names().filter(|(field, _)| !is_repeated(field)) {
                 self.names.add(Mention { record, field: field.into(), name });
             }
         }
@@ -134,7 +138,7 @@ impl Index {
 
     /// `updates` are all that the log has gained since the last call.
     pub fn merge(&mut self, disk: &mut dyn Disk, log: &Log, updates: &[&Arc<Update>], now: Millis) {
-        updates.iter().for_each(|update| self.gather(disk, log, update));
+        self.gather(disk, log, updates);
         while self.records.backlog() > if self.is_complete() { MAX_BACKLOG.0 } else { MAX_BACKLOG.1 } {
             self.fold_some(disk, log, now);
         }

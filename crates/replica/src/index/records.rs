@@ -119,18 +119,55 @@ impl Records {
     /// Merges `updates` into a record's row. A record whose past is not here stays absent.
     fn merged(&self, id: RecordId, row: Option<Record>, updates: Option<&Vec<Arc<Update>>>) -> Option<Record> {
         let Some(updates) = updates else { return row };
-        let starts = if self.role == Role::Shelter {
-            true
-        } else if self.role.is_vehicle() && id.writer.device != self.device {
-            false
-        } else if self.early.contains(&id) {
-            !self.unknowable.contains(&id)
-        } else {
-            updates[0].is_create()
-        };
+        let starts = self.starts_with(id, &updates[0], self.early.contains(&id));
         let mut record = row.or_else(|| starts.then(Record::default))?;
         updates.iter().for_each(|update| record.apply(update));
         Some(record)
+    }
+
+    /// Whether a record that has no row gets one from a batch of updates that begins with `first`.
+    fn starts_with(&self, id: RecordId, first: &Update, is_early: bool) -> bool {
+        if self.role == Role::Shelter {
+            true
+        } else if self.role.is_vehicle() && id.writer.device != self.device {
+            false
+        } else if is_early {
+            !self.unknowable.contains(&id)
+        } else {
+            first.is_create()
+        }
+    }
+
+    /// Finds the edits that give a guest the name that they already have, among `updates` that are about to be gathered.
+    /// Returns each one's position and field. Without the roster, that cannot be told from a corrected name.
+    ///
+    /// It reads each record once, and has only one in memory at a time.
+    pub fn repeated_names<'a>(
+        &self,
+        disk: &dyn Disk,
+        log: &Log,
+        updates: &[&'a Arc<Update>],
+    ) -> BTreeSet<(usize, &'a str)> {
+        let renamed = |update: &'a Update| {
+            let names = (!update.replaces.is_empty()).then(|| update.names());
+            names.into_iter().flatten().filter(|(field, _)| *field != "name")
+        };
+        let mut by_record: Vec<_> = updates.iter().copied().enumerate().collect();
+        by_record.sort_by_key(|(_, update)| update.record());
+        let mut repeated = BTreeSet::new();
+        for run in by_record.chunk_by(|(_, one), (_, next)| one.record() == next.record()) {
+            let Some(last) = run.iter().rposition(|(_, update)| renamed(update).next().is_some()) else { continue };
+            let id = run[0].1.record();
+            let first = self.gathered.get(&id).map_or(run[0].1, |gathered| &gathered[0]);
+            let starts = self.starts_with(id, first, self.early.contains(&id) || log.is_early(id));
+            let Some(mut record) = self.get(disk, id).or_else(|| starts.then(Record::default)) else { continue };
+            for &(at, update) in &run[..=last] {
+                let same = renamed(update).filter(|(field, name)| record.names_in(field).any(|old| old == *name));
+                repeated.extend(same.map(|(field, _)| (at, field)));
+                record.apply(update);
+            }
+        }
+        repeated
     }
 
     fn row(disk: &dyn Disk, id: RecordId) -> Option<Row> {

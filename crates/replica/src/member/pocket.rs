@@ -2,6 +2,7 @@
 //!
 //! A refresh is one row in a journal, however many records it touches. They are folded in later.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use super::loans::Loans;
 use super::{Spares, Tail, amounts, blind_edits};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Contents, Refresh, Subscribe};
-use crate::rows::{Rows, encode, number_in};
+use crate::rows::{Rows, decode, encode, number_in};
 use crate::vector::{Heads, Stream, Vector};
 
 pub(super) const CUT: &[u8] = b"pocket";
@@ -81,6 +82,17 @@ pub(crate) struct Pocket {
     pages: u64,
     /// Every name that the records have had since a search first needed them, and how many there were then.
     names: Option<(NameList, usize)>,
+    /// One request reads its record several times, and a busy record has hundreds of updates in the journal.
+    last_read: Cell<Option<Merged>>,
+}
+
+/// A record's row, merged with the first `count` of its unfolded updates.
+struct Merged {
+    id: RecordId,
+    row: Vec<u8>,
+    count: usize,
+    grip: Grip,
+    record: Record,
 }
 
 /// About the most that an update adds to a pocket.
@@ -108,6 +120,7 @@ impl Pocket {
             unswept: BTreeSet::new(),
             pages: 0,
             names: None,
+            last_read: Cell::new(None),
         };
         disk.each(Table::Pocket, &[], |key, grip| pocket.kept.extend(RecordId::from_key(key).map(|id| (id, grip))));
         disk.each(Table::PocketJournal, &[], |key, page| {
@@ -144,9 +157,14 @@ impl Pocket {
             self.unfolded.entry(update.record()).or_default().push(update);
         }
         for id in replaced {
-            self.unfolded.remove(&id);
+            self.take_unfolded(id);
             self.unswept.insert(id);
         }
+    }
+
+    fn take_unfolded(&mut self, id: RecordId) -> Vec<Arc<Update>> {
+        self.last_read.get_mut().take_if(|merged| merged.id == id);
+        self.unfolded.remove(&id).unwrap_or_default()
     }
 
     fn write_page(&mut self, disk: &mut dyn Disk, page: Page) {
@@ -299,11 +317,16 @@ impl Pocket {
     /// The record as of the cut, without own writes that are beyond it.
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
         self.kept.get(&id)?;
-        let (grip, mut record): (Grip, Record) = disk.load(Table::Pocket, &id.to_key())?;
-        let updates = self.unfolded.get(&id).into_iter().flatten();
-        updates
-            .filter(|update| grip.follows() || update.id.writer.device == self.device)
-            .for_each(|update| grip.apply(&mut record, update));
+        let row = disk.get(Table::Pocket, &id.to_key())?;
+        let Some(updates) = self.unfolded.get(&id) else { return decode(&row).map(|(_, record): (Grip, _)| record) };
+        let (count, (grip, mut record)) = match self.last_read.take() {
+            Some(merged) if merged.id == id && merged.row == row => (merged.count, (merged.grip, merged.record)),
+            _ => (0, decode(&row)?),
+        };
+        for update in updates[count..].iter().filter(|update| grip.follows() || self.is_own(update.id)) {
+            grip.apply(&mut record, update);
+        }
+        self.last_read.set(Some(Merged { id, row, count: updates.len(), grip, record: record.clone() }));
         Some(record)
     }
 
@@ -331,7 +354,7 @@ impl Pocket {
     pub fn fold(&mut self, disk: &mut dyn Disk, is_beyond: impl Fn(UpdateId) -> bool) {
         let touched: BTreeSet<_> = self.unfolded.keys().chain(&self.unswept).copied().collect();
         for id in touched {
-            let updates = self.unfolded.remove(&id).unwrap_or_default();
+            let updates = self.take_unfolded(id);
             let (Some(mut record), Some(grip)) = (self.get(disk, id), self.grip(id)) else { continue };
             let mut noted = Vec::new();
             for update in updates.iter().filter(|update| grip.follows() || self.is_own(update.id)) {
