@@ -53,7 +53,9 @@ def wikidata(sources: Path, script: str, part: str) -> list[Pair]:
 def forms(sources: Path, part: str) -> list[list[str]]:
     """Each list has the forms of one given name or surname."""
     rows = (line.split(" => ") for line in (sources / "persons.txt").read_text().splitlines())
-    return [[word for word in row[0].split(", ") if word and " " not in word] for row in rows if part_of(row[1]) == part]
+    return [
+        [word for word in row[0].split(", ") if word and " " not in word] for row in rows if part_of(row[1]) == part
+    ]
 
 
 def transliterated_words(groups: list[list[str]]) -> Iterator[Pair]:
@@ -67,9 +69,9 @@ def spellings(groups: list[list[str]]) -> dict[str, list[str]]:
     found = defaultdict(list)
     for one, other in ((one, other) for group in groups for one in group for other in group):
         is_inflected = one.startswith(other) or other.startswith(one)
-        if script_of(one) == script_of(other) and not is_inflected:
-            if difflib.SequenceMatcher(None, one, other).ratio() >= 0.5:
-                found[one].append(other)
+        is_comparable = script_of(one) == script_of(other) and not is_inflected
+        if is_comparable and difflib.SequenceMatcher(None, one, other).ratio() >= 0.5:
+            found[one].append(other)
     return found
 
 

@@ -34,8 +34,25 @@ impl Block {
     }
 
     pub fn members(&self, term: Term) -> &[[u8; 2]] {
-        // Terms are spread evenly, so a guess lands close by, and spares a binary search's cache misses.
-        let mut at = ((term as u64 * self.terms.len() as u64) >> 32) as usize;
+        self.members_near(term, self.terms.len() / 2)
+    }
+
+    /// As `members`, for each of many terms.
+    pub fn members_of_each(&self, terms: &[Term]) -> Vec<&[[u8; 2]]> {
+        // Terms are spread evenly, so a guess lands close by, and says how far off it is. Each round corrects all the
+        // guesses, so that the processor waits for their cache misses together.
+        let count = self.terms.len() as i64;
+        let mut guesses: Vec<_> = terms.iter().map(|&term| (i64::from(term) * count) >> 32).collect();
+        for _ in 0..count.min(3) {
+            for (at, &term) in guesses.iter_mut().zip(terms) {
+                let error = i64::from(term) - i64::from(self.terms[*at as usize].term);
+                *at = (*at + ((error * count) >> 32)).clamp(0, count - 1);
+            }
+        }
+        terms.iter().zip(guesses).map(|(&term, at)| self.members_near(term, at as usize)).collect()
+    }
+
+    fn members_near(&self, term: Term, mut at: usize) -> &[[u8; 2]] {
         let mut step = 1;
         let (mut low, mut high) = (0, self.terms.len());
         while (low..high).contains(&at) {

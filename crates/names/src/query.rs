@@ -85,9 +85,10 @@ impl Reading {
     pub fn look_up<'a>(&'a self, blocks: &[&'a Block]) -> Lookup<'a> {
         let mut bearers = [0.0; MAX_PARTS];
         let mut counts: Vec<_> = self.terms().map(|term| (term, 0)).collect();
+        let terms: Vec<_> = self.terms().collect();
         let mut runs_in = |block: &'a Block| {
-            let runs = self.spellings.values().zip(&mut counts).map(|(&(part, alike), (term, count))| {
-                let members = block.members(*term);
+            let runs = self.spellings.values().zip(block.members_of_each(&terms)).zip(&mut counts);
+            let runs = runs.map(|((&(part, alike), members), (_, count))| {
                 *count += members.len();
                 (part, alike, members)
             });

@@ -113,8 +113,11 @@ impl Vocabulary {
         let mut by_distance: [Vec<(u32, Writing)>; Outline::FAR] = Default::default();
         for other in Writing::ALL.into_iter().filter(|&other| other != writing) {
             let outlines = &self.outlines[other as usize];
-            for &(at, theirs) in &outlines[outlines.partition_point(|it| (it.0 as usize) < from)..] {
-                if let Some(near) = by_distance.get_mut(outline.distance(theirs)) {
+            let outlines = &outlines[outlines.partition_point(|it| (it.0 as usize) < from)..];
+            // This has no branches, so that the processor takes several words at once.
+            let distances: Vec<_> = outlines.iter().map(|(_, theirs)| outline.distance(*theirs) as u8).collect();
+            for (&(at, _), distance) in outlines.iter().zip(distances) {
+                if let Some(near) = by_distance.get_mut(usize::from(distance)) {
                     near.push((at, other));
                 }
             }
