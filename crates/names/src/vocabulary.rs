@@ -111,14 +111,21 @@ impl Vocabulary {
     fn transliterations(&self, word: &[u8], writing: Writing, from: usize, most: usize) -> Vec<(Term, f32)> {
         let outline = Outline::of(word);
         let mut by_distance: [Vec<(u32, Writing)>; Outline::FAR] = Default::default();
+        // Once there are enough nearer words, those from this distance on are passed over.
+        let (mut too_far, mut nearer) = (Outline::FAR, 0);
         for other in Writing::ALL.into_iter().filter(|&other| other != writing) {
             let outlines = &self.outlines[other as usize];
             let outlines = &outlines[outlines.partition_point(|it| (it.0 as usize) < from)..];
             // This has no branches, so that the processor takes several words at once.
             let distances: Vec<_> = outlines.iter().map(|(_, theirs)| outline.distance(*theirs) as u8).collect();
             for (&(at, _), distance) in outlines.iter().zip(distances) {
-                if let Some(near) = by_distance.get_mut(usize::from(distance)) {
-                    near.push((at, other));
+                if usize::from(distance) < too_far {
+                    by_distance[usize::from(distance)].push((at, other));
+                    nearer += 1;
+                    while too_far > 0 && nearer >= most {
+                        too_far -= 1;
+                        nearer -= by_distance[too_far].len();
+                    }
                 }
             }
         }
@@ -147,7 +154,12 @@ impl Vocabulary {
                 || self.sounds[at] == our_sound
                 || other.first() == word.first()
         };
-        (0..may_pass.len()).filter(|&at| may_pass[at]).map(|at| at + from).filter(passes).collect()
+        let (mut passing, mut count) = (vec![0u32; may_pass.iter().filter(|&&it| it).count() + 1], 0);
+        for (at, may_pass) in may_pass.into_iter().enumerate() {
+            passing[count] = (from + at) as u32;
+            count += usize::from(may_pass);
+        }
+        passing[..count].iter().map(|&at| at as usize).filter(passes).collect()
     }
 
     fn word(&self, at: usize) -> &[u8] {
