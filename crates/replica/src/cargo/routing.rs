@@ -393,7 +393,6 @@ impl Replica {
 
     /// Whether this member has business with a passing vehicle that its hub cannot do for it.
     pub(crate) fn needs_a_vehicle(&self) -> bool {
-        let homeless = |lot: &Lot| self.board.holders_of(&self.roll, *lot).sites().is_empty();
         match self.me.role {
             // A handheld is its hub only while it is behind, and may have let go of what it lacks.
             Role::Shelter => {
@@ -401,16 +400,22 @@ impl Replica {
                     || self.upstream.and_then(|hub| self.links.peer(hub)).is_some_and(|hub| hub.role == Role::Handheld)
             }
             _ => {
-                // Its hub may have skipped the slice, and then cannot take the parcel.
-                let is_left = |lot: &Lot, manifest: &Manifest| {
-                    let carriers = self.board.holders(*lot).count() as u64;
-                    !self.keeper
-                        || self.is_full()
-                        || self.cx.now - manifest.moved >= Millis(LEFT_AFTER.0 * (1 + carriers))
+                let (hub, mut census) = (self.upstream.and_then(|hub| self.links.peer(hub)), self.board.census());
+                let is_left = |(&lot, manifest): (&Lot, &Manifest)| {
+                    let holders = Holders::new(&self.roll, census.holders(lot));
+                    let has_waited =
+                        |carriers: usize| self.cx.now - manifest.moved >= Millis(LEFT_AFTER.0 * (1 + carriers as u64));
+                    if holders.sites().is_empty() {
+                        // Its hub may have skipped the slice, and then cannot take the parcel.
+                        return !self.keeper || self.is_full() || has_waited(holders.count());
+                    }
+                    // The shelters and vehicles that pledged it may be gone, with nobody knowing.
+                    let is_at_hub = hub.is_some_and(|hub| census.holders(lot).any(|holder| holder == hub.device));
+                    lot.lane != Lane::Remains && !holders.is_spread() && !is_at_hub && has_waited(0)
                 };
                 self.could_stop_a_gap()
                     || self.waiting.stuck_waiting(self.cx.now, &self.duty, &self.hearing).next().is_some()
-                    || self.hold.parcels.iter().any(|(lot, manifest)| homeless(lot) && is_left(lot, manifest))
+                    || self.hold.parcels.iter().any(is_left)
             }
         }
     }

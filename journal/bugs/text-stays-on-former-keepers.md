@@ -1,0 +1,11 @@
+# A report's text stays on three phones after its shelter and its truck are lost
+
+Status: fixed
+
+**How it showed.** `valley-100 --faults`, generated with seed 41, broke `Remade` and `WholeAtThree`. So did the same valley with a fifth of the load and of the radio, which we traced. Vehicles passed the camp for days with nothing to carry.
+
+**Cause.** Nobody had declared the shelter lost, so its receipt stood. The three phones that held the text were no longer keepers, and their hub left the text to them. But a member linked to a vehicle only for a parcel that no shelter had pledged.
+
+**Fix.** A member also links for a parcel that has not reached three sites, that its hub has not pledged, and that has not moved for a day.
+
+**Test.** The story `former-keepers-outlive-their-shelter-and-its-truck`.
