@@ -41,15 +41,16 @@ Each is one run with seed 1. The changes within a step were not measured apart.
 | At `afb6f1a`, after further changes to room and to third copies | 3,204 | 3,204 | 1,076 | 406,723 | 6 |
 | With a vehicle naming the stuck writes that it keeps | 2,134 | 2,180 | 1,076 | 462,173 | 6 |
 | With a vehicle naming every waiting write that it keeps | 0 | 0 | 1,076 | 606,516 | 0 |
+| With turns by lot, and the index giving way to own writes | 0 | 0 | 0 | 582,262 | 0 |
 
-The two runs before the last fell into another livelock. About 880 writes waited on every vehicle and on most phones for
+The two runs that broke six clauses fell into another livelock. About 880 writes waited on every vehicle and on most phones for
 something that no log had, and each pass was spent on sending them again. The hub sent 700 KB to 1 MB as `Waiting`. The first
 three members to be served sent theirs as `Stuck`, ahead of parcels, and the other members never had a turn.
 
 The first attempt named only the writes of the writers in a member's first batch, and did not answer the hub at all. Now the first
 repeat in a contact is answered with `Keeping`, which lists every waiting write, and the sender skips those on both paths. A
 batch with nothing new in it no longer holds a member's turn. The list is sent only after a repeat, so other contacts pay nothing
-for it. In the last run, the slowest write was custodied after 173 hours and lasting after 203. We ran only seed 1, and did not
+for it. In that run, the slowest write was custodied after 173 hours and lasting after 203. We ran only seed 1, and did not
 trace what the 880 were waiting for.
 
 ## Wrong guesses
@@ -57,11 +58,20 @@ trace what the 880 were waiting for.
 We expected to need fixed shares of the disk. The room was there, and was being spent on repeats. We also tried to give a wiped
 phone's own records their room by declining parcels, which two other paths bypassed. It now lists those records before it answers offers.
 
+## Turns, and refused writes
+
+With passes of 500 KB, a camp of twelve had not drained after 33 passes. We had guessed that parcels were too large. The trace showed
+all eleven members sending at once, each cut off within its first batches. A vehicle serves three members at a time, but it took one for idle
+unless a whole batch had come in the last 3 seconds, and on a slow radio a batch takes longer. A member is now busy while part of a message
+has come, and the waiting members draw lots. That story now drains. In the large scenario, the slowest write is custodied after 130 hours,
+down from 173. We did not measure the two changes apart.
+
+The 1,076 refusals came while the four phones of 8 MB each kept 700 KB of index. A phone now gives that up before it refuses a write.
+
 ## What is still so
 
-- Phones still refuse writes once the whole camp is full. A write takes four copies there: three compressed, and the writer's own.
-- A vehicle serves members in the order of their links, and stuck writes go ahead of parcels. New stuck writes can still delay
-  the rest, and so can repeats beyond the 16,384 that `Keeping` lists, or of writes that a vehicle keeps only in transit.
+- **From about hour 53, the large scenario's camp is full, and its new writes have no other copy until a truck comes.** By then, each body is on four disks:
+  three compressed, and its writer's. Counting the writer's copy as one of the three would put that off, by our estimate, until hour 75. We have not built that.
+  Letting copies into the room that is kept for own writes would only turn single copies into refused writes. The story is `open/full-camp-makes-no-second-copy`.
+- Stuck writes go ahead of parcels, so new ones can delay the rest. So can repeats beyond the 16,384 that `Keeping` lists, or of writes that a vehicle keeps only in transit.
 - When only the hub has room, it seals each write into a slice of its own, which takes about ten times the bytes.
-- Four links share a pass, and each is cut in the middle of a parcel. With passes of 500 KB and parcels of 100 KB, a story like
-  `cut-off-camp-drains-through-three-trucks` had not drained after 33 passes with room for about five times its bodies. We did not trace that further.

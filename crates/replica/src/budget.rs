@@ -185,11 +185,7 @@ impl Budget {
         let (free, kept) = match what {
             Use::Refresh => (self.free, self.share(what.leaves())),
             Use::OwnWrite if self.promised > self.share(MOST_PROMISED) && !self.is_lending => return false,
-            // Parity costs them nothing. It lives in what they leave, and is trimmed to that.
-            Use::OwnWrite => {
-                let for_transit = self.share(TRANSIT.0).saturating_sub(self.pinned);
-                (self.free + self.parity, self.share(Use::Refresh.leaves()) + for_transit + self.promised)
-            }
+            Use::OwnWrite => return !self.is_too_full_to_write(bytes),
             Use::Spare => (self.free, self.share(what.leaves()) + self.promised),
             Use::Carry | Use::FreshCopy => (self.free, self.left_by_bodies(what.leaves())),
             // Most of what summaries leave is for own writes, and some of those may be here already.
@@ -204,6 +200,13 @@ impl Budget {
             Use::Notice | Use::Pasts => (self.free, self.left_by_others(what.leaves())),
         };
         free >= kept.saturating_add(bytes).saturating_add(self.owed)
+    }
+
+    /// Whether an own write of that size lacks free room. Parity costs it nothing: that lives in what own writes leave.
+    pub fn is_too_full_to_write(&self, bytes: u64) -> bool {
+        let for_transit = self.share(TRANSIT.0).saturating_sub(self.pinned);
+        let kept = self.share(Use::Refresh.leaves()) + for_transit + self.promised + self.owed;
+        self.free + self.parity < kept.saturating_add(bytes)
     }
 
     /// Whether there is room for what is only nice to have.

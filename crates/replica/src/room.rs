@@ -85,6 +85,16 @@ impl Replica {
         if what != Use::Spare && !self.fits(what, bytes) && !has_looked {
             self.evict(true, bytes);
         }
+        // The index can be built again, and a sighting that is refused cannot.
+        for table in [Table::Records, Table::Names] {
+            while what == Use::OwnWrite && self.me.role != Role::Shelter && self.budget().is_too_full_to_write(bytes) {
+                let used = self.cx.disk.bytes(table);
+                self.shrink(table, used.saturating_sub(bytes + self.budget().share(1)), true);
+                if self.cx.disk.bytes(table) >= used {
+                    break;
+                }
+            }
+        }
         let fits = self.fits(what, bytes);
         if fits && what == Use::OwnWrite {
             // It counted on the room that parity takes.

@@ -8,9 +8,10 @@
 use floodline_fleet::Role;
 
 use super::{Exchange, Exchanges};
-use crate::link::Links;
 use crate::link::message::Bond;
+use crate::link::{Link, Links};
 use crate::repeater::HUB_ANSWERS_WITHIN;
+use crate::rows::fingerprint;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 
@@ -59,6 +60,13 @@ impl Exchanges {
         dialled.any(|(id, _)| self.get(id).is_none_or(|hub| !hub.is_drained()))
     }
 
+    /// The waiting members draw lots at each pass. They link in much the same order every time, and no vehicle knows whom
+    /// the others have served, so the last would otherwise get no turn until the first had nothing left.
+    fn next_in_turn(&self, links: &Links) -> Option<LinkId> {
+        let waiting = self.iter().filter(|(_, exchange)| !exchange.joined).map(|(&id, _)| id);
+        waiting.min_by_key(|id| fingerprint(&(id.0, links.get(id).map(|link| link.opened))))
+    }
+
     /// Whether this vehicle should put off a peer's further copies, for the sake of other peers' first ones.
     pub(super) fn must_defer(&self, now: Millis, links: &Links, role: Role, id: LinkId) -> bool {
         let comes_first = |(&other, it): (&LinkId, &Exchange)| {
@@ -71,11 +79,11 @@ impl Exchanges {
 impl Replica {
     /// Joins the exchanges whose turn has come.
     pub(super) fn take_turns(&mut self) {
-        while let Some((&id, _)) = self.exchanges.iter().find(|(_, exchange)| !exchange.joined) {
+        while let Some(id) = self.exchanges.next_in_turn(&self.links) {
             let is_served = |&(&id, exchange): &(&LinkId, &Exchange)| {
                 exchange.bond == Bond::Aside
                     && exchange.joined
-                    && exchange.is_busy(self.cx.now)
+                    && (exchange.is_busy(self.cx.now) || self.links.get(&id).is_some_and(Link::is_within_a_message))
                     && self.links.is_heard_lately(self.cx.now, id)
             };
             let has_waited = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= LONGEST_WAIT);

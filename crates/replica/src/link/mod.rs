@@ -86,6 +86,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    /// Whether part of a message has come. On a slow radio, a batch of writes takes many seconds.
+    pub fn is_within_a_message(&self) -> bool {
+        self.channel.wasted() > 0
+    }
+
     /// Whether this device dialled it, to be a member of the other end.
     pub fn is_joining(&self) -> bool {
         self.bond == Some(Bond::Camp)
