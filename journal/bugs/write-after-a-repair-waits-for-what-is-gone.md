@@ -1,12 +1,16 @@
-# A repaired phone's write in a new session is held back for an update that is gone
+# A repaired phone's writes are held back for an update that is gone, even after it carries on
 
-Status: open
+Status: fixed
 
-**How it showed.** Hostile world 882299 broke `Arrives`, `Running` and `Identical`. Cut down, it has two losses in a camp of two phones: one is damaged, and the other is wiped. The damaged phone's next edit reaches a shelter, which never shows it. `d0c3401` passes.
+**How it showed.** Hostile world 882299 broke `Arrives` and `Running`. It has two losses in a camp of two phones: one is damaged, and the other is wiped. The damaged phone's next edit reaches a shelter, which never shows it.
 
-**Cause.** It has not been traced. The likely cause is that [a write after a repair now depends on what the phone had shown](write-after-a-repair-forgets-what-was-shown.md), even in a new session, and here that is gone everywhere.
-The checker ends a device's past with its session, so it expects the write to be shown. If that is the cause, the phone keeps the promise of order, and either it or the checker must change.
+**Cause.** [A write after a repair depends on what the phone had shown](write-after-a-repair-forgets-what-was-shown.md), and here that is gone everywhere. The promise of order requires the write to be held back, as it would be on an undamaged phone.
+The checker ended the phone's past with its session, and so expected too much. The phone had a fault too: `carry-on` ended only its wait, so every later write was held back as well.
 
-**Effect.** The write is kept, on several disks. `floodline held-back` at a shelter is the remedy for such writes, though we have not tried it on this story.
+**Fix.** `carry-on` now ends that past. Once the phone has met a shelter or a vehicle, it also writes the held-back writes again, flagged. **Until a person runs it, or rules at a shelter, they stay held back.**
 
-**Test.** The story `write-after-a-repair-waits-for-what-is-gone`, in `crates/lab/tests/stories/open`, is expected to fail.
+We considered letting a new session forget the past, as on a wiped phone. That shows a write before its dependency after one loss, to avoid a wait after two.
+
+The checker now excuses a repaired phone's unmarked write if another device's update that the phone had shown is on no disk within reach. The lab does not tell such a phone to carry on, since the checker knows only the writes that clients make.
+
+**Test.** `a_repaired_phone_that_carries_on_has_its_held_back_and_later_writes_shown`, in `crates/replica/src/salvage/wait/tests.rs`. The story of this name now expects the write not to be shown.

@@ -5,6 +5,8 @@
 //! Nobody else may have the camp's latest writes, so those are handed in again if the gap stays.
 
 mod evidence;
+#[cfg(test)]
+mod limit_tests;
 mod preview;
 mod unshared;
 mod wait;
@@ -21,7 +23,7 @@ use serde::de::DeserializeOwned;
 
 use self::evidence::Evidence;
 pub(crate) use self::unshared::AloneSince;
-pub(crate) use self::wait::{Awaited, RepairWait, View, name_lost_positions};
+pub(crate) use self::wait::{Awaited, RepairWait, View, awaits_lost_positions, name_lost_positions};
 use crate::board::{Board, Notice};
 use crate::cargo::{Hold, Parcel, Provenance};
 use crate::client::{History, raise_doubt};

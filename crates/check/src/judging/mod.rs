@@ -65,6 +65,8 @@ struct Judge<'h> {
     values: values::Values<'h>,
     versions: versions::Versions,
     origins: Vec<writes::Origin>,
+    /// By handhelds and vehicles that had not been told to carry on since.
+    written_after_repair: Vec<WriteNo>,
     closing: Option<ending::Closing<'h>>,
 }
 
@@ -129,6 +131,7 @@ impl<'h> Judge<'h> {
             values: values::Values::default(),
             versions: versions::Versions::default(),
             origins: vec![writes::Origin::default(); ledger.entries.len()],
+            written_after_repair: Vec::new(),
             closing: None,
         }
     }
@@ -136,7 +139,13 @@ impl<'h> Judge<'h> {
     fn consider(&mut self, event: &'h Event, verdict: &mut Verdict) {
         let device = event.device;
         match &event.what {
-            What::Wrote(write) => self.wrote(device, write, verdict),
+            What::Wrote(write) => {
+                let standing = self.standing(device);
+                if standing.is_salvaged && !standing.was_told_to_carry_on && !self.is_shelter(device) {
+                    self.written_after_repair.extend(self.ledger.by_id.get(&write.id));
+                }
+                self.wrote(device, write, verdict)
+            }
             What::Read { record, view: None, own_writes } => self.unavailable(device, *record, own_writes, verdict),
             What::Read { record, view: Some(view), .. } => self.read(device, *record, view, verdict),
             What::ShowedOthers(views) => self.sights.pass_over(device, *views),

@@ -20,6 +20,7 @@ use crate::member::{LostEdits, Outbox, refresh};
 use crate::roll::Roll;
 use crate::room::Use;
 use crate::rows::encode;
+use crate::salvage::awaits_lost_positions;
 use crate::vector::{Heads, Span, Vector};
 
 /// The places in the pocket that its hub has given up on.
@@ -157,7 +158,21 @@ fn edit_restoring(outbox: &Outbox, roll: &Roll, last: &LastCopy, by: UpdateId, t
 
 impl Replica {
     pub(super) fn carry_on(&mut self) -> Result<Reply, Refusal> {
+        // Writes that were made after a repair depend on what was shown before it, which the person now gives up on. They
+        // are written again, but only once a shelter or a vehicle has failed to bring that.
+        let may_part = self.has_pocket() && !self.is_read_only && self.loss.places.is_empty();
+        if may_part
+            && !self.repair_wait.needs_carrier()
+            && awaits_lost_positions(&*self.cx.disk, &self.outbox, self.view_vector())
+        {
+            self.repair_wait.end(&mut *self.cx.disk);
+            self.part_with_lost(Parting { own: self.pocket.cut.heads.clone(), last_copies: Vec::new() });
+            return Ok(Reply::Done);
+        }
         if self.waits_after_repair() && self.loss.places.is_empty() {
+            if may_part && self.is_rolled_back() {
+                self.recorder().rest_on_view();
+            }
             self.repair_wait.end(&mut *self.cx.disk);
             if self.is_catching_up() {
                 self.give_up_past();

@@ -16,7 +16,7 @@ use super::preview::Preview;
 use super::unshared::AloneSince;
 use crate::client::Seen;
 use crate::log::{Log, Slice, is_in_the_future};
-use crate::member::{Pocket, Settled};
+use crate::member::{Outbox, Pocket, Settled};
 use crate::rows::Rows;
 use crate::vector::{Heads, Stream, Vector};
 
@@ -213,6 +213,17 @@ pub(crate) fn name_lost_positions(needs: &mut Vector, seen: &Seen, Stream(own): 
     if seen.updates.lasts().any(|update| update.writer.device != own.device) {
         needs.raise(Stream(Writer { incarnation: !own.incarnation, ..own }), 1);
     }
+}
+
+/// Whether a write that has no place yet names such a position. Its other positions were all in the `view`.
+pub(crate) fn awaits_lost_positions(disk: &dyn Disk, outbox: &Outbox, view: &Vector) -> bool {
+    let numbers = outbox.beyond().filter_map(|update| Some(outbox.get(update.id)?.number));
+    let mut unplaced =
+        numbers.filter(|&number| outbox.is_unplaced(number)).filter_map(|number| Outbox::row(disk, number));
+    unplaced.any(|handed| {
+        let me = handed.write.update.id.writer.device;
+        handed.needs.iter().any(|(stream, _)| stream.0.device == me && view.get(stream) == 0)
+    })
 }
 
 #[cfg(test)]

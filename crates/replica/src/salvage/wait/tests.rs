@@ -185,6 +185,31 @@ fn no_camp_shows_a_write_made_after_a_repair_before_what_the_phone_had_shown() {
 }
 
 #[test]
+fn a_repaired_phone_that_carries_on_has_its_held_back_and_later_writes_shown() {
+    const FAR_DESK: usize = 2;
+    let mut bed = Testbed::new(&[Handheld, Shelter, Shelter]);
+    let ana = bed.create(DESK, json!({ "name": "Ana Ruiz" }));
+    bed.meet(DAMAGED, DESK);
+    bed.read(DAMAGED, ana).unwrap();
+    lose_last_slice_and(&mut bed, &[Table::PocketJournal]);
+    let held_back = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
+    bed.wait(Millis::minutes(1));
+    bed.meet(DAMAGED, FAR_DESK);
+    assert!(bed.read(FAR_DESK, held_back).is_none());
+
+    bed.ask(DAMAGED, Request::CarryOn);
+    bed.create(DAMAGED, json!({ "name": "Li Wei" }));
+    bed.meet(DAMAGED, FAR_DESK);
+    for device in [DAMAGED, FAR_DESK] {
+        let list = Request::List(List { kind: Kind::Sighting, after: None, limit: 10, window: None });
+        let Reply::Listing(listing) = bed.ask(device, list) else { panic!("not a listing") };
+        let mut names: Vec<_> = listing.records.iter().filter_map(|it| it.fields["name"][0].value.as_str()).collect();
+        names.sort_unstable();
+        assert_eq!(names, ["Bo Chen", "Li Wei"]);
+    }
+}
+
+#[test]
 fn once_a_repaired_phone_has_caught_up_its_writes_depend_on_what_it_showed_before() {
     let (mut bed, ana) = after_showing_an_edit(Handheld);
     lose_last_slice_and(&mut bed, &[Table::PocketJournal]);

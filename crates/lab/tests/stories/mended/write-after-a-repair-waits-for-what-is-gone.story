@@ -1,5 +1,4 @@
-# fails: Broken (Arrives)
-# From hostile world 882299. Two losses take the creates that h6 has shown, and its write in a new session is held back.
+# From hostile world 882299. Two losses take the creates that h6 has shown, and its write in a new session must be held back.
 camp c2 h4
 camp c3 s2
 camp c4 h6
@@ -17,3 +16,4 @@ wipe h7 258566ms
 wait 4481460us
 edit h6 r1 -guest/0
 heal
+expect s2 unavailable r1
