@@ -215,10 +215,6 @@ impl Replica {
         if scope != Scope::AllArrived {
             own.extend(self.pocket.search(&*self.cx.disk, &search.name));
         }
-        own.retain(|(own, _)| {
-            let is_lent = || self.pocket.grip(own.record).is_some() && self.pocket.has_loan_of(&self.cx, own.record);
-            !self.has_pocket() || self.pocket.owns(own.record) || is_lent()
-        });
         own.sort_by(|a, b| b.1.score.total_cmp(&a.1.score));
         let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();
         let own = own.into_iter().zip(1..).skip((search.skip / OWN_STEP) as usize);
