@@ -7,12 +7,12 @@ const PHONES: usize = 200;
 
 /// Every phone is alone for long enough to become a hub, logs a sighting, and returns after 3 minutes.
 /// The simulator charges nothing for packet headers or repeated beacons, so its radio is a third of a real 250 kbps.
-fn gathering(laptop: &str) -> Valley {
+fn gathering(laptop: &str, more_fields: &str) -> Valley {
     let phones: Vec<_> = (0..PHONES).map(|n| format!("h{n}")).collect();
     let story = format!(
         "radio 10KB\nlatency 20ms\ncamp north {laptop} {}\nwait 2m
          repeat {PHONES}\nmove h$\nend\nwait 50s
-         repeat {PHONES}\ncreate h$ r$ sighting name=Guest_$ status=alive\nend\nwait 10s
+         repeat {PHONES}\ncreate h$ r$ sighting name=Guest_$ status=alive {more_fields}\nend\nwait 10s
          repeat {PHONES}\nmove h$ north\nend\nwait 5m",
         phones.join(" ")
     );
@@ -26,8 +26,8 @@ fn status(valley: &mut Valley, device: &str) -> Status {
 }
 
 /// The phones' statuses 2 minutes after their return.
-fn phones_after_gathering(laptop: &str) -> Vec<Status> {
-    let mut valley = gathering(laptop);
+fn phones_after_gathering(laptop: &str, more_fields: &str) -> Vec<Status> {
+    let mut valley = gathering(laptop, more_fields);
     valley.run_until(Time::minutes(5)).unwrap();
     (0..PHONES).map(|n| status(&mut valley, &format!("h{n}"))).collect()
 }
@@ -43,13 +43,20 @@ fn hubs(phones: &[Status]) -> usize {
 
 #[test]
 fn two_hundred_phones_that_return_together_join_their_laptop_and_are_custodied_in_two_minutes() {
-    let phones = phones_after_gathering("s0");
+    let phones = phones_after_gathering("s0", "");
     let uncustodied: u64 = phones.iter().map(|phone| phone.uncustodied).sum();
     assert_eq!((hubs(&phones), linked_as_hubs(&phones), uncustodied), (0, 0, 0));
 }
 
 #[test]
 fn two_hundred_phones_that_return_together_to_a_camp_with_no_laptop_agree_on_one_hub() {
-    let phones = phones_after_gathering("");
+    let phones = phones_after_gathering("", "");
     assert_eq!((hubs(&phones), linked_as_hubs(&phones)), (1, 0));
+}
+
+#[test]
+#[should_panic(expected = "their writes are late")]
+fn known_bug_two_hundred_long_sightings_that_return_together_are_custodied_in_two_minutes() {
+    let phones = phones_after_gathering("s0", "text=~3000");
+    assert!(phones.iter().all(|phone| phone.uncustodied == 0), "their writes are late");
 }

@@ -176,6 +176,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it would be written twice")]
+    fn known_bug_a_key_of_free_text_never_passes_for_a_new_one() {
+        let mut disk = small_disk();
+        let keys: Vec<_> = (0..5000).map(|slip| write_with(&mut disk, format!("slip {slip}"))).collect();
+        assert!(keys.iter().all(|key| Retries::recall(&disk, key, [1; 8]) != Ok(None)), "it would be written twice");
+    }
+
+    #[test]
     fn an_ordered_key_never_passes_for_a_new_one_however_many_came_after_it() {
         let (mut disk, mut keys) = (small_disk(), Vec::new());
         for slip in 0..5000 {

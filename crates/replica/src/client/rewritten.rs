@@ -128,6 +128,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it is still called saved")]
+    fn known_bug_a_write_that_a_shelter_has_written_again_has_its_stand_ins_stage() {
+        let (mut bed, _, hand_out) = with_two_stranded_writes();
+        write_again(&mut bed, DESK, Request::HeldBack { from: 0 });
+        settle(&mut bed);
+        assert_eq!(bed.ask(PHONE, Request::Stage(hand_out)), Reply::Stage(Stage::Lasting), "it is still called saved");
+    }
+
+    #[test]
     fn only_a_marker_from_a_device_that_may_rule_names_a_stand_in() {
         let id =
             |device| UpdateId { writer: floodline_record::Writer { device: DeviceId(device), incarnation: 1 }, seq: 1 };

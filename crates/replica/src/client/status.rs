@@ -196,6 +196,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the laptop waits to be dialled")]
+    fn known_bug_a_laptop_behind_nat_dials_a_vehicle() {
+        let mut bed = Testbed::new(&[Shelter, floodline_fleet::Role::Truck]);
+        bed.unreachable = vec![0];
+        bed.gather();
+        bed.wait(Millis::minutes(2));
+        assert_eq!(status(&mut bed, 0).neighbours.len(), 1, "the laptop waits to be dialled");
+    }
+
+    #[test]
     fn a_device_that_is_heard_and_cannot_be_reached_is_named_until_it_can() {
         let mut bed = Testbed::new(&[Shelter, Handheld]);
         bed.unreachable = vec![0, 1];
