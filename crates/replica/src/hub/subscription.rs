@@ -341,20 +341,22 @@ impl Replica {
         self.hub.recent_edits.note(updates, self.log.vector());
         let share = MAX_GATHERED_FOR_ALL / self.hub.members.len().max(1);
         let limit = if self.log.index().is_complete() { MAX_GATHERED_WEIGHT } else { MAX_GATHERED_WEIGHT.min(share) };
-        let mut overflowing = BTreeSet::new();
+        let mut due = BTreeSet::new();
         for update in updates {
             let creator = self.hub.unwatching_creator(&self.log, update.record());
             for id in self.hub.watchers.of(update.record()).chain(creator) {
-                if let Some(Subscription::Live(feed)) =
-                    self.hub.members.get_mut(&id).map(|member| &mut member.subscription)
+                if let Some(Member { device, subscription: Subscription::Live(feed), .. }) =
+                    self.hub.members.get_mut(&id)
                 {
+                    // A member that edited the record before this came cannot read its own edit until it has a copy.
+                    let is_awaited = update.is_create() && update.id.writer.device != *device;
                     feed.gathered.push(Arc::clone(update));
                     feed.weight += update.weight();
-                    overflowing.extend((feed.weight >= limit).then_some(id));
+                    due.extend((is_awaited || feed.weight >= limit).then_some(id));
                 }
             }
         }
-        overflowing.into_iter().for_each(|id| self.refresh(id));
+        due.into_iter().for_each(|id| self.refresh(id));
     }
 
     /// Refreshes the members for which something has gathered, and the rest too if `all` or if it has been long.
