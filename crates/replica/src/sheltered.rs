@@ -39,14 +39,7 @@ impl Sheltered {
             }
         }
         let logs: Vec<_> = pledged.into_values().map(|places| log.with_past(places)).collect();
-        let mut sheltered = log.vector().reached_by(COPIES, &logs);
-        // No receipt will come for the slices of a district that this device has left, but their editions will.
-        for (_, item) in log.items_from(0).take_while(|_| !log.cuts().is_empty()) {
-            if log.cuts().is_within(&sheltered, item.span.end()) {
-                sheltered.raise(item.span.stream, item.span.last);
-            }
-        }
-        self.0 = Some(sheltered);
+        self.0 = Some(log.vector().reached_by(COPIES, &logs));
     }
 
     /// As far as `find` found, if no notice has come since.
@@ -61,7 +54,7 @@ impl Replica {
         self.sheltered.find(&self.board, &self.roll, &self.log);
         let (mut spare, mut left) = (Vec::new(), self.cx.disk.bytes(Table::Slices));
         // Receipts speak of an edition only through the slices that depend on it, and a border carrier or a quiet district
-        // has none. So what has been published may go, unless a later slice that is not yet safe depends on it.
+        // has none. So an edition may go, unless a later slice that is not yet safe depends on it.
         let cuts = self.log.cuts();
         let is_published = |span: Span| cuts.is_of_editions(span.stream) || cuts.covered(span.stream) >= span.last;
         let is_exposed = |span| !is_published(span) && !self.sheltered.has(span);
@@ -72,13 +65,15 @@ impl Replica {
                 break;
             }
             // A body that is held here is no use without its summary.
-            let is_sheltered = self.sheltered.has(span) || (Some(position) > last_exposed && is_published(span));
+            let is_spare_edition = Some(position) > last_exposed && cuts.is_of_editions(span.stream);
+            let is_sheltered = self.sheltered.has(span) || is_spare_edition;
             if (is_sheltered && !self.hold.has_any_of(span))
                 || self.board.is_safe_elsewhere(&self.roll, span, self.me.role)
             {
                 spare.push(position);
                 left = left.saturating_sub(bytes.into());
-            } else if !is_sheltered && !self.log.floor().has(span) {
+            } else if !is_sheltered && !self.log.floor().has(span) && cuts.covered(span.stream) < span.last {
+                // A published slice stays without holding up the rest. No receipt comes from a former district.
                 break;
             }
         }
