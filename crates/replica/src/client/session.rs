@@ -198,6 +198,8 @@ impl Replica {
 
     /// A peer has said what it has.
     pub(crate) fn suspect_past(&mut self, id: LinkId, theirs: &Vector) {
+        // A peer that has been in another district has slices that this log needs only as editions.
+        let theirs = &theirs.iter().filter(|&(stream, n)| n > self.log.cuts().covered(stream)).collect();
         if let Some(peer) = self.links.peer(id).filter(|peer| peer.bond == Bond::Camp) {
             self.past.note_camp_log(peer.device, theirs, self.log.vector(), self.me.role == Role::Shelter, self.cx.now);
         } else {

@@ -188,6 +188,26 @@ fn a_truck_that_is_sent_to_another_district_brings_the_slices_that_nobody_has_pu
     assert!(has(&bed, TOWN[1], sighting));
 }
 
+#[test]
+fn a_hub_from_another_district_serves_members_that_have_its_old_slices_only_as_editions() {
+    // Whichever phone is elected has been posted in one of the runs.
+    for posted in 0..3 {
+        let phones = [0, 1, 2].map(|phone| (Handheld, Some(u8::from(phone != posted))));
+        let shelters = [0, 0, 0, 1, 1, 1].map(|district| (Shelter, Some(district)));
+        let mut bed = Testbed::divided(&[&phones[..], &[(Truck, None)], &shelters].concat());
+        let (trunk, town) = (3, 4);
+        let sighting = bed.create(town, json!({"name": "Grace Achebe"}));
+        bed.meet(posted, town);
+        bed.skip(PUBLISH_EVERY);
+        bed.meet(town + 1, town);
+        tour(&mut bed, trunk, &[town, 0, 1, 2]);
+        bed.devices.truncate(3);
+        bed.gather();
+        bed.wait(Millis::minutes(2));
+        assert!((0..3).all(|phone| bed.read(phone, sighting).is_some()), "phone {posted} was posted");
+    }
+}
+
 /// The town's draft of an edition of these spans, in a stream that it has not used.
 fn draft_of(bed: &Testbed, cut: &[Span]) -> Draft {
     let stream = Stream(floodline_record::Writer { device: bed.devices[TOWN[0]].me.device, incarnation: 1 });

@@ -50,14 +50,14 @@ impl Replica {
             .filter_map(|id| Some((self.hub.members.get(id)?.device, self.exchanges.get(id)?)))
             .collect();
         let witnesses = |frontier: &Vector| -> Vec<_> {
-            confirmed.iter().filter(|(_, keeper)| keeper.confirmed.covers(frontier)).collect()
+            confirmed.iter().filter(|(_, keeper)| self.log.peer_meets(&keeper.confirmed, frontier)).collect()
         };
         let is_safe = |frontier: &Vector| witnesses(frontier).len() >= needed;
         // Even where no keeper has room, losing one handheld must not leave a pocket ahead of every log.
         let outlives_hub = |frontier: &Vector| {
             self.me.role != Role::Handheld
                 || needed > 0
-                || self.hub.exported.covers(frontier)
+                || self.log.peer_meets(&self.hub.exported, frontier)
                 || !witnesses(frontier).is_empty()
         };
         let mut released = Vec::new();

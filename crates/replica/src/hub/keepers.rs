@@ -114,7 +114,7 @@ impl Replica {
             // A keeper that gives no receipts is as little use as one that takes nothing.
             let receipted = self.hub.receipted_by(self.stream, self.hub.members[&id].device);
             let owes = |n| n > receipted && self.log.is_loose(Place { stream: self.stream, n });
-            let has = |frontier: &Vector| confirmed.covers(frontier) && !owes(frontier.get(self.stream));
+            let has = |frontier: &Vector| self.log.peer_meets(confirmed, frontier) && !owes(frontier.get(self.stream));
             // On a crowded radio a parcel can take longer than a muster, and a successor would be slower still.
             let got = confirmed.total() + u64::from(receipted) + pieces_sent;
             stalled.extend((muster.progress.get(&id) == Some(&got) && !has(&muster.frontier)).then_some(id));

@@ -119,8 +119,9 @@ impl Replica {
     /// Whether this is a vehicle that lacks a copy, beside a shelter that has the same log. It would otherwise wait
     /// for its next contact to send for one.
     fn could_have_a_copy(&self, id: LinkId) -> bool {
-        let is_level =
-            |peer: &Exchange| peer.confirmed.covers(self.log.vector()) && self.log.vector().covers(&peer.confirmed);
+        let is_level = |peer: &Exchange| {
+            self.log.peer_meets(&peer.confirmed, self.log.vector()) && self.log.meets(&peer.confirmed)
+        };
         self.me.role.is_vehicle()
             && self.cx.now >= self.rescue.not_before
             && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter)
