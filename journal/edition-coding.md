@@ -12,7 +12,8 @@ seed 1, in the simulator. Each has the changes above it.
 | Adaptive coder and deltas | 1.159 | 13.2 | 1.216 | 136 MB | 68 MB |
 | No digests in editions | 1.087 | 7.2 | 1.124 | 111 MB | 76 MB |
 
-"Hours late" here is the lab's figure: the measured p95 less the limit's p95.
+"Hours late" here is the measured p95 less the limit's p95. Taking each find against its own limit, the p95 of lateness fell
+from 68.0 hours to 23.7.
 
 ## How the coder was measured
 
@@ -40,6 +41,11 @@ The figures are bytes an update, without signatures or headers. Digests add 2.0 
 
 The last row is model-made traffic in four scripts, with bursts, hexadecimal keys and imported fields. No real fleet's data
 has been measured.
+
+The real importer was also given two model-made sheets of 500 rows, in three scripts. Coded alone, a person took 27.5 bytes
+against 34.9 as columns, and a roster's guest took 32.4 against 36.7. Most of that is the importer's own hashes. The coder
+spells long texts that have no spaces afresh each time, so it gains little on them and is slow: a guest took 115 microseconds
+to decode, against 14. Splitting such texts at punctuation would probably help, and needs a new codec tag.
 
 The coder takes 4 to 9 microseconds an update in either direction, and about 20 on that last row (dev profile, on a busy
 machine). Columns take 3 to encode and 1 to decode. A device that receives a delta decodes twice and encodes once.

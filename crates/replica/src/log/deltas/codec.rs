@@ -35,10 +35,10 @@ impl Codec {
         self.coder.bytes() * 3 / 2 + 40 * self.ties.len()
     }
 
-    /// Returns nothing for a slice that is packed as columns. The codec is then of no further use.
+    /// A slice that is packed as columns has an empty delta, which is never sent, and leaves the codec as it was.
     pub fn compress(&mut self, slice: &[u8]) -> Option<Vec<u8>> {
         let mut sealed: Sealed = decode(slice)?;
-        let digests = Coder::digests_of(&sealed.packed)?;
+        let Some(digests) = Coder::digests_of(&sealed.packed) else { return Some(Vec::new()) };
         let (updates, runs) = (unpack(&sealed.packed).ok()?, std::mem::take(&mut sealed.runs));
         sealed.packed = self.coder.encode(&updates, digests);
         let mut ties = BTreeMap::new();

@@ -72,12 +72,16 @@ impl Deltas {
     }
 
     pub fn get(&self, span: Span) -> Option<&[u8]> {
+        self.noted(span).filter(|delta| !delta.is_empty())
+    }
+
+    fn noted(&self, span: Span) -> Option<&[u8]> {
         self.windows.get(&window_of(span.end()))?.1.delta(span)
     }
 
     /// Learns from a slice that has entered the log.
     pub fn note(&mut self, checks: &Checks, span: Span, slice: &[u8]) {
-        if self.get(span).is_none() {
+        if self.noted(span).is_none() {
             self.add(checks, span, Form::Stored(slice));
         }
     }

@@ -1,9 +1,11 @@
 use floodline_fleet::Role::{Handheld, Shelter, Truck};
-use floodline_record::RecordId;
+use floodline_record::{RecordId, pack, unpack};
 use serde_json::json;
 
 use super::*;
 use crate::Millis;
+use crate::log::Sealed;
+use crate::rows::encode;
 use crate::testbed::{Testbed, noise};
 
 /// Writes a record whose many values cost a few kilobytes the first time, and little once they are known.
@@ -72,6 +74,21 @@ fn a_changed_delta_restores_nothing_else_and_a_whole_slice_mends_the_stream() {
         }
         receiver.note(&checks, *span, slice);
         let (span, slice) = &slices[2];
+        assert_eq!(receiver.restore(&checks, *span, sender.get(*span).unwrap()).as_ref(), Some(slice));
+    }
+}
+
+/// A large import can make such a slice or edition.
+#[test]
+fn a_slice_that_is_packed_as_columns_does_not_end_its_streams_deltas() {
+    let (mut slices, checks) = (slices(), Checks::default());
+    let mut sealed: Sealed = decode(&slices[1].1).unwrap();
+    sealed.packed = pack(unpack(&sealed.packed).unwrap().iter());
+    slices[1].1 = encode(&sealed);
+    let (sender, mut receiver) = (knowing(&checks, &slices), knowing(&checks, &slices[..2]));
+    assert_eq!(sender.get(slices[1].0), None);
+    let (span, slice) = &slices[2];
+    for _ in 0..2 {
         assert_eq!(receiver.restore(&checks, *span, sender.get(*span).unwrap()).as_ref(), Some(slice));
     }
 }

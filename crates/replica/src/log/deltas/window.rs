@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::codec::Codec;
 use crate::Checks;
+use crate::rows::encode;
 use crate::vector::Span;
 
 /// A model takes at least 300 KB, and a window with fewer updates than this is decoded again in a few milliseconds.
@@ -95,7 +96,7 @@ fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Op
     let updates = span.last - earlier.first().map_or(span.first, |step| step.span.first);
     let codec = (updates >= FEW_UPDATES).then_some(codec);
     let step = Step {
-        key: *blake3::keyed_hash(&key, &delta).as_bytes(),
+        key: *blake3::keyed_hash(&key, &encode(&(span, &delta))).as_bytes(),
         span,
         delta,
         codec_bytes: codec.as_ref().map_or(0, Codec::bytes),
@@ -112,7 +113,7 @@ fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Op
 
 fn replay(steps: &[Arc<Step>]) -> Option<Codec> {
     let mut codec = Codec::default();
-    for step in steps {
+    for step in steps.iter().filter(|step| !step.delta.is_empty()) {
         codec.learn(&step.delta)?;
     }
     Some(codec)
