@@ -1,5 +1,7 @@
 # Where bodies go, and whether the score earns its place
 
+This is about parcels, which have no destination. [Bodies that have one](pushing-bodies.md) gain far more from a score.
+
 ## The problem
 
 Bodies are 30 MB a day, or 250 MB with `--whole`, and cannot all go everywhere. Each must reach three shelters in different camps, every record must

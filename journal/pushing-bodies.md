@@ -1,0 +1,84 @@
+# Sending a body ahead to a waiting family
+
+## The problem
+
+A family found a sighting's name at the physical limit, and then waited as long again for an ask and its answer. The aim was to open the
+whole record within 1.2 times the limit for finding it (`open_on_arrival`), or 1.5 across districts, with lasting at most 10% later.
+These are also the first bodies with a destination, so they are a fair test of the delivery score.
+
+**The wait fell from about 2.0 to 1.17 at the median and 1.38 at p95, so the aim is missed at p95.** The score opens 18 to 27% sooner at p95 than spraying and
+random carriers, for about the same bytes.
+
+## The design
+
+- **Every shelter that holds a sighting's body matches it**, since the report often reaches the sighting's camp too late. It keeps its latest 24,000 reports and
+  24,000 sightings in two `Linker`s. Only the first shelter also searches the whole index, for older reports.
+- **Only names are compared.** A wrong push costs only bytes. The benchmark also draws a sighting's age and sex independently of its report's, so it cannot show what those would gain.
+- **A body gets a label for each waiting camp**, up to eight, for 96 hours, or 240 to another district. It is named by its update's id and stored as an answer, so it also answers asks.
+- **Bodies cross in batches of up to 64**, since prose compresses better in bulk. A peer that already has the body takes only the label.
+- **Pushes have two ranks.** Deliveries, a body's first two hand-overs, and hand-overs to a better carrier than any so far are *pressing*. They compete with parcels, and may take a tenth of the
+  bytes while summaries are crossing. Other copies take only the room that parcels leave.
+- **The score is an expected delay**: a distance vector over the district's camps and the districts. A hand-over costs 10 hours, an entry ages by 0.15 hours an hour,
+  and the map gives the first guess. For 100 camps and 20 districts it takes under 500 bytes.
+
+## How it was measured
+
+Each figure is one run of `floodline-lab sim --push POLICY` on a **reduced** scenario. No full `valley-1000` or `fork` run of the final code has been made.
+
+- The light valley is `valley-1000 --waiting --handhelds 150 --records 4000 --updates-per-day 30000 --write-hours 72`, seed 1, cut at 140 hours. Only the creates of reports
+  and sightings are kept, and passes run at 150 kbps, to leave bodies about the room that they have at full size. Pushes then fill over four passes in five from hour 40.
+  It has fewer chance matches than the full valley, and ten times the share of asks.
+- The light fork is `fork --waiting` with the same filter, 60 kbps and 240 hours. It is easier than `fork`.
+
+| light valley | open p50 | open p95 | find p95 | told lasting, p95 | pushed | all bytes |
+| --- | --- | --- | --- | --- | --- | --- |
+| `off`, a few commits earlier | 1.99 | 2.03 | 1.000 | 55.3 h | 0 | 304 MB |
+| **`delay:30`** | **1.17** | **1.38** | 1.000 | 60.4 h | 258 MB | 518 MB |
+| `prophet:20` | 1.18 | 1.43 | 1.000 | 62.0 h | 259 MB | 518 MB |
+| `spray:128` | 1.27 | 1.86 | 1.000 | 63.1 h | 254 MB | 518 MB |
+| `random:70` | 1.37 | 1.89 | 1.001 | 63.0 h | 260 MB | 526 MB |
+| `flood` | 1.27 | 1.83 | 1.000 | 62.3 h | 276 MB | 541 MB |
+| `delay:8`, before answers were demoted | 1.25 | 1.58 | 1.000 | 64.2 h | 127 MB | 389 MB |
+| `spray:48`, the same | 1.31 | 1.70 | 1.001 | 63.2 h | 210 MB | 474 MB |
+| **`delay:30`**, `--reroute` | 1.23 | 1.45 | 1.000 | 60.0 h | 259 MB | 530 MB |
+| `spray:128`, `--reroute` | 1.26 | 1.78 | 1.000 | 64.2 h | 258 MB | 527 MB |
+
+| light fork | open p50 | open p95 | find p95 | told lasting, p95 | pushed | all bytes |
+| --- | --- | --- | --- | --- | --- | --- |
+| `delay:30`, bodies without proofs | 1.23 | 1.41 | 1.146 | 77.5 h | 63 MB | 183 MB |
+| `spray:32`, the same | 1.37 | 1.84 | 1.148 | 77.3 h | 56 MB | 177 MB |
+| **`delay:30`** at `8bd03e6` | 1.17 | 1.55 | 1.035 | 68.4 h | 97 MB | 190 MB |
+| `off` at `8bd03e6` | 1.55 | 1.95 | 1.031 | 56.9 h | 0 | 96 MB |
+
+By `8bd03e6` summaries were smaller, and every body in a divided fleet carried its writer's proof. We suspect the proofs of the worse p95, since `fork`'s prose is a tenth of the usual length, but did not
+measure them apart. **There, lasting is 20% later, which is over the aim.** A body that stays in its district could travel without the proof.
+
+## What was tried
+
+A throwaway model of the passes, with summaries and parcels taking their share, was used to choose the rule. It is good only for comparisons. These are its p95 ratios:
+
+| question | result |
+| --- | --- |
+| Flooding with unlimited bytes | 1.06 to 1.09. The rest of the miss is bandwidth |
+| Vehicles match too | 0.01 to 0.02 better, so it was not built |
+| A hand-over costs the device's measured gap, and not 10 hours | The same, or up to 0.03 worse |
+| A first guess from the map | 0.02 to 0.03 better in the first days, and nothing later |
+| The true mean delays are known from the start | 1.22 for 1.28, at 45 copies |
+| Rank by the carrier's delay and the body's hand-overs, as well as the gain | About 0.03 better. **In the simulator it gained nothing**: 1.375 for 1.377 |
+| The oldest body first | Seemed to gain, but the probes are the oldest bodies. Over a longer window it gained about 0.01 at p95 and lost as much at p50 |
+| A bonus for a carrier that has visited the camp | Nothing |
+
+We expected PRoPHET and expected delay to differ widely. In logarithms, PRoPHET's transitivity is a cost for each hop and its ageing is linear, so they are nearly one rule. What matters is having a
+score, and giving slack: a carrier that is somewhat worse than the best is often the first to arrive.
+
+We also guessed that flooded answers were crowding pushes out, and demoted an answer whose body is already being pushed to its asker. That changed nothing for families (1.381 for 1.375). It
+brought a body to three shelters in 33.8 hours instead of 37.2 at p95, so it stays. Other answers still flood: routing them by the score was not tried.
+
+## Limits
+
+- A report's camp is the one in which its writer was enrolled. A report from a phone that has been posted elsewhere draws the body to the wrong camp, and one from a vehicle draws none.
+- Only a create's body is pushed. A corrected name, a reopened report and a guest's check-in set off no push.
+- A restart forgets the recent sightings, so a report that comes afterwards finds them only at their other shelters.
+- Responders who walk between camps as members carry no pushes.
+
+In each case the family's ask is answered as before.
