@@ -21,6 +21,17 @@ The plan is made at hour 72 from what one shelter has heard. The budget is a sha
 | 2 | | 10% | 33.34 | 28.32 (27.0) | 0.849 |
 | 3 | | 10% | 31.17 | 28.50 (28.2) | 0.914 |
 
+The same on `fork`:
+
+| seed | no ferry (forecast) | budget | tour | plan (forecast) | plan / tour |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 82.0 (87.9) | 25% | 20.62 | 19.24 (19.7) | 0.933 |
+| 2 | 82.1 (79.4) | 25% | 18.42 | 16.99 (17.1) | 0.922 |
+| 3 | 107.9 (81.4) | 25% | 21.45 | 18.44 (19.2) | 0.860 |
+
+The valley's seed 1 at 25% was then simulated in full. It found probes at 1.000 of the new limit and passed `check`, and encounter reports took 4.0 of the contacts' 2,356 MB, or 0.17%.
+The valley's other plans have not been simulated. Planning for `basin`'s 200 camps, with all their passes known, took 5.2 seconds, and 13.4 of processor time, in the dev profile.
+
 These are the seeds on which the choices below were made. The only other layout that was scored is `basin`, seed 1, with about 200 camps: 30.8 against the tour's 54.8,
 mostly because one drone cannot use that budget and the plan uses four.
 
