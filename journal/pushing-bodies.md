@@ -6,7 +6,7 @@ A family found a sighting's name at the physical limit, and then waited as long 
 whole record within 1.2 times the limit for finding it (`open_on_arrival`), or 1.5 across districts, with lasting at most 10% later.
 These are also the first bodies with a destination, so they are a fair test of the delivery score.
 
-**The wait fell from about 2.0 to 1.17 at the median and 1.38 at p95, so the aim is missed at p95.** The score opens 18 to 27% sooner at p95 than spraying and
+**On seed 1 the wait fell from about 2.0 to 1.17 at the median and 1.38 at p95. Seeds 2 and 3 are worse at p95, so the aim is missed.** The score opens 18 to 27% sooner at p95 than spraying and
 random carriers, for about the same bytes.
 
 ## The design
@@ -42,6 +42,8 @@ Each figure is one run of `floodline-lab sim --push POLICY` on a **reduced** sce
 | `spray:48`, the same | 1.31 | 1.70 | 1.001 | 63.2 h | 210 MB | 474 MB |
 | **`delay:30`**, `--reroute` | 1.23 | 1.45 | 1.000 | 60.0 h | 259 MB | 530 MB |
 | `spray:128`, `--reroute` | 1.26 | 1.78 | 1.000 | 64.2 h | 258 MB | 527 MB |
+
+At `8bd03e6`, seed 2 opens at 1.21 and 1.58, and seed 3 at 1.13 and 1.44. Both find at 1.000. Of about 600 probes, 22 and 7 were still unopened when the runs were cut. Neither was run with another policy.
 
 | light fork | open p50 | open p95 | find p95 | told lasting, p95 | pushed | all bytes |
 | --- | --- | --- | --- | --- | --- | --- |
