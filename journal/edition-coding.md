@@ -107,12 +107,18 @@ brings the end of its writer's signed run: its own update, the later ones of tha
 (`log/writer_proof.rs`). Carriers can now refuse false bodies too. The asker also refuses a body if its record gives that
 update another short value than the signed one. Updates that have no body are not proved in this way.
 
-On `fork` this saved 25 MB of summaries, and bodies grew by 8 MB, which includes any that used the freed room. That run had
+On `fork` this saved 25 MB of summaries, and bodies grew by 8 MB, including any that used the freed room. That run had
 no pushed bodies. A proof can be as long as a slice, 64 KB, when one device wrote the whole slice, as in an import.
 
 Two other proofs were considered, and not built. A signature inside each body would add 64 bytes to every body in every
 parcel, and old bodies would lack it. A proof against the asker's own copy of the edition would take about 120 bytes, but a
 handheld hub may have dropped that edition.
+
+## One valley
+
+Camp slices use the same coder and deltas. On `valley` with 24 hours of writes and 40,000 old records (4,100 devices, seed 1),
+a flooded update fell from 21.9 bytes to 17.3, and find p95 stayed at 1.000 times the limit. That misses the target of 15.
+Slices now take 13.3 of those bytes, and receipts and other bookkeeping take 4.0. The full `valley` has not been run.
 
 ## What was not built
 
