@@ -299,7 +299,7 @@ impl Replica {
             Request::Overview => {
                 let news = view::camp_news(self.cx.wall, &self.log, &self.pocket, &self.roll);
                 let Self { roll, districts, board, log, .. } = &*self;
-                let sources = Sources { roll, districts, board, vector: log.vector(), news };
+                let sources = Sources { roll, districts, board, log, news };
                 Ok(Reply::Overview(self.encounters.overview(self.cx.now, &sources)))
             }
             Request::Locate(locate) => Positions::after(&locate, &self.me, &self.board, &self.roll).map(|positions| {

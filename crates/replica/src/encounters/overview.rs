@@ -17,16 +17,16 @@ use crate::board::Board;
 use crate::custody::Holders;
 use crate::districts::Districts;
 use crate::holdings::Lot;
+use crate::log::Log;
 use crate::roll::Roll;
-use crate::vector::{Place, Stream, Vector};
+use crate::vector::{Place, Stream};
 
 /// What the overview is made from, besides the reports.
 pub(crate) struct Sources<'a> {
     pub roll: &'a Roll,
     pub districts: &'a Districts,
     pub board: &'a Board,
-    /// The log's version vector.
-    pub vector: &'a Vector,
+    pub log: &'a Log,
     pub news: Vec<CampNews>,
 }
 
@@ -50,7 +50,7 @@ impl Encounters {
     }
 
     fn camps(&self, sources: &Sources, now: Minutes) -> Vec<CampOverview> {
-        let &Sources { roll, districts, board, vector, .. } = sources;
+        let &Sources { roll, districts, board, log, .. } = sources;
         let (positions, reports) = (Positions::of_all(board, roll), self.state.reports.by_camp());
         let news: BTreeMap<_, _> = sources.news.iter().map(|news| (&news.camp, news.age_s)).collect();
         let describe = |camp: CampId| {
@@ -76,7 +76,8 @@ impl Encounters {
                 camp.handhelds += u32::from(device.role == Role::Handheld);
             }
         }
-        for (stream, length) in vector.iter() {
+        // A publisher's editions have a stream too, but they are not its camp's writes.
+        for (stream, length) in log.vector().iter().filter(|&(stream, _)| !log.cuts().is_of_editions(stream)) {
             let camp = roll.home_camp(stream.0.device).and_then(|name| camps.get_mut(&name));
             if let Some(count) = camp.and_then(|camp| camp.not_lasting.as_mut()) {
                 *count += not_lasting(stream, length, board, roll);
