@@ -174,10 +174,8 @@ impl Replica {
         let own_items = |numbers: BTreeSet<u64>| {
             numbers.into_iter().filter_map(|number| Outbox::row(&*self.cx.disk, number)).map(item)
         };
-        let waiting = self
-            .waiting
-            .to_be_carried(0, false, self.districts.is_divided(), self.cx.now)
-            .chain(self.waiting.placed().map(|(id, _)| id));
+        let waiting =
+            self.waiting.to_be_carried(0, false, false, self.cx.now).chain(self.waiting.placed().map(|(id, _)| id));
 
         items.extend(own_items(unplaced));
         let parcels = self.hold.parcels.keys().filter(|lot| theirs.has(lot.span));

@@ -208,6 +208,24 @@ fn a_hub_from_another_district_serves_members_that_have_its_old_slices_only_as_e
     }
 }
 
+#[test]
+fn a_posted_phones_waiting_write_goes_to_two_carriers_until_it_is_overdue() {
+    let mut bed = province();
+    let sighting = sighting_in_town(&mut bed);
+    bed.meet(PHONE, TOWN[0]);
+    bed.read(PHONE, sighting);
+    let edit = bed.edit(PHONE, sighting, json!({"set": {"name": "Grace A."}})).update;
+    let handed = bed.devices[PHONE].outbox.handed(&*bed.devices[PHONE].cx.disk, edit).unwrap();
+    bed.devices[TOWN[1]].take_waiting(crate::link::LOCAL, handed).unwrap();
+    let hub = &mut bed.devices[TOWN[1]];
+    hub.waiting.note_time(hub.cx.now);
+    for expected in [1, 1, 0] {
+        assert_eq!(hub.waiting.to_be_carried(0, false, true, hub.cx.now + Millis::hours(72)).count(), expected);
+        hub.waiting.note_delivered(edit);
+    }
+    assert_eq!(hub.waiting.to_be_carried(0, false, true, hub.cx.now + OVERDUE_AFTER).count(), 1);
+}
+
 /// The town's draft of an edition of these spans, in a stream that it has not used.
 fn draft_of(bed: &Testbed, cut: &[Span]) -> Draft {
     let stream = Stream(floodline_record::Writer { device: bed.devices[TOWN[0]].me.device, incarnation: 1 });

@@ -227,6 +227,8 @@ impl Replica {
     pub(super) fn offer(&mut self, id: LinkId) {
         let (exchange, now) = (&self.exchanges[&id], self.cx.now);
         let phase = match self.links.get(&id).filter(|_| exchange.loading.is_early()) {
+            // In a divided fleet a full pass delays news for whole districts, so pushed bodies get a quarter of their share.
+            Some(link) if self.districts.is_divided() => Phase::Summaries { crossed: (link.received + link.sent) / 4 },
             Some(link) => Phase::Summaries { crossed: link.received + link.sent },
             None => Phase::Bodies,
         };

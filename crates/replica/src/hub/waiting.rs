@@ -60,6 +60,8 @@ pub(super) struct Wait {
     number: u64,
     /// If it was carried here from another camp: how often it has been passed on since.
     deliveries: Option<usize>,
+    /// How many carriers it has been sent to in this run.
+    carriers: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +86,7 @@ impl Wait {
             since: None,
             number: 0,
             deliveries: None,
+            carriers: 0,
         }
     }
 }
@@ -148,17 +151,22 @@ impl Waiting {
     }
 
     /// The writes that another carrier should have, from this count on. `delivers` is for a vehicle at a shelter.
+    /// `is_sparing` is for a divided fleet, in which long waits are usual.
     pub fn to_be_carried(
         &self,
         from: u64,
         delivers: bool,
-        is_divided: bool,
+        is_sparing: bool,
         now: Millis,
     ) -> impl Iterator<Item = UpdateId> {
-        let spread_after = if is_divided { SPREAD_AFTER_IF_DIVIDED } else { SPREAD_AFTER };
+        let spread_after = if is_sparing { SPREAD_AFTER_IF_DIVIDED } else { SPREAD_AFTER };
         let is_due = move |wait: &Wait| {
             let is_old = wait.since.is_some_and(|since| now - since >= spread_after);
-            wait.deliveries.is_none_or(|deliveries| is_old || (delivers && deliveries < COPIES - 1))
+            match wait.deliveries {
+                Some(deliveries) => is_old || (delivers && deliveries < COPIES - 1),
+                // Every holder places it in the end, and each of those places is published to the whole province.
+                None => is_old || !is_sparing || wait.carriers < COPIES - 1,
+            }
         };
         self.unplaced().filter(move |(_, wait)| wait.number >= from && is_due(wait)).map(|(id, _)| id)
     }
@@ -168,7 +176,10 @@ impl Waiting {
     }
 
     pub fn note_delivered(&mut self, id: UpdateId) {
-        self.writes.entry(id).and_modify(|wait| wait.deliveries = wait.deliveries.map(|deliveries| deliveries + 1));
+        if let Some(wait) = self.writes.get_mut(&id) {
+            wait.deliveries = wait.deliveries.map(|deliveries| deliveries + 1);
+            wait.carriers += 1;
+        }
     }
 
     fn is_carried(&self, id: UpdateId) -> bool {

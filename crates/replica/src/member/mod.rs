@@ -44,6 +44,9 @@ use crate::{LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
 pub(crate) const STUCK_AFTER: Millis = Millis::hours(12);
+/// The same in a divided fleet, while the hub is fit. It is then probably waiting for the editions of the district that
+/// this device came from, which take days, and it has the writes carried meanwhile.
+const POSTED_STUCK_AFTER: Millis = Millis::hours(5 * 24);
 /// The most writes that are named to a hub at a time, and in one message.
 const MAX_AWAITED: usize = 1 << 16;
 const AWAITED_A_MESSAGE: usize = 1 << 13;
@@ -194,7 +197,13 @@ impl Replica {
 
     /// Whether its hub has long had no room for its writes, or has lacked what they need.
     pub(crate) fn has_stuck_writes(&self) -> bool {
-        let patience = if self.duty.is_sequencing() || self.is_without_hub() { Millis(0) } else { STUCK_AFTER };
+        let patience = if self.duty.is_sequencing() || self.is_without_hub() {
+            Millis(0)
+        } else if self.districts.is_divided() && !self.duty.has_unfit_hub(&self.hearing) {
+            POSTED_STUCK_AFTER
+        } else {
+            STUCK_AFTER
+        };
         self.cx.now - self.unplaced_since >= patience && self.outbox.unplaced().next().is_some()
     }
 
