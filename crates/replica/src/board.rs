@@ -1,18 +1,21 @@
 //! The notice board: each device's latest signed word on a few topics. Notices flood, and the newer replaces the older.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{Certificate, PublicKey, Role, SecretKey, Signature, SignedMap};
+use floodline_fleet::{Certificate, DistrictId, PublicKey, Role, SecretKey, Signature, SignedMap};
 use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::anchor::Anchor;
+use crate::districts::{Audience, Audiences};
 use crate::encounters::positions::Positions;
 use crate::fault::Fault;
 use crate::holdings::{Census, Holdings, Lot};
+use crate::link::Peer;
 use crate::roll::Roll;
 use crate::rows::{Rows, decode, encode, fingerprint};
 use crate::rulings::{Annulment, Ruled, Ruling, Stamp};
@@ -42,6 +45,9 @@ pub(crate) enum Topic {
     Map,
     /// The positions that staff have given camps at this shelter.
     Positions,
+    /// Its author has lost a disk, and takes back its earlier receipts in this volume. Only a divided fleet needs it,
+    /// since a receipt may have reached districts that its replacement will not. It has no content.
+    Retracted(Volume),
 }
 
 impl Topic {
@@ -91,6 +97,7 @@ pub(crate) enum Content {
     /// The roll decodes the map when the notice is pinned.
     Map,
     Positions(Positions),
+    Retracted,
 }
 
 impl Notice {
@@ -133,8 +140,21 @@ impl Notice {
             Topic::Found => Content::Found,
             Topic::Map => Content::Map,
             Topic::Positions => Content::Positions(decode(&self.content)?),
+            Topic::Retracted(_) => Content::Retracted,
             Topic::CampName => Content::CampName(decode(&self.content)?),
         })
+    }
+
+    /// Where it goes in a divided fleet. One from before the division stays in its author's district on the map.
+    fn audiences(&self, roll: &Roll) -> Audiences {
+        let signed = match self.pin.0 {
+            Topic::Asks => decode::<(Asks, _)>(&self.content).map(|(_, audiences)| audiences),
+            Topic::Holdings(_) => decode::<(Holdings, _)>(&self.content).map(|(_, audiences)| audiences),
+            Topic::Anchor => decode::<(Anchor, _)>(&self.content).map(|(_, audiences)| audiences),
+            _ => Some(Audience::Fleet.into()),
+        };
+        signed
+            .unwrap_or_else(|| roll.first_district(self.pin.1).map_or(Audience::Neighbours, Audience::District).into())
     }
 
     /// The stamp of a ruling's latest repeat. Most notices of rulings hold nothing.
@@ -158,7 +178,7 @@ impl Notice {
                     decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&roll.fleet.root))
                 }
                 (Topic::Ruling(_) | Topic::Positions, role) => role == Role::Shelter,
-                (Topic::CampName, _) => true,
+                (Topic::CampName | Topic::Retracted(_), _) => true,
                 (Topic::Map, _) => false,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
             };
@@ -180,6 +200,8 @@ pub(crate) struct Board {
     /// Volumes that this device has no use for, so that peers do not send them again.
     forgotten: Versions,
     asks: BTreeMap<DeviceId, Asks>,
+    /// Where each notice goes. It is empty in a fleet of one district, where all go everywhere.
+    audiences: BTreeMap<Pin, Audiences>,
 }
 
 impl Board {
@@ -201,7 +223,38 @@ impl Board {
                 roll.map = Some(map);
             }
         }
+        board.read_audiences(roll);
         board
+    }
+
+    fn read_audiences(&mut self, roll: &Roll) {
+        let scoped = self.notices.values().filter(|notice| roll.is_divided() && !notice.pin.0.is_about_the_roll());
+        self.audiences = scoped.map(|notice| (notice.pin, notice.audiences(roll))).collect();
+    }
+
+    /// Whether a notice is meant for devices of that district, or with `None`, for border carriers.
+    pub fn reaches(&self, pin: Pin, district: Option<DistrictId>) -> bool {
+        self.audiences.get(&pin).is_none_or(|audiences| audiences.reach(district))
+    }
+
+    pub fn audience_of_receipts(&self, author: DeviceId) -> Option<&Audience> {
+        let (latest, _) = self.volumes_of(author).last()?;
+        Some(&self.audiences.get(&latest)?.general)
+    }
+
+    /// The asks of one device whose answers should go to the peer.
+    pub fn asks_through<'a>(&'a self, asker: DeviceId, asks: &'a Asks, peer: &Peer) -> Cow<'a, Asks> {
+        let Some(audiences) = self.audiences.get(&(Topic::Asks, asker)).filter(|_| asker != peer.device) else {
+            return Cow::Borrowed(asks);
+        };
+        let bodies = asks.bodies.iter().zip(&audiences.bodies).filter(|(_, it)| it.reaches(peer.district));
+        let inquiries = if audiences.general.reaches(peer.district) { asks.inquiries.clone() } else { BTreeMap::new() };
+        Cow::Owned(Asks { bodies: bodies.map(|(&id, _)| id).collect(), inquiries })
+    }
+
+    /// Whether the author has taken back this version of a receipt. The low bits of a version are random.
+    pub fn is_retracted(&self, (topic, author): Pin, version: u64) -> bool {
+        matches!(topic, Topic::Holdings(volume) if version >> 16 < self.version((Topic::Retracted(volume), author)) >> 16)
     }
 
     /// After damage, keeps only who is in the fleet, which no other device may know. The rest is said afresh.
@@ -223,6 +276,9 @@ impl Board {
     pub fn pin(&mut self, roll: &mut Roll, notice: Arc<Notice>, content: Content) -> bool {
         let (topic, author) = notice.pin;
         self.forgotten.remove(&notice.pin);
+        if roll.is_divided() && !topic.is_about_the_roll() {
+            self.audiences.insert(notice.pin, notice.audiences(roll));
+        }
         let replaced = self.notices.insert(notice.pin, notice);
         match (content, topic) {
             (Content::Enrolled(certificates), _) => {
@@ -251,13 +307,25 @@ impl Board {
             (Content::CampName(name), _) => roll.name_camp_of(author, name),
             (Content::Map, _) => {
                 roll.map = self.notices[&(topic, author)].verified_map(roll).ok();
+                self.read_audiences(roll);
                 false
+            }
+            // On disk it sorts after the receipts, so it has the same effect after a restart.
+            (Content::Retracted, Topic::Retracted(volume)) => {
+                let receipt = (Topic::Holdings(volume), author);
+                self.is_retracted(receipt, self.version(receipt))
+                    && self.notices.remove(&receipt).is_some()
+                    && self.replace_volume(author, volume, None)
+                    && roll.counts_towards_lasting(author)
             }
             (Content::Asks(asks), _) => {
                 self.asks.insert(author, asks);
                 false
             }
-            (Content::Holdings(_) | Content::Anchor(_) | Content::Found | Content::Positions(_), _) => false,
+            (
+                Content::Holdings(_) | Content::Anchor(_) | Content::Found | Content::Positions(_) | Content::Retracted,
+                _,
+            ) => false,
         }
     }
 

@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::board::{Board, Content, MAP, Notice, Pin, Topic, Versions};
 use crate::custody::COPIES;
+use crate::districts::Addressed;
 use crate::fault::Fault;
 use crate::holdings::Holdings;
 use crate::hub::asking_writers;
@@ -37,15 +38,21 @@ impl Replica {
     /// Pins a notice of this device's, unless the last one says the same.
     pub(crate) fn publish(&mut self, topic: Topic, content: &impl Serialize) {
         let pin = (topic, self.me.device);
-        if !self.board.get(pin).is_some_and(|notice| notice.says(content)) {
+        let addressed = Addressed(content, self.scoping.audiences(&self.districts, topic, self.cx.now));
+        if !self.board.get(pin).is_some_and(|notice| notice.says(&addressed)) {
             self.publish_above(self.board.version(pin), topic, content);
         }
     }
 
-    fn publish_above(&mut self, version: u64, topic: Topic, content: &impl Serialize) {
+    fn publish_above(&mut self, mut version: u64, topic: Topic, content: &impl Serialize) {
+        if let Topic::Holdings(volume) = topic {
+            // Others ignore a receipt that is below this device's last retraction.
+            version = version.max(self.board.version((Topic::Retracted(volume), self.me.device)));
+        }
         // The random low bits keep a device with an old disk from giving one version to two notices.
         let version = (version | 0xffff).saturating_add(1 + u64::from(self.cx.rng.next_u32() as u16));
-        let notice = Notice::sign(&self.enrolment.secret, (topic, self.me.device), version, content);
+        let addressed = Addressed(content, self.scoping.audiences(&self.districts, topic, self.cx.now));
+        let notice = Notice::sign(&self.enrolment.secret, (topic, self.me.device), version, &addressed);
         if let Some(content) = notice.read() {
             self.pin(Arc::new(notice), content);
         }
@@ -103,7 +110,11 @@ impl Replica {
         let (pin @ (topic, author), version) = (notice.pin, notice.version);
         self.note_peer_has(from, pin, version);
         self.admit_author(&notice);
-        if version <= self.board.version(pin) {
+        if version <= self.board.version(pin) || (author != self.me.device && self.board.is_retracted(pin, version)) {
+            // The newer notice follows the older one, even beyond its own audience.
+            if let Some(exchange) = self.exchanges.get_mut(&from).filter(|_| self.districts.is_divided()) {
+                exchange.notices_due.insert(pin);
+            }
             let traffic = self.traffic(from);
             let bytes = traffic.receipts.min(notice.bytes() as u64);
             (traffic.receipts, traffic.duplicates) = (traffic.receipts - bytes, traffic.duplicates + bytes);
@@ -113,7 +124,11 @@ impl Replica {
             Err(Fault::UnknownSigner) => return Ok(()),
             verdict => verdict?,
         };
-        if author == self.me.device {
+        if author == self.me.device && matches!(content, Content::Retracted) {
+            // It is from a disk that has since been lost too, and voids what this one has pledged at lower versions.
+            self.pin(notice, content);
+            self.publish_holdings();
+        } else if author == self.me.device {
             // Two devices with one number would outbid each other for ever.
             if notice.is_signed_with(&self.me.signing_key) {
                 self.outbid(topic, version, content);
@@ -144,10 +159,10 @@ impl Replica {
                 }
             }
             Content::CampName(name) => self.publish_above(version, topic, &name),
-            Content::Map => {}
             Content::Positions(old) => {
                 self.publish_above(version, topic, &old.with_those_of(self.me.device, &self.board))
             }
+            Content::Map | Content::Retracted => {}
             Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
             Content::Asks(_) => self.publish_above(version, topic, &self.wishes.asks()),
@@ -156,6 +171,12 @@ impl Replica {
                 self.learn_of_past(&old);
                 let pledged = self.pledged_volumes().into_iter().find(|&(volume, _)| Topic::Holdings(volume) == topic);
                 self.publish_above(version, topic, &pledged.unwrap_or_default().1);
+                if let Topic::Holdings(volume) = topic
+                    && self.districts.is_divided()
+                    && !self.board.is_retracted((topic, self.me.device), version)
+                {
+                    self.publish_above(version, Topic::Retracted(volume), &());
+                }
             }
         }
     }

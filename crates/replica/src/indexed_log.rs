@@ -8,7 +8,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use floodline_disk::Disk;
-use floodline_fleet::{Claims, Role};
+use floodline_fleet::{Claims, DistrictId, Role};
 use floodline_record::{Record, RecordId, Timestamp, Update};
 
 use crate::Checks;
@@ -37,6 +37,8 @@ pub(crate) struct Growth {
     pub updates: Vec<Arc<Update>>,
     /// Some records have left the index, because it can no longer keep them exact.
     pub has_dropped_records: bool,
+    /// The district whose edition brought the updates, if an edition did.
+    pub edition_of: Option<DistrictId>,
 }
 
 impl Deref for IndexedLog {
@@ -78,7 +80,8 @@ impl IndexedLog {
     pub fn add_slice(&mut self, cx: &mut Context, slice: &Slice, bytes: &[u8], roll: &Roll) -> Result<Growth, Fault> {
         assert!(self.log.admits(slice.span, &slice.needs), "a slice came before its dependencies");
         let new = self.log.add_slice(&mut *cx.disk, slice, bytes, Some(roll))?;
-        Ok(self.merge(cx, new.into_iter().cloned().collect()))
+        let edition_of = roll.first_district(slice.span.stream.0.device).filter(|_| !slice.cut.is_empty());
+        Ok(Growth { edition_of, ..self.merge(cx, new.into_iter().cloned().collect()) })
     }
 
     fn merge(&mut self, cx: &mut Context, mut updates: Vec<Arc<Update>>) -> Growth {
@@ -93,7 +96,7 @@ impl IndexedLog {
         if !doubted.is_empty() {
             self.forget_records(cx, &doubted);
         }
-        Growth { updates, has_dropped_records: !doubted.is_empty() }
+        Growth { updates, has_dropped_records: !doubted.is_empty(), edition_of: None }
     }
 
     /// See [`Deltas::restore`].
@@ -122,7 +125,7 @@ impl IndexedLog {
     pub fn skip_to(&mut self, disk: &mut dyn Disk, base: Base) -> Growth {
         self.log.skip_to(disk, base);
         self.index.start_over(disk, &self.log);
-        Growth { updates: Vec::new(), has_dropped_records: true }
+        Growth { has_dropped_records: true, ..Growth::default() }
     }
 
     /// Starts again with an empty log. The slices keep their rows.

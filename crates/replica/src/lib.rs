@@ -81,7 +81,7 @@ pub use crate::checks::Checks;
 pub use crate::client::key_prefix;
 use crate::client::{Clients, History, Loss, Moment, SentFor, Tally};
 use crate::context::Context;
-use crate::districts::Districts;
+use crate::districts::{Districts, Scoping};
 use crate::duty::Duty;
 use crate::editions::{Editions, Surroundings};
 use crate::encounters::Encounters;
@@ -150,6 +150,7 @@ pub struct Replica {
     roll: Roll,
     board: Board,
     districts: Districts,
+    scoping: Scoping,
     scores: Scores,
     encounters: Encounters,
     log: IndexedLog,
@@ -259,6 +260,7 @@ impl Replica {
             outbox: Outbox::open(&*disk, included),
             board: Board::open(&*disk, &mut roll),
             districts: Districts::open(&*disk, &me, roll.map.clone()),
+            scoping: Scoping::open(&*disk, &roll),
             history: History::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&*log)),
             hold: Hold::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
@@ -355,6 +357,7 @@ impl Replica {
         self.trim_parity(0);
         self.outbox.clear_soon(&mut self.cx);
         self.review_strays();
+        self.districts.review_scoping_soon(&mut self.cx);
         self.announce_self();
         self.fold_soon();
         self.log.relearn_deltas_soon(&mut self.cx);
@@ -583,10 +586,17 @@ impl Replica {
             }
             Timer::CompareRepeats => forks::compare_repeats(&mut self.cx, self.me.role, &self.log),
             Timer::Tidy => self.tidy(),
+            Timer::Scoping => {
+                let Self { cx, scoping, districts, board, roll, hold, links, exchanges, .. } = self;
+                scoping.review(cx, districts, board, roll, hold, self.hub.awaited());
+                scoping.tell_peers(cx, districts, board, roll, links, exchanges);
+                scoping.complete_records(cx, roll, &self.log, hold, &mut self.wishes);
+            }
             Timer::District => {
                 let to_hubs = self.links.values().filter(|link| link.is_joining() || self.me.role.is_vehicle());
                 self.districts.meet_all(&mut self.cx, &self.roll, to_hubs);
                 self.districts.announce(&mut self.cx, &mut self.links);
+                self.cx.timers.set(Timer::Scoping, self.cx.now);
             }
         }
     }
@@ -594,6 +604,7 @@ impl Replica {
     /// Tells every part that follows the log what it has gained.
     fn log_grew(&mut self, growth: Growth) {
         let new = &Vec::from_iter(&growth.updates);
+        self.scoping.note_updates(&mut self.cx, &self.districts, &self.roll, &self.log, growth.edition_of, new);
         self.stand_ins.note_rulings(&mut *self.cx.disk, &self.roll, new);
         if growth.has_dropped_records {
             self.restart_subscriptions();
@@ -621,6 +632,7 @@ impl Replica {
 
     fn tidy(&mut self) {
         self.districts.meet_all(&mut self.cx, &self.roll, self.links.values());
+        self.districts.review_scoping_soon(&mut self.cx);
         self.review_floor();
         self.review_forsaken();
         self.seal_leftovers();

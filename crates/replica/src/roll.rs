@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_fleet::{
-    CampId, Certificate, Claims, Enrolment, Fleet, PublicKey, Role, Signature, SignedMap, are_alike, is_good_name,
-    later_camp_number,
+    CampId, Certificate, Claims, DistrictId, Enrolment, Fleet, PublicKey, Role, Signature, SignedMap, are_alike,
+    is_good_name, later_camp_number,
 };
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,8 @@ pub(crate) struct Roll {
     /// Volunteers whose names are like that of a device that the coordinator enrolled.
     namesakes: BTreeSet<DeviceId>,
     pub verdicts: Verdicts,
+    /// The shelters that are not lost.
+    shelters: Vec<DeviceId>,
     /// The sites that still have a shelter.
     shelter_sites: BTreeSet<Site>,
     /// The device that a camp is taken to be with: its first shelter, or its only device.
@@ -69,6 +71,7 @@ impl Roll {
             twins: BTreeMap::new(),
             namesakes: BTreeSet::new(),
             verdicts: Verdicts::default(),
+            shelters: Vec::new(),
             shelter_sites: BTreeSet::new(),
             centres: BTreeMap::new(),
         };
@@ -192,7 +195,8 @@ impl Roll {
         }
         let latest_first: BTreeSet<_> = shelters.iter().map(|device| (Reverse(device.device), device.camp)).collect();
         centres.extend(latest_first.into_iter().filter_map(|(device, camp)| Some((camp?, Some(device.0)))));
-        (self.shelter_sites, self.centres) = (shelters.into_iter().map(|it| self.site_of(it)).collect(), centres);
+        (self.shelters, self.shelter_sites) = shelters.into_iter().map(|it| (it.device, self.site_of(it))).unzip();
+        self.centres = centres;
     }
 
     /// The camp that a hub's stream is news from. Where a camp has a shelter, a handheld that numbers its own stream is
@@ -210,6 +214,20 @@ impl Roll {
         self.camp_served_by(hub).is_none_or(|camp| {
             self.centres.get(&camp) == Some(&Some(hub)) || (writer != hub && self.camp_of(writer) == Some(camp))
         })
+    }
+
+    pub fn is_divided(&self) -> bool {
+        self.map.as_ref().is_some_and(|map| map.is_divided())
+    }
+
+    /// The device's district on the map. It may since have joined another.
+    pub fn first_district(&self, device: DeviceId) -> Option<DistrictId> {
+        self.map.as_ref()?.first_district(self.get(device)?)
+    }
+
+    /// The shelters that are not lost.
+    pub fn shelters(&self) -> impl Iterator<Item = &Claims> {
+        self.shelters.iter().filter_map(|&shelter| self.get(shelter))
     }
 
     pub fn shelter_sites(&self) -> &BTreeSet<Site> {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::Create;
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{Claims, Enrolment, Role};
+use floodline_fleet::{Claims, DistrictId, Enrolment, Role};
 use floodline_record::{
     Body, DeviceId, Draft, Kind, MAX_PACKED, MAX_PACKED_WEIGHT, Record, RecordId, Target, Timestamp, Update, UpdateId,
     Writer, pack,
@@ -70,6 +70,11 @@ fn member(members: &[Enrolment], device: DeviceId) -> &Enrolment {
 
 fn claims(members: &[Enrolment]) -> impl Iterator<Item = &Claims> {
     members.iter().map(|member| &member.certificate.claims)
+}
+
+/// Nothing in a fleet of one district.
+fn district(device: &Enrolment) -> Option<DistrictId> {
+    device.fleet.map.as_ref().filter(|map| map.is_divided())?.first_district(&device.certificate.claims)
 }
 
 fn stream(members: &[Enrolment]) -> Stream {
@@ -153,7 +158,8 @@ pub struct Staging {
     parts: Vec<Part>,
     /// For each part, who holds its creates' bodies.
     holders: Vec<BTreeSet<DeviceId>>,
-    notices: Vec<Notice>,
+    /// Each with its author's district.
+    notices: Vec<(Option<DistrictId>, Notice)>,
     base: Base,
     /// The handhelds that were their camp's keepers.
     keepers: BTreeSet<DeviceId>,
@@ -191,7 +197,7 @@ impl Staging {
             let holdings: Holdings = staging.parcels_of(claims).map(|(_, &(lot, _))| lot).collect();
             let notice =
                 Notice::sign(&holder.secret, (Topic::Holdings(Volume::default()), claims.device), 1, &holdings);
-            staging.notices.extend((!staging.parts.is_empty()).then_some(notice));
+            staging.notices.extend((!staging.parts.is_empty()).then_some((district(holder), notice)));
         }
         staging
     }
@@ -204,8 +210,10 @@ impl Staging {
         let luck = |claims: &Claims| {
             crate::rows::fingerprint(&(member(members, author).certificate.claims.camp, claims.device))
         };
-        candidates
-            .sort_by_cached_key(|claims| (std::cmp::Reverse(claims.role), Site::of(claims) != home, luck(claims)));
+        let is_abroad = |claims: &Claims| district(member(members, claims.device)) != district(member(members, author));
+        candidates.sort_by_cached_key(|claims| {
+            (std::cmp::Reverse(claims.role), Site::of(claims) != home, is_abroad(claims), luck(claims))
+        });
         let mut sites = BTreeSet::new();
         let (apart, rest): (Vec<&Claims>, Vec<_>) =
             candidates.iter().partition(|c| c.role == Role::Shelter && sites.insert(Site::of(c)));
@@ -252,7 +260,12 @@ impl Staging {
                 Role::Handheld if !self.fits_on(disk) => self.fill_keeper(device, disk),
                 role => self.fill_log(disk, role, claims.device),
             }
-            self.notices.iter().for_each(|notice| disk.save(Table::Notices, &encode(&notice.pin), notice));
+            let (own, is_divided) = (district(device), device.fleet.map.as_ref().is_some_and(|map| map.is_divided()));
+            for (district, notice) in &self.notices {
+                if !is_divided || notice.pin.1 == claims.device || (own.is_some() && *district == own) {
+                    disk.save(Table::Notices, &encode(&notice.pin), notice);
+                }
+            }
             self.fill_hold(claims, disk);
         }
         self.fill_own(claims, disk);

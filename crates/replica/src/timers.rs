@@ -79,6 +79,8 @@ pub(crate) enum Timer {
     Tidy,
     /// This device has changed its district, or has a new district map.
     District,
+    /// See what must cross the borders of this device's district.
+    Scoping,
 }
 
 #[derive(Default)]

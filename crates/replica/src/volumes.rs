@@ -106,7 +106,7 @@ impl Replica {
         let lacks = |theirs: &Versions| theirs.keys().any(|&pin| self.board.version(pin) == 0);
         let ahead = self.exchanges.iter().filter(|(_, it)| it.their_notices.as_ref().is_some_and(lacks));
         for id in ahead.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.send(id, Trade::Recall(self.board.versions(false)));
+            self.send(id, Trade::Recall(self.districts.versions(&self.board, self.links.peer(id))));
         }
     }
 }

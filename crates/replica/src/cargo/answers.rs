@@ -198,6 +198,7 @@ impl Replica {
             self.log.index().is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
         let (mut sizes, mut unreported) = (BTreeMap::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.board, &self.roll, asker)) {
+            let asks = self.board.asks_through(asker, asks, peer);
             for &id in &asks.bodies {
                 let held = || self.hold.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
                 sizes.extend(

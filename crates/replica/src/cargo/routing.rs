@@ -229,7 +229,10 @@ impl Replica {
                 manifest.provenance == Provenance::Native
                     && 1 + self.hub.members_holding(&self.roll, lot).count() < COPIES
             };
-            !only_reads && (!only_native || is_its_business()) && !self.exchanges.has_offered(id, Load::Parcel(lot))
+            !only_reads
+                && (!only_native || is_its_business())
+                && self.districts.may_offer(peer, self.exchanges.get(&id), lot, manifest.arrived)
+                && !self.exchanges.has_offered(id, Load::Parcel(lot))
         };
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
         let firms_up = peer.role >= Role::Truck && self.roll.has_few_shelters();
@@ -295,8 +298,9 @@ impl Replica {
         if let Some(kept) = self.exchanges.offer_queue(id) {
             *kept = queue;
         }
+        let may_offer = |lot| self.districts.may_offer(peer, self.exchanges.get(&id), lot, self.cx.now);
         for CarriedParcel { lot, bytes, source, is_suspect } in
-            self.transit.parcels().filter(|_| peer.bond != Bond::Camp)
+            self.transit.parcels().filter(|it| peer.bond != Bond::Camp && may_offer(it.lot))
         {
             let holders = self.board.holders_of(&self.roll, lot);
             let sites = holders.sites();

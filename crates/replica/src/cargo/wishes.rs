@@ -76,6 +76,11 @@ impl Wishes {
         self.inquiries.len() < MAX_UNHURRIED_INQUIRIES && self.draft.records.len() < MAX_INQUIRY_RECORDS
     }
 
+    /// Whether a record that nobody is waiting for may be wished for, and still leave most of the room to people's wishes.
+    pub fn has_few(&self) -> bool {
+        self.whole.len() < MAX_WISHES / 4
+    }
+
     pub fn inquire_after_record(&mut self, id: RecordId) {
         let asked = self.inquiries.values().any(|(inquiry, _)| inquiry.records.contains(&id));
         if !asked && self.draft.records.len() < MAX_INQUIRY_RECORDS {
@@ -165,6 +170,7 @@ impl Replica {
             self.cx.disk.save(Table::State, KEY, &self.wishes);
         }
         let asks = self.wishes.asks();
+        self.scoping.address_asks(&mut self.cx, &self.districts, &self.roll, &asks);
         if asks != Asks::default() && self.roll.is_lost(self.me.device) {
             self.publish(Topic::Found, &());
         }

@@ -40,6 +40,8 @@ pub(super) struct Learner {
     /// What the map says of this device, if anything. A map that says something else starts the learning again.
     mapped: Option<Affiliation>,
     current: Option<DistrictId>,
+    /// When `current` last changed.
+    pub moved_at: Millis,
     /// The district that a hub goes back to as soon as it meets it again.
     home: Option<DistrictId>,
     /// The only district that it has met lately, and since when.
@@ -60,6 +62,12 @@ impl Learner {
 
     pub fn affiliation(&self) -> Affiliation {
         self.current.map_or(Affiliation::Border(self.visits.last().map(|&(_, district)| district)), Affiliation::In)
+    }
+
+    /// Its district, or if it has none, those that it visits.
+    pub fn served(&self) -> impl Iterator<Item = DistrictId> {
+        let visited = self.visits.iter().filter(|_| self.current.is_none()).map(|&(_, district)| district);
+        self.current.into_iter().chain(visited)
     }
 
     /// A member takes its hub's district.

@@ -1,6 +1,15 @@
 //! The district map, and this device's place in it. In a fleet of one district, nothing here sends or stores anything.
 
 mod affiliation;
+mod asking;
+mod audience;
+mod completion;
+mod exports;
+mod origins;
+mod routes;
+mod scoping;
+#[cfg(test)]
+mod scoping_tests;
 #[cfg(test)]
 mod tests;
 
@@ -12,7 +21,14 @@ use floodline_record::DeviceId;
 
 pub(crate) use self::affiliation::Affiliation;
 use self::affiliation::Learner;
+pub(crate) use self::audience::{Addressed, Audience, Audiences};
+pub(crate) use self::exports::{Exports, proofs};
+pub(crate) use self::routes::Routes;
+pub(crate) use self::scoping::Scoping;
+use crate::Millis;
 use crate::context::Context;
+use crate::exchange::Exchange;
+use crate::holdings::Lot;
 use crate::link::message::{Bond, Message};
 use crate::link::{Link, Links, Peer};
 use crate::roll::Roll;
@@ -25,6 +41,8 @@ pub(crate) struct Districts {
     me: Claims,
     map: Option<Arc<SignedMap>>,
     learner: Learner,
+    /// As of the last review.
+    exports: Exports,
 }
 
 #[allow(dead_code, reason = "editions will use these")]
@@ -61,7 +79,7 @@ impl Districts {
 
 impl Districts {
     pub fn open(disk: &dyn Disk, me: &Claims, map: Option<Arc<SignedMap>>) -> Self {
-        let mut districts = Self { me: me.clone(), map, learner: Learner::default() };
+        let mut districts = Self { me: me.clone(), map, learner: Learner::default(), exports: Exports::default() };
         if districts.is_divided() {
             districts.learner = disk.load(Table::State, LEARNER).unwrap_or_default();
             districts.start_from_map();
@@ -102,9 +120,19 @@ impl Districts {
         self.affiliation()?.district()
     }
 
+    pub fn exports(&self) -> &Exports {
+        &self.exports
+    }
+
     /// What this device tells its peers. In a fleet of one district it tells them nothing.
     pub fn affiliation(&self) -> Option<Affiliation> {
         self.is_divided().then(|| self.learner.affiliation())
+    }
+
+    /// Whether a parcel that `arrived` then may be offered to the peer. Within its district, a peer that lacks the slice
+    /// may carry the parcel in transit. Elsewhere the parcel goes only where its slice has gone.
+    pub fn may_offer(&self, peer: &Peer, exchange: Option<&Exchange>, lot: Lot, arrived: Millis) -> bool {
+        (self.is_home_of(peer) && arrived >= self.learner.moved_at) || exchange.is_some_and(|it| it.peer_has(lot.span))
     }
 
     /// Learns from the peer on a link, which may move this device to another district.
@@ -125,11 +153,12 @@ impl Districts {
             }
             _ => {}
         }
+        if self.own() != district_before {
+            self.learner.moved_at = cx.now;
+            cx.timers.set(Timer::District, cx.now);
+        }
         if self.learner != before {
             cx.disk.save(Table::State, LEARNER, &self.learner);
-        }
-        if self.own() != district_before {
-            cx.timers.set(Timer::District, cx.now);
         }
     }
 
@@ -142,6 +171,12 @@ impl Districts {
         // Two equals that each answered the other's change at once could trade districts for ever.
         if link.is_joining() || self.me.role.is_vehicle() {
             self.meet(cx, roll, link);
+        }
+    }
+
+    pub fn review_scoping_soon(&self, cx: &mut Context) {
+        if self.is_divided() {
+            cx.timers.set(Timer::Scoping, cx.now);
         }
     }
 

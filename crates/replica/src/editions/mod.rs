@@ -125,7 +125,7 @@ impl Editions {
         } else {
             self.arrivals.older_than(OVERDUE_AFTER, now)
         };
-        self.arrivals.scope(self.me, peer.district, uncovered_before, around.log.cuts())
+        self.arrivals.scope(self.me, peer.district, uncovered_before, around.log.cuts(), around.districts.exports())
     }
 
     fn begin_round_if_due(&mut self, cx: &mut Context, around: Surroundings, exchanges: &Exchanges) {

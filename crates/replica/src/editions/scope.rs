@@ -8,6 +8,7 @@ use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
+use crate::districts::Exports;
 use crate::log::{Cuts, Position};
 use crate::rows::Rows;
 use crate::vector::Span;
@@ -67,8 +68,22 @@ impl Arrivals {
     }
 
     /// `uncovered_before` is the position up to which the peer is also given any slice that no edition covers.
-    pub fn scope(&self, me: DeviceId, peer: Option<DistrictId>, uncovered_before: Position, cuts: &Cuts) -> Scope {
-        Scope { stays: self.stays.clone(), me, peer, uncovered_before, common: cuts.common().total() }
+    pub fn scope(
+        &self,
+        me: DeviceId,
+        peer: Option<DistrictId>,
+        uncovered_before: Position,
+        cuts: &Cuts,
+        exports: &Exports,
+    ) -> Scope {
+        Scope {
+            stays: self.stays.clone(),
+            me,
+            peer,
+            uncovered_before,
+            common: cuts.common().total(),
+            exports: exports.clone(),
+        }
     }
 }
 
@@ -81,6 +96,7 @@ pub(crate) struct Scope {
     uncovered_before: Position,
     /// Changes when more slices turn out to be from before the division.
     common: u64,
+    exports: Exports,
 }
 
 impl Scope {
@@ -91,7 +107,7 @@ impl Scope {
 
     pub fn includes(&self, cuts: &Cuts, position: Position, span: Span) -> bool {
         let Some(&(_, taken_in)) = self.stays.iter().rfind(|&&(from, _)| from <= position) else { return true };
-        if cuts.is_of_editions(span.stream) || cuts.common().has(span) {
+        if cuts.is_of_editions(span.stream) || cuts.common().has(span) || self.exports.includes(span) {
             return true;
         }
         let (is_own, is_uncovered) = (span.stream.0.device == self.me, cuts.covered(span.stream) < span.last);

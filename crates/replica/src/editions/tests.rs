@@ -22,7 +22,9 @@ const PHONE: usize = 7;
 fn province() -> Testbed {
     let (shelter, truck) = (|district| (Shelter, Some(district)), |district| (Truck, district));
     let phone = (Handheld, Some(0));
-    Testbed::divided(&[shelter(0), shelter(1), shelter(2), shelter(0), truck(Some(0)), truck(None), truck(None), phone])
+    let cast = [shelter(0), shelter(1), shelter(2), shelter(0), truck(Some(0)), truck(None), truck(None), phone];
+    // A district with fewer than three shelters would export its slices.
+    Testbed::divided(&[&cast[..], &[0, 1, 1, 2, 2].map(shelter)].concat())
 }
 
 /// One device meets each of the others in turn.

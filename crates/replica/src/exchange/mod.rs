@@ -39,7 +39,7 @@ use crate::room::Use;
 use crate::timers::Timer;
 use crate::transit::{Elsewhere, Relaying, Transit};
 use crate::vector::{Place, Span, Stream, Vector};
-use crate::{LinkId, Millis, Replica, duty};
+use crate::{LinkId, Millis, Replica, districts, duty};
 
 /// After this many contacts in a row have ended before their summaries did, the next lets notices and
 /// a few bodies go first. Otherwise an overloaded camp would never hear that it can let anything go.
@@ -115,6 +115,8 @@ pub(crate) struct Exchange {
     /// The peer's versions of notices, once it has joined.
     pub their_notices: Option<Versions>,
     pub notices_due: BTreeSet<Pin>,
+    /// Receipts that the peer has asked for, though they are not meant for its district.
+    proofs_wanted: BTreeSet<Pin>,
     drained: bool,
     pub peer_drained: bool,
     overdue: bool,
@@ -184,6 +186,15 @@ impl Exchange {
 
     fn knows_what_peer_has(&self) -> bool {
         self.their_notices.is_some() && !self.awaits_vector
+    }
+
+    pub fn is_joined(&self) -> bool {
+        self.joined
+    }
+
+    /// Whether the peer has these summaries, or has been sent them.
+    pub fn peer_has(&self, span: Span) -> bool {
+        self.confirmed.has(span) || self.feeding.as_ref().is_some_and(|feeding| feeding.sent().has(span))
     }
 
     pub fn is_drained(&self) -> bool {
@@ -284,6 +295,7 @@ impl Replica {
             paused: None,
             their_notices: None,
             notices_due: BTreeSet::new(),
+            proofs_wanted: BTreeSet::new(),
             drained: false,
             peer_drained: false,
             overdue: bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS,
@@ -324,13 +336,15 @@ impl Replica {
     }
 
     fn join_exchange(&mut self, id: LinkId) {
-        let (versions, Some(exchange)) = (self.board.versions(false), self.exchanges.get_mut(&id)) else { return };
+        let versions = self.districts.versions(&self.board, self.links.peer(id));
+        let Some(exchange) = self.exchanges.get_mut(&id) else { return };
         let (bond, same_board) = (exchange.bond, exchange.shared.board.as_ref() == Some(&versions));
-        (exchange.joined, exchange.notices_due) = (true, versions.keys().copied().collect());
+        (exchange.joined, exchange.notices_due) = (true, self.board.versions(false).into_keys().collect());
         let mut follow = self.should_follow(id).then(|| self.follow(id));
         let omitted = follow.as_mut().and_then(|follow| self.log.abridge(follow.vector.as_mut()?, self.cx.wall));
         let answers = self.list_answers(id);
         self.send(id, Trade::Join { follow, omitted, versions: (!same_board).then_some(versions), answers });
+        self.districts.review_scoping_soon(&mut self.cx);
         if bond == Bond::Aside {
             let opened = self.links.get(&id).map_or(self.cx.now, |link| link.opened);
             self.cx.timers.set(Timer::Follow(id), self.cx.now.max(opened + HUB_FIRST));
@@ -419,6 +433,11 @@ impl Replica {
             Trade::Recall(versions) => {
                 exchange.their_notices = Some(versions);
                 exchange.notices_due = self.board.versions(false).into_keys().collect();
+            }
+            Trade::Unsettled(lots, versions) => {
+                exchange.proofs_wanted = districts::proofs(&self.board, &self.roll, &lots);
+                exchange.proofs_wanted.retain(|&pin| versions.get(&pin) < Some(&self.board.version(pin)));
+                exchange.notices_due.extend(&exchange.proofs_wanted);
             }
             Trade::Follow(follow) => {
                 exchange.awaits_vector = false;
@@ -733,7 +752,12 @@ impl Replica {
         let theirs = exchange.their_notices.as_ref()?;
         while let Some(&pin) = exchange.notices_due.first() {
             let is_news = self.board.get(pin).is_some_and(|notice| Some(&notice.version) > theirs.get(&pin));
-            if is_news && (!only_own || pin.1 == self.me.device) {
+            let is_wanted = || {
+                theirs.contains_key(&pin)
+                    || exchange.proofs_wanted.contains(&pin)
+                    || self.districts.forwards(&self.board, pin, peer)
+            };
+            if is_news && (pin.1 == self.me.device || (!only_own && is_wanted())) {
                 return Some(pin);
             }
             exchange.notices_due.remove(&pin);

@@ -44,7 +44,8 @@ impl Replica {
             true => Credential::Founder(self.me.device),
             false => Credential::Certificate(Box::new(self.enrolment.certificate.clone())),
         };
-        let (vector, roll, board) = (self.log.vector().clone(), self.board.versions(true), self.board.versions(false));
+        let (vector, roll) = (self.log.vector().clone(), self.board.versions(true));
+        let board = self.districts.versions(&self.board, None);
         let fingerprints =
             Fingerprints { vector: fingerprint(&vector), roll: fingerprint(&roll), board: fingerprint(&board) };
         let shared = Shared { vector: Some(vector), board: Some(board), roll: Some(roll) };
@@ -108,6 +109,10 @@ impl Replica {
             free_mb: (self.cx.disk.room() >> 20).try_into().unwrap_or(u32::MAX),
         };
         self.send(id, Message::Hello(hello));
+        // A member may become the hub, and have to ask before it has met a vehicle.
+        if self.districts.is_divided() && (bond == Bond::Far || (bond == Bond::Camp && !dialled)) {
+            self.send(id, Message::Routes(self.scoping.routes(&self.districts, self.cx.now)));
+        }
     }
 
     /// Makes a peer of the device at the other end, and compares rolls with it.
@@ -212,7 +217,7 @@ impl Replica {
         if let Some(camp) = self.roll.camp_of(peer.device).filter(|_| is_hub) {
             self.scores.meet(camp, self.cx.now);
         }
-        if peer.bond == Bond::Far {
+        if peer.bond == Bond::Far && self.districts.shares_scores(peer) {
             self.scores.learn(&peer.reach, self.cx.now);
         }
         if is_hub || peer.bond == Bond::Far {

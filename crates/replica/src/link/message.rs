@@ -17,7 +17,7 @@ use crate::cargo::push::PushMessage;
 use crate::client::{Known, Seen};
 use crate::copies::Copying;
 use crate::custody::{Receipt, Standing};
-use crate::districts::Affiliation;
+use crate::districts::{Affiliation, Routes};
 use crate::encounters::Gossip;
 use crate::handover::Handover;
 use crate::holdings::{Lane, Lot};
@@ -56,6 +56,7 @@ pub(crate) enum Message {
     /// My district is no longer the one in my introduction.
     District(Affiliation),
     Encounters(Gossip),
+    Routes(Routes),
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.
@@ -216,6 +217,8 @@ pub(crate) enum Trade {
     EditionHeader(Span, #[serde(with = "serde_bytes")] Vec<u8>),
     /// I could not rebuild that edition. A `Follow` comes next.
     WantWhole(Span),
+    /// Send me the receipts for these parcels, whichever district they are from. I have these versions of them.
+    Unsettled(Vec<Lot>, Versions),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -297,6 +297,11 @@ impl Replica {
                 self.encounters.take(&mut self.cx, &mut self.links, around, id, gossip);
                 Ok(())
             }
+            Message::Routes(routes) => {
+                let peer = self.links.peer(id).ok_or(Fault::OutOfTurn)?;
+                self.scoping.learn_routes(&mut self.cx, &self.districts, peer, routes);
+                Ok(())
+            }
             Message::District(theirs) => {
                 let link = self.links.get_mut(&id).ok_or(Fault::OutOfTurn)?;
                 self.districts.take_announcement(&mut self.cx, &self.roll, link, theirs);
@@ -341,6 +346,7 @@ impl Replica {
             Message::Handover(_) | Message::Copying(Copying::Hold { .. }) => traffic.bodies += bytes,
             Message::Copying(_) => traffic.lookups += bytes,
             Message::District(_) => traffic.handshakes += bytes,
+            Message::Routes(_) => traffic.scores += bytes,
             // Its bytes are counted on the link that they make.
             Message::Tunnel(_) => {}
             Message::Exchange(_) | Message::RollVersions(_) | Message::Packed(_) => traffic.bookkeeping += bytes,

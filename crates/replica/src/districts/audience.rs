@@ -1,0 +1,63 @@
+//! Where a notice goes in a divided fleet.
+//!
+//! Its author signs that after the content, so a notice from before the division keeps its layout and stays valid.
+
+use std::collections::BTreeSet;
+
+use floodline_fleet::DistrictId;
+use serde::{Deserialize, Serialize, Serializer};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Audience {
+    /// Only the peers that the author itself meets.
+    Neighbours,
+    District(DistrictId),
+    /// These districts, and the border carriers that join them.
+    Across(BTreeSet<DistrictId>),
+    Fleet,
+}
+
+impl Audience {
+    /// Whether it includes a device of that district, or with `None`, a border carrier.
+    pub fn reaches(&self, district: Option<DistrictId>) -> bool {
+        match self {
+            Self::Neighbours => false,
+            Self::District(only) => district == Some(*only),
+            Self::Across(districts) => district.is_none_or(|district| districts.contains(&district)),
+            Self::Fleet => true,
+        }
+    }
+}
+
+/// A notice goes to all of these audiences.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Audiences {
+    /// For a notice of asks, this is where its inquiries and their reports go.
+    pub general: Audience,
+    /// For a notice of asks, where each body goes, in the order of their ids.
+    pub bodies: Vec<Audience>,
+}
+
+impl From<Audience> for Audiences {
+    fn from(general: Audience) -> Self {
+        Self { general, bodies: Vec::new() }
+    }
+}
+
+impl Audiences {
+    pub fn reach(&self, district: Option<DistrictId>) -> bool {
+        self.general.reaches(district) || self.bodies.iter().any(|audience| audience.reaches(district))
+    }
+}
+
+/// A notice's content, followed by its audiences. A fleet of one district has none, and they then take no bytes.
+pub(crate) struct Addressed<'a, T>(pub &'a T, pub Option<Audiences>);
+
+impl<T: Serialize> Serialize for Addressed<'_, T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.1 {
+            Some(audiences) => (self.0, audiences).serialize(serializer),
+            None => self.0.serialize(serializer),
+        }
+    }
+}

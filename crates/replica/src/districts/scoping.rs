@@ -1,0 +1,222 @@
+//! What stays in a district and what crosses its borders, apart from the log: notices, scores, asks and parcels.
+//!
+//! A notice goes to its audience, and to any peer that lists an older version of it. A device lists only the notices
+//! that are meant for it. So when an ask is taken down or its author moves, the new version follows the old one wherever
+//! that went, and is then never mentioned there again. See journal/districts.md.
+
+use std::sync::Arc;
+
+use floodline_disk::{Disk, Table};
+use floodline_fleet::{DistrictId, Role};
+use floodline_record::Update;
+
+use super::asking::Asking;
+use super::completion::Completion;
+use super::exports::{self, Exports, MAX_AWAITED};
+use super::origins::Origins;
+use super::routes::{RouteTable, Routes};
+use super::{Audience, Audiences, Districts};
+use crate::board::{Asks, Board, Pin, Topic, Versions};
+use crate::cargo::{Hold, Wishes};
+use crate::context::Context;
+use crate::exchange::Exchanges;
+use crate::holdings::Lot;
+use crate::indexed_log::IndexedLog;
+use crate::link::message::Trade;
+use crate::link::{Links, Peer};
+use crate::roll::Roll;
+use crate::rows::Rows;
+use crate::timers::Timer;
+use crate::{LinkId, Millis};
+
+const ROUTES: &[u8] = b"routes";
+
+impl Districts {
+    /// The versions that this device lists to a peer, or with `None`, to any. Each hears of its own notices, which is how
+    /// it learns that its disk is old.
+    pub fn versions(&self, board: &Board, peer: Option<&Peer>) -> Versions {
+        let mut versions = board.versions(false);
+        if self.is_divided() && !self.exports.is_short {
+            let (own, ends) = (self.own(), [Some(self.me.device), peer.map(|peer| peer.device)]);
+            versions.retain(|&pin, _| ends.contains(&Some(pin.1)) || board.reaches(pin, own));
+        }
+        versions
+    }
+
+    /// Whether a peer that lists no version of a notice is sent it. A district that is short of shelters shares whatever
+    /// foreign receipts have reached it.
+    pub fn forwards(&self, board: &Board, pin: Pin, peer: &Peer) -> bool {
+        let is_home = self.is_home_of(peer);
+        board.reaches(pin, if is_home { self.own() } else { peer.district })
+            || pin.1 == peer.device
+            || (is_home && self.exports.is_short)
+    }
+
+    /// Scores route parcels, so they cross a border only if parcels must.
+    pub fn shares_scores(&self, peer: &Peer) -> bool {
+        self.is_home_of(peer) || self.exports.is_short
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Scoping {
+    routes: RouteTable,
+    origins: Origins,
+    asking: Asking,
+    completion: Completion,
+    /// The parcels whose receipts may have to come from other districts.
+    awaited: Vec<Lot>,
+    /// This device's district, and whether that was short of shelters, when it last listed its notices to all its peers.
+    listed_as: Option<(Option<DistrictId>, bool)>,
+}
+
+impl Scoping {
+    pub fn open(disk: &dyn Disk, roll: &Roll) -> Self {
+        if !roll.is_divided() {
+            return Self::default();
+        }
+        Self {
+            routes: disk.load(Table::State, ROUTES).unwrap_or_default(),
+            origins: Origins::open(disk),
+            asking: Asking::open(disk),
+            completion: Completion::open(disk),
+            ..Self::default()
+        }
+    }
+
+    /// Where a notice of this device's goes. A district that is short of shelters needs the whole fleet's help.
+    pub fn audiences(&self, districts: &Districts, topic: Topic, now: Millis) -> Option<Audiences> {
+        let home = match districts.own() {
+            _ if !districts.is_divided() => return None,
+            _ if districts.exports.is_short => Some(Audience::Fleet),
+            own => own.map(Audience::District),
+        };
+        match topic {
+            Topic::Holdings(_) | Topic::Anchor => Some(home.unwrap_or(Audience::Neighbours).into()),
+            Topic::Asks if self.asking.has_overdue_inquiry(now) => {
+                Some(Audiences { general: Audience::Fleet, bodies: self.asking.bodies() })
+            }
+            Topic::Asks => {
+                Some(Audiences { general: home.unwrap_or(Audience::Neighbours), bodies: self.asking.bodies() })
+            }
+            _ => None,
+        }
+    }
+
+    pub fn routes(&self, districts: &Districts, now: Millis) -> Routes {
+        self.routes.advertise(districts.own(), now)
+    }
+
+    pub fn learn_routes(&mut self, cx: &mut Context, districts: &Districts, peer: &Peer, routes: Routes) {
+        self.routes.learn(routes, peer.district, districts.own(), cx.now);
+        cx.disk.save(Table::State, ROUTES, &self.routes);
+    }
+
+    /// This device's district, the other one, and those between.
+    pub fn audience_to(&self, districts: &Districts, other: DistrictId) -> Audience {
+        self.routes.audience(districts.own(), other)
+    }
+
+    /// Decides where each of this device's asks goes. The bodies of a district that is short of shelters may be anywhere.
+    pub fn address_asks(&mut self, cx: &mut Context, districts: &Districts, roll: &Roll, asks: &Asks) {
+        if districts.is_divided() {
+            let mut asking = std::mem::take(&mut self.asking);
+            asking.review(cx, asks, districts.own(), |body| match self.origins.of(roll, body) {
+                Some(origin) if !districts.exports.is_short => self.audience_to(districts, origin),
+                _ => Audience::Fleet,
+            });
+            self.asking = asking;
+        }
+    }
+
+    /// The log has gained updates, from an edition of that district, or with `None`, from this district's own streams.
+    pub fn note_updates(
+        &mut self,
+        cx: &mut Context,
+        districts: &Districts,
+        roll: &Roll,
+        log: &IndexedLog,
+        edition_of: Option<DistrictId>,
+        updates: &[&Arc<Update>],
+    ) {
+        if let Some(origin) = edition_of.or(districts.own()) {
+            for update in updates.iter().filter(|update| update.body.is_some()) {
+                self.origins.note(&mut *cx.disk, roll, update.id, origin);
+            }
+        }
+        if districts.is_divided() && districts.me.role == Role::Shelter {
+            updates.iter().for_each(|update| self.completion.note(cx, log, update));
+        }
+    }
+
+    pub fn complete_records(
+        &mut self,
+        cx: &mut Context,
+        roll: &Roll,
+        log: &IndexedLog,
+        hold: &Hold,
+        wishes: &mut Wishes,
+    ) {
+        self.completion.review(cx, log, hold, wishes, |body| self.origins.of(roll, body));
+    }
+
+    /// Works out what needs other districts' shelters. `writes` are those that this hub's members are waiting to hear of.
+    pub fn review(
+        &mut self,
+        cx: &Context,
+        districts: &mut Districts,
+        board: &Board,
+        roll: &Roll,
+        hold: &Hold,
+        writes: impl Iterator<Item = Lot>,
+    ) {
+        let is_short = roll.has_few_shelters()
+            || districts.learner.served().any(|district| exports::is_short(board, roll, district));
+        let has_no_home = is_short || districts.own().is_none();
+        self.awaited = exports::unsettled(board, roll, hold, has_no_home, cx.now);
+        let stranded = match districts.own() {
+            Some(_) => exports::stranded(board, roll, hold, &self.awaited, districts.learner.moved_at, cx.now),
+            None => exports::carried(hold, &self.awaited, cx.now),
+        };
+        districts.exports = Exports { is_short, stranded };
+        if has_no_home {
+            self.awaited.extend(writes.filter(|&lot| !hold.held().covers(lot)).take(MAX_AWAITED));
+        }
+        // Some may never settle, and must not keep the newest from being asked about.
+        let excess = self.awaited.len().saturating_sub(MAX_AWAITED);
+        if excess > 0 {
+            self.awaited.drain(MAX_AWAITED / 2..MAX_AWAITED / 2 + excess);
+        }
+    }
+
+    /// Brings the peers on open links up to date with the last review.
+    pub fn tell_peers(
+        &mut self,
+        cx: &mut Context,
+        districts: &Districts,
+        board: &Board,
+        roll: &Roll,
+        links: &mut Links,
+        exchanges: &Exchanges,
+    ) {
+        let now_as = (districts.own(), districts.exports.is_short);
+        let has_changed = self.listed_as.replace(now_as) != Some(now_as);
+        if has_changed {
+            cx.timers.set(Timer::PublishHoldings, cx.now);
+            cx.timers.set(Timer::PublishAsks, cx.now);
+        }
+        for (&id, _) in exchanges.iter().filter(|(_, exchange)| exchange.is_joined()) {
+            if has_changed {
+                links.send(cx, id, Trade::Recall(districts.versions(board, links.peer(id))));
+            }
+            self.ask_for_receipts(cx, board, roll, links, id);
+        }
+    }
+
+    fn ask_for_receipts(&self, cx: &mut Context, board: &Board, roll: &Roll, links: &mut Links, id: LinkId) {
+        if !self.awaited.is_empty() {
+            let known = exports::proofs(board, roll, &self.awaited).into_iter().map(|pin| (pin, board.version(pin)));
+            links.send(cx, id, Trade::Unsettled(self.awaited.clone(), known.collect()));
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Whole replicas keeping their bookkeeping and bodies at home, and sending abroad what must go.
+
+use floodline_api::{Reply, Request, Stage};
+use floodline_disk::MemoryDisk;
+use floodline_fleet::Role::{Shelter, Truck};
+use floodline_record::RecordId;
+use serde_json::json;
+
+use crate::Millis;
+use crate::board::Topic;
+use crate::testbed::{Testbed, noise};
+
+/// A district of the province: three shelters, of which the first publishes, and a truck.
+struct District {
+    town: usize,
+    camps: [usize; 2],
+    truck: usize,
+}
+
+const fn district(number: usize) -> District {
+    District { town: 4 * number, camps: [4 * number + 1, 4 * number + 2], truck: 4 * number + 3 }
+}
+
+const NORTH: District = district(0);
+const MIDDLE: District = district(1);
+const SOUTH: District = district(2);
+const TRUNK: [usize; 2] = [12, 13];
+
+fn province() -> Testbed {
+    let districts = (0..3).flat_map(|number| [Shelter, Shelter, Shelter, Truck].map(|role| (role, Some(number))));
+    Testbed::divided(&Vec::from_iter(districts.chain([(Truck, None); 2])))
+}
+
+fn tour(bed: &mut Testbed, traveller: usize, stops: &[usize]) {
+    for &stop in stops {
+        let contact = bed.connect(traveller, stop);
+        bed.run(contact, Millis::seconds(6), |_| false);
+        bed.cut(contact);
+        bed.skip(Millis::minutes(2));
+    }
+}
+
+/// The district's truck goes out from the town and back.
+fn round(bed: &mut Testbed, District { town, camps: [near, far], truck }: District) {
+    tour(bed, truck, &[town, near, far, near, town]);
+}
+
+/// Every district has a round, and a truck drives the trunk road there and back.
+fn day(bed: &mut Testbed) {
+    [NORTH, MIDDLE, SOUTH].into_iter().for_each(|district| round(bed, district));
+    tour(bed, TRUNK[0], &[NORTH.town, MIDDLE.town, SOUTH.town, MIDDLE.town, NORTH.town]);
+    bed.skip(Millis::hours(2));
+}
+
+fn has_whole(bed: &Testbed, device: usize, record: RecordId) -> bool {
+    let device = &bed.devices[device];
+    let record = device.log.index().get(&*device.cx.disk, record);
+    record.is_some_and(|record| device.bodies_of(&record, &[]).len() == record.bodies().len())
+}
+
+fn has_notice(bed: &Testbed, device: usize, topic: Topic, author: usize) -> bool {
+    bed.devices[device].board.get((topic, bed.devices[author].me.device)).is_some()
+}
+
+fn sighting(bed: &mut Testbed, device: usize) -> RecordId {
+    bed.create(device, json!({"name": "Grace Achebe", "text": noise(device, 600)}))
+}
+
+#[test]
+fn receipts_and_bodies_stay_at_home_and_an_ask_skips_the_districts_that_it_only_passes() {
+    let mut bed = province();
+    let record = sighting(&mut bed, NORTH.camps[1]);
+    (0..2).for_each(|_| day(&mut bed));
+    assert_eq!(bed.ask(NORTH.camps[1], Request::Stage(record)), Reply::Stage(Stage::Lasting));
+    for abroad in [MIDDLE.town, MIDDLE.truck, SOUTH.camps[1]] {
+        assert!(bed.devices[abroad].log.heads().has(record) && !has_whole(&bed, abroad, record));
+        assert!(!has_notice(&bed, abroad, Topic::Holdings(Default::default()), NORTH.camps[1]));
+        assert_eq!(bed.devices[abroad].transit.parcels().count(), 0);
+    }
+
+    bed.ask(SOUTH.camps[1], Request::Fetch(record));
+    (0..3).for_each(|_| day(&mut bed));
+    assert!(has_whole(&bed, SOUTH.camps[1], record));
+    assert!(!has_whole(&bed, MIDDLE.town, record) && !has_notice(&bed, MIDDLE.town, Topic::Asks, SOUTH.camps[1]));
+    (0..2).for_each(|_| day(&mut bed));
+    let is_asked = |device: &crate::Replica| device.board.asks().values().any(|asks| !asks.bodies.is_empty());
+    assert!(!bed.devices.iter().any(is_asked), "the ask has not been taken down everywhere");
+}
+
+#[test]
+fn an_ask_crosses_a_district_that_lies_between() {
+    let mut bed = province();
+    let over_the_ridges = |bed: &mut Testbed| {
+        tour(bed, TRUNK[0], &[MIDDLE.camps[0], NORTH.town, MIDDLE.camps[0]]);
+        round(bed, MIDDLE);
+        tour(bed, TRUNK[1], &[MIDDLE.camps[1], SOUTH.town, MIDDLE.camps[1]]);
+        round(bed, MIDDLE);
+    };
+    let record = sighting(&mut bed, NORTH.town);
+    bed.skip(Millis::hours(7));
+    round(&mut bed, NORTH);
+    over_the_ridges(&mut bed);
+    bed.ask(SOUTH.town, Request::Fetch(record));
+    (0..2).for_each(|_| over_the_ridges(&mut bed));
+    assert!(has_whole(&bed, SOUTH.town, record));
+}
+
+#[test]
+fn an_ask_widens_when_its_route_has_failed() {
+    let mut bed = province();
+    let record = sighting(&mut bed, NORTH.camps[1]);
+    (0..2).for_each(|_| day(&mut bed));
+    bed.ask(SOUTH.town, Request::Fetch(record));
+    let through_the_middle = |bed: &mut Testbed| {
+        tour(bed, TRUNK[1], &[SOUTH.town, MIDDLE.town]);
+        tour(bed, TRUNK[0], &[MIDDLE.town, NORTH.town, MIDDLE.town]);
+        tour(bed, TRUNK[1], &[MIDDLE.town, SOUTH.town]);
+        has_whole(bed, SOUTH.town, record)
+    };
+    assert!(!through_the_middle(&mut bed));
+    bed.skip(Millis::hours(5 * 24));
+    assert!(through_the_middle(&mut bed));
+}
+
+#[test]
+fn a_records_holders_fetch_an_edit_from_another_district() {
+    let mut bed = province();
+    let record = sighting(&mut bed, NORTH.camps[1]);
+    (0..3).for_each(|_| day(&mut bed));
+    bed.edit(SOUTH.camps[0], record, json!({"set": {"latest": noise(1, 400)}}));
+    (0..7).for_each(|_| day(&mut bed));
+    for shelter in [NORTH.town, NORTH.camps[0], NORTH.camps[1]] {
+        assert!(bed.read(shelter, record).is_some_and(|view| view.fields.contains_key("latest")));
+        assert!(has_whole(&bed, shelter, record));
+    }
+    assert!(!has_whole(&bed, MIDDLE.town, record));
+}
+
+#[test]
+fn a_district_with_too_few_shelters_uses_its_neighbours_and_hears_when_one_is_wiped() {
+    const NEIGHBOUR: District = district(0);
+    let (town, trunk) = (4, 5);
+    let neighbour = [Shelter, Shelter, Shelter, Truck].map(|role| (role, Some(0)));
+    let mut bed = Testbed::divided(&[&neighbour[..], &[(Shelter, Some(1)), (Truck, None)]].concat());
+    let two_days = |bed: &mut Testbed| {
+        for _ in 0..4 {
+            tour(bed, trunk, &[town, NEIGHBOUR.town, town]);
+            round(bed, NEIGHBOUR);
+            bed.skip(Millis::hours(12));
+        }
+    };
+    let record = sighting(&mut bed, town);
+    two_days(&mut bed);
+    assert_eq!(bed.ask(town, Request::Stage(record)), Reply::Stage(Stage::Lasting));
+
+    let wiped = NEIGHBOUR.camps[0];
+    let is_counted = |bed: &Testbed| {
+        let (lot, _) = bed.devices[town].hold.parcels.first_key_value().unwrap();
+        bed.devices[town].board.holders(*lot).any(|holder| holder == bed.devices[wiped].me.device)
+    };
+    assert!(is_counted(&bed));
+    bed.devices[wiped].cx.disk = Box::new(MemoryDisk::new(1 << 30));
+    bed.restart(wiped, false);
+    bed.wait(Millis::minutes(1));
+    tour(&mut bed, NEIGHBOUR.truck, &[wiped, NEIGHBOUR.town]);
+    tour(&mut bed, trunk, &[NEIGHBOUR.town, town]);
+    assert!(!is_counted(&bed));
+}
