@@ -52,6 +52,7 @@ stories! {
     shelter_wiped
     shelters_declared_lost
     summary_outlives_body
+    three_districts
     writer_and_laptop_destroyed
     writer_destroyed_far_from_a_laptop
     writer_forgotten
