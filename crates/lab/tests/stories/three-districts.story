@@ -4,13 +4,15 @@ camp a2 s1
 camp b1 s2 h2 h3
 camp b2 s3
 camp c1 s4 h4
+camp a3 s5
+camp b3 s6
 alone t0 t1 t2 t3
-district north a1 a2 t0
-district middle b1 b2 t1
+district north a1 a2 a3 t0
+district middle b1 b2 b3 t1
 district south c1
 border t2 t3
-route t0 a1 a2
-route t1 b1 b2
+route t0 a1 a2 a3
+route t1 b1 b2 b3
 route t2 a1 b1
 route t3 b1 c1
 existing s0 report person name=Ana_Ruiz status=missing

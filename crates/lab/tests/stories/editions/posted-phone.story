@@ -1,10 +1,15 @@
 # A phone outruns its district's edition. Its next write waits for that edition, whose amount it must not count again.
 camp a1 s0 h0 h1
 camp b1 s1 h2 h3
-alone t0
-district north a1
+# With fewer than three shelters, a district would send its slices abroad too.
+camp a2 s2
+camp a3 s3
+alone t0 t1
+district north a1 a2 a3 t1
 district south b1
 border t0
+route t0 a1 b1
+route t1 a1 a2 a3
 existing s0 report person name=Ana_Ruiz status=missing
 existing h0 stock supply quantity=100
 wait 1m

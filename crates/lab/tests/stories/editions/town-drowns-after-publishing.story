@@ -3,9 +3,12 @@ camp a1 s0 h0
 camp a2 s1 h1 h2
 camp b1 s2 h3 h4
 camp b2 s3
+camp a3 s4
+camp a4 s5
+camp b3 s6
 alone t0 t1 t2
-district north a1 a2 t0
-district south b1 b2 t1
+district north a1 a2 a3 a4 t0
+district south b1 b2 b3 t1
 border t2
 wait 1m
 create s0 first sighting name=Kofi_Mensah
@@ -25,7 +28,7 @@ pass t2 a2
 expect s1 finds Ana Ruiz
 expect s1 finds Mei Lin
 declare-lost s1 s0
-route t0 a2
-route t1 b1 b2
+route t0 a2 a3 a4
+route t1 b1 b2 b3
 route t2 a2 b1
 heal
