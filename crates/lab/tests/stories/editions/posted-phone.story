@@ -1,5 +1,5 @@
 # A phone outruns its district's edition. Its next write waits for that edition, whose amount it must not count again.
-camp a1 s0 h0 h1
+camp a1 s0 h4 h1 h0  # The last is no keeper, so it has no slices to hand over.
 camp b1 s1 h2 h3
 # With fewer than three shelters, a district would send its slices abroad too.
 camp a2 s2
