@@ -247,7 +247,9 @@ impl Board {
         let Some(audiences) = self.audiences.get(&(Topic::Asks, asker)).filter(|_| asker != peer.device) else {
             return Cow::Borrowed(asks);
         };
-        let bodies = asks.bodies.iter().zip(&audiences.bodies).filter(|(_, it)| it.reaches(peer.district));
+        // A notice from before the division has no audiences for its bodies.
+        let each = audiences.bodies.iter().chain(std::iter::repeat(&audiences.general));
+        let bodies = asks.bodies.iter().zip(each).filter(|(_, it)| it.reaches(peer.district));
         let inquiries = if audiences.general.reaches(peer.district) { asks.inquiries.clone() } else { BTreeMap::new() };
         Cow::Owned(Asks { bodies: bodies.map(|(&id, _)| id).collect(), inquiries })
     }

@@ -96,7 +96,9 @@ mod tests {
 
     /// A shelter has heard of two sightings in another district, and has sent for the first.
     fn sent_for() -> (Testbed, [RecordId; 2]) {
-        let mut bed = Testbed::divided(&[(Shelter, Some(0)), (Shelter, Some(1)), (Truck, Some(0)), (Truck, None)]);
+        let cast = [(Shelter, Some(0)), (Shelter, Some(1)), (Truck, Some(0)), (Truck, None)];
+        // A district with fewer than three shelters would export its slices.
+        let mut bed = Testbed::divided(&[cast, [0, 0, 1, 1].map(|district| (Shelter, Some(district)))].concat());
         let sightings = [1, 2].map(|n| bed.create(HOME, json!({"status": "alive", "text": noise(n, 300)})));
         [(WITNESS, HOME), (TRUNK, HOME), (TRUNK, ABROAD)].into_iter().for_each(|(truck, town)| bed.meet(truck, town));
         bed.ask(ABROAD, Request::Fetch(sightings[0]));

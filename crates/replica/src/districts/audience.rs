@@ -2,10 +2,24 @@
 //!
 //! Its author signs that after the content, so a notice from before the division keeps its layout and stays valid.
 
-use std::collections::BTreeSet;
-
 use floodline_fleet::DistrictId;
 use serde::{Deserialize, Serialize, Serializer};
+
+/// One bit for each district. In a fleet of over 64, districts share bits, and so carry some of each other's asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DistrictSet(u64);
+
+impl DistrictSet {
+    fn contains(self, district: DistrictId) -> bool {
+        self.0 & Self::from_iter([district]).0 != 0
+    }
+}
+
+impl FromIterator<DistrictId> for DistrictSet {
+    fn from_iter<I: IntoIterator<Item = DistrictId>>(districts: I) -> Self {
+        Self(districts.into_iter().fold(0, |bits, district| bits | 1 << (district.0 % 64)))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Audience {
@@ -13,7 +27,7 @@ pub(crate) enum Audience {
     Neighbours,
     District(DistrictId),
     /// These districts, and the border carriers that join them.
-    Across(BTreeSet<DistrictId>),
+    Across(DistrictSet),
     Fleet,
 }
 
@@ -23,7 +37,7 @@ impl Audience {
         match self {
             Self::Neighbours => false,
             Self::District(only) => district == Some(*only),
-            Self::Across(districts) => district.is_none_or(|district| districts.contains(&district)),
+            Self::Across(districts) => district.is_none_or(|district| districts.contains(district)),
             Self::Fleet => true,
         }
     }

@@ -48,8 +48,10 @@ fn round(bed: &mut Testbed, District { town, camps: [near, far], truck }: Distri
 /// Every district has a round, and a truck drives the trunk road there and back.
 fn day(bed: &mut Testbed) {
     [NORTH, MIDDLE, SOUTH].into_iter().for_each(|district| round(bed, district));
+    // Each town's laptop is alone, so it publishes when its truck is there as a witness.
+    bed.skip(Millis::hours(7));
+    [NORTH, MIDDLE, SOUTH].into_iter().for_each(|district| tour(bed, district.truck, &[district.town]));
     tour(bed, TRUNK[0], &[NORTH.town, MIDDLE.town, SOUTH.town, MIDDLE.town, NORTH.town]);
-    bed.skip(Millis::hours(2));
 }
 
 fn has_whole(bed: &Testbed, device: usize, record: RecordId) -> bool {
@@ -73,7 +75,8 @@ fn receipts_and_bodies_stay_at_home_and_an_ask_skips_the_districts_that_it_only_
     (0..2).for_each(|_| day(&mut bed));
     assert_eq!(bed.ask(NORTH.camps[1], Request::Stage(record)), Reply::Stage(Stage::Lasting));
     for abroad in [MIDDLE.town, MIDDLE.truck, SOUTH.camps[1]] {
-        assert!(bed.devices[abroad].log.heads().has(record) && !has_whole(&bed, abroad, record));
+        assert!(bed.devices[abroad].log.heads().has(record));
+        assert!(!has_whole(&bed, abroad, record));
         assert!(!has_notice(&bed, abroad, Topic::Holdings(Default::default()), NORTH.camps[1]));
         assert_eq!(bed.devices[abroad].transit.parcels().count(), 0);
     }
