@@ -65,8 +65,16 @@ pub fn relatives_in(text: &str) -> impl Iterator<Item = &str> {
 }
 
 fn stems(text: &str) -> Vec<String> {
-    let stem = |word: &str| word.strip_suffix('s').unwrap_or(word).chars().take(STEM_LETTERS).collect();
+    let stem = |word: &str| {
+        let singular = word.strip_suffix('s').filter(|rest| !rest.ends_with('s'));
+        singular.unwrap_or(word).chars().take(STEM_LETTERS).collect()
+    };
     fold(text).split(' ').filter(|word| word.len() >= MIN_WORD_LETTERS).map(stem).collect()
+}
+
+/// Thai, Lao, Burmese, Khmer, Japanese and Chinese are written with no spaces between words.
+fn is_unspaced(letter: char) -> bool {
+    matches!(letter, '\u{e00}'..='\u{eff}' | '\u{1000}'..='\u{109f}' | '\u{1780}'..='\u{17ff}' | '\u{3040}'..='\u{9fff}')
 }
 
 impl Description {
@@ -114,8 +122,12 @@ impl Description {
         let names = view.values("name").map(|name| brief_text(&name.value));
         let texts = names.chain([Place::of(view).name, text.into()]);
         let mut unused: BTreeSet<_> = texts.flat_map(|text| stems(&text)).collect();
-        let words = self.words.split(|letter: char| letter.is_whitespace() || letter.is_ascii_punctuation());
-        words.filter(|word| stems(word).first().is_some_and(|stem| unused.remove(stem))).map(String::from).collect()
+        let is_shared = |word: &&str| match word.contains(is_unspaced) {
+            true if text.contains(word) => true,
+            _ => stems(word).first().is_some_and(|stem| unused.remove(stem)),
+        };
+        let ends_a_word = |it: char| it.is_whitespace() || it.is_ascii_punctuation() || "،，、。；".contains(it);
+        self.words.split(ends_a_word).filter(is_shared).map(String::from).collect()
     }
 }
 
@@ -130,6 +142,19 @@ mod tests {
         let fields = fields.as_object().unwrap().clone().into_iter();
         let fields = fields.map(|(field, value)| (field, vec![ValueView { value, ..ValueView::default() }]));
         RecordView { fields: fields.collect(), ..RecordView::default() }
+    }
+
+    #[test]
+    fn words_are_found_in_the_plural_and_in_scripts_with_no_spaces() {
+        for (looks, words, shared) in [
+            ("red dress, glasses", "dresses glass", 2),
+            ("穿黄色凉鞋，下巴有疤", "凉鞋，疤，帽子", 2),
+            ("รองเท้าสีเหลือง", "สีเหลือง", 1),
+        ] {
+            let description = Description { words: words.into(), ..Description::default() };
+            let fit = description.fit(&record(json!({LOOKS: [looks]})));
+            assert_eq!(fit.map(|fit| fit.words.len()), Some(shared), "{words}");
+        }
     }
 
     #[test]

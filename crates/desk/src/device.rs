@@ -103,10 +103,7 @@ impl Device {
     }
 
     pub fn reader(&self) -> Reader<'_> {
-        let (me, fleet) = (self.handle.claims(), self.handle.fleet());
-        let camp_of = |device| fleet.members.get(&device)?.claims.camp;
-        let is_local = move |device| device == me.device || camp_of(device).is_some_and(|camp| Some(camp) == me.camp);
-        Reader { camp: self.camp(), is_local: Box::new(is_local) }
+        Reader { camp: self.camp(), device: self.handle.claims().device, fleet: self.handle.fleet() }
     }
 
     /// Seconds since 1970.
@@ -164,7 +161,14 @@ impl Device {
     }
 
     pub async fn search(&self, name: &str, limit: u32, send_out: bool) -> Outcome<Found> {
-        self.search_for(Search { name: name.into(), limit, send_out, ..Search::default() }).await
+        let mut found = self.search_for(Search { name: name.into(), limit, send_out, ..Search::default() }).await?;
+        self.leave_out_twins(&mut found);
+        Ok(found)
+    }
+
+    fn leave_out_twins(&self, found: &mut Found) {
+        let (_, twins) = crate::exchange::Twins::among(found.hits.iter().flat_map(|hit| &hit.summary), self.now());
+        found.hits.retain(|hit| !twins.contains(&EntryId::of_field(hit.record, &hit.field)));
     }
 
     pub async fn search_for(&self, search: Search) -> Outcome<Found> {
@@ -226,8 +230,7 @@ impl Device {
         }
         let mut listed = BTreeSet::new();
         found.hits.retain(|hit| listed.insert((hit.record, hit.field.clone())));
-        let (_, twins) = crate::exchange::Twins::among(found.hits.iter().flat_map(|hit| &hit.summary), self.now());
-        found.hits.retain(|hit| !twins.contains(&EntryId::of_field(hit.record, &hit.field)));
+        self.leave_out_twins(&mut found);
         found.hits.sort_by(|a, b| b.score.total_cmp(&a.score));
         Ok(Found { more, ..found })
     }

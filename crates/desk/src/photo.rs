@@ -29,7 +29,11 @@ pub fn shrink(sent: &str) -> Option<String> {
 
 /// A record's photo, if it has one and that has arrived.
 pub fn of(view: &RecordView) -> Option<Vec<u8>> {
-    bytes_in(view.value(PHOTO)?.as_str()?)
+    in_value(view.value(PHOTO)?)
+}
+
+pub fn in_value(value: &serde_json::Value) -> Option<Vec<u8>> {
+    bytes_in(value.as_str()?)
 }
 
 fn bytes_in(url: &str) -> Option<Vec<u8>> {

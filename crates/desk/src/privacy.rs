@@ -12,6 +12,7 @@ use floodline_fleet::Role;
 use floodline_names::{Agreement, Lookalikes, compare};
 use serde::{Deserialize, Serialize};
 
+use crate::age::Age;
 use crate::device::{Device, MarkLists};
 use crate::entry::{Entry, EntryId};
 use crate::news::Person;
@@ -166,7 +167,8 @@ pub struct PublicPerson {
 
 pub enum PublicNews {
     Safe {
-        age: u32,
+        /// The lowest and the highest.
+        age: (u32, u32),
         /// Each place with its time. There are several if it is not known which is the latest.
         places: Vec<(Place, Seen)>,
     },
@@ -232,7 +234,9 @@ fn public_news(person: &Person, around: &Around) -> PublicNews {
                     places.push((entry.place.clone(), entry.time_seen().unwrap_or(entry.span())));
                 }
             }
-            PublicNews::Safe { age, places }
+            let aged = [person.principal()].into_iter().chain(&person.entries).find(|entry| entry.age.is_some());
+            let highest = if let Some(Age::Years(_, highest)) = aged.map(|entry| entry.ages) { highest } else { age };
+            PublicNews::Safe { age: (age, highest), places }
         }
         _ => PublicNews::AskAtTheDesk,
     }

@@ -1,6 +1,7 @@
 //! What one camp writes on another camp's entry for it to read: a message, or a verdict of "Same person".
 
 use floodline_api::{DeviceId, Edit, EntryId, Kind, Place, RecordView, SAME, UpdateId, ValueView};
+use floodline_fleet::Fleet;
 
 use super::history::author;
 use super::marks;
@@ -8,7 +9,7 @@ use crate::fields::{setting, text};
 
 /// Followed by the message's id: a list that holds its text. Each camp that it is for has a copy, on one of its entries.
 pub const MESSAGE: &str = "message/";
-/// Followed by the update that wrote a message or a verdict: staff of the entry's camp have read it.
+/// Followed by the update that wrote a message or a verdict: staff of the writer's camp have read it.
 pub const READ: &str = "read/";
 
 #[derive(Clone, Debug, PartialEq)]
@@ -34,7 +35,8 @@ pub struct Notice {
     pub from: Signature,
     /// The camp that is to read it. It is for every camp if the entry's is not known.
     pub to: Option<String>,
-    pub read: Option<Signature>,
+    /// Staff of other camps may have read it too.
+    pub reads: Vec<Signature>,
 }
 
 /// The camp that deals with a record's people: for a report, where the family filed it, and otherwise where they are.
@@ -72,8 +74,8 @@ impl Notice {
         let verdicts = verdicts.filter_map(|(other, value)| Some((Content::SamePerson(other.parse().ok()?), value)));
         let notice = |(content, value)| {
             let from = signature(value)?;
-            let read = view.values(&entry.mark(&format!("{READ}{}", from.by))).find_map(signature);
-            Some(Self { entry: entry.clone(), content, from, to: camp_of(view), read })
+            let reads = view.values(&entry.mark(&format!("{READ}{}", from.by))).filter_map(signature).collect();
+            Some(Self { entry: entry.clone(), content, from, to: camp_of(view), reads })
         };
         messages.chain(verdicts).filter_map(notice).collect()
     }
@@ -81,9 +83,16 @@ impl Notice {
     /// Whether staff here have yet to read it. The camp that made an entry is told too, since the camp that was typed
     /// into it may be misspelt.
     pub fn is_unread_at(&self, reader: &Reader, view: &RecordView) -> bool {
-        let is_ours = |camp: &String| camp.to_lowercase() == reader.camp.to_lowercase();
+        let is_ours = |camp: &String| is_same_camp(camp, reader.camp);
         let is_for_us = self.to.as_ref().is_none_or(is_ours) || view.camp.as_ref().is_some_and(is_ours);
-        is_for_us && self.read.is_none() && !(reader.is_local)(self.from.by.writer.device)
+        let is_known_here = self.reads.iter().chain([&self.from]).any(|it| reader.is_local(it));
+        is_for_us && !is_known_here && !self.is_delivered(reader)
+    }
+
+    /// Whether the camp that it is for has read it. A device whose camp is not known is taken to be there.
+    pub fn is_delivered(&self, reader: &Reader) -> bool {
+        let is_there = |read| reader.camp_of(read).zip(self.to.as_ref()).is_none_or(|(its, to)| is_same_camp(its, to));
+        self.reads.iter().any(is_there)
     }
 
     pub fn marking_as_read(entry: &EntryId, notice: UpdateId) -> Edit {
@@ -94,6 +103,26 @@ impl Notice {
 /// A desk, as the recipient of notices.
 pub struct Reader<'a> {
     pub camp: &'a str,
-    /// Whether a device is this one, or another of its camp.
-    pub is_local: Box<dyn Fn(DeviceId) -> bool + Send + Sync + 'a>,
+    pub device: DeviceId,
+    pub fleet: &'a Fleet,
+}
+
+impl Reader<'_> {
+    /// The camp of the device that wrote something. It is missing for one that was enrolled after this one.
+    pub fn camp_of(&self, signature: &Signature) -> Option<&str> {
+        let device = signature.by.writer.device;
+        if device == self.device {
+            return Some(self.camp).filter(|camp| !camp.is_empty());
+        }
+        self.fleet.camp_name(self.fleet.members.get(&device)?.claims.camp?).map(String::as_str)
+    }
+
+    /// Whether something was written on this device, or on another of its camp.
+    fn is_local(&self, signature: &Signature) -> bool {
+        signature.by.writer.device == self.device || self.camp_of(signature) == Some(self.camp)
+    }
+}
+
+pub fn is_same_camp(one: &str, other: &str) -> bool {
+    one.to_lowercase() == other.to_lowercase()
 }

@@ -13,7 +13,7 @@ use super::icons::icon;
 use super::parts::{self, entry_line, field_label};
 use crate::address::{Path, address};
 use crate::cases::history::{self, Event};
-use crate::cases::notices::{Content, MESSAGE, Notice, Signature, camp_of};
+use crate::cases::notices::{Content, MESSAGE, Notice, Signature, camp_of, is_same_camp};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, Source};
 use crate::fields::setting;
@@ -43,7 +43,7 @@ impl Case {
 
     /// The earliest first, each with the camps that it was sent to, and whether they have read it.
     pub fn messages(&self, device: &Device, now: i64) -> Markup {
-        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        let (mut copies, reader) = (BTreeMap::<_, Vec<_>>::new(), device.reader());
         for (entry, view) in &self.0 {
             for notice in Notice::on(view, &entry.id) {
                 if let Content::Message { id, text } = notice.content.clone() {
@@ -60,10 +60,14 @@ impl Case {
                     (message(text, &copies[0].0.from, now))
                     @for (copy, view) in copies {
                         @let camp = copy.to.clone().unwrap_or_else(|| say!("case.any_camp"));
-                        @if let Some(read) = &copy.read {
+                        @for read in &copy.reads {
+                            @let camp = reader.camp_of(read).unwrap_or(&camp);
                             p.aside.read { (icon("tick")) (say!("case.read_by", camp = camp, who = who(read), when = since(read.at, now))) }
-                        } @else if copy.is_unread_at(&device.reader(), view) { (read_button(copy, false)) }
-                        @else if camp != device.camp() { p.aside { (say!("case.unread_at", camp = camp)) } }
+                        }
+                        @if copy.is_unread_at(&reader, view) { (read_button(copy, false)) }
+                        @else if !copy.is_delivered(&reader) && !is_same_camp(&camp, reader.camp) {
+                            p.aside { (say!("case.unread_at", camp = camp)) }
+                        }
                     }
                 }
             }
@@ -143,12 +147,17 @@ pub async fn send(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
     let entry = Entry::open(device, &id).await?.1;
     let person = Graph::around(device, vec![entry.clone()], device.now()).await?.person(&id);
     let case = Case::read(device, &person.ok_or_else(Problem::not_here)?).await?;
-    let mut camps = BTreeSet::from([Some(device.camp().to_owned())]);
+    let mut camps = BTreeSet::from([Some(device.camp().to_lowercase())]);
+    // A copy is announced where the person is, and at the camp that made the entry.
+    let mut tells_another_camp = |view: &RecordView| {
+        let (before, told) = (camps.len(), [camp_of(view), view.camp.clone().or(camp_of(view))]);
+        camps.extend(told.map(|camp| camp.as_deref().map(str::to_lowercase)));
+        camps.len() > before
+    };
     let mut entries: Vec<_> = case.0.iter().collect();
     // The same entries are chosen if the form is sent again.
     entries.sort_by_key(|(entry, _)| &entry.id);
-    let mut targets: Vec<_> =
-        entries.iter().filter(|(_, view)| camps.insert(camp_of(view))).map(|it| &it.0.id).collect();
+    let mut targets: Vec<_> = entries.iter().filter(|(_, view)| tells_another_camp(view)).map(|it| &it.0.id).collect();
     targets.extend(targets.is_empty().then_some(&id));
     let mut written = None;
     for target in targets {

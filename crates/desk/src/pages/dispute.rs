@@ -8,6 +8,7 @@ use maud::{Markup, html};
 use super::form::{self, Typed, hidden, seen_text};
 use super::icons::icon;
 use super::parts::{self, field_label, field_value};
+use super::photos;
 use crate::address::{Path, address};
 use crate::entry::{DATED, EntryId, KEPT};
 use crate::fields::{setting, values_here};
@@ -41,6 +42,7 @@ fn sides(id: &EntryId, field: &str, values: &[ValueView], awaited: &[AwaitedValu
                         (hidden("seen", &seen_text(&seen)))
                         div.value {
                             @if !value.removed && field == PLACE { (parts::place(&Place::in_value(value))) }
+                            @else if let Some(photo) = photos::disputed(id, field, value) { (photo) }
                             @else if !value.removed { (field_value(field, &value.value)) }
                             @else if field.starts_with(GUEST) { (say!("record.checked_out")) }
                             @else { (say!("record.removed")) }

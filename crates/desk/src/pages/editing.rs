@@ -153,7 +153,8 @@ fn changes(entry: &Entry, typed: &Typed, device: &Device) -> Outcome<Edit> {
         None if !typed.get(REMOVE_PHOTO.field).is_empty() => edit.unset.push(PHOTO.into()),
         photo => edit.set.extend(photo),
     }
-    if edit.unset.iter().any(|field| field == NAME.field) && typed.get(LOOKS.field).is_empty() {
+    let clues = [NAME.field, LOOKS.field];
+    if edit.unset.iter().any(|field| clues.contains(&&**field)) && clues.iter().all(|it| typed.get(it).is_empty()) {
         return Err(Problem::invalid(say!("sighting.needs_name_or_looks")));
     }
     // A new place is in this desk's camp, but correcting its spelling does not move it. With a new status it is no

@@ -76,7 +76,10 @@ fn card(person: &PublicPerson, now: i64) -> Markup {
         article.card.person {
             div.who {
                 h3 { bdi { (person.name) } }
-                @if let PublicNews::Safe { age, .. } = person.news { p { (say!("person.years", n = age)) } }
+                @if let PublicNews::Safe { age: (lowest, highest), .. } = person.news {
+                    @if lowest < highest { p { (say!("person.between", lowest = lowest, highest = highest)) } }
+                    @else { p { (say!("person.years", n = lowest)) } }
+                }
             }
             @match &person.news {
                 PublicNews::Safe { places, .. } => {

@@ -15,7 +15,7 @@ use super::icons::icon;
 use super::marks::{marked, reunite_button};
 use super::others::Others;
 use super::parts::{self, field_label, field_value, traits_of};
-use super::{describe, dispute, photos};
+use super::{describe, dispute, photos, supplies};
 use crate::address::{Path, address, escaped};
 use crate::cases::is_case_field;
 use crate::entry::{
@@ -34,7 +34,7 @@ use crate::words::ago;
 
 pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Markup> {
     let now = visit.device.now();
-    let view = visit.device.read(id.record).await?;
+    let view = supplies::read_as_listed(&visit.device, id.record).await?;
     let entry = view.as_ref().and_then(|view| Entry::new(id.clone(), view, now));
     let graph = Graph::around(&visit.device, entry.iter().cloned().collect(), now).await?;
     let person = graph.person(&id);

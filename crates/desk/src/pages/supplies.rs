@@ -12,6 +12,8 @@ use super::list::{self, List};
 use super::parts;
 use super::question::Question;
 use crate::address::{Path, address, escaped};
+use crate::device::Device;
+use crate::exchange::IMPORTED;
 use crate::fields::{accounts, field, is_disputed};
 use crate::problem::Outcome;
 use crate::visit::{Visit, Visitor};
@@ -68,6 +70,19 @@ fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup 
 /// The lowest of a supply's counts, which differ only in a dispute.
 pub fn in_stock(supply: &RecordView) -> Option<i64> {
     supply.values(QUANTITY).filter_map(|count| count.value.as_i64()).min()
+}
+
+/// Reads any record. An imported supply gets the quantity that the list gives it, which includes its twins' amounts.
+pub async fn read_as_listed(device: &Device, id: RecordId) -> Outcome<Option<RecordView>> {
+    let Some(mut view) = device.read(id).await? else { return Ok(None) };
+    let is_imported = view.fields.keys().any(|field| field.starts_with(IMPORTED));
+    if view.kind == Some(Kind::Supply) && is_imported && !is_disputed(&view, QUANTITY) {
+        let window = Window::new(&format!("{} {}", Place::of(&view), field(&view, ITEM)), device.camp());
+        let rows = List::read(device, Kind::Supply, window, ROWS).await?.rows;
+        let listed = rows.into_iter().find(|(_, row)| row.id == id);
+        view.fields.extend(listed.and_then(|(_, mut row)| row.fields.remove_entry(QUANTITY)));
+    }
+    Ok(Some(view))
 }
 
 /// Every count, with its unit.
@@ -172,7 +187,7 @@ pub async fn count(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typ
     };
     if change < 0
         && typed.answer().is_empty()
-        && let Ok(Some(supply)) = device.read(id).await
+        && let Ok(Some(supply)) = read_as_listed(device, id).await
         && in_stock(&supply).is_some_and(|count| count < amount)
         && !device.has_written(id, typed.key()).await
     {

@@ -76,6 +76,19 @@ impl Laptop {
         (north, south)
     }
 
+    /// As `two_camps`, with a third camp, East.
+    pub fn three_camps() -> [Self; 3] {
+        let founder = Self::found_a_fleet();
+        let rows = "name,role,camp\ndesk,shelter,North\nsouth,shelter,South\neast,shelter,East\n";
+        founder.says(&["enrol", "--csv", &founder.file("devices.csv", rows)]);
+        ["desk", "south", "east"].map(|name| {
+            let (scratch, peers) = (founder.scratch.clone(), String::new());
+            let mut laptop = Self { url: String::new(), scratch, name, peers, clock_ahead: 0, process: None };
+            laptop.serve(&unused_address());
+            laptop
+        })
+    }
+
     /// A laptop, and a truck with no camp that is in range of it.
     pub fn with_truck() -> (Self, Self) {
         Self::with_neighbour("truck", &["--role", "truck"])

@@ -3,6 +3,7 @@
 mod asking;
 mod browser;
 mod care;
+mod casework;
 mod exchange;
 mod imports;
 mod keys;

@@ -21,6 +21,12 @@ fn hand_outs_from_two_imports_of_one_stock_are_added_up_and_a_stocktake_replaces
     lists_only(&north, "Rice 70");
     lists_only(&south, "Rice 70");
 
+    let question = north.page("/supplies").question("Hand out", &[("amount", "75"), ("way", "out")]);
+    assert!(question.text().contains("70 kg"), "{}", question.text());
+    let list = north.page("/supplies").source;
+    let supply = list.split("href=\"/records/").nth(1).unwrap().split('"').next().unwrap();
+    assert!(north.record(supply).text().contains("Quantity 70"));
+
     let export = south.page("/exchange/supplies").source;
     assert!(export.contains(",70,") && export.matches("Rice").count() == 1, "{export}");
     import(&south, "supplies", &export);
