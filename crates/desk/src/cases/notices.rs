@@ -9,7 +9,7 @@ use crate::fields::{setting, text};
 
 /// Followed by the message's id: a list that holds its text. Each camp that it is for has a copy, on one of its entries.
 pub const MESSAGE: &str = "message/";
-/// Followed by the update that wrote a message or a verdict: staff of the writer's camp have read it.
+/// Followed by the update that wrote a message or a verdict: the name of a camp whose staff have read it.
 pub const READ: &str = "read/";
 
 #[derive(Clone, Debug, PartialEq)]
@@ -26,6 +26,8 @@ pub struct Signature {
     pub device: String,
     pub staff: Option<String>,
     pub revoked: bool,
+    /// Only a read receipt says this.
+    camp: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -62,7 +64,11 @@ impl Notice {
     pub fn on(view: &RecordView, entry: &EntryId) -> Vec<Self> {
         let signature = |value: &ValueView| {
             let (device, staff) = (value.device.clone().unwrap_or_default(), author(view, entry, value.by));
-            Some(Signature { by: value.by?, at: value.at, device, staff, revoked: value.revoked })
+            Some(Signature { by: value.by?, at: value.at, device, staff, revoked: value.revoked, camp: None })
+        };
+        let receipt = |value: &ValueView| {
+            let camp = value.value.as_str().filter(|camp| !camp.is_empty()).map(String::from);
+            Some(Signature { camp, ..signature(value)? })
         };
         let messages = marks(view, entry, MESSAGE).into_iter().map(|(id, value)| {
             (Content::Message { id: id.into(), text: text(value.value.get(0).unwrap_or(&value.value)) }, value)
@@ -74,7 +80,7 @@ impl Notice {
         let verdicts = verdicts.filter_map(|(other, value)| Some((Content::SamePerson(other.parse().ok()?), value)));
         let notice = |(content, value)| {
             let from = signature(value)?;
-            let reads = view.values(&entry.mark(&format!("{READ}{}", from.by))).filter_map(signature).collect();
+            let reads = view.values(&entry.mark(&format!("{READ}{}", from.by))).filter_map(receipt).collect();
             Some(Self { entry: entry.clone(), content, from, to: camp_of(view), reads })
         };
         messages.chain(verdicts).filter_map(notice).collect()
@@ -95,8 +101,8 @@ impl Notice {
         self.reads.iter().any(is_there)
     }
 
-    pub fn marking_as_read(entry: &EntryId, notice: UpdateId) -> Edit {
-        setting(entry.mark(&format!("{READ}{notice}")), true)
+    pub fn marking_as_read(entry: &EntryId, notice: UpdateId, camp: &str) -> Edit {
+        setting(entry.mark(&format!("{READ}{notice}")), camp)
     }
 }
 
@@ -108,13 +114,10 @@ pub struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    /// The camp of the device that wrote something. It is missing for one that was enrolled after this one.
-    pub fn camp_of(&self, signature: &Signature) -> Option<&str> {
-        let device = signature.by.writer.device;
-        if device == self.device {
-            return Some(self.camp).filter(|camp| !camp.is_empty());
-        }
-        self.fleet.camp_name(self.fleet.members.get(&device)?.claims.camp?).map(String::as_str)
+    /// The camp of the device that wrote something. If that was enrolled after this one, only a receipt gives it.
+    pub fn camp_of<'a>(&'a self, signature: &'a Signature) -> Option<&'a str> {
+        let enrolled = || self.fleet.camp_name(self.fleet.members.get(&signature.by.writer.device)?.claims.camp?);
+        signature.camp.as_ref().or_else(enrolled).map(String::as_str)
     }
 
     /// Whether something was written on this device, or on another of its camp.

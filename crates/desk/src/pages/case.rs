@@ -174,7 +174,7 @@ pub async fn mark_read(
     Path(id): Path<EntryId>,
     Form(typed): Form<Typed>,
 ) -> Outcome<Redirect> {
-    let edit = Notice::marking_as_read(&id, typed.get("notice").parse()?);
+    let edit = Notice::marking_as_read(&id, typed.get("notice").parse()?, visit.device.camp());
     visit.device.edit(id.record, edit, Vec::new(), typed.key()).await?;
     visit.device.read(id.record).await?.iter().for_each(|view| _ = visit.desk.inbox.review(&visit.device, view));
     Ok(Redirect::to(&if typed.get("inbox").is_empty() { address(&id) } else { "/messages".into() }))

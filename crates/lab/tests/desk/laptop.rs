@@ -76,12 +76,11 @@ impl Laptop {
         (north, south)
     }
 
-    /// As `two_camps`, with a third camp, East.
+    /// As `two_camps`, with a third camp, East. They are enrolled one at a time.
     pub fn three_camps() -> [Self; 3] {
         let founder = Self::found_a_fleet();
-        let rows = "name,role,camp\ndesk,shelter,North\nsouth,shelter,South\neast,shelter,East\n";
-        founder.says(&["enrol", "--csv", &founder.file("devices.csv", rows)]);
-        ["desk", "south", "east"].map(|name| {
+        [("desk", "North"), ("south", "South"), ("east", "East")].map(|(name, camp)| {
+            founder.says(&["enrol", name, "--role", "shelter", "--camp", camp]);
             let (scratch, peers) = (founder.scratch.clone(), String::new());
             let mut laptop = Self { url: String::new(), scratch, name, peers, clock_ahead: 0, process: None };
             laptop.serve(&unused_address());
