@@ -7,7 +7,7 @@ use serde_json::json;
 
 use super::*;
 use crate::fault::Fault;
-use crate::log::{Draft, Slice};
+use crate::log::{Chain, Draft, Slice};
 use crate::testbed::Testbed;
 use crate::vector::{Span, Stream, Vector};
 use crate::{Consignment, Source};
@@ -141,6 +141,27 @@ fn a_standby_takes_over_from_a_silent_publisher_and_stops_when_it_is_back() {
 }
 
 #[test]
+fn a_standby_takes_over_at_once_from_a_publisher_that_is_declared_lost() {
+    let mut bed = province();
+    let sighting = bed.create(CAMP, json!({"name": "Grace Achebe"}));
+    let publisher = bed.devices[TOWN[0]].me.device;
+    bed.devices[CAMP].publish(crate::board::Topic::Ruling(crate::rulings::Ruling::Lost(publisher)), &());
+    tour(&mut bed, TRUNK[0], &[CAMP, TOWN[1]]);
+    assert!(has(&bed, TOWN[1], sighting));
+}
+
+#[test]
+fn a_border_carrier_may_drop_editions_without_receipts_and_a_home_truck_may_not_drop_slices() {
+    let mut bed = province();
+    sighting_in_town(&mut bed);
+    bed.skip(PUBLISH_EVERY);
+    bed.meet(LOCAL_TRUCK, TOWN[0]);
+    bed.meet(TRUNK[0], TOWN[0]);
+    assert_eq!(bed.devices[TRUNK[0]].spare_slices(0), [0]);
+    assert_eq!(bed.devices[LOCAL_TRUCK].spare_slices(0), [1]);
+}
+
+#[test]
 fn a_slice_that_no_edition_covers_leaves_its_district_in_the_end() {
     let mut bed = province();
     let sighting = bed.create(PHONE, json!({"name": "Grace Achebe"}));
@@ -203,6 +224,11 @@ fn a_hub_from_another_district_serves_members_that_have_its_old_slices_only_as_e
         bed.skip(PUBLISH_EVERY);
         bed.meet(town + 1, town);
         tour(&mut bed, trunk, &[town, 0, 1, 2]);
+        for _ in 0..2 {
+            bed.skip(Millis::hours(25));
+            bed.meet(posted, town + 3);
+        }
+        assert_eq!(bed.devices[posted].districts.own(), Some(DistrictId(1)));
         bed.devices.truncate(3);
         bed.gather();
         bed.wait(Millis::minutes(2));
@@ -280,21 +306,44 @@ fn a_witness_refuses_a_draft_that_leaves_out_an_updates_past() {
     assert!(!is_signed(&[edit]) && !is_signed(&[edit, create]) && !is_signed(&[create, second_edit]));
 }
 
-/// Like any hub, a modified publisher can give one place of its own stream two contents.
-#[test]
-#[should_panic(expected = "the update is suppressed")]
-fn known_bug_a_publisher_cannot_hide_an_edition_behind_another_with_the_same_place() {
+/// The town has the truck witness a draft, and gives the edition to these devices alone. Returns its hash.
+fn slip_to(bed: &mut Testbed, draft: Draft, receivers: &[usize]) -> Chain {
+    let town = &bed.devices[TOWN[0]];
+    let (packed, witnessed) = (town.log.pack_edition(&*town.cx.disk, &draft), witness(bed, LOCAL_TRUCK, &draft));
+    let (bytes, head) = draft.seal(packed.unwrap(), witnessed.unwrap(), &town.enrolment.secret);
+    for &receiver in receivers {
+        let it = &mut bed.devices[receiver];
+        drop(it.log.add_slice(&mut it.cx, &Slice::verify(&bytes, &it.roll).unwrap(), &bytes, &it.roll).unwrap());
+    }
+    head
+}
+
+/// Like any hub, a modified publisher can give one place of its own stream two contents. The third town gets the one
+/// without the sighting, and then the edition that follows the other.
+fn hide_a_sighting() -> (Testbed, RecordId) {
     let mut bed = province();
     let sighting = bed.create(CAMP, json!({"name": "Grace Achebe"}));
     bed.create(TOWN[0], json!({"name": "Xiu Zhou"}));
     tour(&mut bed, LOCAL_TRUCK, &[CAMP, TOWN[0]]);
-    for (hub, receiver) in [(CAMP, TOWN[1]), (TOWN[0], TOWN[2])] {
-        let (town, draft) = (&bed.devices[TOWN[0]], draft_of(&bed, &[first_place(&bed, hub)]));
-        let (packed, witnessed) = (town.log.pack_edition(&*town.cx.disk, &draft), witness(&bed, LOCAL_TRUCK, &draft));
-        let (bytes, _) = draft.seal(packed.unwrap(), witnessed.unwrap(), &town.enrolment.secret);
-        let it = &mut bed.devices[receiver];
-        drop(it.log.add_slice(&mut it.cx, &Slice::verify(&bytes, &it.roll).unwrap(), &bytes, &it.roll).unwrap());
-    }
+    let (hiding, hidden) = (draft_of(&bed, &[first_place(&bed, TOWN[0])]), draft_of(&bed, &[first_place(&bed, CAMP)]));
+    slip_to(&mut bed, hiding.clone(), &[TOWN[2]]);
+    let before = slip_to(&mut bed, hidden, &[LOCAL_TRUCK, TOWN[1]]);
+    slip_to(&mut bed, Draft { span: Span { first: 2, last: 2, ..hiding.span }, before, ..hiding }, &[TOWN[1]]);
     tour(&mut bed, TRUNK[0], &[TOWN[1], TOWN[2]]);
+    (bed, sighting)
+}
+
+#[test]
+fn a_shelter_names_a_publisher_that_signed_two_editions_for_one_place() {
+    let (bed, _) = hide_a_sighting();
+    let named = |town: usize| crate::forks::known(&*bed.devices[town].cx.disk, &bed.devices[town].roll);
+    assert_eq!(Vec::from_iter(named(TOWN[2]).into_iter().map(|fork| fork.name)), ["shelter-0"]);
+    assert!(named(TOWN[1]).is_empty());
+}
+
+#[test]
+#[should_panic(expected = "the update is suppressed")]
+fn known_bug_a_publisher_cannot_hide_an_edition_behind_another_with_the_same_place() {
+    let (bed, sighting) = hide_a_sighting();
     assert!(has(&bed, TOWN[2], sighting), "the update is suppressed");
 }
