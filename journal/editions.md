@@ -92,6 +92,14 @@ These are simulated runs of `fork`, one each. The ratio is the p95 time to find 
 The last row's two changes were measured together, in a build that also had a small fix to deltas. Before them, pushed bodies took 19% of the bytes that vehicles received in passes that ended before their
 summaries did, and repeats made editions 11.4% longer. Repeats now add 7.3%. They come from posted phones: each device that carries a waiting write places it when its past arrives.
 
+That build on all three seeds, before receipts and parcels were kept in their districts:
+
+| seed | ratio | hours late | p95 of each pair's own lateness | worst district |
+| --- | --- | --- | --- | --- |
+| 1 | 1.108 | 9.0 | 27.1 h | 1.149 |
+| 2, cut at hour 230 | 1.267 | 23.4 | 39.9 h | 1.398 |
+| 3 | 1.132 | 16.4 | 40.9 h | 1.166 |
+
 A model of whole slices on the same contacts, without bodies or causal order, was used to choose what to build. It is optimistic by about 0.1. Its base has 7 bytes an update and 1,200 a slice at home,
 4.7 bytes an update in editions, and 18 KB of other traffic in a pass.
 
