@@ -367,6 +367,10 @@ pub enum Scope {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CampNews {
     pub camp: String,
+    /// The entry is for the whole of another district, and `camp` is its name followed by "(district)". Its age is that of
+    /// the latest news that the district has published, so some of its camps' news will be older.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub district: bool,
     /// Seconds since the latest news from it was written. Null if none has arrived, or none can be dated.
     pub age_s: Option<u64>,
     /// The device that this news came from: the camp's laptop, or if it has none, the phone that was its hub. No device

@@ -151,6 +151,7 @@ impl Notice {
             Topic::Asks => decode::<(Asks, _)>(&self.content).map(|(_, audiences)| audiences),
             Topic::Holdings(_) => decode::<(Holdings, _)>(&self.content).map(|(_, audiences)| audiences),
             Topic::Anchor => decode::<(Anchor, _)>(&self.content).map(|(_, audiences)| audiences),
+            Topic::Positions => None,
             _ => Some(Audience::Fleet.into()),
         };
         signed

@@ -14,7 +14,7 @@ mod unpacked;
 mod wishes;
 
 pub(crate) use self::answers::Answers;
-pub(crate) use self::hold::{Hold, Provenance};
+pub(crate) use self::hold::{Hold, Manifest, Provenance};
 pub(crate) use self::offer_queue::OfferQueue;
 pub(crate) use self::parcel::Parcel;
 pub(crate) use self::remains::is_light;

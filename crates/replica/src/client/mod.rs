@@ -297,7 +297,7 @@ impl Replica {
                 Ok(Reply::Status(Box::new(self.status(behind || recovering || self.is_listing_own_records()))))
             }
             Request::Overview => {
-                let news = view::camp_news(self.cx.wall, &self.log, &self.pocket, &self.roll);
+                let news = news::News::new(&self.roll, self.cx.wall, &view::heard(&self.log, &self.pocket)).by_camp();
                 let Self { roll, districts, board, log, .. } = &*self;
                 let sources = Sources { roll, districts, board, log, news };
                 Ok(Reply::Overview(self.encounters.overview(self.cx.now, &sources)))

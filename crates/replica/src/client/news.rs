@@ -6,11 +6,16 @@
 use std::collections::BTreeMap;
 
 use floodline_api::CampNews;
+use floodline_fleet::{CampId, DistrictId};
 use floodline_record::{DeviceId, Timestamp};
 
 use crate::log::{UNDATED, is_in_the_future};
 use crate::roll::Roll;
 use crate::vector::Stream;
+
+fn silent(camp: String) -> CampNews {
+    CampNews { camp, district: false, age_s: None, device: None, clock_suspect: false }
+}
 
 pub(super) struct News<'a> {
     roll: &'a Roll,
@@ -33,10 +38,16 @@ impl<'a> News<'a> {
         dated.map(move |(stream, &at)| (stream.0.device, age(at)))
     }
 
-    /// The age of the latest news from a device or from its camp, and the name of the hub that it came from.
-    pub fn latest_near(&self, writer: DeviceId) -> Option<(u64, String)> {
+    /// The age of the latest news from a device or from its camp, and the name of the hub that it came from. Outside
+    /// this device's `own` district, the news of the writer's district counts too.
+    pub fn latest_near(&self, writer: DeviceId, own: Option<DistrictId>) -> Option<(u64, String)> {
         let camp = self.roll.camp_of(writer);
-        let is_near = |hub| hub == writer || (camp.is_some() && self.roll.camp_served_by(hub) == camp);
+        let abroad = self.roll.first_district(writer).filter(|&its| self.roll.is_divided() && Some(its) != own);
+        let is_near = |hub| {
+            hub == writer
+                || (camp.is_some() && self.roll.camp_served_by(hub) == camp)
+                || abroad.is_some_and(|district| self.speaks_for(hub) == Some(district))
+        };
         let (age, hub) =
             self.ages().filter(|&(hub, _)| is_near(hub)).filter_map(|(hub, age)| Some((age?, hub))).min()?;
         Some((age, self.roll.name(hub)))
@@ -44,11 +55,38 @@ impl<'a> News<'a> {
 
     /// Every camp of the fleet, whether or not it has been heard from.
     pub fn by_camp(&self) -> Vec<CampNews> {
-        let silent =
-            |camp| CampNews { camp: self.roll.camp_name(camp), age_s: None, device: None, clock_suspect: false };
-        let mut camps: BTreeMap<_, _> = self.roll.camps().into_iter().map(|camp| (camp, silent(camp))).collect();
+        self.of_camps(|_| true)
+    }
+
+    /// Each camp of this device's `own` district, and then each other district as a whole.
+    pub fn by_camp_or_district(&self, own: Option<DistrictId>) -> Vec<CampNews> {
+        let Some(map) = self.roll.map.as_ref().filter(|map| map.is_divided()) else { return self.by_camp() };
+        let others = map.numbered().filter(|&(district, _)| Some(district) != own);
+        let others =
+            others.map(|(id, it)| (id, CampNews { district: true, ..silent(format!("{} (district)", it.name)) }));
+        let mut news = self.of_camps(|camp| map.of_camp(camp).is_none_or(|district| Some(district) == own));
+        news.extend(self.dated(others.collect(), |hub| self.speaks_for(hub)));
+        news
+    }
+
+    /// The district that a hub's streams date. Only its publishers speak for a district, unless it has none.
+    fn speaks_for(&self, hub: DeviceId) -> Option<DistrictId> {
+        let map = self.roll.map.as_ref()?;
+        let district = map.of_camp(self.roll.camp_served_by(hub)?)?;
+        (map.is_certified(hub, district) || map.district(district)?.publishers.is_empty()).then_some(district)
+    }
+
+    fn of_camps(&self, is_listed: impl Fn(CampId) -> bool) -> Vec<CampNews> {
+        let camps = self.roll.camps().into_iter().filter(|&camp| is_listed(camp));
+        self.dated(camps.map(|camp| (camp, silent(self.roll.camp_name(camp)))).collect(), |hub| {
+            self.roll.camp_served_by(hub)
+        })
+    }
+
+    /// Dates each entry by the latest stream whose hub is its `source`.
+    fn dated<K: Ord>(&self, mut camps: BTreeMap<K, CampNews>, source: impl Fn(DeviceId) -> Option<K>) -> Vec<CampNews> {
         for (hub, age) in self.ages() {
-            let Some(news) = self.roll.camp_served_by(hub).and_then(|camp| camps.get_mut(&camp)) else { continue };
+            let Some(news) = source(hub).and_then(|camp| camps.get_mut(&camp)) else { continue };
             match age {
                 Some(age) if news.age_s.is_some_and(|least| least <= age) => {}
                 Some(age) => (news.age_s, news.device) = (Some(age), Some(self.roll.name(hub))),
@@ -94,7 +132,7 @@ mod tests {
         let said: BTreeMap<_, _> = news.by_camp().into_iter().map(|it| (it.camp, it.age_s.zip(it.device))).collect();
         assert_eq!(said["North"], Some((900, "desk".into())), "a phone that is its own hub has left its camp's laptop");
         assert_eq!(said["Isle"], Some((60, "che".into())));
-        assert_eq!(news.latest_near(id(2)), Some((60, "che".into())));
-        assert_eq!(news.latest_near(id(1)), Some((5, "ana".into())));
+        assert_eq!(news.latest_near(id(2), None), Some((60, "che".into())));
+        assert_eq!(news.latest_near(id(1), None), Some((5, "ana".into())));
     }
 }

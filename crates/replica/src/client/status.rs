@@ -102,7 +102,8 @@ impl Replica {
             contact_traffic: self.tally.contact,
             camp_traffic: self.tally.camp,
             recent_contacts: self.tally.contacts.iter().map(ago).collect(),
-            news: view::camp_news(self.cx.wall, &self.log, &self.pocket, &self.roll),
+            news: super::news::News::new(&self.roll, self.cx.wall, &view::heard(&self.log, &self.pocket))
+                .by_camp_or_district(self.districts.own()),
             scores: self
                 .scores
                 .reach(self.cx.now)

@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{
-    Age, CampNews, Coverage, EntryId, GUEST, RecordView, Scope, Stamp, ValueView, VersionView, WITHHELD,
-};
+use floodline_api::{Age, Coverage, EntryId, GUEST, RecordView, Scope, Stamp, ValueView, VersionView, WITHHELD};
 use floodline_record::{Body, Field, Record, RecordId, Slot, Timestamp, UpdateId, is_note};
 
 use super::authority::{bears_on_revoked, created_again, is_in_force};
@@ -57,11 +55,11 @@ pub(super) fn age_of(wall: Timestamp, time: Timestamp) -> u64 {
 }
 
 /// What the device has heard, which includes the news that it only carries: its view moves only when it is read.
-pub(super) fn camp_news(wall: Timestamp, log: &IndexedLog, pocket: &Pocket, roll: &Roll) -> Vec<CampNews> {
+pub(super) fn heard(log: &IndexedLog, pocket: &Pocket) -> BTreeMap<Stream, Timestamp> {
     let mut written = log.written().clone();
     let is_ahead = |stream: &&Stream| pocket.cut.vector.get(**stream) > log.vector().get(**stream);
     written.extend(pocket.cut.written.iter().filter(|(stream, _)| is_ahead(stream)));
-    News::new(roll, wall, &written).by_camp()
+    written
 }
 
 impl Replica {
@@ -108,7 +106,7 @@ impl Replica {
         let not_before = record.origin.map_or(founded, |origin| origin.at.max(founded));
         let clock_suspect =
             is_in_the_future(written, self.cx.wall) || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
-        let (news_age_s, news_from) = self.news().latest_near(by.writer.device).unzip();
+        let (news_age_s, news_from) = self.news().latest_near(by.writer.device, self.districts.own()).unzip();
         RecordView {
             id,
             kind: record.origin.map(|origin| origin.kind),
@@ -152,7 +150,7 @@ impl Replica {
             scope,
             copy_of: source.filter(|_| scope != Scope::OwnRecords),
             held_back,
-            news: self.news().by_camp(),
+            news: self.news().by_camp_or_district(self.districts.own()),
         }
     }
 }

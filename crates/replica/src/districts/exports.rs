@@ -11,7 +11,7 @@ use floodline_fleet::{DistrictId, Role};
 use super::Audience;
 use crate::Millis;
 use crate::board::{Board, Pin};
-use crate::cargo::{Hold, Provenance};
+use crate::cargo::{Hold, Manifest};
 use crate::custody::{COPIES, Holders, Standing};
 use crate::holdings::{Holdings, Lane, Lot};
 use crate::roll::Roll;
@@ -52,8 +52,7 @@ pub(super) fn is_short(board: &Board, roll: &Roll, district: DistrictId) -> bool
 pub(super) fn unsettled(board: &Board, roll: &Roll, hold: &Hold, all: bool, now: Millis) -> Vec<Lot> {
     let (mut census, mut lots) = (board.census(), Vec::new());
     for (&lot, manifest) in hold.parcels.iter().filter(|(lot, it)| !it.is_lasting && lot.lane != Lane::Remains) {
-        if (all || now - manifest.arrived >= STRANDED_AFTER)
-            && Holders::new(roll, census.holders(lot)).standing() < Standing::Settled
+        if (all || is_stranded(manifest, now)) && Holders::new(roll, census.holders(lot)).standing() < Standing::Settled
         {
             lots.push(lot);
         }
@@ -62,35 +61,9 @@ pub(super) fn unsettled(board: &Board, roll: &Roll, hold: &Hold, all: bool, now:
     lots
 }
 
-/// The `unsettled` parcels whose summaries have not reached three sites either. A backlog of bodies alone is
-/// no reason to export. Nor is a parcel that this device was only carrying when it `moved_at` to another district: its
-/// old district has very probably made it lasting since.
-pub(super) fn stranded(
-    board: &Board,
-    roll: &Roll,
-    hold: &Hold,
-    unsettled: &[Lot],
-    moved_at: Millis,
-    now: Millis,
-) -> Holdings {
-    let mut stranded = Holdings::default();
-    for lot in unsettled {
-        let (manifest, onwards) = (&hold.parcels[lot], Lot::both(Span { last: u32::MAX, ..lot.span }));
-        let is_its_charge = manifest.arrived >= moved_at || manifest.provenance == Provenance::Native;
-        let pledgers = board.holdings().iter().filter(|(_, held)| onwards.iter().any(|&lot| held.touches(lot)));
-        if is_its_charge
-            && now - manifest.arrived >= STRANDED_AFTER
-            && !Holders::new(roll, pledgers.map(|(&device, _)| device)).is_spread()
-        {
-            stranded.insert(*lot);
-        }
-    }
-    stranded
-}
-
-/// The `unsettled` parcels that a border carrier has taken because they were stranded.
-pub(super) fn carried(hold: &Hold, unsettled: &[Lot], now: Millis) -> Holdings {
-    unsettled.iter().copied().filter(|lot| Millis::hours(hold.parcels[lot].age(now).into()) >= STRANDED_AFTER).collect()
+/// The age is added up by a parcel's holders, so one that is stranded stays so as it is handed on.
+pub(super) fn is_stranded(manifest: &Manifest, now: Millis) -> bool {
+    Millis::hours(manifest.age(now).into()) >= STRANDED_AFTER
 }
 
 /// The volumes of the few holders that prove as much about each of these parcels as all do.

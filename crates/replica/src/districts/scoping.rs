@@ -174,10 +174,8 @@ impl Scoping {
             || districts.learner.served().any(|district| exports::is_short(board, roll, district));
         let has_no_home = is_short || districts.own().is_none();
         self.awaited = exports::unsettled(board, roll, hold, has_no_home, cx.now);
-        let stranded = match districts.own() {
-            Some(_) => exports::stranded(board, roll, hold, &self.awaited, districts.learner.moved_at, cx.now),
-            None => exports::carried(hold, &self.awaited, cx.now),
-        };
+        let stranded =
+            self.awaited.iter().copied().filter(|lot| exports::is_stranded(&hold.parcels[lot], cx.now)).collect();
         districts.exports = Exports { is_short, stranded };
         if has_no_home {
             self.awaited.extend(writes.filter(|&lot| !hold.held().covers(lot)).take(MAX_AWAITED));
