@@ -75,10 +75,12 @@ pub fn is_good_name(name: &str) -> bool {
 
 /// Whether a reader could take one name for the other, because they differ only in case, spacing or punctuation.
 pub fn are_alike(one: &str, other: &str) -> bool {
-    fn letters(name: &str) -> impl Iterator<Item = char> {
-        name.chars().filter(|letter| letter.is_alphanumeric()).flat_map(char::to_lowercase)
-    }
     letters(one).eq(letters(other))
+}
+
+/// What is left of a name without its case, spacing and punctuation.
+pub fn letters(name: &str) -> impl Iterator<Item = char> {
+    name.chars().filter(|letter| letter.is_alphanumeric()).flat_map(char::to_lowercase)
 }
 
 impl Claims {

@@ -6,7 +6,7 @@ mod districts;
 mod enrolment;
 mod keys;
 
-pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, are_alike, is_good_name};
+pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, are_alike, is_good_name, letters};
 pub use delegation::{Delegation, DelegationError, Volunteer};
 pub use districts::{District, DistrictId, DistrictMap, MappedCamp, PUBLISHERS, Position, SignedMap, TooManyDistricts};
 pub use enrolment::{Applicant, Authority, Enrolment, Fleet, later_camp_number};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use floodline_fleet::{
     CampId, Certificate, Claims, DistrictId, Enrolment, Fleet, PublicKey, Role, Signature, SignedMap, are_alike,
-    is_good_name, later_camp_number,
+    is_good_name, later_camp_number, letters,
 };
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,8 @@ pub(crate) struct Roll {
     twins: BTreeMap<DeviceId, Vec<Claims>>,
     /// Volunteers whose names are like that of a device that the coordinator enrolled.
     namesakes: BTreeSet<DeviceId>,
+    /// Every device, by a fingerprint of its name's letters. It is empty until the first volunteer joins.
+    by_name: BTreeSet<([u8; 8], DeviceId)>,
     pub verdicts: Verdicts,
     /// The shelters that are not lost.
     shelters: Vec<DeviceId>,
@@ -70,6 +72,7 @@ impl Roll {
             later: BTreeMap::new(),
             twins: BTreeMap::new(),
             namesakes: BTreeSet::new(),
+            by_name: BTreeSet::new(),
             verdicts: Verdicts::default(),
             shelters: Vec::new(),
             shelter_sites: BTreeSet::new(),
@@ -123,14 +126,34 @@ impl Roll {
             self.note_namesakes(certificate);
             self.later.insert(claims.device, certificate.clone());
         }
-        self.count_sites();
+        if is_twin || claims.role == Role::Shelter {
+            self.count_sites();
+        } else if let Some(camp) = claims.camp.filter(|_| !claims.role.is_vehicle() && !self.is_lost(claims.device)) {
+            // Counting afresh would read the whole roll for each phone that joins.
+            match self.centres.get(&camp).map(|centre| centre.and_then(|centre| self.get(centre))) {
+                None => _ = self.centres.insert(camp, Some(claims.device)),
+                Some(Some(centre)) if centre.role == Role::Shelter => {}
+                Some(_) => _ = self.centres.insert(camp, None),
+            }
+        }
         true
     }
 
     fn note_namesakes(&mut self, new: &Certificate) {
+        let key =
+            |claims: &Claims| (crate::rows::fingerprint(&String::from_iter(letters(&claims.name))), claims.device);
+        if self.by_name.is_empty() {
+            if new.sponsor().is_none() {
+                return;
+            }
+            self.by_name = self.certificates().map(|known| key(&known.claims)).collect();
+        }
+        let (name, device) = key(&new.claims);
+        self.by_name.insert((name, device));
+        let candidates = self.by_name.range((name, DeviceId(0))..=(name, DeviceId(u32::MAX)));
+        let candidates = candidates.filter_map(|&(_, known)| self.certificate(known));
         let is_other_kind = |known: &&Certificate| known.sponsor().is_some() != new.sponsor().is_some();
-        let alike =
-            self.certificates().filter(is_other_kind).filter(|known| are_alike(&known.claims.name, &new.claims.name));
+        let alike = candidates.filter(is_other_kind).filter(|known| are_alike(&known.claims.name, &new.claims.name));
         let volunteers = alike.map(|known| if new.sponsor().is_some() { new } else { known }.claims.device);
         let volunteers: Vec<_> = volunteers.collect();
         self.namesakes.extend(volunteers);
@@ -302,5 +325,40 @@ impl Roll {
             self.checks.signature(&input, || key.verifies(purpose, message, signature))
         };
         if self.all_numbered(signer).any(|claims| is_its(claims.signing_key)) { Ok(()) } else { Err(Fault::Forged) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::{Applicant, Authority, SecretKey, Volunteer};
+    use floodline_record::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn admitting_devices_one_by_one_agrees_with_counting_afresh_and_finds_namesakes() {
+        let applicant = |(name, role, camp): (&str, Role, &str)| {
+            let seed = *blake3::hash(name.as_bytes()).as_bytes();
+            Applicant { name: name.into(), role, camp: Some(camp.into()), seed }
+        };
+        let mut authority = Authority::found("valley", Timestamp(0), [255; 32]);
+        let desk = authority.enrol([applicant(("North desk", Role::Shelter, "North"))]).remove(0);
+        let (delegation, key) = (authority.delegate(DeviceId(1)).unwrap(), SecretKey::from([1; 32]));
+        let volunteers = [("north-desk", 1), ("ANA", 2), ("Zoe", 3)].map(|(name, number)| {
+            let volunteer = Volunteer { name: name.into(), signing_key: key.signing_key(), link_key: key.link_key() };
+            delegation.enrol(volunteer, delegation.number(number), &desk.secret)
+        });
+        let phones =
+            [("Ana", "Isle"), ("Bo", "Isle"), ("Che", "Ford")].map(|(name, camp)| (name, Role::Handheld, camp));
+        let later = authority.enrol(phones.map(applicant)).into_iter().map(|it| it.certificate);
+
+        let mut roll = Roll::new(&desk, Checks::default());
+        for certificate in volunteers.iter().cloned().chain(later) {
+            assert!(roll.admit(&certificate));
+            let centres = roll.centres.clone();
+            roll.count_sites();
+            assert_eq!(centres, roll.centres);
+        }
+        assert_eq!(roll.namesakes, [1, 2].map(|number| delegation.number(number)).into());
     }
 }
