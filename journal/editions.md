@@ -100,6 +100,8 @@ That build on all three seeds, before receipts and parcels were kept in their di
 | 2, cut at hour 230 | 1.267 | 23.4 | 39.9 h | 1.398 |
 | 3 | 1.132 | 16.4 | 40.9 h | 1.166 |
 
+With receipts and parcels kept at home, seed 1 gives 1.102, 8.5 hours, 26.6 hours and 1.146, and `check` passes.
+
 A model of whole slices on the same contacts, without bodies or causal order, was used to choose what to build. It is optimistic by about 0.1. Its base has 7 bytes an update and 1,200 a slice at home,
 4.7 bytes an update in editions, and 18 KB of other traffic in a pass.
 
