@@ -53,3 +53,12 @@ The rows for receipts and bodies are mostly the work of these rules, and the row
 
 Of the remaining bookkeeping, 22.7 MB are the rows of `Trade::Pasts`, which do not grow with the fleet. Offers take 3.4 MB, of which 2.1 MB offer answers: there are nine such offers for each answer that crosses.
 Lists of notices' versions take 2.0 MB. Those are the next things to shrink.
+
+A later run had the adaptive coder, pushed bodies and editions without digests too. Find p95 was 1.10 times the limit and 8.5 hours late, open p95 was 0.92 times the reference, and every probe was opened.
+Receipts took 8.4 MB and bookkeeping 32.0 MB: 12.4% of all bytes, and 14.6 KB of the average contact, which is 3.9% of a pass.
+
+## What still fails
+
+Of 100 hostile worlds with districts, from seed 1000, none broke order, custody or eviction. In seven a write was never marked lasting, in five of those it lacked its lasting copies, and in three a record was whole
+at under three shelters. In the one that was read, the other shelters had the write's edition and never took its slice. The likely cause is that a log can take a later slice of a stream on the strength of a cut,
+after which its vector counts the earlier slice and no peer sends it. `exported-write-reaches-only-two-shelters.story` is that world.
