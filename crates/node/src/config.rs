@@ -1,9 +1,11 @@
 //! `floodline.toml`, in the data folder. Every key may be left out.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use floodline_fleet::Role;
+use floodline_replica::LinkClass;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +27,58 @@ pub struct Config {
     pub interfaces: Vec<String>,
     /// The `links` of devices that a broadcast cannot reach, as `host:port`.
     pub peers: Vec<String>,
+    /// Slow links to other shelters that are always up. Only a shelter may have them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub thin_links: Vec<ThinLink>,
+}
+
+/// At this rate a link takes about ten minutes to open, and five to carry a sighting.
+pub(crate) const LEAST_BITS_PER_S: u64 = 10;
+/// On a slower line, one serial frame would take longer than its sender waits for an answer.
+const LEAST_LINE_BITS_PER_S: u32 = 50;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ThinLink {
+    /// The other shelter's `links`, as `host:port`, for a link over TCP.
+    pub peer: Option<String>,
+    /// The device, for a link over a serial line.
+    pub serial: Option<PathBuf>,
+    /// The speed between this computer and its modem.
+    #[serde(default = "usual_baud")]
+    pub baud: u32,
+    /// What the link carries, in both directions together.
+    pub bits_per_s: u32,
+    pub daily_budget: Option<ByteSize>,
+}
+
+fn usual_baud() -> u32 {
+    9600
+}
+
+impl ThinLink {
+    pub(crate) fn class(&self) -> LinkClass {
+        LinkClass { bits_per_s: self.bits_per_s, bytes_per_day: self.daily_budget.map(|it| it.as_u64()) }
+    }
+
+    pub(crate) fn name(&self) -> String {
+        self.peer.clone().or_else(|| Some(self.serial.as_ref()?.display().to_string())).unwrap_or_default()
+    }
+
+    fn check(&self, ordinary_peers: &[String]) -> Result<(), String> {
+        let name = self.name();
+        if self.peer.is_some() == self.serial.is_some() {
+            Err("each of `thin_links` needs either `peer` or `serial`, and not both".into())
+        } else if ordinary_peers.contains(&name) {
+            Err(format!("{name:?} is a thin link: take it out of `peers`, whose traffic would fill it"))
+        } else if self.bits_per_s < LEAST_LINE_BITS_PER_S {
+            Err(format!("the thin link {name:?} needs a `bits_per_s` of at least {LEAST_LINE_BITS_PER_S}"))
+        } else if self.class().usable_bits_per_s() < LEAST_BITS_PER_S {
+            Err(format!("the thin link {name:?} needs a `daily_budget` of at least 108 kB"))
+        } else {
+            Ok(())
+        }
+    }
 }
 
 impl Default for Config {
@@ -38,6 +92,7 @@ impl Default for Config {
             discovery_port: 7352,
             interfaces: Vec::new(),
             peers: Vec::new(),
+            thin_links: Vec::new(),
         }
     }
 }
@@ -70,7 +125,9 @@ impl Config {
     pub(crate) fn parse(text: &str) -> Result<Self, String> {
         let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
         let has_port = |peer: &str| peer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        if let Some(peer) = config.peers.iter().find(|peer| !has_port(peer)) {
+        config.thin_links.iter().try_for_each(|link| link.check(&config.peers))?;
+        let thin_peers = config.thin_links.iter().filter_map(|link| link.peer.as_ref());
+        if let Some(peer) = config.peers.iter().chain(thin_peers).find(|peer| !has_port(peer)) {
             return Err(format!("the peer {peer:?} has no port: write it as \"{peer}:7351\""));
         }
         Ok(config)
@@ -98,6 +155,9 @@ capacity = {capacity}
 
 # Devices that a broadcast cannot reach, such as over a satellite link. Listing one end is enough.
 # peers = ["base.example.org:7351"]
+
+# Slow links between shelters, over TCP or a radio modem: see docs/radio-links.md.
+# thin_links = [{{ serial = "/dev/ttyUSB0", baud = 9600, bits_per_s = 1200, daily_budget = "5 MB" }}]
 "#
     )
 }

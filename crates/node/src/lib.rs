@@ -23,7 +23,7 @@ mod surroundings;
 mod unsaved;
 
 pub use changes::{Change, Changes};
-pub use config::Config;
+pub use config::{Config, ThinLink};
 pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
 pub use floodline_replica::{

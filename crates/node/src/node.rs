@@ -34,6 +34,8 @@ pub enum StartError {
     PortInUse { address: SocketAddr, key: &'static str },
     #[error("cannot listen on {address} ({cause}): check `{key}` in floodline.toml")]
     CannotListen { address: SocketAddr, key: &'static str, cause: io::Error },
+    #[error("only a shelter can have a thin link: take `thin_links` out of floodline.toml")]
+    ThinLinkNeedsShelter,
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
 }

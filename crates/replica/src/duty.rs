@@ -80,6 +80,7 @@ impl Duty {
         match bond {
             _ if is_read_only => false,
             Bond::Camp => *self == Duty::Hub && !role.is_vehicle(),
+            Bond::Thin => true,
             Bond::Far | Bond::Handover => self.is_sequencing(),
             // Any of a hub's members may have told the dialler that its own hub is revoked.
             Bond::Aside => self.is_sequencing(),
@@ -112,7 +113,7 @@ impl Replica {
         // The members of a hub that has hung do not notice while they are idle, unless a vehicle's beacon leaves it out.
         let is_answering = |id| !(self.me.role.is_vehicle() && self.links.is_silent(self.cx.now, id, PONG_WITHIN));
         let links = self.links.iter().filter(|&(&id, _)| is_answering(id)).map(|(_, link)| link);
-        let links = links.filter(|link| link.address.is_some() || link.is_far());
+        let links = links.filter(|link| (link.address.is_some() && link.pacer.is_none()) || link.is_far());
         let hubs = links
             .filter_map(|link| self.hearing.expected_peer(self.cx.now, link))
             .filter(|&device| !is_vehicle(device));

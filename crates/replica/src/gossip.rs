@@ -124,6 +124,9 @@ impl Replica {
             Err(Fault::UnknownSigner) => return Ok(()),
             verdict => verdict?,
         };
+        if let Some(exchange) = self.exchanges.get_mut(&from) {
+            exchange.askers_behind.remove(&author);
+        }
         if author == self.me.device && matches!(content, Content::Retracted) {
             // It is from a disk that has since been lost too, and voids what this one has pledged at lower versions.
             self.pin(notice, content);

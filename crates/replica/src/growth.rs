@@ -6,10 +6,11 @@ use crate::cargo::remains;
 use crate::fault::Fault;
 use crate::holdings::Lane;
 use crate::link::message::{Bond, Trade};
-use crate::log::Entry;
+use crate::log::{Entry, Slice};
+use crate::room::Use;
 use crate::timers::Timer;
 use crate::vector::{Place, Vector};
-use crate::{Millis, Replica};
+use crate::{Millis, Replica, forks};
 
 /// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
 const MAX_LOOSE_BYTES: u64 = 2 << 20;
@@ -46,12 +47,21 @@ impl Replica {
                 .timers
                 .set(Timer::Seal, self.last_seal + if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 });
         }
+        if let Some(interval) = self.exchanges.thin_seal_interval(&self.roll) {
+            self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval).max(self.last_seal + RESEAL.0));
+        }
         Ok(())
     }
 
+    /// Seals every loose entry, and then adds the slices that thin links have brought meanwhile.
     pub(crate) fn seal_all(&mut self) {
         self.cx.timers.cancel(Timer::Seal);
         self.last_seal = self.cx.now;
+        if let Some(interval) = self.exchanges.thin_seal_interval(&self.roll)
+            && self.log.loose_spans().next().is_some()
+        {
+            self.batch.note_seal(self.cx.now, interval);
+        }
         let through = self.log.vector().clone();
         self.seal(&through);
         // A keeper may have loose entries that reached this hub only as a slice, with no bodies.
@@ -61,6 +71,29 @@ impl Replica {
             if !news.is_empty() {
                 self.send(keeper, Trade::Sealed(news));
             }
+        }
+        let added = self.batch.take().into_iter().try_for_each(|bytes| {
+            let slice = Slice::verify(&bytes, &self.roll)?;
+            if self.log.vector().has(slice.span) {
+                return Ok(());
+            } else if !self.log.admits(slice.span, &slice.needs) {
+                return Err(Fault::OutOfTurn);
+            } else if !self.make_room_for(Use::Summaries, slice.bytes_on_disk(&bytes, true)) {
+                return Err(Fault::Overloaded);
+            }
+            forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.roll, &bytes);
+            let growth = self.log.add_slice(&mut self.cx, &slice, &bytes, &self.roll)?;
+            self.tally.contact.updates += growth.updates.len() as u64;
+            self.last_slice = self.cx.now;
+            self.log_grew(growth);
+            self.wishes.review_soon(&mut self.cx);
+            Ok(())
+        });
+        if let Err(fault) = added {
+            // The peers count the rest of the batch as sent. A new link starts from what the log really has.
+            let thin = Vec::from_iter(self.exchanges.keys().copied().filter(|&id| self.exchanges.is_thin(id)));
+            thin.into_iter().for_each(|id| self.cx.timers.set(Timer::Overflow(id), self.cx.now));
+            tracing::warn!("could not add the slices that thin links had brought: {fault}");
         }
     }
 

@@ -55,6 +55,7 @@ mod sheltered;
 pub mod staging;
 #[cfg(test)]
 mod testbed;
+mod thin;
 mod timers;
 mod trailing;
 mod transit;
@@ -109,6 +110,8 @@ use crate::salvage::{RepairWait, Strays};
 pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
 use crate::score::Scores;
 use crate::sheltered::Sheltered;
+use crate::thin::Batch;
+pub use crate::thin::LinkClass;
 use crate::timers::{Timer, Timers};
 pub use crate::undoing::{Undoing, Undone};
 use crate::vector::Stream;
@@ -128,6 +131,10 @@ const MAX_RINGS: usize = 4096;
 fn running_time(disk: &dyn Disk) -> Millis {
     let saved = |key| disk.load::<Millis>(Table::State, key).unwrap_or_default();
     saved(SCORES).max(saved(CLOCK))
+}
+
+fn save_scores(cx: &mut Context, scores: &Scores) {
+    cx.disk.save(Table::State, SCORES, &(cx.now, scores));
 }
 
 pub struct Replica {
@@ -223,6 +230,7 @@ pub struct Replica {
     exchanges: Exchanges,
     handovers: Handovers,
     partials: Partials,
+    batch: Batch,
     transit: transit::Transit,
     /// Contacts in a row that ended before their summaries did.
     starved_contacts: u32,
@@ -313,6 +321,7 @@ impl Replica {
             exchanges: Exchanges::default(),
             handovers: Handovers::default(),
             partials: Partials::default(),
+            batch: Batch::default(),
             starved_contacts: 0,
             tally: Tally::default(),
             enrolment,
@@ -419,6 +428,16 @@ impl Replica {
     /// A neighbour has connected.
     pub fn accept(&mut self) -> LinkId {
         if self.is_repeating() { self.accept_for_hub() } else { self.open_link(None) }
+    }
+
+    /// The host has connected a thin link to another shelter. Exactly one of its two ends must be the dialler.
+    pub fn open_thin(&mut self, class: LinkClass, is_dialler: bool) -> LinkId {
+        let id = self.add_link(is_dialler.then_some(link::THIN_DIAL), None);
+        self.links.declare_thin(&mut self.cx, id, class);
+        if self.is_read_only {
+            self.hang_up(id);
+        }
+        id
     }
 
     pub fn receive(&mut self, link: LinkId, bytes: &[u8]) {
@@ -669,9 +688,5 @@ impl Replica {
         if self.duty.is_sequencing() || !self.exchanges.is_empty() {
             self.cx.timers.set(Timer::Tidy, self.cx.now + TIDY_EVERY);
         }
-    }
-
-    fn save_scores(&mut self) {
-        self.cx.disk.save(Table::State, SCORES, &(self.cx.now, &self.scores));
     }
 }

@@ -129,7 +129,7 @@ impl Replica {
         } else {
             (is_first && self.roll.camp_of(span.stream.0.device) == self.me.camp).then_some(Need::AfterBodies)
         };
-        need.filter(|_| !has_got_out(&self.sheltered, &self.board, &self.roll, span))
+        need.filter(|_| !self.exchanges.is_thin(peer) && !has_got_out(&self.sheltered, &self.board, &self.roll, span))
     }
 
     /// They follow a slice.

@@ -24,6 +24,8 @@ pub(crate) struct Testbed {
     beacons: BTreeMap<Address, Vec<u8>>,
     /// The links that the devices have dialled since they were gathered.
     gathered: Option<Vec<Contact>>,
+    /// The thin links, which carry bytes at every step.
+    thin: Vec<Contact>,
     /// Devices that are heard but take no connection, as behind NAT.
     pub unreachable: Vec<usize>,
 }
@@ -76,8 +78,14 @@ impl Testbed {
             Replica::open(enrolment, disk, Options::default(), [n; 32], Now::default()).unwrap()
         };
         let devices = enrolments.into_iter().zip(0_u8..).map(open).collect();
-        let mut bed =
-            Self { devices, now: Millis(0), beacons: BTreeMap::new(), gathered: None, unreachable: Vec::new() };
+        let mut bed = Self {
+            devices,
+            now: Millis(0),
+            beacons: BTreeMap::new(),
+            gathered: None,
+            thin: Vec::new(),
+            unreachable: Vec::new(),
+        };
         bed.wait(Millis::minutes(1));
         bed
     }
@@ -87,7 +95,7 @@ impl Testbed {
         let now = Now { wall: Timestamp(self.now.as_seconds() as i64), steady: self.now };
         self.devices.iter_mut().for_each(|device| device.tick(now));
         let mut actions = Vec::new();
-        for contact in self.gathered.clone().unwrap_or_default() {
+        for contact in self.gathered.iter().flatten().chain(&self.thin).copied().collect::<Vec<_>>() {
             actions.extend(self.carry(contact));
         }
         actions.extend((0..self.devices.len()).flat_map(|device| self.poll(device)));
@@ -249,6 +257,12 @@ impl Testbed {
     pub fn connect(&mut self, dialler: usize, other: usize) -> Contact {
         let link = self.devices[dialler].open_link(Some((Address(other as u64), Bond::Far)));
         Contact([(dialler, link), (other, self.devices[other].accept())])
+    }
+
+    pub fn connect_thin(&mut self, dialler: usize, other: usize, class: crate::LinkClass) -> Contact {
+        let contact = Contact([dialler, other].map(|end| (end, self.devices[end].open_thin(class, end == dialler))));
+        self.thin.push(contact);
+        contact
     }
 
     /// Moves bytes for that long, or until `is_done`. Neither end may hang up.

@@ -50,6 +50,7 @@ impl Relay {
                 // What crossed before the cut is still delivered.
                 self.connections.remove(&link).map(|mut it| it.stream.write(&it.unread));
             }
+            Input::OpenThin { .. } => return Err(io::Error::other("other systems cannot be run with uplinks")),
             Input::Hear(_) | Input::HearMembers(_) => {}
         }
         Ok(())

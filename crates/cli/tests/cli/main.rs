@@ -15,4 +15,5 @@ mod site;
 mod store;
 mod stranded;
 mod strangers;
+mod thin_links;
 mod upgrades;

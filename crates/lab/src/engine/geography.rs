@@ -7,6 +7,9 @@ use floodline_fleet::Role;
 use crate::scenario::{Contact, Move};
 use crate::{LabError, Scenario, Time};
 
+/// A link this fast can carry a valley's bodies too, so it is left to work as an ordinary one.
+const THIN_BELOW_BITS_PER_S: f64 = 64_000.0;
+
 /// An index into `Geography::camps`.
 pub type Camp = usize;
 
@@ -40,6 +43,7 @@ pub struct Geography {
     /// In the order of the scenario's contacts.
     pub meetings: Vec<Meeting>,
     pub camp_bits_per_s: f64,
+    writes_end: Time,
 }
 
 fn invalid<T>(problem: String) -> Result<T, LabError> {
@@ -53,6 +57,7 @@ fn is_rate(bits_per_s: f64) -> bool {
 impl Geography {
     pub fn new(scenario: &Scenario) -> Result<Self, LabError> {
         let mut geography = Self { camp_bits_per_s: scenario.heading.camp_bits_per_s, ..Self::default() };
+        geography.writes_end = scenario.heading.writes_end;
         if !is_rate(geography.camp_bits_per_s) {
             return invalid("camp_bits_per_s must be above zero".into());
         }
@@ -81,9 +86,18 @@ impl Geography {
 
     /// The contacts that join two parts of one camp. They last the whole run, as does an uplink between two shelters.
     pub fn standing_in_camps(&self, end: Time) -> Vec<usize> {
-        let is_shelter = |side: &Side| matches!(*side, Side::Device(device) if self.roles[device] == Role::Shelter);
-        let is_standing = |it: &Meeting| it.start <= Time::ZERO && it.end >= end && !it.sides.iter().all(is_shelter);
+        let is_standing = |it: &Meeting| it.start <= Time::ZERO && it.end >= end && !self.joins_shelters(it);
         (0..self.meetings.len()).filter(|&contact| is_standing(&self.meetings[contact])).collect()
+    }
+
+    fn joins_shelters(&self, meeting: &Meeting) -> bool {
+        meeting.sides.iter().all(|side| matches!(*side, Side::Device(device) if self.roles[device] == Role::Shelter))
+    }
+
+    /// Whether a contact is an uplink whose operators would declare it as a thin link.
+    pub fn is_thin_uplink(&self, meeting: &Meeting) -> bool {
+        let is_standing = meeting.start <= Time::ZERO && meeting.end >= self.writes_end;
+        is_standing && meeting.bits_per_s < THIN_BELOW_BITS_PER_S && self.joins_shelters(meeting)
     }
 
     fn add_move(&mut self, step: &Move) -> Result<(), LabError> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 
-use floodline_replica::{Address, Heard, LinkId, Membership};
+use floodline_replica::{Address, Heard, LinkClass, LinkId, Membership};
 use serde::{Deserialize, Serialize};
 
 use super::geography::{Camp, Side};
@@ -15,6 +15,8 @@ use crate::device::Input;
 const PACKET_BYTES: usize = 1500;
 /// How long it takes to notice a beacon, or that nobody answers a call.
 const NOTICE: Time = Time::millis(1);
+/// How long a host waits before it connects a thin link again.
+const RECONNECT_AFTER: Time = Time::millis(30_000);
 
 /// A link, as one of its ends names it. A device's own numbers start again when it does, but no wire is ever reused.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +31,7 @@ pub enum Arrival {
     Call,
     Bytes(Vec<u8>),
     Cut,
+    Thin { class: LinkClass, is_dialler: bool },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,11 +46,21 @@ pub struct LinkEnd {
     crossed: usize,
     has_turn: bool,
     hung_up: bool,
+    is_thin: bool,
 }
 
 impl LinkEnd {
     fn new(wire: Wire, route: Option<(usize, Slot)>, connected_at: Time) -> Self {
-        Self { wire, route, connected_at, outgoing: VecDeque::new(), crossed: 0, has_turn: false, hung_up: false }
+        Self {
+            wire,
+            route,
+            connected_at,
+            outgoing: VecDeque::new(),
+            crossed: 0,
+            has_turn: false,
+            hung_up: false,
+            is_thin: false,
+        }
     }
 }
 
@@ -55,6 +68,8 @@ impl LinkEnd {
 enum Reach {
     Camp(Camp),
     Meeting(usize, [Side; 2]),
+    /// A meeting of two shelters that carries no beacons, and one link that their hosts connect.
+    Thin(usize, [usize; 2]),
 }
 
 #[derive(Clone, Copy)]
@@ -79,7 +94,12 @@ impl Island<'_> {
         camps.dedup();
         let camps = camps.into_iter().map(|camp| (Reach::Camp(camp), geography.camp_bits_per_s));
         let meetings = self.spell.meetings.iter().map(|&index| (index, &geography.meetings[index]));
-        let meetings = meetings.map(|(index, meeting)| (Reach::Meeting(index, meeting.sides), meeting.bits_per_s));
+        let meetings = meetings.map(|(index, meeting)| match meeting.sides {
+            [Side::Device(a), Side::Device(b)] if geography.is_thin_uplink(meeting) => {
+                (Reach::Thin(index, [a, b]), meeting.bits_per_s)
+            }
+            sides => (Reach::Meeting(index, sides), meeting.bits_per_s),
+        });
         let medium = |(reach, bits_per_s)| Medium { reach, bits_per_s, turns: VecDeque::new(), airing: None };
         self.media = camps.chain(meetings).map(medium).collect();
 
@@ -90,7 +110,8 @@ impl Island<'_> {
             self.air_beacon(slot, |reach| moved || is_new(reach));
             for wire in self.wires(slot) {
                 let caller = self.stations[slot].index;
-                let route = self.route(slot, wire.peer).filter(|_| !self.is_deaf(wire.peer, caller));
+                let is_thin = self.stations[slot].links[&wire.link].is_thin;
+                let route = self.route_by(slot, wire.peer, is_thin).filter(|_| !self.is_deaf(wire.peer, caller));
                 let end = self.end_of(slot, wire).expect("it was just listed");
                 (end.route, end.has_turn) = (route, false);
                 match route {
@@ -170,6 +191,7 @@ impl Island<'_> {
             let reached = match reach {
                 Reach::Camp(its) => camp == Some(its),
                 Reach::Meeting(_, sides) => sides.iter().any(|side| side.holds(device, camp)),
+                Reach::Thin(..) => false,
             };
             if reached && wanted(reach) {
                 self.media[medium].turns.push_back(Sender::Beacon { bytes });
@@ -199,6 +221,35 @@ impl Island<'_> {
             }
         }
         self.listen_to_members();
+        self.connect_thin_links();
+    }
+
+    /// Connects each thin uplink whose shelters are both running, unless either still has a link on it.
+    fn connect_thin_links(&mut self) {
+        for medium in 0..self.media.len() {
+            let Reach::Thin(_, [a, b]) = self.media[medium].reach else { continue };
+            let Some((one, other)) = self.slot_of(a).zip(self.slot_of(b)) else { continue };
+            let is_free = |slot: Slot, peer| {
+                let station = &self.stations[slot];
+                station.is_up() && !station.links.values().any(|end| end.is_thin && end.wire.peer == peer)
+            };
+            if one == other || !is_free(one, b) || !is_free(other, a) {
+                continue;
+            }
+            let class = LinkClass { bits_per_s: self.media[medium].bits_per_s as u32, bytes_per_day: None };
+            let [near, far] = [one, other].map(|slot| LinkId(self.stations[slot].next_accepted));
+            for (slot, peer_slot, link, peer_link) in [(other, one, far, near), (one, other, near, far)] {
+                let wire = Wire { link, peer: self.stations[peer_slot].index, peer_link };
+                let end = LinkEnd { is_thin: true, ..LinkEnd::new(wire, Some((medium, peer_slot)), self.now) };
+                self.stations[slot].next_accepted += 1;
+                self.stations[slot].links.insert(link, end);
+                self.schedule(
+                    self.now + NOTICE,
+                    slot,
+                    Due::Arrival(wire, Arrival::Thin { class, is_dialler: slot == one }),
+                );
+            }
+        }
     }
 
     fn can_hear(&self, slot: Slot, speaker: usize) -> bool {
@@ -215,9 +266,15 @@ impl Island<'_> {
 
     /// The medium that joins two devices, if both are on the air and in range, and the peer's slot.
     fn route(&self, slot: Slot, peer: usize) -> Option<(usize, Slot)> {
+        self.route_by(slot, peer, false)
+    }
+
+    fn route_by(&self, slot: Slot, peer: usize, is_thin: bool) -> Option<(usize, Slot)> {
         let peer_slot = self.slot_of(peer).filter(|&peer_slot| peer_slot != slot)?;
         let (one, other) = (&self.stations[slot], &self.stations[peer_slot]);
         let medium = self.media.iter().position(|medium| match medium.reach {
+            Reach::Thin(_, ends) => is_thin && ends.contains(&one.index) && ends.contains(&other.index),
+            _ if is_thin => false,
             Reach::Camp(camp) => one.camp == Some(camp) && other.camp == Some(camp),
             Reach::Meeting(_, [a, b]) => {
                 [(a, b), (b, a)].iter().any(|(x, y)| x.holds(one.index, one.camp) && y.holds(other.index, other.camp))
@@ -305,7 +362,7 @@ impl Island<'_> {
         let Some((sender, bytes)) = self.media[medium].airing.take() else { return };
         let counter = match self.media[medium].reach {
             Reach::Camp(_) => &self.shared.camp_bytes,
-            Reach::Meeting(meeting, _) => &self.shared.contact_bytes[meeting],
+            Reach::Meeting(meeting, _) | Reach::Thin(meeting, _) => &self.shared.contact_bytes[meeting],
         };
         counter.fetch_add(bytes as u64, Relaxed);
         if let Sender::Link(slot, wire) = sender
@@ -352,8 +409,11 @@ impl Island<'_> {
         let input = match arrival {
             Arrival::Call => Input::Accept(wire.link),
             Arrival::Bytes(bytes) => Input::Receive(wire.link, bytes),
+            Arrival::Thin { class, is_dialler } => Input::OpenThin { link: wire.link, class, is_dialler },
             Arrival::Cut => {
-                self.stations[slot].links.remove(&wire.link);
+                if self.stations[slot].links.remove(&wire.link).is_some_and(|end| end.is_thin) {
+                    self.put(self.now + RECONNECT_AFTER, Item::Listen);
+                }
                 Input::Closed(wire.link)
             }
         };

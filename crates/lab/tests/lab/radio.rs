@@ -42,6 +42,7 @@ impl Device for Talker {
         let talk = |link| Output::Send { link, bytes: vec![self.number; 7001], more: true };
         for input in inputs {
             match input {
+                Input::OpenThin { .. } => panic!("these scenarios have no uplink"),
                 Input::Hear(heard) => {
                     for peer in
                         heard.iter().filter(|it| it.beacon[0] > self.number && !self.heard.contains(&it.address.0))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Stage, UpdateId};
 use floodline_disk::DiskError;
-use floodline_replica::{Action, Address, Heard, LinkId, Membership, Now, Replica};
+use floodline_replica::{Action, Address, Heard, LinkClass, LinkId, Membership, Now, Replica};
 use serde::{Deserialize, Serialize};
 
 /// The most that a device hands over for one link at a time, as its socket would allow in the field.
@@ -22,6 +22,12 @@ pub enum Input {
     /// The link's last `Send`, which had `more`, has all gone out.
     Drained(LinkId),
     Closed(LinkId),
+    /// A thin link has been connected. The lab names it at both ends.
+    OpenThin {
+        link: LinkId,
+        class: LinkClass,
+        is_dialler: bool,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -71,6 +77,7 @@ impl Switchboard {
             Input::Hear(heard) => replica.hear(heard),
             Input::HearMembers(heard) => replica.hear_members(heard),
             Input::Accept(name) => self.open(replica.accept(), name),
+            Input::OpenThin { link, class, is_dialler } => self.open(replica.open_thin(class, is_dialler), link),
             Input::Receive(name, bytes) => replica.receive(*self.links.get(&name)?, &bytes),
             Input::Drained(name) => self.sendable.extend(self.full.take(self.links.get(&name)?)),
             Input::Closed(name) => {

@@ -51,7 +51,7 @@ struct Voice {
 
 /// Each look-up has a thread of its own, since one can hang for as long as a name server does. The runtime's few
 /// threads are needed to check passwords.
-async fn look_up(peer: String) -> io::Result<Vec<SocketAddr>> {
+pub(super) async fn look_up(peer: String) -> io::Result<Vec<SocketAddr>> {
     let (answer, answered) = oneshot::channel();
     // The system's resolver knows interface names, as in `[fe80::1%wlan0]:7351`, but not the brackets.
     let work = move || drop(answer.send(peer.replace(['[', ']'], "").to_socket_addrs().map(Iterator::collect)));

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
+use floodline_fleet::Role;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::{Report, Reporter};
+use super::{Report, Reporter, thin};
 use crate::{Handle, joining};
 
 /// When this many have yet to be let in, the oldest gives way, so those that stall cannot keep others out.
@@ -40,6 +41,9 @@ async fn let_in(stream: TcpStream, reporter: Reporter, handle: Handle) -> io::Re
     match (stream.peek(&mut first).await?, first) {
         (0, _) => {}
         (_, [joining::GREETING]) => handle.reception.receive(stream, &handle).await?,
+        (_, [thin::tcp::GREETING]) if handle.claims().role == Role::Shelter => {
+            thin::tcp::accept(stream, reporter).await?
+        }
         _ => reporter.report(Report::Accepted(stream)).await,
     }
     Ok(())

@@ -1,4 +1,5 @@
-//! One TCP connection. The replica encrypts, so these are plain bytes.
+//! One connection, which is over TCP unless the link is thin.
+//! The replica encrypts, so these are plain bytes.
 //!
 //! The replica chooses what to send at the moment that it is asked, most urgent first. That choice is worth little
 //! if seconds' worth of bytes are already queued, so it is asked only when the socket has nearly run dry.
@@ -8,6 +9,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, broadcast, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
@@ -26,6 +28,7 @@ const NEXT_ROUTE_AFTER: Duration = Duration::from_millis(250);
 pub enum End {
     Accepted(TcpStream),
     Dial(Vec<SocketAddr>),
+    Thin(DuplexStream),
 }
 
 pub enum Report {
@@ -81,6 +84,7 @@ async fn carry(
     let stream = match end {
         End::Accepted(stream) => stream,
         End::Dial(routes) => timeout(CONNECT_WITHIN, connect(routes)).await??,
+        End::Thin(stream) => return carry_thin(stream, chunks, serial, reporter).await,
     };
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER)?;
@@ -91,6 +95,35 @@ async fn carry(
         ended = write(&stream, chunks, [&written, &spoken], serial, reporter) => ended,
         Err(error) = patience::watch(&stream, &written, &arrived, silenced) => Err(error),
         never = pace::keep_sending(&stream) => match never {},
+    }
+}
+
+/// The task at the stream's other end has the socket or the serial device, and its timeouts.
+async fn carry_thin(
+    stream: DuplexStream,
+    mut chunks: mpsc::Receiver<Vec<u8>>,
+    serial: Serial,
+    reporter: &Reporter,
+) -> io::Result<()> {
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    let read = async {
+        let mut bytes = Vec::with_capacity(CHUNK);
+        while reader.read_buf(&mut bytes).await? > 0 {
+            reporter.report(super::Report::Link(serial, Report::Received(bytes.clone()))).await;
+            bytes.clear();
+        }
+        Ok(())
+    };
+    let write = async {
+        while let Some(chunk) = chunks.recv().await {
+            writer.write_all(&chunk).await?;
+            reporter.report(super::Report::Link(serial, Report::Room)).await;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        ended = read => ended,
+        ended = write => ended,
     }
 }
 

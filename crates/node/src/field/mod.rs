@@ -11,12 +11,14 @@ mod pace;
 mod patience;
 mod ports;
 mod reachability;
+mod thin;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use floodline_disk::DiskError;
+use floodline_fleet::Role;
 use floodline_replica::{Action, Address, Heard, LinkId, Membership, Millis, Now, Replica};
 use tokio::net::TcpStream;
 use tokio::runtime;
@@ -41,6 +43,7 @@ const CLOCK_MAY_STAND: Duration = Duration::from_millis(100);
 /// What the sockets' thread tells the replica's.
 enum Report {
     Accepted(TcpStream),
+    Thin(thin::Connected),
     Link(Serial, link::Report),
 }
 
@@ -84,6 +87,9 @@ pub struct Field {
 
 impl Field {
     pub fn start(config: &Config, handle: &Handle) -> Result<Self, StartError> {
+        if !config.thin_links.is_empty() && handle.claims().role != Role::Shelter {
+            return Err(StartError::ThinLinkNeedsShelter);
+        }
         let Ports { address, listener, own, shared } = Ports::bind(config)?;
         let (sender, reports) = mpsc::channel(MAX_REPORTS);
         let reporter = Reporter { reports: sender, bell: handle.bell.clone() };
@@ -94,6 +100,9 @@ impl Field {
         let (in_range, members_in_range) = (discovery.in_range(), discovery.members_in_range());
         handle.spawn_vital(discovery.run());
         handle.spawn_vital(door::answer(listener, reporter.clone(), handle.clone()));
+        for link in &config.thin_links {
+            handle.spawn_vital(thin::maintain(link.clone(), reporter.clone()));
+        }
         Ok(Self {
             started: Instant::now(),
             ticked: None,
@@ -134,6 +143,9 @@ impl Field {
     fn take(&mut self, report: Report, replica: &mut Replica) {
         match report {
             Report::Accepted(stream) => self.open(replica.accept(), link::End::Accepted(stream)),
+            Report::Thin(thin::Connected { class, is_dialler, stream }) => {
+                self.open(replica.open_thin(class, is_dialler), link::End::Thin(stream));
+            }
             Report::Link(serial, report) => {
                 let Some(&mut (id, ref mut link)) = self.links.get_mut(&serial) else { return };
                 match report {

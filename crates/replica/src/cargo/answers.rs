@@ -191,8 +191,10 @@ impl Replica {
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
         // A hub's keepers are on the way to nobody but themselves.
         let relays = peer.bond == Bond::Far || self.upstream == Some(id) || self.hub.is_carrier(id);
+        let thin = self.exchanges.get(&id).filter(|exchange| exchange.bond == Bond::Thin);
+        let is_beyond = |asker| asker == peer.device || thin.is_some_and(|it| !it.askers_behind.contains(&asker));
         let askers =
-            self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device && (relays || asker == peer.device));
+            self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device && (relays || is_beyond(asker)));
         // A report that is older than its asker's log cannot be brought up to date, and the ask came ahead of that log.
         let reports =
             self.log.index().is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);

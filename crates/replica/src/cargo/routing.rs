@@ -213,6 +213,9 @@ impl Replica {
     /// By rank, and among equals the oldest first. Of the hold's parcels, it has the first `count` that have not been offered.
     pub(crate) fn offers_for(&mut self, id: LinkId, count: usize) -> Vec<Offer> {
         let mut offers: Vec<_> = self.answers_for(id);
+        if self.exchanges.is_thin(id) {
+            return offers;
+        }
         let (luck, own_reach) = (self.cx.rng.next_u64(), self.scores.reach(self.cx.now));
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
         let mut queue = self.exchanges.offer_queue(id).map(std::mem::take).unwrap_or_default();

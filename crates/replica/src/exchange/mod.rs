@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use floodline_disk::Disk;
 use floodline_fleet::Role;
-use floodline_record::UpdateId;
+use floodline_record::{DeviceId, UpdateId};
 
 use self::blocked::Unblocking;
 use self::bodies::Loading;
@@ -39,7 +39,7 @@ use crate::room::Use;
 use crate::timers::Timer;
 use crate::transit::{Elsewhere, Relaying, Transit};
 use crate::vector::{Place, Span, Stream, Vector};
-use crate::{LinkId, Millis, Replica, districts, duty};
+use crate::{LinkClass, LinkId, Millis, Replica, districts, duty};
 
 /// After this many contacts in a row have ended before their summaries did, the next lets notices and
 /// a few bodies go first. Otherwise an overloaded camp would never hear that it can let anything go.
@@ -85,6 +85,10 @@ enum Stuck {
 
 pub(crate) struct Exchange {
     pub bond: Bond,
+    /// If the link is thin.
+    class: Option<LinkClass>,
+    /// The devices whose asks have gone to the peer over a thin link. They are on this side of it, so their answers stay.
+    pub askers_behind: BTreeSet<DeviceId>,
     shared: Shared,
     /// The items of the log that go to this peer.
     pub scope: Scope,
@@ -263,7 +267,7 @@ impl Replica {
         if bond == Bond::Far {
             self.seal_all();
             self.close_inquiry();
-        } else if self.is_without_hub() {
+        } else if bond == Bond::Thin || self.is_without_hub() {
             self.seal_all();
         }
         self.publish_holdings();
@@ -279,6 +283,8 @@ impl Replica {
         let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
         let exchange = Exchange {
             bond,
+            class: self.links.class(id),
+            askers_behind: BTreeSet::new(),
             shared,
             scope: self.editions.scope(self.cx.now, around, &self.links, id),
             wanted_whole: None,
@@ -353,7 +359,7 @@ impl Replica {
 
     fn should_follow(&self, id: LinkId) -> bool {
         match self.exchanges.get(&id).map(|exchange| exchange.bond) {
-            Some(Bond::Far) => true,
+            Some(Bond::Far | Bond::Thin) => true,
             // A stray may be the last copy, and cannot be offered until the log has caught up with it.
             Some(Bond::Camp) => self.upstream != Some(id) || self.keeper || !self.strays.is_empty(),
             Some(Bond::Aside) if self.me.role.is_vehicle() => {
@@ -411,6 +417,10 @@ impl Replica {
     pub(crate) fn trade(&mut self, id: LinkId, message: Trade) -> Result<(), Fault> {
         if matches!(message, Trade::Join { .. }) && self.upstream == Some(id) {
             self.start_exchange(id, Shared::default());
+        }
+        if matches!(message, Trade::Draft(_) | Trade::EditionHeader(..)) && self.exchanges.is_thin(id) {
+            // They speak of slices that may still be in the batch.
+            self.seal_all();
         }
         let shows_progress = matches!(message, Trade::Have(_) | Trade::Drained);
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
@@ -474,7 +484,10 @@ impl Replica {
                     // The records that it wrote on a lost disk get their room before the bodies that are offered next.
                     self.refresh_members(true);
                 }
-                self.settle_past(id);
+                // A thin link brings no receipts, so it cannot show that a device with a new disk has caught up.
+                if !self.exchanges.is_thin(id) {
+                    self.settle_past(id);
+                }
                 self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
                 duty::reconsider(&mut self.cx);
             }
@@ -590,6 +603,7 @@ impl Replica {
             let more = has_waiting
                 || self.exchanges.next_item(&self.log, id).is_some()
                 || self.exchanges[&id].next_in_transit(&self.transit).is_some()
+                || self.exchanges[&id].next_in_batch(&self.log, &self.batch).is_some()
                 || self.due_notice(id).is_some();
             let Some(exchange) =
                 self.exchanges.get_mut(&id).filter(|exchange| exchange.joined && exchange.knows_what_peer_has())
@@ -635,6 +649,19 @@ impl Replica {
         if exchange.outgoing.is_some() {
             return self.exchanges.next_piece(id);
         }
+        if exchange.bond == Bond::Thin {
+            let wanted = exchange.loading.next_wanted();
+            let first = self.next_summaries(id).or_else(|| self.exchanges.say_drained(id));
+            if first.is_some() || self.cx.now < self.links.get(&id)?.pacer.as_ref()?.next_extra() {
+                return first;
+            }
+            // Asks change all the time, and would leave no room for their answers if they went first.
+            let extra = if wanted.is_some() { self.next_load(id) } else { self.next_notice(id) }?;
+            let rest = self.exchanges[&id].outgoing.as_ref().map_or(0, Outgoing::bytes_left);
+            let bytes = crate::rows::encode(&extra).len() + rest;
+            self.links.get_mut(&id)?.pacer.as_mut()?.note_extra(self.cx.now, bytes as u64);
+            return Some(extra);
+        }
         if !exchange.waiting_due.is_empty() {
             return self.next_waiting(id).or_else(|| self.next_bulk(id));
         }
@@ -673,7 +700,7 @@ impl Replica {
     /// A write is stuck if it has no place, or one that a peer with room for it could not be brought up to.
     fn find_stuck(&mut self, id: LinkId) {
         let exchange = &self.exchanges[&id];
-        if exchange.stuck.is_some() || exchange.bond == Bond::Camp || !exchange.is_drained() {
+        if exchange.stuck.is_some() || matches!(exchange.bond, Bond::Camp | Bond::Thin) || !exchange.is_drained() {
             return;
         }
         // A member would only pass a vehicle's writes on to its laptop, which is being given them too.
@@ -757,7 +784,8 @@ impl Replica {
                     || exchange.proofs_wanted.contains(&pin)
                     || self.districts.forwards(&self.board, pin, peer)
             };
-            if is_news && (pin.1 == self.me.device || (!only_own && is_wanted())) {
+            let suits_link = exchange.bond != Bond::Thin || matches!(pin.0, Topic::Asks | Topic::Found);
+            if is_news && suits_link && (pin.1 == self.me.device || (!only_own && is_wanted())) {
                 return Some(pin);
             }
             exchange.notices_due.remove(&pin);
@@ -766,7 +794,7 @@ impl Replica {
     }
 
     fn has_asks_due(&mut self, id: LinkId) -> bool {
-        self.due_notice(id).is_some_and(|(topic, _)| topic == Topic::Asks)
+        !self.exchanges.is_thin(id) && self.due_notice(id).is_some_and(|(topic, _)| topic == Topic::Asks)
     }
 
     fn next_notice(&mut self, id: LinkId) -> Option<Message> {
@@ -774,6 +802,7 @@ impl Replica {
         let notice = self.board.get(pin)?.clone();
         let exchange = self.exchanges.get_mut(&id)?;
         exchange.their_notices.as_mut()?.insert(pin, notice.version);
+        exchange.askers_behind.extend((exchange.bond == Bond::Thin).then_some(pin.1));
         exchange.early_notice_bytes += if exchange.drained { 0 } else { notice.bytes() };
         Some(Message::Notice(notice))
     }

@@ -25,6 +25,10 @@ pub(super) struct Outgoing {
 }
 
 impl Outgoing {
+    pub fn bytes_left(&self) -> usize {
+        self.bytes.len() - self.offset
+    }
+
     pub fn is_slice(&self) -> bool {
         matches!(self.load, Load::Slice(_) | Load::Delta(_))
     }
@@ -72,7 +76,7 @@ impl Exchanges {
     fn cut_piece(&mut self, id: LinkId) -> Option<Vec<u8>> {
         let exchange = self.get_mut(&id)?;
         let Outgoing { load, bytes, offset } = exchange.outgoing.take()?;
-        let end = bytes.len().min(offset + PIECE_BYTES);
+        let end = bytes.len().min(offset + exchange.class.map_or(PIECE_BYTES, |it| it.frame_bytes().min(PIECE_BYTES)));
         let piece = bytes[offset..end].to_vec();
         exchange.pieces_sent += 1;
         exchange.outgoing = (end < bytes.len()).then_some(Outgoing { load, bytes, offset: end });

@@ -16,6 +16,7 @@ use crate::link::message::{Bond, DeltaTerms, Follow, Load, Message, Trade};
 use crate::log::{Base, Deltas, Entry, Position, Slice, header_for};
 use crate::pasts::Need;
 use crate::room::Use;
+use crate::thin::Batch;
 use crate::timers::Timer;
 use crate::transit::Transit;
 use crate::vector::{Place, Span, Stream, Vector};
@@ -121,6 +122,12 @@ pub(super) struct Following {
 }
 
 impl Exchange {
+    /// The next slice that one thin link has brought, and that this one should take further.
+    pub(super) fn next_in_batch<'a>(&self, log: &IndexedLog, batch: &'a Batch) -> Option<(Span, &'a [u8])> {
+        let feeding = self.feeding.as_ref().filter(|_| self.bond == Bond::Thin && !self.scope.is_foreign())?;
+        batch.next_for(log, &feeding.sent)
+    }
+
     pub(super) fn expects_deltas(&self, stream: Stream) -> bool {
         let except = self.following.as_ref().and_then(|following| following.deltas_except.as_ref());
         except.is_some_and(|except| !except.contains(&stream))
@@ -234,7 +241,9 @@ impl Replica {
             ),
             _ => (exchange.bond == Bond::Camp || self.cx.now - self.last_slice >= SKIP_AFTER).then_some(u64::MAX),
         };
-        let deltas_except = self.log.deltas.accepted_except().filter(|_| exchange.failed_deltas < MAX_FAILED_DELTAS);
+        // A delta is restored against the log, which lacks the slices that are in the batch.
+        let takes_deltas = exchange.failed_deltas < MAX_FAILED_DELTAS && exchange.bond != Bond::Thin;
+        let deltas_except = self.log.deltas.accepted_except().filter(|_| takes_deltas);
         exchange.following = Some(Following {
             told: vector.clone(),
             version: self.log.version(),
@@ -387,7 +396,11 @@ impl Replica {
         let is_hub = exchange.bond == Bond::Camp && self.upstream != Some(id);
         let is_due = |it: &&mut Following| it.version != self.log.version() && !(is_hub && it.told.covers(&it.brought));
         if let Some(following) = exchange.following.as_mut().filter(is_due) {
-            let grown = self.log.vector().beyond(&following.told);
+            let mut grown = self.log.vector().beyond(&following.told);
+            if exchange.bond == Bond::Thin {
+                // A message for each of the camp's writes would cost more than their summaries.
+                grown.retain(|stream, n| !self.log.is_loose(Place { stream, n }));
+            }
             following.told.merge(&grown);
             following.version = self.log.version();
             if !grown.is_empty() {
@@ -399,12 +412,16 @@ impl Replica {
     pub(super) fn next_summaries(&mut self, id: LinkId) -> Option<Message> {
         let Some(position) = self.exchanges.next_item(&self.log, id) else {
             let exchange = self.exchanges.get_mut(&id)?;
-            let (span, feeding) = (exchange.next_in_transit(&self.transit)?, exchange.feeding.as_mut()?);
+            let batched = exchange.next_in_batch(&self.log, &self.batch);
+            let span = batched.map(|(span, _)| span).or_else(|| exchange.next_in_transit(&self.transit))?;
+            let feeding = exchange.feeding.as_mut()?;
             feeding.sent.raise(span.stream, span.last);
             // It may be what some of the log was waiting for.
             feeding.idle_at = None;
             let offset = feeding.offset(span);
-            return self.exchanges.start_load(id, Load::Slice(span), self.transit.slice(&*self.cx.disk, span)?, offset);
+            let bytes =
+                batched.map(|(_, bytes)| bytes.to_vec()).or_else(|| self.transit.slice(&*self.cx.disk, span))?;
+            return self.exchanges.start_load(id, Load::Slice(span), bytes, offset);
         };
         let (_, item) = self.log.items_from(position).next()?;
         let (span, key) = (item.span, position.to_be_bytes());
@@ -482,6 +499,17 @@ impl Replica {
     pub(super) fn take_slice(&mut self, id: LinkId, slice: &Slice, bytes: &[u8]) -> Result<bool, Fault> {
         if self.log.vector().has(slice.span) {
             return Ok(self.wants_again(slice.span) && self.keep_again(slice, bytes));
+        }
+        if let Some(interval) = self.exchanges.thin_seal_interval(&self.roll).filter(|_| self.exchanges.is_thin(id)) {
+            let Slice { span, needs, .. } = slice;
+            self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
+            // With no loose entry there is no slice to cut short. A full disk must refuse the slice while the peer listens.
+            let may_wait = self.log.loose_spans().next().is_some() && slice.cut.is_empty() && !self.is_full();
+            if may_wait {
+                self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval));
+                return Ok(self.batch.add(&self.log, *span, needs, bytes));
+            }
+            self.seal_all();
         }
         let on_disk = slice.bytes_on_disk(bytes, self.log.index().is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.

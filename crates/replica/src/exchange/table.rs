@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 
 use super::Exchange;
-use crate::LinkId;
 use crate::link::message::Bond;
+use crate::roll::Roll;
+use crate::{LinkId, Millis};
 
 #[derive(Default)]
 pub(crate) struct Exchanges(BTreeMap<LinkId, Exchange>);
@@ -28,6 +29,15 @@ impl DerefMut for Exchanges {
 
 impl Exchanges {
     pub fn has_contact(&self) -> bool {
-        self.values().any(|exchange| exchange.bond != Bond::Camp)
+        self.values().any(|exchange| !matches!(exchange.bond, Bond::Camp | Bond::Thin))
+    }
+
+    pub fn is_thin(&self, id: LinkId) -> bool {
+        self.get(&id).is_some_and(|exchange| exchange.bond == Bond::Thin)
+    }
+
+    /// How often the slowest of the thin links, if there are any, can afford a seal.
+    pub fn thin_seal_interval(&self, roll: &Roll) -> Option<Millis> {
+        self.values().filter_map(|it| it.class).map(|class| class.seal_every(roll.shelter_sites().len())).max()
     }
 }

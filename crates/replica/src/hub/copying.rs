@@ -217,7 +217,10 @@ impl Replica {
         let stays = |id| {
             self.links.is_on_foot(self.me.role, id) || self.hearing.stay(self.cx.now, &self.links, id) >= PARKED_AFTER
         };
-        let due = self.exchanges.iter().filter(|&(&id, exchange)| is_news(exchange) && stays(id));
+        let due = self
+            .exchanges
+            .iter()
+            .filter(|&(&id, exchange)| exchange.bond != Bond::Thin && is_news(exchange) && stays(id));
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.exchanges.entry(id).and_modify(|exchange| exchange.yields_until = until);
             self.send(id, Copying::Pause(span));

@@ -278,6 +278,7 @@ impl Replica {
     /// A waiting write is held by its camp's keepers, and by whomever a camp that has too few meets.
     pub(super) fn would_hold(&self, link: LinkId) -> bool {
         self.hub.has_room_at(link)
+            && !self.exchanges.is_thin(link)
             && (self.hub.is_keeper(link) || self.upstream == Some(link) || self.is_short_of_keepers())
     }
 

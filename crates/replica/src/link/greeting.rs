@@ -7,6 +7,8 @@
 //! | the dialler | Its proof and its introduction, its hello, and the opening of the exchange |
 //! | the other | Its hello, the opening of the exchange, and the first summaries |
 
+use floodline_fleet::Role;
+
 use super::message::{Bond, Credential, Fingerprints, Hello, Introduction, Message};
 use super::{Link, Peer, refusal};
 use crate::board::{Topic, Versions};
@@ -88,8 +90,7 @@ impl Replica {
                 let shared = self.bond_with(id, bond)?;
                 self.open_exchange(id, shared);
                 // The peer's hello may then share a frame with bulk, and cannot be read until all of that has come.
-                self.cx.timers.cancel(Timer::Greeting(id));
-                self.cx.timers.set(Timer::Greeting(id), self.cx.now + super::HELLO_WITH_BULK_TIME);
+                self.links.await_hello(&mut self.cx, id);
             }
             None => {}
         }
@@ -97,7 +98,7 @@ impl Replica {
     }
 
     fn say_hello(&mut self, id: LinkId, bond: Bond) {
-        if matches!(bond, Bond::Far | Bond::Aside) {
+        if matches!(bond, Bond::Far | Bond::Aside | Bond::Thin) {
             self.prepare_for_contact(bond);
         }
         let dialled = self.links.get(&id).is_some_and(|link| link.address.is_some());
@@ -161,7 +162,7 @@ impl Replica {
     /// An aside has an exchange only if one of the two is a vehicle.
     fn open_exchange(&mut self, id: LinkId, shared: Shared) {
         let is_due = |peer: &Peer| match peer.bond {
-            Bond::Far => true,
+            Bond::Far | Bond::Thin => true,
             Bond::Camp | Bond::Aside => peer.role.is_vehicle() || self.me.role.is_vehicle(),
             Bond::Handover => false,
         };
@@ -179,7 +180,9 @@ impl Replica {
         let ((_, role), dialled) = (link.certified.ok_or(Fault::OutOfTurn)?, link.address.is_some());
         let is_agreed =
             if dialled { link.bond == Some(bond) } else { self.duty.welcomes(self.is_read_only, bond, role) };
-        if !is_agreed {
+        let joins_shelters = role == Role::Shelter && self.me.role == Role::Shelter;
+        let suits_link = if link.pacer.is_some() { bond == Bond::Thin && joins_shelters } else { bond != Bond::Thin };
+        if !is_agreed || !suits_link {
             return Err(Fault::OutOfTurn);
         }
         refusal::note_accepted(&mut *self.cx.disk, &self.links, id);
@@ -221,7 +224,7 @@ impl Replica {
             self.scores.learn(&peer.reach, self.cx.now);
         }
         if is_hub || peer.bond == Bond::Far {
-            self.save_scores();
+            crate::save_scores(&mut self.cx, &self.scores);
         }
     }
 }

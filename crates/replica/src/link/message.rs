@@ -91,6 +91,8 @@ pub(crate) enum Bond {
     Aside,
     /// A device whose disk takes no writes, and a hub or a vehicle that it gives its data to.
     Handover,
+    /// Two shelters, over a link that their hosts have declared to be thin.
+    Thin,
 }
 
 /// It goes in the handshake. The end that was dialled sends it before it knows who is asking, so it tells nothing of records.

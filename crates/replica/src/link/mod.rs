@@ -33,11 +33,15 @@ use crate::fault::Fault;
 use crate::hearing::ANSWER_WITHIN;
 use crate::rows::encode;
 use crate::score::Reach;
+use crate::thin::Pacer;
 use crate::timers::Timer;
-use crate::{Action, Address, LinkId, Millis, Replica};
+use crate::{Action, Address, LinkClass, LinkId, Millis, Replica};
 
 /// A device is its own hub when it has no other. Messages on this link never leave it.
 pub(crate) const LOCAL: LinkId = LinkId(0);
+
+/// The host connects a thin link, so the end that speaks first has no beacon's address for it.
+pub(crate) const THIN_DIAL: (Address, Bond) = (Address(u64::MAX - 1), Bond::Thin);
 
 const MAX_LINKS: usize = 1024;
 /// Links that have not yet proved who they are. The oldest makes way for a newer one.
@@ -83,6 +87,8 @@ pub(crate) struct Link {
     /// The tunnels or pipes that it carries and that may have bytes to send, in turn. They and its own bulk alternate.
     ready: VecDeque<LinkId>,
     is_own_turn: bool,
+    /// If it is a thin link.
+    pub pacer: Option<Pacer>,
 }
 
 impl Link {
@@ -94,6 +100,11 @@ impl Link {
     /// Whether this device dialled it, to be a member of the other end.
     pub fn is_joining(&self) -> bool {
         self.bond == Some(Bond::Camp)
+    }
+
+    /// A thin link takes one frame of bulk at a time, when the last has had time to cross.
+    fn is_within_rate(&self, now: Millis) -> bool {
+        self.pacer.as_ref().is_none_or(|pacer| self.channel.queued() == 0 && now >= pacer.next_turn())
     }
 
     pub fn is_far(&self) -> bool {
@@ -119,6 +130,18 @@ pub(crate) struct Inbox {
 }
 
 impl Links {
+    pub(crate) fn declare_thin(&mut self, cx: &mut Context, id: LinkId, class: LinkClass) {
+        self.open.entry(id).and_modify(|link| link.pacer = Some(Pacer::new(class, cx.now)));
+        self.await_hello(cx, id);
+    }
+
+    /// Gives the peer longer to say hello than a new link has.
+    fn await_hello(&self, cx: &mut Context, id: LinkId) {
+        let crossing = self.class(id).map_or(Millis(0), LinkClass::greeting_time);
+        cx.timers.cancel(Timer::Greeting(id));
+        cx.timers.set(Timer::Greeting(id), cx.now + HELLO_WITH_BULK_TIME + crossing);
+    }
+
     pub(crate) fn send(&mut self, cx: &mut Context, to: LinkId, message: impl Into<Message>) {
         if to == LOCAL {
             self.loopback.push_back(message.into());
@@ -143,7 +166,7 @@ impl Replica {
         id
     }
 
-    fn add_link(&mut self, dial: Option<(Address, Bond)>, tunnel: Option<(LinkId, LinkId)>) -> LinkId {
+    pub(crate) fn add_link(&mut self, dial: Option<(Address, Bond)>, tunnel: Option<(LinkId, LinkId)>) -> LinkId {
         let heard = dial.and_then(|(address, _)| self.hearing.neighbours.get(&address));
         let is_relayed = tunnel.is_some() || heard.is_some_and(|heard| heard.beacon.hops > 0);
         self.last_link.0 += 1;
@@ -172,6 +195,7 @@ impl Replica {
             window: is_relayed.then(Window::default),
             ready: VecDeque::new(),
             is_own_turn: false,
+            pacer: None,
         };
         self.links.insert(id, link);
         self.links.sendable.extend(dial.map(|_| id));
@@ -205,6 +229,7 @@ impl Replica {
             // Bulk is chosen a frame at a time, as late as possible, so that it is still what matters most.
             while self.links[&id].channel.queued() < FRAME_BYTES / 2
                 && self.links[&id].has_room_for_bulk()
+                && self.links[&id].is_within_rate(self.cx.now)
                 && let Some(message) = self.next_in_turn(id)
                 && let Some(link) = self.links.get_mut(&id)
             {
@@ -213,6 +238,10 @@ impl Replica {
             let (before, Some(link)) = (out.len(), self.links.get_mut(&id)) else { break };
             link.channel.transmit(&mut out, room);
             link.sent += (out.len() - before) as u64;
+            if let Some(pacer) = &mut link.pacer {
+                pacer.note_sent(self.cx.now, out.len() - before);
+                pacer.next_change(self.cx.now).into_iter().for_each(|at| self.cx.timers.set(Timer::Offer, at));
+            }
             if out.len() == before {
                 break;
             }
@@ -236,6 +265,7 @@ impl Replica {
         self.note_heard(id);
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         link.received += bytes.len() as u64;
+        link.pacer.iter_mut().for_each(|pacer| pacer.note_received(bytes.len()));
         let events = link.channel.receive(bytes)?;
         if link.peer.is_none() && link.channel.queued() > 0 {
             self.links.sendable.insert(id);

@@ -7,7 +7,7 @@ use floodline_fleet::Role;
 
 use super::{Link, Peer};
 use crate::link::message::{Bond, Message};
-use crate::{Address, LinkId, Millis};
+use crate::{Address, LinkClass, LinkId, Millis};
 
 #[derive(Default)]
 pub(crate) struct Links {
@@ -46,6 +46,11 @@ impl Links {
     /// Whether a link that was dialled at this address is open, or is being opened.
     pub fn is_dialling(&self, address: Address) -> bool {
         self.values().any(|link| link.address == Some(address))
+    }
+
+    /// What the host declared of a link, if it is thin.
+    pub fn class(&self, id: LinkId) -> Option<LinkClass> {
+        Some(self.get(&id)?.pacer.as_ref()?.class)
     }
 
     pub fn peer(&self, link: LinkId) -> Option<&Peer> {

@@ -167,6 +167,7 @@ impl Rogue {
         let is_stranger = matches!(self.trick, Trick::Swarm | Trick::Echo);
         match &input {
             Input::Hear(heard) => self.hear(heard),
+            Input::OpenThin { link, is_dialler, .. } => self.open(*link, *is_dialler),
             Input::Accept(link) => self.open(*link, false),
             Input::Receive(id, bytes) => {
                 let link = self.links.entry(*id).or_default();

@@ -1,0 +1,52 @@
+//! A thin link over TCP. The end that lists it dials the other's ordinary port, and begins by stating the link's class.
+
+use std::io;
+use std::time::Duration;
+
+use floodline_replica::LinkClass;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
+use tokio::net::TcpStream;
+
+use crate::config::LEAST_BITS_PER_S;
+use crate::field::Reporter;
+use crate::field::discovery::look_up;
+
+/// The first byte of the connection. An ordinary link begins with the wire version.
+pub const GREETING: u8 = 0xe2;
+/// A probe and its answer take about 110 bytes, so an idle link costs at most 6 bit/s.
+const PROBE_AFTER: Duration = Duration::from_secs(300);
+const PROBE_AGAIN: Duration = Duration::from_secs(60);
+const PROBES: u32 = 5;
+
+pub(super) async fn dial(peer: &str, class: LinkClass, reporter: &Reporter) -> io::Result<()> {
+    let mut socket = TcpStream::connect(&look_up(peer.into()).await?[..]).await?;
+    let usable = class.usable_bits_per_s() as u32;
+    socket.write_all(&[&[GREETING][..], &usable.to_be_bytes()].concat()).await?;
+    carry(socket, class, true, reporter).await
+}
+
+/// Takes a connection whose first byte, which is still unread, is `GREETING`.
+pub(in crate::field) async fn accept(mut socket: TcpStream, reporter: Reporter) -> io::Result<()> {
+    socket.read_u8().await?;
+    let class = LinkClass { bits_per_s: socket.read_u32().await?, bytes_per_day: None };
+    if class.usable_bits_per_s() < LEAST_BITS_PER_S {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    // The replica bounds the links that have not proved who they are, and this task ends with its link.
+    tokio::spawn(async move { carry(socket, class, false, &reporter).await });
+    Ok(())
+}
+
+async fn carry(mut socket: TcpStream, class: LinkClass, is_dialler: bool, reporter: &Reporter) -> io::Result<()> {
+    let keepalive = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AGAIN).with_retries(PROBES);
+    SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    SockRef::from(&socket).set_tcp_notsent_lowat(super::QUEUE_BYTES as u32)?;
+    let (mut from_replica, mut to_replica) = split(super::hand_over(reporter, class, is_dialler).await);
+    let (mut from_peer, mut to_peer) = socket.split();
+    tokio::select! {
+        ended = copy(&mut from_peer, &mut to_replica) => ended.map(drop),
+        ended = copy(&mut from_replica, &mut to_peer) => ended.map(drop),
+    }
+}
