@@ -212,7 +212,8 @@ impl Scoping {
     }
 
     fn ask_for_receipts(&self, cx: &mut Context, board: &Board, roll: &Roll, links: &mut Links, id: LinkId) {
-        if !self.awaited.is_empty() {
+        // A thin link carries no receipts.
+        if !self.awaited.is_empty() && links.class(id).is_none() {
             let known = exports::proofs(board, roll, &self.awaited).into_iter().map(|pin| (pin, board.version(pin)));
             links.send(cx, id, Trade::Unsettled(self.awaited.clone(), known.collect()));
         }
