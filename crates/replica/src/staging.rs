@@ -242,13 +242,23 @@ impl Staging {
         }
     }
 
-    /// Writes and commits the rows that every shelter has alike, so that they can be copied or shared.
-    pub fn fill_common_to_shelters(&self, disk: &mut dyn Disk) {
-        self.fill_log(disk, Role::Shelter, DeviceId::default());
+    /// Writes and commits the rows that devices of that role start with alike, so that they can be copied or shared.
+    pub fn fill_common(&self, role: Role, disk: &mut dyn Disk) {
+        self.fill_log(disk, role, DeviceId::default());
         commit(disk);
     }
 
-    /// Writes and commits one device's rows. A shelter's disk must already have the common ones.
+    /// Whether a device starts with its role's common rows, made on a disk like this one. Every shelter does.
+    pub fn has_common(&self, device: &Claims, disk: &dyn Disk) -> bool {
+        match device.role {
+            Role::Shelter => true,
+            Role::Handheld => self.keepers.contains(&device.device) && self.fits_on(disk),
+            // A vehicle indexes what its own crew has written.
+            _ => !self.written.contains_key(&device.device),
+        }
+    }
+
+    /// Writes and commits one device's rows. A shelter's disk must already have the common ones, and another's may.
     pub fn fill(&self, device: &Enrolment, disk: &mut dyn Disk) {
         let claims = &device.certificate.claims;
         if self.parts.is_empty() {
@@ -256,7 +266,7 @@ impl Staging {
         }
         if claims.role != Role::Handheld || self.keepers.contains(&claims.device) {
             match claims.role {
-                Role::Shelter => {}
+                _ if disk.bytes(Table::Slices) > 0 => {}
                 Role::Handheld if !self.fits_on(disk) => self.fill_keeper(device, disk),
                 role => self.fill_log(disk, role, claims.device),
             }

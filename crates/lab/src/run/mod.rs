@@ -66,7 +66,7 @@ impl Processes {
         let model = Folder::create(self.site.scratch.path().join("model"), first, 0).map_err(setup)?;
         if let Some(cap) = cap {
             let mut store = open_store(model.path(), cap)?;
-            founding.staging.fill_common_to_shelters(&mut store);
+            founding.staging.fill_common(Role::Shelter, &mut store);
             store.close().map_err(setup)?;
         }
         let folders = settings.map(&members, |&(enrolment, spec)| {

@@ -6,8 +6,8 @@ mod supply;
 mod values;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::mpsc::Receiver;
+use std::sync::{Arc, OnceLock};
 
 use floodline_api::RecordId;
 use floodline_disk::Disk;
@@ -45,16 +45,22 @@ fn devices(
     equip: impl Fn(usize, &mut Simulated) + Sync,
 ) -> Result<Vec<Box<dyn Device>>, LabError> {
     let values = Arc::new(Values::default());
-    let mut common = SimDisk::new(u64::MAX, values.clone());
-    founding.staging.fill_common_to_shelters(&mut common);
-    let common = common.into_shared_image();
+    let common: BTreeMap<_, _> =
+        founding.specs.iter().map(|it| ((it.role, it.capacity_bytes), OnceLock::new())).collect();
     let options = Options { policy: settings.policy, push: settings.push, checks, is_read_only: false };
     let members: Vec<_> = founding.members.iter().zip(&founding.specs).enumerate().collect();
     let devices = settings.map(&members, |&(index, (enrolment, spec))| {
         let id = enrolment.certificate.claims.device;
         let mut disk = SimDisk::new(spec.capacity_bytes, values.clone());
-        if spec.role == Role::Shelter {
-            disk.restore(common.clone());
+        if founding.staging.has_common(&enrolment.certificate.claims, &disk) {
+            let image = common[&(spec.role, spec.capacity_bytes)].get_or_init(|| {
+                // A shelter that is too small is reported below.
+                let capacity = if spec.role == Role::Shelter { u64::MAX } else { spec.capacity_bytes };
+                let mut model = SimDisk::new(capacity, values.clone());
+                founding.staging.fill_common(spec.role, &mut model);
+                model.into_shared_image()
+            });
+            disk.restore(image.clone());
         }
         founding.staging.fill(enrolment, &mut disk);
         let too_small = |_| LabError::Scenario(format!("the existing records do not fit on {:?}", spec.device));
