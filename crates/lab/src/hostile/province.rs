@@ -48,12 +48,13 @@ struct District {
 struct Province {
     world: World,
     troubles: Vec<Trouble>,
+    is_large: bool,
     districts: Vec<District>,
     /// The devices of the camp that has yet to open.
     latecomers: Vec<(String, Option<String>)>,
 }
 
-pub(super) fn story(mut world: World, only: Option<Trouble>, tiny_disks: bool) -> String {
+pub(super) fn story(mut world: World, only: Option<Trouble>, is_large: bool, tiny_disks: bool) -> String {
     let all = <Trouble as clap::ValueEnum>::value_variants();
     let mut troubles = vec![world.pick(all)];
     for &other in all {
@@ -63,7 +64,7 @@ pub(super) fn story(mut world: World, only: Option<Trouble>, tiny_disks: bool) -
     }
     let troubles = only.map_or(troubles, |only| vec![only]);
     tell!(world, "# {troubles:?}");
-    let mut province = Province { world, troubles, districts: Vec::new(), latecomers: Vec::new() };
+    let mut province = Province { world, troubles, is_large, districts: Vec::new(), latecomers: Vec::new() };
     province.settle(tiny_disks);
     province.live();
     for trouble in province.troubles.clone() {
@@ -120,7 +121,8 @@ impl Province {
 
     fn found_district(&mut self, number: usize) {
         // Founders that knew of fewer than three shelters would call a write lasting before the late camp had it.
-        let has_three = number == 0 && self.has(Trouble::LateCamp);
+        let has_three =
+            (number == 0 && self.has(Trouble::LateCamp)) || (self.is_large && !self.has(Trouble::FewShelters));
         let fewest_camps = if has_three { 3 } else { 1 + usize::from(number == 1 && self.has(Trouble::WrongSide)) };
         let has_few = self.has(Trouble::FewShelters);
         let (world, mut district) = (&mut self.world, District::default());

@@ -62,6 +62,11 @@ pub struct Draw {
     /// The only trouble in worlds of several districts. Each seed picks one or more, unless given.
     #[arg(long, requires = "districts")]
     pub trouble: Option<Trouble>,
+    /// Give every district three shelters or more, unless that is its trouble.
+    // A smaller district sends its slices abroad for lasting copies, which can hide a fault in editions. It is off so
+    // that a seed keeps its world. Try both after a change to editions. See journal/hostile-districts.md.
+    #[arg(long, requires = "districts")]
+    pub large: bool,
 }
 
 pub(super) struct World {
@@ -97,7 +102,7 @@ pub(super) use tell;
 /// The story of the world that this seed draws.
 pub fn world(
     seed: u64,
-    Draw { harm, tiny_disks, aftermath, crowded_radio, patchy, districts, trouble }: Draw,
+    Draw { harm, tiny_disks, aftermath, crowded_radio, patchy, districts, trouble, large }: Draw,
 ) -> String {
     if crowded_radio {
         return super::crowded::world(seed, harm.unwrap_or(Harm::None));
@@ -129,7 +134,7 @@ pub fn world(
         routes,
     };
     if districts {
-        return super::province::story(world, trouble, tiny_disks);
+        return super::province::story(world, trouble, large, tiny_disks);
     }
     world.settle(tiny_disks);
     for _ in 0..world.rng.gen_range(4..16) {
