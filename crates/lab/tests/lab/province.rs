@@ -1,9 +1,41 @@
 //! The promises in fleets of several districts.
 
+use floodline_check::Clause;
+use floodline_lab::Simulator;
+use floodline_lab::hostile::{self, Draw};
 use rayon::prelude::*;
 
 use crate::promises::{assert_ends_well, stories_in};
-use floodline_lab::Simulator;
+
+/// The clauses that say how things stand once a world has healed.
+const OF_THE_ENDING: [Clause; 5] =
+    [Clause::Remade, Clause::Arrives, Clause::Identical, Clause::WholeAtThree, Clause::Running];
+
+/// Each clause that breaks in these worlds of small districts and of large ones, with its seed.
+fn broken_in(small: &[u64], large: &[u64]) -> Vec<(u64, Clause)> {
+    let worlds = small.par_iter().map(|&seed| (seed, false)).chain(large.par_iter().map(|&seed| (seed, true)));
+    let broken = worlds.flat_map(|(seed, large)| {
+        let world = hostile::world(seed, Draw { districts: true, large, ..Draw::default() });
+        hostile::verdict_on(&world).unwrap().violated().map(|(clause, _)| (seed, clause)).collect::<Vec<_>>()
+    });
+    broken.collect()
+}
+
+/// These are the seeds before the first that fails. The failing ones are in the next test.
+#[test]
+fn the_first_worlds_of_several_districts_keep_every_promise() {
+    assert_eq!(broken_in(&[0, 1, 2, 3, 4, 5, 6, 7], &[1000, 1001]), []);
+}
+
+/// Order, custody and eviction must hold even in these.
+#[test]
+#[should_panic(expected = "never healed")]
+fn known_bug_some_writes_never_become_lasting_across_borders() {
+    let small = [8, 13, 23, 29, 34, 35, 42, 51, 56, 62, 85, 96];
+    let broken = broken_in(&small, &[1002, 1010, 1013, 1017, 1024, 1032, 1033, 1079, 1095]);
+    assert!(broken.iter().all(|(_, clause)| OF_THE_ENDING.contains(clause)), "{broken:?}");
+    assert!(broken.is_empty(), "these never healed: {broken:?}");
+}
 
 /// `scripts/planted-bugs` shows that each story fails without its rule.
 #[test]

@@ -1,4 +1,4 @@
-# A phone outruns its district's edition. Its next write waits for that edition, whose amount it must not count again.
+# A phone outruns its district's edition. Its next write waits for that edition.
 camp a1 s0 h4 h1 h0  # The last is no keeper, so it has no slices to hand over.
 camp b1 s1 h2 h3
 # With fewer than three shelters, a district would send its slices abroad too.
