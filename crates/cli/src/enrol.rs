@@ -8,13 +8,14 @@ use anyhow::{Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use floodline_api::DeviceId;
-use floodline_fleet::{Applicant, Enrolment, Fleet, Role, is_good_name, later_camp_number};
+use floodline_fleet::{Applicant, DistrictMap, Enrolment, Fleet, Role, is_good_name, later_camp_number};
 use floodline_node::stamped::FileError;
 use floodline_node::{Config, Folder, random};
 use floodline_sheets::{Answers, Column, Heading, Need, Row, Sheet, Usage, comparable, normalise};
 use indicatif::ProgressIterator;
 use serde_json::json;
 
+use crate::districts::{self, Draft, Placement};
 use crate::fleet::KeyFile;
 use crate::output::{Output, count};
 
@@ -39,11 +40,15 @@ const COLUMNS: &[Column] = &[
         qualifiers: &["bytes", "disk"],
         ..Column::new("capacity", Need::Important)
     },
+    districts::DISTRICT,
+    districts::PUBLISHER,
+    districts::LATITUDE,
+    districts::LONGITUDE,
 ];
 /// Headings that may mean the camp. A device's camp cannot be changed later, so such a column is not passed over.
 const PLACE_HEADINGS: &[&str] = &["location", "site", "shelter", "base", "place"];
 /// What people type in a cell to say that it does not apply.
-const PLACEHOLDERS: &[&str] = &["n/a", "na", "none", "null", "-", "--", "–", "—", "?"];
+pub const PLACEHOLDERS: &[&str] = &["n/a", "na", "none", "null", "-", "--", "–", "—", "?"];
 
 /// Refuses a number such as 1.500, whose mark could separate thousands or decimals.
 fn read_capacity(text: &str) -> Result<ByteSize> {
@@ -63,11 +68,14 @@ pub struct Enrol {
     /// The camp that it calls home. A shelter must have one
     #[arg(long)]
     camp: Option<String>,
+    /// The district of a new camp, or of a vehicle. For a vehicle that serves several, say border
+    #[arg(long)]
+    district: Option<String>,
     /// The most that it may keep on disk [default: 64 MB for a handheld, 2 GB drone, 8 GB truck, 32 GB shelter]
     #[arg(long)]
     capacity: Option<ByteSize>,
-    /// A CSV or .xlsx file with the columns name, role and camp, and perhaps capacity
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "role", "camp", "capacity"])]
+    /// A CSV or .xlsx file with the columns name, role and camp, and perhaps capacity, district, publisher, latitude and longitude
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["name", "role", "camp", "district", "capacity"])]
     csv: Option<PathBuf>,
     /// Where to make the data folders, each named after its device
     #[arg(long, default_value = "devices", value_name = "FOLDER")]
@@ -86,6 +94,7 @@ struct Newcomer {
     role: Role,
     camp: Option<String>,
     capacity: Option<ByteSize>,
+    placement: Placement,
 }
 
 impl Newcomer {
@@ -103,6 +112,7 @@ impl Newcomer {
             role: row.text("role").parse()?,
             camp: cell("camp").map(String::from),
             capacity: capacity.transpose()?,
+            placement: Placement::from_row(row)?,
         })
     }
 }
@@ -140,7 +150,7 @@ struct Vetting<'a> {
 
 impl Vetting<'_> {
     fn pass(&mut self, mut newcomer: Newcomer) -> Result<Newcomer> {
-        let Newcomer { name, role, camp, capacity } = &mut newcomer;
+        let Newcomer { name, role, camp, capacity, .. } = &mut newcomer;
         let name = &*name;
         if self.done.contains_key(name) {
             return Ok(newcomer);
@@ -189,17 +199,31 @@ impl Vetting<'_> {
             }
         }
         ensure!(mistakes.is_empty(), "nobody was enrolled; correct {} and try again:{mistakes}", path.display());
-        for heading in sheet.headings().iter().filter(|heading| heading.usage == Usage::Other) {
-            eprintln!("The column {:?} is not used.", heading.text);
-        }
-        for line in sheet.lines_that_are_not_data() {
-            eprintln!("Line {line} is taken for a title, a total or headings, and is not enrolled.");
-        }
-        for name in sheet.unread_sheets() {
-            eprintln!("The sheet {name:?} is not used.");
-        }
+        tell_what_is_unused(&sheet);
         Ok(newcomers)
     }
+}
+
+pub fn tell_what_is_unused(sheet: &Sheet) {
+    for heading in sheet.headings().iter().filter(|heading| heading.usage == Usage::Other) {
+        eprintln!("The column {:?} is not used.", heading.text);
+    }
+    for line in sheet.lines_that_are_not_data() {
+        eprintln!("Line {line} is taken for a title, a total or headings, and is not used.");
+    }
+    for name in sheet.unread_sheets() {
+        eprintln!("The sheet {name:?} is not used.");
+    }
+}
+
+/// The fleet's next district map, if these devices change it.
+fn next_map(fleet: &Fleet, newcomers: &[&Newcomer], enrolments: &[Enrolment]) -> Result<Option<DistrictMap>> {
+    let mut draft = Draft::new(fleet).keeping_camps_in_place();
+    for (newcomer, enrolment) in newcomers.iter().zip(enrolments) {
+        let claims = &enrolment.certificate.claims;
+        draft.place(claims.camp, Some(claims), &newcomer.placement).map_err(|it| anyhow!("{}: {it}", claims.name))?;
+    }
+    draft.finish()
 }
 
 /// Where folders are made before the key records their devices. A run that fails before that has used up nothing, and
@@ -285,7 +309,7 @@ fn warnings(fleet: &Fleet, newcomers: &[Newcomer]) -> Vec<String> {
 
 impl Enrol {
     pub fn run(self, output: Output) -> Result<()> {
-        let Self { name, role, camp, capacity, csv, out, first, key } = self;
+        let Self { name, role, camp, district, capacity, csv, out, first, key } = self;
         let (mut authority, _lock) = key.load()?;
         ensure!(
             !authority.fleet.members.is_empty() || first || key.is_original(),
@@ -301,19 +325,27 @@ impl Enrol {
             Some(path) => vetting.pass_file(&path)?,
             None => {
                 let (name, camp) = (normalise(&name.unwrap_or_default()), camp.as_deref().map(normalise));
-                vec![vetting.pass(Newcomer { name, role, camp, capacity })?]
+                let placement = Placement::in_district(district.as_deref().map(normalise));
+                vec![vetting.pass(Newcomer { name, role, camp, capacity, placement })?]
             }
         };
         let newcomers: Vec<_> = listed.iter().filter(|newcomer| !vetting.done.contains_key(&newcomer.name)).collect();
         let mut numbers = vetting.done;
         if !newcomers.is_empty() {
-            fs::create_dir_all(&staging.path).map_err(|error| anyhow!("cannot make {}: {error}", out.display()))?;
-            let enrolments = authority.enrol(newcomers.iter().map(|Newcomer { name, role, camp, .. }| Applicant {
+            let mut enrolments = authority.enrol(newcomers.iter().map(|Newcomer { name, role, camp, .. }| Applicant {
                 name: name.clone(),
                 role: *role,
                 camp: camp.clone(),
                 seed: random(),
             }));
+            let map = next_map(&authority.fleet, &newcomers, &enrolments);
+            if let Some(map) = map.map_err(|mistake| anyhow!("nobody was enrolled; {mistake}"))? {
+                if map.is_divided() {
+                    eprint!("{}", districts::summary(&authority.fleet, &map));
+                }
+                authority.issue_map_to(map, &mut enrolments);
+            }
+            fs::create_dir_all(&staging.path).map_err(|error| anyhow!("cannot make {}: {error}", out.display()))?;
             if let Err(error) = staging.fill(&newcomers, &enrolments) {
                 // If this fails too, the next run removes it.
                 let _ = fs::remove_dir_all(&staging.path);
@@ -357,8 +389,11 @@ mod tests {
             seed: random(),
         };
         authority.enrol(shelter_camps.iter().enumerate().map(shelter));
-        let capacity = Some(ByteSize::mb(megabytes));
-        warnings(&authority.fleet, &[Newcomer { name: "phone".into(), role: Role::Handheld, camp: None, capacity }])
+        let (capacity, placement) = (Some(ByteSize::mb(megabytes)), Placement::default());
+        warnings(
+            &authority.fleet,
+            &[Newcomer { name: "phone".into(), role: Role::Handheld, camp: None, capacity, placement }],
+        )
     }
 
     #[test]

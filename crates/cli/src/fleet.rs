@@ -8,11 +8,12 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use floodline_fleet::{Authority, Fleet, is_good_name};
+use floodline_fleet::{Authority, Fleet, SignedMap, is_good_name};
 use floodline_node::stamped::{self, FileError};
 use floodline_node::{Folder, random, wall_clock};
 use serde_json::json;
 
+use crate::districts::Divide;
 use crate::enrol::Enrol;
 use crate::output::{Output, count, table};
 
@@ -46,6 +47,8 @@ pub enum FleetCommand {
     },
     /// List the devices that have been enrolled with this key
     List(KeyFile),
+    /// Divide a running fleet into districts, or change its districts
+    Divide(Divide),
     /// Bring an older copy of the key up to date, from the `fleet` file in a device's data folder
     ///
     /// Use the device that was enrolled last, if you can.
@@ -84,6 +87,10 @@ impl KeyFile {
     }
 
     pub fn read(&self) -> Result<Authority> {
+        if let Ok((mut authority, map)) = stamped::read::<(Authority, SignedMap)>(&self.path, FILE_KIND) {
+            authority.fleet.map = Some(map.into());
+            return Ok(authority);
+        }
         match stamped::read(&self.path, FILE_KIND) {
             Err(error) if error.is_missing() => bail!(
                 "there is no fleet key at {}: name it with --fleet, or make one with `floodline fleet create NAME`",
@@ -93,8 +100,12 @@ impl KeyFile {
         }
     }
 
+    /// The latest district map follows the key, if the fleet has one.
     pub fn save(&self, authority: &Authority) -> Result<()> {
-        Ok(stamped::write(&self.path, FILE_KIND, authority)?)
+        match &authority.fleet.map {
+            Some(map) => Ok(stamped::write(&self.path, FILE_KIND, &(authority, &**map))?),
+            None => Ok(stamped::write(&self.path, FILE_KIND, authority)?),
+        }
     }
 
     /// Writes a new fleet's key, followed by the identity of its own file, which no copy will have.
@@ -125,6 +136,7 @@ impl Command {
             Self::Fleet(FleetCommand::Create { name, key }) => create(&name, &key, output),
             Self::Fleet(FleetCommand::List(key)) => list(&key.load()?.0.fleet, output),
             Self::Fleet(FleetCommand::CatchUp { from, key }) => catch_up(from, &key, output),
+            Self::Fleet(FleetCommand::Divide(divide)) => divide.run(output),
             Self::Enrol(enrol) => enrol.run(output),
             Self::Delegate { shelter, to, key } => delegate(&shelter, to, &key, output),
         }
@@ -147,6 +159,12 @@ fn catch_up(from: PathBuf, key: &KeyFile, output: Output) -> Result<()> {
     let later: Fleet = stamped::read(&path, "fleet")?;
     ensure!(later.root == authority.fleet.root, "{} is of another fleet than this key", path.display());
     let learnt = authority.catch_up(&later) as u64;
+    let known = authority.fleet.map.as_ref().map_or(0, |map| map.version);
+    match Folder::read_map(path.parent().unwrap_or(&path)) {
+        Ok(map) if map.is_issued_by(&later.root) && map.version > known => authority.fleet.map = Some(map.into()),
+        Err(error) if !error.is_missing() => return Err(error.into()),
+        _ => {}
+    }
     key.save(&authority)?;
     output.show(&json!({"learnt": learnt}), || format!("The key has learnt of {}.", count(learnt, "more device")))
 }

@@ -117,7 +117,7 @@ impl Folder {
         if let Some(map) = &enrolment.fleet.map
             && sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(MAP), path.join(MAP)).is_err())
         {
-            stamped::write(&path.join(MAP), "district map", &**map)?;
+            Self::save_map(&path, map)?;
         }
         if !path.join(CONFIG).try_exists().map_err(FileError::at(&path))? {
             stamped::replace(&path.join(CONFIG), config::template(capacity).as_bytes())?;
@@ -145,7 +145,7 @@ impl Folder {
         if !certificate.is_issued_by(&fleet.root) {
             return Err(FolderError::Mismatched(self.0.clone()));
         }
-        fleet.map = match stamped::read::<SignedMap>(&self.0.join(MAP), "district map") {
+        fleet.map = match Self::read_map(&self.0) {
             Ok(map) if map.is_issued_by(&fleet.root) => Some(Arc::new(map)),
             Ok(_) => return Err(FolderError::Mismatched(self.0.clone())),
             Err(error) if error.is_missing() => None,
@@ -188,6 +188,16 @@ impl Folder {
         let path = folder.join(DELEGATION);
         stamped::write(&path, DELEGATION, delegation)?;
         Ok(path)
+    }
+
+    /// Puts a district map in a device's folder, or in one from which it will be copied there.
+    pub fn save_map(folder: &Path, map: &SignedMap) -> Result<PathBuf, FileError> {
+        let path = folder.join(MAP);
+        stamped::write(&path, "district map", map).map(|()| path)
+    }
+
+    pub fn read_map(folder: &Path) -> Result<SignedMap, FileError> {
+        stamped::read(&folder.join(MAP), "district map")
     }
 
     pub(crate) fn delegation(&self) -> Result<Option<Delegation>, FolderError> {

@@ -3,6 +3,7 @@
 mod backups;
 mod bad_input;
 mod description;
+mod districts;
 mod drives;
 mod edits;
 mod enrolment;
