@@ -38,7 +38,15 @@ impl Desk {
         scored.sort_by(|a, b| b.0.total_cmp(&a.0));
         let hit = |(score, record, name): (f32, RecordId, &str)| {
             let summary = Some(view(record, &self.creates[&record]));
-            Hit { record, field: "name".into(), name: name.into(), score, probability: score, likely: score >= floodline_names::LIKELY, summary }
+            Hit {
+                record,
+                field: "name".into(),
+                name: name.into(),
+                score,
+                probability: score,
+                likely: score >= floodline_names::LIKELY,
+                summary,
+            }
         };
         let more = scored.len() > search.limit as usize;
         let hits = scored.into_iter().take(search.limit as usize).map(hit).collect();
