@@ -143,16 +143,27 @@ impl<'a> Draft<'a> {
             }
             map.find_or_add(&fleet.name)?;
         }
+        // Naming one camp's district does not put the others in it.
+        let the_only_district = (!map.is_divided() && districts.is_empty()).then_some(DistrictId(0));
         let mut homeless = Vec::new();
         for id in fleet.camp_numbers() {
             let name = fleet.camp_name(id).cloned().unwrap_or_default();
             let position = positions.get(&id).copied().or_else(|| fleet.map.as_ref()?.camps.get(&id)?.position);
-            match districts.get(&id).copied().or(map.of_camp(id)).or((!map.is_divided()).then_some(DistrictId(0))) {
+            match districts.get(&id).copied().or(map.of_camp(id)).or(the_only_district) {
                 Some(district) => _ = map.camps.insert(id, MappedCamp { name, district, position }),
                 None => homeless.push(name),
             }
         }
         ensure!(homeless.is_empty(), "every camp needs a district, and these have none: {}", homeless.join(", "));
+        let was_there =
+            |(vehicle, district)| fleet.map.as_ref().is_some_and(|it| it.vehicles.get(vehicle) == Some(district));
+        for id in map.vehicles.iter().filter(|&it| !was_there(it)).filter_map(|(_, district)| *district) {
+            let name = map.district(id).map_or("", |it| &it.name);
+            ensure!(
+                has_camps(&map, id),
+                "a vehicle's district, {name:?}, has no camps. If it serves several, say {BORDER}"
+            );
+        }
         publishers.extend(map.districts.iter().flat_map(|district| district.publishers.clone()));
         let preferred = publishers.iter().filter_map(|device| fleet.members.get(device));
         map.appoint_publishers(preferred.chain(fleet.members.values()).map(|it| &it.claims));
@@ -165,9 +176,13 @@ impl<'a> Draft<'a> {
     }
 }
 
+fn has_camps(map: &DistrictMap, district: DistrictId) -> bool {
+    map.camps.values().any(|camp| camp.district == district)
+}
+
 /// Each district with its camps and its publishers, so that a misspelt name stands out.
 pub fn summary(fleet: &Fleet, map: &DistrictMap) -> String {
-    table(map.numbered().map(|(id, district)| {
+    table(map.numbered().filter(|(id, _)| has_camps(map, *id)).map(|(id, district)| {
         let camps = count(map.camps.values().filter(|camp| camp.district == id).count() as u64, "camp");
         let names = district.publishers.iter().filter_map(|device| Some(&*fleet.members.get(device)?.claims.name));
         let publishers = match names.collect::<Vec<_>>().join(", then ") {

@@ -17,7 +17,9 @@ fn the_enrolment_sheet_gives_districts_and_a_slip_in_it_enrols_nobody() {
     let sheet =
         |rows: &str| fs::write(site.path("more.csv"), format!("name;role;camp;District;Lat;Lon\n{rows}")).unwrap();
     let rows = "a;handheld;Weir;Hills;9,5;76,25\nb;handheld;Quay;Coast;;\nt;truck;;border;;\n";
+    site.refuses("", "enrol d --camp Ford --district Coast", "these have none: Weir, Mill, Quay");
     for (last, refusal) in [
+        ("c;handheld;Mill;Hills;;\nu;truck;;Hills/Coast;;", "has no camps"),
         ("", "these have none: Mill"),
         ("c;handheld;Weir;Coast;;", "is in \"Hills\" elsewhere"),
         ("c;handheld;Mill;N/A;;", "cannot be the name of a district"),
