@@ -9,7 +9,7 @@ mod scope;
 mod tests;
 
 use floodline_disk::Disk;
-use floodline_fleet::{DistrictId, SecretKey, Signature};
+use floodline_fleet::{DistrictId, Role, SecretKey, Signature};
 use floodline_record::DeviceId;
 
 pub(crate) use self::publisher::countersign;
@@ -17,6 +17,7 @@ use self::publisher::{Publisher, unpublished};
 pub(crate) use self::scope::Scope;
 use self::scope::{Arrivals, OVERDUE_AFTER};
 use crate::context::Context;
+use crate::custody::COPIES;
 use crate::districts::Districts;
 use crate::exchange::Exchanges;
 use crate::link::Links;
@@ -125,7 +126,12 @@ impl Editions {
         } else {
             self.arrivals.older_than(OVERDUE_AFTER, now)
         };
-        self.arrivals.scope(self.me, peer.district, uncovered_before, around.log.cuts(), around.districts.exports())
+        // One or two phones on their own cannot make three copies, so any vehicle must take what they have written.
+        let is_patrol = around.roll.get(self.me).is_some_and(|me| me.role == Role::Handheld)
+            && links.values().filter_map(|it| it.peer.as_ref()).filter(|it| it.bond == Bond::Camp).count() < COPIES - 1;
+        self.arrivals
+            .scope(self.me, peer.district, uncovered_before, around.log.cuts(), around.districts.exports())
+            .sharing_own_if(is_patrol && peer.role.is_vehicle())
     }
 
     fn begin_round_if_due(&mut self, cx: &mut Context, around: Surroundings, exchanges: &Exchanges) {

@@ -83,6 +83,7 @@ impl Arrivals {
             uncovered_before,
             common: cuts.common().total(),
             exports: exports.clone(),
+            shares_own: false,
         }
     }
 }
@@ -97,12 +98,23 @@ pub(crate) struct Scope {
     /// Changes when more slices turn out to be from before the division.
     common: u64,
     exports: Exports,
+    /// This device's own uncovered slices go to the peer, whatever its district.
+    shares_own: bool,
 }
 
 impl Scope {
     /// Whether the peer is outside this device's district, so that neither expects the other's slices.
     pub fn is_foreign(&self) -> bool {
         self.stays.last().is_some_and(|&(_, own)| own.is_none() || own != self.peer)
+    }
+
+    pub fn sharing_own_if(self, shares_own: bool) -> Self {
+        Self { shares_own, ..self }
+    }
+
+    /// Whether this device keeps its own slices from the peer.
+    pub fn withholds_own(&self) -> bool {
+        self.is_foreign() && !self.shares_own
     }
 
     pub fn includes(&self, cuts: &Cuts, position: Position, span: Span) -> bool {
@@ -116,7 +128,10 @@ impl Scope {
             None => is_own || is_uncovered,
             Some(_) if taken_in == self.peer => true,
             // A hub that has moved may have the only copies of its last slices.
-            Some(_) => is_uncovered && (position < self.uncovered_before || (is_own && !self.is_foreign())),
+            Some(_) => {
+                is_uncovered
+                    && (position < self.uncovered_before || (is_own && (self.shares_own || !self.is_foreign())))
+            }
         }
     }
 }

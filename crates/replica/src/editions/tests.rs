@@ -164,7 +164,8 @@ fn a_border_carrier_may_drop_editions_without_receipts_and_a_home_truck_may_not_
 #[test]
 fn a_slice_that_no_edition_covers_leaves_its_district_in_the_end() {
     let mut bed = province();
-    let sighting = bed.create(PHONE, json!({"name": "Grace Achebe"}));
+    let sighting = bed.create(CAMP, json!({"name": "Grace Achebe"}));
+    bed.meet(PHONE, CAMP);
     tour(&mut bed, TRUNK[0], &[PHONE, TOWN[1]]);
     assert!(!has(&bed, TOWN[1], sighting));
     bed.skip(OVERDUE_AFTER + Millis::hours(4));
@@ -172,6 +173,22 @@ fn a_slice_that_no_edition_covers_leaves_its_district_in_the_end() {
     assert_eq!(bed.devices[PHONE].districts.own(), Some(DistrictId(0)));
     bed.meet(TRUNK[1], TOWN[1]);
     assert!(has(&bed, TOWN[1], sighting));
+}
+
+#[test]
+fn a_lone_phone_gives_its_writes_to_a_vehicle_of_any_district() {
+    let mut bed = province();
+    let first = bed.create(PHONE, json!({"name": "Xiu Zhou"}));
+    bed.meet(TRUNK[0], PHONE);
+    assert!(has(&bed, TRUNK[0], first));
+
+    // The vehicle cannot admit a slice that depends on another camp's, so it takes the write whole.
+    let sighting = bed.create(CAMP, json!({"name": "Grace Achebe"}));
+    bed.meet(PHONE, CAMP);
+    bed.read(PHONE, sighting);
+    let edit = bed.edit(PHONE, sighting, json!({"set": {"name": "Grace A."}})).update;
+    bed.meet(TRUNK[1], PHONE);
+    assert!(bed.devices[TRUNK[1]].waiting.has_unplaced(edit));
 }
 
 #[test]

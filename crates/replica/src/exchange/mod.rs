@@ -712,7 +712,7 @@ impl Replica {
         let sent = exchange
             .feeding
             .as_ref()
-            .filter(|_| self.duty.is_sequencing() && !exchange.scope.is_foreign())
+            .filter(|_| self.duty.is_sequencing() && !exchange.scope.withholds_own())
             .map(Feeding::sent);
         let unsettled = self.outbox.unsettled();
         let last_placed = unsettled.values().map_while(|&placed| placed).last();
