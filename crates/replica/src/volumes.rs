@@ -76,10 +76,17 @@ impl Replica {
         let is_vehicle = |device| self.roll.get(device).is_some_and(|claims| claims.role.is_vehicle());
         let is_at_shelters = |lot: Lot| self.board.holders_of(&self.roll, lot).sites().len() >= COPIES;
         let useless = self.board.old_volumes().filter(|&(author, _, volume, later)| {
-            let is_behind =
-                volume.lots().all(|lot| floor.has(lot.span)) && !here.iter().any(|&lot| volume.touches(lot));
+            let is_needed_below_floor = here.iter().any(|&lot| volume.touches(lot));
+            let is_behind = volume.lots().all(|lot| floor.has(lot.span)) && !is_needed_below_floor;
+            // The shelters' receipts for what is below the floor may have been forgotten already.
+            let needed_part = |mut lot: Lot| {
+                if !is_needed_below_floor {
+                    lot.span.first = lot.span.first.max(floor.get(lot.span.stream).saturating_add(1));
+                }
+                (lot.span.first <= lot.span.last && lot.lane != Lane::Remains).then_some(lot)
+            };
             // Looking is slow, so it waits until the answer is nearly sure to be yes.
-            let is_superseded = || volume.lots().all(|lot| lot.lane == Lane::Remains || is_at_shelters(lot));
+            let is_superseded = || volume.lots().filter_map(needed_part).all(is_at_shelters);
             is_behind || (is_vehicle(author) && later > 1 && is_superseded())
         });
         for (author, volume) in useless.map(|(author, volume, ..)| (author, volume)).collect::<Vec<_>>() {
