@@ -16,15 +16,19 @@ Single bugs are in [bugs/](bugs/README.md).
 - [Custody, and who may let go](custody-and-eviction.md)
 - [The desk](desk.md)
 - [Finding each other, and noticing silence](discovery.md)
+- [Districts: what stays at home](districts.md)
 - [What a USB drive is](drives.md)
+- [The bytes of an edition](edition-coding.md)
 - [Districts and editions](editions.md)
 - [An edit to a record of which the device has no copy](edits-with-no-copy.md)
 - [Streams that have ended](ended-streams.md)
 - [Enrolling volunteers far from the coordinator](enrolment.md)
+- [Planning ferries](ferry-planning.md)
 - [Fixing in place](fixing-in-place.md)
 - [In what order summaries flood](flood-order.md)
 - [Forgetting old writers and old receipts](forgetting.md)
 - [Draining a camp that has filled](full-camps.md)
+- [Hostile worlds of several districts](hostile-districts.md)
 - [What a handheld holds](hubs-keepers-and-pockets.md)
 - [Imports that do not guess](imports-that-do-not-guess.md)
 - [Folding summaries into the index](index-in-steps.md)
@@ -33,6 +37,7 @@ Single bugs are in [bugs/](bugs/README.md).
 - [Mending a store in place](mending-in-place.md)
 - [Name search](name-search.md)
 - [Naming a write's past](naming-the-past.md)
+- [Offering a backlog](offering-a-backlog.md)
 - [The baseline against later commits](old-against-new.md)
 - [A write that is on one disk only](only-copies.md)
 - [Overload](overload.md)
@@ -41,16 +46,20 @@ Single bugs are in [bugs/](bugs/README.md).
 - [A place's camp, and the time of a sighting](places-and-times.md)
 - [What we took from earlier systems](prior-work.md)
 - [The promises, again](promises-again.md)
+- [Sending a body ahead to a waiting family](pushing-bodies.md)
+- [A probability that two entries are one person](record-linkage.md)
 - [Repairing in little room](repairing-in-little-room.md)
 - [Repeaters](repeaters.md)
 - [A pocket that stands still](rescuing-pockets.md)
 - [Where bodies go, and whether the score earns its place](routing-bodies.md)
 - [The first and last bytes of a pass](short-contacts.md)
+- [Simulating a province](simulating-a-province.md)
 - [Sorting a list as a whole](sorted-lists.md)
 - [Deriving standing searches from the reports](standing-searches.md)
 - [The storage engine](storage-engine.md)
 - [The log: streams of hubs, sealed into slices](streams-and-slices.md)
 - [The lab: one engine, with a clock for each camp](the-lab.md)
+- [Thin links](thin-links.md)
 - [Three disks in two minutes](three-disks-in-two-minutes.md)
 - [Copies in transit](transit.md)
 - [What a device waits for after a repair or a wipe](waiting-after-a-repair.md)

@@ -18,7 +18,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A carrier drops copies in transit before they are custodied](transit-drops-what-is-not-custodied.md)
 - [A modified device that signs two histories splits the shelters for good](two-histories-split-the-shelters.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md)
-- [A repaired phone's write in a new session is held back for an update that is gone](write-after-a-repair-waits-for-what-is-gone.md)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md)
 
 ## Shown not to be bugs
@@ -465,6 +464,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After an interrupted restore, an export of supplies passed for whole](supplies-export-after-half-a-restore.md)
 - [Suspended phones stalled a camp](suspended-phones-stall-the-camp.md)
 - [A desk test's laptop could lose its port while it was stopped](test-laptop-loses-its-port.md)
+- [A report's text stays on three phones after its shelter and its truck are lost](text-stays-on-former-keepers.md)
 - [A thief's box was trusted if it came before the revocation](thiefs-box-before-the-revocation.md)
 - [A thief's box was still trusted on a drive that had the thief's revocation](thiefs-box-is-still-trusted.md)
 - [A third copy can be late when it has to cross a repeater](third-copy-is-late-through-a-repeater.md)
@@ -528,6 +528,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A very small phone that is wiped, and leaves its camp at once, goes on catching up](wiped-small-phone-walks-off.md)
 - [A truck that had lost its disk was not given a report's text again](wiped-truck-is-not-given-a-text-again.md)
 - [After heavy damage, a new session's write does not depend on what the device had shown](write-after-a-repair-forgets-what-was-shown.md)
+- [A repaired phone's writes are held back for an update that is gone, even after it carries on](write-after-a-repair-waits-for-what-is-gone.md)
 - [A phone lost its copy of its own text when the write reached the hub by a vehicle](write-overtakes-its-watch.md)
 - [A write could travel without its writer's certificate](write-travels-without-its-certificate.md)
 - [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)
