@@ -2,8 +2,8 @@
 
 /// A device may send one byte of reports for this many that it has received. That is 0.8%, to leave room for framing.
 const RECEIVED_PER_BYTE: u64 = 125;
-/// A contact that brings under 8 KB earns this much all the same, so that the overview still fills where little is written.
-const LEAST_BYTES_A_CONTACT: u64 = 64;
+/// A contact that brings under 5 KB earns this much all the same, so that the overview still fills where little is written.
+const LEAST_BYTES_A_CONTACT: u64 = 40;
 /// Enough for a first contact.
 const FIRST_BYTES: i64 = 512;
 /// A busy week's savings must not crowd one short pass.
