@@ -394,3 +394,40 @@ A hub did not send a writer the anchor of a full drone that was its third holder
 
 With the checker as it was before these tightenings, 13 planted bugs of the clauses that changed were run, and all were caught. The tightened checker passed 1,000 new worlds with two losses, none of which needed a device to carry on.
 Of 600 more after that fix, half of them with tiny disks, [one failed](bugs/write-after-a-repair-waits-for-what-is-gone.md), as it does without the fix.
+
+## A fifteenth review: districts, editions and pinned transit
+
+A model that wrote none of these changes reviewed them, up to `7c40fbd`. No existing fault test had its seed or its time limit changed, or became an expected failure.
+Twenty seeds of each of five kinds of hostile world draw the same stories as at `d0c3401`.
+
+### Weaker
+
+| change | verdict |
+| --- | --- |
+| At the end, a repaired phone's unmarked write is excused if something that it had shown is gone | The old rule was wrong, since order forbids showing that write. But `write-after-a-repair-waits-for-what-is-gone` moved to `mended` **by this rule alone**. The excuse also uses all that the phone ever forgot, not only what it had shown at that repair, and does not end when it carries on |
+| The lab no longer tells a damaged device to carry on while it has an unmarked write | **Not replaced by one as strict.** It applies to shelters too, whose answers after carrying on are then not judged. No world runs the new `carry-on`, which has one unit test |
+| P55 promises an alert only for a likely match | A narrower promise. Its two tests are unchanged |
+| `a_namesakes_report_runs_a_search_only_once_it_is_answered` went with the method that it called | The behaviour remains, and has no new test |
+| The checker follows fewer writes above 200 shelters. At most 10 handhelds look out for probes, and none searches again at the end | Fewer cases. A large scenario's figures for handhelds are now from a sample |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `Eviction` judges drops from transit | Stricter. With fewer than three shelters it asks for one holder, which has an expected failure. It counts an edition as a holder of a summary, so it is looser than the rule that an edition is never a copy for eviction |
+| Four tests of transit use custodied copies, and two expected failures became passing tests | The four had held a rule that broke the promise. The new tests cover both room and age |
+| An edition is never a whole copy | New, and without effect in one district |
+| The faster ledger, bounds, holders and guests | The same judgements, by reading. A guest who is absent from a summary was skipped before too |
+| `heal`, `gathering` and `hostile_bytes` | The first two are the same for old tests. The last has more rows, so its seed makes other mutations |
+| The expected failure for two imports of one stock | Its successor asserts more |
+| Other unit tests, and the older planted bugs | Only types, names and the store's format number changed |
+
+### Tests that are new, and were changed after they were written
+
+| change | verdict |
+| --- | --- |
+| Four stories of editions were expected failures for a time, and then got three shelters a district. So did the unit tests' fleets, and one unit test now writes at a shelter in place of a lone phone | The workload changed. Small districts and lone phones now send their slices abroad, which would hide the rules under test. Small districts are left mostly to the hostile worlds, where they often fail |
+| The passing test of district worlds takes the seeds before the first failure, and 21 others share one expected failure | The first is no evidence of a pass rate: about one world in ten does not heal. The second notices no change until all are mended, though it still holds order, custody and eviction |
+| Three planted bugs got another clause, a second edit or another story | We planted all nine bugs of editions in a development build. Each broke its clause, and each story passed without it |
+| The planted bug `drop-from-transit-early` | Caught, but in only 1 of worlds 0 to 399 (seed 114), and 1 of 50 with tiny disks. It needs a story of its own |
+| The planner's browser test lets a plan skip other camps | Looser, as the manual allows. The unreachable camp must still be left out |
