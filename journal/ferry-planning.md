@@ -86,4 +86,4 @@ Signed notices, as on the board, were rejected by arithmetic and not built. A pa
 Reports are therefore unsigned, like delivery scores, and nothing that is promised rests on them. A token bucket enforces their share of the bytes. Positions are rare and cannot be recomputed, so they are signed notices.
 
 The first bucket let a device open with its list of versions whenever it had any credit. In the demonstration, where little is written, trucks spent everything on lists, and were last seen 7 to 11 hours ago
-although one passed every 2 hours. A device now saves up three times its list, sends its own report first, and earns at least 64 bytes a contact.
+although one passed every 2 hours. A device now saves up three times its list, sends its own report first, and earns at least 40 bytes a contact. It was 64 at first, but reports then took 150 of the 734 bytes of a pass with nothing new.
