@@ -28,7 +28,7 @@ pub const LATITUDE: Column =
     Column { hashtags: &["#geo+lat"], headings: &["lat"], ..Column::new("latitude", Need::Important) };
 pub const LONGITUDE: Column =
     Column { hashtags: &["#geo+lon"], headings: &["lon", "lng", "long"], ..Column::new("longitude", Need::Important) };
-const CAMP: Column = Column { hashtags: &["#loc+camp"], qualifiers: &["name"], ..Column::new("camp", Need::Required) };
+const CAMP: Column = Column { hashtags: &["#loc+camp"], qualifiers: &["name"], ..Column::new("camp", Need::Important) };
 const COLUMNS: &[Column] = &[CAMP, Column::new("vehicle", Need::Important), DISTRICT, PUBLISHER, LATITUDE, LONGITUDE];
 
 /// What one row says of a camp, or of a vehicle. Whatever it leaves empty stays as it is.
@@ -164,7 +164,11 @@ impl<'a> Draft<'a> {
                 "a vehicle's district, {name:?}, has no camps. If it serves several, say {BORDER}"
             );
         }
-        publishers.extend(map.districts.iter().flat_map(|district| district.publishers.clone()));
+        // A publisher whose camp has moved does not displace those of its new district.
+        let is_in = |id, device| fleet.members.get(device).is_some_and(|it| map.first_district(&it.claims) == Some(id));
+        for (id, district) in map.numbered() {
+            publishers.extend(district.publishers.iter().filter(|device| is_in(id, *device)));
+        }
         let preferred = publishers.iter().filter_map(|device| fleet.members.get(device));
         map.appoint_publishers(preferred.chain(fleet.members.values()).map(|it| &it.claims));
         if fleet.map.as_ref().is_some_and(|last| last.map == map) {

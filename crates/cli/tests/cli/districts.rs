@@ -39,6 +39,12 @@ fn the_enrolment_sheet_gives_districts_and_a_slip_in_it_enrols_nobody() {
     let map = site.folder("d").enrolment().unwrap().fleet.map.clone().unwrap();
     assert_eq!(map.camps.values().next().unwrap().position.unwrap().degrees(), (9.5, 76.25));
     assert_eq!(Vec::from_iter(map.vehicles.values()), [&None]);
+
+    fs::write(site.path("map.csv"), "camp,vehicle,district\nMill,,Coast\n,t,Coast\n").unwrap();
+    site.run("", "fleet divide map.csv --to devices/d");
+    assert_eq!(districts(&site, "d"), ["Hills Weir 1", "Coast Mill+Quay+Ford 3"]);
+    let map = site.folder("d").enrolment().unwrap().fleet.map.clone().unwrap();
+    assert_eq!(Vec::from_iter(map.vehicles.values().map(|it| it.map(|district| district.0))), [Some(1)]);
 }
 
 #[test]
