@@ -6,11 +6,11 @@ use floodline_disk::Table;
 use floodline_record::{Body, Update, UpdateId};
 
 use crate::Replica;
-use crate::cargo::Parcel;
-use crate::holdings::Lane;
+use crate::bodies::Parcel;
+use crate::custody::holdings::Lane;
 use crate::hub::Waiting;
 use crate::log::{Entry, Handed, Slice, Write};
-use crate::rows::decode;
+use crate::storage::rows::decode;
 
 #[derive(Default)]
 pub struct Contents {
@@ -25,7 +25,7 @@ pub const HOLDING: [Table; 5] = [Table::Outbox, Table::Waiting, Table::Loose, Ta
 
 /// If the row with that key is a slice or a parcel in transit, the table to decode it as. No receipt speaks of such a copy.
 pub fn in_transit(table: Table, key: &[u8]) -> Option<Table> {
-    (table == Table::Answers).then(|| crate::transit::layout_of(key))?
+    (table == Table::Answers).then(|| crate::sync::transit::layout_of(key))?
 }
 
 /// False only if the device's log has certainly never had that update.

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use floodline_fleet::SecretKey;
 
-use crate::rows::encode;
+use crate::storage::rows::encode;
 
 type Key = [u8; 32];
 

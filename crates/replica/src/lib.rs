@@ -4,64 +4,34 @@
 //! it returns what to do. Only then may it call [`Replica::transmit`] for the links' bytes. So no acknowledgement,
 //! receipt or answer can rest on bytes that a power cut could still take back.
 
-mod anchor;
 pub mod audit;
-mod beacon;
-mod board;
-mod budget;
-mod cargo;
-mod catch_up;
+mod bodies;
+mod camp;
 mod checks;
 mod client;
 mod context;
-mod copies;
 mod custody;
 mod districts;
-mod duty;
 mod editions;
 mod encounters;
-mod exchange;
-mod fault;
-mod forks;
-mod foundering;
-mod freight;
 mod gossip;
-mod growth;
-mod handover;
-mod hearing;
-mod holdings;
-mod hollow;
 mod hub;
 mod index;
-mod indexed_log;
-mod join_queue;
 mod link;
 mod log;
-mod lost_writes;
 mod member;
-mod migrations;
-mod pasts;
+mod membership;
 mod port;
 pub mod press;
-mod repeater;
-mod roll;
-mod room;
-mod rows;
-mod rulings;
-mod salvage;
-mod score;
-mod scrub;
-mod sheltered;
+mod repair;
 pub mod staging;
+mod storage;
+mod sync;
 #[cfg(test)]
 mod testbed;
 mod thin;
 mod timers;
-mod trailing;
-mod transit;
-mod undoing;
-mod vector;
-mod volumes;
+mod version;
 
 use std::collections::BTreeSet;
 
@@ -72,49 +42,49 @@ use floodline_record::Writer;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
-use crate::anchor::OnThreeDisks;
-use crate::board::Board;
-pub use crate::cargo::push::PushPolicy;
-use crate::cargo::push::{self, Pushes};
-use crate::cargo::{Answers, Hold, Wishes};
-use crate::catch_up::CatchUp;
+pub use crate::bodies::push::PushPolicy;
+use crate::bodies::push::{self, Pushes};
+use crate::bodies::score::Scores;
+use crate::bodies::{Answers, Hold, Wishes};
+use crate::camp::discovery::Hearing;
+use crate::camp::election::Duty;
+use crate::camp::join_queue::JoinQueue;
+use crate::camp::repeater::Repeating;
 pub use crate::checks::Checks;
 pub use crate::client::key_prefix;
 use crate::client::{Clients, History, Loss, Moment, SentFor, Tally};
 use crate::context::Context;
+use crate::custody::anchor::OnThreeDisks;
+use crate::custody::sheltered::Sheltered;
 use crate::districts::{Districts, Scoping};
-use crate::duty::Duty;
 use crate::editions::{Editions, Surroundings};
 use crate::encounters::Encounters;
-use crate::exchange::{Exchanges, Partials};
-use crate::fault::Fault;
-use crate::foundering::Foundering;
-pub use crate::freight::{Bookmark, BoxId, Consignment, Freight, Loaded, Source, Unloaded};
-use crate::handover::Handovers;
-use crate::hearing::Hearing;
-use crate::hollow::Holes;
+use crate::gossip::state::Board;
 use crate::hub::{Forsaken, Hub, StandIns, Waiting};
-use crate::indexed_log::{Growth, IndexedLog};
-use crate::join_queue::JoinQueue;
 pub use crate::link::WIRE_VERSION;
+use crate::link::fault::Fault;
 use crate::link::{LOCAL, Links, Tunnels};
+use crate::log::indexed::{Growth, IndexedLog};
+use crate::log::write_proofs::Pasts;
 use crate::member::{Outbox, Outdated, PendingReleases, Pocket, Recovery, Rescue, Spares};
-use crate::pasts::Pasts;
+use crate::membership::Roll;
+pub use crate::membership::rulings::{Annulment, Enrolled, Readers, Ruled, is_key_of_a_ruling};
+pub use crate::membership::undoing::{Undoing, Undone};
 pub use crate::port::*;
-use crate::repeater::Repeating;
-use crate::roll::Roll;
-use crate::room::Room;
-use crate::rows::Rows;
-pub use crate::rulings::{Annulment, Enrolled, Readers, Ruled, is_key_of_a_ruling};
-use crate::salvage::{RepairWait, Strays};
-pub use crate::salvage::{is_another_devices, salvage, tables_to_salvage};
-use crate::score::Scores;
-use crate::sheltered::Sheltered;
+use crate::repair::catch_up::CatchUp;
+use crate::repair::{RepairWait, Strays};
+pub use crate::repair::{is_another_devices, salvage, tables_to_salvage};
+use crate::storage::eviction::Room;
+use crate::storage::log_holes::Holes;
+use crate::storage::log_reset::Foundering;
+use crate::storage::rows::Rows;
+pub use crate::sync::drives::{Bookmark, BoxId, Consignment, Freight, Loaded, Source, Unloaded};
+use crate::sync::handover::Handovers;
+use crate::sync::{Exchanges, Partials};
 use crate::thin::Batch;
 pub use crate::thin::LinkClass;
 use crate::timers::{Timer, Timers};
-pub use crate::undoing::{Undoing, Undone};
-use crate::vector::Stream;
+use crate::version::Stream;
 
 /// The row with the scores, and the steady clock when they were saved.
 const SCORES: &[u8] = b"scores";
@@ -180,7 +150,7 @@ pub struct Replica {
     pushes: Pushes,
     wishes: Wishes,
     room: Room,
-    last_eviction: Option<room::Eviction>,
+    last_eviction: Option<storage::eviction::Eviction>,
     last_seal: Millis,
     last_slice: Millis,
 
@@ -231,7 +201,7 @@ pub struct Replica {
     handovers: Handovers,
     partials: Partials,
     batch: Batch,
-    transit: transit::Transit,
+    transit: sync::transit::Transit,
     /// Contacts in a row that ended before their summaries did.
     starved_contacts: u32,
     tally: Tally,
@@ -247,7 +217,7 @@ impl Replica {
         now: Now,
     ) -> Result<Self, DiskError> {
         let (me, mut rng) = (enrolment.certificate.claims.clone(), ChaCha20Rng::from_seed(seed));
-        migrations::run(&mut *disk, &me);
+        storage::migrations::run(&mut *disk, &me);
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
         let mut roll = Roll::new(&enrolment, options.checks);
@@ -282,7 +252,7 @@ impl Replica {
             answers: Answers::open(&*disk),
             pushes: Pushes::open(&*disk, me.role, options.push),
             wishes: Wishes::open(&*disk),
-            transit: transit::Transit::open(&*disk, started),
+            transit: sync::transit::Transit::open(&*disk, started),
             editions: Editions::open(&*disk, me.device),
             hollow: Holes::open(&*disk),
             room: Room::default(),
@@ -339,7 +309,7 @@ impl Replica {
 
     fn start(&mut self) {
         let elsewhere =
-            transit::Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+            sync::transit::Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
         self.transit.review_custody(&elsewhere);
         self.review_damaged_pocket();
         self.restore_own_writes();
@@ -376,7 +346,7 @@ impl Replica {
         } else {
             self.search_for_hub();
         }
-        duty::reconsider(&mut self.cx);
+        camp::election::reconsider(&mut self.cx);
         self.cx
             .timers
             .set(Timer::MakeRoom, self.cx.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 0 }));
@@ -418,10 +388,10 @@ impl Replica {
     }
 
     /// The memberships that devices in range have lately announced, whenever that changes.
-    pub fn hear_members(&mut self, heard: BTreeSet<Membership>) {
+    pub fn hear_members(&mut self, heard: BTreeSet<HubTag>) {
         self.hearing.memberships = heard;
         if self.hears_another_hubs_member() {
-            duty::reconsider(&mut self.cx);
+            camp::election::reconsider(&mut self.cx);
         }
     }
 
@@ -511,12 +481,12 @@ impl Replica {
             self.save_clock();
         }
         if let Some(bytes) = self.history.long_past_due() {
-            let has_room = self.fits(room::Use::Notice, bytes);
+            let has_room = self.fits(storage::eviction::Use::Notice, bytes);
             self.recorder().save_long_past(has_room);
         }
         if let Some(row) = self.encounters.take_unsaved(&self.cx)
             && self.has_room_to_spare()
-            && self.fits(room::Use::Notice, row.len() as u64)
+            && self.fits(storage::eviction::Use::Notice, row.len() as u64)
         {
             Encounters::save(&mut *self.cx.disk, &row);
         }
@@ -603,7 +573,7 @@ impl Replica {
                 let parts = push::parts!(self);
                 self.pushes.match_some(parts);
             }
-            Timer::CompareRepeats => forks::compare_repeats(&mut self.cx, self.me.role, &self.log),
+            Timer::CompareRepeats => log::forks::compare_repeats(&mut self.cx, self.me.role, &self.log),
             Timer::Tidy => self.tidy(),
             Timer::Scoping => {
                 let Self { cx, scoping, districts, board, roll, hold, links, exchanges, .. } = self;
@@ -670,7 +640,7 @@ impl Replica {
         self.exchanges.list_unplaced_afresh();
         self.await_the_rest();
         self.review_pasts();
-        forks::compare_repeats(&mut self.cx, self.me.role, &self.log);
+        log::forks::compare_repeats(&mut self.cx, self.me.role, &self.log);
         self.waiting.note_time(self.cx.now);
         let around =
             encounters::Surroundings { roll: &self.roll, districts: &self.districts, traffic: &self.tally.contact };
@@ -684,7 +654,7 @@ impl Replica {
             self.hub.await_other_places(&*self.cx.disk, &self.log, &self.roll);
         }
         self.log.close_slice();
-        scrub::scrub(&mut *self.cx.disk);
+        repair::scrub::scrub(&mut *self.cx.disk);
         if self.duty.is_sequencing() || !self.exchanges.is_empty() {
             self.cx.timers.set(Timer::Tidy, self.cx.now + TIDY_EVERY);
         }

@@ -67,7 +67,7 @@ pub struct Heard {
 
 /// Which hub a member has. It is the same for all of one hub's members, and means nothing outside the fleet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Membership(pub [u8; 8]);
+pub struct HubTag(pub [u8; 8]);
 
 /// One reliable, ordered byte stream to a neighbour. It may be cut at any byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ pub enum Action {
     /// From now on, announce these bytes to everyone in range, or nothing.
     Beacon(Option<Vec<u8>>),
     /// From now on, tell everyone in range of this about once a minute, or of nothing.
-    Membership(Option<Membership>),
+    HubTag(Option<HubTag>),
     /// Connect. The link may be used at once; if connecting fails, call `closed`.
     Dial {
         link: LinkId,

@@ -6,7 +6,7 @@ use floodline_record::{Update, Writer, pack_adaptive};
 
 use crate::Freight;
 use crate::log::{Chain, Draft};
-use crate::vector::{Span, Stream, Vector};
+use crate::version::{Span, Stream, Vector};
 
 /// One district's publisher and witness.
 pub struct Press {

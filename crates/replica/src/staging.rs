@@ -14,17 +14,17 @@ use floodline_record::{
 };
 
 use crate::Millis;
-use crate::board::{Notice, Topic};
-use crate::cargo::{Hold, Parcel, Provenance};
+use crate::bodies::{Hold, Parcel, Provenance};
 use crate::custody::COPIES;
-use crate::holdings::{Holdings, Lane, Lot};
+use crate::custody::holdings::{Holdings, Lane, Lot};
+use crate::custody::volumes::Volume;
+use crate::gossip::state::{Notice, Topic};
 use crate::index::Index;
 use crate::log::{Base, Chain, Log, Proof, Sealed, Slice};
 use crate::member::{Cut, Grip, Outbox, Pocket};
-use crate::roll::Site;
-use crate::rows::{Rows, encode};
-use crate::vector::{Heads, Place, Span, Stream, Vector};
-use crate::volumes::Volume;
+use crate::membership::Site;
+use crate::storage::rows::{Rows, encode};
+use crate::version::{Heads, Place, Span, Stream, Vector};
 
 /// Hands out ids and places, which must be done in order.
 #[derive(Default)]
@@ -208,7 +208,7 @@ impl Staging {
         let mut candidates: Vec<_> =
             claims(members).filter(|c| c.role != Role::Handheld || keepers.contains(&c.device)).collect();
         let luck = |claims: &Claims| {
-            crate::rows::fingerprint(&(member(members, author).certificate.claims.camp, claims.device))
+            crate::storage::rows::fingerprint(&(member(members, author).certificate.claims.camp, claims.device))
         };
         let is_abroad = |claims: &Claims| district(member(members, claims.device)) != district(member(members, author));
         candidates.sort_by_cached_key(|claims| {
@@ -279,7 +279,7 @@ impl Staging {
             self.fill_hold(claims, disk);
         }
         self.fill_own(claims, disk);
-        crate::migrations::mark_current(disk);
+        crate::storage::migrations::mark_current(disk);
         commit(disk);
     }
 

@@ -201,7 +201,7 @@ impl<'a> Island<'a> {
             Output::News => self.note_news(slot),
             output if self.signals.is_some() => self.signal(Signal::Radio(output)),
             Output::Beacon(beacon) => self.set_beacon(slot, beacon),
-            Output::Membership(membership) => self.set_membership(slot, membership),
+            Output::HubTag(hub_tag) => self.set_membership(slot, hub_tag),
             Output::Dial { link, address } => self.dial(slot, link, address),
             Output::Send { link, bytes, more } => self.send(slot, link, bytes, more),
             Output::Close(link) => self.hang_up(slot, link),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 
-use floodline_replica::{Address, Heard, LinkClass, LinkId, Membership};
+use floodline_replica::{Address, Heard, HubTag, LinkClass, LinkId};
 use serde::{Deserialize, Serialize};
 
 use super::geography::{Camp, Side};
@@ -148,9 +148,9 @@ impl Island<'_> {
     }
 
     /// Announcing a membership takes a few bytes a minute, which are not charged.
-    pub fn set_membership(&mut self, slot: Slot, membership: Option<Membership>) {
+    pub fn set_membership(&mut self, slot: Slot, hub_tag: Option<HubTag>) {
         let had_rivals = self.has_rival_memberships();
-        self.stations[slot].membership = membership;
+        self.stations[slot].hub_tag = hub_tag;
         if self.stations[slot].lookout.as_ref().is_some_and(|lookout| !lookout.at_shelter) {
             self.note_news(slot);
         }
@@ -160,7 +160,7 @@ impl Island<'_> {
     }
 
     fn has_rival_memberships(&self) -> bool {
-        let mut memberships = self.stations.iter().filter_map(|station| station.membership);
+        let mut memberships = self.stations.iter().filter_map(|station| station.hub_tag);
         memberships.next().is_some_and(|first| memberships.any(|other| other != first))
     }
 
@@ -169,10 +169,10 @@ impl Island<'_> {
         let has_rivals = self.has_rival_memberships();
         for slot in 0..self.stations.len() {
             let (listener, mut heard) = (&self.stations[slot], BTreeSet::new());
-            if has_rivals && listener.membership.is_some() {
-                let others = self.stations.iter().filter(|other| other.membership != listener.membership);
+            if has_rivals && listener.hub_tag.is_some() {
+                let others = self.stations.iter().filter(|other| other.hub_tag != listener.hub_tag);
                 let audible = others.filter(|other| self.can_hear(slot, other.index));
-                heard.extend(audible.filter_map(|other| other.membership));
+                heard.extend(audible.filter_map(|other| other.hub_tag));
             }
             if listener.is_up() && heard != listener.members_heard {
                 self.stations[slot].members_heard = heard.clone();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fixedbitset::FixedBitSet;
 use floodline_api::DeviceId;
 use floodline_node::driven::FIRST_ACCEPTED_LINK;
-use floodline_replica::{Heard, LinkId, Membership};
+use floodline_replica::{Heard, HubTag, LinkId};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
@@ -84,8 +84,8 @@ pub struct Station {
     pub awaits_step: bool,
     pub beacon: Option<Vec<u8>>,
     pub heard: Vec<Heard>,
-    pub membership: Option<Membership>,
-    pub members_heard: BTreeSet<Membership>,
+    pub hub_tag: Option<HubTag>,
+    pub members_heard: BTreeSet<HubTag>,
     pub links: BTreeMap<LinkId, LinkEnd>,
     pub next_accepted: u64,
     pub client: Client,
@@ -119,7 +119,7 @@ impl Station {
             awaits_step: false,
             beacon: None,
             heard: Vec::new(),
-            membership: None,
+            hub_tag: None,
             members_heard: BTreeSet::new(),
             links: BTreeMap::new(),
             next_accepted: FIRST_ACCEPTED_LINK,
@@ -142,7 +142,7 @@ impl Station {
         self.calls.clear();
         self.heard.clear();
         self.members_heard.clear();
-        (self.beacon, self.membership) = (None, None);
+        (self.beacon, self.hub_tag) = (None, None);
     }
 
     pub fn is_on_air(&self) -> bool {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Stage, UpdateId};
 use floodline_disk::DiskError;
-use floodline_replica::{Action, Address, Heard, LinkClass, LinkId, Membership, Now, Replica};
+use floodline_replica::{Action, Address, Heard, HubTag, LinkClass, LinkId, Now, Replica};
 use serde::{Deserialize, Serialize};
 
 /// The most that a device hands over for one link at a time, as its socket would allow in the field.
@@ -16,7 +16,7 @@ pub const FIRST_ACCEPTED_LINK: u64 = 1 << 63;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Input {
     Hear(Vec<Heard>),
-    HearMembers(BTreeSet<Membership>),
+    HearMembers(BTreeSet<HubTag>),
     Accept(LinkId),
     Receive(LinkId, #[serde(with = "serde_bytes")] Vec<u8>),
     /// The link's last `Send`, which had `more`, has all gone out.
@@ -33,7 +33,7 @@ pub enum Input {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Output {
     Beacon(Option<Vec<u8>>),
-    Membership(Option<Membership>),
+    HubTag(Option<HubTag>),
     Dial {
         link: LinkId,
         address: Address,
@@ -93,7 +93,7 @@ impl Switchboard {
     pub fn act(&mut self, action: Action) {
         let output = match action {
             Action::Beacon(beacon) => Some(Output::Beacon(beacon)),
-            Action::Membership(membership) => Some(Output::Membership(membership)),
+            Action::HubTag(hub_tag) => Some(Output::HubTag(hub_tag)),
             Action::Dial { link, address } => {
                 self.open(link, link);
                 Some(Output::Dial { link, address })

@@ -1,7 +1,7 @@
 //! The datagrams that carry a beacon or a membership. A stranger learns from them only that some Floodline device is near.
 
 use floodline_fleet::Fleet;
-use floodline_replica::{Address, Membership};
+use floodline_replica::{Address, HubTag};
 
 const MAGIC: &[u8] = b"Fl";
 /// Programs that know only beacons take this kind of datagram for noise.
@@ -47,16 +47,16 @@ impl Seal {
         bytes
     }
 
-    pub fn close_membership(self, membership: Membership) -> Vec<u8> {
-        let mut bytes = [MEMBERSHIP_MAGIC, &membership.0].concat();
+    pub fn close_membership(self, hub_tag: HubTag) -> Vec<u8> {
+        let mut bytes = [MEMBERSHIP_MAGIC, &hub_tag.0].concat();
         bytes.extend(self.tag(&bytes));
         bytes
     }
 
-    pub fn open_membership(self, datagram: &[u8]) -> Option<Membership> {
+    pub fn open_membership(self, datagram: &[u8]) -> Option<HubTag> {
         let (tagged, tag) = datagram.split_last_chunk()?;
-        let membership = tagged.strip_prefix(MEMBERSHIP_MAGIC)?.try_into().ok()?;
-        (*tag == self.tag(tagged)).then_some(Membership(membership))
+        let hub_tag = tagged.strip_prefix(MEMBERSHIP_MAGIC)?.try_into().ok()?;
+        (*tag == self.tag(tagged)).then_some(HubTag(hub_tag))
     }
 
     pub fn open(self, datagram: &[u8]) -> Result<Announcement, Foreign> {
@@ -80,9 +80,9 @@ mod tests {
 
     #[test]
     fn only_an_unaltered_membership_of_the_same_fleet_opens_and_never_as_a_beacon() {
-        let (membership, ours, theirs) = (Membership([7; 8]), Seal([1; 32]), Seal([2; 32]));
-        let datagram = ours.close_membership(membership);
-        assert_eq!((ours.open_membership(&datagram), theirs.open_membership(&datagram)), (Some(membership), None));
+        let (hub_tag, ours, theirs) = (HubTag([7; 8]), Seal([1; 32]), Seal([2; 32]));
+        let datagram = ours.close_membership(hub_tag);
+        assert_eq!((ours.open_membership(&datagram), theirs.open_membership(&datagram)), (Some(hub_tag), None));
         assert_eq!(ours.open(&datagram), Err(Foreign::Noise));
         for at in 0..datagram.len() {
             let mut altered = datagram.clone();

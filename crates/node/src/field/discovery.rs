@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodline_api::LinkFailure;
-use floodline_replica::{Address, Membership};
+use floodline_replica::{Address, HubTag};
 use tokio::net::UdpSocket;
 use tokio::sync::{broadcast, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -84,14 +84,14 @@ impl Voice {
         }
     }
 
-    async fn broadcast_membership(self, config: Config, mut own: watch::Receiver<Option<Membership>>) {
+    async fn broadcast_membership(self, config: Config, mut own: watch::Receiver<Option<HubTag>>) {
         loop {
-            let membership = *own.borrow_and_update();
-            if let Some(datagram) = membership.map(|membership| self.seal.close_membership(membership)) {
+            let hub_tag = *own.borrow_and_update();
+            if let Some(datagram) = hub_tag.map(|hub_tag| self.seal.close_membership(hub_tag)) {
                 send_to_everyone(&self.socket, &datagram, &config);
             }
             tokio::select! {
-                () = sleep(memberships::ANNOUNCE_EVERY), if membership.is_some() => {}
+                () = sleep(memberships::ANNOUNCE_EVERY), if hub_tag.is_some() => {}
                 changed = own.changed() => if changed.is_err() { return },
             }
         }
@@ -130,7 +130,7 @@ pub struct Discovery {
     earshot: Earshot,
     in_range: watch::Sender<InEarshot>,
     memberships: Memberships,
-    members_in_range: watch::Sender<BTreeSet<Membership>>,
+    members_in_range: watch::Sender<BTreeSet<HubTag>>,
     silenced: broadcast::Sender<IpAddr>,
     handle: Handle,
     next_complaint: Instant,
@@ -144,7 +144,7 @@ impl Discovery {
         own: UdpSocket,
         shared: Option<UdpSocket>,
         beacon: watch::Receiver<Option<Vec<u8>>>,
-        membership: watch::Receiver<Option<Membership>>,
+        hub_tag: watch::Receiver<Option<HubTag>>,
         silenced: broadcast::Sender<IpAddr>,
     ) -> Self {
         let name = Address(u64::from_le_bytes(crate::random()));
@@ -155,7 +155,7 @@ impl Discovery {
         if config.discovery {
             let is_vehicle = handle.claims().role.is_vehicle();
             handle.spawn_vital(voice.clone().broadcast(config.clone(), in_range.subscribe(), is_vehicle));
-            handle.spawn_vital(voice.clone().broadcast_membership(config.clone(), membership));
+            handle.spawn_vital(voice.clone().broadcast_membership(config.clone(), hub_tag));
         }
         for peer in &config.peers {
             handle.spawn_vital(voice.clone().ask(peer.clone()));
@@ -169,7 +169,7 @@ impl Discovery {
         self.in_range.subscribe()
     }
 
-    pub fn members_in_range(&self) -> watch::Receiver<BTreeSet<Membership>> {
+    pub fn members_in_range(&self) -> watch::Receiver<BTreeSet<HubTag>> {
         self.members_in_range.subscribe()
     }
 
@@ -209,8 +209,8 @@ impl Discovery {
         if datagram == KNOCK && self.handle.reception.answers_knocks() {
             let _ = send(&self.voice.socket, ANSWER, from);
         }
-        if let Some(membership) = self.voice.seal.open_membership(datagram) {
-            self.memberships.hear(membership, Instant::now());
+        if let Some(hub_tag) = self.voice.seal.open_membership(datagram) {
+            self.memberships.hear(hub_tag, Instant::now());
             self.report_memberships();
         }
         match self.voice.seal.open(datagram) {

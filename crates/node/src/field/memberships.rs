@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodline_replica::Membership;
+use floodline_replica::HubTag;
 use tokio::time::Instant;
 
 /// Every member announces its own, so a camp of 200 hears little more than three a second.
@@ -15,12 +15,12 @@ const MAX_HEARD: usize = 32;
 
 /// Each with the time at which it will have been silent too long.
 #[derive(Default)]
-pub struct Memberships(BTreeMap<Membership, Instant>);
+pub struct Memberships(BTreeMap<HubTag, Instant>);
 
 impl Memberships {
-    pub fn hear(&mut self, membership: Membership, now: Instant) {
-        if self.0.len() < MAX_HEARD || self.0.contains_key(&membership) {
-            self.0.insert(membership, now + SILENCE);
+    pub fn hear(&mut self, hub_tag: HubTag, now: Instant) {
+        if self.0.len() < MAX_HEARD || self.0.contains_key(&hub_tag) {
+            self.0.insert(hub_tag, now + SILENCE);
         }
     }
 
@@ -29,7 +29,7 @@ impl Memberships {
     }
 
     /// Forgets those that have fallen silent, and returns the rest.
-    pub fn current(&mut self, now: Instant) -> BTreeSet<Membership> {
+    pub fn current(&mut self, now: Instant) -> BTreeSet<HubTag> {
         self.0.retain(|_, until| now < *until);
         self.0.keys().copied().collect()
     }

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use floodline_disk::DiskError;
 use floodline_fleet::Role;
-use floodline_replica::{Action, Address, Heard, LinkId, Membership, Millis, Now, Replica};
+use floodline_replica::{Action, Address, Heard, HubTag, LinkId, Millis, Now, Replica};
 use tokio::net::TcpStream;
 use tokio::runtime;
 use tokio::sync::{mpsc, watch};
@@ -74,8 +74,8 @@ pub struct Field {
     reports: mpsc::Receiver<Report>,
     beacon: watch::Sender<Option<Vec<u8>>>,
     in_range: watch::Receiver<BTreeMap<Address, InRange>>,
-    membership: watch::Sender<Option<Membership>>,
-    members_in_range: watch::Receiver<BTreeSet<Membership>>,
+    hub_tag: watch::Sender<Option<HubTag>>,
+    members_in_range: watch::Receiver<BTreeSet<HubTag>>,
     /// The hosts whose beacons stop being heard.
     silenced: tokio::sync::broadcast::Sender<IpAddr>,
     links: BTreeMap<Serial, (LinkId, Link)>,
@@ -94,8 +94,8 @@ impl Field {
         let (sender, reports) = mpsc::channel(MAX_REPORTS);
         let reporter = Reporter { reports: sender, bell: handle.bell.clone() };
         let (beacon, silenced) = (watch::Sender::new(None), tokio::sync::broadcast::Sender::new(64));
-        let membership = watch::Sender::new(None);
-        let (beacons, memberships) = (beacon.subscribe(), membership.subscribe());
+        let hub_tag = watch::Sender::new(None);
+        let (beacons, memberships) = (beacon.subscribe(), hub_tag.subscribe());
         let discovery = Discovery::new(config, handle.clone(), own, shared, beacons, memberships, silenced.clone());
         let (in_range, members_in_range) = (discovery.in_range(), discovery.members_in_range());
         handle.spawn_vital(discovery.run());
@@ -112,7 +112,7 @@ impl Field {
             reports,
             beacon,
             in_range,
-            membership,
+            hub_tag,
             members_in_range,
             silenced,
             links: BTreeMap::new(),
@@ -198,7 +198,7 @@ impl Surroundings for Field {
     fn act(&mut self, action: Action) {
         match action {
             Action::Beacon(beacon) => drop(self.beacon.send_replace(beacon)),
-            Action::Membership(membership) => _ = self.membership.send_replace(membership),
+            Action::HubTag(hub_tag) => _ = self.hub_tag.send_replace(hub_tag),
             Action::Dial { link, address } => {
                 let routes = self.in_range.borrow().get(&address).map(|peer| peer.routes.clone());
                 match routes {

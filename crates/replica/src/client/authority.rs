@@ -4,7 +4,7 @@ use floodline_api::is_explicit_false;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Field, Record, RecordId, Slot, UpdateId, Value};
 
-use crate::roll::Roll;
+use crate::membership::Roll;
 
 /// A stolen shelter has no more say than a handheld.
 pub(crate) fn is_trusted_shelter(roll: &Roll, device: DeviceId) -> bool {

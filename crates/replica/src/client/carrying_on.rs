@@ -17,11 +17,11 @@ use crate::link::message::Answer;
 use crate::link::message::Refresh;
 use crate::log::Handed;
 use crate::member::{LostEdits, Outbox, refresh};
-use crate::roll::Roll;
-use crate::room::Use;
-use crate::rows::encode;
-use crate::salvage::awaits_lost_positions;
-use crate::vector::{Heads, Span, Vector};
+use crate::membership::Roll;
+use crate::repair::awaits_lost_positions;
+use crate::storage::eviction::Use;
+use crate::storage::rows::encode;
+use crate::version::{Heads, Span, Vector};
 
 /// The places in the pocket that its hub has given up on.
 #[derive(Default)]

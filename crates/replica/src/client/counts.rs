@@ -9,7 +9,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Field, Kind, Record, RecordId, Update};
 
 use crate::member::Grip;
-use crate::rows::{Rows, encode};
+use crate::storage::rows::{Rows, encode};
 
 const PREFIX: &[u8] = b"counts ";
 /// The ring has a place for each this many bytes of capacity, and a row usually takes under 100.

@@ -8,7 +8,7 @@ use floodline_record::{Record, RecordId, UpdateId};
 use crate::Replica;
 use crate::link::message::Answer;
 use crate::member::Grip;
-use crate::vector::Heads;
+use crate::version::Heads;
 
 /// The most fields in all glimpses together. The latest is kept whatever its size.
 const MAX_FIELDS: usize = 512;

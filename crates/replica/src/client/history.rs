@@ -14,7 +14,7 @@ use super::{Loss, Seen};
 use crate::Millis;
 use crate::log::Log;
 use crate::member::{Grip, Outbox, Pocket};
-use crate::vector::{Heads, Vector};
+use crate::version::{Heads, Vector};
 
 /// A pocket names this many writers, if its disk has this much for each, so that its next write waits only for what it showed.
 const MAX_LONG_WRITERS: u64 = 4096;
@@ -261,7 +261,7 @@ mod tests {
     use floodline_record::DeviceId;
 
     use super::*;
-    use crate::vector::Stream;
+    use crate::version::Stream;
 
     /// A phone's history, with nothing else of the phone but an empty pocket.
     struct Phone {

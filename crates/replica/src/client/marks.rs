@@ -6,12 +6,12 @@ use floodline_api::{Doubt, EntryId, Links, MAX_LINKS_LISTED, MarkedEntry, Marks}
 use floodline_disk::{Disk, Table};
 
 use crate::Replica;
-use crate::freight::BoxId;
 use crate::hub::{StandIns, Waiting};
 use crate::index::Mentions;
-use crate::indexed_log::IndexedLog;
 use crate::link::message::Answer;
-use crate::rows::{Rows, decode, encode};
+use crate::log::indexed::IndexedLog;
+use crate::storage::rows::{Rows, decode, encode};
+use crate::sync::drives::BoxId;
 
 /// Followed by a `Doubt`, and for one about a drive, by the id of that drive's last box.
 const DOUBT: &[u8] = b"may lack marks ";

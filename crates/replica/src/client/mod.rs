@@ -43,15 +43,15 @@ use self::session::Token;
 pub(crate) use self::shown::Known;
 pub(crate) use self::sights::Moment;
 pub(crate) use self::status::Tally;
-use crate::board::Topic;
 use crate::custody::Standing;
 use crate::encounters::overview::Sources;
 use crate::encounters::positions::Positions;
+use crate::gossip::state::Topic;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
 use crate::member::{Pocket, Settled, recovery};
-use crate::room::Use;
-use crate::rows::encode;
+use crate::storage::eviction::Use;
+use crate::storage::rows::encode;
 use crate::timers::Timer;
 
 use crate::{Action, Millis, Replica, Ticket};

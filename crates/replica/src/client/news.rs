@@ -10,8 +10,8 @@ use floodline_fleet::{CampId, DistrictId};
 use floodline_record::{DeviceId, Timestamp};
 
 use crate::log::{UNDATED, is_in_the_future};
-use crate::roll::Roll;
-use crate::vector::Stream;
+use crate::membership::Roll;
+use crate::version::Stream;
 
 fn silent(camp: String) -> CampNews {
     CampNews { camp, district: false, age_s: None, device: None, clock_suspect: false }

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use floodline_api::Search;
 
-use crate::rows::fingerprint;
+use crate::storage::rows::fingerprint;
 
 /// The most pages that are remembered, and the most hits for all of them together.
 const MAX_PAGES: usize = 256;

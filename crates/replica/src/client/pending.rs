@@ -9,8 +9,8 @@ use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, UpdateId, 
 
 use super::values;
 use crate::member::Outdated;
-use crate::roll::Roll;
-use crate::undoing::credit_first_writer;
+use crate::membership::Roll;
+use crate::membership::undoing::credit_first_writer;
 
 fn awaited_value(roll: &Roll, value: &Value) -> AwaitedValue {
     let device = value.by.writer.device;

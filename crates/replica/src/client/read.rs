@@ -14,7 +14,7 @@ use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
 use crate::member::{Grip, Outbox, Pocket, blind_edits, list};
-use crate::rows::fingerprint;
+use crate::storage::rows::fingerprint;
 
 pub(super) fn for_the_hub(search: &Search) -> Search {
     Search { skip: search.skip % OWN_STEP, ..search.clone() }

@@ -11,7 +11,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Draft, RecordId, Target, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{Rows, decode, encode, fingerprint};
+use crate::storage::rows::{Rows, decode, encode, fingerprint};
 
 /// Tells a retry from a different write that has the same key.
 pub(super) type WriteDigest = [u8; 8];

@@ -9,7 +9,7 @@ use floodline_disk::Disk;
 use floodline_record::{DeviceId, Record, UpdateId, original_in};
 
 use crate::member::{Outbox, Settled};
-use crate::vector::Heads;
+use crate::version::Heads;
 
 /// A stand-in for `original` that a record has from a device that `may_rule`. A handheld keeps no log, and learns of a
 /// shelter's ruling only from its copy of the record.

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
-use crate::vector::{Heads, Vector};
+use crate::version::{Heads, Vector};
 
 /// A past that names more writers than this, at about 8 bytes each, is long. No log keeps one, and nor does a shelter.
 pub(super) const MAX_WRITERS: usize = 256;

@@ -9,11 +9,11 @@ use floodline_record::RecordId;
 use serde::{Deserialize, Serialize};
 
 use super::NO_REQUEST;
-use crate::cargo::GIVE_UP_AFTER;
+use crate::bodies::GIVE_UP_AFTER;
 use crate::context::Context;
 use crate::link::LOCAL;
 use crate::link::message::{Query, ToHub};
-use crate::rows::{Rows, encode, fingerprint};
+use crate::storage::rows::{Rows, encode, fingerprint};
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 

@@ -11,14 +11,15 @@ use serde::{Deserialize, Serialize};
 use super::counts::Counts;
 use super::sights::AND_MORE;
 use super::{History, Moment, Seen};
-use crate::catch_up::CampLogs;
-use crate::holdings::Holdings;
+use crate::camp::election;
+use crate::custody::holdings::Holdings;
 use crate::link::message::Bond;
 use crate::member::Outbox;
-use crate::rows::{decode, encode};
+use crate::repair::catch_up::CampLogs;
+use crate::storage::rows::{decode, encode};
 use crate::timers::Timer;
-use crate::vector::Vector;
-use crate::{LinkId, Replica, duty};
+use crate::version::Vector;
+use crate::{LinkId, Replica};
 
 const TOKEN: &str = "session token";
 /// Room for thousands of streams, where a token usually names a few. It still fits in a request's headers.
@@ -221,7 +222,7 @@ impl Replica {
     /// Makes do with what the log has.
     pub(super) fn give_up_past(&mut self) {
         self.past.stop_waiting(&mut *self.cx.disk);
-        duty::reconsider(&mut self.cx);
+        election::reconsider(&mut self.cx);
         self.cx.timers.set(Timer::Requests, self.cx.now);
     }
 
@@ -259,7 +260,7 @@ impl Replica {
         if let Some(at) = self.past.next_review(self.cx.now) {
             self.cx.timers.set(Timer::Lag, at);
         }
-        duty::reconsider(&mut self.cx);
+        election::reconsider(&mut self.cx);
         self.cx.timers.set(Timer::Requests, self.cx.now);
     }
 }

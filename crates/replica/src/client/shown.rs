@@ -7,8 +7,8 @@ use floodline_record::{DeviceId, RecordId};
 use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
-use crate::rows::{Rows, fingerprint};
-use crate::vector::Prefixes;
+use crate::storage::rows::{Rows, fingerprint};
+use crate::version::Prefixes;
 use crate::{Millis, SAVE_CLOCK_EVERY};
 
 const SHOWN: &[u8] = b"shown ";

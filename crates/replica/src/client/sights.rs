@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Seen;
 use crate::log::Log;
-use crate::rows::{Rows, encode};
-use crate::vector::Vector;
+use crate::storage::rows::{Rows, encode};
+use crate::version::Vector;
 
 const KEY: &[u8] = b"seen";
 /// A long past, with the moment that it is of. It is written once in each commit, and the usual row has the frontier.

@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use floodline_api::{Contact, Neighbour, Status, Traffic};
 use floodline_disk::Table;
 
+use crate::camp::election::Duty;
 use crate::client::view;
 use crate::custody::Standing;
-use crate::duty::Duty;
 use crate::link::refusal;
-use crate::lost_writes::LostWrites;
-use crate::{Millis, Replica, forks};
+use crate::log::forks;
+use crate::repair::lost_writes::LostWrites;
+use crate::{Millis, Replica};
 
 /// Counts since this start.
 #[derive(Default)]

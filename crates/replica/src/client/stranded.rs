@@ -102,7 +102,9 @@ impl Replica {
             return Ok(());
         }
         if named.iter().filter_map(|&id| self.stranded_or_held_back(id)).any(is_copy_of) {
-            return named.iter().try_for_each(|&id| crate::migrations::check_not_written_again(&*self.cx.disk, id));
+            return named
+                .iter()
+                .try_for_each(|&id| crate::storage::migrations::check_not_written_again(&*self.cx.disk, id));
         }
         Err(Refusal::Invalid(format!(
             "the field again/{first} is only for an unchanged copy of a write that is stranded or held back here: \
@@ -238,7 +240,7 @@ mod tests {
     use super::*;
     use crate::Millis;
     use crate::link::message::Answer;
-    use crate::rows::Rows;
+    use crate::storage::rows::Rows;
     use crate::testbed::Testbed;
 
     const DESK: usize = 0;
@@ -282,7 +284,7 @@ mod tests {
         }
         settle(&mut bed);
         assert_eq!(quantity(&mut bed, rice), json!(70));
-        bed.devices.iter_mut().for_each(|device| crate::migrations::mark_outdated(&mut *device.cx.disk));
+        bed.devices.iter_mut().for_each(|device| crate::storage::migrations::mark_outdated(&mut *device.cx.disk));
         (bed, rice, ana)
     }
 

@@ -6,7 +6,7 @@ use floodline_api::{Edit, ValueView};
 use floodline_record::{Body, Field, Record, Slot, UpdateId, Value, is_note};
 
 use super::authority::{is_by_revoked, is_by_shelter, is_trusted_shelter};
-use crate::roll::Roll;
+use crate::membership::Roll;
 
 /// Nothing if one of the field's values is still on its way. Twins are listed once each, and may be identical.
 pub(super) fn values(

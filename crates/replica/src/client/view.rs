@@ -10,12 +10,12 @@ use super::counts::Counts;
 use super::news::News;
 use super::values;
 use crate::Replica;
-use crate::indexed_log::IndexedLog;
+use crate::log::indexed::IndexedLog;
 use crate::log::{CLOCK_SLACK_S, is_in_the_future};
 use crate::member::Pocket;
-use crate::roll::Roll;
-use crate::undoing::credit_first_writer;
-use crate::vector::Stream;
+use crate::membership::Roll;
+use crate::membership::undoing::credit_first_writer;
+use crate::version::Stream;
 
 /// The coordinator's computer may have been in the wrong time zone when it founded the fleet.
 const FOUNDING_SLACK_S: i64 = 26 * 3600;

@@ -12,9 +12,9 @@ use crate::context::Context;
 use crate::link::message::{Answer, ToHub};
 use crate::log::{Handed, Tie, Write};
 use crate::member::{Grip, Outbox, blind_edits, pocket_bytes};
-use crate::room::Use;
-use crate::rows::encode;
-use crate::salvage::{AloneSince, name_lost_positions};
+use crate::repair::{AloneSince, name_lost_positions};
+use crate::storage::eviction::Use;
+use crate::storage::rows::encode;
 
 /// A hub cannot use up a device's numbers by claiming that it has written more than this.
 const MAX_LEARNT_SEQ: u32 = 1 << 31;

@@ -9,7 +9,7 @@ use stateright::{Checker, Model, Property};
 
 use super::*;
 use crate::Checks;
-use crate::rulings::Ruling;
+use crate::membership::rulings::Ruling;
 
 /// A set of devices, a bit for each. The first device is the writer.
 type Set = u8;

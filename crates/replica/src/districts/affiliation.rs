@@ -7,7 +7,7 @@ use floodline_fleet::DistrictId;
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
-use crate::roll::Site;
+use crate::membership::Site;
 
 /// A device that has met only another district for this long joins it. Most camps see a vehicle at least daily.
 const JOIN_AFTER: Millis = Millis::hours(24);

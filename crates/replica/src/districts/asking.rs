@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Audience;
 use crate::Millis;
-use crate::board::Asks;
 use crate::context::Context;
-use crate::rows::Rows;
+use crate::gossip::state::Asks;
+use crate::storage::rows::Rows;
 
 const KEY: &[u8] = b"audiences of asks";
 /// The holders may have moved, or the route may have failed. Most round trips between districts take less than this.

@@ -10,10 +10,10 @@ use floodline_fleet::DistrictId;
 use floodline_record::{RecordId, Update, UpdateId};
 
 use crate::Millis;
-use crate::cargo::{Hold, Wishes};
+use crate::bodies::{Hold, Wishes};
 use crate::context::Context;
-use crate::indexed_log::IndexedLog;
-use crate::rows::{Rows, decode, encode};
+use crate::log::indexed::IndexedLog;
+use crate::storage::rows::{Rows, decode, encode};
 
 const PREFIX: &[u8] = b"completing ";
 /// Bodies from one district arrive unasked, though a heavy parcel first rests for up to three days.

@@ -10,12 +10,12 @@ use floodline_fleet::{DistrictId, Role};
 
 use super::Audience;
 use crate::Millis;
-use crate::board::{Board, Pin};
-use crate::cargo::{Hold, Manifest};
+use crate::bodies::{Hold, Manifest};
+use crate::custody::holdings::{Holdings, Lane, Lot};
 use crate::custody::{COPIES, Holders, Standing};
-use crate::holdings::{Holdings, Lane, Lot};
-use crate::roll::Roll;
-use crate::vector::Span;
+use crate::gossip::state::{Board, Pin};
+use crate::membership::Roll;
+use crate::version::Span;
 
 /// A parcel that is not lasting after this long is taken to be cut off from its district's shelters. It is far above
 /// the usual time, because every district that takes an export floods it.

@@ -27,12 +27,12 @@ pub(crate) use self::routes::Routes;
 pub(crate) use self::scoping::Scoping;
 use crate::Millis;
 use crate::context::Context;
-use crate::exchange::Exchange;
-use crate::holdings::Lot;
+use crate::custody::holdings::Lot;
 use crate::link::message::{Bond, Message};
 use crate::link::{Link, Links, Peer};
-use crate::roll::Roll;
-use crate::rows::Rows;
+use crate::membership::Roll;
+use crate::storage::rows::Rows;
+use crate::sync::Exchange;
 use crate::timers::Timer;
 
 const LEARNER: &[u8] = b"district";

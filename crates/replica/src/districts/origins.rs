@@ -9,8 +9,8 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::DistrictId;
 use floodline_record::{DeviceId, UpdateId};
 
-use crate::roll::Roll;
-use crate::rows::{Rows, decode, encode};
+use crate::membership::Roll;
+use crate::storage::rows::{Rows, decode, encode};
 
 const PREFIX: &[u8] = b"origin ";
 /// An ask for a body from before a writer's last few moves goes to the wrong district, and is answered once it widens.

@@ -7,7 +7,7 @@ use floodline_record::RecordId;
 use serde_json::json;
 
 use crate::Millis;
-use crate::board::Topic;
+use crate::gossip::state::Topic;
 use crate::testbed::{Testbed, noise};
 
 /// A district of the province: three shelters, of which the first publishes, and a truck.

@@ -6,9 +6,9 @@ use floodline_record::Timestamp;
 
 use super::*;
 use crate::Millis;
-use crate::board::Notice;
-use crate::fault::Fault;
+use crate::gossip::state::Notice;
 use crate::link::LOCAL;
+use crate::link::fault::Fault;
 use crate::testbed::Testbed;
 
 fn districts(bed: &Testbed) -> Vec<Option<u8>> {

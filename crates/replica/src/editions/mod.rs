@@ -19,11 +19,11 @@ use self::scope::{Arrivals, OVERDUE_AFTER};
 use crate::context::Context;
 use crate::custody::COPIES;
 use crate::districts::Districts;
-use crate::exchange::Exchanges;
 use crate::link::Links;
 use crate::link::message::{Bond, Trade};
 use crate::log::{Log, Position, may_witness};
-use crate::roll::Roll;
+use crate::membership::Roll;
+use crate::sync::Exchanges;
 use crate::timers::Timer;
 use crate::{LinkId, Millis};
 

@@ -9,9 +9,9 @@ use rand_chacha::rand_core::RngCore;
 
 use crate::context::Context;
 use crate::log::{Chain, Draft, Item, Log, MAX_CUT_SPANS, Position};
-use crate::roll::Roll;
+use crate::membership::Roll;
 use crate::timers::Timer;
-use crate::vector::{Span, Stream, Vector};
+use crate::version::{Span, Stream, Vector};
 use crate::{LinkId, Millis};
 
 /// A witness that has not answered by then is passed over. A phone needs about a second for the largest edition.

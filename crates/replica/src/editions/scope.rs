@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::Millis;
 use crate::districts::Exports;
 use crate::log::{Cuts, Position};
-use crate::rows::Rows;
-use crate::vector::Span;
+use crate::storage::rows::Rows;
+use crate::version::Span;
 
 const KEY: &[u8] = b"arrivals";
 /// A slice that no edition has covered for this long is offered in every district. It is well above the longest round

@@ -6,10 +6,10 @@ use floodline_record::{RecordId, pack};
 use serde_json::json;
 
 use super::*;
-use crate::fault::Fault;
+use crate::link::fault::Fault;
 use crate::log::{Chain, Draft, Slice};
 use crate::testbed::Testbed;
-use crate::vector::{Span, Stream, Vector};
+use crate::version::{Span, Stream, Vector};
 use crate::{Consignment, Source};
 
 const TOWN: [usize; 3] = [0, 1, 2];
@@ -145,7 +145,8 @@ fn a_standby_takes_over_at_once_from_a_publisher_that_is_declared_lost() {
     let mut bed = province();
     let sighting = bed.create(CAMP, json!({"name": "Grace Achebe"}));
     let publisher = bed.devices[TOWN[0]].me.device;
-    bed.devices[CAMP].publish(crate::board::Topic::Ruling(crate::rulings::Ruling::Lost(publisher)), &());
+    bed.devices[CAMP]
+        .publish(crate::gossip::state::Topic::Ruling(crate::membership::rulings::Ruling::Lost(publisher)), &());
     tour(&mut bed, TRUNK[0], &[CAMP, TOWN[1]]);
     assert!(has(&bed, TOWN[1], sighting));
 }
@@ -353,7 +354,7 @@ fn hide_a_sighting() -> (Testbed, RecordId) {
 #[test]
 fn a_shelter_names_a_publisher_that_signed_two_editions_for_one_place() {
     let (bed, _) = hide_a_sighting();
-    let named = |town: usize| crate::forks::known(&*bed.devices[town].cx.disk, &bed.devices[town].roll);
+    let named = |town: usize| crate::log::forks::known(&*bed.devices[town].cx.disk, &bed.devices[town].roll);
     assert_eq!(Vec::from_iter(named(TOWN[2]).into_iter().map(|fork| fork.name)), ["shelter-0"]);
     assert!(named(TOWN[1]).is_empty());
 }

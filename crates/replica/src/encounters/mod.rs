@@ -31,8 +31,8 @@ use crate::context::Context;
 use crate::districts::Districts;
 use crate::link::message::{Bond, Message};
 use crate::link::{Links, Peer};
-use crate::roll::Roll;
-use crate::rows::{Rows, encode};
+use crate::membership::Roll;
+use crate::storage::rows::{Rows, encode};
 use crate::{LinkId, Millis};
 
 const ROW: &[u8] = b"encounters";

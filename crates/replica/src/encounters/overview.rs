@@ -13,13 +13,13 @@ use super::Encounters;
 use super::positions::Positions;
 use super::reports::{CampState, Content, DistrictState, Minutes, is_recent};
 use crate::Millis;
-use crate::board::Board;
 use crate::custody::Holders;
+use crate::custody::holdings::Lot;
 use crate::districts::Districts;
-use crate::holdings::Lot;
+use crate::gossip::state::Board;
 use crate::log::Log;
-use crate::roll::Roll;
-use crate::vector::{Place, Stream};
+use crate::membership::Roll;
+use crate::version::{Place, Stream};
 
 /// What the overview is made from, besides the reports.
 pub(crate) struct Sources<'a> {

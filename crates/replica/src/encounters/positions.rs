@@ -7,8 +7,8 @@ use floodline_fleet::{CampId, Claims, Position, Role};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::board::{Board, Content, Topic};
-use crate::roll::Roll;
+use crate::gossip::state::{Board, Content, Topic};
+use crate::membership::Roll;
 
 /// Each position has a revision, which is one more than any that its shelter had heard of. The highest wins.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

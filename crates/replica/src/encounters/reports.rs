@@ -9,7 +9,7 @@ use floodline_fleet::CampId;
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::rows::encode;
+use crate::storage::rows::encode;
 
 /// A time on this device's clock, or in a message, an age.
 pub(crate) type Minutes = u32;

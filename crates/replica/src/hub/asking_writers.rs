@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_record::{Body, UpdateId};
 
-use crate::board::Board;
 use crate::context::Context;
-use crate::fault::Fault;
+use crate::gossip::state::Board;
+use crate::link::fault::Fault;
 use crate::link::message::{ToHub, ToMember};
 use crate::member::Pocket;
 use crate::timers::Timer;

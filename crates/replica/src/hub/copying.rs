@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 
 use floodline_record::DeviceId;
 
-use crate::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Wanted};
+use crate::custody::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Wanted};
+use crate::custody::holdings::{Lane, Lot};
 use crate::custody::{COPIES, Standing};
-use crate::exchange::Exchange;
-use crate::fault::Fault;
-use crate::holdings::{Lane, Lot};
+use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond};
 use crate::link::{LOCAL, Link, PONG_WITHIN, Shared};
 use crate::log::Handed;
-use crate::room::Use;
+use crate::storage::eviction::Use;
+use crate::sync::Exchange;
 use crate::timers::Timer;
-use crate::vector::Place;
+use crate::version::Place;
 use crate::{LinkId, Millis, Replica};
 
 /// A hub or a vehicle that stays in range for longer than a pass is asked to hold copies.

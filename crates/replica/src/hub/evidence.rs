@@ -7,21 +7,21 @@ use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId, UpdateId};
 
-use crate::board::Topic;
 use crate::context::Context;
+use crate::custody::holdings::{Holdings, Lane, Lot};
 use crate::custody::{COPIES, Holders, Receipt, Standing};
-use crate::fault::Fault;
-use crate::holdings::{Holdings, Lane, Lot};
+use crate::gossip::state::Topic;
 use crate::hub::Hub;
-use crate::indexed_log::IndexedLog;
 use crate::link::LOCAL;
+use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond, Evidence, Offer, ToHub, ToMember};
 use crate::log::Entry;
+use crate::log::indexed::IndexedLog;
 use crate::member::STUCK_AFTER;
-use crate::roll::Roll;
-use crate::room::Use;
+use crate::membership::Roll;
+use crate::storage::eviction::Use;
 use crate::timers::Timer;
-use crate::vector::{Heads, Place, Span, Stream};
+use crate::version::{Heads, Place, Span, Stream};
 use crate::{LinkId, Millis, Replica};
 
 /// A new hub hears from its keepers before it concludes that nobody holds a write.
@@ -497,9 +497,9 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::board::Notice;
+    use crate::gossip::state::Notice;
     use crate::link::message::Message;
-    use crate::room::Room;
+    use crate::storage::eviction::Room;
     use crate::testbed::{Testbed, noise};
 
     #[test]

@@ -11,12 +11,12 @@ use super::Hub;
 use super::evidence::MAX_RECEIPTS;
 use crate::context::Context;
 use crate::custody::Receipt;
-use crate::exchange::Exchanges;
-use crate::fault::Fault;
 use crate::link::Links;
+use crate::link::fault::Fault;
 use crate::link::message::Trade;
+use crate::sync::Exchanges;
 use crate::timers::Timer;
-use crate::vector::{Place, Stream};
+use crate::version::{Place, Stream};
 use crate::{LinkId, Millis, Replica};
 
 /// Each holder's latest receipt for each stream, with the link that it came by.

@@ -11,14 +11,14 @@ use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use super::subscription::Subscription;
-use crate::board::Board;
 use crate::custody::COPIES;
+use crate::gossip::state::Board;
 use crate::hub::Hub;
-use crate::indexed_log::IndexedLog;
 use crate::link::message::ToMember;
-use crate::roll::Roll;
-use crate::rows::Rows;
-use crate::vector::{Span, Stream, Vector};
+use crate::log::indexed::IndexedLog;
+use crate::membership::Roll;
+use crate::storage::rows::Rows;
+use crate::version::{Span, Stream, Vector};
 use crate::{LinkId, Millis, Replica};
 
 const KEY: &[u8] = b"forsaken";

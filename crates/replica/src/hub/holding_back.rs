@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 
 use floodline_fleet::Role;
 
+use crate::camp::sealing::LEAN_SEAL;
 use crate::custody::COPIES;
-use crate::growth::LEAN_SEAL;
 use crate::link::LOCAL;
 use crate::link::message::ToMember;
 use crate::timers::Timer;
-use crate::vector::Vector;
+use crate::version::Vector;
 use crate::{LinkId, Replica};
 
 /// A keeper with a larger backlog has bodies to take, or is some thirty entries behind.

@@ -3,17 +3,17 @@
 use floodline_record::UpdateId;
 
 use super::waiting::Wait;
+use crate::camp::election::Duty;
 use crate::client::Seen;
 use crate::custody::Standing;
-use crate::duty::Duty;
-use crate::fault::Fault;
-use crate::holdings::Lane;
-use crate::indexed_log::IndexedLog;
+use crate::custody::holdings::Lane;
+use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond, ToMember, Trade};
+use crate::log::indexed::IndexedLog;
 use crate::log::{Entry, Handed, Slice};
-use crate::room::Use;
+use crate::storage::eviction::Use;
 use crate::timers::Timer;
-use crate::vector::Place;
+use crate::version::Place;
 use crate::{LinkId, Millis, Replica};
 
 /// Whether the log has all that a write depends on. No lapse of time makes up for that.

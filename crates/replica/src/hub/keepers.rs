@@ -6,16 +6,17 @@ use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
 use super::{Hub, Member};
+use crate::camp::election;
 use crate::context::Context;
 use crate::custody::COPIES;
-use crate::exchange::Exchange;
 use crate::link::message::{Bond, ToMember};
 use crate::link::{Link, Links, PONG_WITHIN, Shared};
-use crate::roll::Roll;
-use crate::room::Room;
+use crate::membership::Roll;
+use crate::storage::eviction::Room;
+use crate::sync::Exchange;
 use crate::timers::Timer;
-use crate::vector::{Place, Vector};
-use crate::{LinkId, Millis, Replica, duty};
+use crate::version::{Place, Vector};
+use crate::{LinkId, Millis, Replica};
 
 /// Keepers beyond the usual number, chosen because they go where the hub's other carriers do not.
 const MAX_WALKERS: usize = 4;
@@ -166,7 +167,7 @@ impl Replica {
             self.appoint(true);
         }
         self.hub.relay.review_soon(&mut self.cx);
-        duty::reconsider(&mut self.cx);
+        election::reconsider(&mut self.cx);
     }
 
     /// Chooses the keepers: every shelter, enough others to make three with the hub, and a few walkers.

@@ -9,12 +9,12 @@ use floodline_disk::Table;
 use floodline_record::RecordId;
 
 use crate::custody::Standing;
-use crate::fault::Fault;
 use crate::link::LOCAL;
+use crate::link::fault::Fault;
 use crate::link::message::{Refresh, ToMember};
 use crate::log::Handed;
-use crate::room::Use;
-use crate::vector::Place;
+use crate::storage::eviction::Use;
+use crate::version::Place;
 use crate::{LinkId, Replica};
 
 /// The most that one member is sent with a refresh. A write is no use without its writer's earlier ones, so if those

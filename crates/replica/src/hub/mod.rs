@@ -36,18 +36,19 @@ pub(crate) use self::unshown::StandIns;
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
 use self::written::{Gap, GapQueue};
+use crate::camp::election;
 use crate::context::Context;
-use crate::copies::Relay;
-use crate::fault::Fault;
-use crate::holdings::Lot;
+use crate::custody::copies::Relay;
+use crate::custody::holdings::Lot;
+use crate::link::fault::Fault;
 use crate::link::message::{ToHub, ToMember};
 use crate::link::{LOCAL, Shared};
 use crate::log::Chain;
 use crate::member::RecentEdits;
-use crate::room::Room;
+use crate::storage::eviction::Room;
 use crate::timers::Timer;
-use crate::vector::{Heads, Vector};
-use crate::{LinkId, Millis, Replica, duty};
+use crate::version::{Heads, Vector};
+use crate::{LinkId, Millis, Replica};
 
 /// How long a hub waits for devices that already have a log, before it appoints others.
 const APPOINT_DELAY: Millis = Millis::seconds(2);
@@ -235,7 +236,7 @@ impl Replica {
         if !self.hub.is_keeper(id) || self.hub.muster.doubts(device, self.cx.now) {
             self.cx.timers.set(Timer::Appoint, self.cx.now + APPOINT_DELAY);
         }
-        duty::reconsider(&mut self.cx);
+        election::reconsider(&mut self.cx);
     }
 
     /// A member that has pledged something, and now has no log, has lost its disk. Others count on that receipt until
@@ -278,7 +279,7 @@ impl Replica {
                 }
                 self.hub.relay.review_soon(&mut self.cx);
                 self.cx.timers.set(Timer::Appoint, self.cx.now);
-                duty::reconsider(&mut self.cx);
+                election::reconsider(&mut self.cx);
             }
         }
         Ok(())
@@ -292,10 +293,10 @@ mod tests {
     use floodline_fleet::Role::{Handheld, Shelter};
 
     use super::*;
-    use crate::board::{Notice, Topic};
-    use crate::holdings::Holdings;
+    use crate::custody::holdings::Holdings;
+    use crate::gossip::state::{Notice, Topic};
     use crate::testbed::Testbed;
-    use crate::vector::Place;
+    use crate::version::Place;
 
     #[test]
     fn a_wiped_handheld_takes_back_its_receipt_as_soon_as_it_joins() {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_record::{Digest, RecordId, UpdateId};
 
-use crate::fault::Fault;
+use crate::link::fault::Fault;
 use crate::link::message::ToMember;
 use crate::member::BODIES_A_REQUEST;
 use crate::{LinkId, Replica};

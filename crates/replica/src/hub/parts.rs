@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use floodline_record::{Body, Record, RecordId, UpdateId};
 
 use crate::context::Context;
-use crate::fault::Fault;
 use crate::hub::Hub;
 use crate::link::Links;
+use crate::link::fault::Fault;
 use crate::link::message::{Part, ToMember};
-use crate::rows::encode;
+use crate::storage::rows::encode;
 use crate::{LinkId, Replica};
 
 /// A longer message goes in parts.

@@ -9,14 +9,14 @@ use floodline_api::{MAX_LINKS_ASKED, Scope, Search};
 use floodline_record::{Record, RecordId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
-use crate::cargo::Wishes;
+use crate::bodies::Wishes;
 use crate::client::{Known, NO_REQUEST, marks};
 use crate::context::Context;
-use crate::fault::Fault;
 use crate::index::MAX_ANSWER_BYTES;
-use crate::indexed_log::IndexedLog;
 use crate::link::LOCAL;
+use crate::link::fault::Fault;
 use crate::link::message::{Answer, Answered, Query, ToMember};
+use crate::log::indexed::IndexedLog;
 use crate::{LinkId, Replica};
 
 /// An answer brings about this much of what its records are about. The rest must be asked for.
@@ -29,7 +29,7 @@ const MAX_SENT_PAGE_BYTES: usize = 128 << 10;
 fn take_repeated_search(cx: &mut Context, log: &IndexedLog, wishes: &mut Wishes, search: &Search) -> Answer {
     let is_answered = log.index().is_complete() || wishes.is_answered(&search.name, cx.now);
     Answer::Matches {
-        search: crate::rows::fingerprint(search),
+        search: crate::storage::rows::fingerprint(search),
         matches: Vec::new(),
         scope: if is_answered { Scope::AllArrived } else { log.index().scope() },
         more: true,
@@ -80,7 +80,7 @@ impl Replica {
         for (_, record) in &loans {
             for (subject, copy) in self.log.index().subjects(&*self.cx.disk, record).into_iter().flatten() {
                 if bytes < MAX_SUBJECT_BYTES && !is_sent(subject) && !subjects.contains_key(&subject) {
-                    bytes += crate::rows::encode(&copy).len();
+                    bytes += crate::storage::rows::encode(&copy).len();
                     subjects.insert(subject, copy);
                 }
             }
@@ -119,7 +119,7 @@ impl Replica {
                 let sent_out = search.send_out
                     && !self.log.index().is_complete()
                     && self.wishes.inquire_after_name(&mut self.cx, &search.name);
-                Answer::Matches { search: crate::rows::fingerprint(search), matches, scope, more, sent_out }
+                Answer::Matches { search: crate::storage::rows::fingerprint(search), matches, scope, more, sent_out }
             }
             Query::Links(entries) => Answer::Links(marks::links_in_index(
                 &*self.cx.disk,
@@ -148,7 +148,7 @@ fn shortened(mut answer: Answer, most: usize) -> Answer {
         let mut bytes = 0;
         let fits = |(_, record): &&(RecordId, Record)| {
             let fits = bytes < most;
-            bytes += crate::rows::encode(record).len();
+            bytes += crate::storage::rows::encode(record).len();
             fits
         };
         let fit = records.iter().take_while(fits).count();

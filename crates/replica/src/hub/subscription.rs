@@ -7,14 +7,14 @@ use floodline_disk::Disk;
 use floodline_record::{DeviceId, Record, RecordId, Update, UpdateId};
 
 use super::{Hub, Member};
-use crate::fault::Fault;
-use crate::hollow::Holes;
-use crate::indexed_log::IndexedLog;
 use crate::link::LOCAL;
+use crate::link::fault::Fault;
 use crate::link::message::{Lack, Refresh, Subscribe, ToMember};
+use crate::log::indexed::IndexedLog;
 use crate::member::{FIRM_LOANS, rescue, with_subjects};
+use crate::storage::log_holes::Holes;
 use crate::timers::Timer;
-use crate::vector::{Heads, Vector};
+use crate::version::{Heads, Vector};
 use crate::{LinkId, Millis, Replica};
 
 /// A pocket that lacks more updates than this is sent copies instead.
@@ -158,7 +158,7 @@ impl Replica {
             return Err(Fault::Overloaded);
         }
         let Subscription::None = self.hub.subscription(id)? else { return Err(Fault::OutOfTurn) };
-        self.send(id, ToMember::Subscribed(crate::rows::fingerprint(&subscribe)));
+        self.send(id, ToMember::Subscribed(crate::storage::rows::fingerprint(&subscribe)));
         self.try_subscription(id, subscribe);
         Ok(())
     }

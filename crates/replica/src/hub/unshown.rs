@@ -13,10 +13,10 @@ use floodline_record::{DeviceId, Update, UpdateId};
 use super::waiting::Wait;
 use crate::client::authority::is_trusted_shelter;
 use crate::hub::{Waiting, intake};
-use crate::indexed_log::IndexedLog;
 use crate::log::Handed;
-use crate::roll::Roll;
-use crate::rows::Rows;
+use crate::log::indexed::IndexedLog;
+use crate::membership::Roll;
+use crate::storage::rows::Rows;
 
 const KEY: &[u8] = b"stand-in ";
 /// A notice names this many devices at most.

@@ -7,23 +7,23 @@ use floodline_fleet::Role;
 use floodline_record::UpdateId;
 use serde::{Deserialize, Serialize};
 
-use crate::cargo::{Hold, Parcel, Provenance};
+use crate::bodies::{Hold, Parcel, Provenance};
+use crate::camp::discovery::Hearing;
+use crate::camp::election::Duty;
 use crate::client::Seen;
+use crate::custody::holdings::{Lane, Lot};
 use crate::custody::{COPIES, Standing};
-use crate::duty::Duty;
-use crate::exchange::Exchanges;
-use crate::hearing::Hearing;
-use crate::holdings::{Lane, Lot};
 use crate::index::Mentions;
-use crate::indexed_log::IndexedLog;
 use crate::link::Links;
 use crate::link::message::{Awaited, Bond, Message, Trade};
 use crate::log::Handed;
+use crate::log::indexed::IndexedLog;
 use crate::member::STUCK_AFTER;
-use crate::room::Use;
-use crate::rows::{Rows, encode};
+use crate::storage::eviction::Use;
+use crate::storage::rows::{Rows, encode};
+use crate::sync::Exchanges;
 use crate::timers::Timer;
-use crate::vector::{Place, Vector};
+use crate::version::{Place, Vector};
 use crate::{LinkId, Millis, Replica};
 
 /// The most waiting writes that are passed on in one contact.
@@ -122,7 +122,7 @@ impl Waiting {
     }
 
     pub fn decode(row: &[u8]) -> Option<Handed> {
-        crate::rows::decode::<Row>(row).map(|row| row.handed)
+        crate::storage::rows::decode::<Row>(row).map(|row| row.handed)
     }
 
     pub fn load(&self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {

@@ -8,12 +8,12 @@ use std::ops::RangeInclusive;
 use floodline_disk::Disk;
 use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
 
-use crate::cargo::Wishes;
+use crate::bodies::Wishes;
 use crate::hub::Hub;
-use crate::indexed_log::IndexedLog;
 use crate::link::message::{ToMember, WrittenPage};
-use crate::rows::encode;
-use crate::vector::Heads;
+use crate::log::indexed::IndexedLog;
+use crate::storage::rows::encode;
+use crate::version::Heads;
 use crate::{LinkId, Replica};
 
 /// What a record takes in a member's pocket and its list of what to recover, besides its own bytes.

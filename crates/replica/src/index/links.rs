@@ -13,8 +13,8 @@ use floodline_fleet::Role;
 use floodline_record::{Action, Json, Record, RecordId, Slot, Update, departed_guest, is_note};
 use serde::{Deserialize, Serialize};
 
-use crate::budget::Budget;
-use crate::rows::{Rows, decode, encode, fingerprint};
+use crate::storage::budget::Budget;
+use crate::storage::rows::{Rows, decode, encode, fingerprint};
 
 /// Followed by two entries. Each link has a row in either direction.
 const LINK: &[u8] = b"l";

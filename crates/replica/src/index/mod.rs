@@ -21,10 +21,10 @@ use self::links::LinkIndex;
 pub(crate) use self::links::Mentions;
 use self::records::Records;
 use crate::Millis;
-use crate::budget::Budget;
 use crate::client::raise_doubt;
 use crate::log::Log;
-use crate::rows::encode;
+use crate::storage::budget::Budget;
+use crate::storage::rows::encode;
 
 /// With more updates than this in memory, on a shelter and on anything else, a device folds as many as it takes in.
 const MAX_BACKLOG: (usize, usize) = (100_000, 1_000);

@@ -12,10 +12,10 @@ use floodline_record::{DeviceId, Kind, Origin, Record, RecordId, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
-use crate::budget::Budget;
 use crate::log::Log;
-use crate::rows::{Rows, decode, encode};
-use crate::vector::Vector;
+use crate::storage::budget::Budget;
+use crate::storage::rows::{Rows, decode, encode};
+use crate::version::Vector;
 
 const PROGRESS: &[u8] = b"folded";
 const UNKNOWABLE: &[u8] = b"unknowable";

@@ -16,8 +16,8 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{HandshakeState, TransportState};
 
 use super::message::Introduction;
-use crate::fault::Fault;
-use crate::rows::{decode, encode};
+use crate::link::fault::Fault;
+use crate::storage::rows::{decode, encode};
 
 /// The first byte of every link and every beacon.
 pub const WIRE_VERSION: u8 = 12;

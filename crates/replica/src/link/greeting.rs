@@ -11,15 +11,16 @@ use floodline_fleet::Role;
 
 use super::message::{Bond, Credential, Fingerprints, Hello, Introduction, Message};
 use super::{Link, Peer, refusal};
-use crate::board::{Topic, Versions};
+use crate::bodies::score::Reach;
+use crate::camp::election;
 use crate::districts::Affiliation;
 use crate::encounters::Surroundings;
-use crate::fault::Fault;
-use crate::rows::fingerprint;
-use crate::score::Reach;
+use crate::gossip::state::{Topic, Versions};
+use crate::link::fault::Fault;
+use crate::storage::rows::fingerprint;
 use crate::timers::Timer;
-use crate::vector::Vector;
-use crate::{LinkId, Replica, duty};
+use crate::version::Vector;
+use crate::{LinkId, Replica};
 
 const MAX_LINKS_PER_PEER: usize = 3;
 
@@ -123,7 +124,7 @@ impl Replica {
         let district = link.affiliation.and_then(Affiliation::district);
         link.peer = Some(Peer { device, role, bond, district, reach: Reach::default(), roll_versions: None });
         let is_joining = link.is_joining();
-        crate::salvage::AloneSince::end(&mut *self.cx.disk);
+        crate::repair::AloneSince::end(&mut *self.cx.disk);
         self.districts.meet(&mut self.cx, &self.roll, link);
         self.districts.announce(&mut self.cx, &mut self.links);
         match shared.roll.take() {
@@ -195,7 +196,7 @@ impl Replica {
         }
         self.cx.timers.cancel(Timer::Greeting(id));
         self.cx.timers.cancel(Timer::Unanswered(id));
-        duty::reconsider(&mut self.cx);
+        election::reconsider(&mut self.cx);
         self.note_encounter(id);
         match (bond, dialled) {
             (Bond::Camp, true) => self.attach(Some(id)),

@@ -6,7 +6,7 @@ use floodline_record::DeviceId;
 
 use super::message::Message;
 use crate::context::Context;
-use crate::copies::FRESH_FOR;
+use crate::custody::copies::FRESH_FOR;
 use crate::link::{LOCAL, Links};
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};

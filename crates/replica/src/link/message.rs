@@ -11,25 +11,25 @@ use floodline_record::{Body, DeviceId, Digest, Record, RecordId, Timestamp, Upda
 use serde::{Deserialize, Serialize};
 
 use super::tunnel::Tunnel;
-use crate::board::{Notice, Versions};
-use crate::cargo::is_light;
-use crate::cargo::push::PushMessage;
+use crate::bodies::is_light;
+use crate::bodies::push::PushMessage;
+use crate::bodies::score::Reach;
 use crate::client::{Known, Seen};
-use crate::copies::Copying;
+use crate::custody::copies::Copying;
+use crate::custody::holdings::{Lane, Lot};
 use crate::custody::{Receipt, Standing};
 use crate::districts::{Affiliation, Routes};
 use crate::encounters::Gossip;
-use crate::handover::Handover;
-use crate::holdings::{Lane, Lot};
+use crate::gossip::state::{Notice, Versions};
 use crate::index::Match;
+use crate::log::write_proofs;
 use crate::log::{Base, Cuts, Draft, Entry, Handed, Omitted};
 use crate::member::{Edits, Tail};
-use crate::pasts;
-use crate::room::Room;
-use crate::rows::{decode, encode};
-use crate::score::Reach;
-use crate::trailing::Trailing;
-use crate::vector::{Heads, Place, Prefixes, Span, Stream, Vector};
+use crate::storage::eviction::Room;
+use crate::storage::rows::{decode, encode};
+use crate::storage::trailing::Trailing;
+use crate::sync::handover::Handover;
+use crate::version::{Heads, Place, Prefixes, Span, Stream, Vector};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -169,11 +169,11 @@ pub(crate) enum Trade {
     Stuck(Vec<Handed>),
     /// I keep these writes already, and cannot place them yet, so do not send them again.
     Keeping(Vec<UpdateId>),
-    Relay(crate::transit::Request),
+    Relay(crate::sync::transit::Request),
     /// I have no room for more of those.
     StopRelaying,
     /// What a slice that I have sent you leaves out.
-    Pasts(Span, pasts::Row, pasts::Need),
+    Pasts(Span, write_proofs::Row, write_proofs::Need),
     /// These writes are in slices that nobody can take.
     Blocked(Vec<UpdateId>),
     /// Of those, send me these whole.

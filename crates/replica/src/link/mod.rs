@@ -1,6 +1,7 @@
 //! Links: opening them, passing messages to whatever they are for, and closing them.
 
 mod channel;
+pub(crate) mod fault;
 mod greeting;
 mod liveness;
 pub(crate) mod message;
@@ -24,15 +25,15 @@ use self::message::{Bond, Hello, Message, Trade};
 pub(crate) use self::table::Links;
 pub(crate) use self::tunnel::Tunnels;
 use self::tunnel::{Tunnel, Window};
-use crate::board::Versions;
+use crate::bodies::score::Reach;
+use crate::camp::discovery::ANSWER_WITHIN;
 use crate::context::Context;
-use crate::copies::Copying;
+use crate::custody::copies::Copying;
 use crate::districts::Affiliation;
 use crate::encounters::Surroundings;
-use crate::fault::Fault;
-use crate::hearing::ANSWER_WITHIN;
-use crate::rows::encode;
-use crate::score::Reach;
+use crate::gossip::state::Versions;
+use crate::link::fault::Fault;
+use crate::storage::rows::encode;
 use crate::thin::Pacer;
 use crate::timers::Timer;
 use crate::{Action, Address, LinkClass, LinkId, Millis, Replica};
@@ -365,7 +366,7 @@ impl Replica {
                 traffic.scores += scores;
                 traffic.handshakes += bytes - scores;
             }
-            Message::Exchange(Trade::Push(crate::cargo::push::PushMessage::Delays(_))) => traffic.scores += bytes,
+            Message::Exchange(Trade::Push(crate::bodies::push::PushMessage::Delays(_))) => traffic.scores += bytes,
             Message::Exchange(Trade::Push(_)) => traffic.pushed += bytes,
             Message::Notice(_) => traffic.receipts += bytes,
             Message::Encounters(_) => traffic.encounters += bytes,

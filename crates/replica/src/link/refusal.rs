@@ -8,11 +8,11 @@ use floodline_record::DeviceId;
 
 use super::message::Message;
 use crate::context::Context;
-use crate::fault::Fault;
 use crate::link::Links;
-use crate::roll::Roll;
-use crate::rows::Rows;
-use crate::rulings::Ruling;
+use crate::link::fault::Fault;
+use crate::membership::Roll;
+use crate::membership::rulings::Ruling;
+use crate::storage::rows::Rows;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 

@@ -13,9 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use super::message::{Bond, Message};
 use super::{FRAME_BYTES, Link, Links, MAX_QUEUED_BYTES};
+use crate::camp::election;
 use crate::context::Context;
-use crate::fault::Fault;
-use crate::{Action, Address, LinkId, Replica, duty};
+use crate::link::fault::Fault;
+use crate::{Action, Address, LinkId, Replica};
 
 /// Half a second of the radio. More would only queue at the repeater, ahead of whatever is more urgent.
 const WINDOW_BYTES: u64 = 128 << 10;
@@ -211,7 +212,7 @@ impl Replica {
         }
         self.tell_hub_of_pipe(Tunnel::Closed(id));
         self.links.sendable.remove(&id);
-        duty::reconsider(&mut self.cx);
+        election::reconsider(&mut self.cx);
     }
 
     fn take_from_hub(&mut self, message: Tunnel) -> Result<(), Fault> {

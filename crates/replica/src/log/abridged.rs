@@ -10,8 +10,8 @@ use floodline_record::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{Log, Position};
-use crate::rows::fingerprint;
-use crate::vector::{Place, Stream, Vector};
+use crate::storage::rows::fingerprint;
+use crate::version::{Place, Stream, Vector};
 
 /// Several times the longest usual gap between passes, so that a stream's last slice has reached the neighbours too.
 const QUIET_FOR_S: i64 = 3 * 24 * 3600;
@@ -67,7 +67,7 @@ mod tests {
 
     use super::super::{Item, Shelved};
     use super::*;
-    use crate::rows::encode;
+    use crate::storage::rows::encode;
 
     const DAY_S: i64 = 24 * 3600;
 

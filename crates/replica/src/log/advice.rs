@@ -6,7 +6,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId, Update, UpdateId};
 
 use super::{Log, Position, Shelved};
-use crate::rows::{decode, number_in};
+use crate::storage::rows::{decode, number_in};
 
 /// The records that could only guess at one of these updates, since a log that has forgotten its original's writer could
 /// not advise on it. `copy` gives a record as it is before them all.

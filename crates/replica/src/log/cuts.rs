@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Log;
-use crate::vector::{Place, Span, Stream, Vector};
+use crate::version::{Place, Span, Stream, Vector};
 
 /// How many streams that it does not hold a handheld remembers below its floor, at about 20 bytes each. That is two weeks
 /// of daily restarts in 2,000 camps. A slice that needs an older one holds the handheld up until it skips ahead.

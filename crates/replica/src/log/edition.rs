@@ -12,11 +12,11 @@ use floodline_record::{Coder, DeviceId, Digests, MAX_PACKED, MAX_PACKED_WEIGHT, 
 use serde::{Deserialize, Serialize};
 
 use super::{Chain, Log, Proof, Sealed, Slice};
-use crate::fault::Fault;
-use crate::roll::Roll;
-use crate::rows::{decode, encode};
-use crate::trailing::Trailing;
-use crate::vector::{Place, Span, Vector};
+use crate::link::fault::Fault;
+use crate::membership::Roll;
+use crate::storage::rows::{decode, encode};
+use crate::storage::trailing::Trailing;
+use crate::version::{Place, Span, Vector};
 
 const WITNESS: &str = "edition witness";
 /// Keeps a header to about 20 KB, so that it is one message.

@@ -8,10 +8,10 @@ use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::client::Seen;
-use crate::fault::Fault;
-use crate::roll::Roll;
-use crate::rows::encode;
-use crate::vector::{Place, Vector};
+use crate::link::fault::Fault;
+use crate::membership::Roll;
+use crate::storage::rows::encode;
+use crate::version::{Place, Vector};
 
 const WRITE: &str = "write";
 const PLACE: &str = "place";

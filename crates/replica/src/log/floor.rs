@@ -7,9 +7,9 @@ use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
 use super::{Cuts, Item, Log, Position, Shelved, Slice, Writers, needing_advice};
-use crate::rows::{Rows, number_in};
-use crate::trailing::Trailing;
-use crate::vector::{Place, Span, Vector};
+use crate::storage::rows::{Rows, number_in};
+use crate::storage::trailing::Trailing;
+use crate::version::{Place, Span, Vector};
 
 pub(super) const KEY: &[u8] = b"floor";
 

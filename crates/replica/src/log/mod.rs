@@ -9,10 +9,13 @@ mod deltas;
 mod edition;
 mod entry;
 mod floor;
+pub(crate) mod forks;
+pub(crate) mod indexed;
 mod past;
 mod since;
 mod slice;
 mod verifying;
+pub(crate) mod write_proofs;
 mod writer_proof;
 mod writers;
 
@@ -37,11 +40,11 @@ pub(crate) use self::verifying::{Verification, Verifying};
 pub(crate) use self::writer_proof::WriterProof;
 use self::writers::Writers;
 use crate::Checks;
-use crate::fault::Fault;
-use crate::roll::Roll;
-use crate::rows::{Rows, encode, number_in};
-use crate::trailing::Trailing;
-use crate::vector::{Heads, Place, Span, Stream, Vector};
+use crate::link::fault::Fault;
+use crate::membership::Roll;
+use crate::storage::rows::{Rows, encode, number_in};
+use crate::storage::trailing::Trailing;
+use crate::version::{Heads, Place, Span, Stream, Vector};
 
 /// An item's position in this device's log.
 pub(crate) type Position = u64;

@@ -3,8 +3,8 @@
 use floodline_disk::{Disk, Table};
 
 use super::{Item, Log, Position, Shelved};
-use crate::rows::Rows;
-use crate::vector::{Heads, Span, Vector};
+use crate::storage::rows::Rows;
+use crate::version::{Heads, Span, Vector};
 
 /// The most items that are read to name the end of a log by its updates.
 const MAX_NAMED_ITEMS: usize = 256;

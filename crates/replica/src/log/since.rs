@@ -6,9 +6,9 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId, Update, UpdateId};
 
 use super::{Log, Overlap, Position, Shelved, Slice};
-use crate::holdings::Lane;
-use crate::rows::{decode, number_in};
-use crate::vector::{Heads, Place, Vector};
+use crate::custody::holdings::Lane;
+use crate::storage::rows::{decode, number_in};
+use crate::version::{Heads, Place, Vector};
 
 /// One step of listing a device's writes stops after about this many items or records, or after reading this many updates.
 const MAX_LISTED_ITEMS: usize = 256;
@@ -185,7 +185,7 @@ mod tests {
 
     use super::*;
     use crate::log::{Chain, Entry, Handed, Tie, Write};
-    use crate::vector::{Place, Stream};
+    use crate::version::{Place, Stream};
 
     fn record(seq: u32) -> RecordId {
         RecordId { writer: Writer::default(), seq }

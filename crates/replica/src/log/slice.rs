@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::edition::Imprint;
 use super::entry::{Chain, Entry, Proof};
 use crate::index::index_bytes;
-use crate::rows::{decode, encode};
-use crate::trailing::Trailing;
-use crate::vector::{Span, Vector};
+use crate::storage::rows::{decode, encode};
+use crate::storage::trailing::Trailing;
+use crate::version::{Span, Vector};
 
 /// Ordinary summaries stay far below this. Bulky ones are split, so that a nearly full device can take some.
 const MAX_SLICE_BYTES: usize = 64 << 10;

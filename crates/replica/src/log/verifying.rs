@@ -7,9 +7,9 @@ use floodline_record::{Update, UpdateId, unpack};
 use super::entry::Chain;
 use super::slice::{Runs, Sealed, Slice};
 use crate::Checks;
-use crate::fault::Fault;
-use crate::roll::Roll;
-use crate::vector::{Place, Vector};
+use crate::link::fault::Fault;
+use crate::membership::Roll;
+use crate::version::{Place, Vector};
 
 /// Each is two or three milliseconds' work.
 const HASHES_A_STEP: usize = 1024;

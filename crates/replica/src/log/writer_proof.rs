@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::slice::Runs;
 use super::{Log, Proof, Sealed};
-use crate::roll::Roll;
-use crate::rows::Rows;
-use crate::vector::Place;
+use crate::membership::Roll;
+use crate::storage::rows::Rows;
+use crate::version::Place;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WriterProof {

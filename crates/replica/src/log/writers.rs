@@ -7,7 +7,7 @@
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::vector::{Heads, Prefixes};
+use crate::version::{Heads, Prefixes};
 
 /// How many of each device's latest writers a handheld remembers below its floor.
 const REMEMBERED: usize = 8;

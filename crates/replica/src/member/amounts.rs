@@ -7,7 +7,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Kind, Original, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::Rows;
+use crate::storage::rows::Rows;
 
 /// An edit to a record that has counts.
 #[derive(Clone, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 use floodline_disk::{Disk, Table};
 use floodline_record::{RecordId, Timestamp, Update, UpdateId};
 
-use crate::rows::Rows;
+use crate::storage::rows::Rows;
 
 /// The key of the row that lists the edits. It also begins the keys of their summaries.
 fn list_key(record: RecordId) -> Vec<u8> {

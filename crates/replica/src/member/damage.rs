@@ -10,7 +10,7 @@ use floodline_record::{Record, RecordId};
 
 use super::{Grip, Pocket};
 use crate::Replica;
-use crate::rows::Rows;
+use crate::storage::rows::Rows;
 
 const DAMAGED: &[u8] = b"pocket is damaged";
 

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::{Grip, Pocket};
 use crate::context::Context;
 use crate::link::message::ToHub;
-use crate::room::Use;
-use crate::rows::Rows;
+use crate::storage::eviction::Use;
+use crate::storage::rows::Rows;
 use crate::{Millis, Replica};
 
 const KEY: &[u8] = b"loan ";

@@ -32,14 +32,14 @@ pub(crate) use self::settled::Settled;
 pub(crate) use self::spares::Spares;
 pub(crate) use self::tail::{Edits, RecentEdits, Tail};
 use crate::client::NO_REQUEST;
-use crate::copies::{Copying, Due};
 use crate::custody::Standing;
-use crate::fault::Fault;
+use crate::custody::copies::{Copying, Due};
 use crate::link::LOCAL;
+use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Query, ToHub, ToMember};
-use crate::rows::fingerprint;
+use crate::storage::rows::fingerprint;
 use crate::timers::Timer;
-use crate::vector::{Heads, Place, Vector};
+use crate::version::{Heads, Place, Vector};
 use crate::{LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.

@@ -10,13 +10,13 @@ use super::parity::Parity;
 use super::{Settled, Spares, pocket_bytes};
 use crate::Millis;
 use crate::client::Seen;
-use crate::copies::{Backlog, Wanted};
 use crate::custody::Standing;
-use crate::holdings::Lane;
+use crate::custody::copies::{Backlog, Wanted};
+use crate::custody::holdings::Lane;
 use crate::link::message::Awaited;
 use crate::log::{Handed, Tie, Write};
-use crate::rows::{Rows, number_in};
-use crate::vector::{Heads, Place, Vector};
+use crate::storage::rows::{Rows, number_in};
+use crate::version::{Heads, Place, Vector};
 
 pub(super) const PEN: &[u8] = b"pen";
 const LEFT: &[u8] = b"left";

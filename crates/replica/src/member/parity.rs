@@ -10,7 +10,7 @@ use std::collections::btree_map::Entry;
 use floodline_disk::{Disk, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{Rows, fingerprint, number_in};
+use crate::storage::rows::{Rows, fingerprint, number_in};
 
 /// There is a stripe for each megabyte of disk, so that even the longest writes' parity takes a sixteenth of it.
 /// A handheld's are more than the writes that one page of its store leads to.

@@ -15,8 +15,8 @@ use super::loans::Loans;
 use super::{Spares, Tail, amounts, blind_edits};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Contents, Refresh, Subscribe};
-use crate::rows::{Rows, decode, encode, number_in};
-use crate::vector::{Heads, Stream, Vector};
+use crate::storage::rows::{Rows, decode, encode, number_in};
+use crate::version::{Heads, Stream, Vector};
 
 pub(super) const CUT: &[u8] = b"pocket";
 /// The list of names is thrown away once it has doubled, and grown by this many, since most may be stale.
@@ -388,7 +388,7 @@ impl Pocket {
     /// How much more room the pocket would take with this copy of a record.
     pub fn growth(disk: &dyn Disk, id: RecordId, copy: &Record) -> u64 {
         let old = disk.get(Table::Pocket, &id.to_key()).map_or(0, |row| row.len());
-        crate::rows::encode(copy).len().saturating_sub(old) as u64
+        crate::storage::rows::encode(copy).len().saturating_sub(old) as u64
     }
 
     pub fn put_body(disk: &mut dyn Disk, record: RecordId, id: UpdateId, body: &Body) {

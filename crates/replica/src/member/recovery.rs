@@ -12,10 +12,10 @@ use super::{Grip, Outbox, Pocket, refresh};
 use crate::client::NO_REQUEST;
 use crate::context::Context;
 use crate::link::message::{Query, Refresh, ToHub, WrittenPage};
-use crate::room::Use;
-use crate::rows::Rows;
+use crate::storage::eviction::Use;
+use crate::storage::rows::Rows;
 use crate::timers::Timer;
-use crate::vector::Heads;
+use crate::version::Heads;
 use crate::{Millis, Replica};
 
 const LISTED: &[u8] = b"recovered";

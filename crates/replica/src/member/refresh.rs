@@ -8,15 +8,15 @@ use floodline_record::{RecordId, Update, UpdateId};
 
 use super::{Grip, Outbox, Pocket, pocket_bytes};
 use crate::client::NO_REQUEST;
-use crate::fault::Fault;
 use crate::link::LOCAL;
+use crate::link::fault::Fault;
 use crate::link::message::{Part, Refresh, ToHub, ToMember};
 use crate::log::needing_advice;
-use crate::migrations::remerge;
-use crate::room::Use;
-use crate::rows::decode;
+use crate::storage::eviction::Use;
+use crate::storage::migrations::remerge;
+use crate::storage::rows::decode;
 use crate::timers::Timer;
-use crate::vector::Heads;
+use crate::version::Heads;
 use crate::{Millis, Replica};
 
 /// A pocket that had no room for a refresh looks this often for room. In the end it asks anyway: copies may take less.

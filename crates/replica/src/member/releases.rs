@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use floodline_disk::{Disk, Table};
 use floodline_record::{RecordId, UpdateId};
 
-use crate::rows::Rows;
+use crate::storage::rows::Rows;
 
 const KEY_PREFIX: &[u8] = b"release ";
 

@@ -12,19 +12,20 @@ use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId, Update};
 
+use crate::camp::election;
 use crate::client::Loss;
 use crate::context::Context;
-use crate::exchange::Exchange;
-use crate::fault::Fault;
-use crate::hollow::Holes;
 use crate::hub::subscription;
 use crate::index::MAX_ABOUT_DEPTH;
-use crate::indexed_log::IndexedLog;
+use crate::link::fault::Fault;
 use crate::link::message::{Contents, Lack, Plea, Refresh, Subscribe, Trade};
 use crate::log::Base;
-use crate::rows::{encode, fingerprint};
-use crate::vector::Vector;
-use crate::{LinkId, Millis, Replica, duty};
+use crate::log::indexed::IndexedLog;
+use crate::storage::log_holes::Holes;
+use crate::storage::rows::{encode, fingerprint};
+use crate::sync::Exchange;
+use crate::version::Vector;
+use crate::{LinkId, Millis, Replica};
 
 /// A hub is given this long to catch up with a pocket, or to send for a record that was edited blind.
 const HUB_FIRST: Millis = Millis::hours(12);
@@ -85,7 +86,7 @@ impl Rescue {
         let since = self.unserved_since.unwrap_or(cx.now);
         self.is_wanted |= lack == Lack::Updates || cx.now - since >= HUB_FIRST;
         self.unserved_since = (lack != Lack::Copy || !self.is_wanted).then_some(since);
-        duty::reconsider(cx);
+        election::reconsider(cx);
     }
 }
 
@@ -280,7 +281,7 @@ mod tests {
     use super::*;
     use crate::member::{Grip, Tail};
     use crate::testbed::Testbed;
-    use crate::vector::Stream;
+    use crate::version::Stream;
 
     const DESK: usize = 0;
     const PHONE: usize = 1;

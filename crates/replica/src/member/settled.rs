@@ -6,9 +6,9 @@
 use floodline_disk::{Disk, Table};
 use floodline_record::{UpdateId, Writer};
 
-use crate::holdings::Ranges;
-use crate::rows::{Rows, decode, encode};
-use crate::vector::Heads;
+use crate::custody::holdings::Ranges;
+use crate::storage::rows::{Rows, decode, encode};
+use crate::version::Heads;
 
 pub(crate) struct Settled;
 

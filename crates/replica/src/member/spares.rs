@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::outbox::PEN;
 use super::pocket::CUT;
-use crate::rows::encode;
+use crate::storage::rows::encode;
 
 fn spare_key(key: &[u8]) -> Vec<u8> {
     [b"copy of ", key].concat()

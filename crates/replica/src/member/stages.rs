@@ -6,15 +6,15 @@ use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
 use super::{Outbox, Pocket};
-use crate::anchor::Anchors;
-use crate::board::Content;
 use crate::context::Context;
+use crate::custody::anchor::Anchors;
+use crate::custody::holdings::Lot;
 use crate::custody::{COPIES, Holders, Standing};
-use crate::exchange::placed;
-use crate::fault::Fault;
-use crate::holdings::Lot;
+use crate::gossip::state::Content;
+use crate::link::fault::Fault;
 use crate::link::message::{Answer, Evidence, ToMember};
 use crate::log::Write;
+use crate::sync::placed;
 use crate::timers::Timer;
 use crate::{Action, Millis, Replica};
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::custody::COPIES;
 use crate::link::message::Refresh;
 use crate::log::Log;
-use crate::vector::Vector;
+use crate::version::Vector;
 
 /// A tail starts again when it has more than this.
 const MAX_EDITS: usize = 64;

@@ -7,7 +7,7 @@
 
 use crate::Millis;
 use crate::log::Log;
-use crate::vector::{Span, Vector};
+use crate::version::{Span, Vector};
 
 /// A shelter that has been quiet may seal this many times in a row, so that an occasional sighting leaves at once.
 const BURST_SEALS: u64 = 4;

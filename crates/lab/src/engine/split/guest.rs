@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fixedbitset::FixedBitSet;
-use floodline_replica::{Heard, LinkId, Membership};
+use floodline_replica::{Heard, HubTag, LinkId};
 use serde::{Deserialize, Serialize};
 
 use super::Elsewhere;
@@ -48,8 +48,8 @@ pub struct Aerial {
     camp: Option<Camp>,
     beacon: Option<Vec<u8>>,
     heard: Vec<Heard>,
-    membership: Option<Membership>,
-    members_heard: BTreeSet<Membership>,
+    hub_tag: Option<HubTag>,
+    members_heard: BTreeSet<HubTag>,
     links: BTreeMap<LinkId, LinkEnd>,
     next_accepted: u64,
     inputs: Vec<Input>,
@@ -66,7 +66,7 @@ impl Aerial {
             camp: station.camp,
             beacon: station.beacon.take(),
             heard: std::mem::take(&mut station.heard),
-            membership: station.membership.take(),
+            hub_tag: station.hub_tag.take(),
             members_heard: std::mem::take(&mut station.members_heard),
             links: std::mem::take(&mut station.links),
             next_accepted: station.next_accepted,
@@ -78,7 +78,7 @@ impl Aerial {
 
     fn fit(self, station: &mut Station) {
         (station.beacon, station.heard, station.links) = (self.beacon, self.heard, self.links);
-        (station.membership, station.members_heard) = (self.membership, self.members_heard);
+        (station.hub_tag, station.members_heard) = (self.hub_tag, self.members_heard);
         station.next_accepted = self.next_accepted;
         station.inputs.extend(self.inputs);
         station.agenda.extend(self.under_way);

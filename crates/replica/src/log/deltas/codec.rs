@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::slice::Runs;
 use crate::log::{Proof, Sealed, Tie};
-use crate::rows::{decode, encode, fingerprint};
+use crate::storage::rows::{decode, encode, fingerprint};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Delta {

@@ -18,8 +18,8 @@ use self::codec::Delta;
 use self::window::{Form, Window};
 use super::{Log, Position};
 use crate::Checks;
-use crate::rows::decode;
-use crate::vector::{Place, Span, Stream, Vector};
+use crate::storage::rows::decode;
+use crate::version::{Place, Span, Stream, Vector};
 
 /// A stream's model starts afresh with the slice that holds each multiple of this many places. That is five days of a
 /// district of 100 camps, and the most of one stream that a restart must code again.

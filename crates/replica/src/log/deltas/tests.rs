@@ -5,7 +5,7 @@ use serde_json::json;
 use super::*;
 use crate::Millis;
 use crate::log::Sealed;
-use crate::rows::encode;
+use crate::storage::rows::encode;
 use crate::testbed::{Testbed, noise};
 
 /// Writes a record whose many values cost a few kilobytes the first time, and little once they are known.

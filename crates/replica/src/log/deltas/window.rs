@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::codec::Codec;
 use crate::Checks;
-use crate::rows::encode;
-use crate::vector::Span;
+use crate::storage::rows::encode;
+use crate::version::Span;
 
 /// A model takes at least 300 KB, and a window with fewer updates than this is decoded again in a few milliseconds.
 const FEW_UPDATES: u32 = 256;

@@ -1,0 +1,428 @@
+//! Answers to other devices' asks. They are spare copies, flooded for as long as the ask stays up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::Search;
+use floodline_disk::{Disk, Table};
+use floodline_fleet::{Role, Signature};
+use floodline_names::LIKELY;
+use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Record, RecordId, UpdateId, deflate, inflate};
+use serde::{Deserialize, Serialize};
+
+use super::sent_body::SentBody;
+use super::wishes::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
+use crate::bodies::{Hold, Wishes};
+use crate::context::Context;
+use crate::gossip::state::{Board, Inquiry, Topic};
+use crate::link::fault::Fault;
+use crate::link::message::{Bond, Load, Offer, Urgency};
+use crate::log::indexed::IndexedLog;
+use crate::membership::Roll;
+use crate::storage::eviction::Use;
+use crate::storage::rows::{decode, encode};
+use crate::sync::Exchange;
+use crate::version::Vector;
+use crate::{LinkId, Millis, Replica};
+
+const REPORT: &str = "report";
+const MAX_REPORT_BYTES: usize = 2 << 20;
+/// Names that are less alike, other than a best match, get this much of a report.
+/// Their rosters could push the likely ones off a small disk.
+const MAX_UNLIKELY_BYTES: usize = 128 << 10;
+/// A report has this many matches for a name, and more only if they are its namesakes: any of those may be the one.
+const MATCHES_PER_NAME: (usize, usize) = (20, 250);
+/// One pass can bring more records than a handheld has room for, and a family may not be back for a day or two.
+pub(super) const OUTLASTS_NEWS_FOR: Millis = Millis::hours(72);
+/// The bodies that this device sent for may take this part of the disk for that long.
+const GRANTED_SHARE: u64 = 32;
+/// The size at which a body is offered before it has been compressed.
+const TYPICAL_BODY_BYTES: u32 = 1500;
+
+/// A shelter's copies of some records, exact as of a vector.
+#[derive(Serialize, Deserialize)]
+struct Report {
+    vector: Vector,
+    records: Vec<(RecordId, Record)>,
+    /// The names whose best match did not fit. The asker sends those out again.
+    unanswered: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SignedReport {
+    shelter: DeviceId,
+    #[serde(with = "serde_bytes")]
+    packed: Vec<u8>,
+    signature: Signature,
+}
+
+/// The size of each answer on disk.
+#[derive(Default)]
+pub(crate) struct Answers(BTreeMap<Load, u32>);
+
+fn compress(value: &impl Serialize) -> Vec<u8> {
+    deflate(&encode(value))
+}
+
+impl Answers {
+    pub fn open(disk: &dyn Disk) -> Self {
+        let mut answers = Self::default();
+        disk.scan(Table::Answers, &[], &mut |key, value| {
+            answers.0.extend(decode(key).map(|load| (load, value.len() as u32)));
+            true
+        });
+        answers
+    }
+
+    pub(super) fn body(&self, disk: &dyn Disk, id: UpdateId) -> Option<SentBody> {
+        self.0.get(&Load::Body(id))?;
+        SentBody::unpack(&disk.get(Table::Answers, &encode(&Load::Body(id)))?)
+    }
+
+    pub(super) fn has_body(&self, id: UpdateId) -> bool {
+        self.0.contains_key(&Load::Body(id))
+    }
+
+    pub(super) fn body_bytes(&self, id: UpdateId) -> Option<u32> {
+        self.0.get(&Load::Body(id)).copied()
+    }
+
+    /// A body's row without its compression, to be compressed together with others.
+    pub(super) fn unpacked(&self, disk: &dyn Disk, id: UpdateId) -> Option<Vec<u8>> {
+        inflate(&disk.get(Table::Answers, &encode(&Load::Body(id)))?, 4 * MAX_WRITE_BYTES).ok()
+    }
+
+    /// Makes a copy that will outlast the body's parcel, unless there is one. Returns whether there is one then.
+    pub(super) fn copy_from_hold(
+        &mut self,
+        disk: &mut dyn Disk,
+        hold: &Hold,
+        log: &IndexedLog,
+        roll: &Roll,
+        id: UpdateId,
+    ) -> bool {
+        if !self.has_body(id)
+            && hold.has_body(disk, id)
+            && let Some(bytes) = answer_bytes(disk, hold, log, roll, Load::Body(id))
+        {
+            self.put(disk, Load::Body(id), &bytes);
+        }
+        self.has_body(id)
+    }
+
+    /// Keeps an `unpacked` body that nobody has asked for, in at most `most_bytes`. Returns whether it did.
+    ///
+    /// A device that can tell drops a false body. Any other takes it on trust, since it is checked when it is shown.
+    pub(super) fn keep_pushed(
+        &mut self,
+        disk: &mut dyn Disk,
+        log: &IndexedLog,
+        roll: &Roll,
+        id: UpdateId,
+        unpacked: &[u8],
+        most_bytes: u32,
+    ) -> Result<bool, Fault> {
+        let row = deflate(unpacked);
+        let sent = SentBody::unpack(&row).ok_or(Fault::Garbled)?;
+        let announced = log.index().get(disk, id).and_then(|record| record.bodies().get(&id).copied());
+        // Another build's compressor may have done a little better.
+        let fits = row.len() <= 2 * most_bytes as usize;
+        let keeps = fits && !self.has_body(id) && sent.verify(disk, log, roll, id, announced).is_some();
+        if keeps {
+            self.put(disk, Load::Body(id), &row);
+        }
+        Ok(keeps)
+    }
+
+    fn put(&mut self, disk: &mut dyn Disk, load: Load, bytes: &[u8]) {
+        disk.put(Table::Answers, &encode(&load), bytes);
+        self.0.insert(load, bytes.len() as u32);
+    }
+
+    fn remove(&mut self, disk: &mut dyn Disk, load: Load) {
+        disk.delete(Table::Answers, &encode(&load));
+        self.0.remove(&load);
+    }
+
+    /// The latest of the bodies that this device sent for. Whoever asked may not have been back to read them.
+    fn granted_lately(&self, cx: &Context, wishes: &Wishes) -> BTreeSet<Load> {
+        let lately = wishes.granted.iter().rev().filter(|&&(_, when)| cx.now - when < OUTLASTS_NEWS_FOR);
+        let mut room = cx.disk.capacity() / GRANTED_SHARE;
+        let fits = |load: &Load| {
+            let left = self.0.get(load).and_then(|&bytes| room.checked_sub(bytes.into()));
+            left.inspect(|&left| room = left).is_some()
+        };
+        lately.map(|&(id, _)| Load::Body(id)).filter(fits).collect()
+    }
+}
+
+/// A destroyed device never takes its asks down, so a lost one is answered only if it has spoken since the ruling.
+fn is_worth_answering(board: &Board, roll: &Roll, asker: DeviceId) -> bool {
+    let is_found = || board.get((Topic::Found, asker)).is_some() && !roll.is_revoked(asker);
+    !roll.is_lost(asker) || is_found()
+}
+
+fn is_asked_for(board: &Board, load: Load) -> bool {
+    match load {
+        Load::Body(id) => board.asks().values().any(|asks| asks.bodies.contains(&id)),
+        Load::Report(asker, number) => {
+            board.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number))
+        }
+        Load::Slice(_) | Load::Relayed(_) | Load::Delta(_) | Load::Parcel(_) | Load::Pushed(_) => false,
+    }
+}
+
+pub(crate) fn answer_bytes(disk: &dyn Disk, hold: &Hold, log: &IndexedLog, roll: &Roll, load: Load) -> Option<Vec<u8>> {
+    let from_hold = |id| SentBody::pack(disk, log, roll, id, hold.body(disk, log, id)?);
+    let held = if let Load::Body(id) = load { from_hold(id) } else { None };
+    held.or_else(|| disk.get(Table::Answers, &encode(&load)))
+}
+
+/// Nothing if it cannot be read, or its shelter has been revoked.
+fn open_report(disk: &dyn Disk, roll: &Roll, load: Load) -> Option<Report> {
+    let signed: SignedReport = decode(&disk.get(Table::Answers, &encode(&load))?)?;
+    if roll.is_revoked(signed.shelter) {
+        return None;
+    }
+    decode(&inflate(&signed.packed, MAX_REPORT_BYTES).ok()?)
+}
+
+impl Replica {
+    pub(crate) fn answers_for(&mut self, id: LinkId) -> Vec<Offer> {
+        let Some(peer) = self.links.peer(id) else { return Vec::new() };
+        // A hub's keepers are on the way to nobody but themselves.
+        let relays = peer.bond == Bond::Far || self.upstream == Some(id) || self.hub.is_carrier(id);
+        let thin = self.exchanges.get(&id).filter(|exchange| exchange.bond == Bond::Thin);
+        let is_beyond = |asker| asker == peer.device || thin.is_some_and(|it| !it.askers_behind.contains(&asker));
+        let askers =
+            self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device && (relays || is_beyond(asker)));
+        // A report that is older than its asker's log cannot be brought up to date, and the ask came ahead of that log.
+        let reports =
+            self.log.index().is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
+        let (mut sizes, mut unreported) = (BTreeMap::new(), Vec::new());
+        for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.board, &self.roll, asker)) {
+            let asks = self.board.asks_through(asker, asks, peer);
+            for &id in &asks.bodies {
+                let held = || self.hold.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
+                sizes.extend(
+                    self.answers.0.get(&Load::Body(id)).copied().or_else(held).map(|size| (Load::Body(id), size)),
+                );
+            }
+            for (&number, inquiry) in &asks.inquiries {
+                match self.answers.0.get_key_value(&Load::Report(asker, number)) {
+                    Some((&load, &size)) => _ = sizes.insert(load, size),
+                    None if reports => unreported.push((Load::Report(asker, number), inquiry.clone())),
+                    None => {}
+                }
+            }
+        }
+        let receiver = peer.device;
+        for (load, inquiry) in unreported {
+            sizes.extend(self.report(load, &inquiry).map(|size| (load, size)));
+        }
+        let urgency = |load| match load {
+            Load::Body(body) if self.pushes.serves_askers(&self.board, &self.roll, body, receiver) => Urgency::Race,
+            _ => Urgency::Asked,
+        };
+        sizes.into_iter().map(|(load, bytes)| Offer::new(urgency(load), load, bytes)).collect()
+    }
+
+    fn report(&mut self, load: Load, inquiry: &Inquiry) -> Option<u32> {
+        let disk = &*self.cx.disk;
+        let asked = || inquiry.records.iter().take(MAX_INQUIRY_RECORDS).copied();
+        // The asker has had as much of those records' writers, so a shelter that has not is in no position to answer.
+        let is_reached = |id: RecordId| self.log.heads().highest(id.writer.device) >= id.seq || self.log.is_early(id);
+        if self.is_catching_up() || !asked().all(is_reached) {
+            return None;
+        }
+        // The id of an edit stands for the record that it is to.
+        let edits =
+            asked().filter(|&id| self.log.heads().has(id) && self.log.index().get(disk, id).is_none()).collect();
+        let edited = self.log.records_of(disk, edits);
+        let mut named = Vec::new();
+        // A family is told of guests who have left too. Those are searched for apart, so that they crowd out nobody.
+        for (name, departed) in inquiry.names.iter().take(MAX_INQUIRY_NAMES).flat_map(|it| [(it, false), (it, true)]) {
+            let search = Search { name: name.clone(), limit: MATCHES_PER_NAME.1 as u32, departed, ..Search::default() };
+            let ranked = self.log.index().search(disk, &search).0.into_iter().enumerate();
+            let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.likeness.score == 1.0);
+            named.extend(
+                kept.map(|(rank, found)| (rank > 0 && found.likeness.score < LIKELY, rank, found.record, Some(name))),
+            );
+        }
+        // If the report fills, it is the commonest names that are cut short.
+        named.sort();
+        named.dedup();
+        let (mut records, mut bytes, mut unlikely_bytes) = (BTreeMap::new(), 0, 0);
+        let (mut too_large, mut unanswered) = (BTreeSet::new(), Vec::new());
+        for (is_unlikely, rank, id, name) in
+            asked().chain(edited.into_values()).map(|id| (false, 0, id, None)).chain(named)
+        {
+            if !records.contains_key(&id)
+                && !too_large.contains(&id)
+                && let Some(record) = self.log.index().get(disk, id)
+            {
+                let mut group = self.log.index().subjects(disk, &record).unwrap_or_default();
+                group.retain(|(id, _)| !records.contains_key(id));
+                group.push((id, record));
+                let size = encode(&group).len();
+                let unlikely_size = if is_unlikely { size } else { 0 };
+                if bytes + size < MAX_REPORT_BYTES / 2 && unlikely_bytes + unlikely_size < MAX_UNLIKELY_BYTES {
+                    (bytes, unlikely_bytes) = (bytes + size, unlikely_bytes + unlikely_size);
+                    records.extend(group);
+                } else {
+                    too_large.insert(id);
+                }
+            }
+            // A record that does not fit an empty report is not asked for again, or the asking would never end.
+            if rank == 0 && too_large.contains(&id) && !records.is_empty() {
+                unanswered.extend(name.cloned());
+            }
+        }
+        let (vector, records) = (self.log.vector().clone(), records.into_iter().collect());
+        let packed = compress(&Report { vector, records, unanswered });
+        let signature = self.enrolment.secret.sign(REPORT, &encode(&(load, &packed)));
+        let signed = encode(&SignedReport { shelter: self.me.device, packed, signature });
+        self.make_room_for(Use::Carry, signed.len() as u64).then(|| {
+            self.answers.put(&mut *self.cx.disk, load, &signed);
+            signed.len() as u32
+        })
+    }
+
+    pub(crate) fn lacks_answer(&self, load: Load) -> bool {
+        match load {
+            // Only the asker can tell a false body from a true one, so it does not trust what it has relayed.
+            Load::Body(id) if self.wishes.bodies.contains_key(&id) => self.body(id, self.wishes.bodies[&id]).is_none(),
+            Load::Body(id) if self.hold.has_body(&*self.cx.disk, id) => false,
+            _ => is_asked_for(&self.board, load) && !self.answers.0.contains_key(&load),
+        }
+    }
+
+    /// The bodies that are asked for, and that this device cannot give.
+    pub(crate) fn unanswered_bodies(&self) -> impl Iterator<Item = UpdateId> {
+        let asks = self.board.asks().iter().filter(|&(&asker, _)| is_worth_answering(&self.board, &self.roll, asker));
+        let bodies = asks.flat_map(|(_, asks)| asks.bodies.iter().copied());
+        bodies.filter(|&id| !self.answers.has_body(id) && !self.hold.has_body(&*self.cx.disk, id))
+    }
+
+    /// Keeps a body that its writer has supplied, if it is still asked for and there is room.
+    pub(crate) fn keep_as_answer(&mut self, id: UpdateId, body: &Body) {
+        let load = Load::Body(id);
+        if self.lacks_answer(load)
+            && let Some(bytes) = SentBody::pack(&*self.cx.disk, &self.log, &self.roll, id, body.clone())
+            && self.make_room_for(Use::Carry, bytes.len() as u64)
+            && self.take_answer(load, &bytes).is_ok()
+        {
+            self.exchanges.cargo_changed();
+            self.wishes.review_soon(&mut self.cx);
+        }
+    }
+
+    pub(crate) fn take_answer(&mut self, load: Load, bytes: &[u8]) -> Result<(), Fault> {
+        if let Load::Body(id) = load {
+            let (sent, wanted) = (SentBody::unpack(bytes).ok_or(Fault::Garbled)?, self.wishes.bodies.get(&id).copied());
+            if sent.verify(&*self.cx.disk, &self.log, &self.roll, id, wanted).is_none() {
+                return Ok(());
+            }
+        } else {
+            let report: SignedReport = decode(bytes).ok_or(Fault::Garbled)?;
+            self.roll.verify(report.shelter, REPORT, &encode(&(load, &report.packed)), &report.signature)?;
+            if self.roll.get(report.shelter).is_none_or(|author| author.role != Role::Shelter) {
+                return Err(Fault::Forged);
+            }
+        }
+        self.answers.put(&mut *self.cx.disk, load, bytes);
+        Ok(())
+    }
+
+    /// Takes in the reports on this device's inquiries, once its log has caught up with them.
+    pub(super) fn adopt_reports(&mut self) {
+        for number in self.wishes.inquiries.keys().copied().collect::<Vec<_>>() {
+            let load = Load::Report(self.me.device, number);
+            if !self.answers.0.contains_key(&load) {
+                continue;
+            }
+            let report = open_report(&*self.cx.disk, &self.roll, load);
+            if report.as_ref().is_some_and(|report| !self.log.meets(&report.vector)) {
+                continue;
+            }
+            let unanswered = report.as_ref().map(|report| report.unanswered.clone()).unwrap_or_default();
+            let as_of = report.as_ref().map(|report| report.vector.clone());
+            let adopted = report.is_some_and(|report| self.adopt_report(report));
+            let is_out_of_date = as_of.is_none_or(|as_of| !self.log.peer_meets(&as_of, self.log.floor()));
+            self.answers.remove(&mut *self.cx.disk, load);
+            // Whatever record is still lacking is asked for again in any case, but a write in a gap names none yet.
+            if let Some((inquiry, _)) = self.wishes.inquiries.remove(&number) {
+                if !adopted {
+                    self.hub.requeue_gaps(&inquiry.records, is_out_of_date);
+                }
+                for name in &inquiry.names {
+                    if adopted && !unanswered.contains(name) {
+                        self.wishes.note_answered(name, self.cx.now);
+                    } else {
+                        self.wishes.inquire_after_name(&mut self.cx, name);
+                    }
+                }
+            }
+        }
+    }
+
+    /// A report that was made for the camp's last hub serves this one too, a round trip sooner than its own would.
+    /// Without that, a camp whose hub changed between passes would never have an answer.
+    pub(super) fn adopt_reports_for_others(&mut self) {
+        self.wishes.shared.retain(|load| self.answers.0.contains_key(load));
+        let mut loads = Vec::new();
+        for (&asker, asks) in self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device) {
+            let alike = asks.inquiries.iter().filter(|(_, inquiry)| self.wishes.overlaps(inquiry));
+            loads.extend(alike.map(|(&number, _)| Load::Report(asker, number)));
+        }
+        loads.retain(|load| self.answers.0.contains_key(load) && !self.wishes.shared.contains(load));
+        for load in loads {
+            if let Some(report) =
+                open_report(&*self.cx.disk, &self.roll, load).filter(|report| self.log.meets(&report.vector))
+            {
+                self.adopt_report(report);
+                self.wishes.shared.insert(load);
+            }
+        }
+    }
+
+    /// Returns whether it could be brought up to date, which one from below the floor cannot.
+    fn adopt_report(&mut self, report: Report) -> bool {
+        // In this order, since making room may raise the floor.
+        if !self.make_room_for(Use::Refresh, 2 * encode(&report).len() as u64)
+            || !self.log.peer_meets(&report.vector, self.log.floor())
+        {
+            return false;
+        }
+        let mut records: BTreeMap<_, _> = report.records.into_iter().collect();
+        let reported: Vec<_> = records.keys().copied().collect();
+        // A record can outlast its name, so one that is here already is adopted too, as it is here.
+        let kept: Vec<_> =
+            records.keys().filter_map(|&id| Some((id, self.log.index().get(&*self.cx.disk, id)?))).collect();
+        kept.iter().for_each(|(id, _)| drop(records.remove(id)));
+        let updates = self.log.since_to(&*self.cx.disk, &report.vector, &records.keys().copied().collect(), |_| true);
+        let Some(updates) = updates else { return false };
+        if !crate::log::needing_advice(updates.iter(), |id| records.get(&id).cloned()).is_empty() {
+            return false;
+        }
+        updates.iter().for_each(|it| _ = records.entry(it.record()).and_modify(|record| record.apply(it)));
+        self.log.adopt_records(&mut self.cx, records.into_iter().chain(kept).collect(), OUTLASTS_NEWS_FOR);
+        self.copies_arrived(&reported);
+        true
+    }
+
+    /// Drops the answers that nobody is waiting for. Bodies may be read again, so only a vehicle drops
+    /// them, unless room is `low` or they were only passing through.
+    pub(crate) fn drop_answers(&mut self, low: bool) {
+        let expired = BTreeSet::from_iter(self.pushes.expire(&mut self.cx, low));
+        let granted = self.answers.granted_lately(&self.cx, &self.wishes);
+        let is_awaited = |load: &Load| granted.contains(load) || is_asked_for(&self.board, *load);
+        let is_done_with = |load: &Load| match *load {
+            Load::Body(id) => low || expired.contains(&id) || (self.me.role.is_vehicle() && !self.pushes.needs(id)),
+            _ => true,
+        };
+        let spare = |load: &Load| is_done_with(load) && !is_awaited(load);
+        for load in self.answers.0.keys().copied().filter(spare).collect::<Vec<_>>() {
+            self.answers.remove(&mut *self.cx.disk, load);
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Sending a sighting's body to the camps that are waiting for that person, before anybody asks for it.
+//!
+//! Every shelter that holds a sighting's body matches it against the open reports (`matcher`), and gives it a label for
+//! each camp that made one (`store`). Labels and bodies then go to the carriers (`link`) that the delivery score
+//! (`delays`) prefers (`policy`).
+//!
+//! These are spare copies. They earn no receipt, may be dropped at any time, and are checked like any answer before
+//! they are shown, so no promise rests on them.
+
+mod delays;
+mod link;
+mod matcher;
+mod policy;
+mod store;
+#[cfg(test)]
+mod tests;
+
+use floodline_disk::{Disk, Table};
+use floodline_fleet::{CampId, Claims, Role};
+use floodline_record::{DeviceId, Kind, Update, UpdateId};
+
+use self::delays::{Advert, Delays, Rule};
+pub(crate) use self::link::{Phase, PushLink, PushMessage};
+use self::matcher::{Arrival, Match, Matcher};
+pub use self::policy::PushPolicy;
+use self::store::{Label, Labels};
+use super::{Answers, Hold};
+use crate::Millis;
+use crate::context::Context;
+use crate::districts::Districts;
+use crate::gossip::state::Board;
+use crate::link::Peer;
+use crate::log::indexed::IndexedLog;
+use crate::membership::{Roll, Site};
+use crate::storage::budget::{Budget, Use};
+use crate::storage::rows::Rows;
+use crate::timers::Timer;
+
+const DELAYS: &[u8] = b"delays";
+/// How long a label lasts, within a district and to another one. By then an ask has had time to be answered.
+const LIFE: (Millis, Millis) = (Millis::hours(96), Millis::hours(240));
+/// Arrivals that are matched in one step. Each may cost a search, and the host serves its clients between steps.
+const MATCHED_PER_STEP: usize = 4;
+
+pub(crate) struct Pushes {
+    policy: PushPolicy,
+    /// Only a shelter knows every report.
+    matcher: Option<Matcher>,
+    labels: Labels,
+    delays: Delays,
+}
+
+/// The other parts of the replica that pushing uses.
+pub(crate) struct Parts<'a> {
+    pub cx: &'a mut Context,
+    pub answers: &'a mut Answers,
+    pub hold: &'a Hold,
+    pub log: &'a IndexedLog,
+    pub roll: &'a Roll,
+    pub districts: &'a Districts,
+    pub me: &'a Claims,
+    pub budget: Budget,
+}
+
+/// Borrows [`Parts`] field by field, which leaves the replica's other fields free.
+macro_rules! parts {
+    ($replica:expr) => {
+        &mut $crate::bodies::push::Parts {
+            budget: $replica.budget(),
+            cx: &mut $replica.cx,
+            answers: &mut $replica.answers,
+            hold: &$replica.hold,
+            log: &$replica.log,
+            roll: &$replica.roll,
+            districts: &$replica.districts,
+            me: &$replica.me,
+        }
+    };
+}
+pub(crate) use parts;
+
+/// The camp in which a device is enrolled, by the one number that the whole fleet uses for it.
+fn camp_of(roll: &Roll, device: DeviceId) -> Option<CampId> {
+    match roll.site_of(roll.get(device)?) {
+        Site::Camp(camp) => Some(camp),
+        Site::Alone(_) => None,
+    }
+}
+
+/// The same, if that camp has a shelter.
+fn sheltered_camp(roll: &Roll, device: DeviceId) -> Option<CampId> {
+    camp_of(roll, device).filter(|&camp| roll.shelter_sites().contains(&Site::Camp(camp)))
+}
+
+impl Parts<'_> {
+    /// The camp for which this device takes delivery: a shelter's own, or a phone's if its camp has no shelter.
+    fn camp_served_by(&self, device: DeviceId) -> Option<CampId> {
+        self.roll.get(device).filter(|it| !it.role.is_vehicle())?;
+        self.roll.camp_served_by(device)
+    }
+}
+
+impl Pushes {
+    pub fn open(disk: &dyn Disk, role: Role, policy: PushPolicy) -> Self {
+        Self {
+            policy,
+            matcher: (role == Role::Shelter && policy != PushPolicy::Off).then(Matcher::default),
+            labels: Labels::open(disk),
+            delays: disk.load(Table::State, DELAYS).unwrap_or_default(),
+        }
+    }
+
+    /// The log has gained these updates.
+    pub fn note_updates<'a>(&mut self, cx: &mut Context, updates: impl IntoIterator<Item = &'a Update>) {
+        let Some(matcher) = &mut self.matcher else { return };
+        for update in updates.into_iter().filter(|it| matcher::created_kind(it) == Some(Kind::Person)) {
+            matcher.note(Arrival::Report(update.id));
+            cx.timers.set(Timer::Match, cx.now + Millis(1));
+        }
+    }
+
+    /// This device now holds the body that created a record.
+    pub fn note_body(&mut self, cx: &mut Context, roll: &Roll, me: DeviceId, record: UpdateId) {
+        let Some(matcher) = &mut self.matcher else { return };
+        let written_in = sheltered_camp(roll, record.writer.device);
+        let is_first_shelter = written_in.is_none() || written_in == sheltered_camp(roll, me);
+        matcher.note(Arrival::Body { record, is_first_shelter });
+        cx.timers.set(Timer::Match, cx.now + Millis(1));
+    }
+
+    /// The log has gained a whole entry, which was written in this camp or handed in here.
+    pub fn note_entry(&mut self, cx: &mut Context, update: &Update) {
+        if let Some(matcher) = &mut self.matcher
+            && update.body.is_some()
+            && matcher::created_kind(update).is_some()
+        {
+            matcher.note(Arrival::Body { record: update.id, is_first_shelter: true });
+            cx.timers.set(Timer::Match, cx.now + Millis(1));
+        }
+    }
+
+    /// Matches a few of the reports and bodies that have arrived, and labels the bodies that some camp is waiting for.
+    pub fn match_some(&mut self, parts: &mut Parts) {
+        let Some(matcher) = &mut self.matcher else { return };
+        let (disk, index) = (&*parts.cx.disk, parts.log.index());
+        let matches: Vec<_> = (0..MATCHED_PER_STEP).flat_map(|_| matcher.match_next(disk, index)).collect();
+        if matcher.has_work() {
+            parts.cx.timers.set(Timer::Match, parts.cx.now + Millis(1));
+        }
+        if matches.is_empty() || !parts.budget.fits(Use::Spare, 0) {
+            return;
+        }
+        let (own, own_camp) = (self.advert(parts), parts.camp_served_by(parts.me.device));
+        for Match { sighting, report, probability } in matches {
+            let Some(camp) = camp_of(parts.roll, report.writer.device).filter(|&it| Some(it) != own_camp) else {
+                continue;
+            };
+            let district = parts.districts.of_camp(camp);
+            let label = Label {
+                camp,
+                doubt: -probability.log10() as u8,
+                best_delay: own.delay(camp, district),
+                copies: self.policy.copies(),
+                hand_overs: 0,
+                is_delivered: false,
+            };
+            self.address(
+                parts,
+                sighting,
+                label,
+                if district == parts.districts.own() { LIFE.0 } else { LIFE.1 },
+                false,
+            );
+        }
+    }
+
+    /// Labels a body for as long as `life`. Returns whether the body is here, without which nothing is done.
+    fn address(&mut self, parts: &mut Parts, id: UpdateId, label: Label, life: Millis, has_just_come: bool) -> bool {
+        let disk = &mut *parts.cx.disk;
+        let was_asked_for = parts.answers.has_body(id) && !has_just_come && self.labels.of(id).is_none();
+        let is_here = parts.answers.copy_from_hold(disk, parts.hold, parts.log, parts.roll, id);
+        if is_here {
+            self.labels.add(disk, id, label, parts.cx.now + life, label.is_delivered || was_asked_for);
+        }
+        is_here
+    }
+
+    fn advert(&mut self, parts: &Parts) -> Advert {
+        let camp = parts.camp_served_by(parts.me.device);
+        if let Some((map, camp)) = parts.districts.map().zip(camp) {
+            self.delays.seed(map, camp, parts.cx.now);
+        }
+        self.delays.age(parts.cx.now, parts.districts.own());
+        self.delays.advert(camp)
+    }
+
+    /// Learns from a peer's delays. Returns them as they are now that the peer has learnt from this device's too.
+    fn learn(&mut self, parts: &mut Parts, peer: &Peer, advert: &Advert) -> Advert {
+        let rule = if matches!(self.policy, PushPolicy::Prophet { .. }) { Rule::Prophet } else { Rule::Delay };
+        let (own, is_same_district) = (self.advert(parts), parts.districts.is_home_of(peer));
+        self.delays.learn(advert, is_same_district, rule);
+        if parts.budget.fits(Use::Notice, 0) {
+            parts.cx.disk.save(Table::State, DELAYS, &self.delays);
+        }
+        advert.after_learning(&own, is_same_district, rule)
+    }
+
+    /// Whether the body is being pushed to the camp of everybody who asks for it, and `receiver` would only relay it.
+    /// Such an answer still floods, in case the push fails, but with the room that is left.
+    pub fn serves_askers(&self, board: &Board, roll: &Roll, id: UpdateId, receiver: DeviceId) -> bool {
+        let is_served = |camp| self.labels.get(id, camp).is_some() && camp_of(roll, receiver) != Some(camp);
+        let mut askers = board.asks().iter().filter(|(_, asks)| asks.bodies.contains(&id));
+        self.labels.of(id).is_some() && askers.all(|(&asker, _)| camp_of(roll, asker).is_some_and(is_served))
+    }
+
+    /// Whether the body has yet to reach some camp, or is waiting here for its family.
+    pub fn needs(&self, id: UpdateId) -> bool {
+        self.labels.of(id).is_some_and(|it| it.is_kept || it.is_under_way())
+    }
+
+    /// Drops the labels that have expired, or all of them if room is `low`. Returns the bodies that were here only for them.
+    pub fn expire(&mut self, cx: &mut Context, low: bool) -> Vec<UpdateId> {
+        let by = if low { Millis(u64::MAX) } else { cx.now };
+        let expired = std::iter::from_fn(|| self.labels.pop_expiring(&mut *cx.disk, by));
+        expired.filter(|(_, addressed)| !addressed.is_kept).map(|(id, _)| id).collect()
+    }
+}

@@ -1,0 +1,196 @@
+//! What this device has sent for, on behalf of its users and its camp.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
+use rand_chacha::rand_core::RngCore;
+use serde::{Deserialize, Serialize};
+
+use super::answers::OUTLASTS_NEWS_FOR;
+use crate::context::Context;
+use crate::gossip::state::{Asks, Inquiry, Topic};
+use crate::link::message::Load;
+use crate::storage::rows::Rows;
+use crate::timers::Timer;
+use crate::{Millis, Replica};
+
+const KEY: &[u8] = b"wishes";
+/// A body may be gone for good, with a writer lost before custody, so nothing is asked for for ever.
+pub(crate) const GIVE_UP_AFTER: Millis = Millis::hours(14 * 24);
+const MAX_WISHES: usize = 1024;
+const MAX_INQUIRIES: usize = 16;
+/// With this many out, the rest are kept for what somebody is waiting for.
+const MAX_UNHURRIED_INQUIRIES: usize = 4;
+pub(super) const MAX_INQUIRY_RECORDS: usize = 256;
+pub(super) const MAX_INQUIRY_NAMES: usize = 32;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Wishes {
+    /// Records that are wanted whole, and since when.
+    whole: BTreeMap<RecordId, Millis>,
+    /// The bodies that those records lack.
+    pub(super) bodies: BTreeMap<UpdateId, Digest>,
+    /// The bodies that have come lately, the latest last, each with when.
+    pub(super) granted: Vec<(UpdateId, Millis)>,
+    pub(super) inquiries: BTreeMap<u32, (Inquiry, Millis)>,
+    /// Gathers until the next contact.
+    draft: Inquiry,
+    /// The names that a shelter has lately answered, and when.
+    #[serde(skip)]
+    answered: BTreeMap<String, Millis>,
+    /// The reports for other devices that have been taken in here too.
+    #[serde(skip)]
+    pub(super) shared: BTreeSet<Load>,
+}
+
+impl Wishes {
+    pub fn open(disk: &dyn Disk) -> Self {
+        disk.load(Table::State, KEY).unwrap_or_default()
+    }
+
+    pub fn asks(&self) -> Asks {
+        let inquiries = self.inquiries.iter().map(|(&number, (inquiry, _))| (number, inquiry.clone()));
+        Asks { bodies: self.bodies.keys().copied().collect(), inquiries: inquiries.collect() }
+    }
+
+    pub fn is_answered(&self, name: &str, now: Millis) -> bool {
+        self.answered.get(name).is_some_and(|&when| now - when < OUTLASTS_NEWS_FOR)
+    }
+
+    pub(super) fn note_answered(&mut self, name: &str, now: Millis) {
+        self.answered.retain(|_, when| now - *when < OUTLASTS_NEWS_FOR);
+        if self.answered.len() < MAX_WISHES {
+            self.answered.insert(name.into(), now);
+        }
+    }
+
+    /// Whether one of this device's own inquiries has a name or a record of the other's.
+    pub(super) fn overlaps(&self, other: &Inquiry) -> bool {
+        let mut own = self.inquiries.values().map(|(inquiry, _)| inquiry);
+        own.any(|own| !own.names.is_disjoint(&other.names) || !own.records.is_disjoint(&other.records))
+    }
+
+    /// Whether the next inquiry could take a record that nobody is waiting for.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.inquiries.len() < MAX_UNHURRIED_INQUIRIES && self.draft.records.len() < MAX_INQUIRY_RECORDS
+    }
+
+    /// Whether a record that nobody is waiting for may be wished for, and still leave most of the room to people's wishes.
+    pub fn has_few(&self) -> bool {
+        self.whole.len() < MAX_WISHES / 4
+    }
+
+    pub fn inquire_after_record(&mut self, id: RecordId) {
+        let asked = self.inquiries.values().any(|(inquiry, _)| inquiry.records.contains(&id));
+        if !asked && self.draft.records.len() < MAX_INQUIRY_RECORDS {
+            self.draft.records.insert(id);
+        }
+    }
+
+    pub(crate) fn wish_for(&mut self, cx: &mut Context, id: RecordId) {
+        if self.whole.len() >= MAX_WISHES {
+            let oldest = self.whole.iter().min_by_key(|&(_, since)| since).map(|(&id, _)| id);
+            self.whole.retain(|&id, _| Some(id) != oldest);
+        }
+        self.whole.entry(id).or_insert(cx.now);
+        cx.timers.set(Timer::PublishAsks, cx.now);
+    }
+
+    fn close_draft(&mut self, cx: &mut Context) -> bool {
+        let closes = self.draft != Inquiry::default() && self.inquiries.len() < MAX_INQUIRIES;
+        if closes {
+            // A random number, so that a device with an old disk does not take an old report for a new one.
+            self.inquiries.insert(cx.rng.next_u32(), (std::mem::take(&mut self.draft), cx.now));
+        }
+        closes
+    }
+
+    /// Returns whether the search will go out. It will not if too many are out already.
+    pub(crate) fn inquire_after_name(&mut self, cx: &mut Context, name: &str) -> bool {
+        self.answered.remove(name);
+        if self.inquiries.values().any(|(inquiry, _)| inquiry.names.contains(name)) {
+            return true;
+        }
+        if self.draft.names.len() >= MAX_INQUIRY_NAMES {
+            self.close_draft(cx);
+        }
+        if self.draft.names.len() < MAX_INQUIRY_NAMES {
+            self.draft.names.insert(name.into());
+        }
+        // The family has gone away, so the search must outlast a restart.
+        cx.timers.set(Timer::PublishAsks, cx.now);
+        self.draft.names.contains(name)
+    }
+
+    /// More has arrived, so some wishes may have come true, or become more exact.
+    pub(crate) fn review_soon(&mut self, cx: &mut Context) {
+        if !self.whole.is_empty() || !self.inquiries.is_empty() {
+            cx.timers.set(Timer::PublishAsks, cx.now + Millis(500));
+        }
+    }
+}
+
+impl Replica {
+    /// A contact has begun, and takes the draft with it.
+    pub(crate) fn close_inquiry(&mut self) {
+        self.inquire_for_members();
+        if self.wishes.close_draft(&mut self.cx) {
+            self.publish_asks();
+        }
+    }
+
+    pub(crate) fn publish_asks(&mut self) {
+        self.adopt_reports_for_others();
+        self.adopt_reports();
+        self.announce_bodies();
+        let (now, mut bodies, mut fulfilled) = (self.cx.now, BTreeMap::new(), BTreeSet::new());
+        self.wishes.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
+        self.wishes.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
+        for id in self.wishes.whole.keys().copied().collect::<Vec<_>>() {
+            let Some(record) = self.log.index().showable(&*self.cx.disk, id) else {
+                if !self.log.index().is_complete() && self.log.writers().may_have(id) {
+                    self.wishes.inquire_after_record(id);
+                }
+                continue;
+            };
+            let mut lacking = record.bodies();
+            lacking.retain(|&id, &mut digest| self.body(id, digest).is_none());
+            fulfilled.extend((lacking.is_empty() && record.origin.is_some()).then_some(id));
+            bodies.extend(lacking);
+        }
+        self.wishes.whole.retain(|id, _| !fulfilled.contains(id));
+        let Wishes { bodies: wished, granted, .. } = &mut self.wishes;
+        granted.retain(|&(id, when)| now - when < OUTLASTS_NEWS_FOR && self.answers.has_body(id));
+        let come = wished.keys().filter(|&&id| !bodies.contains_key(&id) && self.answers.has_body(id));
+        granted.extend(come.map(|&id| (id, now)));
+        *wished = bodies;
+
+        if self.cx.disk.get(Table::State, KEY) != Some(crate::storage::rows::encode(&self.wishes)) {
+            self.cx.disk.save(Table::State, KEY, &self.wishes);
+        }
+        let asks = self.wishes.asks();
+        self.scoping.address_asks(&mut self.cx, &self.districts, &self.roll, &asks);
+        if asks != Asks::default() && self.roll.is_lost(self.me.device) {
+            self.publish(Topic::Found, &());
+        }
+        if asks != Asks::default() || self.board.version((Topic::Asks, self.me.device)) > 0 {
+            self.publish(Topic::Asks, &asks);
+        }
+    }
+
+    pub(crate) fn body(&self, id: UpdateId, digest: Digest) -> Option<Body> {
+        // A body in the hold was checked against its writer's own summary when it came.
+        let disk = &*self.cx.disk;
+        match self.hold.body(disk, &self.log, id) {
+            Some(body) => digest.allows(id, &body).then_some(body),
+            None => self.answers.body(disk, id)?.verify(disk, &self.log, &self.roll, id, Some(digest)),
+        }
+    }
+
+    /// The record's bodies that are here, but for those in `except`.
+    pub(crate) fn bodies_of(&self, record: &Record, except: &[UpdateId]) -> BTreeMap<UpdateId, Body> {
+        let needed = record.bodies().into_iter().filter(|(id, _)| !except.contains(id));
+        needed.filter_map(|(id, digest)| Some((id, self.body(id, digest)?))).collect()
+    }
+}

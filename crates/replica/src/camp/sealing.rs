@@ -1,0 +1,124 @@
+//! Appending whole entries to the log, on a hub, a keeper or a vehicle alike, and sealing them into slices.
+
+use floodline_disk::Table;
+
+use crate::bodies::remains;
+use crate::custody::holdings::Lane;
+use crate::link::fault::Fault;
+use crate::link::message::{Bond, Trade};
+use crate::log::forks;
+use crate::log::{Entry, Slice};
+use crate::storage::eviction::Use;
+use crate::timers::Timer;
+use crate::version::{Place, Vector};
+use crate::{Millis, Replica};
+
+/// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
+const MAX_LOOSE_BYTES: u64 = 2 << 20;
+/// While a contact lasts, what is written meanwhile is sealed this often: at first, and once it proves to be a stay.
+const RESEAL: (Millis, Millis) = (Millis::seconds(12), Millis::seconds(60));
+/// And this soon, while the camp has to rely on a keeper that takes slices only.
+pub(crate) const LEAN_SEAL: Millis = Millis(500);
+
+impl Replica {
+    /// Adds a whole entry to the log.
+    pub(crate) fn append(&mut self, entry: &Entry) -> Result<(), Fault> {
+        let own = entry.place.stream == self.stream && self.outbox.pen.written.has(entry.write.update.id);
+        let growth = self.log.append(&mut self.cx, entry, own, &self.roll)?;
+        self.hold.note_loose(&mut *self.cx.disk, entry);
+        self.pushes.note_entry(&mut self.cx, &entry.write.update);
+        let (id, lane) = (entry.write.update.id, Lane::of(&entry.write.update));
+        if self.waiting.remove(&mut *self.cx.disk, id) && entry.place.stream != self.stream {
+            // Another hub had placed it after all, and its writer may not know.
+            self.report_placed(None, id, lane, entry.place);
+        }
+        self.log_grew(growth);
+
+        let limit = MAX_LOOSE_BYTES.min(self.cx.disk.capacity() / 16);
+        // A keeper seals when its hub does, unless the hub has far more room than it.
+        if self.cx.disk.bytes(Table::Loose) > if self.duty.is_sequencing() { limit } else { limit + limit / 2 } {
+            self.cx.timers.set(Timer::Seal, self.cx.now);
+        }
+        if self.hub.keepers.iter().any(|&keeper| self.exchanges.follows_lean(keeper) == Some(true)) {
+            self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
+        }
+        let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
+        if let Some(opened) = far.filter_map(|(id, _)| self.links.get(id)).map(|link| link.opened).max() {
+            self.cx
+                .timers
+                .set(Timer::Seal, self.last_seal + if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 });
+        }
+        if let Some(interval) = self.exchanges.thin_seal_interval(&self.roll) {
+            self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval).max(self.last_seal + RESEAL.0));
+        }
+        Ok(())
+    }
+
+    /// Seals every loose entry, and then adds the slices that thin links have brought meanwhile.
+    pub(crate) fn seal_all(&mut self) {
+        self.cx.timers.cancel(Timer::Seal);
+        self.last_seal = self.cx.now;
+        if let Some(interval) = self.exchanges.thin_seal_interval(&self.roll)
+            && self.log.loose_spans().next().is_some()
+        {
+            self.batch.note_seal(self.cx.now, interval);
+        }
+        let through = self.log.vector().clone();
+        self.seal(&through);
+        // A keeper may have loose entries that reached this hub only as a slice, with no bodies.
+        for keeper in self.hub.keepers.clone() {
+            let Some(exchange) = self.exchanges.get_mut(&keeper) else { continue };
+            let news = through.beyond(&std::mem::replace(&mut exchange.sealed, through.clone()));
+            if !news.is_empty() {
+                self.send(keeper, Trade::Sealed(news));
+            }
+        }
+        let added = self.batch.take().into_iter().try_for_each(|bytes| {
+            let slice = Slice::verify(&bytes, &self.roll)?;
+            if self.log.vector().has(slice.span) {
+                return Ok(());
+            } else if !self.log.admits(slice.span, &slice.needs) {
+                return Err(Fault::OutOfTurn);
+            } else if !self.make_room_for(Use::Summaries, slice.bytes_on_disk(&bytes, true)) {
+                return Err(Fault::Overloaded);
+            }
+            forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.roll, &bytes);
+            let growth = self.log.add_slice(&mut self.cx, &slice, &bytes, &self.roll)?;
+            self.tally.contact.updates += growth.updates.len() as u64;
+            self.last_slice = self.cx.now;
+            self.log_grew(growth);
+            self.wishes.review_soon(&mut self.cx);
+            Ok(())
+        });
+        if let Err(fault) = added {
+            // The peers count the rest of the batch as sent. A new link starts from what the log really has.
+            let thin = Vec::from_iter(self.exchanges.keys().copied().filter(|&id| self.exchanges.is_thin(id)));
+            thin.into_iter().for_each(|id| self.cx.timers.set(Timer::Overflow(id), self.cx.now));
+            tracing::warn!("could not add the slices that thin links had brought: {fault}");
+        }
+    }
+
+    /// A member seals what its hub is not going to, such as entries from another camp that the hub had no room for.
+    pub(crate) fn seal_leftovers(&mut self) {
+        let Some(hub) = self.upstream.and_then(|hub| self.links.peer(hub)).map(|hub| hub.device) else { return };
+        let mut through = self.log.vector().clone();
+        through.retain(|stream, _| stream.0.device != hub);
+        self.seal(&through);
+    }
+
+    pub(crate) fn seal(&mut self, through: &Vector) {
+        let streams = self.log.loose_streams().into_iter().map(|stream| Place { stream, n: through.get(stream) });
+        let slices: Vec<_> = streams.flat_map(|through| self.log.seal(&mut *self.cx.disk, through)).collect();
+        if slices.is_empty() {
+            return;
+        }
+        slices.iter().for_each(|entries| self.hold.wrap(&mut *self.cx.disk, entries, self.cx.now));
+        slices.iter().for_each(|entries| self.pasts.keep(&mut *self.cx.disk, entries));
+        self.exchanges.rewind_feeds();
+        remains::review_remains_soon(&mut self.cx, self.me.role);
+        self.exchanges.cargo_changed();
+        if self.exchanges.has_contact() {
+            self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
+        }
+    }
+}

@@ -1,0 +1,275 @@
+//! Counting a writer's own copy as the third, in a fleet that has no room for another.
+//!
+//! That copy is only as good as the write's past: were the other two holders lost, all that it depends on would
+//! have to be on some disk still. So a device that is too full to take bodies says which summaries it has, and
+//! shelters then say which writes are as safe as that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::Replica;
+use crate::custody::holdings::{Holdings, Lot};
+use crate::custody::{COPIES, Holders, Standing};
+use crate::gossip::state::{Content, Topic};
+use crate::log::{Handed, Write};
+use crate::storage::eviction::Room;
+use crate::storage::log_holes;
+use crate::version::{Heads, Place, Span, Vector};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Anchor {
+    /// The part of its log that has no hole in it, by place and by update.
+    pub vector: Vector,
+    pub heads: Heads,
+    /// The summaries that it has beyond that.
+    pub further: Holdings,
+    /// Writes whose summaries are on three disks with all their past, as the custodied ones are. They are its own,
+    /// unless it is a shelter.
+    pub marked: Heads,
+    /// What it holds whole. Its receipts leave out what comes after a hole, strays, and writes that it keeps waiting.
+    pub held: Holdings,
+}
+
+pub(crate) type Anchors = BTreeMap<DeviceId, Anchor>;
+
+/// What a shelter has found to be on three disks with all its past, by place and by update.
+#[derive(Default)]
+pub(crate) struct OnThreeDisks {
+    places: Vector,
+    heads: Heads,
+}
+
+impl Anchor {
+    fn has_summary(&self, lot: Lot) -> bool {
+        self.vector.has(lot.span) || self.further.covers(lot)
+    }
+
+    fn has_summary_at(&self, place: Place) -> bool {
+        Lot::both(place).into_iter().any(|lot| self.has_summary(lot) || self.held.covers(lot))
+    }
+
+    /// A write with no body is whole in its summary, though the device may have had no room even for an empty parcel.
+    fn holds(&self, write: &Write, lot: Lot) -> bool {
+        self.held.covers(lot) || (write.body.is_none() && self.has_summary(lot))
+    }
+}
+
+impl Replica {
+    pub(crate) fn anchor(&self) -> Anchor {
+        let mut marked = self.outbox.pen.written.clone();
+        marked.retain(|writer, _| self.outbox.writes_by(writer).next().is_none());
+        self.outbox.ids_from(Standing::Custodied).for_each(|id| marked.add(id));
+        marked.merge(&self.outbox.anchored);
+        marked.merge(&self.on_three_disks.heads);
+        if self.me.role == Role::Shelter {
+            // Its receipts say the rest.
+            return Anchor { marked, ..Anchor::default() };
+        }
+        let further = self
+            .log
+            .items_from(0)
+            .map(|(_, item)| item.span)
+            .filter(|&span| !self.hollow.sound_vector(&self.log).has(span));
+        let aside = self.waiting.placed().map(|(_, lot)| lot).chain(self.strays.whole());
+        Anchor {
+            further: further.chain(self.strays.spans()).flat_map(Lot::both).collect(),
+            vector: self.hollow.sound_vector(&self.log).clone(),
+            heads: self.hollow.sound_heads(&self.log).clone(),
+            marked,
+            held: log_holes::whole(&self.log, self.hold.held()).lots().chain(aside).collect(),
+        }
+    }
+
+    pub(crate) fn publish_anchor(&mut self) {
+        let is_needed = match self.me.role {
+            Role::Shelter => self.board.on(Topic::Anchor).next().is_some(),
+            _ => self.room != Room::Ample || self.hollow.has_any(),
+        };
+        if is_needed && self.roll.has_few_shelters() {
+            self.publish(Topic::Anchor, &self.anchor());
+        }
+    }
+
+    /// A shelter's part. It has every summary, so it can tell which updates are on three disks with all their past,
+    /// even if their writer has lost the disk that said so, and even if no one other device has all of them.
+    pub(crate) fn review_anchored(&mut self) {
+        if self.me.role != Role::Shelter || !self.roll.has_few_shelters() {
+            return;
+        }
+        let mut others = Anchors::new();
+        for notice in self.board.on(Topic::Anchor) {
+            if let Some(Content::Anchor(anchor)) = notice.read() {
+                others.insert(notice.pin.1, anchor);
+            }
+        }
+        if others.is_empty() {
+            return;
+        }
+        // A receipt for a place says that much of the stream up to it.
+        for (&holder, holdings) in self.board.holdings() {
+            others.entry(holder).or_default().vector.merge(&holdings.ends());
+        }
+        others.retain(|&device, _| device != self.me.device && !self.roll.is_lost(device));
+        let is_scarce = |&span: &Span| {
+            let is_scarce = |n| {
+                let has_it = |other: &&Anchor| other.has_summary_at(Place { stream: span.stream, n });
+                others.values().filter(has_it).count() < COPIES - 1
+            };
+            others.values().filter(|other| other.vector.has(span)).count() < COPIES - 1
+                && (span.first..=span.last).any(is_scarce)
+        };
+        let safe = self.log.without(self.log.items_from(0).map(|(_, item)| item.span).filter(is_scarce));
+        let OnThreeDisks { places, heads } = &mut self.on_three_disks;
+        if !places.covers(&safe) {
+            heads.merge(&self.log.heads_within(&*self.cx.disk, &safe, places));
+            places.merge(&safe);
+            self.publish_anchor();
+            self.review_all_awaited();
+        }
+    }
+
+    /// One of those disks may just have been declared lost.
+    pub(crate) fn recount_anchored(&mut self) {
+        let own = std::mem::take(&mut self.outbox.anchored);
+        if !std::mem::take(&mut self.on_three_disks).places.is_empty() || !own.is_empty() {
+            self.review_anchored();
+            self.publish_anchor();
+        }
+    }
+
+    /// How far an own write has got that has just two receipts, counting this disk and the anchored copies.
+    pub(crate) fn anchored_standing(
+        &mut self,
+        id: UpdateId,
+        lot: Lot,
+        holders: &[DeviceId],
+        anchors: &mut Anchors,
+    ) -> Standing {
+        anchors.entry(self.me.device).or_insert_with(|| self.anchor());
+        let Some(handed) = self.outbox.handed(&*self.cx.disk, id).filter(|it| self.past_outlives(it, holders, anchors))
+        else {
+            return Standing::Saved;
+        };
+        let with = |has: &dyn Fn(&Anchor) -> bool| {
+            let others = anchors.iter().filter(|(_, anchor)| has(anchor)).map(|(&other, _)| other);
+            Holders::new(&self.roll, holders.iter().copied().chain(others).chain([self.me.device]))
+        };
+        // These copies never count towards letting its own go.
+        let standing = with(&|anchor| anchor.holds(&handed.write, lot)).standing().min(Standing::Lasting);
+        if with(&|anchor| anchor.has_summary(lot)).count() >= COPIES {
+            self.outbox.anchored.add(id);
+            anchors.entry(self.me.device).and_modify(|own| own.marked.add(id));
+        }
+        standing
+    }
+
+    /// Whether a write's past would outlive its other `holders`, going by this device's anchor and some others.
+    fn past_outlives(&self, write: &Handed, holders: &[DeviceId], anchors: &Anchors) -> bool {
+        let is_third = |device: &DeviceId| !self.roll.is_lost(*device) && !holders.contains(device);
+        let thirds = || anchors.iter().filter(|(device, _)| is_third(device)).map(|(_, anchor)| anchor);
+        let logs = || thirds().map(|anchor| &anchor.vector).chain([&self.on_three_disks.places]);
+        let has_places = |places: &Vector| places.iter().all(|(stream, n)| logs().any(|log| log.get(stream) >= n));
+        // A lost device's marks counted on its own disk.
+        let marks = || anchors.iter().filter(|(device, _)| !self.roll.is_lost(**device)).map(|(_, it)| &it.marked);
+        let has_update =
+            |id: UpdateId| thirds().any(|anchor| anchor.heads.has(id)) || marks().any(|marked| marked.has(id));
+        let is_witnessed = write.witnesses.iter().any(|witness| *witness != self.me.device && is_third(witness));
+        // A frontier leaves out the device's own latest writes, which count only if this disk is the third.
+        let has_own = is_third(&self.me.device) || write.after.is_none_or(has_update);
+        if has_own && (is_witnessed || has_places(&write.needs)) {
+            return true;
+        }
+        // An update that no anchor speaks for may be among the writes that this disk keeps whole. Then this disk is
+        // its third, and the question passes to its own dependencies.
+        let kept: BTreeSet<_> = self.waiting.placed().map(|(id, _)| id).filter(|_| is_third(&self.me.device)).collect();
+        let (mut unproved, mut visited) = (Vec::new(), BTreeSet::new());
+        let mut follow = |write: &Handed, unproved: &mut Vec<UpdateId>| {
+            let dependencies = write.seen.updates.lasts().chain(write.after);
+            unproved.extend(dependencies.filter(|&id| !has_update(id) && visited.insert(id)));
+            has_places(&write.seen.base)
+        };
+        let mut outlives = follow(write, &mut unproved);
+        while outlives && let Some(id) = unproved.pop() {
+            outlives = kept.contains(&id)
+                && self.waiting.load(&*self.cx.disk, id).is_some_and(|earlier| follow(&earlier, &mut unproved));
+        }
+        outlives
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use serde_json::json;
+
+    use super::*;
+    use crate::Millis;
+    use crate::gossip::state::Notice;
+    use crate::link::LOCAL;
+    use crate::membership::rulings::Ruling;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_past_is_no_longer_on_three_disks_once_one_of_them_is_declared_lost() {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+        bed.wait(Millis::seconds(1));
+        let write = bed.create(0, json!({"status": "seen"}));
+        let anchor = Anchor { vector: bed.devices[0].log.vector().clone(), ..Anchor::default() };
+        for phone in 1..=2 {
+            let phone = &bed.devices[phone];
+            let notice = Notice::sign(&phone.enrolment.secret, (Topic::Anchor, phone.me.device), 1, &anchor);
+            bed.devices[0].take_notice(LOCAL, Arc::new(notice)).unwrap();
+        }
+        let lost = bed.devices[2].me.device;
+        let laptop = &mut bed.devices[0];
+        laptop.review_anchored();
+        assert!(laptop.anchor().marked.has(write));
+        laptop.publish(Topic::Ruling(Ruling::Lost(lost)), &());
+        assert!(!laptop.anchor().marked.has(write));
+    }
+
+    /// The first phone has two writes, and the laptop and the second phone hold the second.
+    fn with_two_writes() -> (Testbed, UpdateId, Handed, [DeviceId; 2]) {
+        let mut bed = Testbed::new(&[Handheld, Shelter, Handheld, Handheld]);
+        let [first, second] = [(); 2].map(|()| bed.create(0, json!({"status": "seen"})));
+        let phone = &bed.devices[0];
+        let handed = phone.outbox.handed(&*phone.cx.disk, second).unwrap();
+        let holders = [1, 2].map(|holder| bed.devices[holder].me.device);
+        (bed, first, handed, holders)
+    }
+
+    #[test]
+    fn a_lost_devices_anchor_does_not_vouch_for_a_past() {
+        let (mut bed, first, mut second, holders) = with_two_writes();
+        // Nothing but the anchor speaks for the first write.
+        second.needs.raise(Default::default(), 1);
+        let (lost, mut anchor) = (bed.devices[3].me.device, Anchor::default());
+        anchor.marked.add(first);
+        let anchors = Anchors::from([(lost, anchor)]);
+        assert!(bed.devices[0].past_outlives(&second, &holders, &anchors));
+        declare_lost(&mut bed, lost);
+        assert!(!bed.devices[0].past_outlives(&second, &holders, &anchors));
+    }
+
+    #[test]
+    fn a_writer_counts_its_own_writes_again_once_a_device_is_declared_lost() {
+        let (mut bed, first, _, [_, lost]) = with_two_writes();
+        bed.devices[0].outbox.anchored.add(first);
+        assert!(bed.devices[0].anchor().marked.has(first));
+        declare_lost(&mut bed, lost);
+        assert!(!bed.devices[0].anchor().marked.has(first));
+    }
+
+    /// The laptop rules, and the first phone hears of it.
+    fn declare_lost(bed: &mut Testbed, lost: DeviceId) {
+        let laptop = &bed.devices[1];
+        let notice =
+            Notice::sign(&laptop.enrolment.secret, (Topic::Ruling(Ruling::Lost(lost)), laptop.me.device), 1, &());
+        bed.devices[0].take_notice(LOCAL, Arc::new(notice)).unwrap();
+    }
+}

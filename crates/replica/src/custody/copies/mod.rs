@@ -1,0 +1,89 @@
+//! Getting every write onto three disks within 2 minutes, whatever else the camp is doing.
+//!
+//! The log normally makes the copies. But keepers take it in order, so a write can be stuck behind an import or another
+//! camp's news, and a full hub cannot add to its log at all. So each writer answers for its own writes:
+//!
+//! - The writer queues them until they are copied (`backlog`), and asks its hub for a window of them at a time.
+//! - The hub gives the log a few seconds, and then sends the write to just enough holders, ahead of all bulk on their
+//!   links (`relay`). Writers take turns. The holders keep it with the writes that wait for a place.
+//! - All links share one radio, so while late writes are being relayed, bulk pauses on the other links too.
+//!
+//! A write then crosses the radio twice, which is the least that three disks take.
+
+mod backlog;
+mod relay;
+
+use floodline_record::{DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::backlog::Backlog;
+pub(crate) use self::relay::{Candidate, Relay};
+use crate::Millis;
+use crate::custody::holdings::Lane;
+use crate::log::{Handed, Write};
+use crate::version::Place;
+
+/// A write is due on three disks in this long. Until then, that matters more than sparing the radio.
+pub(crate) const FRESH_FOR: Millis = Millis::minutes(2);
+/// The longest that one message can pause bulk traffic for. On a crowded radio, one write can take half as long.
+pub(crate) const LONGEST_PAUSE: Millis = Millis::seconds(30);
+/// About this much may be unanswered between a writer and its hub, and between the hub and all holders. It fills the radio
+/// at a round trip of a quarter of a second, and is two seconds of a radio at an eighth of its speed.
+const WINDOW_BYTES: u64 = 64 << 10;
+
+/// What a write takes on the radio, with its signature and its dependencies.
+const fn cost(bytes: u64) -> u64 {
+    bytes + 256
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Copying {
+    /// From a writer to a hub: see that this write of mine is on three disks.
+    Request(Wanted, Due),
+    /// The hub's one answer to a request: these devices have the write. If they are too few, nobody else can take it.
+    Done(UpdateId, Vec<DeviceId>),
+    /// From a hub to a writer: there may be holders now for the writes that had too few.
+    Retry,
+    /// From a hub to a writer: send me this write.
+    Fetch(UpdateId),
+    Fetched(Box<Handed>),
+    /// In place of that: the write needs no more copies.
+    Withdrawn(UpdateId),
+    /// From a hub to a holder: keep this write until it is safe elsewhere.
+    Hold {
+        handed: Box<Handed>,
+        place: Option<Place>,
+        is_urgent: bool,
+    },
+    /// Whether it is on the holder's disk.
+    Held(UpdateId, bool),
+    /// Send no bulk for this long. Late writes need the radio. Zero ends a pause.
+    Pause(Millis),
+}
+
+/// What a hub needs to know of a write to tell who holds it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Wanted {
+    pub id: UpdateId,
+    pub place: Option<Place>,
+    pub lane: Lane,
+    pub has_body: bool,
+    pub bytes: u32,
+}
+
+impl Wanted {
+    pub fn of(write: &Write, place: Option<Place>) -> Self {
+        let (has_body, bytes) = (write.body.is_some(), write.bytes() as u32);
+        Self { id: write.update.id, place, lane: Lane::of(&write.update), has_body, bytes }
+    }
+}
+
+/// How soon a write needs its copies.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Due {
+    pub waited: Millis,
+    /// It is fresh, and no part of a bulk load.
+    pub is_urgent: bool,
+    /// The write follows in `ToHub::Hand`. The request goes ahead, since on a crowded radio that can take many seconds.
+    pub is_coming: bool,
+}

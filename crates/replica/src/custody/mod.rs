@@ -1,0 +1,152 @@
+//! Receipts, and what a set of them proves.
+
+pub(crate) mod anchor;
+pub(crate) mod copies;
+pub(crate) mod holdings;
+#[cfg(test)]
+mod model;
+pub(crate) mod sheltered;
+pub(crate) mod volumes;
+
+use std::collections::BTreeSet;
+
+use floodline_api::Stage;
+use floodline_fleet::{Claims, Role, SecretKey, Signature};
+use floodline_record::DeviceId;
+use serde::{Deserialize, Serialize};
+
+use crate::custody::holdings::{Holdings, Lot};
+use crate::gossip::state::Board;
+use crate::link::fault::Fault;
+use crate::membership::{Roll, Site};
+use crate::storage::rows::encode;
+
+/// How many devices must hold an update whole.
+pub(crate) const COPIES: usize = 3;
+const RECEIPT: &str = "receipt";
+
+/// A keeper's pledge to its own camp. Shelters and vehicles pledge to the whole valley, by notice.
+///
+/// Like everything else that a replica says, it leaves only after the sync of what it speaks of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub holder: DeviceId,
+    pub holdings: Holdings,
+    signature: Signature,
+}
+
+impl Receipt {
+    pub fn sign(secret: &SecretKey, holder: DeviceId, holdings: Holdings) -> Self {
+        Self { holder, signature: secret.sign(RECEIPT, &encode(&holdings)), holdings }
+    }
+
+    pub fn verify(&self, roll: &Roll) -> Result<(), Fault> {
+        roll.verify(self.holder, RECEIPT, &encode(&self.holdings), &self.signature)
+    }
+}
+
+/// How far a write has got, as its writer cares.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    #[default]
+    Saved,
+    Custodied,
+    Lasting,
+    /// Lasting, and the writer may let go of it.
+    Settled,
+}
+
+impl Standing {
+    pub fn stage(self) -> Stage {
+        match self {
+            Self::Saved => Stage::Saved,
+            Self::Custodied => Stage::Custodied,
+            Self::Lasting | Self::Settled => Stage::Lasting,
+        }
+    }
+}
+
+/// The devices known to hold something whole, firmest first. Those declared lost do not count.
+pub(crate) struct Holders<'a> {
+    roll: &'a Roll,
+    devices: Vec<&'a Claims>,
+}
+
+impl<'a> Holders<'a> {
+    pub fn new(roll: &'a Roll, devices: impl IntoIterator<Item = DeviceId>) -> Self {
+        let living = devices.into_iter().filter(|&device| !roll.is_lost(device));
+        let mut devices: Vec<_> = living.filter_map(|device| roll.get(device)).collect();
+        devices.sort_by_key(|device| (std::cmp::Reverse(device.role), device.device));
+        devices.dedup_by_key(|device| device.device);
+        Self { roll, devices }
+    }
+
+    pub fn count(&self) -> usize {
+        self.devices.len()
+    }
+
+    /// The sites at which a shelter holds it.
+    pub fn sites(&self) -> BTreeSet<Site> {
+        self.devices
+            .iter()
+            .take_while(|device| device.role == Role::Shelter)
+            .map(|device| self.roll.site_of(device))
+            .collect()
+    }
+
+    /// Whether a shelter or a vehicle has it.
+    pub fn has_firm(&self) -> bool {
+        self.devices.first().is_some_and(|device| device.role > Role::Handheld)
+    }
+
+    fn has_shelter(&self) -> bool {
+        self.devices.first().is_some_and(|device| device.role == Role::Shelter)
+    }
+
+    pub fn is_custodied(&self) -> bool {
+        self.count() >= COPIES && self.has_shelter()
+    }
+
+    /// Whether it has reached as many sites as it is meant to.
+    pub fn is_spread(&self) -> bool {
+        self.has_shelter() && self.sites().len() >= COPIES.min(self.roll.shelter_sites().len())
+    }
+
+    /// Whether it has further to go, and only shelters have it. If they are gone, nobody will take it on.
+    pub fn is_becalmed(&self) -> bool {
+        !self.is_spread() && self.devices.iter().all(|device| device.role == Role::Shelter)
+    }
+
+    /// Whether a device may let go of its copy. It counts only on firmer roles than its own, and a
+    /// shelter never lets go, so devices cannot each count on the others.
+    pub fn relieve(&self, role: Role) -> bool {
+        self.has_shelter() && self.devices.get(COPIES - 1).is_some_and(|device| device.role > role)
+    }
+
+    /// A writer's own copy is the least firm of all, whatever its role: its log has another.
+    pub fn standing(&self) -> Standing {
+        match (self.is_custodied(), self.is_spread(), self.relieve(Role::Handheld)) {
+            (false, ..) => Standing::Saved,
+            (true, false, _) => Standing::Custodied,
+            (true, true, false) => Standing::Lasting,
+            (true, true, true) => Standing::Settled,
+        }
+    }
+
+    /// A few of them that prove as much as all of them do.
+    pub fn witnesses(&self) -> BTreeSet<DeviceId> {
+        let mut sites = BTreeSet::new();
+        let shelters = self
+            .devices
+            .iter()
+            .filter(|device| device.role == Role::Shelter && sites.insert(self.roll.site_of(device)));
+        shelters.take(COPIES).chain(self.devices.iter().take(COPIES)).map(|device| device.device).collect()
+    }
+}
+
+impl Board {
+    /// Those whose notices pledge the whole of a lot.
+    pub(crate) fn holders_of<'a>(&self, roll: &'a Roll, lot: Lot) -> Holders<'a> {
+        Holders::new(roll, self.holders(lot))
+    }
+}

@@ -1,0 +1,441 @@
+//! The notice board: each device's latest signed word on a few topics. Notices flood, and the newer replaces the older.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use floodline_disk::{Disk, Table};
+use floodline_fleet::{Certificate, DistrictId, PublicKey, Role, SecretKey, Signature, SignedMap};
+use floodline_record::{DeviceId, RecordId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::custody::anchor::Anchor;
+use crate::custody::holdings::{Census, Holdings, Lot};
+use crate::custody::volumes::Volume;
+use crate::districts::{Audience, Audiences};
+use crate::encounters::positions::Positions;
+use crate::link::Peer;
+use crate::link::fault::Fault;
+use crate::membership::Roll;
+use crate::membership::rulings::{Annulment, Ruled, Ruling, Stamp};
+use crate::storage::rows::{Rows, decode, encode, fingerprint};
+use crate::version::Place;
+
+const NOTICE: &str = "notice";
+const FORGOTTEN: &[u8] = b"forgotten ";
+pub(crate) const MAX_NOTICE_BYTES: usize = 512 << 10;
+
+/// In the order in which they are passed on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Topic {
+    /// Certificates of devices that joined after the fleet set out.
+    Enrolled,
+    /// Each has a notice to itself, so that a shelter with an old disk cannot replace one that it has forgotten.
+    Ruling(Ruling),
+    Asks,
+    /// Part of a shelter's or a vehicle's receipt for all that it holds, or a handheld's for what they are short of.
+    Holdings(Volume),
+    Anchor,
+    /// Its author has been declared lost, and is running all the same. It has no content.
+    Found,
+    /// The name of its author's camp, if that was added after the founders set out.
+    CampName,
+    /// The district map. The fleet's key signs it, so its one pin is [`MAP`].
+    Map,
+    /// The positions that staff have given camps at this shelter.
+    Positions,
+    /// Its author has lost a disk, and takes back its earlier receipts in this volume. Only a divided fleet needs it,
+    /// since a receipt may have reached districts that its replacement will not. It has no content.
+    Retracted(Volume),
+}
+
+impl Topic {
+    /// Whether every device needs it, and ahead of everything else.
+    pub fn is_about_the_roll(self) -> bool {
+        self < Self::Asks || self == Self::CampName || self == Self::Map
+    }
+}
+
+pub(crate) type Pin = (Topic, DeviceId);
+/// No device has the number 0.
+pub(crate) const MAP: Pin = (Topic::Map, DeviceId(0));
+pub(crate) type Versions = BTreeMap<Pin, u64>;
+
+/// What a device wants brought to it. Taking an ask down tells the carriers that it has been answered.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Asks {
+    pub bodies: BTreeSet<UpdateId>,
+    /// Each is answered by one report from any shelter.
+    pub inquiries: BTreeMap<u32, Inquiry>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Inquiry {
+    pub records: BTreeSet<RecordId>,
+    pub names: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub pin: Pin,
+    pub version: u64,
+    #[serde(with = "serde_bytes")]
+    content: Vec<u8>,
+    signature: Signature,
+}
+
+pub(crate) enum Content {
+    Enrolled(Vec<Certificate>),
+    Ruling(Ruling, Option<Stamp>),
+    Annulment(Annulment),
+    Asks(Asks),
+    Holdings(Holdings),
+    Anchor(Anchor),
+    Found,
+    CampName(String),
+    /// The roll decodes the map when the notice is pinned.
+    Map,
+    Positions(Positions),
+    Retracted,
+}
+
+impl Notice {
+    pub fn sign(secret: &SecretKey, pin: Pin, version: u64, content: &impl Serialize) -> Self {
+        let content = encode(content);
+        Self { pin, version, signature: secret.sign(NOTICE, &encode(&(pin, version, &content))), content }
+    }
+
+    /// The low bits of the version choose between two maps to which two copies of the key gave one number.
+    pub fn of_map(map: &SignedMap) -> Self {
+        let [high, low, ..] = fingerprint(&map.signature);
+        let version = map.version << 16 | u64::from(u16::from_be_bytes([high, low]));
+        Self { pin: MAP, version, content: encode(&map.map), signature: map.signature }
+    }
+
+    /// The map in this notice, if the fleet's key signed it.
+    fn verified_map(&self, roll: &Roll) -> Result<Arc<SignedMap>, Fault> {
+        roll.checks.once(&[b"map", &encode(self)], || {
+            let map = SignedMap { map: decode(&self.content).ok_or(Fault::Garbled)?, signature: self.signature };
+            if Self::of_map(&map) == *self && map.is_issued_by(&roll.fleet.root) { Ok(map) } else { Err(Fault::Forged) }
+        })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.content.len() + 80
+    }
+
+    pub fn says(&self, content: &impl Serialize) -> bool {
+        self.content == encode(content)
+    }
+
+    pub fn read(&self) -> Option<Content> {
+        Some(match self.pin.0 {
+            Topic::Enrolled => Content::Enrolled(decode(&self.content)?),
+            Topic::Ruling(Ruling::Annulled(_)) => Content::Annulment(decode(&self.content)?),
+            Topic::Ruling(ruling) => Content::Ruling(ruling, self.stamp()),
+            Topic::Asks => Content::Asks(decode(&self.content)?),
+            Topic::Holdings(_) => Content::Holdings(decode(&self.content)?),
+            Topic::Anchor => Content::Anchor(decode(&self.content)?),
+            Topic::Found => Content::Found,
+            Topic::Map => Content::Map,
+            Topic::Positions => Content::Positions(decode(&self.content)?),
+            Topic::Retracted(_) => Content::Retracted,
+            Topic::CampName => Content::CampName(decode(&self.content)?),
+        })
+    }
+
+    /// Where it goes in a divided fleet. One from before the division stays in its author's district on the map.
+    fn audiences(&self, roll: &Roll) -> Audiences {
+        let signed = match self.pin.0 {
+            Topic::Asks => decode::<(Asks, _)>(&self.content).map(|(_, audiences)| audiences),
+            Topic::Holdings(_) => decode::<(Holdings, _)>(&self.content).map(|(_, audiences)| audiences),
+            Topic::Anchor => decode::<(Anchor, _)>(&self.content).map(|(_, audiences)| audiences),
+            Topic::Positions => None,
+            _ => Some(Audience::Fleet.into()),
+        };
+        signed
+            .unwrap_or_else(|| roll.first_district(self.pin.1).map_or(Audience::Neighbours, Audience::District).into())
+    }
+
+    /// The stamp of a ruling's latest repeat. Most notices of rulings hold nothing.
+    pub fn stamp(&self) -> Option<Stamp> {
+        decode(&self.content).filter(|_| matches!(self.pin.0, Topic::Ruling(Ruling::Lost(_) | Ruling::Revoked(_))))
+    }
+
+    pub fn is_signed_with(&self, key: &PublicKey) -> bool {
+        key.verifies(NOTICE, &encode(&(self.pin, self.version, &self.content)), &self.signature)
+    }
+
+    pub fn verify(&self, roll: &Roll) -> Result<Content, Fault> {
+        let (topic, author) = self.pin;
+        if topic == Topic::Map {
+            return self.verified_map(roll).map(|_| Content::Map);
+        }
+        let signed = encode(&(self.pin, self.version, &self.content));
+        roll.checks.once(&[b"notice", &signed, &encode(&self.signature)], || {
+            let entitled = match (topic, roll.get(author).ok_or(Fault::UnknownSigner)?.role) {
+                (Topic::Ruling(Ruling::Annulled(_)), _) => {
+                    decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&roll.fleet.root))
+                }
+                (Topic::Ruling(_) | Topic::Positions, role) => role == Role::Shelter,
+                (Topic::CampName | Topic::Retracted(_), _) => true,
+                (Topic::Map, _) => false,
+                (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
+            };
+            if !entitled || self.content.len() > MAX_NOTICE_BYTES {
+                return Err(Fault::Forged);
+            }
+            roll.verify(author, NOTICE, &signed, &self.signature)
+        })?;
+        self.read().ok_or(Fault::Garbled)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Board {
+    notices: BTreeMap<Pin, Arc<Notice>>,
+    volumes: BTreeMap<DeviceId, BTreeMap<Volume, Holdings>>,
+    /// Each device's volumes together.
+    holdings: BTreeMap<DeviceId, Holdings>,
+    /// Volumes that this device has no use for, so that peers do not send them again.
+    forgotten: Versions,
+    asks: BTreeMap<DeviceId, Asks>,
+    /// Where each notice goes. It is empty in a fleet of one district, where all go everywhere.
+    audiences: BTreeMap<Pin, Audiences>,
+}
+
+impl Board {
+    pub fn open(disk: &dyn Disk, roll: &mut Roll) -> Self {
+        let mut board = Self::default();
+        disk.each(Table::State, FORGOTTEN, |key, version: u64| {
+            board.forgotten.extend(decode(key).map(|pin| (pin, version)))
+        });
+        disk.each(Table::Notices, &[], |_, notice: Notice| {
+            if let Some(content) = notice.read() {
+                board.pin(roll, Arc::new(notice), content);
+            }
+        });
+        if let Some(map) = roll.fleet.map.clone() {
+            let input = [b"enrolled map", &encode(&map.signature)[..]];
+            let Ok(notice) = roll.checks.once(&input, || Ok::<_, Infallible>(Notice::of_map(&map)));
+            if notice.version > board.version(MAP) {
+                board.notices.insert(MAP, notice);
+                roll.map = Some(map);
+            }
+        }
+        board.read_audiences(roll);
+        board
+    }
+
+    fn read_audiences(&mut self, roll: &Roll) {
+        let scoped = self.notices.values().filter(|notice| roll.is_divided() && !notice.pin.0.is_about_the_roll());
+        self.audiences = scoped.map(|notice| (notice.pin, notice.audiences(roll))).collect();
+    }
+
+    /// Whether a notice is meant for devices of that district, or with `None`, for border carriers.
+    pub fn reaches(&self, pin: Pin, district: Option<DistrictId>) -> bool {
+        self.audiences.get(&pin).is_none_or(|audiences| audiences.reach(district))
+    }
+
+    pub fn audience_of_receipts(&self, author: DeviceId) -> Option<&Audience> {
+        let (latest, _) = self.volumes_of(author).last()?;
+        Some(&self.audiences.get(&latest)?.general)
+    }
+
+    /// The asks of one device whose answers should go to the peer.
+    pub fn asks_through<'a>(&'a self, asker: DeviceId, asks: &'a Asks, peer: &Peer) -> Cow<'a, Asks> {
+        let Some(audiences) = self.audiences.get(&(Topic::Asks, asker)).filter(|_| asker != peer.device) else {
+            return Cow::Borrowed(asks);
+        };
+        // A notice from before the division has no audiences for its bodies.
+        let each = audiences.bodies.iter().chain(std::iter::repeat(&audiences.general));
+        let bodies = asks.bodies.iter().zip(each).filter(|(_, it)| it.reaches(peer.district));
+        let inquiries = if audiences.general.reaches(peer.district) { asks.inquiries.clone() } else { BTreeMap::new() };
+        Cow::Owned(Asks { bodies: bodies.map(|(&id, _)| id).collect(), inquiries })
+    }
+
+    /// Whether the author has taken back this version of a receipt. The low bits of a version are random.
+    pub fn is_retracted(&self, (topic, author): Pin, version: u64) -> bool {
+        matches!(topic, Topic::Holdings(volume) if version >> 16 < self.version((Topic::Retracted(volume), author)) >> 16)
+    }
+
+    /// After damage, keeps only who is in the fleet, which no other device may know. The rest is said afresh.
+    pub fn salvage(disk: &mut dyn Disk) {
+        disk.clear(Table::State, FORGOTTEN);
+        for key in disk.keys(Table::Notices, &[]) {
+            if !decode(&key).is_some_and(|(topic, _): Pin| topic.is_about_the_roll()) {
+                disk.delete(Table::Notices, &key);
+            }
+        }
+    }
+
+    pub fn save(disk: &mut dyn Disk, notice: &Notice) {
+        disk.save(Table::Notices, &encode(&notice.pin), notice);
+    }
+
+    /// `notice` must be verified, and newer than the one that it replaces. Returns whether it is a *setback*: what
+    /// was lasting may be so no longer.
+    pub fn pin(&mut self, roll: &mut Roll, notice: Arc<Notice>, content: Content) -> bool {
+        let (topic, author) = notice.pin;
+        self.forgotten.remove(&notice.pin);
+        if roll.is_divided() && !topic.is_about_the_roll() {
+            self.audiences.insert(notice.pin, notice.audiences(roll));
+        }
+        let replaced = self.notices.insert(notice.pin, notice);
+        match (content, topic) {
+            (Content::Enrolled(certificates), _) => {
+                certificates.iter().for_each(|certificate| _ = roll.admit(certificate));
+                roll.counts_towards_lasting(author)
+            }
+            (Content::Ruling(ruling, stamp), _) => {
+                if let Some(earlier) = replaced.and_then(|notice| notice.stamp()) {
+                    roll.verdicts.withdraw(Ruled { ruling: ruling.with(Some(earlier)), by: author });
+                }
+                roll.apply(ruling, author);
+                if stamp.is_some() {
+                    roll.apply(ruling.with(stamp), author);
+                }
+                ruling.against().is_some_and(|(device, _)| roll.counts_towards_lasting(device))
+            }
+            (Content::Annulment(annulment), _) => {
+                roll.annul(annulment);
+                // A shelter that is back may be one more site that lasting copies must reach.
+                true
+            }
+            (Content::Holdings(new), Topic::Holdings(volume)) => {
+                self.replace_volume(author, volume, Some(new)) && roll.counts_towards_lasting(author)
+            }
+            // Two sites may turn out to be one.
+            (Content::CampName(name), _) => roll.name_camp_of(author, name),
+            (Content::Map, _) => {
+                roll.map = self.notices[&(topic, author)].verified_map(roll).ok();
+                self.read_audiences(roll);
+                false
+            }
+            // On disk it sorts after the receipts, so it has the same effect after a restart.
+            (Content::Retracted, Topic::Retracted(volume)) => {
+                let receipt = (Topic::Holdings(volume), author);
+                self.is_retracted(receipt, self.version(receipt))
+                    && self.notices.remove(&receipt).is_some()
+                    && self.replace_volume(author, volume, None)
+                    && roll.counts_towards_lasting(author)
+            }
+            (Content::Asks(asks), _) => {
+                self.asks.insert(author, asks);
+                false
+            }
+            (
+                Content::Holdings(_) | Content::Anchor(_) | Content::Found | Content::Positions(_) | Content::Retracted,
+                _,
+            ) => false,
+        }
+    }
+
+    /// Replaces a volume. Returns whether its author now holds less.
+    fn replace_volume(&mut self, author: DeviceId, volume: Volume, new: Option<Holdings>) -> bool {
+        let (volumes, whole) = (self.volumes.entry(author).or_default(), self.holdings.entry(author).or_default());
+        let old = volumes.remove(&volume).unwrap_or_default();
+        let gone: Vec<_> = old.lots().filter(|&lot| !new.as_ref().is_some_and(|new| new.covers(lot))).collect();
+        new.iter().flat_map(Holdings::lots).for_each(|lot| whole.insert(lot));
+        volumes.extend(new.map(|new| (volume, new)));
+        for stream in gone.iter().map(|lot| lot.span.stream).collect::<BTreeSet<_>>() {
+            whole.unite(stream, volumes.values());
+        }
+        gone.into_iter().any(|lot| !whole.covers(lot))
+    }
+
+    pub fn volumes_of(&self, author: DeviceId) -> impl Iterator<Item = (Pin, &Holdings)> {
+        self.volumes
+            .get(&author)
+            .into_iter()
+            .flatten()
+            .map(move |(&volume, holdings)| ((Topic::Holdings(volume), author), holdings))
+    }
+
+    pub fn has_old_volumes(&self) -> bool {
+        !self.forgotten.is_empty() || self.old_volumes().next().is_some()
+    }
+
+    /// All but each device's latest, which may yet grow. Each comes with how many are later than it.
+    pub fn old_volumes(&self) -> impl Iterator<Item = (DeviceId, Volume, &Holdings, usize)> {
+        self.volumes.iter().flat_map(|(&author, volumes)| {
+            let old = volumes.iter().rev().enumerate().skip(1);
+            old.map(move |(later, (&volume, holdings))| (author, volume, holdings, later))
+        })
+    }
+
+    pub fn forget_volume(&mut self, disk: &mut dyn Disk, author: DeviceId, volume: Volume) {
+        let pin = (Topic::Holdings(volume), author);
+        self.forgotten.insert(pin, self.version(pin));
+        disk.save(Table::State, &[FORGOTTEN, &encode(&pin)].concat(), &self.version(pin));
+        disk.delete(Table::Notices, &encode(&pin));
+        self.notices.remove(&pin);
+        self.replace_volume(author, volume, None);
+    }
+
+    /// Stops claiming to have the forgotten volumes. Returns whether there were any.
+    pub fn recall_volumes(&mut self, disk: &mut dyn Disk) -> bool {
+        disk.clear(Table::State, FORGOTTEN);
+        !std::mem::take(&mut self.forgotten).is_empty()
+    }
+
+    pub fn get(&self, pin: Pin) -> Option<&Arc<Notice>> {
+        self.notices.get(&pin)
+    }
+
+    pub fn on(&self, topic: Topic) -> impl Iterator<Item = &Arc<Notice>> {
+        self.notices.range((topic, DeviceId(0))..=(topic, DeviceId(u32::MAX))).map(|(_, notice)| notice)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.notices.values().map(|notice| notice.bytes()).sum()
+    }
+
+    pub fn version(&self, pin: Pin) -> u64 {
+        self.get(pin).map(|notice| notice.version).or_else(|| self.forgotten.get(&pin).copied()).unwrap_or(0)
+    }
+
+    pub fn versions(&self, about_the_roll: bool) -> Versions {
+        let all = self.notices.values().map(|notice| (notice.pin, notice.version)).chain(self.forgotten.clone());
+        all.filter(|((topic, _), _)| topic.is_about_the_roll() == about_the_roll).collect()
+    }
+
+    pub fn holdings(&self) -> &BTreeMap<DeviceId, Holdings> {
+        &self.holdings
+    }
+
+    pub fn holders(&self, lot: Lot) -> impl Iterator<Item = DeviceId> + '_ {
+        self.holdings.iter().filter(move |(_, holdings)| holdings.covers(lot)).map(|(&holder, _)| holder)
+    }
+
+    /// For asking the same about many lots.
+    pub fn census(&self) -> Census<'_> {
+        Census::new(&self.holdings)
+    }
+
+    /// Whether any device but that one has pledged the place, in either lane.
+    pub fn speaks_of(&self, place: Place, but: DeviceId) -> bool {
+        self.holdings
+            .iter()
+            .any(|(&holder, holdings)| holder != but && Lot::both(place).into_iter().any(|lot| holdings.covers(lot)))
+    }
+
+    pub fn asks(&self) -> &BTreeMap<DeviceId, Asks> {
+        &self.asks
+    }
+
+    pub fn content_of(&self, me: DeviceId, topic: Topic) -> Option<Content> {
+        self.get((topic, me))?.read()
+    }
+
+    /// The certificates that this device has announced, and `more`.
+    pub fn certificates_with(&self, me: DeviceId, mut more: Vec<Certificate>) -> Vec<Certificate> {
+        if let Some(Content::Enrolled(own)) = self.content_of(me, Topic::Enrolled) {
+            more.extend(own);
+        }
+        more.sort_by_key(|certificate| (certificate.claims.device, certificate.claims.link_key));
+        more.dedup();
+        more
+    }
+}

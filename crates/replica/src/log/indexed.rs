@@ -1,0 +1,208 @@
+//! The log together with the index that is derived from it. Every update enters a device's history here.
+//!
+//! The two change only together, so the index always has exactly the updates that the log has had, in the log's causal
+//! order. Anybody may read the log, through `Deref`, and the index, through [`IndexedLog::index`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use floodline_disk::Disk;
+use floodline_fleet::{Claims, DistrictId, Role};
+use floodline_record::{Record, RecordId, Timestamp, Update};
+
+use crate::Checks;
+use crate::context::Context;
+use crate::index::{Index, MAX_ABOUT_DEPTH};
+use crate::link::fault::Fault;
+use crate::log::{Base, Deltas, Entry, Log, Position, Slice, needing_advice};
+use crate::membership::Roll;
+use crate::port::Millis;
+use crate::timers::Timer;
+use crate::version::{Place, Span};
+
+/// The rest between slices that are learnt again after a restart, in which clients and links are served.
+const RELEARN_EVERY: Millis = Millis(10);
+
+pub(crate) struct IndexedLog {
+    log: Log,
+    index: Index,
+}
+
+/// What the log has gained.
+#[must_use]
+#[derive(Default)]
+pub(crate) struct Growth {
+    /// The updates that are certainly new, in order.
+    pub updates: Vec<Arc<Update>>,
+    /// Some records have left the index, because it can no longer keep them exact.
+    pub has_dropped_records: bool,
+    /// The district whose edition brought the updates, if an edition did.
+    pub edition_of: Option<DistrictId>,
+}
+
+impl Deref for IndexedLog {
+    type Target = Log;
+
+    fn deref(&self) -> &Log {
+        &self.log
+    }
+}
+
+impl IndexedLog {
+    /// New items get positions from `first_free` on, or later ones.
+    pub fn open(disk: &dyn Disk, me: &Claims, checks: Checks, wall: Timestamp, first_free: Position) -> Self {
+        let mut log = Log::open(disk);
+        log.wall = Some(wall);
+        log.handheld = (me.role == Role::Handheld).then_some(me.device);
+        log.checks = checks;
+        log.deltas = Deltas::new(me.role, disk.capacity(), !log.vector().is_empty());
+        log.keep_clear_of(first_free);
+        Self { index: Index::open(disk, &log, me.role, me.device), log }
+    }
+
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
+    pub fn set_wall(&mut self, wall: Timestamp) {
+        self.log.wall = Some(wall);
+    }
+
+    /// Adds a verified entry that the vector admits. It is `own` if this device both wrote and placed it.
+    pub fn append(&mut self, cx: &mut Context, entry: &Entry, own: bool, roll: &Roll) -> Result<Growth, Fault> {
+        assert!(self.log.admits(entry.place.into(), &entry.needs), "an entry came before its dependencies");
+        let new = self.log.add_entry(&mut *cx.disk, entry, own, Some(roll))?;
+        Ok(self.merge(cx, Vec::from_iter(new)))
+    }
+
+    /// Adds a verified slice that the vector admits.
+    pub fn add_slice(&mut self, cx: &mut Context, slice: &Slice, bytes: &[u8], roll: &Roll) -> Result<Growth, Fault> {
+        assert!(self.log.admits(slice.span, &slice.needs), "a slice came before its dependencies");
+        let new = self.log.add_slice(&mut *cx.disk, slice, bytes, Some(roll))?;
+        let edition_of = roll.first_district(slice.span.stream.0.device).filter(|_| !slice.cut.is_empty());
+        Ok(Growth { edition_of, ..self.merge(cx, new.into_iter().cloned().collect()) })
+    }
+
+    fn merge(&mut self, cx: &mut Context, mut updates: Vec<Arc<Update>>) -> Growth {
+        let advised = self.log.advise(&*cx.disk, &Vec::from_iter(updates.iter().map(Arc::as_ref)));
+        for (at, update) in advised {
+            updates[at] = Arc::new(update);
+        }
+        let mut doubted = needing_advice(updates.iter().map(Arc::as_ref), |id| self.index.get(&*cx.disk, id));
+        doubted.retain(|_| !self.index.is_complete());
+        doubted.append(&mut self.log.take_doubted());
+        self.index.merge(&mut *cx.disk, &self.log, &Vec::from_iter(&updates), cx.now);
+        if !doubted.is_empty() {
+            self.forget_records(cx, &doubted);
+        }
+        Growth { updates, has_dropped_records: !doubted.is_empty(), edition_of: None }
+    }
+
+    /// See [`Deltas::restore`].
+    pub fn restore_delta(&mut self, span: Span, delta: &[u8]) -> Option<Vec<u8>> {
+        self.log.deltas.restore(&self.log.checks, span, delta)
+    }
+
+    /// Rebuilds some more of the models that deltas need, which are lost in a restart.
+    pub fn relearn_deltas(&mut self, cx: &mut Context) {
+        self.log.relearn_slice(&*cx.disk);
+        self.relearn_deltas_soon(cx);
+    }
+
+    pub fn relearn_deltas_soon(&self, cx: &mut Context) {
+        if self.log.deltas.is_learning() {
+            cx.timers.set(Timer::RelearnDeltas, cx.now + RELEARN_EVERY);
+        }
+    }
+
+    /// See [`Log::seal`].
+    pub fn seal(&mut self, disk: &mut dyn Disk, through: Place) -> Vec<Vec<Entry>> {
+        self.log.seal(disk, through)
+    }
+
+    /// Carries on from a peer's base, without the summaries below it. No record is exact any more.
+    pub fn skip_to(&mut self, disk: &mut dyn Disk, base: Base) -> Growth {
+        self.log.skip_to(disk, base);
+        self.index.start_over(disk, &self.log);
+        Growth { has_dropped_records: true, ..Growth::default() }
+    }
+
+    /// Starts again with an empty log. The slices keep their rows.
+    pub fn clear(&mut self, disk: &mut dyn Disk) {
+        self.log = Log::cleared(disk, &self.log);
+        self.index.start_over(disk, &self.log);
+    }
+
+    /// Takes the slice that was added last out again, once the index has stored what it needs of it.
+    pub fn pass_over_last(&mut self, cx: &mut Context) {
+        self.fold_all(cx);
+        self.log.pass_over_last(&mut *cx.disk);
+    }
+
+    /// Lets go of these slices, once the index has stored what it needs of them. See [`Log::drop_slices`].
+    pub fn drop_slices(&mut self, cx: &mut Context, positions: &[Position]) {
+        self.fold_all(cx);
+        self.log.drop_slices(&mut *cx.disk, positions);
+    }
+
+    /// Keeps a slice from below the floor. It brings no new update.
+    pub fn put_back(&mut self, disk: &mut dyn Disk, slice: &Slice, bytes: &[u8]) {
+        assert!(self.log.vector().has(slice.span), "a slice that is put back is already in the vector");
+        self.log.put_back(disk, slice, bytes);
+    }
+
+    /// Stores a few milliseconds' worth of the updates that the index has only in memory.
+    pub fn fold_some(&mut self, cx: &mut Context) {
+        self.index.fold_some(&mut *cx.disk, &self.log, cx.now);
+    }
+
+    /// Afterwards the index needs nothing of what the log now has.
+    pub fn fold_all(&mut self, cx: &mut Context) {
+        self.index.fold_all(&mut *cx.disk, &self.log, cx.now);
+    }
+
+    /// Takes in records that are exact as of the log's vector. They are trimmed as if they will change `ahead` from now.
+    pub fn adopt_records(&mut self, cx: &mut Context, records: Vec<(RecordId, Record)>, ahead: Millis) {
+        self.fold_all(cx);
+        self.index.adopt(&mut *cx.disk, records, cx.now + ahead);
+    }
+
+    /// Drops records that can no longer be kept exact.
+    pub fn forget_records(&mut self, cx: &mut Context, records: &BTreeSet<RecordId>) {
+        self.index.forget(&mut *cx.disk, &self.log, records, cx.now);
+    }
+
+    /// Drops records down to about `bytes`, the `local` ones last. Returns whether it has finished.
+    pub fn trim_records(&mut self, cx: &mut Context, bytes: u64, local: impl Fn(RecordId) -> bool) -> bool {
+        self.index.trim(&mut *cx.disk, &self.log, bytes, local, cx.now)
+    }
+
+    pub fn trim_names(&mut self, disk: &mut dyn Disk, bytes: u64) {
+        self.index.trim_names(disk, bytes);
+    }
+
+    pub fn accept_marks(&mut self, disk: &mut dyn Disk) {
+        self.index.accept_marks(disk);
+    }
+
+    /// The record as of the log's vector, with the records that it is about, if this device has them all.
+    pub fn copy_with_subjects(&self, disk: &dyn Disk, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
+        let record = self.index().exact(disk, self, id)?;
+        let mut copies = self.index().subjects(disk, &record).or_else(|| self.index().is_complete().then(Vec::new))?;
+        copies.push((id, record));
+        Some(copies)
+    }
+
+    /// Those of these records, and of their subjects, that the index has or that can be made again from the log.
+    pub fn remake(&self, disk: &dyn Disk, mut wanted: BTreeSet<RecordId>, recent: &Base) -> BTreeMap<RecordId, Record> {
+        let mut found = BTreeMap::new();
+        for _ in 0..=MAX_ABOUT_DEPTH {
+            found.extend(wanted.iter().filter_map(|&id| Some((id, self.index().exact(disk, self, id)?))));
+            wanted.retain(|id| !found.contains_key(id));
+            found.append(&mut self.replay(disk, recent, wanted));
+            wanted = found.values().filter_map(Record::subject).filter(|id| !found.contains_key(id)).collect();
+        }
+        found
+    }
+}

@@ -1,0 +1,435 @@
+//! What shelters rule about other devices, and how a ruling is taken back.
+//!
+//! Rulings only ever accumulate, and their effect does not depend on their order, so all devices come to agree.
+
+use std::collections::BTreeSet;
+
+use floodline_api::{Refusal, Reply};
+use floodline_fleet::{Authority, Certificate, Claims, PublicKey, Role, Signature};
+use floodline_record::{DeviceId, Timestamp};
+use rand_chacha::rand_core::RngCore;
+use serde::{Deserialize, Serialize};
+
+use crate::Replica;
+use crate::gossip::state::{Pin, Topic};
+use crate::storage::rows::{decode, encode, fingerprint};
+
+const ANNULMENT: &str = "annulment";
+/// How many rounds each ruling draws. An earlier ruling has drawn the same ones once in 32,640 times.
+const ROUNDS_DRAWN: usize = 2;
+/// Repeats of a ruling stop drawing once they hold one part in this many of the rounds that have not been annulled.
+const SHARE_OF_ROUNDS: usize = 4;
+
+/// Stores hold this encoding, so new kinds go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Ruling {
+    Lost(DeviceId),
+    Revoked(DeviceId),
+    /// One of those two, in a form that an annulment of the shelter's earlier rulings on the device does not cover.
+    Renewed {
+        device: DeviceId,
+        revoked: bool,
+        round: u8,
+    },
+    /// The volunteer with this number and key stays in the fleet, even if the shelter that enrolled it is revoked.
+    Readmitted(DeviceId, KeyPrint),
+    /// The notice holds an [`Annulment`] with this fingerprint. Any device may post it.
+    Annulled([u8; 8]),
+    /// A repeat that could draw no round. It has no notice of its own: the notice of the first form holds the stamp.
+    Repeated {
+        device: DeviceId,
+        revoked: bool,
+        stamp: Stamp,
+    },
+}
+
+/// Tells one repeat of a ruling from every other. The time only chooses between two when a restored shelter has both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stamp(Timestamp, u32);
+
+/// Whether a row of `Table::Notices` is a ruling or an annulment.
+pub fn is_key_of_a_ruling(key: &[u8]) -> bool {
+    matches!(decode::<Pin>(key), Some((Topic::Ruling(_), _)))
+}
+
+pub(crate) type KeyPrint = [u8; 8];
+
+pub(crate) fn key_print(claims: &Claims) -> KeyPrint {
+    fingerprint(&claims.signing_key)
+}
+
+impl Ruling {
+    /// The device that it declares lost, and whether it also revokes it.
+    pub fn against(self) -> Option<(DeviceId, bool)> {
+        match self {
+            Self::Lost(device) => Some((device, false)),
+            Self::Revoked(device) => Some((device, true)),
+            Self::Renewed { device, revoked, .. } | Self::Repeated { device, revoked, .. } => Some((device, revoked)),
+            Self::Readmitted(..) | Self::Annulled(_) => None,
+        }
+    }
+
+    /// The form that this ruling's notice gives it, if that holds a stamp.
+    pub fn with(self, stamp: Option<Stamp>) -> Self {
+        match (self, stamp) {
+            (Self::Lost(device), Some(stamp)) => Self::Repeated { device, revoked: false, stamp },
+            (Self::Revoked(device), Some(stamp)) => Self::Repeated { device, revoked: true, stamp },
+            _ => self,
+        }
+    }
+}
+
+/// A ruling, and the shelter that made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ruled {
+    pub(crate) ruling: Ruling,
+    pub by: DeviceId,
+}
+
+impl Ruled {
+    /// The device that it declares lost or revokes.
+    pub fn against(&self) -> Option<DeviceId> {
+        self.ruling.against().map(|(device, _)| device)
+    }
+
+    /// How an annulment names it. A repeat is named by its fingerprint, in a form that older programs can read.
+    pub fn name(self) -> Self {
+        match self.ruling {
+            Ruling::Repeated { .. } => Self { ruling: Ruling::Annulled(fingerprint(&self.ruling)), ..self },
+            _ => self,
+        }
+    }
+}
+
+/// The coordinator's word that some rulings are void.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Annulment {
+    pub(crate) rulings: Vec<Ruled>,
+    signature: Signature,
+}
+
+impl Annulment {
+    /// So that one fits in a notice.
+    pub const MAX_RULINGS: usize = 1024;
+
+    pub fn sign(authority: &Authority, rulings: &[Ruled]) -> Self {
+        let rulings: Vec<_> = rulings.iter().copied().map(Ruled::name).collect();
+        Self { signature: authority.sign(ANNULMENT, &encode(&rulings)), rulings }
+    }
+
+    pub(crate) fn is_genuine(&self, root: &PublicKey) -> bool {
+        self.rulings.len() <= Self::MAX_RULINGS && root.verifies(ANNULMENT, &encode(&self.rulings), &self.signature)
+    }
+}
+
+/// The rulings that a device has heard, and their effect.
+#[derive(Default)]
+pub(crate) struct Verdicts {
+    standing: BTreeSet<Ruled>,
+    annulled: BTreeSet<Ruled>,
+    lost: BTreeSet<DeviceId>,
+    revoked: BTreeSet<DeviceId>,
+}
+
+impl Verdicts {
+    pub fn add(&mut self, ruled: Ruled) {
+        if self.annulled.contains(&ruled.name()) {
+            return;
+        }
+        self.standing.insert(ruled);
+        if let Some((device, revoked)) = ruled.ruling.against() {
+            self.lost.insert(device);
+            self.revoked.extend(revoked.then_some(device));
+        }
+    }
+
+    pub fn annul(&mut self, annulment: Annulment) {
+        self.annulled.extend(annulment.rulings);
+        self.recount();
+    }
+
+    /// Forgets a repeat whose notice has been replaced, since a device that hears only the later one cannot annul it.
+    pub fn withdraw(&mut self, repeat: Ruled) {
+        self.standing.remove(&repeat);
+        self.recount();
+    }
+
+    fn recount(&mut self) {
+        (self.lost, self.revoked) = Default::default();
+        std::mem::take(&mut self.standing).into_iter().for_each(|ruled| self.add(ruled));
+    }
+
+    fn knows(&self, ruled: Ruled) -> bool {
+        self.standing.contains(&ruled) || self.annulled.contains(&ruled)
+    }
+
+    pub fn is_lost(&self, device: DeviceId) -> bool {
+        self.lost.contains(&device)
+    }
+
+    pub fn has_revocations(&self) -> bool {
+        !self.revoked.is_empty()
+    }
+
+    pub fn is_revoked(&self, device: DeviceId) -> bool {
+        self.revoked.contains(&device)
+    }
+
+    /// The shelters on whose word a volunteer is in the fleet: the one that enrolled it, and any that readmitted it.
+    /// A revoked shelter's word does not count, or a thief could readmit the handhelds that it has enrolled.
+    pub fn vouchers(&self, certificate: &Certificate) -> impl Iterator<Item = DeviceId> {
+        let readmitters = std::iter::once(&certificate.claims).flat_map(|claims| {
+            let ruling = Ruling::Readmitted(claims.device, key_print(claims));
+            let by = |shelter| Ruled { ruling, by: DeviceId(shelter) };
+            self.standing.range(by(0)..=by(u32::MAX)).map(|ruled| ruled.by)
+        });
+        certificate.sponsor().into_iter().chain(readmitters).filter(|&shelter| !self.is_revoked(shelter))
+    }
+}
+
+/// A device, as this one knows of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrolled {
+    pub device: DeviceId,
+    pub name: String,
+    pub role: Role,
+    /// The shelter that enrolled it, if it is a volunteer's.
+    pub sponsor: Option<DeviceId>,
+    /// The shelters, other than revoked ones, that have enrolled or readmitted it. A volunteer needs one.
+    pub vouched_by: BTreeSet<DeviceId>,
+    pub lost: bool,
+    pub revoked: bool,
+}
+
+impl Enrolled {
+    /// Whether revoking that shelter would cut this volunteer off.
+    pub fn depends_on(&self, shelter: DeviceId) -> bool {
+        !self.revoked && self.vouched_by == [shelter].into()
+    }
+}
+
+/// Who may read what this device puts on a drive.
+#[derive(Serialize, Deserialize)]
+pub struct Readers {
+    pub keys: Vec<[u8; 32]>,
+    pub refused: BTreeSet<DeviceId>,
+}
+
+impl Replica {
+    /// Every device that this one knows of.
+    pub fn devices(&self) -> Vec<Enrolled> {
+        let certificates = self.roll.certificates();
+        let devices = certificates.flat_map(|certificate| {
+            let known = self.standing_of(certificate);
+            self.roll.all_numbered(known.device).map(move |it| Enrolled {
+                name: it.name.clone(),
+                role: it.role,
+                ..known.clone()
+            })
+        });
+        devices.collect()
+    }
+
+    /// The link key of each device that this one knows of and does not refuse, and the numbers of those that it refuses.
+    pub fn readers(&self) -> Readers {
+        let known = self.roll.certificates().map(|certificate| certificate.claims.device);
+        let (refused, accepted): (Vec<_>, Vec<_>) = known.partition(|&device| self.roll.is_revoked(device));
+        let keys = accepted.into_iter().flat_map(|device| self.roll.all_numbered(device)).map(|it| it.link_key);
+        Readers { keys: keys.collect(), refused: self.roll.verdicts.revoked.iter().copied().chain(refused).collect() }
+    }
+
+    /// What is known of the holder of a genuine certificate, whether or not it has been met.
+    pub fn standing_of(&self, certificate: &Certificate) -> Enrolled {
+        let Claims { device, role, .. } = certificate.claims;
+        let (name, sponsor) = (certificate.claims.name.clone(), certificate.sponsor());
+        let revoked = self.roll.verdicts.is_revoked(device) || self.roll.is_cut_off(certificate);
+        let vouched_by = self.roll.verdicts.vouchers(certificate).collect();
+        Enrolled { device, name, role, sponsor, vouched_by, lost: revoked || self.roll.is_lost(device), revoked }
+    }
+
+    /// Those that have not been annulled.
+    pub fn rulings(&self) -> Vec<Ruled> {
+        self.roll.verdicts.standing.iter().copied().collect()
+    }
+
+    pub fn annulled_rulings(&self) -> BTreeSet<Ruled> {
+        self.roll.verdicts.annulled.clone()
+    }
+
+    /// The device need not be known here: one that was enrolled later may be stolen before it has met anybody.
+    pub(crate) fn declare(&mut self, device: DeviceId, revoked: bool) -> Result<Reply, Refusal> {
+        if self.me.role != Role::Shelter {
+            return Err(Refusal::NotAShelter);
+        }
+        if device == self.me.device || device.0 == 0 {
+            return Err(Refusal::Invalid(format!("no other device of this fleet has the number {device}")));
+        }
+        // An annulment names a ruling by its form, and this disk may not know of one: it may have been restored, or not
+        // have heard yet. So the ruling is also made in forms that are drawn at random, and stands while any of them does.
+        let is_unused = |&ruling: &Ruling| !self.roll.verdicts.knows(Ruled { ruling, by: self.me.device });
+        let first = if revoked { Ruling::Revoked(device) } else { Ruling::Lost(device) };
+        let mut forms = Vec::from_iter(Some(first).filter(is_unused));
+        let rounds = (0..=u8::MAX).map(|round| Ruling::Renewed { device, revoked, round });
+        let is_standing =
+            |&ruling: &Ruling| self.roll.verdicts.standing.contains(&Ruled { ruling, by: self.me.device });
+        let standing = rounds.clone().filter(is_standing).count();
+        let mut unused: Vec<_> = rounds.filter(is_unused).collect();
+        // One annulment voids every round that stands, so repeats must leave rounds for the rulings after it.
+        let drawn = if standing * SHARE_OF_ROUNDS < standing + unused.len() { ROUNDS_DRAWN } else { 0 };
+        for _ in 0..drawn.min(unused.len()) {
+            forms.push(unused.swap_remove(self.cx.rng.next_u32() as usize % unused.len()));
+        }
+        if forms.is_empty() {
+            let stamp = Stamp(self.cx.wall, self.cx.rng.next_u32());
+            self.publish(Topic::Ruling(first), &stamp);
+        }
+        forms.into_iter().for_each(|ruling| self.publish(Topic::Ruling(ruling), &()));
+        Ok(Reply::Done)
+    }
+
+    /// At a shelter: vouches for a volunteer, so that it does not share the fate of the shelter that enrolled it.
+    pub fn readmit(&mut self, certificate: &Certificate) -> Result<(), Refusal> {
+        let device = certificate.claims.device;
+        if self.me.role != Role::Shelter {
+            return Err(Refusal::NotAShelter);
+        }
+        if certificate.sponsor().is_none() || !self.admit(certificate) || self.roll.verdicts.is_revoked(device) {
+            return Err(Refusal::Invalid(format!("only the fleet's key can reinstate device {device}")));
+        }
+        // The ruling names only a number and a key. If the volunteer's own announcement has not arrived, nothing else
+        // would put its certificate on this disk, or carry it to other devices.
+        if self.board.get((Topic::Enrolled, device)).is_none() {
+            self.publish(Topic::Enrolled, &self.board.certificates_with(self.me.device, vec![certificate.clone()]));
+        }
+        self.publish(Topic::Ruling(Ruling::Readmitted(device, key_print(&certificate.claims))), &());
+        Ok(())
+    }
+
+    /// As `readmit`, for a volunteer that is known here.
+    pub fn readmit_known(&mut self, device: DeviceId) -> Result<(), Refusal> {
+        let unknown = || Refusal::Invalid(format!("device {device} is not known here: have it join again with a code"));
+        self.readmit(&self.roll.certificate(device).cloned().ok_or_else(unknown)?)
+    }
+
+    pub fn annul(&mut self, annulment: &Annulment) -> Result<(), Refusal> {
+        if !annulment.is_genuine(&self.roll.fleet.root) {
+            return Err(Refusal::Invalid("that is not this fleet's key".into()));
+        }
+        self.publish(Topic::Ruling(Ruling::Annulled(fingerprint(annulment))), annulment);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::Request;
+    use floodline_disk::{Disk, MemoryDisk, Table};
+    use floodline_fleet::{SecretKey, Volunteer};
+
+    use super::*;
+    use crate::Millis;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_revocation_that_was_repeated_by_a_script_and_annulled_can_be_made_again() {
+        let mut bed = Testbed::new(&[Role::Shelter, Role::Handheld]);
+        let (phone, desk) = (bed.devices[1].me.device, &mut bed.devices[0]);
+        let authority = Authority::found("valley", Timestamp(0), [255; 32]);
+        for _ in 0..10 {
+            (0..200).for_each(|_| assert_eq!(desk.declare(phone, true), Ok(Reply::Done)));
+            assert!(desk.roll.is_revoked(phone));
+            desk.annul(&Annulment::sign(&authority, &desk.rulings())).unwrap();
+            assert!(!desk.roll.is_revoked(phone));
+        }
+    }
+
+    const NORTH: usize = 0;
+    const SOUTH: usize = 1;
+    const PHONE: usize = 2;
+
+    fn revoke(bed: &mut Testbed, times: usize) {
+        let phone = bed.devices[PHONE].me.device;
+        (0..times).for_each(|_| assert_eq!(bed.devices[NORTH].declare(phone, true), Ok(Reply::Done)));
+    }
+
+    fn reinstate(bed: &mut Testbed) {
+        let (authority, south) = (Authority::found("valley", Timestamp(0), [255; 32]), &mut bed.devices[SOUTH]);
+        south.annul(&Annulment::sign(&authority, &south.rulings())).unwrap();
+    }
+
+    /// Whether the phone is revoked once the shelters have met. They must agree, also after a restart.
+    fn is_revoked_after_meeting(bed: &mut Testbed) -> bool {
+        // A device that has just started is not yet a hub.
+        bed.wait(Millis::seconds(30));
+        bed.meet(NORTH, SOUTH);
+        let phone = bed.devices[PHONE].me.device;
+        let is_revoked = bed.devices[NORTH].roll.is_revoked(phone);
+        assert_eq!(bed.devices[SOUTH].roll.is_revoked(phone), is_revoked);
+        for shelter in [NORTH, SOUTH] {
+            bed.restart(shelter, false);
+            assert_eq!(bed.devices[shelter].roll.is_revoked(phone), is_revoked);
+        }
+        is_revoked
+    }
+
+    #[test]
+    fn a_revocation_outlasts_an_annulment_that_had_not_heard_of_it_however_often_it_was_made_before() {
+        let mut bed = Testbed::new(&[Role::Shelter, Role::Shelter, Role::Handheld]);
+        // That is enough to use up every round.
+        for _ in 0..25 {
+            revoke(&mut bed, 40);
+            assert!(is_revoked_after_meeting(&mut bed));
+            reinstate(&mut bed);
+            revoke(&mut bed, 1);
+            assert!(is_revoked_after_meeting(&mut bed), "the last revocation did nothing");
+            reinstate(&mut bed);
+            assert!(!is_revoked_after_meeting(&mut bed));
+        }
+    }
+
+    #[test]
+    fn a_restored_shelter_keeps_the_later_of_its_own_repeat_and_a_forgotten_one() {
+        for revokes_again in [false, true] {
+            let mut bed = Testbed::new(&[Role::Shelter, Role::Shelter, Role::Handheld]);
+            revoke(&mut bed, 40);
+            let mut backup = MemoryDisk::new(1 << 30);
+            for table in Table::ALL {
+                bed.devices[NORTH].cx.disk.scan(table, &[], &mut |key, value| {
+                    backup.put(table, key, value);
+                    true
+                });
+            }
+            bed.wait(Millis::seconds(5));
+            revoke(&mut bed, 5);
+            assert!(is_revoked_after_meeting(&mut bed));
+            reinstate(&mut bed);
+
+            bed.devices[NORTH].cx.disk = Box::new(backup);
+            bed.restart(NORTH, false);
+            revoke(&mut bed, revokes_again.into());
+            assert_eq!(is_revoked_after_meeting(&mut bed), revokes_again);
+        }
+    }
+
+    /// The volunteer's own announcement has not arrived, as when its link is cut just after the handshake.
+    #[test]
+    fn a_shelter_passes_on_the_certificate_of_a_volunteer_that_it_has_readmitted() {
+        const EAST: usize = 2;
+        let mut bed = Testbed::new(&[Role::Shelter; 3]);
+        let (north, south) = (bed.devices[NORTH].me.device, bed.devices[SOUTH].me.device);
+        let mut authority = Authority::found("valley", Timestamp(0), [255; 32]);
+        authority.catch_up(&bed.devices[NORTH].roll.fleet);
+        let (delegation, key) = (authority.delegate(north).unwrap(), SecretKey::from([9; 32]));
+        let ana = Volunteer { name: "Ana".into(), signing_key: key.signing_key(), link_key: key.link_key() };
+        let certificate = delegation.enrol(ana, delegation.number(7), &bed.devices[NORTH].enrolment.secret);
+
+        bed.ask(SOUTH, Request::Revoke(north));
+        bed.devices[SOUTH].readmit(&certificate).unwrap();
+        bed.meet(SOUTH, EAST);
+        for shelter in [SOUTH, EAST] {
+            bed.restart(shelter, false);
+            let dependants = bed.devices[shelter].devices().into_iter().filter(|it| it.depends_on(south));
+            assert_eq!(dependants.map(|it| it.name).collect::<Vec<_>>(), ["Ana"]);
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! What neighbours remember of this device, by which it can tell an old or empty disk from a restart.
+//!
+//! A shelter's own receipts come back to it from its neighbours, and it answers nothing until its log has what they
+//! name. A receipt travels ahead of the log, so it may name positions that were on the lost disk alone. The shelter
+//! therefore waits only for the part that can still be fetched: what its camp has, and what a vehicle has shown that it
+//! has. Session tokens go on protecting the clients that saw more.
+
+use floodline_disk::{Disk, Table};
+use floodline_record::DeviceId;
+
+use crate::Millis;
+use crate::storage::rows::Rows;
+use crate::version::{Heads, Vector};
+
+/// `CatchUp::pledged`, in `Table::Retries`, which outlives a repair. The receipt that it came from is replaced at once.
+const PLEDGED: &[u8] = b"once pledged";
+/// For this long after a start, whatever a shelter's camp has may be what the shelter had.
+const SUSPECT_AFTER_START: Millis = Millis::minutes(5);
+/// A camp's members dial their hub within a second or two of hearing it. This long after the first has said what its
+/// log has, the others are taken to have done so too. A hub that is still behind then lets a keeper take over.
+const CAMP_GATHERS_WITHIN: Millis = Millis::seconds(5);
+
+/// The logs of the neighbours in this device's camp that it is linked to now.
+#[derive(Default)]
+pub(crate) struct CampLogs {
+    /// All that any of them has.
+    pub union: Vector,
+    /// One of them has sent all that it can.
+    pub is_any_drained: bool,
+}
+
+pub(crate) struct CatchUp {
+    started: Millis,
+    /// What a shelter's log once had, by a receipt of its own that its disk has forgotten.
+    pledged: Vector,
+    /// What its camp said that it has just after the start. That is worth a short wait, but is no reason to refuse.
+    suspected: Vector,
+    /// The part of `suspected` that some neighbour had from another device. The rest may only be what lone phones
+    /// numbered for themselves, and a shelter can be their hub while it fetches that.
+    shared: Vector,
+    /// When it last began to lack what it had pledged, or what its camp has shared.
+    behind_since: Millis,
+    /// When a neighbour in its camp first said what it has, in this run.
+    camp_first_heard: Option<Millis>,
+    /// What peers from outside the camp have had beyond this log, in this run. It exists, so a vehicle can bring it.
+    elsewhere: Vector,
+    /// The writes that the device must have made, as its hub remembers them.
+    pub heads: Heads,
+}
+
+impl CatchUp {
+    pub fn open(disk: &dyn Disk, now: Millis) -> Self {
+        Self {
+            started: now,
+            pledged: disk.load(Table::Retries, PLEDGED).unwrap_or_default(),
+            suspected: Vector::default(),
+            shared: Vector::default(),
+            behind_since: now,
+            camp_first_heard: None,
+            elsewhere: Vector::default(),
+            heads: Heads::default(),
+        }
+    }
+
+    /// Whether `review` has anything to do.
+    pub fn is_waiting(&self) -> bool {
+        !self.pledged.is_empty() || !self.suspected.is_empty()
+    }
+
+    pub fn is_behind(&self, log: &Vector) -> bool {
+        !log.covers(&self.pledged)
+    }
+
+    pub fn is_suspect(&self, log: &Vector, now: Millis) -> bool {
+        now - self.started < SUSPECT_AFTER_START && !log.covers(&self.suspected)
+    }
+
+    fn lacks_its_camps_past(&self, log: &Vector, now: Millis) -> bool {
+        self.is_behind(log) || (self.is_suspect(log, now) && !log.covers(&self.shared))
+    }
+
+    /// Whether it has been behind for long enough that another device should be the hub.
+    pub fn is_lagging(&self, log: &Vector, now: Millis) -> bool {
+        self.lacks_its_camps_past(log, now) && now - self.behind_since >= CAMP_GATHERS_WITHIN
+    }
+
+    /// The next time at which the answers here can change with no other input.
+    pub fn next_review(&self, now: Millis) -> Option<Millis> {
+        let gathered = self.camp_first_heard.map(|heard| heard + CAMP_GATHERS_WITHIN);
+        let lagging = self.is_waiting().then_some(self.behind_since + CAMP_GATHERS_WITHIN);
+        let trusted = (!self.suspected.is_empty()).then_some(self.started + SUSPECT_AFTER_START);
+        [gathered, lagging, trusted].into_iter().flatten().filter(|&at| at > now).min()
+    }
+
+    fn fall_behind(&mut self, log: &Vector, now: Millis) {
+        if !self.lacks_its_camps_past(log, now) {
+            self.behind_since = now;
+        }
+    }
+
+    /// A neighbour in the camp has said what its log has. Only a shelter suspects its own disk because of that.
+    pub fn note_camp_log(&mut self, peer: DeviceId, theirs: &Vector, log: &Vector, is_shelter: bool, now: Millis) {
+        self.camp_first_heard.get_or_insert(now);
+        if is_shelter && now - self.started < SUSPECT_AFTER_START && !log.covers(theirs) {
+            self.fall_behind(log, now);
+            let mut lacked = theirs.beyond(log);
+            self.suspected.merge(&lacked);
+            lacked.retain(|stream, _| stream.0.device != peer);
+            self.shared.merge(&lacked);
+        }
+    }
+
+    /// A vehicle, or another camp's hub, has said what its log has.
+    pub fn note_far_log(&mut self, theirs: &Vector, log: &Vector) {
+        self.elsewhere.merge(theirs);
+        self.elsewhere = self.elsewhere.beyond(log);
+    }
+
+    /// A neighbour has a receipt of this shelter's, up to these positions, that its disk does not remember.
+    pub fn note_receipt(&mut self, disk: &mut dyn Disk, ends: &Vector, log: &Vector, now: Millis) {
+        self.fall_behind(log, now);
+        self.pledged.merge(ends);
+        if self.is_behind(log) {
+            disk.save(Table::Retries, PLEDGED, &self.pledged);
+        }
+    }
+
+    /// All that the device knows it can still fetch. Nothing until its camp has had time to say.
+    fn fetchable(&self, camp: &CampLogs, now: Millis) -> Option<Vector> {
+        let has_gathered = self.camp_first_heard.is_some_and(|heard| now - heard >= CAMP_GATHERS_WITHIN);
+        (has_gathered && camp.is_any_drained).then(|| {
+            let mut fetchable = camp.union.clone();
+            fetchable.merge(&self.elsewhere);
+            fetchable
+        })
+    }
+
+    /// Ends the wait if the log has every pledged position that can still be fetched.
+    pub fn review(&mut self, disk: &mut dyn Disk, log: &Vector, camp: &CampLogs, now: Millis) {
+        let has_what_is_left = |fetchable: Vector| {
+            self.pledged.iter().all(|(stream, last)| log.get(stream) >= last.min(fetchable.get(stream)))
+        };
+        if !self.is_behind(log) || self.fetchable(camp, now).is_some_and(has_what_is_left) {
+            self.stop_waiting(disk);
+        }
+        if !self.is_suspect(log, now) {
+            (self.suspected, self.shared) = Default::default();
+        }
+    }
+
+    /// Makes do with what the log has.
+    pub fn stop_waiting(&mut self, disk: &mut dyn Disk) {
+        if !std::mem::take(&mut self.pledged).is_empty() {
+            disk.delete(Table::Retries, PLEDGED);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+    use floodline_record::Writer;
+
+    use super::*;
+    use crate::version::Stream;
+
+    const GATHERED: Millis = CAMP_GATHERS_WITHIN;
+
+    fn up_to(last: u32) -> Vector {
+        let mut vector = Vector::default();
+        vector.raise(Stream(Writer { device: DeviceId(1), incarnation: 7 }), last);
+        vector
+    }
+
+    /// An empty shelter that has heard from a keeper with 80 positions that it once had 100.
+    fn wiped() -> (CatchUp, MemoryDisk) {
+        let mut disk = MemoryDisk::new(1 << 20);
+        let mut shelter = CatchUp::open(&disk, Millis(0));
+        shelter.note_camp_log(DeviceId(2), &up_to(80), &up_to(0), true, Millis(0));
+        shelter.note_receipt(&mut disk, &up_to(100), &up_to(0), Millis(0));
+        (shelter, disk)
+    }
+
+    fn is_behind_after_review(shelter: (CatchUp, MemoryDisk), log: u32, camp: (u32, bool), now: Millis) -> bool {
+        let (mut shelter, mut disk) = shelter;
+        shelter.review(&mut disk, &up_to(log), &CampLogs { union: up_to(camp.0), is_any_drained: camp.1 }, now);
+        let is_behind = shelter.is_behind(&up_to(log));
+        assert_eq!(CatchUp::open(&disk, now).is_behind(&up_to(log)), is_behind, "a restart changes the answer");
+        is_behind
+    }
+
+    #[test]
+    fn it_waits_for_what_its_camp_has_and_no_more() {
+        assert!(is_behind_after_review(wiped(), 79, (80, true), GATHERED));
+        assert!(!is_behind_after_review(wiped(), 80, (80, true), GATHERED));
+    }
+
+    #[test]
+    fn it_stays_the_hub_while_it_lacks_only_what_a_lone_phone_numbered_for_itself() {
+        for (peer, steps_down) in [(DeviceId(1), false), (DeviceId(2), true)] {
+            let mut shelter = CatchUp::open(&MemoryDisk::new(1 << 20), Millis(0));
+            shelter.note_camp_log(peer, &up_to(80), &up_to(0), true, Millis(0));
+            assert!(shelter.is_suspect(&up_to(0), GATHERED));
+            assert_eq!(shelter.is_lagging(&up_to(0), GATHERED), steps_down);
+        }
+    }
+
+    #[test]
+    fn it_does_not_wait_for_what_it_never_pledged() {
+        assert!(!is_behind_after_review(wiped(), 100, (120, false), Millis(0)));
+    }
+
+    #[test]
+    fn it_waits_until_its_camp_has_had_its_say() {
+        assert!(is_behind_after_review(wiped(), 80, (80, true), GATHERED - Millis(1)));
+        assert!(is_behind_after_review(wiped(), 80, (0, false), Millis::hours(100)));
+        assert_eq!(wiped().0.next_review(Millis(0)), Some(GATHERED));
+    }
+
+    #[test]
+    fn it_waits_for_what_a_vehicle_had_no_time_to_give_it() {
+        let (mut shelter, disk) = wiped();
+        shelter.note_far_log(&up_to(90), &up_to(0));
+        assert!(is_behind_after_review((shelter, disk), 80, (80, true), GATHERED));
+    }
+}

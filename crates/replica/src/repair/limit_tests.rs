@@ -1,0 +1,61 @@
+//! What a device forgets with its disk, where only a session token still protects a client. Each test is expected to fail.
+
+use floodline_disk::{MemoryDisk, Table};
+use floodline_fleet::Role::{self, Handheld, Shelter, Truck};
+use floodline_record::RecordId;
+use serde_json::json;
+
+use crate::Millis;
+use crate::storage::rows::Rows;
+use crate::testbed::Testbed;
+
+const LAPTOP: usize = 0;
+const ABSENT: usize = 1;
+const BEHIND: usize = 2;
+
+/// The laptop has shown an edit that only it and the absent device have. The third device has the record without it.
+fn after_showing_an_edit(absent: Role, behind: Role) -> (Testbed, RecordId) {
+    let mut bed = Testbed::new(&[Shelter, absent, behind]);
+    let ana = bed.create(ABSENT, json!({ "name": "Ana Ruiz", "status": "missing" }));
+    [LAPTOP, BEHIND].into_iter().for_each(|device| bed.meet(ABSENT, device));
+    bed.edit(ABSENT, ana, json!({ "set": { "status": "alive" } }));
+    bed.meet(ABSENT, LAPTOP);
+    assert_eq!(bed.read(LAPTOP, ana).unwrap().version.updates, 2);
+    (bed, ana)
+}
+
+fn assert_shows_nothing_older(bed: &mut Testbed, ana: RecordId) {
+    bed.wait(Millis::minutes(1));
+    bed.meet(LAPTOP, BEHIND);
+    assert!(bed.shown(LAPTOP, ana).is_none_or(|view| view.version.updates == 2), "an older version is shown");
+}
+
+#[test]
+#[should_panic(expected = "an older version is shown")]
+fn known_bug_a_new_session_is_shown_nothing_older_though_damage_took_every_trace_of_an_update() {
+    let (mut bed, ana) = after_showing_an_edit(Shelter, Shelter);
+    let edit = bed.devices[LAPTOP].cx.disk.keys(Table::Slices, &[]).pop().unwrap();
+    bed.repair(LAPTOP, |table, key| table != Table::Slices || key == edit);
+    assert_shows_nothing_older(&mut bed, ana);
+}
+
+#[test]
+#[should_panic(expected = "an older version is shown")]
+fn known_bug_a_wiped_laptop_waits_for_what_only_an_absent_vehicle_has() {
+    let (mut bed, ana) = after_showing_an_edit(Truck, Handheld);
+    bed.devices[LAPTOP].cx.disk = Box::new(MemoryDisk::new(1 << 30));
+    bed.restart(LAPTOP, false);
+    assert_shows_nothing_older(&mut bed, ana);
+}
+
+#[test]
+#[should_panic(expected = "it is shown without its past")]
+fn known_bug_a_repaired_shelters_write_depends_on_what_the_damage_took() {
+    let (mut bed, _) = after_showing_an_edit(Shelter, Shelter);
+    let edit = bed.devices[LAPTOP].cx.disk.keys(Table::Slices, &[]).pop().unwrap();
+    bed.repair(LAPTOP, |table, key| table == Table::Slices && key == edit);
+    bed.wait(Millis::minutes(1));
+    let sighting = bed.create(LAPTOP, json!({ "name": "Bo Chen" }));
+    bed.meet(LAPTOP, BEHIND);
+    assert!(bed.read(BEHIND, sighting).is_none(), "it is shown without its past");
+}

@@ -1,0 +1,57 @@
+//! Finding out which records damage has set back, on a shelter whose disk takes no writes.
+//!
+//! Such a shelter cannot take the missing updates into its log, and must not show them from memory, or it would go back
+//! at its next restart. So it only notes which records they are to. Once it has looked at all that it may have shown,
+//! every other record is at least as new as it was before the damage.
+
+use std::collections::BTreeSet;
+
+use floodline_record::RecordId;
+
+use crate::client::Seen;
+use crate::log::{Log, Slice};
+use crate::version::{Heads, Vector};
+
+/// It stops asking once it has noted this many, which take a few megabytes.
+const MAX_RECORDS: usize = 100_000;
+
+/// The log as it would be with the slices that have been looked at.
+pub(super) struct Preview {
+    /// All that the device may have shown.
+    past: Seen,
+    vector: Vector,
+    heads: Heads,
+    /// The records that those slices would change.
+    records: BTreeSet<RecordId>,
+}
+
+impl Preview {
+    pub fn new(log: &Log, past: Seen) -> Self {
+        Self { past, vector: log.vector().clone(), heads: log.heads().clone(), records: BTreeSet::new() }
+    }
+
+    fn is_complete(&self) -> bool {
+        self.past.is_within(&self.heads, |base| self.vector.covers(base))
+    }
+
+    /// Whether the log has every update to this record that the device may have shown.
+    pub fn spares(&self, record: RecordId) -> bool {
+        !self.records.contains(&record) && self.is_complete()
+    }
+
+    /// The vector beyond which it needs to look at slices, if it does.
+    pub fn next(&self) -> Option<&Vector> {
+        (!self.is_complete() && self.records.len() < MAX_RECORDS).then_some(&self.vector)
+    }
+
+    /// A slice counts only after all that it depends on, and only while there is something left to look for.
+    pub fn look_at(&mut self, slice: &Slice, log: &Log) {
+        if self.next().is_some_and(|vector| vector.admits(slice.span, &slice.needs)) {
+            self.vector.raise(slice.span.stream, slice.span.last);
+            for update in slice.updates.iter().filter(|update| !log.heads().has(update.id)) {
+                self.heads.add(update.id);
+                self.records.insert(update.record());
+            }
+        }
+    }
+}

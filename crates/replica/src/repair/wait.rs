@@ -1,0 +1,230 @@
+//! Not showing older versions from a view that a repair has had to build again.
+//!
+//! The new view has only what the damage spared, so any record in it may be older than the device has shown it. A
+//! client's token says so too, but a new session has none. So the device withholds its earlier records until the view
+//! has everything that the intact rows say it had shown. If some of those rows are gone too, it also waits for a
+//! neighbour's whole log. Only a person can end the wait sooner, and no lapse of time does.
+//!
+//! `journal/waiting-after-a-repair.md` has the reasons, and the simpler rule that failed.
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{DeviceId, RecordId, Timestamp, Writer};
+use serde::{Deserialize, Serialize};
+
+use super::evidence::Evidence;
+use super::preview::Preview;
+use super::unshared::AloneSince;
+use crate::client::Seen;
+use crate::log::{Log, Slice, is_in_the_future};
+use crate::member::{Outbox, Pocket, Settled};
+use crate::storage::rows::Rows;
+use crate::version::{Heads, Stream, Vector};
+
+/// In `Table::Retries`, which outlives the next repair too.
+const KEY: &[u8] = b"repair wait";
+/// Beside it, on a shelter.
+const WATERMARK: &[u8] = b"view rebuilt";
+
+/// What a device's reads are as of.
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    log: &'a Log,
+    /// A shelter has none, and reads from its log's index.
+    pocket: Option<&'a Pocket>,
+}
+
+impl<'a> View<'a> {
+    pub fn new(log: &'a Log, pocket: &'a Pocket, has_pocket: bool) -> Self {
+        Self { log, pocket: has_pocket.then_some(pocket) }
+    }
+
+    /// A pocket cannot name other devices' updates, but one that is as new as the log has all of the log's.
+    fn has(self, past: &Seen) -> bool {
+        let is_in_log = || past.is_within(self.log.heads(), |base| self.log.meets(base));
+        let Some(Pocket { cut, .. }) = self.pocket else { return is_in_log() };
+        past.is_within(&cut.heads, |base| cut.vector.covers(base))
+            || (is_in_log() && cut.vector.covers(self.log.vector()))
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Awaited {
+    /// What the view must have again, besides the writes in the outbox.
+    pub past: Seen,
+    /// The device may have shown more than that.
+    pub needs_neighbour: bool,
+    /// A shelter or a vehicle has given it all that it has, so a write of its own that is still not shown may never be.
+    pub has_met_carrier: bool,
+    pub alone_since: Option<AloneSince>,
+}
+
+impl Awaited {
+    pub fn save(&self, disk: &mut dyn Disk) {
+        disk.save(Table::Retries, KEY, self);
+    }
+}
+
+/// Tells the records that were made after a shelter's repair from those that it may have shown. Neither part is enough
+/// alone, since the damage may have taken the only note of what was shown, and a writer's clock may be fast.
+#[derive(Serialize, Deserialize)]
+struct Watermark {
+    /// The updates that were left in its log, and those that it is known to have shown.
+    known: Heads,
+    at: Timestamp,
+}
+
+pub(crate) struct RepairWait {
+    awaited: Option<Awaited>,
+    watermark: Option<Watermark>,
+    preview: Option<Preview>,
+}
+
+impl RepairWait {
+    pub fn open(disk: &dyn Disk) -> Self {
+        let (awaited, watermark) = (disk.load(Table::Retries, KEY), disk.load(Table::Retries, WATERMARK));
+        Self { awaited, watermark, preview: None }
+    }
+
+    /// Starts a wait, which includes whatever an earlier repair was still waiting for.
+    pub(super) fn begin(disk: &mut dyn Disk, Evidence { mut past, is_complete }: Evidence) {
+        let (earlier, alone_since) = (Self::open(disk).awaited.unwrap_or_default(), AloneSince::open(disk));
+        past.merge(&earlier.past);
+        let needs_neighbour = !is_complete || earlier.needs_neighbour;
+        Awaited { past, needs_neighbour, has_met_carrier: false, alone_since }.save(disk);
+        disk.delete(Table::Retries, WATERMARK);
+        if let Some(alone_since) = alone_since {
+            alone_since.note_gone(disk);
+        }
+    }
+
+    /// What the view must have again, until the wait is over.
+    pub fn past(&self) -> Option<&Seen> {
+        self.awaited.as_ref().map(|awaited| &awaited.past)
+    }
+
+    /// Whether the view may lack an update that the device showed before the repair.
+    pub fn is_behind(&self, view: View) -> bool {
+        self.awaited.as_ref().is_some_and(|awaited| awaited.needs_neighbour || !view.has(&awaited.past))
+    }
+
+    /// Whether it is waiting, and no shelter or vehicle has yet been asked for what its own writes depend on.
+    pub fn needs_carrier(&self) -> bool {
+        self.awaited.as_ref().is_some_and(|awaited| !awaited.has_met_carrier)
+    }
+
+    /// A shelter's log has taken back all that it can without help.
+    pub(super) fn note_log_rebuilt(&mut self, disk: &mut dyn Disk, log: &Log, wall: Timestamp) {
+        let Some(past) = self.past().filter(|_| self.watermark.is_none()) else { return };
+        let mut known = log.heads().clone();
+        known.merge(&past.updates);
+        let watermark = Watermark { known, at: wall };
+        disk.save(Table::Retries, WATERMARK, &watermark);
+        self.watermark = Some(watermark);
+    }
+
+    /// Whether another device made this record after a shelter's repair, so that it cannot have been shown before.
+    pub fn is_newer(&self, record: RecordId, made: impl FnOnce() -> Option<Timestamp>, wall: Timestamp) -> bool {
+        let Some(Watermark { known, at }) = &self.watermark else { return false };
+        !known.has(record) && made().is_some_and(|made| made > *at && !is_in_the_future(made, wall))
+    }
+
+    /// A neighbour has given all that it has. With that, the view will soon have all that is `within_reach`.
+    pub fn note_neighbour(
+        &mut self,
+        disk: &mut dyn Disk,
+        within_reach: Seen,
+        is_carrier: bool,
+        me: DeviceId,
+        view: View,
+    ) {
+        let Some(mut awaited) = self.awaited.clone() else { return };
+        let is_first_carrier = is_carrier && !awaited.has_met_carrier;
+        if is_first_carrier {
+            // Its own positions were most likely on its disk alone, unless it is a shelter.
+            awaited.past.base.retain(|stream, _| stream.0.device != me || view.pocket.is_none());
+            if let Some(alone_since) = awaited.alone_since {
+                alone_since.leave_out_unshared(&mut awaited.past.updates, me);
+            }
+            awaited.past.updates.merge(&Settled::lasts(disk));
+        }
+        if is_first_carrier || awaited.needs_neighbour {
+            awaited.past.merge(&within_reach);
+        }
+        self.set(
+            disk,
+            Awaited { needs_neighbour: false, has_met_carrier: is_carrier || awaited.has_met_carrier, ..awaited },
+        );
+    }
+
+    /// The view has all that was shown, but for some of the device's own intact writes, whose records go on waiting.
+    pub fn await_only_own_writes(&mut self, disk: &mut dyn Disk) {
+        self.set(disk, Awaited::default());
+    }
+
+    pub fn end(&mut self, disk: &mut dyn Disk) {
+        if self.awaited.take().is_some() {
+            disk.delete(Table::Retries, KEY);
+        }
+        if self.watermark.take().is_some() {
+            disk.delete(Table::Retries, WATERMARK);
+        }
+    }
+
+    fn set(&mut self, disk: &mut dyn Disk, awaited: Awaited) {
+        if self.awaited.as_ref() != Some(&awaited) {
+            awaited.save(disk);
+            self.awaited = Some(awaited);
+        }
+    }
+
+    /// A device whose disk takes no writes has met a neighbour whose log has `theirs`.
+    pub fn begin_preview(&mut self, view: View, theirs: &Vector) {
+        let can_preview = view.pocket.is_none() && self.preview.is_none() && self.is_behind(view);
+        if let Some(awaited) = self.awaited.as_ref().filter(|_| can_preview) {
+            let mut past = awaited.past.clone();
+            if awaited.needs_neighbour {
+                past.base.merge(theirs);
+            }
+            self.preview = Some(Preview::new(view.log, past));
+        }
+    }
+
+    /// The vector beyond which it needs to look at a neighbour's slices, if it does.
+    pub fn preview_from(&self) -> Option<Vector> {
+        self.preview.as_ref()?.next().cloned()
+    }
+
+    pub fn look_at(&mut self, slice: &Slice, log: &Log) {
+        if let Some(preview) = &mut self.preview {
+            preview.look_at(slice, log);
+        }
+    }
+
+    /// Whether the preview has shown that none of the missing updates is to this record.
+    pub fn is_spared(&self, record: RecordId) -> bool {
+        self.preview.as_ref().is_some_and(|preview| preview.spares(record))
+    }
+}
+
+/// A hub places a write once its log has either the positions that the write `needs` or the updates that it has `seen`.
+/// A view that is behind no longer has the positions of what was seen. So this adds one that no log has, as if they had
+/// been lost with a hub's disk, and every hub then goes by the updates.
+pub(crate) fn name_lost_positions(needs: &mut Vector, seen: &Seen, Stream(own): Stream) {
+    if seen.updates.lasts().any(|update| update.writer.device != own.device) {
+        needs.raise(Stream(Writer { incarnation: !own.incarnation, ..own }), 1);
+    }
+}
+
+/// Whether a write that has no place yet names such a position. Its other positions were all in the `view`.
+pub(crate) fn awaits_lost_positions(disk: &dyn Disk, outbox: &Outbox, view: &Vector) -> bool {
+    let numbers = outbox.beyond().filter_map(|update| Some(outbox.get(update.id)?.number));
+    let mut unplaced =
+        numbers.filter(|&number| outbox.is_unplaced(number)).filter_map(|number| Outbox::row(disk, number));
+    unplaced.any(|handed| {
+        let me = handed.write.update.id.writer.device;
+        handed.needs.iter().any(|(stream, _)| stream.0.device == me && view.get(stream) == 0)
+    })
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,231 @@
+//! Making room: what a device lets go of, and when. [`Budget`] says what fits.
+
+use floodline_disk::Table;
+use floodline_fleet::{Claims, Role};
+
+use crate::camp::election;
+use crate::custody::holdings::Lot;
+use crate::custody::{COPIES, Holders};
+use crate::gossip::state::Board;
+use crate::link::message::{Load, Offer, ToHub, Urgency};
+use crate::membership::Roll;
+use crate::storage::budget::Budget;
+pub(crate) use crate::storage::budget::{Room, Use};
+use crate::timers::Timer;
+use crate::version::Span;
+use crate::{Millis, Replica};
+
+const EMPTY_PARCEL_BYTES: u64 = 32;
+/// The most of a handheld's disk that parcels on their way from one vehicle to another can claim.
+const PASSING_THROUGH: u64 = 5;
+/// What a small device could get again, in the order in which it is given up: the most of the disk that each
+/// may take, and the least that it is squeezed to. Slices go last, because a vehicle that lacks one which this
+/// device has dropped can be given nothing that came after it, not even the camp's own news.
+/// Names keep room for all that one full pass can bring, or some would be forgotten before anyone could search.
+const SHARES: [(Table, u64, u64); 3] = [(Table::Records, 14, 3), (Table::Names, 16, 10), (Table::Slices, 38, 0)];
+/// Looking for something to let go takes a walk through every parcel and slice. A device that has just looked in vain
+/// does not look again for each of the loads that it refuses in this long, unless it has stored something meanwhile.
+const LOOK_EVERY: Millis = Millis::seconds(1);
+
+/// A time when a device let go of all that it could.
+#[derive(Clone, Copy)]
+pub(crate) struct Eviction {
+    at: Millis,
+    /// The size of the load that it was making room for.
+    load: u64,
+    /// What was free afterwards.
+    free: u64,
+}
+
+impl Board {
+    /// Whether a device of that role could let go of the whole of this span.
+    pub(crate) fn is_safe_elsewhere(&self, roll: &Roll, span: Span, role: Role) -> bool {
+        Lot::both(span).into_iter().all(|lot| self.holders_of(roll, lot).relieve(role))
+    }
+}
+
+impl Replica {
+    pub(crate) fn budget(&self) -> Budget {
+        let promised = if self.has_pocket() { self.outbox.beyond_bytes() } else { 0 };
+        let budget = Budget::of(&*self.cx.disk)
+            .with_transit(self.transit.droppable_bytes(), self.transit.pinned_bytes())
+            .owing(promised, self.log.index().owed_bytes());
+        // Own writes that have no place cannot enter the pocket yet, and trucks will take the borrowed copies on.
+        let budget = budget.lending_if(|| {
+            let is_firm = |it: &&Claims| it.role > self.me.role.max(Role::Drone) && !self.roll.is_lost(it.device);
+            let mut firm = self.roll.certificates().map(|it| &it.claims).filter(is_firm);
+            self.outbox.unplaced().next().is_some() && firm.nth(COPIES - 1).is_some()
+        });
+        if self.me.role == Role::Handheld { budget.on_a_handheld() } else { budget }
+    }
+
+    /// Whether there is room as things are.
+    pub(crate) fn fits(&self, what: Use, bytes: u64) -> bool {
+        self.budget().fits(what, bytes)
+    }
+
+    /// Gives up parity until `bytes` more would leave the pocket its room.
+    pub(crate) fn trim_parity(&mut self, bytes: u64) {
+        while !self.budget().has_room_beside_parity(bytes) && self.outbox.parity.give_up_a_stripe(&mut *self.cx.disk) {}
+    }
+
+    /// Evicts what it may, if `bytes` would not fit otherwise. Returns whether they fit then.
+    ///
+    /// That can drop parcels, raise the log's floor and refresh members, so whatever the caller had found out about
+    /// those must be checked again.
+    pub(crate) fn make_room_for(&mut self, what: Use, bytes: u64) -> bool {
+        if what != Use::Spare && !self.fits(what, bytes) && self.log.index().owed_bytes() > 0 {
+            // What the index owes is only an estimate, and a generous one.
+            self.log.fold_all(&mut self.cx);
+        }
+        let has_looked = self.last_eviction.is_some_and(|last| {
+            let is_recent = self.cx.now - last.at < LOOK_EVERY && self.cx.disk.room() >= last.free;
+            let budget = self.budget();
+            (last.at == self.cx.now || is_recent) && budget.shortfall(last.load) >= budget.shortfall(bytes)
+        });
+        if what != Use::Spare && !self.fits(what, bytes) && !has_looked {
+            self.evict(true, bytes);
+        }
+        // The index can be built again, and a sighting that is refused cannot.
+        for table in [Table::Records, Table::Names] {
+            while what == Use::OwnWrite && self.me.role != Role::Shelter && self.budget().is_too_full_to_write(bytes) {
+                let used = self.cx.disk.bytes(table);
+                self.shrink(table, used.saturating_sub(bytes + self.budget().share(1)), true);
+                if self.cx.disk.bytes(table) >= used {
+                    break;
+                }
+            }
+        }
+        let fits = self.fits(what, bytes);
+        if fits && what == Use::OwnWrite {
+            // It counted on the room that parity takes.
+            self.trim_parity(bytes);
+        }
+        fits
+    }
+
+    /// The same for a load that a peer offers, on top of those that are `expected` already.
+    pub(crate) fn make_room_for_offer(&mut self, offer: Offer, expected: u64) -> bool {
+        let bytes = u64::from(offer.bytes);
+        match offer.urgency {
+            // It is for the records that this device and its camp have written.
+            _ if matches!(offer.load, Load::Report(asker, _) if asker == self.me.device) => {
+                self.make_room_for(Use::Refresh, bytes)
+            }
+            // Without a lot's empty parcel, no receipt can be given for its updates that have no body.
+            _ if bytes <= EMPTY_PARCEL_BYTES => self.make_room_for(Use::Notice, bytes),
+            Urgency::Spread if self.can_pass_through(bytes + expected) => true,
+            Urgency::Spare | Urgency::Spread => self.fits(Use::Spare, bytes + expected),
+            _ => self.make_room_for(Use::Carry, bytes + expected),
+        }
+    }
+
+    /// A busy handheld hub never has room for spare copies, and may be the only way from one route to another.
+    fn can_pass_through(&self, bytes: u64) -> bool {
+        let passing = self.hold.parcels.values().filter(|manifest| manifest.is_passing_through(self.cx.now));
+        let budget = self.budget();
+        self.me.role == Role::Handheld
+            && budget.stays_below_full(bytes)
+            && passing.map(|manifest| u64::from(manifest.bytes)).sum::<u64>() + bytes <= budget.share(PASSING_THROUGH)
+    }
+
+    /// Whether there is room for what is only nice to have.
+    pub(crate) fn has_room_to_spare(&self) -> bool {
+        self.budget().has_room_to_spare()
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.room == Room::Full
+    }
+
+    pub(crate) fn refuse_carry(&mut self) {
+        self.tally.refused_carries += 1;
+        self.set_room(Room::Full);
+        self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::minutes(1));
+    }
+
+    fn set_room(&mut self, room: Room) {
+        if std::mem::replace(&mut self.room, room) != room {
+            self.tell_hub(ToHub::Room(room));
+            election::reconsider(&mut self.cx);
+        }
+    }
+
+    pub(crate) fn make_room(&mut self) {
+        self.evict(!self.has_room_to_spare() || self.budget().shortfall(0) > 0, 0);
+        self.set_room(self.budget().room(self.room));
+        if self.is_full() {
+            self.restore_own_writes();
+        }
+        self.publish_anchor();
+        let resumable: Vec<_> = self.exchanges.keys().copied().filter(|&id| self.may_resume(id)).collect();
+        resumable.into_iter().for_each(|id| self.review_following(id));
+        if !self.is_full() {
+            self.invite_refused();
+            self.invite_offers();
+        }
+    }
+
+    /// Lets go of what is safe elsewhere: all of it if room is `low`. It tries to make room for a `load` of that size.
+    fn evict(&mut self, low: bool, load: u64) {
+        self.drop_answers(low);
+        if self.me.role != Role::Shelter {
+            self.evict_parcels(low);
+            for (table, most, least) in SHARES {
+                let (used, budget) = (self.cx.disk.bytes(table), self.budget());
+                let budget = if table == Table::Slices { budget.without_log_share() } else { budget };
+                let squeezed = match budget.shortfall(load) {
+                    0 => u64::MAX,
+                    short => budget.share(least).max(used.saturating_sub(short.saturating_add(budget.share(1)))),
+                };
+                let limit = squeezed.min(budget.share(most));
+                if used > limit && !self.shrink(table, limit / 10 * 9, low) {
+                    // What comes later in the list is worth more than what is left of this.
+                    self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis(1));
+                    break;
+                }
+            }
+            self.drop_relieved_waiting();
+            self.review_old_volumes();
+        }
+        self.last_eviction = low.then(|| Eviction { at: self.cx.now, load, free: self.cx.disk.room() });
+    }
+
+    /// Returns whether it has finished.
+    fn shrink(&mut self, table: Table, bytes: u64, low: bool) -> bool {
+        let role = self.me.role;
+        match table {
+            Table::Records => {
+                let local = |id: floodline_record::RecordId| self.roll.camp_of(id.writer.device) == self.me.camp;
+                return self.log.trim_records(&mut self.cx, bytes, local);
+            }
+            Table::Names => self.log.trim_names(&mut *self.cx.disk, bytes),
+            _ if role == Role::Truck && !low => {}
+            _ => {
+                // Members whose pockets are behind would have to be sent copies of everything once the floor passed them.
+                self.refresh_members(true);
+                let spare = self.spare_slices(bytes);
+                self.log.drop_slices(&mut self.cx, &spare);
+            }
+        }
+        true
+    }
+
+    /// A keeper holds on to its camp's bodies while it has room and their summaries, so that the camp can read them.
+    /// A vehicle holds on to those that it spreads.
+    fn evict_parcels(&mut self, low: bool) {
+        let role = self.me.role;
+        let mut census = self.board.census();
+        let unneeded = |lot: &Lot| {
+            let is_read = self.keeper && !self.log.floor().has(lot.span);
+            let useful = if role.is_vehicle() { self.hold.parcels[lot].spreads(*lot) } else { is_read };
+            let must_stay = self.hold.parcels[lot].is_passing_through(self.cx.now) && !self.is_full();
+            !must_stay && (low || !useful) && {
+                let holders = Holders::new(&self.roll, census.holders(*lot));
+                holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))
+            }
+        };
+        let lots: Vec<_> = self.hold.parcels.keys().copied().filter(unneeded).collect();
+        self.hold.evict(&mut *self.cx.disk, &self.log, &lots);
+    }
+}

@@ -1,0 +1,127 @@
+//! Format 7 wrote stranded writes again with no markers, so only their writer knows of those stand-ins. A shelter that
+//! holds the originals back would have them written a third time, and their amounts would count twice.
+//!
+//! The writer names each stand-in in a *late marker* at its first start. That may never reach a shelter, so a shelter
+//! also refuses to write again a held-back write that its device seems to have repeated, and leaves it to a person.
+
+use floodline_api::{Edit, Refusal};
+use floodline_disk::{Disk, Table};
+use floodline_fleet::{Claims, Role};
+use floodline_record::{RecordId, Update, UpdateId, late_marker};
+use serde::{Deserialize, Serialize};
+
+use crate::Replica;
+use crate::hub::Waiting;
+use crate::link::message::Answer;
+use crate::log::{Handed, Log};
+use crate::member::Settled;
+use crate::storage::rows::Rows;
+
+/// In `Table::Retries`, which outlives a repair, followed by the original's id. It has an `Unmarked`.
+const UNMARKED: &[u8] = b"unmarked ";
+/// In that table on a shelter, followed by a held-back write's id. It has the id of the write that looks like its stand-in.
+const LOOKALIKE: &[u8] = b"lookalike ";
+
+#[derive(Serialize, Deserialize)]
+struct Unmarked {
+    record: RecordId,
+    stand_in: UpdateId,
+    /// The late marker, once it has been written.
+    marker: Option<UpdateId>,
+}
+
+fn key(prefix: &[u8], id: UpdateId) -> Vec<u8> {
+    [prefix, &id.to_key()].concat()
+}
+
+pub(super) fn find_unmarked_stand_ins(disk: &mut dyn Disk, me: &Claims) {
+    let mut own_writes = Vec::new();
+    disk.each(Table::Outbox, &[], |_, handed: Handed| own_writes.push(handed.write.update.id));
+    for original in own_writes {
+        if let Some(unmarked) = written_again_in_format_7(disk, original)
+            && disk.get(Table::Retries, &key(UNMARKED, original)).is_none()
+        {
+            disk.save(Table::Retries, &key(UNMARKED, original), &unmarked);
+        }
+    }
+    if me.role == Role::Shelter {
+        note_lookalikes(disk);
+    }
+}
+
+/// A stand-in has the retry key `stranded ID`. Later formats end a key's row with a digest.
+fn written_again_in_format_7(disk: &dyn Disk, original: UpdateId) -> Option<Unmarked> {
+    let hash = blake3::hash(format!("stranded {original}").as_bytes());
+    let row = disk.get(Table::Retries, &[b"k", &hash.as_bytes()[..12]].concat())?;
+    let ((record, stand_in, _), digest) =
+        postcard::take_from_bytes::<(RecordId, UpdateId, Vec<UpdateId>)>(&row).ok()?;
+    digest.is_empty().then_some(Unmarked { record, stand_in, marker: None })
+}
+
+/// A later write of a device is usually held back behind the earlier one. So this is in the log only after a repair.
+fn looks_like_a_stand_in(update: &Update, original: &Update) -> bool {
+    let changes =
+        |update: &'_ Update| Vec::from_iter(update.changes.iter().map(|it| (it.field.clone(), it.action.clone())));
+    update.id.writer.device == original.id.writer.device
+        && update.id.writer != original.id.writer
+        && update.at >= original.at
+        && changes(update) == changes(original)
+}
+
+fn note_lookalikes(disk: &mut dyn Disk) {
+    let mut held_back = Vec::new();
+    disk.scan(Table::Waiting, &[], &mut |_, row| {
+        held_back.extend(Waiting::decode(row).map(|handed| handed.write.update));
+        true
+    });
+    if held_back.is_empty() {
+        return;
+    }
+    let log = Log::open(disk);
+    let is_lookalike = |update: &Update| held_back.iter().any(|original| looks_like_a_stand_in(update, original));
+    for update in log.since(disk, log.floor(), is_lookalike).unwrap_or_default() {
+        for original in held_back.iter().filter(|original| looks_like_a_stand_in(&update, original)) {
+            disk.save(Table::Retries, &key(LOOKALIKE, original.id), &update.id);
+        }
+    }
+}
+
+/// Refuses to have a held-back write written again if its own device may have done that already, in format 7.
+pub(crate) fn check_not_written_again(disk: &dyn Disk, original: UpdateId) -> Result<(), Refusal> {
+    match disk.load::<UpdateId>(Table::Retries, &key(LOOKALIKE, original)) {
+        Some(lookalike) => Err(Refusal::Invalid(format!(
+            "its device later made the same changes in {lookalike}, and an earlier release did not say whether that was \
+             this write again: bring that device in range, or check the record and enter by hand what it lacks"
+        ))),
+        None => Ok(()),
+    }
+}
+
+impl Replica {
+    /// Writes the late markers that are due. They are signed writes, so this cannot be a step.
+    pub(crate) fn mark_old_stand_ins(&mut self) {
+        let mut rows = Vec::new();
+        self.cx
+            .disk
+            .each(Table::Retries, UNMARKED, |key, it: Unmarked| rows.extend(UpdateId::from_key(key).zip(Some(it))));
+        for (original, unmarked) in rows {
+            let disk = &*self.cx.disk;
+            let has_survived =
+                |id| self.view_heads().has(id) || self.outbox.get(id).is_some() || Settled::has(disk, id);
+            let is_marked = unmarked.marker.is_some_and(has_survived) || self.stand_ins.get(original).is_some();
+            // If later damage has taken the stand-in, a shelter's ruling is needed after all.
+            let is_due = !is_marked && has_survived(unmarked.stand_in) && !self.view_heads().has(original);
+            let Some(handed) = self.outbox.handed(disk, original).filter(|_| is_due) else { continue };
+            let edit = Edit { set: [late_marker(&handed.write.update, unmarked.stand_in)].into(), ..Edit::default() };
+            match self.edit(unmarked.record, edit, &Answer::Nothing) {
+                Ok(written) => {
+                    self.stand_ins.note(&mut *self.cx.disk, original, unmarked.stand_in);
+                    let marked = Unmarked { marker: Some(written.update), ..unmarked };
+                    self.cx.disk.save(Table::Retries, &key(UNMARKED, original), &marked);
+                }
+                // The next start tries again.
+                Err(refusal) => tracing::warn!(write = %original, %refusal, "could not mark it as written again"),
+            }
+        }
+    }
+}

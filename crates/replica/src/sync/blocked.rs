@@ -1,0 +1,113 @@
+//! Handing over the writes of slices that no shelter or truck can take, because a place before them is lost.
+//!
+//! The peer places each like any other write, once it has just what that one depends on. A small device may have no
+//! room to place them itself, and nobody could take its stream if it did.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use floodline_fleet::Role;
+use floodline_record::UpdateId;
+
+use crate::hub::Hub;
+use crate::link::Links;
+use crate::link::message::Trade;
+use crate::log::write_proofs;
+use crate::log::{Handed, Position};
+use crate::sync::Exchanges;
+use crate::{LinkId, Replica};
+
+/// So that the list is one message.
+const MAX_LISTED: usize = 1 << 15;
+
+#[derive(Default)]
+pub(super) struct Unblocking {
+    /// The writes that the peer has been told of, each with its slice.
+    listed: Option<BTreeMap<UpdateId, Position>>,
+    wanted: BTreeMap<Position, BTreeSet<UpdateId>>,
+    unsealed: VecDeque<Handed>,
+}
+
+impl Unblocking {
+    pub fn has_more(&self) -> bool {
+        !self.wanted.is_empty() || !self.unsealed.is_empty()
+    }
+
+    pub fn take_want(&mut self, writes: Vec<UpdateId>) {
+        for id in writes {
+            if let Some(position) = self.listed.as_mut().and_then(|listed| listed.remove(&id)) {
+                self.wanted.entry(position).or_default().insert(id);
+            }
+        }
+    }
+}
+
+impl Exchanges {
+    /// A link within a camp lasts, and what the peer lacks may have changed.
+    pub(crate) fn list_blocked_afresh(&mut self) {
+        let idle = self.values_mut().filter(|exchange| !exchange.unblocking.has_more());
+        idle.for_each(|exchange| exchange.unblocking.listed = None);
+    }
+
+    /// Whether the peer is a shelter or a truck that gives writes their places, and follows this log.
+    pub(crate) fn feeds_a_firm_hub(&self, hub: &Hub, links: &Links, id: LinkId) -> bool {
+        self.follows_lean(id).is_some()
+            && !hub.has_member(id)
+            && links.peer(id).is_some_and(|peer| peer.role >= Role::Truck)
+    }
+}
+
+impl Replica {
+    /// The peer has been sent all of the log that it can take.
+    pub(super) fn list_blocked(&mut self, id: LinkId) {
+        let is_due = self.me.role < Role::Truck
+            && self.foundering.is_blocked(self.cx.now)
+            && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id);
+        if !is_due || self.exchanges[&id].scope.is_foreign() || self.exchanges[&id].unblocking.listed.is_some() {
+            return;
+        }
+        let Some(sent) = self.exchanges[&id].feeding.as_ref().map(|feeding| feeding.sent().clone()) else { return };
+        self.seal(&self.log.vector().beyond(&sent));
+        self.sheltered.find(&self.board, &self.roll, &self.log);
+        let slices = self.strays.slices().chain(self.log.items_from(0).map(|(position, item)| (position, item.span)));
+        let blocked = slices.filter(|&(_, span)| {
+            !sent.has(span)
+                && self.pasts.within(span).next().is_some()
+                && !write_proofs::has_got_out(&self.sheltered, &self.board, &self.roll, span)
+        });
+        let writes = blocked.flat_map(|(position, _)| {
+            write_proofs::slice_at(&*self.cx.disk, position)
+                .into_iter()
+                .flat_map(|slice| slice.updates)
+                .map(move |update| (update.id, position))
+        });
+        let listed: BTreeMap<_, _> = writes.take(MAX_LISTED).collect();
+        if !listed.is_empty() {
+            self.send(id, Trade::Blocked(listed.keys().copied().collect()));
+        }
+        self.exchanges.entry(id).and_modify(|exchange| exchange.unblocking.listed = Some(listed));
+    }
+
+    pub(super) fn answer_blocked(&mut self, id: LinkId, mut writes: Vec<UpdateId>) {
+        writes.retain(|&write| !self.log.heads().has(write) && !self.waiting.has_unplaced(write));
+        if !writes.is_empty() {
+            self.send(id, Trade::Lacking(writes));
+        }
+    }
+
+    pub(super) fn next_blocked(&mut self, id: LinkId) -> Option<Handed> {
+        loop {
+            let unblocking = &mut self.exchanges.get_mut(&id)?.unblocking;
+            if let Some(handed) = unblocking.unsealed.pop_front() {
+                return Some(handed);
+            }
+            let (position, wanted) = unblocking.wanted.pop_first()?;
+            let mut writes =
+                write_proofs::slice_at(&*self.cx.disk, position).map(|slice| self.unseal(slice)).unwrap_or_default();
+            let is_last_chance = self.foundering.is_long_blocked(self.cx.now);
+            writes.retain(|Handed { write, .. }| {
+                wanted.contains(&write.update.id) && (is_last_chance || !write.lacks_its_body())
+            });
+            self.exchanges.get_mut(&id)?.unblocking.unsealed = writes.into();
+        }
+    }
+}

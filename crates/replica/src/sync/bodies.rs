@@ -1,0 +1,562 @@
+//! Offering bodies, and choosing among a peer's offers.
+//!
+//! Both directions share one radio, so a load waits while a more urgent one is coming the other way.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use floodline_disk::Table;
+use floodline_fleet::Role;
+
+use super::pieces::Outgoing;
+use super::turns::LOOK_AGAIN;
+use super::{Exchange, Exchanges};
+use crate::bodies::push::{Phase, PushLink, Pushes, parts};
+use crate::bodies::{Hold, OfferQueue, Provenance, answers, remains};
+use crate::context::Context;
+use crate::custody::holdings::{Lane, Lot};
+use crate::link::Links;
+use crate::link::fault::Fault;
+use crate::link::message::{Bond, Load, Message, Offer, Trade, Urgency};
+use crate::storage::eviction::Use;
+use crate::storage::rows::{encode, fingerprint};
+use crate::timers::Timer;
+use crate::{LinkId, Millis, Replica};
+
+const MAX_OFFERS: usize = 256;
+/// How much is offered ahead. More would spend a short contact on lists.
+const OFFER_BYTES: u64 = 2 << 20;
+/// What may go ahead of summaries: in any contact, and once bodies have waited several contacts for them.
+const EARLY_BYTES: u64 = 96 << 10;
+const OVERDUE_BYTES: u64 = 512 << 10;
+/// A parcel that is at no shelter after this many hours goes ahead of summaries too.
+const CUSTODY_OVERDUE_HOURS: u8 = 12;
+const CUSTODY_OVERDUE_BYTES: u64 = 1536 << 10;
+const OFFER_EVERY: Millis = Millis::seconds(2);
+const OFFER_AGAIN: Millis = Millis(250);
+/// What was put off is not put off again this soon. Making room for it may let go of what came, which would come again.
+const PUT_OFF_EVERY: Millis = Millis::seconds(10);
+
+#[derive(Default)]
+pub(super) struct Loading {
+    offered: BTreeSet<Load>,
+    queue: OfferQueue,
+    /// The answers that this device had when the exchange opened, until the peer has said whether it has the same.
+    answers: Vec<Load>,
+    /// The offer that the peer has yet to answer.
+    unanswered: Option<Vec<Offer>>,
+    last_offer: Option<Millis>,
+    /// Something has changed since the last offer.
+    stale: bool,
+    /// The last offer left some out.
+    more: bool,
+    /// What the peer wants, most urgent first, each with the offset to start from.
+    wanted: VecDeque<(Offer, u32)>,
+    /// A full offer has been made, after the summaries.
+    has_offered: bool,
+    /// What the peer wanted before that.
+    early_bytes: u64,
+    /// The peer's offer, until it is answered, and whether it is early.
+    their_offer: Option<(Vec<Offer>, bool)>,
+    has_answered: bool,
+    /// The room that there was when a load was last refused.
+    refused_with: Option<u64>,
+    /// A load was declined only because of those that were still to come.
+    has_put_off: bool,
+    /// A load was declined only because other peers had more urgent ones.
+    is_deferred: bool,
+    /// The loads that were declined only because another peer was sending them.
+    left_to_others: BTreeSet<Load>,
+    /// When those that were put off were last invited again.
+    invited: Option<Millis>,
+    expected: BTreeMap<Load, Offer>,
+    pub pushing: PushLink,
+}
+
+impl Loading {
+    pub fn compare_answers(&mut self, theirs: [u8; 8]) {
+        let ours = std::mem::take(&mut self.answers);
+        if fingerprint(&ours) == theirs {
+            self.offered.extend(ours);
+        }
+    }
+
+    pub fn take_offer(&mut self, offers: Vec<Offer>, early: bool) -> Result<(), Fault> {
+        let flooding = offers.len() > MAX_OFFERS || self.expected.len() > 16 * MAX_OFFERS;
+        if flooding || self.their_offer.replace((offers, early)).is_some() { Err(Fault::Overloaded) } else { Ok(()) }
+    }
+
+    pub fn take_want(&mut self, wanted: &[(u16, u32)]) -> Result<(), Fault> {
+        let offers = self.unanswered.take().filter(|offers| wanted.len() <= offers.len()).ok_or(Fault::OutOfTurn)?;
+        for &(index, offset) in wanted {
+            let offer = *offers.get(usize::from(index)).ok_or(Fault::Garbled)?;
+            self.early_bytes += if self.has_offered { 0 } else { u64::from(offer.bytes) };
+            self.wanted.push_back((offer, offset));
+        }
+        self.wanted.make_contiguous().sort_by_key(|(offer, _)| offer.rank());
+        Ok(())
+    }
+
+    pub fn start_afresh(&mut self) {
+        if self.wanted.is_empty() {
+            self.offered.clear();
+            self.more = true;
+        }
+        (self.stale, self.queue) = (true, OfferQueue::default());
+    }
+
+    pub fn look_again(&mut self) {
+        self.stale = true;
+    }
+
+    /// The peer is to offer again what it has offered, once nothing else is on its way.
+    pub fn put_off(&mut self) {
+        self.has_put_off = true;
+    }
+
+    pub fn stop_expecting(&mut self, load: Load) {
+        self.expected.remove(&load);
+    }
+
+    pub fn has_nothing_to_send(&self) -> bool {
+        self.has_offered && self.unanswered.is_none() && self.wanted.is_empty() && !self.more
+    }
+
+    /// No load is left to cross in either direction.
+    pub fn is_through(&self) -> bool {
+        self.has_nothing_to_send() && self.has_answered && self.expected.is_empty()
+    }
+
+    /// Whether the peer has yet to make its full offer.
+    pub fn awaits_offer(&self) -> bool {
+        !self.has_answered
+    }
+
+    /// Whether a parcel is coming that no shelter or vehicle has.
+    pub fn expects_custody(&self) -> bool {
+        self.expected.values().any(|offer| offer.urgency == Urgency::Custody)
+    }
+
+    pub fn is_early(&self) -> bool {
+        !self.has_offered
+    }
+
+    pub fn next_wanted(&self) -> Option<Offer> {
+        // Pushed bodies are ranked against parcels, so they wait until the peer has said which of those it wants.
+        let pushed = self.pushing.next_batch().filter(|_| self.is_early() || self.unanswered.is_none());
+        let offer = self.wanted.front().map(|&(offer, _)| offer).into_iter().chain(pushed).min_by_key(Offer::rank)?;
+        let mut coming = self.expected.values().copied().chain(self.pushing.expected());
+        let its_turn = self.has_answered && coming.all(|coming| coming.rank() >= offer.rank());
+        (its_turn || self.is_early()).then_some(offer)
+    }
+
+    fn queued_bytes(&self) -> u64 {
+        self.wanted.iter().map(|(offer, _)| u64::from(offer.bytes)).sum()
+    }
+
+    fn expected_bytes(&self) -> u64 {
+        self.expected.values().map(|offer| u64::from(offer.bytes)).sum()
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.queued_bytes() + self.expected_bytes() + self.pushing.pressing_bytes()
+    }
+}
+
+/// Whether a vehicle has brought something that it placed itself. It has no keepers, so this device finds it some.
+fn is_from_crew(links: &Links, id: LinkId, lot: Lot) -> bool {
+    links.peer(id).is_some_and(|peer| peer.device == lot.span.stream.0.device)
+}
+
+impl Exchanges {
+    /// What is held, asked for or known to be held elsewhere has changed, so offers may have too.
+    pub(crate) fn cargo_changed(&mut self) {
+        self.values_mut().for_each(|exchange| exchange.loading.stale = true);
+    }
+
+    pub(crate) fn has_offered(&self, id: LinkId, load: Load) -> bool {
+        self.get(&id).is_some_and(|exchange| exchange.loading.offered.contains(&load))
+    }
+
+    pub(crate) fn offer_queue(&mut self, id: LinkId) -> Option<&mut OfferQueue> {
+        self.get_mut(&id).map(|exchange| &mut exchange.loading.queue)
+    }
+
+    /// What a peer declined long ago, it may want now.
+    pub(crate) fn offer_afresh(&mut self) {
+        self.values_mut().for_each(|exchange| exchange.loading.start_afresh());
+    }
+
+    /// The loads that are on their way here.
+    fn coming(&self, now: Millis, links: &Links) -> impl Iterator<Item = Load> {
+        let live = self.iter().filter(move |&(&link, _)| links.is_heard_lately(now, link));
+        live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied())
+    }
+
+    /// The peer has taken a parcel that was passing through, and may have had another refused for want of its place.
+    pub(crate) fn invite_swap(&mut self, cx: &mut Context, id: LinkId) {
+        if let Some(Exchange { loading, .. }) = self.get_mut(&id).filter(|it| it.loading.refused_with.is_some()) {
+            // A peer that still has loads to send does not start its offers again, so the invitation waits for those.
+            if loading.expected.is_empty() {
+                loading.refused_with = Some(0);
+            } else {
+                loading.put_off();
+            }
+        }
+        cx.timers.set(Timer::MakeRoom, cx.now + OFFER_EVERY);
+    }
+}
+
+impl Replica {
+    /// Notes the answers that this device has for a peer, and returns their fingerprint.
+    pub(super) fn list_answers(&mut self, id: LinkId) -> [u8; 8] {
+        let offers = self.answers_for(id).into_iter().map(|offer| offer.load);
+        let answers: Vec<_> = offers.filter(|&load| !self.lacks(load)).collect();
+        let print = fingerprint(&answers);
+        self.exchanges.entry(id).and_modify(|exchange| exchange.loading.answers = answers);
+        print
+    }
+
+    pub(crate) fn recount_copies(&mut self) {
+        let members =
+            self.exchanges.iter().filter(|&(&id, exchange)| exchange.bond == Bond::Camp && self.upstream != Some(id));
+        members.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.send(id, Trade::OfferAfresh));
+        self.exchanges.offer_afresh();
+        self.cx.timers.set(Timer::Roundup, self.cx.now);
+    }
+
+    pub(super) fn offer(&mut self, id: LinkId) {
+        let (exchange, now) = (&self.exchanges[&id], self.cx.now);
+        let phase = match self.links.get(&id).filter(|_| exchange.loading.is_early()) {
+            // In a divided fleet a full pass delays news for whole districts, so pushed bodies get a quarter of their share.
+            Some(link) if self.districts.is_divided() => Phase::Summaries { crossed: (link.received + link.sent) / 4 },
+            Some(link) => Phase::Summaries { crossed: link.received + link.sent },
+            None => Phase::Bodies,
+        };
+        if self.pushes.is_due(&exchange.loading.pushing, phase, now) {
+            let parts = parts!(self);
+            let (Some(exchange), Some(peer)) = (self.exchanges.get_mut(&id), self.links.peer(id)) else { return };
+            for message in self.pushes.advance(parts, &mut exchange.loading.pushing, peer, phase) {
+                self.send(id, Trade::Push(message));
+            }
+        }
+        let exchange = &self.exchanges[&id];
+        let (loading, early) = (&exchange.loading, !exchange.is_drained());
+        if loading.unanswered.is_some() || (early && exchange.bond != Bond::Far) {
+            return;
+        }
+        let pause = if exchange.bond == Bond::Camp { Millis(5 * OFFER_EVERY.0) } else { OFFER_EVERY };
+        let running_out =
+            !early && (!loading.has_offered || (loading.more && loading.queued_bytes() < OFFER_BYTES / 4));
+        match loading.last_offer.map(|last| last + pause) {
+            Some(_) if !running_out && !loading.stale => return,
+            Some(due) if !running_out && self.cx.now < due => return self.cx.timers.set(Timer::Offer, due),
+            _ => {}
+        }
+        // An offer would overtake the asks or summaries that are still to go, and be declined for want of them.
+        let sending_slice = exchange.outgoing.as_ref().is_some_and(Outgoing::is_slice);
+        if self.has_asks_due(id)
+            || (!early && (sending_slice || self.exchanges.has_slices_due(&self.log, &self.transit, id)))
+        {
+            return self.cx.timers.set(Timer::Offer, self.cx.now + OFFER_AGAIN);
+        }
+
+        let offers = if early { self.early_offers(id) } else { self.next_offers(id) };
+        let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return };
+        (loading.stale, loading.last_offer) = (false, Some(self.cx.now));
+        // The first full offer is made even if empty: the peer waits for it, to know whose loads are more urgent.
+        if (!early && !std::mem::replace(&mut loading.has_offered, true)) || !offers.is_empty() {
+            loading.offered.extend(offers.iter().map(|offer| offer.load));
+            loading.unanswered = Some(offers.clone());
+            self.send(id, Trade::Offer { offers, early });
+        }
+    }
+
+    /// The little that may go ahead of summaries: what somebody is waiting for, and what is overdue.
+    fn early_offers(&mut self, id: LinkId) -> Vec<Offer> {
+        let mut offers = self.offers_for(id, usize::MAX);
+        let Some(Exchange { loading, confirmed, overdue, .. }) = self.exchanges.get_mut(&id) else {
+            return Vec::new();
+        };
+        offers.sort_by_key(|offer| offer.urgency != Urgency::Asked);
+        let mut bytes = loading.early_bytes;
+        offers.retain(|offer| {
+            let allowed = match offer.urgency {
+                Urgency::Custody if offer.age >= CUSTODY_OVERDUE_HOURS => CUSTODY_OVERDUE_BYTES,
+                _ if *overdue => OVERDUE_BYTES,
+                Urgency::Asked => EARLY_BYTES,
+                _ => return false,
+            };
+            let possible = !matches!(offer.load, Load::Parcel(lot) if !confirmed.has(lot.span));
+            let fits = possible && !loading.offered.contains(&offer.load) && bytes + u64::from(offer.bytes) <= allowed;
+            bytes += if fits { u64::from(offer.bytes) } else { 0 };
+            fits
+        });
+        offers.truncate(MAX_OFFERS);
+        offers
+    }
+
+    fn next_offers(&mut self, id: LinkId) -> Vec<Offer> {
+        // With plenty queued, only what somebody is waiting for is worth looking for.
+        let queued = self.exchanges[&id].loading.queued_bytes() >= OFFER_BYTES / 4;
+        let mut offers = if queued { self.answers_for(id) } else { self.offers_for(id, MAX_OFFERS + 1) };
+        let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return Vec::new() };
+        offers.retain(|offer| !loading.offered.contains(&offer.load));
+        let mut room = OFFER_BYTES.saturating_sub(loading.queued_bytes());
+        let fit = offers.iter().take(MAX_OFFERS).take_while(|offer| {
+            let fits = room > 0 || offer.urgency <= Urgency::Asked;
+            room = room.saturating_sub(offer.bytes.into());
+            fits
+        });
+        let fit = fit.count();
+        loading.more = fit < offers.len() || queued;
+        offers.truncate(fit);
+        offers
+    }
+
+    pub(super) fn answer_offer(&mut self, id: LinkId) {
+        let exchange = &self.exchanges[&id];
+        if exchange.loading.their_offer.is_none() {
+            return;
+        }
+        if exchange.bond == Bond::Camp && self.cx.now < self.hub.informed && self.me.role == Role::Handheld {
+            return self.cx.timers.set(Timer::Offer, self.hub.informed);
+        }
+        let in_camp = exchange.bond == Bond::Camp;
+        let may_put_off = exchange.loading.invited.is_none_or(|then| self.cx.now - then >= PUT_OFF_EVERY);
+        let coming: BTreeSet<_> = self.exchanges.coming(self.cx.now, &self.links).collect();
+        let mut promised: u64 = self.exchanges.values().map(|exchange| exchange.loading.expected_bytes()).sum();
+
+        let must_defer = self.exchanges.must_defer(self.cx.now, &self.links, self.me.role, id);
+
+        let their_offer = self.exchanges.get_mut(&id).and_then(|exchange| exchange.loading.their_offer.take());
+        let Some((offers, early)) = their_offer else { return };
+        let (mut wanted, mut expected) = (Vec::new(), Vec::new());
+        for (index, offer) in offers.into_iter().enumerate() {
+            let is_spread = in_camp && matches!(offer.load, Load::Parcel(lot) if self.leaves_to_members(lot, offer));
+            let relays =
+                matches!(offer.load, Load::Parcel(lot) if self.worth_in_transit(id, lot, offer, promised).is_some());
+            if is_spread || !(relays || self.lacks(offer.load)) {
+                continue;
+            }
+            if must_defer && offer.urgency > Urgency::Asked {
+                self.exchanges.entry(id).and_modify(|it| it.loading.is_deferred = true);
+                continue;
+            }
+            if coming.contains(&offer.load) {
+                self.exchanges.entry(id).and_modify(|it| _ = it.loading.left_to_others.insert(offer.load));
+                continue;
+            }
+            if relays
+                || self.make_room_for_offer(offer, promised)
+                || (promised == 0 && self.would_keep_part(offer.load))
+            {
+                promised += u64::from(offer.bytes);
+                wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
+                expected.push((offer.load, offer));
+                continue;
+            }
+            // What is on its way may turn out to need less room, if two peers have cut the same writes into different parcels.
+            let is_put_off = may_put_off && !(coming.is_empty() && expected.is_empty());
+            if is_put_off && (in_camp || offer.urgency == Urgency::Custody) {
+                self.exchanges.entry(id).and_modify(|exchange| exchange.loading.put_off());
+            }
+            // To say that it is full would set off a change of keepers, or of hubs, before it had taken anything.
+            if !(is_put_off && in_camp) {
+                self.refuse_load(id, offer);
+            }
+        }
+        if let Some(exchange) = self.exchanges.get_mut(&id) {
+            exchange.loading.expected.extend(expected);
+            exchange.loading.has_answered |= !early;
+        }
+        self.send(id, Trade::Want(wanted));
+    }
+
+    /// The peer that was sending a load may have left, stalled or withdrawn it, and this one offers nothing twice.
+    fn review_left_to_others(&mut self, id: LinkId) {
+        let loading = &self.exchanges[&id].loading;
+        if loading.left_to_others.is_empty() {
+            return;
+        }
+        if self.exchanges.coming(self.cx.now, &self.links).next().is_some() {
+            // Nothing else happens when a peer stalls.
+            return self.cx.timers.set(Timer::Offer, self.cx.now + OFFER_EVERY);
+        } else if !loading.expected.is_empty() {
+            return;
+        }
+        let lacks_some = loading.left_to_others.iter().any(|&load| self.lacks(load));
+        self.exchanges.entry(id).and_modify(|Exchange { loading, .. }| {
+            loading.left_to_others.clear();
+            loading.has_put_off |= lacks_some;
+        });
+    }
+
+    pub(super) fn invite_put_off(&mut self, id: LinkId) {
+        self.review_left_to_others(id);
+        let loading = &self.exchanges[&id].loading;
+        if loading.is_deferred
+            && (!loading.expected.is_empty() || self.exchanges.must_defer(self.cx.now, &self.links, self.me.role, id))
+        {
+            self.cx.timers.set(Timer::Offer, self.cx.now + LOOK_AGAIN);
+        } else if loading.is_deferred {
+            self.exchanges.entry(id).and_modify(|exchange| exchange.loading.is_deferred = false);
+            self.send(id, Trade::OfferAfresh);
+        }
+        if self.exchanges[&id].loading.has_put_off && self.exchanges.coming(self.cx.now, &self.links).next().is_none() {
+            self.exchanges.entry(id).and_modify(|Exchange { loading, .. }| {
+                (loading.has_put_off, loading.invited) = (false, Some(self.cx.now));
+            });
+            self.send(id, Trade::OfferAfresh);
+        }
+    }
+
+    fn refuse_load(&mut self, id: LinkId, offer: Offer) {
+        self.tally.refused_carries += u64::from(offer.urgency < Urgency::Spare);
+        // A hub between two routes gets room for this once the vehicle has taken what was waiting for it.
+        let may_swap = offer.urgency == Urgency::Spread
+            && self.exchanges[&id].bond == Bond::Far
+            && self.hold.parcels.values().any(|manifest| manifest.is_passing_through(self.cx.now));
+        if offer.urgency < Urgency::Spare || may_swap {
+            let room = self.cx.disk.room();
+            self.exchanges.entry(id).and_modify(|exchange| exchange.loading.refused_with = Some(room));
+        }
+        // Its hub must turn to another keeper, or its keepers to another hub.
+        if offer.urgency == Urgency::Custody && self.exchanges[&id].bond == Bond::Camp {
+            self.refuse_carry();
+        }
+        // In a small fleet, this device's log may be the only third copy that those updates can get.
+        if let Load::Parcel(lot) = offer.load
+            && lot.lane != Lane::Remains
+            && self.roll.has_few_shelters()
+            && !self.board.holders_of(&self.roll, lot).is_custodied()
+            && self.fits(Use::Notice, 0)
+            && self.hold.stow_bodiless(&mut *self.cx.disk, &self.log, lot, self.cx.now)
+        {
+            self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
+        }
+    }
+
+    /// Room has been made, so what was refused may fit now.
+    pub(crate) fn invite_offers(&mut self) {
+        let room = self.cx.disk.room();
+        for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
+            if self
+                .exchanges
+                .get_mut(&id)
+                .is_some_and(|exchange| exchange.loading.refused_with.take_if(|then| *then < room).is_some())
+            {
+                self.send(id, Trade::OfferAfresh);
+            }
+        }
+    }
+
+    fn lacks(&self, load: Load) -> bool {
+        match load {
+            Load::Parcel(lot) => self.log.retains(lot.span) && !self.hold.held().covers(lot),
+            Load::Body(_) | Load::Report(..) => self.lacks_answer(load),
+            Load::Slice(_) | Load::Relayed(_) | Load::Delta(_) | Load::Pushed(_) => false,
+        }
+    }
+
+    pub(super) fn next_load(&mut self, id: LinkId) -> Option<Message> {
+        let loading = &mut self.exchanges.get_mut(&id)?.loading;
+        if let load @ Load::Pushed(batch) = loading.next_wanted()?.load {
+            let bytes = Pushes::pack(&*self.cx.disk, &self.answers, &mut loading.pushing, batch);
+            return self.exchanges.start_load(id, load, bytes, 0);
+        }
+        let (Offer { load, bytes: length, .. }, offset) = loading.wanted.pop_front()?;
+        let bytes = match load {
+            Load::Parcel(lot) if self.transit.has_parcel(lot) => self.transit.send_parcel(&*self.cx.disk, lot),
+            Load::Parcel(lot) => self.cx.disk.get(Table::Parcels, &encode(&lot)),
+            _ => answers::answer_bytes(&*self.cx.disk, &self.hold, &self.log, &self.roll, load),
+        };
+        match bytes {
+            // Two shelters' reports on one inquiry differ, as do their remains of one parcel, so those cannot be resumed.
+            Some(bytes)
+                if bytes.len() == length as usize
+                    && !matches!(load, Load::Report(..) | Load::Parcel(Lot { lane: Lane::Remains, .. })) =>
+            {
+                self.exchanges.start_load(id, load, bytes, offset)
+            }
+            Some(bytes) => self.exchanges.start_load(id, load, bytes, 0),
+            None => Some(Trade::Withdrawn(load).into()),
+        }
+    }
+
+    /// Returns whether it was of use.
+    pub(super) fn take_load(&mut self, id: LinkId, load: Load, bytes: &[u8]) -> Result<bool, Fault> {
+        if let Load::Pushed(batch) = load {
+            let parts = parts!(self);
+            let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+            self.pushes.unpack(parts, &mut exchange.loading.pushing, batch, bytes)?;
+            self.send(id, Trade::Got(load));
+            self.wishes.review_soon(&mut self.cx);
+            return Ok(true);
+        }
+        let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        let offer = exchange.loading.expected.remove(&load).ok_or(Fault::OutOfTurn)?;
+        exchange.loading.offered.insert(load);
+        let offer = Offer { bytes: bytes.len() as u32, ..offer };
+        let has_no_room = self.lacks(load) && !self.make_room_for_offer(offer, 0);
+        if has_no_room {
+            self.keep_part(load, bytes)?;
+            self.refuse_load(id, offer);
+        }
+        // Making room may have let go of its summaries.
+        if has_no_room || !self.lacks(load) {
+            let (Load::Parcel(lot), Some(source)) = (load, self.links.peer(id).map(|peer| peer.device)) else {
+                return Ok(false);
+            };
+            let Some((worth, retention)) = self.worth_in_transit(id, lot, offer, 0) else { return Ok(false) };
+            self.transit.put_parcel(&mut self.cx, lot, bytes, (source, worth), retention);
+            return Ok(true);
+        }
+        if let Load::Parcel(lot) = load {
+            let bodies = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, bytes)?;
+            let provenance = match offer.urgency {
+                // It may have been written on the way in.
+                Urgency::Custody if self.links.is_on_foot(self.me.role, id) || is_from_crew(&self.links, id, lot) => {
+                    Provenance::Native
+                }
+                Urgency::Race | Urgency::Spare | Urgency::Spread => Provenance::Spare,
+                _ => Provenance::Charge,
+            };
+            self.hold.stow(&mut *self.cx.disk, lot, bytes, &bodies, provenance, self.cx.now);
+            for &(_, record) in bodies.iter().filter(|_| lot.lane == Lane::Creates) {
+                self.pushes.note_body(&mut self.cx, &self.roll, self.me.device, record);
+            }
+            self.hold.note_age(&mut *self.cx.disk, lot, offer.age);
+            if offer.urgency == Urgency::Spread && self.me.role == Role::Handheld {
+                self.hold.parcels.entry(lot).and_modify(|manifest| manifest.awaits_a_carrier = true);
+            }
+            // A writer may be waiting for this receipt, and the carrier may leave at any moment.
+            let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
+            self.cx.timers.set(Timer::PublishHoldings, self.cx.now + delay);
+            self.send(id, Trade::Got(load));
+            if lot.lane == Lane::Edits {
+                remains::review_remains_soon(&mut self.cx, self.me.role);
+            }
+        } else {
+            self.take_answer(load, bytes)?;
+        }
+        self.exchanges.cargo_changed();
+        self.wishes.review_soon(&mut self.cx);
+        self.cx
+            .timers
+            .set(Timer::MakeRoom, self.cx.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 5 }));
+        Ok(true)
+    }
+
+    pub(super) fn note_got(&mut self, id: LinkId, load: Load) {
+        if let Load::Pushed(batch) = load {
+            let parts = parts!(self);
+            if let Some((exchange, peer)) = self.exchanges.get_mut(&id).zip(self.links.peer(id)) {
+                self.pushes.note_got(parts, &mut exchange.loading.pushing, peer, batch);
+            }
+        } else if let Load::Parcel(lot) = load {
+            self.note_handed(id, lot);
+            self.transit.note_delivered(lot);
+            self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
+        }
+    }
+}

@@ -1,0 +1,551 @@
+//! Freight: what a contact would carry, in a form that can be put on a drive.
+//!
+//! Each piece proves itself, and is checked as a peer's would be. A drive makes no pledge, so neither loading one
+//! nor losing one changes what is custodied.
+
+use std::ops::{AddAssign, Bound};
+use std::sync::Arc;
+
+use floodline_disk::{Disk, Table};
+use floodline_fleet::{PublicKey, Role};
+use floodline_record::{DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::bodies::{Hold, Parcel, Provenance};
+use crate::client::{doubt_drive, review_drive_doubts};
+use crate::custody::holdings::Lot;
+use crate::editions::Surroundings;
+use crate::gossip::state::{Board, Content, Notice, Topic};
+use crate::hub::Waiting;
+use crate::link::LOCAL;
+use crate::link::fault::Fault;
+use crate::link::message::{Load, Offer, Urgency};
+use crate::log::forks;
+use crate::log::indexed::IndexedLog;
+use crate::log::write_proofs;
+use crate::log::{Entry, Handed, Position, Slice};
+use crate::membership::Roll;
+use crate::membership::rulings::{Ruled, Ruling};
+use crate::storage::eviction::Use;
+use crate::storage::rows::{Rows, decode, encode};
+use crate::timers::Timer;
+use crate::version::{Span, Vector};
+use crate::{Millis, Replica};
+
+/// About how much one call loads.
+const LOAD_BYTES: usize = 512 << 10;
+
+/// One piece. The same thing makes the same bytes on every device.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Freight(#[serde(with = "serde_bytes")] Vec<u8>);
+
+impl Freight {
+    pub(crate) fn of_write(handed: Handed) -> Self {
+        Piece::Write(Box::new(handed)).into()
+    }
+
+    pub(crate) fn of_slice(span: Span, sealed: Vec<u8>) -> Self {
+        Piece::Slice(span, sealed).into()
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Whether it has certificates or a ruling.
+    pub fn is_about_the_roll(&self) -> bool {
+        matches!(decode(&self.0), Some(Piece::Notice(notice)) if notice.pin.0.is_about_the_roll())
+    }
+
+    /// The revocation that it claims to be. That is checked only when it is taken in.
+    pub fn revocation(&self) -> Option<Ruled> {
+        let Piece::Notice(notice) = decode(&self.0)? else { return None };
+        let Topic::Ruling(ruling) = notice.pin.0 else { return None };
+        let ruling = ruling.with(notice.stamp());
+        ruling.against().filter(|&(_, revoked)| revoked).map(|_| Ruled { ruling, by: notice.pin.1 })
+    }
+
+    /// The rulings that it annuls, if it has the signature of the fleet's `root` key.
+    pub fn annuls(&self, root: &PublicKey) -> Vec<Ruled> {
+        let Some(Piece::Notice(notice)) = decode(&self.0) else { return Vec::new() };
+        match notice.read() {
+            Some(Content::Annulment(annulment)) if annulment.is_genuine(root) => annulment.rulings,
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether it has any part of a write, or says who is in the fleet. Other pieces are soon out of date.
+    pub fn is_durable(&self) -> bool {
+        !matches!(decode(&self.0), Some(Piece::Notice(notice)) if !notice.pin.0.is_about_the_roll())
+    }
+}
+
+/// Drives hold this encoding, so new kinds go at the end.
+#[derive(Serialize, Deserialize)]
+enum Piece {
+    Notice(Arc<Notice>),
+    Slice(Span, #[serde(with = "serde_bytes")] Vec<u8>),
+    Parcel(Lot, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// A whole write that the log may lack.
+    Write(Box<Handed>),
+    /// A body that was fetched on its own.
+    Body(UpdateId, #[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+impl Piece {
+    /// The device whose signature is on the outside of it.
+    fn signer(&self) -> Option<DeviceId> {
+        match self {
+            Self::Notice(notice) => Some(notice.pin.1),
+            Self::Slice(span, _) | Self::Parcel(Lot { span, .. }, _) => Some(span.stream.0.device),
+            Self::Write(handed) => Some(handed.write.update.id.writer.device),
+            Self::Body(..) => None,
+        }
+    }
+}
+
+impl From<Piece> for Freight {
+    fn from(piece: Piece) -> Self {
+        Self(encode(&piece))
+    }
+}
+
+/// How far loading has got. The default is the start.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Bookmark(Next);
+
+/// The device goes on working between calls. Whatever holds a write on its way into the log comes before the log, so
+/// that a write which moves meanwhile is loaded twice rather than missed.
+#[derive(Clone, Default, Serialize, Deserialize)]
+enum Next {
+    #[default]
+    Start,
+    /// From this key on.
+    Outbox(Vec<u8>),
+    Waiting(Vec<u8>),
+    StraySliceFrom(Position),
+    StrayParcelAfter(Option<Lot>),
+    SliceFrom(Position),
+    /// Only the parcels whose summaries have been loaded, which are those within the vector.
+    ParcelAfter(Option<Lot>, Vector),
+    Bodies(Vec<u8>),
+    Receipts,
+}
+
+/// Who stands behind some pieces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// This device loaded them, so they fitted on its disk once.
+    Own,
+    /// A device that is not revoked had accepted them, or a person vouches for them.
+    Trusted,
+    /// Anybody may have loaded them, so whatever a revoked device has signed is left out.
+    Unknown,
+}
+
+/// Tells one box of a drive from all others, even those with the same contents.
+pub type BoxId = [u8; 16];
+
+/// Some pieces to take in.
+#[derive(Serialize, Deserialize)]
+pub struct Consignment {
+    pub freight: Vec<Freight>,
+    pub source: Source,
+    /// Whether the drive's slices have all been tried. Until then, a write that one of them may have counts as early,
+    /// so that it is not placed a second time.
+    pub after_slices: bool,
+    /// Boxes are never changed or removed, so a drive that has this one has all that this drive has now.
+    pub last_box: BoxId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Loaded {
+    pub freight: Vec<Freight>,
+    pub next: Option<Bookmark>,
+}
+
+/// What became of some pieces. Those that the device already had are not counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unloaded {
+    pub new: u64,
+    /// They depend on something that has not come.
+    pub early: u64,
+    pub no_room: u64,
+    /// They were garbled, or falsely signed.
+    pub refused: u64,
+    /// A revoked device signed them, and nobody else vouches for them.
+    pub revoked: u64,
+}
+
+impl AddAssign for Unloaded {
+    fn add_assign(&mut self, more: Self) {
+        self.new += more.new;
+        self.early += more.early;
+        self.no_room += more.no_room;
+        self.refused += more.refused;
+        self.revoked += more.revoked;
+    }
+}
+
+enum Outcome {
+    New,
+    Had,
+    Early,
+    NoRoom,
+}
+
+/// The first row whose key is not less than `from`.
+fn row_from(disk: &dyn Disk, table: Table, from: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    let mut row = None;
+    disk.scan(table, from, &mut |key, value| {
+        row = Some((key.to_vec(), value.to_vec()));
+        false
+    });
+    row
+}
+
+fn has_logged(disk: &dyn Disk, log: &IndexedLog, hold: &Hold, handed: &Handed) -> bool {
+    let update = &handed.write.update;
+    log.heads().has(update.id) && (update.body.is_none() || hold.has_body(disk, update.id))
+}
+
+/// A device whose disk is full cannot seal its log, so each loose entry goes as a slice of its own.
+pub(crate) fn load_loose(disk: &dyn Disk, position: Position) -> Vec<Freight> {
+    let Some(entry) = disk.load::<Entry>(Table::Loose, &position.to_be_bytes()) else { return Vec::new() };
+    let (span, entries) = (entry.place.into(), [entry]);
+    let parcels = Parcel::wrap_entries(&entries).into_iter().map(|parcel| Piece::Parcel(parcel.lot, encode(&parcel)));
+    [Piece::Slice(span, Slice::seal_next(&entries).1)].into_iter().chain(parcels).map(Freight::from).collect()
+}
+
+pub(crate) fn load_slice(disk: &dyn Disk, position: Position, span: Span) -> Option<Freight> {
+    disk.get(Table::Slices, &position.to_be_bytes()).map(|bytes| Piece::Slice(span, bytes).into())
+}
+
+pub(crate) fn load_parcel(disk: &dyn Disk, lot: Lot) -> Option<Freight> {
+    disk.get(Table::Parcels, &encode(&lot)).map(|bytes| Piece::Parcel(lot, bytes).into())
+}
+
+/// Nothing, if its slice and its parcel will be loaded. Only a shelter is sure to keep both until then, with
+/// every slice that they depend on.
+fn load_write(disk: &dyn Disk, role: Role, log: &IndexedLog, hold: &Hold, handed: Handed) -> Option<Freight> {
+    let is_logged = role == Role::Shelter && has_logged(disk, log, hold, &handed);
+    (!is_logged).then(|| Freight::of_write(handed))
+}
+
+fn notices(board: &Board, about_the_roll: bool) -> impl Iterator<Item = Freight> {
+    let pins = board.versions(about_the_roll).into_keys();
+    pins.filter_map(|pin| Some(Piece::Notice(board.get(pin)?.clone()).into()))
+}
+
+/// Nothing if the piece is no slice, or cannot be verified.
+pub(crate) fn slice_in(roll: &Roll, piece: &Freight) -> Option<Arc<Slice>> {
+    let Piece::Slice(_, bytes) = decode(&piece.0)? else { return None };
+    Slice::verify(&bytes, roll).ok()
+}
+
+fn is_from_revoked(log: &IndexedLog, roll: &Roll, piece: &Piece) -> bool {
+    match piece {
+        // Summaries that have been accepted vouch for their bodies.
+        Piece::Parcel(lot, _) if log.vector().has(lot.span) => false,
+        // It has the coordinator's own signature.
+        Piece::Notice(notice) if matches!(notice.pin.0, Topic::Ruling(Ruling::Annulled(_))) => false,
+        _ => piece.signer().is_some_and(|signer| roll.is_revoked(signer)),
+    }
+}
+
+impl Replica {
+    /// Some of what this device holds. Use it only after the next `poll` has succeeded.
+    pub fn load(&mut self, from: Bookmark) -> Loaded {
+        if !self.is_read_only {
+            crate::repair::AloneSince::end(&mut *self.cx.disk);
+        }
+        let (mut freight, mut bytes, mut next) = (Vec::new(), 0, Some(from.0));
+        while let Some(at) = next.take_if(|_| bytes < LOAD_BYTES) {
+            let before = freight.len();
+            next = self.load_next(at, &mut freight);
+            bytes += freight[before..].iter().map(|piece| piece.0.len()).sum::<usize>();
+        }
+        Loaded { freight, next: next.map(Bookmark) }
+    }
+
+    fn load_next(&mut self, at: Next, freight: &mut Vec<Freight>) -> Option<Next> {
+        let after = |last: Option<Lot>| (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        Some(match at {
+            Next::Start => {
+                freight.extend(notices(&self.board, true));
+                Next::Outbox(Vec::new())
+            }
+            Next::Outbox(from) => {
+                let Some((key, row)) = row_from(&*self.cx.disk, Table::Outbox, &from) else {
+                    return Some(Next::Waiting(Vec::new()));
+                };
+                freight.extend(
+                    decode(&row)
+                        .and_then(|handed| load_write(&*self.cx.disk, self.me.role, &self.log, &self.hold, handed)),
+                );
+                Next::Outbox(successor(key))
+            }
+            Next::Waiting(from) => {
+                let Some((key, row)) = row_from(&*self.cx.disk, Table::Waiting, &from) else {
+                    return Some(Next::StraySliceFrom(0));
+                };
+                freight.extend(
+                    Waiting::decode(&row)
+                        .and_then(|handed| load_write(&*self.cx.disk, self.me.role, &self.log, &self.hold, handed)),
+                );
+                Next::Waiting(successor(key))
+            }
+            Next::StraySliceFrom(from) => {
+                let Some((position, span)) = self.strays.slices().find(|&(position, _)| position >= from) else {
+                    return Some(Next::StrayParcelAfter(None));
+                };
+                freight.extend(load_slice(&*self.cx.disk, position, span));
+                // The gap before the slice may never be filled.
+                let writes = write_proofs::slice_at(&*self.cx.disk, position)
+                    .map(|slice| self.unseal(slice))
+                    .unwrap_or_default();
+                let whole = writes.into_iter().filter(|handed| !handed.write.lacks_its_body());
+                freight.extend(
+                    whole.filter_map(|handed| load_write(&*self.cx.disk, self.me.role, &self.log, &self.hold, handed)),
+                );
+                Next::StraySliceFrom(position + 1)
+            }
+            Next::StrayParcelAfter(last) => {
+                let Some(&lot) = self.strays.parcels().find(|&&lot| Some(lot) > last) else {
+                    return Some(Next::SliceFrom(0));
+                };
+                freight.extend(load_parcel(&*self.cx.disk, lot));
+                Next::StrayParcelAfter(Some(lot))
+            }
+            Next::SliceFrom(from) => {
+                if !self.is_read_only && self.log.items_from(from).next().is_some_and(|(_, item)| !item.sealed) {
+                    self.seal_all();
+                }
+                let Some((position, item)) = self.log.items_from(from).next() else {
+                    return Some(Next::ParcelAfter(None, self.log.vector().clone()));
+                };
+                if item.sealed {
+                    freight.extend(load_slice(&*self.cx.disk, position, item.span));
+                } else {
+                    freight.extend(load_loose(&*self.cx.disk, position));
+                }
+                Next::SliceFrom(position + 1)
+            }
+            Next::ParcelAfter(last, loaded) => {
+                let mut lots = self.hold.parcels.range(after(last)).map(|(&lot, _)| lot);
+                let Some(lot) = lots.find(|lot| loaded.has(lot.span)) else { return Some(Next::Bodies(Vec::new())) };
+                freight.extend(load_parcel(&*self.cx.disk, lot));
+                Next::ParcelAfter(Some(lot), loaded)
+            }
+            Next::Bodies(from) => {
+                let Some((key, row)) = row_from(&*self.cx.disk, Table::Answers, &from) else {
+                    return Some(Next::Receipts);
+                };
+                if let Some(Load::Body(id)) = decode(&key) {
+                    freight.push(Piece::Body(id, row).into());
+                }
+                Next::Bodies(successor(key))
+            }
+            Next::Receipts => {
+                if !self.is_read_only {
+                    self.publish_holdings();
+                }
+                // Devices may have joined since the start, and signed some of what has been loaded.
+                freight.extend(notices(&self.board, true).chain(notices(&self.board, false)));
+                return None;
+            }
+        })
+    }
+
+    /// Takes in what it lacks and has room for. Nothing, if this is a handheld that keeps no log.
+    pub fn unload(&mut self, consignment: &Consignment) -> Option<Unloaded> {
+        if self.me.role == Role::Handheld && !self.keeper {
+            return None;
+        }
+        let (mut unloaded, source) = (Unloaded::default(), consignment.source);
+        for piece in &consignment.freight {
+            let piece = decode::<Piece>(&piece.0);
+            if let Some(Piece::Notice(notice)) = &piece {
+                self.admit_author(notice);
+            }
+            let outcome = match piece {
+                Some(piece) if self.has_piece(&piece) => Ok(Outcome::Had),
+                Some(piece) if source == Source::Unknown && is_from_revoked(&self.log, &self.roll, &piece) => {
+                    Err(Fault::Revoked)
+                }
+                Some(Piece::Notice(notice)) => self.unload_notice(notice),
+                Some(Piece::Slice(span, bytes)) => self.unload_slice(span, &bytes, source),
+                Some(Piece::Parcel(lot, bytes)) => self.unload_parcel(lot, &bytes, source),
+                Some(Piece::Write(_)) if !consignment.after_slices => Ok(Outcome::Early),
+                Some(Piece::Write(handed)) => self.unload_write(*handed),
+                Some(Piece::Body(id, bytes)) => self.unload_body(id, &bytes, source),
+                None => Err(Fault::Garbled),
+            };
+            match outcome {
+                Ok(Outcome::Had) => {}
+                Ok(Outcome::New) => unloaded.new += 1,
+                Ok(Outcome::Early) | Err(Fault::UnknownSigner) => unloaded.early += 1,
+                Ok(Outcome::NoRoom) => unloaded.no_room += 1,
+                Err(Fault::Revoked) => unloaded.revoked += 1,
+                Err(_) => unloaded.refused += 1,
+            }
+        }
+        if unloaded.new > 0 {
+            doubt_drive(&mut *self.cx.disk, &consignment.last_box);
+            self.note_unloaded();
+        }
+        Some(unloaded)
+    }
+
+    /// Takes in a piece from a device whose disk is full. One that cannot be used must not hold up the rest.
+    pub(crate) fn unload_handed_over(&mut self, piece: &Freight) {
+        let outcome = match decode::<Piece>(&piece.0) {
+            Some(piece) if self.has_piece(&piece) => Ok(Outcome::Had),
+            Some(Piece::Slice(span, bytes)) => self.unload_slice(span, &bytes, Source::Trusted),
+            Some(Piece::Parcel(lot, bytes)) => self.unload_parcel(lot, &bytes, Source::Trusted),
+            Some(Piece::Write(handed)) => self.unload_write(*handed),
+            _ => Err(Fault::Garbled),
+        };
+        match outcome {
+            Ok(Outcome::New) => self.note_unloaded(),
+            Ok(_) => {}
+            Err(fault) => tracing::debug!("skipped part of a handover: {fault}"),
+        }
+    }
+
+    fn note_unloaded(&mut self) {
+        self.exchanges.cargo_changed();
+        self.wishes.review_soon(&mut self.cx);
+        self.cx.timers.set(Timer::PublishHoldings, self.cx.now + Millis::seconds(1));
+    }
+
+    /// All of a drive has been tried. `whole` has its boxes, unless some of it was left out for any reason.
+    pub fn finish_unloading(&mut self, whole: Option<&[BoxId]>) {
+        review_drive_doubts(&mut *self.cx.disk, whole);
+    }
+
+    /// Whether the piece would add nothing.
+    fn has_piece(&self, piece: &Piece) -> bool {
+        match piece {
+            Piece::Notice(notice) => {
+                let (topic, author) = notice.pin;
+                // A receipt of its own would have the device wait for what the drive lacks, with nobody to bring it.
+                let is_void = !topic.is_about_the_roll() && (author == self.me.device || self.roll.is_revoked(author));
+                is_void || notice.version <= self.board.version(notice.pin)
+            }
+            Piece::Slice(span, _) => self.log.vector().has(*span),
+            &Piece::Parcel(lot, _) => {
+                self.log.vector().has(lot.span) && (!self.log.retains(lot.span) || self.hold.held().covers(lot))
+            }
+            Piece::Write(handed) => {
+                has_logged(&*self.cx.disk, &self.log, &self.hold, handed)
+                    || self.waiting.has_unplaced(handed.write.update.id)
+            }
+            &Piece::Body(id, _) => {
+                self.hold.has_body(&*self.cx.disk, id)
+                    || self.cx.disk.get(Table::Answers, &encode(&Load::Body(id))).is_some()
+            }
+        }
+    }
+
+    fn unload_notice(&mut self, notice: Arc<Notice>) -> Result<Outcome, Fault> {
+        let (pin, version) = (notice.pin, notice.version);
+        self.take_notice(LOCAL, notice)?;
+        Ok(match self.roll.get(pin.1) {
+            _ if self.board.version(pin) >= version => Outcome::New,
+            None => Outcome::Early,
+            Some(_) => Outcome::Had,
+        })
+    }
+
+    fn unload_slice(&mut self, span: Span, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
+        let slice = Slice::verify(bytes, &self.roll)?;
+        if slice.span != span {
+            return Err(Fault::Garbled);
+        }
+        if !self.log.admits(span, &slice.needs) {
+            return Ok(Outcome::Early);
+        }
+        if !self
+            .make_room_for(source.allows(Use::Summaries), slice.bytes_on_disk(bytes, self.log.index().is_complete()))
+        {
+            return Ok(Outcome::NoRoom);
+        }
+        forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.roll, bytes);
+        let growth = self.log.add_slice(&mut self.cx, &slice, bytes, &self.roll)?;
+        let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
+        self.editions.note_unloaded(&mut *self.cx.disk, around);
+        self.last_slice = self.cx.now;
+        self.log_grew(growth);
+        Ok(Outcome::New)
+    }
+
+    fn unload_parcel(&mut self, lot: Lot, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
+        if !self.log.vector().has(lot.span) {
+            return Ok(Outcome::Early);
+        }
+        let has_room = match source {
+            Source::Own => self.make_room_for(source.allows(Use::Carry), bytes.len() as u64),
+            _ => self.make_room_for_offer(Offer::new(Urgency::Delivery, Load::Parcel(lot), bytes.len() as u32), 0),
+        };
+        // Making room may have let go of its summaries.
+        if !has_room || !self.log.retains(lot.span) {
+            return Ok(Outcome::NoRoom);
+        }
+        let bodies = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, bytes)?;
+        // Every other holder may be gone, so this device sees to its copies as if it had been written here.
+        self.hold.stow(&mut *self.cx.disk, lot, bytes, &bodies, Provenance::Native, self.cx.now);
+        Ok(Outcome::New)
+    }
+
+    fn unload_write(&mut self, handed: Handed) -> Result<Outcome, Fault> {
+        handed.write.verify(&self.roll)?;
+        Ok(if self.take_handed(LOCAL, handed)? { Outcome::New } else { Outcome::NoRoom })
+    }
+
+    /// A read checks a body against its summary's digest, so a false one is never shown.
+    fn unload_body(&mut self, id: UpdateId, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
+        if !self.make_room_for(source.allows(Use::Carry), bytes.len() as u64) {
+            return Ok(Outcome::NoRoom);
+        }
+        self.take_answer(Load::Body(id), bytes).map(|()| Outcome::New)
+    }
+}
+
+impl Source {
+    /// A device's own backup may fill it as far as its own writes may.
+    fn allows(self, usual: Use) -> Use {
+        if self == Self::Own { Use::OwnWrite } else { usual }
+    }
+}
+
+/// The least key that is greater than `key`.
+fn successor(mut key: Vec<u8>) -> Vec<u8> {
+    key.push(0);
+    key
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::Doubt;
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn only_the_same_drive_finishes_a_take_that_was_interrupted() {
+        let mut bed = Testbed::new(&[Role::Shelter, Role::Shelter]);
+        bed.create(0, json!({ "name": "Ana Ruiz" }));
+        let (freight, last_box) = (bed.devices[0].load(Bookmark::default()).freight, [2; 16]);
+        bed.devices[1].unload(&Consignment { freight, source: Source::Trusted, after_slices: true, last_box });
+        bed.restart(1, false);
+        let mut doubt_after = |whole: Option<&[BoxId]>| {
+            bed.devices[1].finish_unloading(whole);
+            bed.devices[1].marks_in_index(None).doubt
+        };
+        assert_eq!(doubt_after(Some(&[[1; 16]])), Some(Doubt::PartOfADrive));
+        assert_eq!(doubt_after(None), Some(Doubt::PartOfADrive));
+        assert_eq!(doubt_after(Some(&[[1; 16], last_box, [3; 16]])), None);
+    }
+}

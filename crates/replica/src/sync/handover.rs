@@ -1,0 +1,330 @@
+//! Handing data over from a device whose disk takes no writes.
+//!
+//! Such a device can pledge nothing and take nothing in, so it is no member, hub or carrier. But it may have the only
+//! copy of a write. So it dials every hub and vehicle that it hears, and gives each what that one lacks, in the pieces
+//! that a drive would carry. The receiver sees to the further copies. Nothing comes back but news of the roll, so the
+//! writer learns how far its writes have got only once it has room again.
+//!
+//! | from | what |
+//! | --- | --- |
+//! | the receiver | Its version vector |
+//! | the giver | An offer of some items |
+//! | the receiver | Which of them it lacks |
+//! | the giver | The first of those, and the next offer. It hangs up when there is nothing left |
+//!
+//! A shelter that a repair has set back sends its own vector before it hangs up. The receiver answers with some of the
+//! slices beyond that and an empty offer, so that the shelter can tell which of its records it may show.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::discriminant;
+
+use floodline_disk::Disk;
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use crate::custody::Standing;
+use crate::custody::holdings::Lot;
+use crate::hub::Waiting;
+use crate::link::fault::Fault;
+use crate::link::message::{Bond, Message};
+use crate::log::{Handed, Position};
+use crate::member::Outbox;
+use crate::repair::View;
+use crate::sync::drives;
+use crate::sync::drives::Freight;
+use crate::timers::Timer;
+use crate::version::{Span, Vector};
+use crate::{LinkId, Millis, Replica};
+
+const MAX_OFFERED: usize = 256;
+/// About this much is sent between one offer and the next.
+const ROUND_BYTES: usize = 128 << 10;
+/// A receiver that has been offered everything is dialled again after this long. It may have had no room, or lost its disk.
+const AGAIN_AFTER: Millis = Millis::minutes(5);
+/// A receiver that has said nothing for this long is given up on.
+const GIVE_UP_AFTER: Millis = Millis::seconds(60);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Handover {
+    Vector(Vector),
+    /// The items are of one kind, since whether a write is lacking depends on the slices and parcels that came first.
+    Offer(Vec<Item>),
+    /// For each item of the last offer, whether to send it.
+    Want(Vec<bool>),
+    Piece(Freight),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    /// A slice or a loose entry, with its position in the giver's log.
+    Summaries(Span, Position),
+    Parcel(Lot),
+    Write {
+        id: UpdateId,
+        has_body: bool,
+    },
+}
+
+/// The giver's state.
+#[derive(Default)]
+pub(crate) struct Handovers {
+    /// What each receiver has yet to be sent or to decline. The first items are on offer.
+    queues: BTreeMap<LinkId, VecDeque<Item>>,
+    /// When each receiver was last offered everything.
+    finished: BTreeMap<DeviceId, Millis>,
+}
+
+fn first_offer(queue: &VecDeque<Item>) -> Vec<Item> {
+    let is_like_the_first = |item: &Item| discriminant(item) == discriminant(&queue[0]);
+    queue.iter().copied().take_while(is_like_the_first).take(MAX_OFFERED).collect()
+}
+
+fn pieces_of(disk: &dyn Disk, outbox: &Outbox, waiting: &Waiting, item: Item) -> Vec<Freight> {
+    match item {
+        Item::Summaries(span, position) => drives::load_slice(disk, position, span)
+            .map_or_else(|| drives::load_loose(disk, position), |slice| vec![slice]),
+        Item::Parcel(lot) => drives::load_parcel(disk, lot).into_iter().collect(),
+        Item::Write { id, .. } => {
+            let handed = outbox.handed(disk, id).or_else(|| waiting.load(disk, id));
+            handed.map(Freight::of_write).into_iter().collect()
+        }
+    }
+}
+
+impl Replica {
+    /// Keeps one link open to each hub and vehicle in range that is due a handover.
+    pub(crate) fn review_handovers(&mut self) {
+        let silent = self.links.iter().filter(|(_, link)| self.cx.now - link.last_heard >= GIVE_UP_AFTER);
+        silent.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));
+        self.handovers.queues.retain(|id, _| self.links.contains_key(id));
+        self.handovers.finished.retain(|_, when| self.cx.now - *when < AGAIN_AFTER);
+
+        let mut served: BTreeSet<_> =
+            self.links.values().filter_map(|link| self.hearing.expected_peer(self.cx.now, link)).collect();
+        let ways = self.hearing.audible(&self.roll).filter(|&(address, _)| !self.links.is_dialling(address)).map(
+            |(address, heard)| {
+                let again = self.handovers.finished.get(&heard.beacon.device).map(|&when| when + AGAIN_AFTER);
+                let due = heard.next_try.max(again.unwrap_or_default()).max(self.cx.now);
+                (due, heard.has_failed(), heard.beacon.hops, heard.beacon.device, address)
+            },
+        );
+        for (due, _, _, device, address) in ways.collect::<BTreeSet<_>>() {
+            if due > self.cx.now {
+                self.cx.timers.set(Timer::Duty, due);
+            } else if served.insert(device) {
+                self.open_link(Some((address, Bond::Handover)));
+            }
+        }
+        if let Some(heard) = self.links.values().map(|link| link.last_heard).min() {
+            self.cx.timers.set(Timer::Duty, heard + GIVE_UP_AFTER);
+        }
+    }
+
+    /// The receiver has welcomed a giver.
+    pub(crate) fn invite_handover(&mut self, id: LinkId) {
+        self.send(id, Message::Handover(Handover::Vector(self.log.vector().clone())));
+    }
+
+    pub(crate) fn take_handover(&mut self, id: LinkId, message: Handover) -> Result<(), Fault> {
+        let receiver = self.links.peer(id).map(|peer| peer.role).ok_or(Fault::OutOfTurn)?;
+        match (message, self.is_read_only) {
+            (Handover::Vector(theirs), true) => {
+                self.repair_wait.begin_preview(View::new(&self.log, &self.pocket, self.has_pocket()), &theirs);
+                self.offer_next(id, self.items_for(receiver, theirs));
+            }
+            (Handover::Want(wanted), true) => self.give(id, &wanted)?,
+            (Handover::Offer(items), false) if items.len() <= MAX_OFFERED => {
+                let wanted = items.into_iter().map(|item| self.lacks_item(item)).collect();
+                self.send(id, Message::Handover(Handover::Want(wanted)));
+            }
+            (Handover::Piece(piece), false) => self.unload_handed_over(&piece),
+            (Handover::Vector(theirs), false) => self.give_preview(id, theirs),
+            (Handover::Piece(piece), true) => {
+                drives::slice_in(&self.roll, &piece)
+                    .iter()
+                    .for_each(|slice| self.repair_wait.look_at(slice, &self.log));
+            }
+            (Handover::Offer(items), true) if items.is_empty() => self.hang_up(id),
+            _ => return Err(Fault::OutOfTurn),
+        }
+        Ok(())
+    }
+
+    /// All that a receiver with that vector may need. Writes that have no place have the fewest copies, so they go
+    /// ahead of the parcels. Those that have one go whole only if their slices and parcels have not done.
+    fn items_for(&self, receiver: Role, mut theirs: Vector) -> VecDeque<Item> {
+        let mut items = VecDeque::new();
+        for (position, item) in self.log.items_from(0) {
+            let is_next = !theirs.has(item.span) && self.log.peer_admits(&theirs, item.span, &item.needs);
+            // A handheld has no room for the valley's history.
+            if is_next
+                && (receiver > Role::Handheld || !self.board.is_safe_elsewhere(&self.roll, item.span, Role::Handheld))
+            {
+                theirs.raise(item.span.stream, item.span.last);
+                items.push_back(Item::Summaries(item.span, position));
+            }
+        }
+
+        // A pass is short, and a custodied write has other holders that can give it to a vehicle.
+        let enough = if receiver.is_vehicle() { Standing::Custodied } else { Standing::Lasting };
+        let unplaced: BTreeSet<_> = self.outbox.unplaced().collect();
+        let own = self.outbox.writes().filter(|own| own.standing() < enough || unplaced.contains(&own.number));
+        let placed: BTreeSet<_> = own.map(|own| own.number).filter(|number| !unplaced.contains(number)).collect();
+        let item = |Handed { write, .. }| Item::Write { id: write.update.id, has_body: write.body.is_some() };
+        let own_items = |numbers: BTreeSet<u64>| {
+            numbers.into_iter().filter_map(|number| Outbox::row(&*self.cx.disk, number)).map(item)
+        };
+        let waiting =
+            self.waiting.to_be_carried(0, false, false, self.cx.now).chain(self.waiting.placed().map(|(id, _)| id));
+
+        items.extend(own_items(unplaced));
+        let parcels = self.hold.parcels.keys().filter(|lot| theirs.has(lot.span));
+        items.extend(
+            parcels
+                .filter(|&&lot| self.board.holders_of(&self.roll, lot).standing() < Standing::Lasting)
+                .map(|&lot| Item::Parcel(lot)),
+        );
+        items.extend(own_items(placed));
+        items.extend(waiting.filter_map(|id| self.waiting.load(&*self.cx.disk, id)).map(item));
+        items
+    }
+
+    fn offer_next(&mut self, id: LinkId, queue: VecDeque<Item>) {
+        self.send(id, Message::Handover(Handover::Offer(first_offer(&queue))));
+        self.handovers.queues.insert(id, queue);
+    }
+
+    fn give(&mut self, id: LinkId, wanted: &[bool]) -> Result<(), Fault> {
+        let mut queue = self.handovers.queues.remove(&id).ok_or(Fault::OutOfTurn)?;
+        if wanted.len() != first_offer(&queue).len() {
+            return Err(Fault::Garbled);
+        }
+        if queue.is_empty() {
+            // The answer to an empty offer shows that all the pieces before it have arrived.
+            self.handovers.finished.extend(self.links.peer(id).map(|peer| (peer.device, self.cx.now)));
+            match self.repair_wait.preview_from() {
+                Some(vector) => self.send(id, Message::Handover(Handover::Vector(vector))),
+                None => self.hang_up(id),
+            }
+            return Ok(());
+        }
+        let mut bytes = 0;
+        for &is_wanted in wanted {
+            let Some(item) = queue.pop_front_if(|_| bytes < ROUND_BYTES) else { break };
+            for piece in
+                if is_wanted { pieces_of(&*self.cx.disk, &self.outbox, &self.waiting, item) } else { Vec::new() }
+            {
+                bytes += piece.bytes().len();
+                self.send_packed(id, Message::Handover(Handover::Piece(piece)));
+            }
+        }
+        self.offer_next(id, queue);
+        Ok(())
+    }
+
+    fn give_preview(&mut self, id: LinkId, mut theirs: Vector) {
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        for (position, item) in self.log.items_from(0) {
+            if bytes < ROUND_BYTES && !theirs.has(item.span) && self.log.peer_admits(&theirs, item.span, &item.needs) {
+                theirs.raise(item.span.stream, item.span.last);
+                // A loose entry's slice comes ahead of its parcel, which is not needed.
+                let slice =
+                    pieces_of(&*self.cx.disk, &self.outbox, &self.waiting, Item::Summaries(item.span, position))
+                        .into_iter()
+                        .next();
+                bytes += slice.as_ref().map_or(0, |slice| slice.bytes().len());
+                pieces.extend(slice);
+            }
+        }
+        pieces.into_iter().for_each(|piece| self.send_packed(id, Message::Handover(Handover::Piece(piece))));
+        self.send(id, Message::Handover(Handover::Offer(Vec::new())));
+    }
+
+    fn lacks_item(&self, item: Item) -> bool {
+        match item {
+            Item::Summaries(span, _) => !self.is_full() && !self.log.vector().has(span),
+            Item::Parcel(lot) => {
+                let is_needed = !self.hold.held().covers(lot)
+                    && self.board.holders_of(&self.roll, lot).standing() < Standing::Lasting;
+                !self.is_full() && self.log.retains(lot.span) && is_needed
+            }
+            Item::Write { id, has_body } => {
+                let is_logged = self.log.heads().has(id) && (!has_body || self.hold.has_body(&*self.cx.disk, id));
+                !is_logged && !self.waiting.has_unplaced(id)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Handheld, Shelter, Truck};
+    use floodline_record::RecordId;
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::{Testbed, noise};
+
+    fn sightings(bed: &mut Testbed, device: usize, count: usize) -> Vec<RecordId> {
+        (0..count)
+            .map(|number| bed.create(device, json!({ "name": "Ana Ruiz", "text": noise(number, 3000) })))
+            .collect()
+    }
+
+    fn holds(device: &Replica, records: &[RecordId]) -> bool {
+        records.iter().all(|&id| device.log.heads().has(id) && device.hold.has_body(&*device.cx.disk, id))
+    }
+
+    /// The writes are sealed, loose and unplaced, and take several rounds.
+    #[test]
+    fn the_writes_of_a_full_phone_reach_three_other_disks_and_get_one_place_each() {
+        let mut bed = Testbed::new(&[Handheld, Shelter, Handheld, Handheld]);
+        let mut records = sightings(&mut bed, 0, 100);
+        bed.devices[0].seal_all();
+        records.extend(sightings(&mut bed, 0, 3));
+        bed.restart(0, false);
+        records.extend(sightings(&mut bed, 0, 3));
+        assert_eq!(bed.devices[0].outbox.unplaced().count(), 3);
+        bed.restart(0, true);
+        bed.gather();
+        bed.wait(Millis::minutes(2));
+        assert!(bed.devices[1..].iter().all(|device| holds(device, &records)));
+        assert!(bed.devices[0].links.is_empty());
+
+        // Being offered them again costs nothing.
+        let entries = bed.devices[1].log.vector().total();
+        bed.wait(AGAIN_AFTER);
+        assert_eq!(bed.devices[1].log.vector().total(), entries);
+    }
+
+    #[test]
+    fn a_full_device_hands_on_what_others_wrote_and_takes_and_pledges_nothing() {
+        for roles in [[Handheld, Shelter, Truck], [Shelter, Truck, Shelter]] {
+            let mut bed = Testbed::new(&roles);
+            let records = sightings(&mut bed, 0, 5);
+            bed.meet(0, 1);
+            bed.devices[0].cx.disk = Box::new(floodline_disk::MemoryDisk::new(1 << 30));
+            bed.restart(0, true);
+            let news = sightings(&mut bed, 2, 1);
+            bed.restart(1, true);
+            let notices = bed.devices[1].board.versions(false);
+            bed.gather();
+            bed.wait(Millis::seconds(20));
+            assert!(holds(&bed.devices[2], &records), "{roles:?}");
+            assert!(!bed.devices[1].log.heads().has(news[0]) && bed.devices[1].board.versions(false) == notices);
+        }
+    }
+
+    #[test]
+    fn a_full_device_refuses_every_link_that_it_has_not_dialled() {
+        let mut bed = Testbed::new(&[Shelter, Truck]);
+        bed.restart(0, true);
+        let bonds = [Bond::Camp, Bond::Far, Bond::Aside, Bond::Handover];
+        assert!(bonds.into_iter().all(|bond| !bed.devices[0].duty.welcomes(
+            bed.devices[0].is_read_only,
+            bond,
+            Handheld
+        )));
+    }
+}

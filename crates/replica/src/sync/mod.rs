@@ -1,0 +1,843 @@
+//! An exchange: what two devices that keep logs send each other, and in what order.
+//!
+//! A contact can end at any byte. Asks and their answers are small, and go first. Then summaries, then receipts,
+//! then bodies. `next_bulk` has that order, and the little that may jump it in an overloaded valley.
+
+mod blocked;
+mod bodies;
+mod carrying;
+pub(crate) mod drives;
+pub(crate) mod handover;
+mod overtaking;
+mod pieces;
+pub(crate) mod placed;
+mod summaries;
+mod table;
+pub(crate) mod transit;
+mod turns;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use floodline_disk::Disk;
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, UpdateId};
+
+use self::blocked::Unblocking;
+use self::bodies::Loading;
+pub(crate) use self::pieces::Partials;
+use self::pieces::{Incoming, Outgoing};
+use self::summaries::{Feeding, Following};
+pub(crate) use self::table::Exchanges;
+use crate::bodies::is_due_somewhere;
+use crate::camp::election;
+use crate::editions::{self, Scope, Surroundings};
+use crate::gossip::state::{Pin, Topic, Versions};
+use crate::hub::Waiting;
+use crate::link::fault::Fault;
+use crate::link::message::{Bond, Load, Message, Trade, Urgency};
+use crate::link::{Links, Shared};
+use crate::log::write_proofs::{Need, Pasts};
+use crate::log::{Base, Handed, Log, Slice, Verifying};
+use crate::member::{Outbox, STUCK_AFTER};
+use crate::storage::eviction::Use;
+use crate::sync::transit::{Elsewhere, Relaying, Transit};
+use crate::timers::Timer;
+use crate::version::{Place, Span, Stream, Vector};
+use crate::{LinkClass, LinkId, Millis, Replica, districts};
+
+/// After this many contacts in a row have ended before their summaries did, the next lets notices and
+/// a few bodies go first. Otherwise an overloaded camp would never hear that it can let anything go.
+const MAX_STARVED_CONTACTS: u32 = 3;
+
+/// A contact that has lasted this long can spare a moment for the notices, however many summaries are left.
+const NOTICES_AFTER: Millis = Millis::seconds(5);
+
+/// Any member can sign notices of any length, so only this much of them goes ahead of a backlog of summaries.
+const MAX_EARLY_NOTICE_BYTES: usize = 2 << 20;
+
+/// A vehicle gives the hub this long before it takes summaries from a member, which has mostly the same ones.
+const HUB_FIRST: Millis = Millis::seconds(10);
+
+/// A shelter that is taking a vehicle's writes is heard from this often, even on a crowded radio.
+const SHELTER_HEARD_WITHIN: Millis = Millis::seconds(20);
+
+/// The longest that a device listens for a hub before it becomes one (`search_for_hub`), and time to link to it.
+const HUB_FOUND_WITHIN: Millis = Millis::seconds(30);
+
+/// Stuck writes are compressed together up to about this size. A cut contact wastes the batch that was on its way.
+const BATCH_BYTES: u64 = 24 << 10;
+
+/// The writers of a batch learn this soon that it is pledged. Whatever they have not heard that of is placed again.
+const SEAL_BATCHES_AFTER: Millis = Millis::seconds(3);
+
+/// A writer hands over this many stuck writes even to a peer that cannot place them yet. Every peer that is given such a
+/// write keeps it and places it in the end, so a longer backlog waits for one that can.
+const FEW_WRITES: usize = 16;
+
+/// So that the list of the waiting writes that a peer keeps already is one message.
+const MAX_KEPT_LISTED: usize = 1 << 14;
+
+/// A write that must be handed over whole.
+enum Stuck {
+    /// By its number in the outbox.
+    Own(u64),
+    /// The same, for one that had no place. It may be given one before its turn comes.
+    Unplaced(u64),
+    Waiting(UpdateId),
+    InTransit(UpdateId),
+}
+
+pub(crate) struct Exchange {
+    pub bond: Bond,
+    /// If the link is thin.
+    class: Option<LinkClass>,
+    /// The devices whose asks have gone to the peer over a thin link. They are on this side of it, so their answers stay.
+    pub askers_behind: BTreeSet<DeviceId>,
+    shared: Shared,
+    /// The items of the log that go to this peer.
+    pub scope: Scope,
+    /// An edition that the peer could not rebuild from its header.
+    wanted_whole: Option<Span>,
+    /// This device has opened its side. Until then the peer sends no bulk.
+    joined: bool,
+    /// What the peer has on its disk, as far as it has said.
+    pub confirmed: Vector,
+    /// Some of that, the peer read and did not keep.
+    pub is_hollow: bool,
+    /// What a keeper has been told that this hub has sealed.
+    pub sealed: Vector,
+    /// What the peer had when it was last asked to rescue the pocket.
+    pub pleaded_at: Option<Vector>,
+    /// No bulk is sent until then.
+    pub yields_until: Millis,
+    /// While the peer follows this log.
+    feeding: Option<Feeding>,
+    /// The peer follows this log, but has yet to say what it has.
+    awaits_vector: bool,
+    /// While this device follows the peer's log.
+    following: Option<Following>,
+    /// How many deltas from the peer this device could not restore.
+    failed_deltas: u8,
+    /// This device stopped following, for lack of this much room.
+    paused: Option<u64>,
+    /// The peer's versions of notices, once it has joined.
+    pub their_notices: Option<Versions>,
+    pub notices_due: BTreeSet<Pin>,
+    /// Receipts that the peer has asked for, though they are not meant for its district.
+    proofs_wanted: BTreeSet<Pin>,
+    drained: bool,
+    pub peer_drained: bool,
+    overdue: bool,
+    loading: Loading,
+    /// Writes that have no place, and that the peer should hold too.
+    pub waiting_due: VecDeque<UpdateId>,
+    /// How many waiting writes had been taken in when the peer was last told of them, and those that it will carry.
+    unplaced_listed: u64,
+    carried_due: BTreeSet<UpdateId>,
+    /// The streams for which this device has asked for the receipts of the peer's camp, and the other way round.
+    pub receipts_asked: BTreeSet<Stream>,
+    pub receipts_wanted: BTreeSet<Stream>,
+    /// Something that the peer sent could not be used.
+    has_skipped: bool,
+    /// Slices travel from one camp to another by this link.
+    is_on_route: bool,
+    /// A handheld or a drone that is behind skips ahead once it has had no slice for a while. A trickle of the old ones
+    /// that were fetched for others would keep it from that, so it is given those only if this log has stalled.
+    takes_from_transit: bool,
+    /// This device has asked the peer for slices to carry in transit, and the other way round.
+    has_asked_to_relay: bool,
+    relaying: Option<Relaying>,
+    /// It has had no room for one of those slices. Any that follow may depend on that one.
+    has_refused_to_relay: bool,
+    /// Known once the summaries are through.
+    stuck: Option<VecDeque<Stuck>>,
+    /// The writes with no place that the peer has said it keeps, and whether this device has said the same.
+    kept_by_peer: BTreeSet<UpdateId>,
+    has_listed_kept: bool,
+    /// When the peer last sent a batch with anything new in it.
+    last_batch: Option<Millis>,
+    unblocking: Unblocking,
+    /// Writes that go ahead of a flood of summaries.
+    overtakers: VecDeque<Handed>,
+    /// The bytes of notices that have gone ahead of summaries.
+    early_notice_bytes: usize,
+    /// The rows of pasts for the slices that the peer has been sent.
+    pasts_due: VecDeque<Span>,
+    /// Those that guard against a third loss. They wait until no body is left to cross.
+    pasts_spare: VecDeque<Span>,
+    outgoing: Option<Outgoing>,
+    /// How many pieces of loads the link has had room for.
+    pub pieces_sent: u64,
+    incoming: Option<Incoming>,
+    /// A slice that has all come.
+    verifying: Option<(Incoming, Box<Verifying>)>,
+    /// Bytes of pieces that are not yet counted as useful or not.
+    pub uncharged: u64,
+}
+
+impl Exchange {
+    pub fn is_paused(&self) -> bool {
+        self.paused.is_some()
+    }
+
+    /// The places that the peer has, or has no need of because they are another district's.
+    fn needless(&self, log: &Log) -> Vector {
+        let (mut places, cuts) = (self.confirmed.clone(), log.cuts());
+        for (stream, n) in log.vector().beyond(&self.confirmed).iter() {
+            let stays_home = !cuts.is_of_editions(stream) && self.confirmed.get(stream) >= cuts.common().get(stream);
+            if (stays_home && self.scope.is_foreign()) || cuts.is_within(&self.confirmed, Place { stream, n }) {
+                places.raise(stream, n);
+            }
+        }
+        places
+    }
+
+    fn knows_what_peer_has(&self) -> bool {
+        self.their_notices.is_some() && !self.awaits_vector
+    }
+
+    pub fn is_joined(&self) -> bool {
+        self.joined
+    }
+
+    /// Whether the peer has these summaries, or has been sent them.
+    pub fn peer_has(&self, span: Span) -> bool {
+        self.confirmed.has(span) || self.feeding.as_ref().is_some_and(|feeding| feeding.sent().has(span))
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.drained && self.peer_drained
+    }
+
+    /// Whether the peer has brought all its summaries, or contacts have lately been too short to wait for that.
+    pub fn has_had_its_chance(&self) -> bool {
+        self.peer_drained || self.overdue
+    }
+
+    /// The next slice in transit that the peer's log can take.
+    fn next_in_transit(&self, transit: &Transit) -> Option<Span> {
+        transit.next_slice(self.feeding.as_ref().filter(|_| self.takes_from_transit)?.sent())
+    }
+
+    fn has_pasts_due(&self) -> bool {
+        !self.pasts_due.is_empty() || (!self.pasts_spare.is_empty() && self.loading.is_through())
+    }
+
+    fn take_due_pasts(&mut self) -> Option<(Span, Need)> {
+        let due = self.pasts_due.pop_front().map(|span| (span, Need::AfterSlices));
+        due.or_else(|| Some((self.pasts_spare.pop_front_if(|_| self.loading.is_through())?, Need::AfterBodies)))
+    }
+
+    /// Lists every waiting write, once in a contact, when the peer sends one of them again. A backlog that nobody can
+    /// place would otherwise fill every pass, and keep out what it waits for.
+    fn answer_repeats(&mut self, writes: &[Handed], waiting: &Waiting) -> Option<Message> {
+        // A link within a camp lasts, so the list would go stale, and each write crosses it only once.
+        let is_due = self.bond != Bond::Camp
+            && !self.has_listed_kept
+            && writes.iter().any(|handed| waiting.has_unplaced(handed.write.update.id));
+        self.has_listed_kept |= is_due;
+        is_due.then(|| Message::from(Trade::Keeping(waiting.unplaced_ids().take(MAX_KEPT_LISTED).collect())).packed())
+    }
+
+    fn has_leftovers_due(&self) -> bool {
+        let has_stuck = self.stuck.as_ref().is_some_and(|stuck| !stuck.is_empty());
+        has_stuck || (self.unblocking.has_more() && self.loading.has_nothing_to_send())
+    }
+}
+
+fn is_linked_to_a_shelter(now: Millis, links: &Links) -> bool {
+    let mut answering = links.values().filter(|link| now - link.last_heard < SHELTER_HEARD_WITHIN);
+    answering.any(|link| link.peer.as_ref().is_some_and(|it| it.bond == Bond::Far && it.role == Role::Shelter))
+}
+
+impl Exchanges {
+    fn next_pasts(&mut self, disk: &dyn Disk, id: LinkId) -> Option<Message> {
+        let exchange = self.get_mut(&id)?;
+        std::iter::from_fn(|| exchange.take_due_pasts())
+            .find_map(|(span, need)| Some(Trade::Pasts(span, Pasts::load(disk, span)?, need).into()))
+    }
+
+    /// No poll need follow the last of a backlog, since a peer that has no room confirms nothing.
+    fn say_drained(&mut self, id: LinkId) -> Option<Message> {
+        let exchange = self.get_mut(&id).filter(|exchange| !exchange.drained && exchange.knows_what_peer_has())?;
+        exchange.drained = true;
+        Some(Trade::Drained.into())
+    }
+}
+
+impl Replica {
+    /// Gets everything that a contact could take into the form in which it travels.
+    pub(crate) fn prepare_for_contact(&mut self, bond: Bond) {
+        if bond == Bond::Far {
+            self.seal_all();
+            self.close_inquiry();
+        } else if bond == Bond::Thin || self.is_without_hub() {
+            self.seal_all();
+        }
+        self.publish_holdings();
+    }
+
+    pub(crate) fn start_exchange(&mut self, id: LinkId, shared: Shared) {
+        let Some(bond) = self.links.peer(id).map(|peer| peer.bond).filter(|_| !self.exchanges.contains_key(&id)) else {
+            return;
+        };
+        let is_stop = self.me.role.is_vehicle() && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
+        let is_on_route = is_stop || (bond == Bond::Far && !self.links.is_on_foot(self.me.role, id));
+        let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
+        let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
+        let exchange = Exchange {
+            bond,
+            class: self.links.class(id),
+            askers_behind: BTreeSet::new(),
+            shared,
+            scope: self.editions.scope(self.cx.now, around, &self.links, id),
+            wanted_whole: None,
+            joined: false,
+            confirmed: Vector::default(),
+            is_hollow: false,
+            sealed: Vector::default(),
+            pleaded_at: None,
+            yields_until: Millis(0),
+            feeding: None,
+            awaits_vector: false,
+            following: None,
+            failed_deltas: 0,
+            paused: None,
+            their_notices: None,
+            notices_due: BTreeSet::new(),
+            proofs_wanted: BTreeSet::new(),
+            drained: false,
+            peer_drained: false,
+            overdue: bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS,
+            loading: Loading::default(),
+            waiting_due: VecDeque::new(),
+            unplaced_listed: 0,
+            carried_due: BTreeSet::new(),
+            receipts_asked: BTreeSet::new(),
+            receipts_wanted: BTreeSet::new(),
+            has_skipped: false,
+            is_on_route,
+            takes_from_transit: is_on_route && (is_firm || self.transit.needs.is_stalled(self.cx.now)),
+            has_asked_to_relay: false,
+            relaying: None,
+            has_refused_to_relay: false,
+            stuck: None,
+            kept_by_peer: BTreeSet::new(),
+            has_listed_kept: false,
+            last_batch: None,
+            unblocking: Unblocking::default(),
+            overtakers: VecDeque::new(),
+            early_notice_bytes: 0,
+            pasts_due: VecDeque::new(),
+            pasts_spare: VecDeque::new(),
+            outgoing: None,
+            pieces_sent: 0,
+            incoming: None,
+            verifying: None,
+            uncharged: 0,
+        };
+        self.exchanges.insert(id, exchange);
+        if bond != Bond::Aside || !self.me.role.is_vehicle() {
+            self.join_exchange(id);
+        }
+        self.pass_on_waiting();
+        self.muster_soon();
+        self.cx.timers.set(Timer::Tidy, self.cx.now + crate::TIDY_EVERY);
+    }
+
+    fn join_exchange(&mut self, id: LinkId) {
+        let versions = self.districts.versions(&self.board, self.links.peer(id));
+        let Some(exchange) = self.exchanges.get_mut(&id) else { return };
+        let (bond, same_board) = (exchange.bond, exchange.shared.board.as_ref() == Some(&versions));
+        (exchange.joined, exchange.notices_due) = (true, self.board.versions(false).into_keys().collect());
+        let mut follow = self.should_follow(id).then(|| self.follow(id));
+        let omitted = follow.as_mut().and_then(|follow| self.log.abridge(follow.vector.as_mut()?, self.cx.wall));
+        let answers = self.list_answers(id);
+        self.send(id, Trade::Join { follow, omitted, versions: (!same_board).then_some(versions), answers });
+        self.districts.review_scoping_soon(&mut self.cx);
+        if bond == Bond::Aside {
+            let opened = self.links.get(&id).map_or(self.cx.now, |link| link.opened);
+            self.cx.timers.set(Timer::Follow(id), self.cx.now.max(opened + HUB_FIRST));
+        }
+    }
+
+    fn should_follow(&self, id: LinkId) -> bool {
+        match self.exchanges.get(&id).map(|exchange| exchange.bond) {
+            Some(Bond::Far | Bond::Thin) => true,
+            // A stray may be the last copy, and cannot be offered until the log has caught up with it.
+            Some(Bond::Camp) => self.upstream != Some(id) || self.keeper || !self.strays.is_empty(),
+            Some(Bond::Aside) if self.me.role.is_vehicle() => {
+                !self.exchanges.is_busy_with_a_hub(self.cx.now, &self.links)
+                    || self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= HUB_FIRST)
+            }
+            Some(Bond::Aside) => self.me.role == Role::Shelter || self.could_stop_a_gap(),
+            Some(Bond::Handover) | None => false,
+        }
+    }
+
+    /// Returns whether nothing was left to do.
+    pub(crate) fn end_exchange(&mut self, id: LinkId) -> bool {
+        self.keep_partial(id);
+        self.sound_blockage(id);
+        self.hub.forget_far_receipts(id);
+        let Some(mut exchange) = self.exchanges.remove(&id) else { return false };
+        let peer = self.links.peer(id).map(|peer| (peer.device, peer.role));
+        if let Some(peer) = peer.filter(|_| exchange.is_on_route && self.me.role != Role::Shelter) {
+            // A contact that ended early may not have shown what the peer has, or what it wants for others.
+            if exchange.feeding.is_some() || !exchange.confirmed.is_empty() {
+                let others = exchange.relaying.take().into_iter().flat_map(Relaying::into_needs).collect();
+                self.transit.needs.note_contact(peer, exchange.needless(&self.log), others, &self.log, self.cx.now);
+                if peer.1 == Role::Shelter {
+                    self.transit.note_shelter(&mut *self.cx.disk, peer.0, &exchange.confirmed);
+                }
+            }
+            let elsewhere =
+                Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+            self.transit.review_custody(&elsewhere);
+            let (board, roll, waiting) = (&self.board, &self.roll, Vec::from_iter(self.transit.needs.peers()));
+            let has_arrived = |lot| !is_due_somewhere(lot, board, roll, &waiting);
+            self.transit.review(&mut *self.cx.disk, &self.log, self.cx.now, has_arrived);
+        }
+        if exchange.bond == Bond::Far {
+            // Another phone that is a hub for a moment, during an election, brings no news.
+            if exchange.peer_drained && self.links.peer(id).is_some_and(|peer| peer.role > Role::Handheld) {
+                self.hub.last_news = self.cx.now;
+            }
+            if exchange.peer_drained && exchange.paused.is_none() {
+                self.forsaken.note_contact(&mut *self.cx.disk);
+            }
+            let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
+            if exchange.peer_drained && is_firm && !exchange.scope.is_foreign() {
+                self.sound_floor(&exchange.confirmed);
+            }
+            let starved = !exchange.is_drained() && !exchange.overdue;
+            self.starved_contacts = if starved { self.starved_contacts + 1 } else { 0 };
+            self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(1));
+        }
+        self.exchanges.cargo_changed();
+        exchange.is_drained() && exchange.loading.backlog_bytes() == 0
+    }
+
+    pub(crate) fn trade(&mut self, id: LinkId, message: Trade) -> Result<(), Fault> {
+        if matches!(message, Trade::Join { .. }) && self.upstream == Some(id) {
+            self.start_exchange(id, Shared::default());
+        }
+        if matches!(message, Trade::Draft(_) | Trade::EditionHeader(..)) && self.exchanges.is_thin(id) {
+            // They speak of slices that may still be in the batch.
+            self.seal_all();
+        }
+        let shows_progress = matches!(message, Trade::Have(_) | Trade::Drained);
+        let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        match message {
+            Trade::Join { mut follow, omitted, versions, answers } => {
+                if let Some((vector, omitted)) = follow.as_mut().and_then(|follow| follow.vector.as_mut()).zip(omitted)
+                {
+                    exchange.awaits_vector = !self.log.restore(vector, omitted);
+                }
+                exchange.loading.compare_answers(answers);
+                exchange.their_notices =
+                    Some(versions.or_else(|| exchange.shared.board.take()).ok_or(Fault::OutOfTurn)?);
+                self.remind_of_pledge(id);
+                match follow {
+                    Some(_) if self.exchanges[&id].awaits_vector => self.send(id, Trade::SendWholeVector),
+                    Some(follow) => self.start_feeding(id, follow)?,
+                    None => {}
+                }
+            }
+            Trade::Recall(versions) => {
+                exchange.their_notices = Some(versions);
+                exchange.notices_due = self.board.versions(false).into_keys().collect();
+            }
+            Trade::Unsettled(lots, versions) => {
+                exchange.proofs_wanted = districts::proofs(&self.board, &self.roll, &lots);
+                exchange.proofs_wanted.retain(|&pin| versions.get(&pin) < Some(&self.board.version(pin)));
+                exchange.notices_due.extend(&exchange.proofs_wanted);
+            }
+            Trade::Follow(follow) => {
+                exchange.awaits_vector = false;
+                self.start_feeding(id, follow)?;
+            }
+            Trade::Unfollow => (exchange.feeding, exchange.awaits_vector) = (None, false),
+            Trade::SendWholeVector if exchange.following.is_some() => {
+                let follow = self.follow(id);
+                self.send(id, Trade::Follow(follow));
+            }
+            Trade::SendWholeVector => {}
+            Trade::Have(grown) => {
+                self.exchanges.note_confirmed(&mut self.hub, id, &grown)?;
+            }
+            Trade::Drained => {
+                exchange.peer_drained = true;
+                exchange.loading.look_again();
+                // This device's own news has come first.
+                let is_on_route = exchange.is_on_route;
+                let source = self.links.peer(id).filter(|_| is_on_route).map(|peer| peer.device);
+                // The receipts that have just come may make room for more.
+                let elsewhere =
+                    Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+                self.transit.review_custody(&elsewhere);
+                let request =
+                    source.and_then(|it| self.transit.request(it, &self.log, self.budget().for_transit().total));
+                if let Some(mut request) = request {
+                    request.partial = self.partials.slices(Load::Relayed);
+                    self.exchanges.entry(id).and_modify(|exchange| exchange.has_asked_to_relay = true);
+                    self.send(id, Trade::Relay(request));
+                }
+                let unshown = self.log.heads().of(self.me.device).beyond(self.view_heads());
+                if !self.outbox.pen.written.covers(&unshown) {
+                    // The records that it wrote on a lost disk get their room before the bodies that are offered next.
+                    self.refresh_members(true);
+                }
+                // A thin link brings no receipts, so it cannot show that a device with a new disk has caught up.
+                if !self.exchanges.is_thin(id) {
+                    self.settle_past(id);
+                }
+                self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
+                election::reconsider(&mut self.cx);
+            }
+            Trade::Base(base, holes, cuts) => self.take_base(id, Base::with_cuts((*base, cuts)), &holes)?,
+            Trade::Draft(draft) => {
+                let (publisher, secret) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, &self.enrolment.secret);
+                let signature = editions::countersign(&*self.cx.disk, &self.log, &self.roll, secret, publisher, &draft);
+                self.send(id, Trade::Countersigned(signature));
+            }
+            Trade::Countersigned(signature) => {
+                let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
+                let (witness, secret) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, &self.enrolment.secret);
+                if let Some(bytes) =
+                    self.editions.take_countersignature(&self.cx, around, secret, (id, witness), signature)
+                {
+                    let edition = Slice::verify(&bytes, &self.roll)?;
+                    if self.make_room_for(Use::Summaries, bytes.len() as u64) {
+                        let growth = self.log.add_slice(&mut self.cx, &edition, &bytes, &self.roll)?;
+                        self.log_grew(growth);
+                    } else {
+                        self.editions.give_up_round();
+                    }
+                }
+            }
+            Trade::EditionHeader(span, _) if exchange.following.is_none() || self.log.vector().has(span) => {
+                self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
+            }
+            // What was on its way when this device followed again will be sent again.
+            Trade::EditionHeader(_, header) if !self.log.admits_header(&header)? => {}
+            Trade::EditionHeader(span, header) => match self.log.rebuild_edition(&*self.cx.disk, &self.roll, &header) {
+                Some(bytes) => _ = self.take_slice(id, &*Slice::verify(&bytes, &self.roll)?, &bytes)?,
+                None => {
+                    self.send(id, Trade::WantWhole(span));
+                    let follow = self.follow(id);
+                    self.send(id, Trade::Follow(follow));
+                }
+            },
+            Trade::WantWhole(span) => exchange.wanted_whole = Some(span),
+            Trade::Entry(mut entry) => self.take_entry(id, &mut entry)?,
+            Trade::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
+            Trade::Sealed(_) => return Err(Fault::OutOfTurn),
+            Trade::Waiting(handed) => {
+                let keeping = exchange.answer_repeats(std::slice::from_ref(&*handed), &self.waiting);
+                keeping.into_iter().for_each(|keeping| self.send(id, keeping));
+                self.take_waiting(id, *handed)?;
+            }
+            Trade::Stuck(writes) => {
+                // A member that only repeats what is kept here does not hold on to its turn.
+                if !writes.iter().all(|handed| self.waiting.has_unplaced(handed.write.update.id)) {
+                    exchange.last_batch = Some(self.cx.now);
+                }
+                let keeping = exchange.answer_repeats(&writes, &self.waiting);
+                keeping.into_iter().for_each(|keeping| self.send(id, keeping));
+                for handed in writes {
+                    if !self.take_handed(id, handed.clone())? && self.me.role.is_vehicle() {
+                        let allowance = self.budget().for_transit().total;
+                        self.transit.put_write(&mut *self.cx.disk, &handed, allowance, self.cx.now);
+                    }
+                }
+                self.cx.timers.set(Timer::Seal, self.cx.now + SEAL_BATCHES_AFTER);
+            }
+            Trade::Keeping(writes) => {
+                exchange.kept_by_peer = writes.into_iter().collect();
+                exchange.waiting_due.retain(|write| !exchange.kept_by_peer.contains(write));
+            }
+            Trade::Relay(request) => exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone())?),
+            Trade::StopRelaying => exchange.relaying.iter_mut().for_each(Relaying::stop),
+            Trade::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
+            Trade::Blocked(writes) => self.answer_blocked(id, writes),
+            Trade::Lacking(writes) => exchange.unblocking.take_want(writes),
+            Trade::Bare(handed) => self.place_bare(*handed)?,
+            Trade::Placed(write, place) => self.take_placed(id, write, place)?,
+            Trade::Piece(piece) => self.take_piece(id, piece)?,
+            Trade::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
+            Trade::Push(message) => exchange.loading.pushing.receive(message)?,
+            Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,
+            Trade::OfferAfresh => {
+                exchange.loading.start_afresh();
+                // A vehicle does not say how full it is, but asks for offers afresh when it has made room.
+                if let Some(device) = self.links.peer(id).filter(|peer| peer.role.is_vehicle()).map(|peer| peer.device)
+                {
+                    self.hub.relay.note_room(id, device);
+                    self.hub.relay.review_soon(&mut self.cx);
+                }
+            }
+            Trade::Got(load) => self.note_got(id, load),
+            Trade::Stale(plea) => self.rescue(id, &plea),
+            Trade::Refresh(refresh) => self.take_rescue(id, *refresh)?,
+            Trade::Unplaced(writes) => self.answer_unplaced(id, writes),
+            Trade::WillCarry(writes) => self.exchanges.queue_carried(&self.waiting, id, writes),
+            Trade::Carried(handed) => self.take_carried(id, *handed)?,
+            Trade::Overtaking(handed) => self.take_overtaker(id, *handed)?,
+            Trade::WantReceipts(streams) => self.share_receipts(id, streams)?,
+            Trade::Receipt(receipt) => self.take_far_receipt(id, receipt)?,
+            Trade::Withdrawn(load) => exchange.loading.stop_expecting(load),
+        }
+        if let Some(exchange) = self.exchanges.get(&id).filter(|it| shows_progress && it.is_on_route && it.peer_drained)
+            && let Some(peer) = self.links.peer(id).map(|peer| (peer.device, peer.role))
+            && self.me.role != Role::Shelter
+            && exchange.feeding.is_some()
+        {
+            self.transit.save_need(&mut self.cx, peer, &exchange.needless(&self.log), &self.log);
+        }
+        Ok(())
+    }
+
+    /// Moves every exchange on, after whatever has happened.
+    pub(crate) fn advance_exchanges(&mut self) {
+        self.take_turns();
+        for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
+            self.confirm(id);
+            let has_waiting = !self.exchanges[&id].waiting_due.is_empty();
+            let more = has_waiting
+                || self.exchanges.next_item(&self.log, id).is_some()
+                || self.exchanges[&id].next_in_transit(&self.transit).is_some()
+                || self.exchanges[&id].next_in_batch(&self.log, &self.batch).is_some()
+                || self.due_notice(id).is_some();
+            let Some(exchange) =
+                self.exchanges.get_mut(&id).filter(|exchange| exchange.joined && exchange.knows_what_peer_has())
+            else {
+                continue;
+            };
+            if !exchange.drained && !more && exchange.outgoing.is_none() {
+                exchange.drained = true;
+                self.send(id, Trade::Drained);
+            }
+            if !more {
+                self.list_blocked(id);
+            }
+            self.find_stuck(id);
+            self.list_unplaced(id);
+            self.offer(id);
+            self.answer_offer(id);
+            self.invite_put_off(id);
+            self.ask_for_rescue(id);
+            let exchange = &self.exchanges[&id];
+            if self.cx.now < exchange.yields_until {
+                self.cx.timers.set(Timer::Offer, exchange.yields_until);
+            } else if more
+                || exchange.outgoing.is_some()
+                || exchange.loading.next_wanted().is_some()
+                || !exchange.carried_due.is_empty()
+                || exchange.has_pasts_due()
+                || exchange.relaying.as_ref().is_some_and(|relaying| !relaying.is_done())
+                || exchange.has_leftovers_due()
+            {
+                self.links.sendable.insert(id);
+            }
+        }
+    }
+
+    /// The next bulk for a link that has room.
+    pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
+        let exchange =
+            self.exchanges.get(&id).filter(|exchange| exchange.joined && self.links.has_compared_rolls(id))?;
+        if self.cx.now < exchange.yields_until {
+            return None;
+        }
+        if exchange.outgoing.is_some() {
+            return self.exchanges.next_piece(id);
+        }
+        if exchange.bond == Bond::Thin {
+            let wanted = exchange.loading.next_wanted();
+            let first = self.next_summaries(id).or_else(|| self.exchanges.say_drained(id));
+            if first.is_some() || self.cx.now < self.links.get(&id)?.pacer.as_ref()?.next_extra() {
+                return first;
+            }
+            // Asks change all the time, and would leave no room for their answers if they went first.
+            let extra = if wanted.is_some() { self.next_load(id) } else { self.next_notice(id) }?;
+            let rest = self.exchanges[&id].outgoing.as_ref().map_or(0, Outgoing::bytes_left);
+            let bytes = crate::storage::rows::encode(&extra).len() + rest;
+            self.links.get_mut(&id)?.pacer.as_mut()?.note_extra(self.cx.now, bytes as u64);
+            return Some(extra);
+        }
+        if !exchange.waiting_due.is_empty() {
+            return self.next_waiting(id).or_else(|| self.next_bulk(id));
+        }
+        if !exchange.carried_due.is_empty() {
+            return self.exchanges.next_carried(&*self.cx.disk, &mut self.waiting, id).or_else(|| self.next_bulk(id));
+        }
+        if !exchange.overtakers.is_empty() {
+            return self.exchanges.next_overtaker(id);
+        }
+        // Once the backlog is through, what is new is small, and a receipt should not wait behind it.
+        let is_long = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= NOTICES_AFTER);
+        let may_be_early = exchange.early_notice_bytes < MAX_EARLY_NOTICE_BYTES;
+        if (exchange.drained || (may_be_early && (is_long || exchange.overdue || self.has_asks_due(id))))
+            && let Some(notice) = self.next_notice(id)
+        {
+            return Some(notice);
+        }
+        // What was sealed before a keeper had it is older than the loose entries, and due on three disks sooner.
+        let loading = &self.exchanges.get(&id)?.loading;
+        let is_due = loading.next_wanted().is_some_and(|offer| offer.urgency == Urgency::Custody);
+        let jumps_the_queue =
+            loading.is_early() || (is_due && !self.exchanges.has_slices_due(&self.log, &self.transit, id));
+        let first = if jumps_the_queue { self.next_load(id) } else { None };
+        let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
+        let backlog = backlog
+            .or_else(|| self.exchanges.say_drained(id))
+            .or_else(|| self.exchanges.next_pasts(&*self.cx.disk, id));
+        let backlog = backlog.or_else(|| {
+            let relaying = self.exchanges.get_mut(&id)?.relaying.as_mut()?;
+            let (span, bytes, offset) = relaying.next(&*self.cx.disk, &self.log, &self.transit)?;
+            self.exchanges.start_load(id, Load::Relayed(span), bytes, offset)
+        });
+        backlog.or_else(|| self.next_leftover(id)).or_else(|| self.next_load(id))
+    }
+
+    /// A write is stuck if it has no place, or one that a peer with room for it could not be brought up to.
+    fn find_stuck(&mut self, id: LinkId) {
+        let exchange = &self.exchanges[&id];
+        if exchange.stuck.is_some() || matches!(exchange.bond, Bond::Camp | Bond::Thin) || !exchange.is_drained() {
+            return;
+        }
+        // A member would only pass a vehicle's writes on to its laptop, which is being given them too.
+        if exchange.bond == Bond::Aside && self.me.role.is_vehicle() && is_linked_to_a_shelter(self.cx.now, &self.links)
+        {
+            return;
+        }
+        let Some((device, role)) = self.links.peer(id).map(|peer| (peer.device, peer.role)) else { return };
+        let sent = exchange
+            .feeding
+            .as_ref()
+            .filter(|_| self.duty.is_sequencing() && !exchange.scope.withholds_own())
+            .map(Feeding::sent);
+        let unsettled = self.outbox.unsettled();
+        let last_placed = unsettled.values().map_while(|&placed| placed).last();
+        let is_on_another_carrier = |(place, when): (Place, Millis)| {
+            let has_it = exchange.confirmed.has(place.into())
+                || exchange.feeding.as_ref().is_none_or(|it| it.sent().has(place.into()));
+            !has_it && self.cx.now - when < STUCK_AFTER
+        };
+        let must_wait =
+            last_placed.is_some_and(is_on_another_carrier) && self.outbox.unplaced().nth(FEW_WRITES).is_some();
+        let is_stuck = |placed: Option<(Place, Millis)>| match placed {
+            // One that another carrier has only just placed will come round.
+            Some((place, _)) if sent.is_none_or(|sent| sent.has(place.into())) || self.log.is_loose(place) => false,
+            Some((place, when)) => {
+                self.cx.now - when.max(self.started) >= STUCK_AFTER || !self.board.speaks_of(place, self.me.device)
+            }
+            None => self.has_stuck_writes() && !must_wait,
+        };
+        let stuck = unsettled.into_iter().filter(|&(_, place)| is_stuck(place));
+        let stuck = stuck
+            .map(|(number, place)| if place.is_some() { Stuck::Own(number) } else { Stuck::Unplaced(number) })
+            .chain(self.waiting.stuck_waiting(self.cx.now, &self.duty, &self.hearing).map(Stuck::Waiting))
+            .chain(self.transit.writes().filter(|_| role >= Role::Truck).map(Stuck::InTransit))
+            .collect();
+        if self.me.role.is_vehicle() && exchange.paused.is_some() {
+            self.exchanges.pass_waiting_ahead(&self.waiting, id);
+        }
+        self.exchanges.entry(id).and_modify(|exchange| exchange.stuck = Some(stuck));
+        for (write, place) in self.transit.take_places(&mut *self.cx.disk, device) {
+            self.send(id, Trade::Placed(write, place));
+        }
+    }
+
+    /// Stuck and blocked writes go to whoever passes, to be placed there. Stuck ones may be on no other disk, so they go
+    /// ahead of parcels.
+    fn next_leftover(&mut self, id: LinkId) -> Option<Message> {
+        let exchange = self.exchanges.get_mut(&id).filter(|exchange| exchange.has_leftovers_due())?;
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES
+            && let Some(stuck) = exchange.stuck.as_mut().and_then(VecDeque::pop_front)
+        {
+            let handed = match stuck {
+                Stuck::Unplaced(number) if !self.outbox.is_unplaced(number) => None,
+                Stuck::Own(number) | Stuck::Unplaced(number) => Outbox::row(&*self.cx.disk, number),
+                Stuck::Waiting(write) => self.waiting.load(&*self.cx.disk, write),
+                Stuck::InTransit(write) => self.transit.write(&*self.cx.disk, write),
+            };
+            let handed = handed.filter(|handed| !exchange.kept_by_peer.contains(&handed.write.update.id));
+            bytes += handed.as_ref().map_or(0, |handed| handed.write.bytes());
+            batch.extend(handed);
+        }
+        if !batch.is_empty() {
+            return Some(Message::from(Trade::Stuck(batch)).packed());
+        }
+        let handed = Box::new(exchange.has_leftovers_due().then(|| self.next_blocked(id))??);
+        Some(if handed.write.lacks_its_body() { Trade::Bare(handed) } else { Trade::Waiting(handed) }.into())
+    }
+
+    fn due_notice(&mut self, id: LinkId) -> Option<Pin> {
+        // A handheld and a vehicle have everyone else's through the hub, which is in the same contact.
+        let peer = self.links.peer(id)?;
+        let only_own = peer.bond == Bond::Aside && peer.role != Role::Shelter && self.me.role != Role::Shelter;
+        let exchange = self.exchanges.get_mut(&id)?;
+        let theirs = exchange.their_notices.as_ref()?;
+        while let Some(&pin) = exchange.notices_due.first() {
+            let is_news = self.board.get(pin).is_some_and(|notice| Some(&notice.version) > theirs.get(&pin));
+            let is_wanted = || {
+                theirs.contains_key(&pin)
+                    || exchange.proofs_wanted.contains(&pin)
+                    || self.districts.forwards(&self.board, pin, peer)
+            };
+            let suits_link = exchange.bond != Bond::Thin || matches!(pin.0, Topic::Asks | Topic::Found);
+            if is_news && suits_link && (pin.1 == self.me.device || (!only_own && is_wanted())) {
+                return Some(pin);
+            }
+            exchange.notices_due.remove(&pin);
+        }
+        None
+    }
+
+    fn has_asks_due(&mut self, id: LinkId) -> bool {
+        !self.exchanges.is_thin(id) && self.due_notice(id).is_some_and(|(topic, _)| topic == Topic::Asks)
+    }
+
+    fn next_notice(&mut self, id: LinkId) -> Option<Message> {
+        let pin = self.due_notice(id)?;
+        let notice = self.board.get(pin)?.clone();
+        let exchange = self.exchanges.get_mut(&id)?;
+        exchange.their_notices.as_mut()?.insert(pin, notice.version);
+        exchange.askers_behind.extend((exchange.bond == Bond::Thin).then_some(pin.1));
+        exchange.early_notice_bytes += if exchange.drained { 0 } else { notice.bytes() };
+        Some(Message::Notice(notice))
+    }
+
+    /// Bytes that are known to be left to exchange on a link.
+    pub(crate) fn backlog_bytes(&self, id: LinkId) -> u64 {
+        /// About what a summary takes in a slice.
+        const ENTRY_BYTES: u64 = 18;
+        let Some(exchange) = self.exchanges.get(&id) else { return 0 };
+        let lead = |a: &Vector, b: &Vector| a.iter().map(|(s, n)| u64::from(n.saturating_sub(b.get(s)))).sum::<u64>();
+        // A log may count entries that it no longer has, or that follow those. Staying longer will not bring them.
+        let outbound = exchange.feeding.as_ref().map_or(0, |feeding| {
+            let is_through = feeding.is_idle(self.log.version()) && self.log.loose_spans().next().is_none();
+            lead(if is_through { feeding.sent() } else { self.log.vector() }, &exchange.confirmed)
+        });
+        // In a divided fleet, a peer may have slices that it will never send here.
+        let may_go_on = !self.districts.is_divided() && self.links.is_heard_lately(self.cx.now, id);
+        let is_coming = !exchange.peer_drained || exchange.incoming.is_some() || may_go_on;
+        let inbound =
+            if exchange.following.is_some() && is_coming { lead(&exchange.confirmed, self.log.vector()) } else { 0 };
+        let entries = (outbound + inbound).max(self.has_yet_to_compare_logs(id).into());
+        entries * ENTRY_BYTES + exchange.loading.backlog_bytes()
+    }
+
+    /// Whether this vehicle cannot yet tell what a new peer lacks. A phone with no hub takes news only once it has found
+    /// one or become one, which it does within `HUB_FOUND_WITHIN`, or not at all.
+    fn has_yet_to_compare_logs(&self, id: LinkId) -> bool {
+        let is_new = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened < HUB_FOUND_WITHIN);
+        let is_in_a_camp = |id| self.links.peer(id).is_some_and(|peer| !peer.role.is_vehicle());
+        let has_compared = |it: &Exchange| it.bond == Bond::Far && it.their_notices.is_some();
+        let has_met_a_hub = self.exchanges.iter().any(|(&other, it)| is_in_a_camp(other) && has_compared(it));
+        self.me.role.is_vehicle() && is_new && is_in_a_camp(id) && !has_met_a_hub
+    }
+}

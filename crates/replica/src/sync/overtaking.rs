@@ -1,0 +1,119 @@
+//! Letting other devices' writes overtake one device's flood of summaries.
+//!
+//! A stream crosses a contact in order, so whatever was placed after a flood would wait for as many passes as the flood
+//! takes. A few of those writes go first instead, whole. The peer places each that does not depend on the flood.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, Update};
+
+use crate::hub::intake;
+use crate::link::fault::Fault;
+use crate::link::message::{Bond, Message, Trade};
+use crate::log::write_proofs;
+use crate::log::{Handed, Log, Position};
+use crate::sync::Exchanges;
+use crate::version::Vector;
+use crate::{LinkId, Replica};
+
+/// About a quarter of a pass. One device that has more summaries than this waiting for a peer is flooding it.
+const FLOOD_BYTES: u64 = 2 << 20;
+/// The most that overtakes in one contact, in all and for one device. It crosses again later, in its slice.
+const MAX_BYTES: u64 = 512 << 10;
+const MAX_BYTES_A_DEVICE: u64 = 96 << 10;
+const MAX_SLICES_OPENED: usize = 64;
+
+impl Exchanges {
+    pub(super) fn next_overtaker(&mut self, id: LinkId) -> Option<Message> {
+        let handed = self.get_mut(&id)?.overtakers.pop_front()?;
+        Some(Message::from(Trade::Overtaking(Box::new(handed))).packed())
+    }
+}
+
+impl Replica {
+    /// The writes that should go ahead of the slices, to a peer that has `theirs`.
+    pub(super) fn find_overtakers(&self, id: LinkId, theirs: &Vector) -> VecDeque<Handed> {
+        let is_due = |at, span| !theirs.has(span) && self.exchanges[&id].scope.includes(self.log.cuts(), at, span);
+        let lacked = || self.log.items_from(0).filter(|&(at, item)| item.sealed && is_due(at, item.span));
+        let places = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
+        if !places || lacked().map(|(_, item)| u64::from(item.bytes)).sum::<u64>() <= FLOOD_BYTES {
+            return VecDeque::new();
+        }
+        let (mut shares, mut flooders, mut behind) = (BTreeMap::<DeviceId, u64>::new(), BTreeSet::new(), Vec::new());
+        for (position, item) in lacked() {
+            let writers = Log::writers_at(&*self.cx.disk, position);
+            for &device in &writers {
+                let share = shares.entry(device).or_default();
+                *share += u64::from(item.bytes) / writers.len() as u64;
+                flooders.extend((*share > FLOOD_BYTES).then_some(device));
+            }
+            let is_held_up = !flooders.is_empty() && !writers.is_subset(&flooders);
+            let can_unseal = || self.pasts.within(item.span).next().is_some();
+            behind.extend(
+                (is_held_up
+                    && can_unseal()
+                    && !write_proofs::has_got_out(&self.sheltered, &self.board, &self.roll, item.span))
+                .then_some(position),
+            );
+        }
+        self.first_writes(&behind, &flooders)
+    }
+
+    /// Each device's first few writes in these slices. Its later ones could not be placed without them.
+    fn first_writes(&self, slices: &[Position], flooders: &BTreeSet<DeviceId>) -> VecDeque<Handed> {
+        let (mut writes, mut bytes, mut shares) = (VecDeque::new(), 0, BTreeMap::<DeviceId, u64>::new());
+        for slice in slices
+            .iter()
+            .take(MAX_SLICES_OPENED)
+            .filter_map(|&position| write_proofs::slice_at(&*self.cx.disk, position))
+        {
+            let is_wanted = |update: &Update| !flooders.contains(&update.id.writer.device);
+            for handed in self.unseal_only(slice, is_wanted).filter(|handed| !handed.write.lacks_its_body()) {
+                let share = shares.entry(handed.write.update.id.writer.device).or_default();
+                *share += handed.write.bytes();
+                if *share <= MAX_BYTES_A_DEVICE {
+                    bytes += handed.write.bytes();
+                    writes.push_back(handed);
+                }
+                if bytes >= MAX_BYTES {
+                    return writes;
+                }
+            }
+        }
+        writes
+    }
+
+    /// One that cannot be placed yet is not kept, since it will come in its slice after all that it depends on.
+    pub(super) fn take_overtaker(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
+        if self.log.heads().has(handed.write.update.id) || !intake::can_place_now(&self.duty, &self.log, &handed) {
+            return Ok(());
+        }
+        self.take_waiting(from, handed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Shelter, Truck};
+    use serde_json::json;
+
+    use crate::Millis;
+    use crate::gossip::state::Topic;
+    use crate::testbed::{Testbed, noise};
+
+    #[test]
+    fn padded_notices_leave_room_in_a_pass_for_summaries() {
+        let mut bed = Testbed::new(&[Shelter, Truck]);
+        let sighting = bed.create(0, json!({"name": "Grace Achebe"}));
+        // Notices go first after some contacts that were too short for their summaries.
+        bed.devices[0].starved_contacts = u32::MAX - 1;
+        let contact = bed.connect(1, 0);
+        for round in 0..30 {
+            let padded = (crate::gossip::state::Asks::default(), noise(round, 400_000).to_string());
+            bed.devices[0].publish(Topic::Asks, &padded);
+            bed.run(contact, Millis::seconds(1), |_| false);
+        }
+        assert!(bed.devices[1].log.heads().has(sighting));
+    }
+}

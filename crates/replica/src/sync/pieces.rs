@@ -1,0 +1,283 @@
+//! Loads cross a link in pieces. One that is cut short is finished by whoever comes next, so that even
+//! the briefest contacts add up.
+
+use std::collections::VecDeque;
+
+use crate::link::FRAME_BYTES;
+use crate::link::fault::Fault;
+use crate::link::message::{Load, Message, Piece, Trade};
+use crate::log::{Slice, Verification, Verifying, delta_header};
+use crate::sync::Exchanges;
+use crate::sync::transit::Elsewhere;
+use crate::version::Span;
+use crate::{LinkId, Replica};
+
+const MAX_LOAD_BYTES: u32 = 4 << 20;
+const MAX_PARTIALS: usize = 6;
+const MAX_PARTIAL_BYTES: usize = 1 << 20;
+/// Half a frame, so that a piece seldom straddles two.
+const PIECE_BYTES: usize = FRAME_BYTES / 2;
+
+pub(super) struct Outgoing {
+    load: Load,
+    bytes: Vec<u8>,
+    offset: usize,
+}
+
+impl Outgoing {
+    pub fn bytes_left(&self) -> usize {
+        self.bytes.len() - self.offset
+    }
+
+    pub fn is_slice(&self) -> bool {
+        matches!(self.load, Load::Slice(_) | Load::Delta(_))
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Incoming {
+    load: Load,
+    length: u32,
+    bytes: Vec<u8>,
+    /// What the bytes so far took on links.
+    cost: u64,
+    /// It may fail its checks through no fault of this peer's: its first bytes came from another carrier, which may have
+    /// compressed it differently, or it is a delta against slices that this device lacks.
+    may_differ: bool,
+}
+
+/// Loads that were cut short, the latest first.
+#[derive(Default)]
+pub(crate) struct Partials(VecDeque<Incoming>);
+
+impl Partials {
+    /// The slices that were coming in that form, and how much has come of each.
+    pub(super) fn slices(&self, form: fn(Span) -> Load) -> Vec<(Span, u32)> {
+        let slice = |partial: &Incoming| match partial.load {
+            Load::Slice(span) | Load::Relayed(span) | Load::Delta(span) if partial.load == form(span) => {
+                Some((span, partial.bytes.len() as u32))
+            }
+            _ => None,
+        };
+        self.0.iter().filter_map(slice).collect()
+    }
+
+    pub(super) fn offset(&self, load: Load, length: u32) -> u32 {
+        let partial = self.0.iter().find(|partial| (partial.load, partial.length) == (load, length));
+        partial.map_or(0, |partial| partial.bytes.len() as u32)
+    }
+
+    fn take(&mut self, load: Load) -> Option<Incoming> {
+        self.0.remove(self.0.iter().position(|partial| partial.load == load)?)
+    }
+}
+
+impl Exchanges {
+    fn cut_piece(&mut self, id: LinkId) -> Option<Vec<u8>> {
+        let exchange = self.get_mut(&id)?;
+        let Outgoing { load, bytes, offset } = exchange.outgoing.take()?;
+        let end = bytes.len().min(offset + exchange.class.map_or(PIECE_BYTES, |it| it.frame_bytes().min(PIECE_BYTES)));
+        let piece = bytes[offset..end].to_vec();
+        exchange.pieces_sent += 1;
+        exchange.outgoing = (end < bytes.len()).then_some(Outgoing { load, bytes, offset: end });
+        Some(piece)
+    }
+
+    pub(super) fn start_load(&mut self, id: LinkId, load: Load, bytes: Vec<u8>, offset: u32) -> Option<Message> {
+        let offset = if offset as usize >= bytes.len() { 0 } else { offset };
+        let start = Some((load, bytes.len() as u32, offset));
+        self.get_mut(&id)?.outgoing = Some(Outgoing { load, bytes, offset: offset as usize });
+        Some(Trade::Piece(Piece { start, bytes: self.cut_piece(id)? }).into())
+    }
+
+    pub(super) fn next_piece(&mut self, id: LinkId) -> Option<Message> {
+        Some(Trade::Piece(Piece { start: None, bytes: self.cut_piece(id)? }).into())
+    }
+
+    /// Whether the link's next message must wait for a slice.
+    pub(crate) fn is_verifying(&self, id: LinkId) -> bool {
+        self.get(&id).is_some_and(|exchange| exchange.verifying.is_some())
+    }
+}
+
+impl Replica {
+    pub(super) fn take_piece(&mut self, id: LinkId, piece: Piece) -> Result<(), Fault> {
+        let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        let mut incoming = match (piece.start, exchange.incoming.take()) {
+            (None, Some(incoming)) => incoming,
+            (Some((_, length, _)), None) if length > MAX_LOAD_BYTES => return Err(Fault::Overloaded),
+            (Some((_, length, offset)), None) if offset > length => return Err(Fault::Garbled),
+            (Some((load, length, offset)), None) => {
+                // With no start to join it to, what comes is of no use, but reading it keeps the link in step.
+                let partial = self.partials.take(load).filter(|partial| offset > 0 && partial.length == length);
+                let (mut bytes, cost) = partial.map(|partial| (partial.bytes, partial.cost)).unwrap_or_default();
+                bytes.resize(offset as usize, 0);
+                Incoming { load, length, bytes, cost, may_differ: offset > 0 }
+            }
+            _ => return Err(Fault::OutOfTurn),
+        };
+        incoming.bytes.extend(piece.bytes);
+        incoming.cost += std::mem::take(&mut exchange.uncharged);
+        if incoming.bytes.len() < incoming.length as usize {
+            exchange.incoming = Some(incoming);
+            return Ok(());
+        }
+        let useful = match incoming.load {
+            Load::Slice(span) | Load::Delta(span) if self.has_no_use_for(span) => false,
+            Load::Delta(span) => {
+                let Some((_, needs)) = delta_header(&incoming.bytes).filter(|header| header.0 == span) else {
+                    return self.ask_again_if_blameless(id, &incoming, Fault::Garbled);
+                };
+                self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
+                // What was on its way when this device followed again will be sent again.
+                if self.exchanges[&id].expects_deltas(span.stream) && self.log.admits(span, &needs) {
+                    if let Some(bytes) = self.log.restore_delta(span, &incoming.bytes) {
+                        let verification = Verifying::begin(&bytes, &self.roll);
+                        return self.take_if_verified(id, Incoming { bytes, ..incoming }, verification);
+                    }
+                    self.exchanges.entry(id).and_modify(|exchange| exchange.failed_deltas += 1);
+                    return self.ask_again_if_blameless(id, &Incoming { may_differ: true, ..incoming }, Fault::Garbled);
+                }
+                false
+            }
+            Load::Slice(_) => {
+                let verification = Verifying::begin(&incoming.bytes, &self.roll);
+                return self.take_if_verified(id, incoming, verification);
+            }
+            Load::Relayed(span) => {
+                let is_asked_for = self.exchanges[&id].has_asked_to_relay;
+                match Slice::verify(&incoming.bytes, &self.roll) {
+                    Ok(slice) if slice.span != span || !is_asked_for => return Err(Fault::OutOfTurn),
+                    Ok(_) => {}
+                    Err(fault) => return self.ask_again_if_blameless(id, &incoming, fault),
+                }
+                let (source, room) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, self.budget().for_transit());
+                let elsewhere =
+                    Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+                if !self.exchanges[&id].has_refused_to_relay
+                    && !self.transit.put_slice(&mut self.cx, (span, &incoming.bytes), source, &elsewhere, room)
+                {
+                    self.exchanges.entry(id).and_modify(|exchange| exchange.has_refused_to_relay = true);
+                    self.tally.refused_carries += 1;
+                    self.send(id, Trade::StopRelaying);
+                }
+                !self.exchanges[&id].has_refused_to_relay
+            }
+            load => match self.take_load(id, load, &incoming.bytes) {
+                Err(fault) => return self.ask_again_if_blameless(id, &incoming, fault),
+                Ok(useful) => useful,
+            },
+        };
+        self.count_load(id, &incoming, useful);
+        Ok(())
+    }
+
+    pub(crate) fn verify_some(&mut self, id: LinkId) -> Result<(), Fault> {
+        let unfinished = self.exchanges.get_mut(&id).and_then(|exchange| exchange.verifying.take());
+        let Some((incoming, verifying)) = unfinished else { return Ok(()) };
+        let verification = verifying.step(&incoming.bytes, &self.roll);
+        self.take_if_verified(id, incoming, verification)
+    }
+
+    fn take_if_verified(
+        &mut self,
+        id: LinkId,
+        incoming: Incoming,
+        verification: Result<Verification, Fault>,
+    ) -> Result<(), Fault> {
+        match verification {
+            Err(fault) => self.ask_again_if_blameless(id, &incoming, fault)?,
+            Ok(Verification::Unfinished(verifying)) => {
+                self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, verifying));
+            }
+            Ok(Verification::Passed(slice)) => {
+                let useful = self.take_slice(id, &slice, &incoming.bytes)?;
+                self.count_load(id, &incoming, useful);
+            }
+        }
+        Ok(())
+    }
+
+    /// A load that fails its checks is this peer's fault only if all of it came from this peer.
+    fn ask_again_if_blameless(&mut self, id: LinkId, incoming: &Incoming, fault: Fault) -> Result<(), Fault> {
+        if !incoming.may_differ || !matches!(fault, Fault::Garbled | Fault::Forged) {
+            return Err(fault);
+        }
+        self.count_load(id, incoming, false);
+        let Some(exchange) = self.exchanges.get_mut(&id) else { return Ok(()) };
+        // A slice's parcels may have been declined for want of it.
+        exchange.loading.put_off();
+        if matches!(incoming.load, Load::Slice(_) | Load::Delta(_)) && exchange.following.is_some() {
+            let follow = self.follow(id);
+            self.send(id, Trade::Follow(follow));
+        }
+        Ok(())
+    }
+
+    fn count_load(&mut self, id: LinkId, incoming: &Incoming, useful: bool) {
+        let traffic = self.traffic(id);
+        *match incoming.load {
+            _ if !useful => &mut traffic.duplicates,
+            Load::Slice(_) | Load::Relayed(_) | Load::Delta(_) => &mut traffic.summaries,
+            Load::Pushed(_) => &mut traffic.pushed,
+            _ => &mut traffic.bodies,
+        } += incoming.cost;
+    }
+
+    /// Keeps what had come of a load when its link was cut, and forgets older ones that are no longer needed.
+    pub(super) fn keep_partial(&mut self, id: LinkId) {
+        let Some(incoming) = self.exchanges.get_mut(&id).and_then(|exchange| exchange.incoming.take()) else { return };
+        let mut partials = std::mem::take(&mut self.partials);
+        partials.0.push_front(incoming);
+        let (mut count, mut bytes, mut wasted) = (0, 0, 0);
+        partials.0.retain(|partial| {
+            let done = matches!(partial.load, Load::Slice(span) | Load::Delta(span) if self.has_no_use_for(span));
+            // No later contact will have the same batch of pushed bodies.
+            let done = done || matches!(partial.load, Load::Pushed(_));
+            let keep = !done && count < MAX_PARTIALS && bytes + partial.bytes.len() <= MAX_PARTIAL_BYTES;
+            if keep {
+                (count, bytes) = (count + 1, bytes + partial.bytes.len());
+            } else {
+                wasted += partial.cost;
+            }
+            keep
+        });
+        self.partials = partials;
+        self.traffic(id).cut += wasted;
+    }
+
+    fn has_no_use_for(&self, slice: Span) -> bool {
+        self.log.vector().has(slice) && !self.wants_again(slice)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Shelter, Truck};
+    use serde_json::{Map, json};
+
+    use super::*;
+    use crate::testbed::{Testbed, noise};
+
+    /// Cuts a contact within a load, and changes the part that came, as if another carrier's compressor had made it.
+    fn resume_after(is_the_load: fn(Load) -> bool, change: fn(&mut Incoming)) {
+        let mut bed = Testbed::new(&[Shelter, Truck]);
+        let mut fields: Map<_, _> = (0..450).map(|n| (format!("f{n}"), noise(n, 40))).collect();
+        fields.insert("text".into(), noise(999, 35_000));
+        let record = bed.create(0, json!(fields));
+        bed.meet_until(1, 0, |devices| {
+            devices[1].exchanges.values().any(|it| it.incoming.as_ref().is_some_and(|it| is_the_load(it.load)))
+        });
+        change(&mut bed.devices[1].partials.0[0]);
+        bed.meet(1, 0);
+        assert!(bed.devices[1].hold.has_body(&*bed.devices[1].cx.disk, record));
+    }
+
+    #[test]
+    fn a_load_whose_start_was_compressed_otherwise_is_sent_again_in_the_same_contact() {
+        let (is_slice, is_parcel) = (|load| matches!(load, Load::Slice(_)), |load| matches!(load, Load::Parcel(_)));
+        resume_after(is_slice, |partial| partial.bytes[500..].fill(7));
+        resume_after(is_slice, |partial| partial.length += 1);
+        resume_after(is_parcel, |partial| partial.bytes[500..].fill(7));
+    }
+}

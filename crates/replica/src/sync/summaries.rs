@@ -1,0 +1,595 @@
+//! Following a peer's log, and feeding one's own to a peer.
+//!
+//! The log goes in the sender's order, so wherever the link is cut, the receiver has everything that
+//! its entries depend on.
+
+use floodline_disk::Table;
+use floodline_fleet::Role;
+
+use crate::camp::sealing::LEAN_SEAL;
+use crate::editions::Scope;
+use crate::hub::Hub;
+use crate::link::fault::Fault;
+use crate::link::message::{Bond, DeltaTerms, Follow, Load, Message, Trade};
+use crate::log::forks;
+use crate::log::indexed::IndexedLog;
+use crate::log::write_proofs::Need;
+use crate::log::{Base, Deltas, Entry, Position, Slice, header_for};
+use crate::storage::eviction::Use;
+use crate::storage::log_reset;
+use crate::sync::transit::Transit;
+use crate::sync::{Exchange, Exchanges};
+use crate::thin::Batch;
+use crate::timers::Timer;
+use crate::version::{Place, Span, Stream, Vector};
+use crate::{LinkId, Millis, Replica};
+
+/// The most streams that a peer may claim to have. A vector of so many is about all that one pass can carry.
+const MAX_STREAMS: usize = 1 << 19;
+/// A small device that has had no slice for this long may skip what its carriers no longer have.
+const SKIP_AFTER: Millis = Millis::hours(48);
+/// A full hub that has had no slice for this long stops waiting for room. News that frees it takes about a day to come.
+const PASS_OVER_AFTER: Millis = Millis::hours(24);
+/// A new keeper is sent about this much, which takes half a minute of the camp's radio.
+const NEW_KEEPER_BYTES: u64 = 8 << 20;
+/// In a contact, this much news goes ahead of the slices that the peer wants again.
+const NEWS_FIRST_BYTES: u64 = 96 << 10;
+/// A delta that cannot be restored wastes all that is behind it on the link. After this many, slices are sent whole.
+const MAX_FAILED_DELTAS: u8 = 3;
+/// A delta that saves fewer bytes than this is not worth the receiver's work of restoring it.
+const LEAST_SAVING: usize = 16;
+
+pub(super) struct Feeding {
+    /// What the peer has, or has been sent.
+    sent: Vector,
+    /// The places from which the peer wants slices again, until `sent` is wound back to them.
+    again: Vec<Place>,
+    /// How much more news may go before those.
+    head_start: u64,
+    /// What `sent` was before it was wound back for slices that the peer wants again.
+    wound_back_from: Option<Vector>,
+    /// The peer lacks nothing before this position.
+    from: Position,
+    /// The log's version when nothing was found to send.
+    idle_at: Option<u64>,
+    lean: bool,
+    partial: Vec<(Span, u32)>,
+    deltas: Option<DeltaTerms>,
+}
+
+impl Feeding {
+    pub fn sent(&self) -> &Vector {
+        &self.sent
+    }
+
+    /// Whether the log, at this version, has nothing more that the peer can be sent.
+    pub fn is_idle(&self, log_version: u64) -> bool {
+        self.idle_at == Some(log_version)
+    }
+
+    /// How much of a slice the peer has from an earlier contact.
+    fn offset(&self, span: Span) -> u32 {
+        offset_in(&self.partial, span)
+    }
+
+    /// The form in which a slice of the log is sent, its bytes in that form, and how many of them the peer has.
+    fn cheapest_form(&self, deltas: &Deltas, span: Span, stored: Vec<u8>) -> (Load, Vec<u8>, u32) {
+        // A peer that wants an old slice again has taken its model past that one.
+        if let Some(terms) = self.deltas.as_ref().filter(|_| self.wound_back_from.is_none())
+            && !terms.except.contains(&span.stream)
+            && self.offset(span) == 0
+            && let Some(delta) = deltas.get(span).filter(|delta| delta.len() + LEAST_SAVING <= stored.len())
+        {
+            return (Load::Delta(span), delta.to_vec(), offset_in(&terms.partial, span));
+        }
+        (Load::Slice(span), stored, self.offset(span))
+    }
+
+    /// Turns to the slices that the peer wants again. Returns whether there are any.
+    fn wind_back(&mut self) -> bool {
+        if self.again.is_empty() {
+            return false;
+        }
+        (self.wound_back_from, self.from, self.idle_at) = (Some(self.sent.clone()), 0, None);
+        self.again.drain(..).for_each(|place| self.sent.lower(place.stream, place.n.saturating_sub(1)));
+        true
+    }
+
+    /// A peer that has got further in a stream still wants the old slices of it that it asked for.
+    fn note_peer_has(&mut self, grown: &Vector) {
+        for (stream, n) in grown.iter() {
+            match &mut self.wound_back_from {
+                Some(had) if had.get(stream) > self.sent.get(stream) => had.raise(stream, n),
+                _ => self.sent.raise(stream, n),
+            }
+        }
+        self.idle_at = None;
+    }
+}
+
+fn offset_in(partial: &[(Span, u32)], span: Span) -> u32 {
+    partial.iter().find(|(partial, _)| *partial == span).map_or(0, |&(_, offset)| offset)
+}
+
+pub(super) struct Following {
+    /// What the peer has been told that this device has, and the log's version then.
+    told: Vector,
+    version: u64,
+    /// What the peer has that it did not get from this device. It waits to be told that this device has that too.
+    brought: Vector,
+    may_skip: bool,
+    lean: bool,
+    /// The streams that the peer was asked to send whole, unless all were.
+    deltas_except: Option<Vec<Stream>>,
+}
+
+impl Exchange {
+    /// The next slice that one thin link has brought, and that this one should take further.
+    pub(super) fn next_in_batch<'a>(&self, log: &IndexedLog, batch: &'a Batch) -> Option<(Span, &'a [u8])> {
+        let feeding = self.feeding.as_ref().filter(|_| self.bond == Bond::Thin && !self.scope.is_foreign())?;
+        batch.next_for(log, &feeding.sent)
+    }
+
+    pub(super) fn expects_deltas(&self, stream: Stream) -> bool {
+        let except = self.following.as_ref().and_then(|following| following.deltas_except.as_ref());
+        except.is_some_and(|except| !except.contains(&stream))
+    }
+}
+
+impl Exchanges {
+    /// Goes on without an item that an honest peer may have sent. Any other fault is the peer's.
+    pub(crate) fn skip_item(&mut self, id: LinkId, fault: Fault) -> Result<(), Fault> {
+        let exchange = self.get_mut(&id).filter(|_| fault.spoils_only_the_item()).ok_or(fault)?;
+        if !std::mem::replace(&mut exchange.has_skipped, true) {
+            tracing::warn!(link = id.0, "skipped part of a peer's log: {fault}");
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_confirmed(&mut self, hub: &mut Hub, id: LinkId, grown: &Vector) -> Result<(), Fault> {
+        let exchange = self.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        exchange.confirmed.merge(grown);
+        if let Some(following) = &mut exchange.following {
+            let known = exchange.feeding.as_ref().map_or(&following.told, Feeding::sent);
+            following.brought.merge(&grown.beyond(known));
+        }
+        if exchange.bond == Bond::Far && hub.exported.len() <= MAX_STREAMS {
+            hub.exported.merge(grown);
+        }
+        if let Some(feeding) = exchange.feeding.as_mut().filter(|feeding| !feeding.sent.covers(grown)) {
+            feeding.note_peer_has(grown);
+        }
+        if exchange.confirmed.len() > MAX_STREAMS { Err(Fault::Overloaded) } else { Ok(()) }
+    }
+
+    /// Whether the peer follows this log, and if so, whether it takes slices only.
+    pub(crate) fn follows_lean(&self, id: LinkId) -> Option<bool> {
+        self.get(&id)?.feeding.as_ref().map(|feeding| feeding.lean)
+    }
+
+    pub(crate) fn has_caught_up_with(&self, log: &IndexedLog, id: LinkId) -> bool {
+        let exchange = self.get(&id).filter(|exchange| exchange.peer_drained && exchange.following.is_some());
+        exchange.is_some_and(|exchange| log.meets(&exchange.confirmed))
+    }
+
+    /// The first item that the peer lacks and could take.
+    pub(super) fn next_item(&mut self, log: &IndexedLog, id: LinkId) -> Option<Position> {
+        let exchange = self.get_mut(&id)?;
+        let feeding = exchange.feeding.as_mut().filter(|feeding| feeding.idle_at != Some(log.version()))?;
+        if feeding.head_start == 0 {
+            feeding.wind_back();
+        }
+        let mut passed_over = false;
+        for (position, item) in log.items_from(feeding.from) {
+            if !passed_over {
+                // Stay on a loose entry's position, which a longer slice may take.
+                feeding.from = position;
+            }
+            if !feeding.sent.has(item.span) && exchange.scope.includes(log.cuts(), position, item.span) {
+                if (item.sealed || (exchange.bond == Bond::Camp && !feeding.lean))
+                    && log.peer_admits(&feeding.sent, item.span, &item.needs)
+                {
+                    return Some(position);
+                }
+                passed_over = true;
+            }
+        }
+        if feeding.wind_back() {
+            return self.next_item(log, id);
+        }
+        // This device may have let go of what the peer wants again, and that must not hold up the news.
+        if let Some(had) = feeding.wound_back_from.take() {
+            feeding.sent.merge(&had);
+            return self.next_item(log, id);
+        }
+        feeding.idle_at = Some(log.version());
+        None
+    }
+
+    /// Whether the peer has yet to be sent anything but loose entries, which no parcel can have.
+    pub(super) fn has_slices_due(&mut self, log: &IndexedLog, transit: &Transit, id: LinkId) -> bool {
+        let Some(next) = self.next_item(log, id) else {
+            return self[&id].next_in_transit(transit).is_some();
+        };
+        let sent = self[&id].feeding.as_ref().map(Feeding::sent);
+        let mut in_scope =
+            log.items_from(next).filter(|&(at, item)| self[&id].scope.includes(log.cuts(), at, item.span));
+        in_scope.any(|(_, item)| item.sealed && sent.is_some_and(|sent| !sent.has(item.span)))
+    }
+
+    /// A feed may have passed items that a new scope includes.
+    pub(crate) fn set_scope(&mut self, id: LinkId, scope: Scope) {
+        let Some(exchange) = self.get_mut(&id).filter(|exchange| exchange.scope != scope) else { return };
+        exchange.scope = scope;
+        if let Some(feeding) = &mut exchange.feeding {
+            (feeding.from, feeding.idle_at) = (0, None);
+        }
+    }
+
+    /// Sealing moves entries to earlier positions, which a feed may have passed.
+    pub(crate) fn rewind_feeds(&mut self) {
+        self.values_mut().filter_map(|exchange| exchange.feeding.as_mut()).for_each(|feeding| feeding.from = 0);
+    }
+}
+
+impl Replica {
+    pub(super) fn follow(&mut self, id: LinkId) -> Follow {
+        let (full, again, vector) = (self.is_full(), self.wanted_again(), self.log.vector().clone());
+        let exchange = self.exchanges.get_mut(&id).expect("only an exchange is followed");
+        let at_most = match self.me.role {
+            Role::Shelter | Role::Truck => None,
+            _ if self.upstream == Some(id) || self.log.vector().is_empty() => Some(
+                if self.me.role == Role::Drone { u64::MAX } else { NEW_KEEPER_BYTES }.min(self.cx.disk.capacity() / 5),
+            ),
+            _ => (exchange.bond == Bond::Camp || self.cx.now - self.last_slice >= SKIP_AFTER).then_some(u64::MAX),
+        };
+        // A delta is restored against the log, which lacks the slices that are in the batch.
+        let takes_deltas = exchange.failed_deltas < MAX_FAILED_DELTAS && exchange.bond != Bond::Thin;
+        let deltas_except = self.log.deltas.accepted_except().filter(|_| takes_deltas);
+        exchange.following = Some(Following {
+            told: vector.clone(),
+            version: self.log.version(),
+            brought: exchange.confirmed.beyond(&vector),
+            may_skip: at_most.is_some(),
+            lean: full,
+            deltas_except: deltas_except.clone(),
+        });
+        exchange.paused = None;
+        let vector = (exchange.shared.vector.as_ref() != Some(&vector)).then_some(vector);
+        let terms = |except| DeltaTerms { except, partial: self.partials.slices(Load::Delta) };
+        Follow {
+            vector,
+            partial: self.partials.slices(Load::Slice),
+            at_most,
+            lean: full,
+            again,
+            hollow: self.hollow.has_any(),
+            deltas: deltas_except.map(terms),
+        }
+    }
+
+    /// Starts or stops following, as this device's duty and room now call for.
+    pub(crate) fn review_following(&mut self, id: LinkId) {
+        let (should, full) = (self.should_follow(id), self.is_full());
+        let may_resume = self.may_resume(id);
+        let Some(exchange) = self.exchanges.get_mut(&id) else { return };
+        let is_due = match &exchange.following {
+            Some(following) => exchange.bond == Bond::Camp && following.lean != full,
+            None => exchange.paused.is_none() || may_resume,
+        };
+        if should && is_due {
+            let follow = self.follow(id);
+            self.send(id, Trade::Follow(follow));
+        } else if !should && exchange.following.take().is_some() {
+            self.send(id, Trade::Unfollow);
+        }
+    }
+
+    /// A certificate has come, so what was skipped may now be verified.
+    pub(crate) fn retry_skipped(&mut self) {
+        let skipped = self.exchanges.iter_mut().filter_map(|(&id, exchange)| {
+            (std::mem::take(&mut exchange.has_skipped) && exchange.following.is_some()).then_some(id)
+        });
+        for id in skipped.collect::<Vec<_>>() {
+            let follow = self.follow(id);
+            self.send(id, Trade::Follow(follow));
+        }
+    }
+
+    /// A device can stay full for good, and yet find room for the slice that it refused.
+    pub(crate) fn may_resume(&self, id: LinkId) -> bool {
+        let refused = self.exchanges.get(&id).and_then(|exchange| exchange.paused);
+        !self.is_full() || refused.is_some_and(|bytes| self.fits(Use::Summaries, bytes))
+    }
+
+    /// Refuses the rest of a peer's log for now.
+    fn pause(&mut self, id: LinkId, bytes: u64) {
+        if let Some(exchange) = self.exchanges.get_mut(&id) {
+            (exchange.following, exchange.paused) = (None, Some(bytes));
+        }
+        if self.me.role.is_vehicle() {
+            self.transit.needs.note_stall(self.cx.now);
+        }
+        self.send(id, Trade::Unfollow);
+        self.refuse_carry();
+    }
+
+    pub(super) fn start_feeding(&mut self, id: LinkId, follow: Follow) -> Result<(), Fault> {
+        let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
+        let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
+        exchange.is_hollow = follow.hollow;
+        if exchange.bond == Bond::Camp && exchange.feeding.is_none() {
+            // While it was not following, it declined bodies for want of their summaries.
+            exchange.loading.start_afresh();
+        }
+        self.exchanges.note_confirmed(&mut self.hub, id, &sent)?;
+        self.suspect_past(id, &sent);
+        if follow.lean && self.exchanges[&id].bond == Bond::Camp {
+            self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
+        }
+        if let Some(bytes) = follow.at_most {
+            self.sheltered.find(&self.board, &self.roll, &self.log);
+            // A peer in another district lacks nothing but editions.
+            let (cuts, is_foreign) = (self.log.cuts(), self.exchanges[&id].scope.is_foreign());
+            let lacks = |end: Place| {
+                let goes_everywhere = cuts.is_of_editions(end.stream) || cuts.common().has(end.into());
+                !cuts.is_within(&sent, end) && (goes_everywhere || !is_foreign)
+            };
+            let end = self.log.prefix(
+                bytes,
+                |item| lacks(item.span.end()),
+                |item| {
+                    // Where there is no laptop, a keeper may become the hub, and have to pass those bodies on.
+                    let is_needed = self.me.role == Role::Handheld && self.hold.has_any_of(item.span);
+                    self.log.floor().has(item.span)
+                        || (self.sheltered.has(item.span) && !is_needed)
+                        || self.board.is_safe_elsewhere(&self.roll, item.span, Role::Handheld)
+                },
+            );
+            // What is under the floor and still here sank with something else, and may be safe nowhere.
+            let skipped = self.log.items_from(0).filter(|&(at, item)| at < end || self.log.floor().has(item.span));
+            let skipped = skipped.map(|(_, item)| item.span).filter(|&span| lacks(span.end()));
+            let (safe, mut holes): (Vec<_>, Vec<_>) = skipped.partition(|&span| {
+                self.sheltered.has(span) || self.board.is_safe_elsewhere(&self.roll, span, Role::Handheld)
+            });
+            holes.extend(self.hollow.spans().filter(|&hole| !sent.has(hole)));
+            let is_gone = |(stream, last)| {
+                let span = Span { stream, first: sent.get(stream) + 1, last };
+                lacks(span.end()) && !self.log.retains(span)
+            };
+            let must_skip = self.log.floor().beyond(&sent).iter().any(is_gone);
+            // Skipping costs the peer its index, so it is not done for nothing. Only its keepers have reason
+            // to take on a device's holes, so that they can hold its camp's writes.
+            let is_due =
+                if holes.is_empty() { must_skip || !safe.is_empty() } else { must_skip && self.hub.is_keeper(id) };
+            if is_due {
+                let base = self.log.base_before(&*self.cx.disk, end);
+                sent.merge(&base.vector);
+                self.exchanges.entry(id).and_modify(|exchange| exchange.is_hollow |= !holes.is_empty());
+                let cuts = base.trailing_cuts();
+                self.send(id, Trade::Base(Box::new(base), holes, cuts));
+            }
+        }
+        let is_first = self.exchanges[&id].feeding.is_none();
+        let overtakers = if is_first { self.find_overtakers(id, &sent) } else { Default::default() };
+        if let Some(exchange) = self.exchanges.get_mut(&id) {
+            exchange.overtakers = overtakers;
+            // A lean peer is full and may refuse the news, and with it all that follows.
+            let takes_news_first = is_first && exchange.bond != Bond::Camp && !follow.lean;
+            exchange.feeding = Some(Feeding {
+                sent,
+                again: follow.again,
+                head_start: if takes_news_first { NEWS_FIRST_BYTES } else { 0 },
+                wound_back_from: None,
+                from: 0,
+                idle_at: None,
+                lean: follow.lean,
+                partial: follow.partial,
+                deltas: follow.deltas,
+            });
+        }
+        Ok(())
+    }
+
+    /// Tells a peer what has reached the disk. A hub need not, unless its keeper has brought something: the keeper
+    /// must then learn when the hub has that, or has had its past from elsewhere.
+    pub(super) fn confirm(&mut self, id: LinkId) {
+        let Some(exchange) = self.exchanges.get_mut(&id) else { return };
+        let is_hub = exchange.bond == Bond::Camp && self.upstream != Some(id);
+        let is_due = |it: &&mut Following| it.version != self.log.version() && !(is_hub && it.told.covers(&it.brought));
+        if let Some(following) = exchange.following.as_mut().filter(is_due) {
+            let mut grown = self.log.vector().beyond(&following.told);
+            if exchange.bond == Bond::Thin {
+                // A message for each of the camp's writes would cost more than their summaries.
+                grown.retain(|stream, n| !self.log.is_loose(Place { stream, n }));
+            }
+            following.told.merge(&grown);
+            following.version = self.log.version();
+            if !grown.is_empty() {
+                self.send(id, Trade::Have(grown));
+            }
+        }
+    }
+
+    pub(super) fn next_summaries(&mut self, id: LinkId) -> Option<Message> {
+        let Some(position) = self.exchanges.next_item(&self.log, id) else {
+            let exchange = self.exchanges.get_mut(&id)?;
+            let batched = exchange.next_in_batch(&self.log, &self.batch);
+            let span = batched.map(|(span, _)| span).or_else(|| exchange.next_in_transit(&self.transit))?;
+            let feeding = exchange.feeding.as_mut()?;
+            feeding.sent.raise(span.stream, span.last);
+            // It may be what some of the log was waiting for.
+            feeding.idle_at = None;
+            let offset = feeding.offset(span);
+            let bytes =
+                batched.map(|(_, bytes)| bytes.to_vec()).or_else(|| self.transit.slice(&*self.cx.disk, span))?;
+            return self.exchanges.start_load(id, Load::Slice(span), bytes, offset);
+        };
+        let (_, item) = self.log.items_from(position).next()?;
+        let (span, key) = (item.span, position.to_be_bytes());
+        let feeding = self.exchanges.get_mut(&id)?.feeding.as_mut()?;
+        feeding.sent.raise(span.stream, span.last);
+        feeding.head_start = feeding.head_start.saturating_sub(item.bytes.into());
+        if !item.sealed {
+            let mut entry: Box<Entry> = crate::storage::rows::Rows::load(&*self.cx.disk, Table::Loose, &key)?;
+            if self.hub.take_relayed(id, entry.write.update.id) || self.hub.is_in_outbox_of(id, &entry) {
+                entry.write.body = None;
+            }
+            return Some(Trade::Entry(entry).into());
+        }
+        let rows: Vec<_> = self.pasts.within(span).filter_map(|row| Some((row, self.needs_pasts(id, row)?))).collect();
+        let exchange = self.exchanges.get_mut(&id)?;
+        for (row, need) in rows {
+            match need {
+                Need::AfterSlices => exchange.pasts_due.push_back(row),
+                Need::AfterBodies => exchange.pasts_spare.push_back(row),
+            }
+        }
+        let bytes = self.cx.disk.get(Table::Slices, &key)?;
+        let may_rebuild = self.log.cuts().is_of_editions(span.stream) && exchange.wanted_whole != Some(span);
+        if may_rebuild && let Some(header) = header_for(&bytes, exchange.feeding.as_ref()?.sent()) {
+            return Some(Trade::EditionHeader(span, header).into());
+        }
+        let (load, bytes, offset) = exchange.feeding.as_ref()?.cheapest_form(&self.log.deltas, span, bytes);
+        self.exchanges.start_load(id, load, bytes, offset)
+    }
+
+    /// Whether an item from this peer should go into the log. `bytes` is all that it may take on disk, if it is to be kept.
+    fn wants_item(
+        &mut self,
+        id: LinkId,
+        span: Span,
+        needs: &Vector,
+        bytes: Option<u64>,
+        whole: bool,
+    ) -> Result<bool, Fault> {
+        self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
+        if self.log.vector().has(span) || self.exchanges[&id].following.is_none() {
+            return Ok(false);
+        }
+        // What is already on its way when a device follows again may come too soon. It will be sent again.
+        if !self.log.admits(span, needs) {
+            return Ok(false);
+        }
+        let Some(bytes) = bytes else { return Ok(true) };
+        let fits =
+            if whole { self.make_room_for(Use::Carry, bytes) } else { self.make_room_for(Use::Summaries, bytes) };
+        if !fits && whole {
+            // What members are shown must still reach three disks, if only as summaries.
+            self.refuse_carry();
+            self.review_following(id);
+        } else if !fits {
+            self.pause(id, bytes);
+        }
+        Ok(fits)
+    }
+
+    pub(super) fn take_entry(&mut self, id: LinkId, entry: &mut Entry) -> Result<(), Fault> {
+        // A keeper is not sent back the body of its own write, or of one that it was passed.
+        if entry.write.lacks_its_body() {
+            let (disk, write) = (&*self.cx.disk, entry.write.update.id);
+            entry.write.body = self.outbox.body(disk, write).or_else(|| self.waiting.load(disk, write)?.write.body);
+        }
+        entry.verify(&self.roll)?;
+        if self.wants_item(id, entry.place.into(), &entry.needs, Some(entry.write.bytes()), true)? {
+            self.append(entry)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether it brought anything.
+    pub(super) fn take_slice(&mut self, id: LinkId, slice: &Slice, bytes: &[u8]) -> Result<bool, Fault> {
+        if self.log.vector().has(slice.span) {
+            return Ok(self.wants_again(slice.span) && self.keep_again(slice, bytes));
+        }
+        if let Some(interval) = self.exchanges.thin_seal_interval(&self.roll).filter(|_| self.exchanges.is_thin(id)) {
+            let Slice { span, needs, .. } = slice;
+            self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
+            // With no loose entry there is no slice to cut short. A full disk must refuse the slice while the peer listens.
+            let may_wait = self.log.loose_spans().next().is_some() && slice.cut.is_empty() && !self.is_full();
+            if may_wait {
+                self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval));
+                return Ok(self.batch.add(&self.log, *span, needs, bytes));
+            }
+            self.seal_all();
+        }
+        let on_disk = slice.bytes_on_disk(bytes, self.log.index().is_complete());
+        // What follows a hole cannot be pledged, so it is not worth the last of the room.
+        let is_useless = self.hollow.has_any() && self.is_full();
+        let passing =
+            self.may_pass_over(id, slice.span) && (is_useless || !self.make_room_for(Use::Summaries, on_disk));
+        // While the pocket is ahead of the log, it would miss what is passed over. That can come at a later contact.
+        let cut = &self.pocket.cut.vector;
+        if passing && !self.log.meets(cut) && cut.get(slice.span.stream) < slice.span.first {
+            return Ok(false);
+        }
+        if !self.wants_item(id, slice.span, &slice.needs, (!passing).then_some(on_disk), false)? {
+            return Ok(false);
+        }
+        if passing {
+            self.note_hole(slice.span);
+        }
+        forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.roll, bytes);
+        let growth = self.log.add_slice(&mut self.cx, slice, bytes, &self.roll)?;
+        self.traffic(id).updates += growth.updates.len() as u64;
+        self.last_slice = self.cx.now;
+        self.log_grew(growth);
+        if passing {
+            self.retry_parked(false);
+            self.log.pass_over_last(&mut self.cx);
+            self.refresh_members(true);
+            self.refuse_carry();
+        }
+        self.wishes.review_soon(&mut self.cx);
+        Ok(true)
+    }
+
+    /// A handheld hub with no room for a slice would leave its camp's pockets stale for good. It may read the slice
+    /// without keeping it, if a firmer device has it. Unless the slice is safe elsewhere, that leaves a hole, and nothing
+    /// after a hole can be pledged or passed on. So the hub first waits for room, if shelters will bring it any.
+    fn may_pass_over(&self, id: LinkId, span: Span) -> bool {
+        let firmer = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
+        let is_stuck = self.roll.has_few_shelters() || self.cx.now - self.last_slice >= PASS_OVER_AFTER;
+        self.me.role == Role::Handheld
+            && firmer
+            && (is_stuck || self.board.is_safe_elsewhere(&self.roll, span, self.me.role))
+    }
+
+    pub(super) fn take_base(&mut self, id: LinkId, base: Base, holes: &[Span]) -> Result<(), Fault> {
+        let following = self.exchanges.get(&id).and_then(|exchange| exchange.following.as_ref());
+        let may_skip = following.is_some_and(|following| following.may_skip);
+        let lacked = base.vector.beyond(self.log.vector());
+        // The rest of its camp may still stand on the floor that gave way.
+        let is_rotten =
+            self.foundering.has_happened() && !log_reset::unsupported(&self.roll, &self.board, &lacked).is_empty();
+        if may_skip && !lacked.is_empty() && !is_rotten {
+            self.exchanges.note_confirmed(&mut self.hub, id, &base.vector)?;
+            holes.iter().for_each(|&hole| self.note_hole(hole));
+            let growth = self.log.skip_to(&mut *self.cx.disk, base);
+            self.log_grew(growth);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Shelter, Truck};
+    use floodline_record::{DeviceId, Writer};
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_peer_that_has_had_very_many_streams_keeps_its_link() {
+        let mut bed = Testbed::new(&[Shelter, Truck]);
+        let contact = bed.connect(1, 0);
+        bed.run(contact, Millis::seconds(1), |_| false);
+        let streams =
+            (0..200_000).map(|n| (Stream(Writer { device: DeviceId(n % 4000), incarnation: u32::MAX - n }), 1));
+        bed.devices[1].send(contact.0[0].1, Trade::Have(streams.collect()));
+        let has_come = |devices: &[Replica]| devices[0].exchanges.values().any(|it| it.confirmed.len() == 200_000);
+        bed.run(contact, Millis::seconds(30), has_come);
+        assert!(has_come(&bed.devices));
+    }
+}

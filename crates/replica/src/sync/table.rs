@@ -1,0 +1,43 @@
+//! The exchanges that are under way, one for each link that has one.
+//!
+//! Each subject in this folder adds the methods that need no more than the exchanges and their arguments.
+
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
+
+use super::Exchange;
+use crate::link::message::Bond;
+use crate::membership::Roll;
+use crate::{LinkId, Millis};
+
+#[derive(Default)]
+pub(crate) struct Exchanges(BTreeMap<LinkId, Exchange>);
+
+impl Deref for Exchanges {
+    type Target = BTreeMap<LinkId, Exchange>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl DerefMut for Exchanges {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
+
+impl Exchanges {
+    pub fn has_contact(&self) -> bool {
+        self.values().any(|exchange| !matches!(exchange.bond, Bond::Camp | Bond::Thin))
+    }
+
+    pub fn is_thin(&self, id: LinkId) -> bool {
+        self.get(&id).is_some_and(|exchange| exchange.bond == Bond::Thin)
+    }
+
+    /// How often the slowest of the thin links, if there are any, can afford a seal.
+    pub fn thin_seal_interval(&self, roll: &Roll) -> Option<Millis> {
+        self.values().filter_map(|it| it.class).map(|class| class.seal_every(roll.shelter_sites().len())).max()
+    }
+}

@@ -1,0 +1,200 @@
+//! Which peers a device fetches slices for, and how it asks for them.
+//!
+//! If the source has let go of those slices too, it records the request as a need of its own. So a request travels from
+//! carrier to carrier until it reaches a shelter.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
+use floodline_record::DeviceId;
+use serde::{Deserialize, Serialize};
+
+use super::{KEEP_FOR, Transit};
+use crate::Millis;
+use crate::link::fault::Fault;
+use crate::log::{Log, Position};
+use crate::version::{Span, Vector};
+
+/// Each need has a whole vector, so a contact asks for only a few. Those with least in transit go first.
+const MAX_WANTS: usize = 4;
+/// A need is passed on through no more carriers than this, so that one which goes round a loop of routes dies out.
+const MAX_HOPS: u8 = 6;
+
+/// How far somebody has got who is waiting for slices.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Need {
+    pub has: Vector,
+    /// How many carriers it has come through.
+    pub hops: u8,
+}
+
+/// Send me slices for these others, up to so many bytes for each.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    wants: Vec<(Need, u64)>,
+    /// I have what is between this and my log's vector.
+    floor: Vector,
+    /// Slices that an earlier contact cut short, and how much of each I have.
+    pub partial: Vec<(Span, u32)>,
+}
+
+impl Request {
+    /// Nothing, if there is nothing to ask.
+    pub(super) fn new(wants: impl Iterator<Item = (Need, u64)>, floor: &Vector) -> Option<Self> {
+        let wants: Vec<_> = wants.filter(|(need, _)| need.hops < MAX_HOPS).take(MAX_WANTS).collect();
+        (!wants.is_empty()).then(|| Self { wants, floor: floor.clone(), partial: Vec::new() })
+    }
+}
+
+/// A peer's request, while it is being answered.
+pub(crate) struct Relaying {
+    request: Request,
+    /// A slice that several of the needs lack is sent once.
+    sent: BTreeSet<Span>,
+    /// The peer's log.
+    logged: Vector,
+    is_done: bool,
+}
+
+impl Relaying {
+    pub fn new(request: Request, logged: Vector) -> Result<Self, Fault> {
+        let is_modest = request.wants.len() <= MAX_WANTS;
+        is_modest.then_some(Self { request, sent: BTreeSet::new(), logged, is_done: false }).ok_or(Fault::Overloaded)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.is_done
+    }
+
+    /// The peer has no room for more.
+    pub fn stop(&mut self) {
+        self.is_done = true;
+    }
+
+    /// The next slice to send, from the log or from transit, and how much of it the peer has. The needs take turns.
+    pub fn next(&mut self, disk: &dyn Disk, log: &Log, transit: &Transit) -> Option<(Span, Vec<u8>, u32)> {
+        let Request { wants, floor, partial } = &mut self.request;
+        for _ in 0..if self.is_done { 0 } else { wants.len() } {
+            wants.rotate_left(1);
+            let (Need { has, .. }, room) = wants.last_mut()?;
+            let mut from: Position = 0;
+            while *room > 0 {
+                let mut items = log.items_from(from);
+                let logged = items.find(|(_, it)| it.sealed && !has.has(it.span) && has.admits(it.span, &it.needs));
+                let Some(span) = logged.map(|(_, it)| it.span).or_else(|| transit.next_slice(has)) else { break };
+                let is_there = self.logged.has(span) && floor.get(span.stream) < span.first;
+                if !is_there && !self.sent.contains(&span) {
+                    let bytes = match logged {
+                        Some((position, _)) => disk.get(Table::Slices, &position.to_be_bytes()),
+                        None => transit.slice(disk, span),
+                    }?;
+                    let left = room.checked_sub(bytes.len() as u64);
+                    *room = left.unwrap_or(0);
+                    if left.is_some() {
+                        has.raise(span.stream, span.last);
+                        self.sent.insert(span);
+                        let offset = partial.iter().find(|&&(it, _)| it == span).map_or(0, |&(_, offset)| offset);
+                        return Some((span, bytes, offset));
+                    }
+                } else {
+                    has.raise(span.stream, span.last);
+                    from = logged.map_or(0, |(position, _)| position);
+                }
+            }
+        }
+        self.is_done = true;
+        None
+    }
+
+    /// How far the peer can now bring each of the others.
+    pub fn into_needs(self) -> impl Iterator<Item = Need> {
+        self.request.wants.into_iter().map(|(need, _)| Need { hops: need.hops.saturating_add(1), ..need })
+    }
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Peer {
+    met: Millis,
+    /// Its own need, and those that it has passed on.
+    needs: Vec<Need>,
+    /// A vehicle or a hub that is behind usually catches up elsewhere, as a new one does at its first shelter. So
+    /// nothing is fetched for it until it has come back no further on.
+    is_active: bool,
+}
+
+/// The peers that this device's log cannot bring up to date. It is empty on nearly every device.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Needs {
+    peers: BTreeMap<DeviceId, Peer>,
+    /// When this device, a vehicle, last had no room in its log for a peer's news.
+    stalled: Option<Millis>,
+    #[serde(skip)]
+    has_changed: bool,
+}
+
+impl Needs {
+    pub(super) fn active(&self) -> impl Iterator<Item = (DeviceId, &Need)> {
+        let active = self.peers.iter().filter(|(_, peer)| peer.is_active);
+        active.flat_map(|(&device, peer)| peer.needs.iter().map(move |need| (device, need)))
+    }
+
+    /// The peers for which slices are being fetched.
+    pub fn peers(&self) -> impl Iterator<Item = DeviceId> {
+        self.active().map(|(device, _)| device)
+    }
+
+    /// Whether this device's log has lately been unable to keep up, so that every peer depends on what it has in transit.
+    pub fn is_stalled(&self, now: Millis) -> bool {
+        self.stalled.is_some_and(|then| now - then < KEEP_FOR)
+    }
+
+    pub fn note_stall(&mut self, now: Millis) {
+        (self.stalled, self.has_changed) = (Some(now), true);
+    }
+
+    /// A contact has ended, after which the peer `has` those places, and wants slices for the `others`.
+    pub fn note_contact(&mut self, peer: (DeviceId, Role), has: Vector, others: Vec<Need>, log: &Log, now: Millis) {
+        let ((device, role), is_stalled) = (peer, self.is_stalled(now));
+        let lacked = |has: &Vector| {
+            let mut ends = log.floor().beyond(has);
+            ends.retain(|stream, last| !log.retains(Span { stream, first: has.get(stream) + 1, last }));
+            ends.iter().map(|(stream, _)| (stream, has.get(stream))).collect::<BTreeSet<_>>()
+        };
+        // A handheld or a drone skips what its carriers have let go of, which is far quicker than having it fetched.
+        let own = (is_stalled || role >= Role::Truck).then_some(Need { has, hops: 0 });
+        let before = self.peers.remove(&device);
+        // A peer that is being helped is helped until it has caught up, since the floor may pass it again meanwhile.
+        let is_helped = before.as_ref().is_some_and(|before| before.is_active);
+        let is_behind = |has: &Vector| !lacked(has).is_empty() || (is_helped && !has.covers(log.vector()));
+        let needs: Vec<_> = own.into_iter().chain(others).filter(|it| is_stalled || is_behind(&it.has)).collect();
+        self.has_changed |= before.is_some() || !needs.is_empty();
+        if !needs.is_empty() {
+            let lacked_by = |needs: &[Need]| needs.iter().flat_map(|need| lacked(&need.has)).collect::<BTreeSet<_>>();
+            let is_stuck = |before: Peer| !lacked_by(&before.needs).is_disjoint(&lacked_by(&needs));
+            let is_active = is_stalled || is_helped || role == Role::Shelter || before.is_some_and(is_stuck);
+            self.peers.insert(device, Peer { met: now, needs, is_active });
+        }
+    }
+
+    /// The needs as they would be if the contact ended now, if that would change them.
+    pub(super) fn if_cut_off(&mut self, peer: (DeviceId, Role), has: Vector, log: &Log, now: Millis) -> Option<Self> {
+        let before = self.peers.get(&peer.0).into_iter().flat_map(|before| &before.needs);
+        let others = before.filter(|need| need.hops > 0).cloned().collect();
+        let mut needs = self.clone();
+        needs.note_contact(peer, has, others, log, now);
+        // The end of the contact must then save the needs again, whatever it finds.
+        self.has_changed = needs.has_changed;
+        needs.has_changed.then_some(needs)
+    }
+
+    pub(super) fn forget_before(&mut self, then: Millis) {
+        let count = self.peers.len();
+        self.peers.retain(|_, peer| peer.met >= then);
+        self.has_changed |= self.peers.len() < count;
+    }
+
+    pub(super) fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+}
