@@ -3,6 +3,8 @@
 Each file here records one design decision: the problem, the options that were tried with their numbers, and the choice.
 Single bugs are in [bugs/](bugs/README.md).
 
+Entries use the words and the file names of their time. The code now says *segment* for slice, *bundle* for parcel, *cache* for pocket, *lease* for loan, *position* for place, *membership* for roll and *gossip state* for board.
+
 - [A handheld's memory, and how far back it remembers names](a-handhelds-memory.md)
 - [The baseline](baseline.md)
 - [Slices behind a lost place](blocked-slices.md)

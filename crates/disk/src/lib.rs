@@ -19,22 +19,22 @@ pub enum Table {
     /// What clients may ask of earlier writes: recent keys, so that a retry does not apply twice, and which are settled.
     Retries = 2,
     /// Records that this device wrote, as last heard.
-    Pocket = 3,
-    /// News for the pocket that is not yet folded into it.
-    PocketJournal = 4,
-    /// The long values of the pocket's records.
-    PocketBodies = 5,
-    /// Entries of the log that are not yet sealed into a slice, whole.
+    Cache = 3,
+    /// News for the cache that is not yet folded into it.
+    CacheJournal = 4,
+    /// The long values of the cache's records.
+    CacheBodies = 5,
+    /// Entries of the log that are not yet sealed into a segment, whole.
     Loose = 6,
     /// Sealed summaries.
-    Slices = 7,
-    /// What is known of each slice without opening it.
-    Shelf = 8,
+    Segments = 7,
+    /// What is known of each segment without opening it.
+    Items = 8,
     /// Sealed bodies.
-    Parcels = 9,
-    /// What is known of each parcel without opening it.
+    Bundles = 9,
+    /// What is known of each bundle without opening it.
     Manifest = 10,
-    /// Which parcel each body is in.
+    /// Which bundle each body is in.
     BodyIndex = 11,
     /// Others' writes, whole, whose dependencies have not arrived.
     Waiting = 12,
@@ -50,7 +50,7 @@ pub enum Table {
     Desk = 17,
     /// What rebuilds a damaged row of the outbox. A disk keeps it in other pages than those rows, if it can.
     Parity = 18,
-    /// What slices leave out of the camp's latest writes, in case those must be placed again.
+    /// What segments leave out of the camp's latest writes, in case those must be placed again.
     Pasts = 19,
 }
 
@@ -59,13 +59,13 @@ impl Table {
         Self::State,
         Self::Outbox,
         Self::Retries,
-        Self::Pocket,
-        Self::PocketJournal,
-        Self::PocketBodies,
+        Self::Cache,
+        Self::CacheJournal,
+        Self::CacheBodies,
         Self::Loose,
-        Self::Slices,
-        Self::Shelf,
-        Self::Parcels,
+        Self::Segments,
+        Self::Items,
+        Self::Bundles,
         Self::Manifest,
         Self::BodyIndex,
         Self::Waiting,
@@ -83,10 +83,10 @@ impl Table {
         match self {
             // No other device may have these.
             Self::Outbox | Self::Parity | Self::Retries | Self::Desk => true,
-            Self::Waiting | Self::Loose | Self::Parcels | Self::Slices | Self::Pasts | Self::Notices => true,
+            Self::Waiting | Self::Loose | Self::Bundles | Self::Segments | Self::Pasts | Self::Notices => true,
             // These say what the device had written, shown and kept. The replica keeps what it can still rely on.
-            Self::State | Self::Pocket | Self::PocketJournal | Self::PocketBodies => true,
-            Self::Shelf | Self::Manifest | Self::BodyIndex | Self::Records | Self::Names | Self::Answers => false,
+            Self::State | Self::Cache | Self::CacheJournal | Self::CacheBodies => true,
+            Self::Items | Self::Manifest | Self::BodyIndex | Self::Records | Self::Names | Self::Answers => false,
         }
     }
 

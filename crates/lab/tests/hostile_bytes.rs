@@ -1,4 +1,4 @@
-//! The decoders that a peer's slices and parcels go through take any bytes without a panic, in bounded memory.
+//! The decoders that a peer's segments and bundles go through take any bytes without a panic, in bounded memory.
 //!
 //! A signature would stop a mutation early, so this goes at what an enrolled device could sign: the bytes
 //! under the compression.
@@ -47,14 +47,14 @@ fn real_rows() -> Vec<(Table, Vec<u8>)> {
     let mut valley = Valley::new(&Recipe::default().scenario("brook"), &Simulator, settings).unwrap();
     valley.run_until(Time::hours(12)).unwrap();
     let mut rows = std::mem::take(&mut *rows.0.lock().unwrap());
-    let slices = rows.iter().filter(|row| row.0 == Table::Slices);
+    let slices = rows.iter().filter(|row| row.0 == Table::Segments);
     rows.extend(slices.filter_map(|(table, row)| Some((*table, as_columns(row)?))).collect::<Vec<_>>());
     rows
 }
 
-/// The slice with its updates packed as columns, as older and very bulky slices are.
+/// The segment with its updates packed as columns, as older and very bulky segments are.
 fn as_columns(row: &[u8]) -> Option<Vec<u8>> {
-    let updates = audit::row(Table::Slices, row)?.summaries;
+    let updates = audit::row(Table::Segments, row)?.summaries;
     let header = row.strip_suffix(&*postcard::to_stdvec(&pack_adaptive(&updates)).unwrap())?;
     Some([header, &postcard::to_stdvec(&pack(updates.iter())).unwrap()].concat())
 }
@@ -110,7 +110,7 @@ fn mutations_and_bombs_are_survived() {
         within_memory("a damaged row", || audit::row(table, &row));
     }
 
-    for table in [Table::Slices, Table::Parcels] {
+    for table in [Table::Segments, Table::Bundles] {
         let (rows, mut decoded) = (sealed(table), 0);
         for _ in 0..20_000 {
             let row = &rows.choose(&mut rng).unwrap().1;

@@ -6,10 +6,10 @@ use floodline_disk::Table;
 use floodline_record::{Body, Update, UpdateId};
 
 use crate::Replica;
-use crate::bodies::Parcel;
+use crate::bodies::Bundle;
 use crate::custody::holdings::Lane;
 use crate::hub::Waiting;
-use crate::log::{Entry, Handed, Slice, Write};
+use crate::log::{Entry, Handed, Segment, Write};
 use crate::storage::rows::decode;
 
 #[derive(Default)]
@@ -21,9 +21,9 @@ pub struct Contents {
 }
 
 /// The tables in which a device holds updates. The others are indexes and spare copies.
-pub const HOLDING: [Table; 5] = [Table::Outbox, Table::Waiting, Table::Loose, Table::Slices, Table::Parcels];
+pub const HOLDING: [Table; 5] = [Table::Outbox, Table::Waiting, Table::Loose, Table::Segments, Table::Bundles];
 
-/// If the row with that key is a slice or a parcel in transit, the table to decode it as. No receipt speaks of such a copy.
+/// If the row with that key is a segment or a bundle in transit, the table to decode it as. No receipt speaks of such a copy.
 pub fn in_transit(table: Table, key: &[u8]) -> Option<Table> {
     (table == Table::Answers).then(|| crate::sync::transit::layout_of(key))?
 }
@@ -44,14 +44,14 @@ pub fn row(table: Table, value: &[u8]) -> Option<Contents> {
         Table::Outbox => decode::<Handed>(value).map(|handed| whole(handed.write)),
         Table::Waiting => Waiting::decode(value).map(|handed| whole(handed.write)),
         Table::Loose => decode::<Entry>(value).map(|entry| whole(entry.write)),
-        Table::Slices => {
-            let Slice { updates, cut, .. } = Slice::reopen(value)?;
+        Table::Segments => {
+            let Segment { updates, cut, .. } = Segment::reopen(value)?;
             let summaries = updates.into_iter().map(Arc::unwrap_or_clone).collect();
             Some(Contents { summaries, bodies: Vec::new(), is_edition: !cut.is_empty() })
         }
-        Table::Parcels => match decode::<Parcel>(value)? {
-            spare if spare.lot.lane == Lane::Remains => Some(Contents::default()),
-            parcel => Some(Contents { bodies: parcel.open()?, ..Contents::default() }),
+        Table::Bundles => match decode::<Bundle>(value)? {
+            spare if spare.body_range.lane == Lane::Remains => Some(Contents::default()),
+            bundle => Some(Contents { bodies: bundle.open()?, ..Contents::default() }),
         },
         _ => None,
     }

@@ -10,7 +10,7 @@ use crate::storage::rows::encode;
 
 type Key = [u8; 32];
 
-/// Results of checks on immutable bytes: signatures, slices and parcels. All who share one must be of one fleet.
+/// Results of checks on immutable bytes: signatures, segments and bundles. All who share one must be of one fleet.
 #[derive(Clone, Default)]
 pub struct Checks(Option<Arc<[Mutex<Shard>]>>);
 
@@ -43,7 +43,7 @@ impl Checks {
         Self::remembering_latest(usize::MAX)
     }
 
-    /// Remembers only about the latest `count` slices and parcels.
+    /// Remembers only about the latest `count` segments and bundles.
     pub fn remembering_latest(count: usize) -> Self {
         let shard = |_| Mutex::new(Shard { most: count.div_ceil(SHARDS), ..Shard::default() });
         Self(Some((0..SHARDS).map(shard).collect()))

@@ -45,7 +45,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 pub use crate::bodies::push::PushPolicy;
 use crate::bodies::push::{self, Pushes};
 use crate::bodies::score::Scores;
-use crate::bodies::{Answers, Hold, Wishes};
+use crate::bodies::{Answers, BodyStore, FetchRequests};
 use crate::camp::discovery::Hearing;
 use crate::camp::election::Duty;
 use crate::camp::join_queue::JoinQueue;
@@ -59,15 +59,15 @@ use crate::custody::sheltered::Sheltered;
 use crate::districts::{Districts, Scoping};
 use crate::editions::{Editions, Surroundings};
 use crate::encounters::Encounters;
-use crate::gossip::state::Board;
-use crate::hub::{Forsaken, Hub, StandIns, Waiting};
+use crate::gossip::state::GossipState;
+use crate::hub::{Hub, LostSpans, StandIns, Waiting};
 pub use crate::link::WIRE_VERSION;
 use crate::link::fault::Fault;
 use crate::link::{LOCAL, Links, Tunnels};
 use crate::log::indexed::{Growth, IndexedLog};
 use crate::log::write_proofs::Pasts;
-use crate::member::{Outbox, Outdated, PendingReleases, Pocket, Recovery, Rescue, Spares};
-use crate::membership::Roll;
+use crate::member::{Cache, Outbox, Outdated, PendingReleases, Recovery, Rescue, Spares};
+use crate::membership::Membership;
 pub use crate::membership::rulings::{Annulment, Enrolled, Readers, Ruled, is_key_of_a_ruling};
 pub use crate::membership::undoing::{Undoing, Undone};
 pub use crate::port::*;
@@ -76,7 +76,7 @@ use crate::repair::{RepairWait, Strays};
 pub use crate::repair::{is_another_devices, salvage, tables_to_salvage};
 use crate::storage::eviction::Room;
 use crate::storage::log_holes::Holes;
-use crate::storage::log_reset::Foundering;
+use crate::storage::log_reset::LogReset;
 use crate::storage::rows::Rows;
 pub use crate::sync::drives::{Bookmark, BoxId, Consignment, Freight, Loaded, Source, Unloaded};
 use crate::sync::handover::Handovers;
@@ -124,18 +124,18 @@ pub struct Replica {
     clock_saved: Millis,
 
     // What it knows and holds.
-    roll: Roll,
-    board: Board,
+    membership: Membership,
+    gossip: GossipState,
     districts: Districts,
     scoping: Scoping,
     scores: Scores,
     encounters: Encounters,
     log: IndexedLog,
     editions: Editions,
-    hollow: Holes,
+    log_holes: Holes,
     sheltered: Sheltered,
     on_three_disks: OnThreeDisks,
-    hold: Hold,
+    body_store: BodyStore,
     waiting: Waiting,
     /// Bytes, since the last commit.
     placed_from_waiting: u64,
@@ -143,26 +143,26 @@ pub struct Replica {
     repair_wait: RepairWait,
     pasts: Pasts,
     stand_ins: StandIns,
-    forsaken: Forsaken,
+    lost_spans: LostSpans,
     loss: Loss,
-    foundering: Foundering,
+    log_reset: LogReset,
     answers: Answers,
     pushes: Pushes,
-    wishes: Wishes,
+    fetch_requests: FetchRequests,
     room: Room,
     last_eviction: Option<storage::eviction::Eviction>,
     last_seal: Millis,
-    last_slice: Millis,
+    last_segment: Millis,
 
     // Its own writes and reads.
     outbox: Outbox,
-    /// Since when some write of its has been without a place.
+    /// Since when some write of its has been without a position.
     unplaced_since: Millis,
     /// Its hub has been told of only some of the writes that it awaits.
     has_long_outbox: bool,
     /// When it last handed its hub a write.
     last_handed: Millis,
-    pocket: Pocket,
+    cache: Cache,
     releases: PendingReleases,
     history: History,
     clients: Clients,
@@ -172,7 +172,7 @@ pub struct Replica {
     upstream: Option<LinkId>,
     /// The fingerprint of what it asked that hub for.
     subscription: [u8; 8],
-    /// The pocket has taken every refresh from that hub.
+    /// The cache has taken every refresh from that hub.
     subscribed: bool,
     /// How far its past had got when it subscribed.
     subscribed_at: Option<Moment>,
@@ -220,47 +220,47 @@ impl Replica {
         storage::migrations::run(&mut *disk, &me);
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
-        let mut roll = Roll::new(&enrolment, options.checks);
+        let mut membership = Membership::new(&enrolment, options.checks);
         let strays = Strays::open(&*disk);
-        let log = IndexedLog::open(&*disk, &me, roll.checks.clone(), now.wall, strays.end());
-        let pocket = Pocket::open(&*disk, me.device);
-        let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &pocket.cut.heads };
+        let log = IndexedLog::open(&*disk, &me, membership.checks.clone(), now.wall, strays.end());
+        let cache = Cache::open(&*disk, me.device);
+        let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &cache.cut.heads };
         let writer = Writer { device: me.device, incarnation: rng.next_u32() };
         let mut replica = Self {
             writer,
             stream: Stream(writer),
-            foundering: Foundering::default(),
+            log_reset: LogReset::default(),
             policy: options.policy,
             is_read_only: options.is_read_only,
             started,
             host_started: now.steady,
             clock_saved: started,
             outbox: Outbox::open(&*disk, included),
-            board: Board::open(&*disk, &mut roll),
-            districts: Districts::open(&*disk, &me, roll.map.clone()),
-            scoping: Scoping::open(&*disk, &roll),
+            gossip: GossipState::open(&*disk, &mut membership),
+            districts: Districts::open(&*disk, &me, membership.map.clone()),
+            scoping: Scoping::open(&*disk, &membership),
             history: History::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&*log)),
-            hold: Hold::open(&*disk, &log),
+            body_store: BodyStore::open(&*disk, &log),
             waiting: Waiting::open(&*disk),
             placed_from_waiting: 0,
             repair_wait: RepairWait::open(&*disk),
             encounters: Encounters::open(&*disk, &me, started, now.wall),
             pasts: Pasts::open(&*disk),
             stand_ins: StandIns::open(&*disk),
-            forsaken: Forsaken::open(&*disk),
+            lost_spans: LostSpans::open(&*disk),
             loss: Loss::default(),
             answers: Answers::open(&*disk),
             pushes: Pushes::open(&*disk, me.role, options.push),
-            wishes: Wishes::open(&*disk),
+            fetch_requests: FetchRequests::open(&*disk),
             transit: sync::transit::Transit::open(&*disk, started),
             editions: Editions::open(&*disk, me.device),
-            hollow: Holes::open(&*disk),
+            log_holes: Holes::open(&*disk),
             room: Room::default(),
             sheltered: Sheltered::default(),
             on_three_disks: OnThreeDisks::default(),
             last_eviction: None,
             last_seal: started,
-            last_slice: started,
+            last_segment: started,
             unplaced_since: started,
             has_long_outbox: false,
             releases: PendingReleases::open(&*disk),
@@ -297,21 +297,25 @@ impl Replica {
             enrolment,
             me,
             cx: Context { disk, wall: now.wall, now: started, rng, timers: Timers::default(), actions: Vec::new() },
-            roll,
+            membership,
             scores,
             log,
             strays,
-            pocket,
+            cache,
         };
         replica.start();
         replica.cx.disk.commit().map(|()| replica)
     }
 
     fn start(&mut self) {
-        let elsewhere =
-            sync::transit::Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+        let elsewhere = sync::transit::Elsewhere::new(
+            self.me.device,
+            &self.membership,
+            &self.gossip,
+            self.log_holes.sound_vector(&self.log),
+        );
         self.transit.review_custody(&elsewhere);
-        self.review_damaged_pocket();
+        self.review_damaged_cache();
         self.restore_own_writes();
         if let Some(at) = self.past.next_review(self.cx.now) {
             self.cx.timers.set(Timer::Lag, at);
@@ -321,10 +325,10 @@ impl Replica {
             self.subscribed = false;
             return;
         }
-        if !self.has_pocket() {
+        if !self.has_cache() {
             self.recorder().save();
         }
-        Pocket::save_first_cut(&mut *self.cx.disk);
+        Cache::save_first_cut(&mut *self.cx.disk);
         Spares::renew(&mut *self.cx.disk);
         self.resume_past(false);
         let uncounted = self.cx.disk.load(Table::State, UNCOUNTED).unwrap_or(SAVE_CLOCK_EVERY);
@@ -462,11 +466,11 @@ impl Replica {
                 self.ring(timer);
                 continue;
             }
-            let grown = self.hold.take_grown();
+            let grown = self.body_store.take_grown();
             self.give_receipts(grown);
             self.send_evidence();
             self.release_held_back();
-            let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
+            let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
             if !self.is_read_only {
                 self.editions.advance(&mut self.cx, around, &mut self.links, &mut self.exchanges);
             }
@@ -529,8 +533,8 @@ impl Replica {
             Timer::HubSilence => self.review_hub_silence(),
             Timer::Lag => self.review_past(),
             Timer::RelearnDeltas => self.log.relearn_deltas(&mut self.cx),
-            Timer::Muster => self.muster(),
-            Timer::RollCall => self.end_roll_call(),
+            Timer::HealthCheck => self.health_check(),
+            Timer::PresenceCheck => self.end_presence_check(),
             Timer::Copies => self.review_copies(),
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
@@ -576,14 +580,14 @@ impl Replica {
             Timer::CompareRepeats => log::forks::compare_repeats(&mut self.cx, self.me.role, &self.log),
             Timer::Tidy => self.tidy(),
             Timer::Scoping => {
-                let Self { cx, scoping, districts, board, roll, hold, links, exchanges, .. } = self;
-                scoping.review(cx, districts, board, roll, hold, self.hub.awaited());
-                scoping.tell_peers(cx, districts, board, roll, links, exchanges);
-                scoping.complete_records(cx, roll, &self.log, hold, &mut self.wishes);
+                let Self { cx, scoping, districts, gossip, membership, body_store, links, exchanges, .. } = self;
+                scoping.review(cx, districts, gossip, membership, body_store, self.hub.awaited());
+                scoping.tell_peers(cx, districts, gossip, membership, links, exchanges);
+                scoping.complete_records(cx, membership, &self.log, body_store, &mut self.fetch_requests);
             }
             Timer::District => {
                 let to_hubs = self.links.values().filter(|link| link.is_joining() || self.me.role.is_vehicle());
-                self.districts.meet_all(&mut self.cx, &self.roll, to_hubs);
+                self.districts.meet_all(&mut self.cx, &self.membership, to_hubs);
                 self.districts.announce(&mut self.cx, &mut self.links);
                 self.cx.timers.set(Timer::Scoping, self.cx.now);
             }
@@ -593,15 +597,15 @@ impl Replica {
     /// Tells every part that follows the log what it has gained.
     fn log_grew(&mut self, growth: Growth) {
         let new = &Vec::from_iter(&growth.updates);
-        self.scoping.note_updates(&mut self.cx, &self.districts, &self.roll, &self.log, growth.edition_of, new);
-        self.stand_ins.note_rulings(&mut *self.cx.disk, &self.roll, new);
+        self.scoping.note_updates(&mut self.cx, &self.districts, &self.membership, &self.log, growth.edition_of, new);
+        self.stand_ins.note_rulings(&mut *self.cx.disk, &self.membership, new);
         if growth.has_dropped_records {
             self.restart_subscriptions();
         }
         self.fold_soon();
         self.feed_watchers(new);
         self.pushes.note_updates(&mut self.cx, growth.updates.iter().map(AsRef::as_ref));
-        self.muster_soon();
+        self.health_check_soon();
         self.cx.timers.set(Timer::Review, self.cx.now);
         if !self.has_room_to_spare() || new.len() > 1 {
             self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(10));
@@ -620,10 +624,10 @@ impl Replica {
     }
 
     fn tidy(&mut self) {
-        self.districts.meet_all(&mut self.cx, &self.roll, self.links.values());
+        self.districts.meet_all(&mut self.cx, &self.membership, self.links.values());
         self.districts.review_scoping_soon(&mut self.cx);
         self.review_floor();
-        self.review_forsaken();
+        self.review_lost_spans();
         self.seal_leftovers();
         self.refresh_members(false);
         self.review_holes();
@@ -632,7 +636,7 @@ impl Replica {
         self.pledge_summaries();
         self.publish_holdings();
         self.question_empty_pledgers();
-        self.wishes.review_soon(&mut self.cx);
+        self.fetch_requests.review_soon(&mut self.cx);
         self.review_remains();
         self.review_strays();
         self.hand_in_strays();
@@ -642,18 +646,21 @@ impl Replica {
         self.review_pasts();
         log::forks::compare_repeats(&mut self.cx, self.me.role, &self.log);
         self.waiting.note_time(self.cx.now);
-        let around =
-            encounters::Surroundings { roll: &self.roll, districts: &self.districts, traffic: &self.tally.contact };
+        let around = encounters::Surroundings {
+            membership: &self.membership,
+            districts: &self.districts,
+            traffic: &self.tally.contact,
+        };
         self.encounters.review(&mut self.cx, &mut self.links, around);
         self.exchanges.offer_afresh();
         self.make_room();
-        if self.is_full() || self.awaits_the_becalmed() || self.hub.has_trusted_too_long() {
+        if self.is_full() || self.awaits_the_stalled() || self.hub.has_trusted_too_long() {
             // It may be counting on one vehicle's receipt, and those shrink too often to be setbacks.
             self.round_up();
         } else {
-            self.hub.await_other_places(&*self.cx.disk, &self.log, &self.roll);
+            self.hub.await_other_positions(&*self.cx.disk, &self.log, &self.membership);
         }
-        self.log.close_slice();
+        self.log.close_segment();
         repair::scrub::scrub(&mut *self.cx.disk);
         if self.duty.is_sequencing() || !self.exchanges.is_empty() {
             self.cx.timers.set(Timer::Tidy, self.cx.now + TIDY_EVERY);

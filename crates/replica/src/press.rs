@@ -6,7 +6,7 @@ use floodline_record::{Update, Writer, pack_adaptive};
 
 use crate::Freight;
 use crate::log::{Chain, Draft};
-use crate::version::{Span, Stream, Vector};
+use crate::version::{Span, Stream, VersionVector};
 
 /// One district's publisher and witness.
 pub struct Press {
@@ -15,18 +15,18 @@ pub struct Press {
     witness: Enrolment,
     stream: Stream,
     before: Chain,
-    /// The last place in each stream that it has used, its own included.
-    places: Vector,
+    /// The last position in each stream that it has used, its own included.
+    positions: VersionVector,
     /// The editions that its next one depends on.
-    needs: Vector,
+    needs: VersionVector,
     latest: Option<Span>,
 }
 
 impl Press {
     pub fn new(district: DistrictId, publisher: Enrolment, witness: Enrolment) -> Self {
         let stream = Stream(Writer { device: publisher.certificate.claims.device, incarnation: 0 });
-        let (before, places, needs, latest) = Default::default();
-        Self { district, publisher, witness, stream, before, places, needs, latest }
+        let (before, positions, needs, latest) = Default::default();
+        Self { district, publisher, witness, stream, before, positions, needs, latest }
     }
 
     /// Begins a new stream, as a publisher does when it restarts.
@@ -36,15 +36,15 @@ impl Press {
 
     /// Makes each one's later editions depend on all that the others have printed.
     pub fn exchange(presses: &mut [&mut Self]) {
-        let mut needs = Vector::default();
+        let mut needs = VersionVector::default();
         presses.iter().filter_map(|press| press.latest).for_each(|span| needs.raise(span.stream, span.last));
         presses.iter_mut().for_each(|press| press.needs = needs.clone());
     }
 
-    /// One edition of these slices, each given with the hub that placed it. They must fit in one, and none may be empty.
-    pub fn print(&mut self, slices: &[(Writer, Vec<Update>)]) -> Freight {
-        let cut = slices.iter().map(|(hub, updates)| self.next_span(Stream(*hub), updates.len())).collect();
-        let updates = || slices.iter().flat_map(|(_, updates)| updates);
+    /// One edition of these segments, each given with the hub that placed it. They must fit in one, and none may be empty.
+    pub fn print(&mut self, segments: &[(Writer, Vec<Update>)]) -> Freight {
+        let cut = segments.iter().map(|(hub, updates)| self.next_span(Stream(*hub), updates.len())).collect();
+        let updates = || segments.iter().flat_map(|(_, updates)| updates);
         let span = self.next_span(self.stream, updates().count());
         let mut needs = self.needs.clone();
         needs.retain(|stream, _| stream != self.stream);
@@ -53,13 +53,13 @@ impl Press {
         let witnessed = (self.witness.certificate.claims.device, draft.countersign(&packed, &self.witness.secret));
         let (edition, head) = draft.seal(packed, witnessed, &self.publisher.secret);
         (self.before, self.latest) = (head, Some(span));
-        Freight::of_slice(span, edition)
+        Freight::of_segment(span, edition)
     }
 
     fn next_span(&mut self, stream: Stream, count: usize) -> Span {
-        let first = self.places.get(stream) + 1;
+        let first = self.positions.get(stream) + 1;
         let last = first + count as u32 - 1;
-        self.places.raise(stream, last);
+        self.positions.raise(stream, last);
         Span { stream, first, last }
     }
 }

@@ -14,28 +14,28 @@ use floodline_record::{
 };
 
 use crate::Millis;
-use crate::bodies::{Hold, Parcel, Provenance};
+use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::custody::COPIES;
-use crate::custody::holdings::{Holdings, Lane, Lot};
+use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::volumes::Volume;
 use crate::gossip::state::{Notice, Topic};
 use crate::index::Index;
-use crate::log::{Base, Chain, Log, Proof, Sealed, Slice};
-use crate::member::{Cut, Grip, Outbox, Pocket};
+use crate::log::{Base, Chain, Log, Proof, Sealed, Segment};
+use crate::member::{Cache, Cut, Outbox, Pinning};
 use crate::membership::Site;
 use crate::storage::rows::{Rows, encode};
-use crate::version::{Heads, Place, Span, Stream, Vector};
+use crate::version::{HighWaterMarks, Position, Span, Stream, VersionVector};
 
-/// Hands out ids and places, which must be done in order.
+/// Hands out ids and positions, which must be done in order.
 #[derive(Default)]
 pub struct Numbering {
-    heads: Heads,
-    places: u32,
+    heads: HighWaterMarks,
+    positions: u32,
 }
 
 pub struct Numbers {
     pub ids: Vec<RecordId>,
-    first_place: u32,
+    first_position: u32,
 }
 
 impl Numbering {
@@ -47,8 +47,8 @@ impl Numbering {
             self.heads.add(id);
             id
         };
-        let numbers = Numbers { ids: writers.map(next).collect(), first_place: self.places + 1 };
-        self.places += numbers.ids.len() as u32;
+        let numbers = Numbers { ids: writers.map(next).collect(), first_position: self.positions + 1 };
+        self.positions += numbers.ids.len() as u32;
         numbers
     }
 }
@@ -57,10 +57,10 @@ impl Numbering {
 pub struct Batch(Vec<Part>);
 
 struct Part {
-    slice: Slice,
+    segment: Segment,
     sealed: Vec<u8>,
     bodies: Vec<Option<Body>>,
-    parcels: Vec<(Lot, Vec<u8>)>,
+    bundles: Vec<(BodyRange, Vec<u8>)>,
 }
 
 fn member(members: &[Enrolment], device: DeviceId) -> &Enrolment {
@@ -90,7 +90,7 @@ impl Batch {
         at: Timestamp,
         creates: Vec<Create>,
     ) -> Result<Self, floodline_record::BadWrite> {
-        let (mut parts, mut writes, mut weight, mut first) = (Vec::new(), Vec::new(), 0, numbers.first_place);
+        let (mut parts, mut writes, mut weight, mut first) = (Vec::new(), Vec::new(), 0, numbers.first_position);
         for (create, &id) in creates.into_iter().zip(&numbers.ids) {
             let (draft, target) =
                 (Draft { set: create.fields, ..Draft::default() }, Target::Create { kind: create.kind, about: None });
@@ -98,7 +98,7 @@ impl Batch {
             weight += write.0.weight();
             if weight > MAX_PACKED_WEIGHT / 2 || writes.len() == MAX_PACKED {
                 let part = Part::seal(members, first, std::mem::take(&mut writes));
-                (first, weight) = (part.slice.span.last + 1, write.0.weight());
+                (first, weight) = (part.segment.span.last + 1, write.0.weight());
                 parts.push(part);
             }
             writes.push(write);
@@ -112,45 +112,49 @@ impl Part {
     fn seal(members: &[Enrolment], first: u32, writes: Vec<(Update, Option<Body>)>) -> Self {
         let (updates, bodies): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
         let span = Span { stream: stream(members), first, last: first + updates.len() as u32 - 1 };
-        let (start, needs) = (Chain::default(), Vector::default());
+        let (start, needs) = (Chain::default(), VersionVector::default());
         let (mut order, mut runs, mut chain) = (Vec::new(), BTreeMap::new(), start);
         for update in &updates {
             let run = runs.entry(update.id.writer).or_insert_with(|| {
                 order.push(update.id.writer);
                 (update.id, start)
             });
-            *run = (update.id, run.1.tie().written(update));
+            *run = (update.id, run.1.as_previous().written(update));
             chain = chain.placed(&needs, run.1);
         }
         let secret = |device| &member(members, device).secret;
         let sealed = Sealed {
             span,
             needs: needs.clone(),
-            proof: Proof::of_places(
+            proof: Proof::of_positions(
                 secret(span.stream.0.device),
                 start,
-                Place { stream: span.stream, n: span.last },
+                Position { stream: span.stream, n: span.last },
                 chain,
             ),
             runs: order
                 .iter()
-                .map(|writer| Proof::of_writes(secret(writer.device), start.tie(), runs[writer].0, runs[writer].1))
+                .map(|writer| {
+                    Proof::of_writes(secret(writer.device), start.as_previous(), runs[writer].0, runs[writer].1)
+                })
                 .collect(),
             packed: pack(updates.iter()),
             imprint: Default::default(),
         };
-        let (slice, sealed) = (Slice::new(span, needs, &sealed.runs, updates), encode(&sealed));
-        let long = slice
+        let (segment, sealed) = (Segment::new(span, needs, &sealed.runs, updates), encode(&sealed));
+        let long = segment
             .entries()
             .zip(&bodies)
             .filter_map(|((n, update), body)| Some((n, Lane::Creates, update.id, body.as_ref()?)));
-        let parcels =
-            Parcel::wrap(span, &long.collect::<Vec<_>>()).iter().map(|parcel| (parcel.lot, encode(parcel))).collect();
-        Self { slice, sealed, bodies, parcels }
+        let bundles = Bundle::wrap(span, &long.collect::<Vec<_>>())
+            .iter()
+            .map(|bundle| (bundle.body_range, encode(bundle)))
+            .collect();
+        Self { segment, sealed, bodies, bundles }
     }
 
     fn author(&self) -> DeviceId {
-        self.slice.updates[0].id.writer.device
+        self.segment.updates[0].id.writer.device
     }
 }
 
@@ -179,8 +183,8 @@ impl Staging {
         let parts: Vec<_> = batches.into_iter().flat_map(|batch| batch.0).collect();
         let (mut base, mut written) = (Base::default(), BTreeMap::<_, Vec<_>>::new());
         for (part, number) in parts.iter().zip(0..) {
-            base.vector.raise(part.slice.span.stream, part.slice.span.last);
-            for (update, index) in part.slice.updates.iter().zip(0..) {
+            base.vector.raise(part.segment.span.stream, part.segment.span.last);
+            for (update, index) in part.segment.updates.iter().zip(0..) {
                 base.writers.heads.add(update.id);
                 written.entry(update.id.writer.device).or_default().push((number, index));
             }
@@ -194,7 +198,7 @@ impl Staging {
         let mut staging = Self { parts, holders, notices: Vec::new(), base, keepers, written };
         for holder in members.iter().filter(|member| member.certificate.claims.role != Role::Handheld) {
             let claims = &holder.certificate.claims;
-            let holdings: Holdings = staging.parcels_of(claims).map(|(_, &(lot, _))| lot).collect();
+            let holdings: Holdings = staging.bundles_of(claims).map(|(_, &(body_range, _))| body_range).collect();
             let notice =
                 Notice::sign(&holder.secret, (Topic::Holdings(Volume::default()), claims.device), 1, &holdings);
             staging.notices.extend((!staging.parts.is_empty()).then_some((district(holder), notice)));
@@ -220,12 +224,12 @@ impl Staging {
         apart.into_iter().chain(rest).take(COPIES).map(|claims| claims.device).collect()
     }
 
-    fn parcels_of<'a>(&'a self, device: &'a Claims) -> impl Iterator<Item = (&'a Part, &'a (Lot, Vec<u8>))> {
+    fn bundles_of<'a>(&'a self, device: &'a Claims) -> impl Iterator<Item = (&'a Part, &'a (BodyRange, Vec<u8>))> {
         self.parts.iter().zip(&self.holders).flat_map(move |(part, holders)| {
-            let holds = move |lot: &Lot| {
-                holders.contains(&device.device) || (lot.lane == Lane::Edits && device.role != Role::Handheld)
+            let holds = move |body_range: &BodyRange| {
+                holders.contains(&device.device) || (body_range.lane == Lane::Edits && device.role != Role::Handheld)
             };
-            part.parcels.iter().filter(move |(lot, _)| holds(lot)).map(move |parcel| (part, parcel))
+            part.bundles.iter().filter(move |(body_range, _)| holds(body_range)).map(move |bundle| (part, bundle))
         })
     }
 
@@ -234,7 +238,7 @@ impl Staging {
         let mut index = Index::open(disk, &log, role, device);
         for part in &self.parts {
             let new = log
-                .add_slice(disk, &part.slice, &part.sealed, None)
+                .add_segment(disk, &part.segment, &part.sealed, None)
                 .expect("batches are in the order of their numbers");
             index.merge(disk, &log, &new, Millis(0));
             index.fold_all(disk, &log, Millis(0));
@@ -266,7 +270,7 @@ impl Staging {
         }
         if claims.role != Role::Handheld || self.keepers.contains(&claims.device) {
             match claims.role {
-                _ if disk.bytes(Table::Slices) > 0 => {}
+                _ if disk.bytes(Table::Segments) > 0 => {}
                 Role::Handheld if !self.fits_on(disk) => self.fill_keeper(device, disk),
                 role => self.fill_log(disk, role, claims.device),
             }
@@ -276,7 +280,7 @@ impl Staging {
                     disk.save(Table::Notices, &encode(&notice.pin), notice);
                 }
             }
-            self.fill_hold(claims, disk);
+            self.fill_body_store(claims, disk);
         }
         self.fill_own(claims, disk);
         crate::storage::migrations::mark_current(disk);
@@ -285,7 +289,7 @@ impl Staging {
 
     fn fits_on(&self, disk: &dyn Disk) -> bool {
         let mut bytes = 0;
-        self.parts.iter().flat_map(|part| &part.slice.updates).all(|update| {
+        self.parts.iter().flat_map(|part| &part.segment.updates).all(|update| {
             bytes += update.weight() as u64;
             bytes < disk.capacity() / 3
         })
@@ -304,7 +308,7 @@ impl Staging {
         for kind in [Kind::Roster, Kind::Supply, Kind::Person, Kind::Sighting] {
             for part in self.parts.iter().filter(is_local) {
                 let of_kind =
-                    part.slice.updates.iter().filter(|update| update.target == Target::Create { kind, about: None });
+                    part.segment.updates.iter().filter(|update| update.target == Target::Create { kind, about: None });
                 if disk.bytes(Table::Records) < disk.capacity() / 9 {
                     index.adopt(disk, of_kind.map(|update| (update.id, created(update))).collect(), Millis(0));
                     commit(disk);
@@ -313,14 +317,16 @@ impl Staging {
         }
     }
 
-    fn fill_hold(&self, claims: &Claims, disk: &mut dyn Disk) {
-        let mut hold = Hold::default();
-        for (number, (part, (lot, bytes))) in self.parcels_of(claims).enumerate() {
+    fn fill_body_store(&self, claims: &Claims, disk: &mut dyn Disk) {
+        let mut body_store = BodyStore::default();
+        for (number, (part, (body_range, bytes))) in self.bundles_of(claims).enumerate() {
             let inside = |(n, update): &(u32, &Update)| {
-                lot.lane == Lane::Creates && (lot.span.first..=lot.span.last).contains(n) && update.body.is_some()
+                body_range.lane == Lane::Creates
+                    && (body_range.span.first..=body_range.span.last).contains(n)
+                    && update.body.is_some()
             };
-            let bodies: Vec<_> = part.slice.entries().filter(inside).map(|(n, update)| (n, update.id)).collect();
-            hold.stow(disk, *lot, bytes, &bodies, Provenance::Charge, Millis(0));
+            let bodies: Vec<_> = part.segment.entries().filter(inside).map(|(n, update)| (n, update.id)).collect();
+            body_store.stow(disk, *body_range, bytes, &bodies, Provenance::Charge, Millis(0));
             if number % 64 == 63 {
                 commit(disk);
             }
@@ -331,23 +337,23 @@ impl Staging {
         let own = self.written.get(&claims.device).into_iter().flatten();
         let own = own.map(|&(part, index)| (&self.parts[part as usize], index as usize));
         if let Some((part, index)) = own.clone().next_back() {
-            Outbox::start_after(disk, part.slice.updates[index].id);
+            Outbox::start_after(disk, part.segment.updates[index].id);
         }
         for (part, index) in own.clone() {
-            let id = part.slice.updates[index].id;
-            part.bodies[index].iter().for_each(|body| Pocket::put_body(disk, id, id, body));
+            let id = part.segment.updates[index].id;
+            part.bodies[index].iter().for_each(|body| Cache::put_body(disk, id, id, body));
         }
         if claims.role == Role::Shelter {
             return;
         }
-        let mut pocket = Pocket::open(disk, claims.device);
+        let mut cache = Cache::open(disk, claims.device);
         let (vector, heads) = (self.base.vector.clone(), self.base.writers.heads.of(claims.device));
-        pocket.cut = Cut { frontier: vector.clone(), vector, heads, ..Cut::default() };
+        cache.cut = Cut { frontier: vector.clone(), vector, heads, ..Cut::default() };
         for (part, index) in own {
-            let update = &part.slice.updates[index];
-            pocket.keep(disk, update.id, Grip::Exact, &created(update));
+            let update = &part.segment.updates[index];
+            cache.keep(disk, update.id, Pinning::Exact, &created(update));
         }
-        pocket.fold(disk, |_| false);
+        cache.fold(disk, |_| false);
     }
 }
 

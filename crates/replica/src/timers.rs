@@ -24,16 +24,16 @@ pub(crate) enum Timer {
     Lag,
     Appoint,
     /// See whether the keepers are keeping up.
-    Muster,
+    HealthCheck,
     /// Members have had time to answer a ping.
-    RollCall,
+    PresenceCheck,
     /// A write may have got its copies, or may need relaying.
     Copies,
     /// Requests have waited long enough for a neighbour.
     Requests,
     /// Repeat to the hub the searches that have been sent out.
     SendOutAgain,
-    /// The pocket had no room to follow its hub, and may have now.
+    /// The cache had no room to follow its hub, and may have now.
     Resubscribe,
     /// Take back a few more of the records that were written on a lost disk.
     Recover,
@@ -41,21 +41,21 @@ pub(crate) enum Timer {
     RecoveryRound,
     /// The log has grown, so things that were waiting for it may go ahead.
     Review,
-    /// A pocket has been ahead of the log for a while.
+    /// A cache has been ahead of the log for a while.
     Parked,
     /// An edition may be due, or a witness may have kept silent.
     Editions,
     /// Fold a few more updates into the index.
     Fold,
-    /// Learn another slice again, so that the later ones of its stream can cross as deltas.
+    /// Learn another segment again, so that the later ones of its stream can cross as deltas.
     RelearnDeltas,
     /// Salvaged rows may fit in now.
     Reclaim,
     /// Take a few more settled writes out of the outbox.
     ClearOutbox,
-    /// See which parcels have rested.
+    /// See which bundles have rested.
     Remains,
-    /// Make the remains of one more parcel.
+    /// Make the remains of one more bundle.
     Thin,
     Seal,
     PublishHoldings,
@@ -64,7 +64,7 @@ pub(crate) enum Timer {
     Evidence,
     /// See whether anybody still holds the writes that members are awaiting.
     Roundup,
-    /// A member has left with its parcels, so the hub may want those that it declined.
+    /// A member has left with its bundles, so the hub may want those that it declined.
     Recount,
     Offer,
     MakeRoom,

@@ -50,7 +50,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         });
     }
     time("append a row of 128 KB", 200, || {
-        store.put(Table::Parcels, &key(), &[1; 128 << 10]);
+        store.put(Table::Bundles, &key(), &[1; 128 << 10]);
         store.commit().expect("there is room");
     });
     let (rows, pages) =

@@ -13,7 +13,7 @@ use rand_chacha::rand_core::{RngCore, SeedableRng};
 use tempfile::{TempDir, tempdir};
 
 const MB: u64 = 1_000_000;
-const TABLES: [Table; 3] = [Table::Outbox, Table::Slices, Table::Desk];
+const TABLES: [Table; 3] = [Table::Outbox, Table::Segments, Table::Desk];
 
 type Rows = BTreeMap<(Table, Vec<u8>), Vec<u8>>;
 
@@ -149,15 +149,15 @@ fn a_store_that_is_kept_full_commits_what_it_has_room_for_and_never_passes_its_c
                 while written < batch_bytes {
                     let value = dice.value(largest);
                     while store.room() < value.len() as u64 {
-                        store.delete(Table::Parcels, &oldest.to_be_bytes());
+                        store.delete(Table::Bundles, &oldest.to_be_bytes());
                         oldest += 1;
                     }
-                    store.put(Table::Parcels, &next.to_be_bytes(), &value);
+                    store.put(Table::Bundles, &next.to_be_bytes(), &value);
                     (next, written) = (next + 1, written + value.len());
                 }
                 store.commit().unwrap();
             }
-            assert!(oldest > 0 && store.bytes(Table::Parcels) > store.capacity() * 8 / 10);
+            assert!(oldest > 0 && store.bytes(Table::Bundles) > store.capacity() * 8 / 10);
         });
         assert!(peak <= cap && peak > cap * 6 / 10, "{peak} of {cap}");
     }
@@ -169,7 +169,7 @@ fn one_commit_can_fill_an_empty_store() {
     let peak = peak_during(folder.path(), || {
         let (mut store, mut dice) = (Store::open(folder.path(), settings(16 * MB)).unwrap(), Dice::new(1));
         while store.room() > 100_000 {
-            store.put(Table::Slices, &dice.bytes(8), &dice.value(100_000));
+            store.put(Table::Segments, &dice.bytes(8), &dice.value(100_000));
         }
         store.commit().unwrap();
     });
@@ -184,7 +184,7 @@ fn a_commit_that_cannot_fit_fails_and_touches_nothing() {
         store.put(Table::Outbox, b"kept", b"acknowledged");
         store.commit().unwrap();
         store.delete(Table::Outbox, b"kept");
-        (0..20u8).for_each(|key| store.put(Table::Slices, &[key], &[key; 100_000]));
+        (0..20u8).for_each(|key| store.put(Table::Segments, &[key], &[key; 100_000]));
         assert_eq!(store.commit(), Err(DiskError::Full));
     });
     assert!(peak <= MB);
@@ -656,7 +656,7 @@ fn the_last_block_of_a_small_store_is_put_back_when_it_has_been_cut_off() {
 fn long_values_whose_keys_are_lost_are_handed_to_whoever_rebuilds_the_store() {
     let (folder, mut dice) = (tempdir().unwrap(), Dice::new(11));
     let mut store = Store::open(folder.path(), settings(1000 * MB)).unwrap();
-    (0..600u64).for_each(|key| store.put(Table::Slices, &key.to_be_bytes(), &dice.bytes(1500 + 10 * key)));
+    (0..600u64).for_each(|key| store.put(Table::Segments, &key.to_be_bytes(), &dice.bytes(1500 + 10 * key)));
     let before = rows(&store);
     store.close().unwrap();
     // The root, which has a few of the keys.

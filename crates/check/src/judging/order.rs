@@ -15,7 +15,7 @@ use crate::{Clause, Verdict};
 const ONE_CLICK: Duration = Duration::from_secs(10);
 /// A handheld keeps a record that it has read for at least this long, and until it has shown this many more.
 const LOAN: (Duration, usize) = (Duration::from_secs(12 * 3600), 32);
-/// However long ago it read one, it can read its own edit of it, unless it has shown as many more as `LOAN` says. Within
+/// However long ago it read one, it can read its own edit of it, unless it has shown as many more as `Lease` says. Within
 /// that time, and while no disk has been lost, it may have shown this many.
 const MORE_FOR_AN_EDIT: usize = 512;
 /// That is asked only of fleets in which no disk is smaller than this.

@@ -19,7 +19,7 @@ pub struct Sight<'h> {
     pub serial: usize,
     /// It has said "unavailable here" since.
     pub withdrawn: bool,
-    /// It has released the record since, which ends a loan and excuses nothing else.
+    /// It has released the record since, which ends a lease and excuses nothing else.
     pub released: bool,
 }
 

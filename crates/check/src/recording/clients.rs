@@ -69,7 +69,7 @@ impl Recorder {
         }
     }
 
-    /// They take a handheld's room for loans just as the followed ones do.
+    /// They take a handheld's room for leases just as the followed ones do.
     fn others_in(&self, reply: &Reply) -> usize {
         let views: Vec<_> = match reply {
             Reply::Reading(reading) => reading.view().into_iter().collect(),

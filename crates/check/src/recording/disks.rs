@@ -14,7 +14,7 @@ use crate::history::{Piece, What, index};
 
 type Key = (Table, Vec<u8>);
 
-/// A slice is on a hundred disks, so each distinct row is decoded and stored once.
+/// A segment is on a hundred disks, so each distinct row is decoded and stored once.
 #[derive(Default)]
 pub struct Rows {
     pub pieces: Vec<Vec<Piece>>,

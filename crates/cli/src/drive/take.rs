@@ -137,7 +137,7 @@ impl Taking<'_> {
                 fillings.len() - 1
             });
             fillings[at].numbers.push(number);
-            fillings[at].freight.extend(freight.into_iter().filter(Freight::is_about_the_roll));
+            fillings[at].freight.extend(freight.into_iter().filter(Freight::is_about_the_membership));
         }
         // A filler that has only carried a thief's ruling accuses nobody, once the coordinator has annulled it.
         let mut annulled: BTreeSet<Ruled> = self.device.post_packed("/v1/freight/annulled", &())?;
@@ -191,7 +191,7 @@ impl Taking<'_> {
 
     /// Goes round the boxes that have early pieces, until a round brings nothing new.
     fn take_freight(&mut self) -> Result<()> {
-        let (mut due, mut after_slices) = (self.boxes.numbers(), false);
+        let (mut due, mut after_segments) = (self.boxes.numbers(), false);
         let mut latest = BTreeMap::new();
         while !due.is_empty() {
             let before = self.report.pieces.new;
@@ -199,16 +199,16 @@ impl Taking<'_> {
                 let Some(Contents { freight, desk, filler }) = self.read(number)? else { continue };
                 self.pieces.extend(freight.iter().map(|piece| id_of(piece.bytes())));
                 self.desks.extend(desk.and(filler.as_ref()).map(|filler| (number, desk_id(filler))));
-                let unloaded = self.unload(freight, filler.as_ref(), after_slices)?;
+                let unloaded = self.unload(freight, filler.as_ref(), after_segments)?;
                 self.report.pieces.new += unloaded.new;
                 // A later box may vouch for what a revoked device signed, and may be all that an early piece needs.
                 due.extend((unloaded.early + unloaded.revoked > 0).then_some(number));
                 latest.insert(number, Unloaded { new: 0, ..unloaded });
             }
-            if after_slices && self.report.pieces.new == before {
+            if after_segments && self.report.pieces.new == before {
                 break;
             }
-            after_slices = true;
+            after_segments = true;
         }
         latest.into_values().for_each(|unloaded| self.report.pieces += unloaded);
         Ok(())
@@ -223,7 +223,7 @@ impl Taking<'_> {
         })
     }
 
-    fn unload(&self, freight: Vec<Freight>, filler: Option<&Certificate>, after_slices: bool) -> Result<Unloaded> {
+    fn unload(&self, freight: Vec<Freight>, filler: Option<&Certificate>, after_segments: bool) -> Result<Unloaded> {
         let (source, mut unloaded) = (self.source(filler)?, Unloaded::default());
         let mut rest = freight.into_iter().peekable();
         while rest.peek().is_some() {
@@ -232,7 +232,7 @@ impl Taking<'_> {
                 bytes += piece.bytes().len() + 1;
                 freight.push(piece);
             }
-            let consignment = Consignment { freight, source, after_slices, last_box: self.last_box };
+            let consignment = Consignment { freight, source, after_segments, last_box: self.last_box };
             unloaded += self.device.post_packed("/v1/freight/unload", &consignment)?;
         }
         Ok(unloaded)

@@ -495,11 +495,11 @@ fn a_drive_has_the_writes_that_a_repair_has_set_aside() {
     site.signal("north", "TERM");
     let mut store = site.folder("north").store().unwrap();
     let mut first = Vec::new();
-    store.scan(Table::Slices, &[], &mut |key, _| {
+    store.scan(Table::Segments, &[], &mut |key, _| {
         first = key.to_vec();
         false
     });
-    store.delete(Table::Slices, &first);
+    store.delete(Table::Segments, &first);
     store.commit().unwrap();
     drop(store);
     site.folder("north").repair().unwrap();

@@ -92,7 +92,7 @@ fn freight_that_has_been_altered_is_refused() {
     let Loaded { freight, .. } = north.post_packed("/v1/freight/load", &Bookmark::default()).unwrap();
     let unload = |pieces: &[Vec<u8>]| {
         let freight = postcard::from_bytes(&postcard::to_stdvec(pieces).unwrap()).unwrap();
-        let consignment = Consignment { freight, source: Source::Trusted, after_slices: true, last_box: [0; 16] };
+        let consignment = Consignment { freight, source: Source::Trusted, after_segments: true, last_box: [0; 16] };
         south.post_packed::<Unloaded>("/v1/freight/unload", &consignment).unwrap()
     };
     let flipped = |piece: &[u8], at: usize| [&piece[..at], &[piece[at] ^ 0x10], &piece[at + 1..]].concat();

@@ -63,7 +63,7 @@ pub struct Draw {
     #[arg(long, requires = "districts")]
     pub trouble: Option<Trouble>,
     /// Give every district three shelters or more, unless that is its trouble.
-    // A smaller district sends its slices abroad for lasting copies, which can hide a fault in editions. It is off so
+    // A smaller district sends its segments abroad for lasting copies, which can hide a fault in editions. It is off so
     // that a seed keeps its world. Try both after a change to editions. See journal/hostile-districts.md.
     #[arg(long, requires = "districts")]
     pub large: bool,

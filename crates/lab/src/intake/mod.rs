@@ -2,7 +2,7 @@
 //!
 //! Every device is enrolled, but only eight run: those two, two more shelters whose receipts let the handheld drop old
 //! editions, and four trucks. The other districts' editions are made directly and loaded onto the trucks. So the figures
-//! leave out the slices and receipts of a full-sized home district.
+//! leave out the segments and receipts of a full-sized home district.
 
 mod news;
 

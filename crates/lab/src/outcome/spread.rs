@@ -31,10 +31,10 @@ struct Parcel {
 impl Observer for Spread {
     fn observe(&self, at: Time, device: DeviceId, happening: Happening<'_>) {
         let Happening::Commit { rows, .. } = happening else { return };
-        for value in rows.iter().filter(|row| row.table == Table::Parcels).filter_map(|row| row.value) {
+        for value in rows.iter().filter(|row| row.table == Table::Bundles).filter_map(|row| row.value) {
             let hash = xxh3_128(value);
             let is_new = !self.parcels.lock().contains_key(&hash);
-            let contents = is_new.then(|| audit::row(Table::Parcels, value)).flatten();
+            let contents = is_new.then(|| audit::row(Table::Bundles, value)).flatten();
             let mut parcels = self.parcels.lock();
             let parcel = parcels.entry(hash).or_default();
             parcel.stored.push((at, device));

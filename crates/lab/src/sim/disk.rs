@@ -224,7 +224,7 @@ impl Disk for SimDisk {
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         // Each device's own bookkeeping is like no other's, and changes all the time.
-        let is_private = matches!(table, Table::State | Table::Outbox | Table::Pocket | Table::PocketJournal);
+        let is_private = matches!(table, Table::State | Table::Outbox | Table::Cache | Table::CacheJournal);
         self.change(table, key, Cell::Value(if is_private { value.into() } else { self.values.share(value) }));
     }
 

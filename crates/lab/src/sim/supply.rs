@@ -21,7 +21,7 @@ impl SuppliedSimulator {
     pub fn load_vehicles(&self, freight: Vec<Freight>) {
         for vehicle in self.vehicles.lock().iter() {
             let freight = freight.clone();
-            _ = vehicle.send(Consignment { freight, source: Source::Trusted, after_slices: true, last_box: [0; 16] });
+            _ = vehicle.send(Consignment { freight, source: Source::Trusted, after_segments: true, last_box: [0; 16] });
         }
     }
 }

@@ -201,7 +201,7 @@ fn a_burst_on_a_slow_radio_is_in_time_when_the_hub_changes_twice() {
     assert_ends_well(&hostile::world(21_238, draw), &Simulator);
 }
 
-/// No pass has room for the slices' pasts. Which row the damage takes depends on the seed.
+/// No pass has room for the segments' pasts. Which row the damage takes depends on the seed.
 #[test]
 #[should_panic(expected = "Broken (Arrives)")]
 fn known_bug_writes_stay_on_a_damaged_truck_when_their_camp_drowns_after_full_passes() {

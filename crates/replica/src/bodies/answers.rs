@@ -9,19 +9,19 @@ use floodline_names::LIKELY;
 use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Record, RecordId, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
+use super::fetch_requests::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
 use super::sent_body::SentBody;
-use super::wishes::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
-use crate::bodies::{Hold, Wishes};
+use crate::bodies::{BodyStore, FetchRequests};
 use crate::context::Context;
-use crate::gossip::state::{Board, Inquiry, Topic};
+use crate::gossip::state::{GossipState, Inquiry, Topic};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::log::indexed::IndexedLog;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{decode, encode};
 use crate::sync::Exchange;
-use crate::version::Vector;
+use crate::version::VersionVector;
 use crate::{LinkId, Millis, Replica};
 
 const REPORT: &str = "report";
@@ -41,7 +41,7 @@ const TYPICAL_BODY_BYTES: u32 = 1500;
 /// A shelter's copies of some records, exact as of a vector.
 #[derive(Serialize, Deserialize)]
 struct Report {
-    vector: Vector,
+    vector: VersionVector,
     records: Vec<(RecordId, Record)>,
     /// The names whose best match did not fit. The asker sends those out again.
     unanswered: Vec<String>,
@@ -91,18 +91,18 @@ impl Answers {
         inflate(&disk.get(Table::Answers, &encode(&Load::Body(id)))?, 4 * MAX_WRITE_BYTES).ok()
     }
 
-    /// Makes a copy that will outlast the body's parcel, unless there is one. Returns whether there is one then.
+    /// Makes a copy that will outlast the body's bundle, unless there is one. Returns whether there is one then.
     pub(super) fn copy_from_hold(
         &mut self,
         disk: &mut dyn Disk,
-        hold: &Hold,
+        body_store: &BodyStore,
         log: &IndexedLog,
-        roll: &Roll,
+        membership: &Membership,
         id: UpdateId,
     ) -> bool {
         if !self.has_body(id)
-            && hold.has_body(disk, id)
-            && let Some(bytes) = answer_bytes(disk, hold, log, roll, Load::Body(id))
+            && body_store.has_body(disk, id)
+            && let Some(bytes) = answer_bytes(disk, body_store, log, membership, Load::Body(id))
         {
             self.put(disk, Load::Body(id), &bytes);
         }
@@ -116,7 +116,7 @@ impl Answers {
         &mut self,
         disk: &mut dyn Disk,
         log: &IndexedLog,
-        roll: &Roll,
+        membership: &Membership,
         id: UpdateId,
         unpacked: &[u8],
         most_bytes: u32,
@@ -126,7 +126,7 @@ impl Answers {
         let announced = log.index().get(disk, id).and_then(|record| record.bodies().get(&id).copied());
         // Another build's compressor may have done a little better.
         let fits = row.len() <= 2 * most_bytes as usize;
-        let keeps = fits && !self.has_body(id) && sent.verify(disk, log, roll, id, announced).is_some();
+        let keeps = fits && !self.has_body(id) && sent.verify(disk, log, membership, id, announced).is_some();
         if keeps {
             self.put(disk, Load::Body(id), &row);
         }
@@ -144,8 +144,8 @@ impl Answers {
     }
 
     /// The latest of the bodies that this device sent for. Whoever asked may not have been back to read them.
-    fn granted_lately(&self, cx: &Context, wishes: &Wishes) -> BTreeSet<Load> {
-        let lately = wishes.granted.iter().rev().filter(|&&(_, when)| cx.now - when < OUTLASTS_NEWS_FOR);
+    fn granted_lately(&self, cx: &Context, fetch_requests: &FetchRequests) -> BTreeSet<Load> {
+        let lately = fetch_requests.granted.iter().rev().filter(|&&(_, when)| cx.now - when < OUTLASTS_NEWS_FOR);
         let mut room = cx.disk.capacity() / GRANTED_SHARE;
         let fits = |load: &Load| {
             let left = self.0.get(load).and_then(|&bytes| room.checked_sub(bytes.into()));
@@ -156,31 +156,37 @@ impl Answers {
 }
 
 /// A destroyed device never takes its asks down, so a lost one is answered only if it has spoken since the ruling.
-fn is_worth_answering(board: &Board, roll: &Roll, asker: DeviceId) -> bool {
-    let is_found = || board.get((Topic::Found, asker)).is_some() && !roll.is_revoked(asker);
-    !roll.is_lost(asker) || is_found()
+fn is_worth_answering(gossip: &GossipState, membership: &Membership, asker: DeviceId) -> bool {
+    let is_found = || gossip.get((Topic::Found, asker)).is_some() && !membership.is_revoked(asker);
+    !membership.is_lost(asker) || is_found()
 }
 
-fn is_asked_for(board: &Board, load: Load) -> bool {
+fn is_asked_for(gossip: &GossipState, load: Load) -> bool {
     match load {
-        Load::Body(id) => board.asks().values().any(|asks| asks.bodies.contains(&id)),
+        Load::Body(id) => gossip.asks().values().any(|asks| asks.bodies.contains(&id)),
         Load::Report(asker, number) => {
-            board.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number))
+            gossip.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number))
         }
-        Load::Slice(_) | Load::Relayed(_) | Load::Delta(_) | Load::Parcel(_) | Load::Pushed(_) => false,
+        Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Bundle(_) | Load::Pushed(_) => false,
     }
 }
 
-pub(crate) fn answer_bytes(disk: &dyn Disk, hold: &Hold, log: &IndexedLog, roll: &Roll, load: Load) -> Option<Vec<u8>> {
-    let from_hold = |id| SentBody::pack(disk, log, roll, id, hold.body(disk, log, id)?);
+pub(crate) fn answer_bytes(
+    disk: &dyn Disk,
+    body_store: &BodyStore,
+    log: &IndexedLog,
+    membership: &Membership,
+    load: Load,
+) -> Option<Vec<u8>> {
+    let from_hold = |id| SentBody::pack(disk, log, membership, id, body_store.body(disk, log, id)?);
     let held = if let Load::Body(id) = load { from_hold(id) } else { None };
     held.or_else(|| disk.get(Table::Answers, &encode(&load)))
 }
 
 /// Nothing if it cannot be read, or its shelter has been revoked.
-fn open_report(disk: &dyn Disk, roll: &Roll, load: Load) -> Option<Report> {
+fn open_report(disk: &dyn Disk, membership: &Membership, load: Load) -> Option<Report> {
     let signed: SignedReport = decode(&disk.get(Table::Answers, &encode(&load))?)?;
-    if roll.is_revoked(signed.shelter) {
+    if membership.is_revoked(signed.shelter) {
         return None;
     }
     decode(&inflate(&signed.packed, MAX_REPORT_BYTES).ok()?)
@@ -194,15 +200,15 @@ impl Replica {
         let thin = self.exchanges.get(&id).filter(|exchange| exchange.bond == Bond::Thin);
         let is_beyond = |asker| asker == peer.device || thin.is_some_and(|it| !it.askers_behind.contains(&asker));
         let askers =
-            self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device && (relays || is_beyond(asker)));
+            self.gossip.asks().iter().filter(|&(&asker, _)| asker != self.me.device && (relays || is_beyond(asker)));
         // A report that is older than its asker's log cannot be brought up to date, and the ask came ahead of that log.
         let reports =
             self.log.index().is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
         let (mut sizes, mut unreported) = (BTreeMap::new(), Vec::new());
-        for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.board, &self.roll, asker)) {
-            let asks = self.board.asks_through(asker, asks, peer);
+        for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.gossip, &self.membership, asker)) {
+            let asks = self.gossip.asks_through(asker, asks, peer);
             for &id in &asks.bodies {
-                let held = || self.hold.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
+                let held = || self.body_store.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
                 sizes.extend(
                     self.answers.0.get(&Load::Body(id)).copied().or_else(held).map(|size| (Load::Body(id), size)),
                 );
@@ -220,7 +226,9 @@ impl Replica {
             sizes.extend(self.report(load, &inquiry).map(|size| (load, size)));
         }
         let urgency = |load| match load {
-            Load::Body(body) if self.pushes.serves_askers(&self.board, &self.roll, body, receiver) => Urgency::Race,
+            Load::Body(body) if self.pushes.serves_askers(&self.gossip, &self.membership, body, receiver) => {
+                Urgency::Race
+            }
             _ => Urgency::Asked,
         };
         sizes.into_iter().map(|(load, bytes)| Offer::new(urgency(load), load, bytes)).collect()
@@ -229,7 +237,7 @@ impl Replica {
     fn report(&mut self, load: Load, inquiry: &Inquiry) -> Option<u32> {
         let disk = &*self.cx.disk;
         let asked = || inquiry.records.iter().take(MAX_INQUIRY_RECORDS).copied();
-        // The asker has had as much of those records' writers, so a shelter that has not is in no position to answer.
+        // The asker has had as much of those records' writers, so a shelter that has not is in no offset to answer.
         let is_reached = |id: RecordId| self.log.heads().highest(id.writer.device) >= id.seq || self.log.is_early(id);
         if self.is_catching_up() || !asked().all(is_reached) {
             return None;
@@ -290,42 +298,46 @@ impl Replica {
     pub(crate) fn lacks_answer(&self, load: Load) -> bool {
         match load {
             // Only the asker can tell a false body from a true one, so it does not trust what it has relayed.
-            Load::Body(id) if self.wishes.bodies.contains_key(&id) => self.body(id, self.wishes.bodies[&id]).is_none(),
-            Load::Body(id) if self.hold.has_body(&*self.cx.disk, id) => false,
-            _ => is_asked_for(&self.board, load) && !self.answers.0.contains_key(&load),
+            Load::Body(id) if self.fetch_requests.bodies.contains_key(&id) => {
+                self.body(id, self.fetch_requests.bodies[&id]).is_none()
+            }
+            Load::Body(id) if self.body_store.has_body(&*self.cx.disk, id) => false,
+            _ => is_asked_for(&self.gossip, load) && !self.answers.0.contains_key(&load),
         }
     }
 
     /// The bodies that are asked for, and that this device cannot give.
     pub(crate) fn unanswered_bodies(&self) -> impl Iterator<Item = UpdateId> {
-        let asks = self.board.asks().iter().filter(|&(&asker, _)| is_worth_answering(&self.board, &self.roll, asker));
+        let asks =
+            self.gossip.asks().iter().filter(|&(&asker, _)| is_worth_answering(&self.gossip, &self.membership, asker));
         let bodies = asks.flat_map(|(_, asks)| asks.bodies.iter().copied());
-        bodies.filter(|&id| !self.answers.has_body(id) && !self.hold.has_body(&*self.cx.disk, id))
+        bodies.filter(|&id| !self.answers.has_body(id) && !self.body_store.has_body(&*self.cx.disk, id))
     }
 
     /// Keeps a body that its writer has supplied, if it is still asked for and there is room.
     pub(crate) fn keep_as_answer(&mut self, id: UpdateId, body: &Body) {
         let load = Load::Body(id);
         if self.lacks_answer(load)
-            && let Some(bytes) = SentBody::pack(&*self.cx.disk, &self.log, &self.roll, id, body.clone())
+            && let Some(bytes) = SentBody::pack(&*self.cx.disk, &self.log, &self.membership, id, body.clone())
             && self.make_room_for(Use::Carry, bytes.len() as u64)
             && self.take_answer(load, &bytes).is_ok()
         {
             self.exchanges.cargo_changed();
-            self.wishes.review_soon(&mut self.cx);
+            self.fetch_requests.review_soon(&mut self.cx);
         }
     }
 
     pub(crate) fn take_answer(&mut self, load: Load, bytes: &[u8]) -> Result<(), Fault> {
         if let Load::Body(id) = load {
-            let (sent, wanted) = (SentBody::unpack(bytes).ok_or(Fault::Garbled)?, self.wishes.bodies.get(&id).copied());
-            if sent.verify(&*self.cx.disk, &self.log, &self.roll, id, wanted).is_none() {
+            let (sent, wanted) =
+                (SentBody::unpack(bytes).ok_or(Fault::Garbled)?, self.fetch_requests.bodies.get(&id).copied());
+            if sent.verify(&*self.cx.disk, &self.log, &self.membership, id, wanted).is_none() {
                 return Ok(());
             }
         } else {
             let report: SignedReport = decode(bytes).ok_or(Fault::Garbled)?;
-            self.roll.verify(report.shelter, REPORT, &encode(&(load, &report.packed)), &report.signature)?;
-            if self.roll.get(report.shelter).is_none_or(|author| author.role != Role::Shelter) {
+            self.membership.verify(report.shelter, REPORT, &encode(&(load, &report.packed)), &report.signature)?;
+            if self.membership.get(report.shelter).is_none_or(|author| author.role != Role::Shelter) {
                 return Err(Fault::Forged);
             }
         }
@@ -335,12 +347,12 @@ impl Replica {
 
     /// Takes in the reports on this device's inquiries, once its log has caught up with them.
     pub(super) fn adopt_reports(&mut self) {
-        for number in self.wishes.inquiries.keys().copied().collect::<Vec<_>>() {
+        for number in self.fetch_requests.inquiries.keys().copied().collect::<Vec<_>>() {
             let load = Load::Report(self.me.device, number);
             if !self.answers.0.contains_key(&load) {
                 continue;
             }
-            let report = open_report(&*self.cx.disk, &self.roll, load);
+            let report = open_report(&*self.cx.disk, &self.membership, load);
             if report.as_ref().is_some_and(|report| !self.log.meets(&report.vector)) {
                 continue;
             }
@@ -350,15 +362,15 @@ impl Replica {
             let is_out_of_date = as_of.is_none_or(|as_of| !self.log.peer_meets(&as_of, self.log.floor()));
             self.answers.remove(&mut *self.cx.disk, load);
             // Whatever record is still lacking is asked for again in any case, but a write in a gap names none yet.
-            if let Some((inquiry, _)) = self.wishes.inquiries.remove(&number) {
+            if let Some((inquiry, _)) = self.fetch_requests.inquiries.remove(&number) {
                 if !adopted {
                     self.hub.requeue_gaps(&inquiry.records, is_out_of_date);
                 }
                 for name in &inquiry.names {
                     if adopted && !unanswered.contains(name) {
-                        self.wishes.note_answered(name, self.cx.now);
+                        self.fetch_requests.note_answered(name, self.cx.now);
                     } else {
-                        self.wishes.inquire_after_name(&mut self.cx, name);
+                        self.fetch_requests.inquire_after_name(&mut self.cx, name);
                     }
                 }
             }
@@ -368,19 +380,19 @@ impl Replica {
     /// A report that was made for the camp's last hub serves this one too, a round trip sooner than its own would.
     /// Without that, a camp whose hub changed between passes would never have an answer.
     pub(super) fn adopt_reports_for_others(&mut self) {
-        self.wishes.shared.retain(|load| self.answers.0.contains_key(load));
+        self.fetch_requests.shared.retain(|load| self.answers.0.contains_key(load));
         let mut loads = Vec::new();
-        for (&asker, asks) in self.board.asks().iter().filter(|&(&asker, _)| asker != self.me.device) {
-            let alike = asks.inquiries.iter().filter(|(_, inquiry)| self.wishes.overlaps(inquiry));
+        for (&asker, asks) in self.gossip.asks().iter().filter(|&(&asker, _)| asker != self.me.device) {
+            let alike = asks.inquiries.iter().filter(|(_, inquiry)| self.fetch_requests.overlaps(inquiry));
             loads.extend(alike.map(|(&number, _)| Load::Report(asker, number)));
         }
-        loads.retain(|load| self.answers.0.contains_key(load) && !self.wishes.shared.contains(load));
+        loads.retain(|load| self.answers.0.contains_key(load) && !self.fetch_requests.shared.contains(load));
         for load in loads {
             if let Some(report) =
-                open_report(&*self.cx.disk, &self.roll, load).filter(|report| self.log.meets(&report.vector))
+                open_report(&*self.cx.disk, &self.membership, load).filter(|report| self.log.meets(&report.vector))
             {
                 self.adopt_report(report);
-                self.wishes.shared.insert(load);
+                self.fetch_requests.shared.insert(load);
             }
         }
     }
@@ -414,8 +426,8 @@ impl Replica {
     /// them, unless room is `low` or they were only passing through.
     pub(crate) fn drop_answers(&mut self, low: bool) {
         let expired = BTreeSet::from_iter(self.pushes.expire(&mut self.cx, low));
-        let granted = self.answers.granted_lately(&self.cx, &self.wishes);
-        let is_awaited = |load: &Load| granted.contains(load) || is_asked_for(&self.board, *load);
+        let granted = self.answers.granted_lately(&self.cx, &self.fetch_requests);
+        let is_awaited = |load: &Load| granted.contains(load) || is_asked_for(&self.gossip, *load);
         let is_done_with = |load: &Load| match *load {
             Load::Body(id) => low || expired.contains(&id) || (self.me.role.is_vehicle() && !self.pushes.needs(id)),
             _ => true,

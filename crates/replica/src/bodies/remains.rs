@@ -1,7 +1,7 @@
 //! Making every record whole at the shelters that hold its create.
 //!
 //! Each of a record's bodies is lasting at whichever three shelters it reaches first, so the edits' bodies go on
-//! to every shelter. A light parcel of them goes as it is. A heavy one is mostly values that are soon replaced, so
+//! to every shelter. A light bundle of them goes as it is. A heavy one is mostly values that are soon replaced, so
 //! it rests, and then only its *remains* go on: the bodies that are still current.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,81 +9,88 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_disk::Table;
 use floodline_fleet::Role;
 
-use super::hold::{Manifest, Provenance};
-use super::parcel::Parcel;
-use crate::bodies::Hold;
+use super::body_store::{Manifest, Provenance};
+use super::bundle::Bundle;
+use crate::bodies::BodyStore;
 use crate::context::Context;
-use crate::custody::holdings::{Lane, Lot};
+use crate::custody::holdings::{BodyRange, Lane};
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, encode};
 use crate::timers::Timer;
 use crate::{Millis, Replica};
 
-/// A parcel is light if it is no more than this, and about as much again as its summaries, which go everywhere anyway.
+/// A bundle is light if it is no more than this, and about as much again as its summaries, which go everywhere anyway.
 const LIGHT_BYTES: u64 = 1024;
-const LIGHT_BYTES_A_PLACE: u64 = 24;
-/// The more it would take to bring every site the heavy parcels of the last few days, the longer it pays to wait
+const LIGHT_BYTES_A_POSITION: u64 = 24;
+/// The more it would take to bring every site the heavy bundles of the last few days, the longer it pays to wait
 /// for some of that to be replaced. A few passes' worth is not worth waiting for.
 const FREE_BYTES: u64 = 32 << 20;
 const REST_AN_HOUR_FOR_BYTES: u64 = 8 << 20;
 const REVIEW_DELAY: Millis = Millis::seconds(2);
 const LONGEST_REST: Millis = Millis::hours(72);
 
-/// Whether a parcel of that size is a light one of edits.
-pub(crate) fn is_light(Lot { lane, span }: Lot, bytes: u32) -> bool {
-    let places = u64::from(span.last.saturating_sub(span.first));
-    lane == Lane::Edits && u64::from(bytes) <= LIGHT_BYTES + LIGHT_BYTES_A_PLACE * places
+/// Whether a bundle of that size is a light one of edits.
+pub(crate) fn is_light(BodyRange { lane, span }: BodyRange, bytes: u32) -> bool {
+    let positions = u64::from(span.last.saturating_sub(span.first));
+    lane == Lane::Edits && u64::from(bytes) <= LIGHT_BYTES + LIGHT_BYTES_A_POSITION * positions
 }
 
 impl Manifest {
-    /// Whether the parcel is meant for every shelter.
-    pub fn spreads(&self, lot: Lot) -> bool {
-        lot.lane == Lane::Remains || is_light(lot, self.bytes)
+    /// Whether the bundle is meant for every shelter.
+    pub fn spreads(&self, body_range: BodyRange) -> bool {
+        body_range.lane == Lane::Remains || is_light(body_range, self.bytes)
     }
 }
 
-/// Parcels of edits have come.
+/// Bundles of edits have come.
 pub(crate) fn review_remains_soon(cx: &mut Context, role: Role) {
     if role == Role::Shelter {
         cx.timers.set(Timer::Remains, cx.now + REVIEW_DELAY);
     }
 }
 
-/// The pause between parcels is when the host serves its clients.
-fn thin_soon(cx: &mut Context, hold: &Hold) {
-    if !hold.rested.is_empty() {
+/// The pause between bundles is when the host serves its clients.
+fn thin_soon(cx: &mut Context, body_store: &BodyStore) {
+    if !body_store.rested.is_empty() {
         cx.timers.set(Timer::Thin, cx.now + Millis(1));
     }
 }
 
 impl Replica {
-    /// Lists the heavy parcels that have rested, and whose remains no other shelter has sent.
+    /// Lists the heavy bundles that have rested, and whose remains no other shelter has sent.
     pub(crate) fn review_remains(&mut self) {
         if self.me.role != Role::Shelter || self.is_catching_up() {
             return;
         }
-        let heavy = self.hold.parcels.iter().filter(|&(&lot, it)| lot.lane == Lane::Edits && !it.spreads(lot));
+        let heavy = self
+            .body_store
+            .bundles
+            .iter()
+            .filter(|&(&body_range, it)| body_range.lane == Lane::Edits && !it.spreads(body_range));
         let recent = heavy.clone().filter(|(_, it)| self.cx.now - it.arrived < LONGEST_REST);
-        let bytes = recent.map(|(_, it)| u64::from(it.bytes)).sum::<u64>() * self.roll.shelter_sites().len() as u64;
+        let bytes =
+            recent.map(|(_, it)| u64::from(it.bytes)).sum::<u64>() * self.membership.shelter_sites().len() as u64;
         let rest = LONGEST_REST.min(Millis::hours(bytes.saturating_sub(FREE_BYTES) / REST_AN_HOUR_FOR_BYTES));
-        let rested = heavy.filter(|(_, it)| self.cx.now - it.arrived >= rest).map(|(&lot, _)| lot);
-        self.hold.rested = rested.filter(|lot| !self.hold.held().covers(lot.remains())).collect();
-        thin_soon(&mut self.cx, &self.hold);
+        let rested = heavy.filter(|(_, it)| self.cx.now - it.arrived >= rest).map(|(&body_range, _)| body_range);
+        self.body_store.rested =
+            rested.filter(|body_range| !self.body_store.held().covers(body_range.remains())).collect();
+        thin_soon(&mut self.cx, &self.body_store);
     }
 
     pub(crate) fn thin_next(&mut self) {
-        if let Some(lot) = self.hold.rested.pop() {
-            self.thin(lot);
+        if let Some(body_range) = self.body_store.rested.pop() {
+            self.thin(body_range);
         }
-        thin_soon(&mut self.cx, &self.hold);
+        thin_soon(&mut self.cx, &self.body_store);
     }
 
-    fn thin(&mut self, lot: Lot) -> Option<()> {
+    fn thin(&mut self, body_range: BodyRange) -> Option<()> {
         let disk = &*self.cx.disk;
-        let (mut bodies, mut records) = (disk.load::<Parcel>(Table::Parcels, &encode(&lot))?.open()?, BTreeMap::new());
+        let (mut bodies, mut records) =
+            (disk.load::<Bundle>(Table::Bundles, &encode(&body_range))?.open()?, BTreeMap::new());
         let mut current = BTreeSet::new();
-        let known = self.log.visit(disk, lot.span, |_, update| {
-            if lot.lane.carries(update) {
+        let known = self.log.visit(disk, body_range.span, |_, update| {
+            if body_range.lane.carries(update) {
                 let needed = records.entry(update.record()).or_insert_with(|| {
                     self.log.index().get(disk, update.record()).map(|record| record.bodies()).unwrap_or_default()
                 });
@@ -91,9 +98,9 @@ impl Replica {
             }
         });
         bodies.retain(|(id, _)| current.contains(id));
-        let bytes = encode(&Parcel::remains(lot.span, &bodies, self.me.device, &self.enrolment.secret));
+        let bytes = encode(&Bundle::remains(body_range.span, &bodies, self.me.device, &self.enrolment.secret));
         (known && self.make_room_for(Use::Spare, bytes.len() as u64)).then(|| {
-            self.hold.stow(&mut *self.cx.disk, lot.remains(), &bytes, &[], Provenance::Spare, self.cx.now);
+            self.body_store.stow(&mut *self.cx.disk, body_range.remains(), &bytes, &[], Provenance::Spare, self.cx.now);
             self.exchanges.cargo_changed();
         })
     }

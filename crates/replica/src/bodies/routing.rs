@@ -1,9 +1,9 @@
-//! Which parcels to offer to which peer, and how urgently.
+//! Which bundles to offer to which peer, and how urgently.
 //!
-//! A parcel is not addressed. It is lasting at *any* three shelters in different camps, so a carrier is
+//! A bundle is not addressed. It is lasting at *any* three shelters in different camps, so a carrier is
 //! worth the sum of its best scores for the camps that could still count.
 //!
-//! Word of a delivery takes a day to get round, so carriers that all press on with one parcel fill the passes with
+//! Word of a delivery takes a day to get round, so carriers that all press on with one bundle fill the passes with
 //! fourth and fifth copies. So one is *charged* with it, and the others race it with whatever room is left.
 
 use std::cmp::Reverse;
@@ -13,101 +13,116 @@ use floodline_fleet::Role;
 use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
-use super::hold::{Manifest, Provenance};
+use super::body_store::{Manifest, Provenance};
 use super::offer_queue::Relation;
 use super::remains::is_light;
 use crate::bodies::score::Reach;
 use crate::camp::election::Duty;
-use crate::custody::holdings::{Holdings, Lane, Lot};
+use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::{COPIES, Holders};
-use crate::gossip::state::Board;
+use crate::gossip::state::GossipState;
 use crate::link::Peer;
 use crate::link::message::{Bond, Load, Offer, Urgency};
-use crate::membership::{Roll, Site};
+use crate::membership::{Membership, Site};
 use crate::storage::eviction::Use;
-use crate::sync::transit::{CarriedParcel, Elsewhere, Retention};
+use crate::sync::transit::{CarriedBundle, Elsewhere, Retention};
 use crate::{LinkId, Millis, Policy, Replica};
 
-/// A parcel that has not been heard of for this long is given to any carrier again.
+/// A bundle that has not been heard of for this long is given to any carrier again.
 const PATIENCE: Millis = Millis::hours(36);
 /// After this long, to any carrier that could bring it to another site.
 const RESTLESS: Millis = Millis::hours(8);
-/// A keeper leaves a parcel to its hub for this long, and as long again for each carrier that has it.
+/// A keeper leaves a bundle to its hub for this long, and as long again for each carrier that has it.
 const LEFT_AFTER: Millis = Millis::hours(24);
 /// A carrier that is worth this many times the best so far is charged as well.
 const OUTDOES: f32 = 3.0;
 /// The copies that `Policy::Spray` hands out.
 const SPRAY_COPIES: usize = 3;
-/// A parcel that shelters and vehicles have not made three copies of in this long falls back on handhelds.
+/// A bundle that shelters and vehicles have not made three copies of in this long falls back on handhelds.
 const SHORT_AFTER: Millis = Millis::hours(8);
 
-/// One parcel, as the device that holds it sees it.
+/// One bundle, as the device that holds it sees it.
 struct Case<'a> {
-    lot: Lot,
+    body_range: BodyRange,
     manifest: &'a Manifest,
     holders: Holders<'a>,
     sites: BTreeSet<Site>,
 }
 
-/// Whether a parcel has yet to reach the holders that make it lasting. One of edits is also due at any shelter among the
+/// Whether a bundle has yet to reach the holders that make it lasting. One of edits is also due at any shelter among the
 /// `waiting` peers, which have no other carrier that can bring it.
-pub(crate) fn is_due_somewhere(lot: Lot, board: &Board, roll: &Roll, waiting: &[DeviceId]) -> bool {
+pub(crate) fn is_due_somewhere(
+    body_range: BodyRange,
+    gossip: &GossipState,
+    membership: &Membership,
+    waiting: &[DeviceId],
+) -> bool {
     let lacks = |&device: &DeviceId| {
-        roll.get(device).is_some_and(|it| it.role == Role::Shelter) && !board.holders(lot).any(|it| it == device)
+        membership.get(device).is_some_and(|it| it.role == Role::Shelter)
+            && !gossip.holders(body_range).any(|it| it == device)
     };
-    let holders = Holders::new(roll, board.holders(lot));
-    (lot.lane != Lane::Remains && !(holders.is_spread() && holders.is_custodied()))
-        || (lot.lane != Lane::Creates && waiting.iter().any(lacks))
+    let holders = Holders::new(membership, gossip.holders(body_range));
+    (body_range.lane != Lane::Remains && !(holders.is_spread() && holders.is_custodied()))
+        || (body_range.lane != Lane::Creates && waiting.iter().any(lacks))
 }
 
 /// The sites that a handheld hub is better placed to reach than this device is. Two routes may meet only in its camp.
-fn sites_beyond(roll: &Roll, peer: &Peer, own_reach: &Reach) -> BTreeSet<Site> {
+fn sites_beyond(membership: &Membership, peer: &Peer, own_reach: &Reach) -> BTreeSet<Site> {
     let is_bridge = peer.role == Role::Handheld && peer.bond == Bond::Far;
     let nearer = peer.reach.iter().filter(|&(camp, score)| is_bridge && score > own_reach.to(camp));
-    nearer.map(|(camp, _)| Site::Camp(camp)).filter(|site| roll.shelter_sites().contains(site)).collect()
+    nearer.map(|(camp, _)| Site::Camp(camp)).filter(|site| membership.shelter_sites().contains(site)).collect()
 }
 
-/// Whether a parcel that is meant for every shelter has had time to reach those sites, and has not reached them all.
-fn is_due_at(now: Millis, board: &Board, roll: &Roll, sites: &BTreeSet<Site>, lot: Lot, manifest: &Manifest) -> bool {
-    !sites.is_empty() && now - manifest.arrived >= RESTLESS && !sites.is_subset(&board.holders_of(roll, lot).sites())
+/// Whether a bundle that is meant for every shelter has had time to reach those sites, and has not reached them all.
+fn is_due_at(
+    now: Millis,
+    gossip: &GossipState,
+    membership: &Membership,
+    sites: &BTreeSet<Site>,
+    body_range: BodyRange,
+    manifest: &Manifest,
+) -> bool {
+    !sites.is_empty()
+        && now - manifest.arrived >= RESTLESS
+        && !sites.is_subset(&gossip.holders_of(membership, body_range).sites())
 }
 
 fn case<'a>(
     now: Millis,
     me: DeviceId,
-    roll: &'a Roll,
-    lot: Lot,
+    membership: &'a Membership,
+    body_range: BodyRange,
     manifest: &'a Manifest,
     pledgers: impl Iterator<Item = DeviceId>,
 ) -> Case<'a> {
     let others = pledgers.filter(|&holder| holder != me);
-    let holders = Holders::new(roll, others.chain([me]));
+    let holders = Holders::new(membership, others.chain([me]));
     let mut sites = holders.sites();
     if now - manifest.moved < Millis::minutes(1) {
         // A shelter that has only just taken it may not have said so yet.
-        sites.extend(Holders::new(roll, manifest.handed_to.last().copied()).sites());
+        sites.extend(Holders::new(membership, manifest.handed_to.last().copied()).sites());
     }
-    Case { lot, manifest, holders, sites }
+    Case { body_range, manifest, holders, sites }
 }
 
-/// A shelter is where a parcel is going. One that happens to be visiting is not counted on to take it further.
-fn may_carry(roll: &Roll, device: DeviceId) -> bool {
-    roll.get(device).is_some_and(|device| device.role != Role::Shelter)
+/// A shelter is where a bundle is going. One that happens to be visiting is not counted on to take it further.
+fn may_carry(membership: &Membership, device: DeviceId) -> bool {
+    membership.get(device).is_some_and(|device| device.role != Role::Shelter)
 }
 
-/// The sum of a carrier's best scores for the sites that a parcel still needs, given the `sites` that have it.
-fn worth(roll: &Roll, reach: &Reach, sites: &BTreeSet<Site>) -> f32 {
-    let counts = |site| roll.shelter_sites().contains(&site) && !sites.contains(&site);
+/// The sum of a carrier's best scores for the sites that a bundle still needs, given the `sites` that have it.
+fn worth(membership: &Membership, reach: &Reach, sites: &BTreeSet<Site>) -> f32 {
+    let counts = |site| membership.shelter_sites().contains(&site) && !sites.contains(&site);
     let mut scores: Vec<_> =
         reach.iter().filter(|&(camp, _)| counts(Site::Camp(camp))).map(|(_, score)| score).collect();
     scores.sort_by(|a, b| b.total_cmp(a));
     scores.iter().take(COPIES.saturating_sub(sites.len())).sum()
 }
 
-/// This device and one peer: all that the urgency of an offer depends on, besides the parcel.
+/// This device and one peer: all that the urgency of an offer depends on, besides the bundle.
 struct Encounter<'a> {
     now: Millis,
-    roll: &'a Roll,
+    membership: &'a Membership,
     policy: Policy,
     /// The random number that `Policy::Random` goes by.
     luck: u64,
@@ -120,13 +135,13 @@ struct Encounter<'a> {
 }
 
 impl Encounter<'_> {
-    /// How urgently to offer the peer a parcel that is not yet settled, if at all. The camp has `in_camp` copies of it.
+    /// How urgently to offer the peer a bundle that is not yet settled, if at all. The camp has `in_camp` copies of it.
     /// It `is_set_back` if some holder may have been lost since it last moved.
     fn urgency(&self, case: &Case, in_camp: usize, is_set_back: bool) -> Option<Urgency> {
-        let Self { peer, own_reach, roll, luck, .. } = *self;
+        let Self { peer, own_reach, membership, luck, .. } = *self;
         let Case { manifest, sites, .. } = case;
         let (native, homeless) = (manifest.provenance == Provenance::Native, sites.is_empty());
-        let handed_to = || manifest.handed_to.iter().filter(|&&device| !roll.is_lost(device));
+        let handed_to = || manifest.handed_to.iter().filter(|&&device| !membership.is_lost(device));
         let seeks_holders = self.duty == Duty::Hub || (self.duty == Duty::Carrier && peer.bond == Bond::Far);
         if peer.bond == Bond::Camp {
             // The camp keeps three copies of what it wrote, until firmer holders have taken over.
@@ -153,10 +168,11 @@ impl Encounter<'_> {
             return Some(Urgency::Delivery);
         }
         if peer.role == Role::Shelter {
-            let adds_a_site = roll.get(peer.device).is_some_and(|shelter| !sites.contains(&roll.site_of(shelter)));
-            // It has had no receipt for the last parcels of a pass, but it knows where it left them.
+            let adds_a_site =
+                membership.get(peer.device).is_some_and(|shelter| !sites.contains(&membership.site_of(shelter)));
+            // It has had no receipt for the last bundles of a pass, but it knows where it left them.
             let has_delivered =
-                Holders::new(roll, manifest.handed_to.iter().copied()).sites().union(sites).count() >= COPIES;
+                Holders::new(membership, manifest.handed_to.iter().copied()).sites().union(sites).count() >= COPIES;
             return match manifest.provenance {
                 _ if homeless => Some(Urgency::Custody),
                 // Of two laptops in a camp, only the hub meets vehicles.
@@ -171,7 +187,7 @@ impl Encounter<'_> {
             return None;
         }
 
-        let (worth, own_worth) = (worth(roll, &peer.reach, sites), worth(roll, own_reach, sites));
+        let (worth, own_worth) = (worth(membership, &peer.reach, sites), worth(membership, own_reach, sites));
         // A handheld stays in its camp unless its score says otherwise, and has little room to waste.
         let travels = peer.role.is_vehicle() || worth > own_worth;
         if !travels && !matches!(self.policy, Policy::Flood | Policy::Random) {
@@ -182,17 +198,18 @@ impl Encounter<'_> {
         }
         // It may have been lasting, heard of or not, and then no carrier that had it has it now.
         let fallen = is_set_back && worth > 0.0;
-        // Its receipts do not cover the parcel, so a vehicle that once took it has lost its disk, or will decline.
+        // Its receipts do not cover the bundle, so a vehicle that once took it has lost its disk, or will decline.
         let has_lost_it =
             peer.role.is_vehicle() && manifest.handed_to.contains(&peer.device) && !case.holders.is_spread();
         let impatient =
             fallen || has_lost_it || self.now - manifest.moved >= if worth > 0.0 { RESTLESS } else { PATIENCE };
         // Each of a camp's three holders may meet a different vehicle.
         let is_on_its_way = homeless && !self.role.is_vehicle() && case.holders.has_firm();
-        let first = native && (has_lost_it || !(is_on_its_way || handed_to().any(|&device| may_carry(roll, device))));
+        let first =
+            native && (has_lost_it || !(is_on_its_way || handed_to().any(|&device| may_carry(membership, device))));
         let chosen = match self.policy {
             Policy::Flood => true,
-            Policy::Random => crate::storage::rows::fingerprint(&(luck, case.lot))[0] < 128,
+            Policy::Random => crate::storage::rows::fingerprint(&(luck, case.body_range))[0] < 128,
             Policy::Spray | Policy::Charge => (native && manifest.handed_to.len() < SPRAY_COPIES) || impatient,
             // Delegation: a further copy goes only to a carrier better than any so far.
             Policy::Score if native => first || homeless || impatient || worth > manifest.best_carrier,
@@ -210,7 +227,7 @@ impl Encounter<'_> {
 }
 
 impl Replica {
-    /// By rank, and among equals the oldest first. Of the hold's parcels, it has the first `count` that have not been offered.
+    /// By rank, and among equals the oldest first. Of the hold's bundles, it has the first `count` that have not been offered.
     pub(crate) fn offers_for(&mut self, id: LinkId, count: usize) -> Vec<Offer> {
         let mut offers: Vec<_> = self.answers_for(id);
         if self.exchanges.is_thin(id) {
@@ -219,30 +236,30 @@ impl Replica {
         let (luck, own_reach) = (self.cx.rng.next_u64(), self.scores.reach(self.cx.now));
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
         let mut queue = self.exchanges.offer_queue(id).map(std::mem::take).unwrap_or_default();
-        let (theirs, mut lasting) = (self.board.holdings().get(&peer.device), Vec::new());
-        // Weighing a parcel is slow, and a shelter may hold ten thousand that are not yet lasting.
+        let (theirs, mut lasting) = (self.gossip.holdings().get(&peer.device), Vec::new());
+        // Weighing a bundle is slow, and a shelter may hold ten thousand that are not yet lasting.
         let only_keeps = self.hub.is_keeper(id) && !self.hub.is_carrier(id) && peer.role == Role::Handheld;
         let only_reads = peer.bond == Bond::Camp
             && peer.role == Role::Handheld
             && !self.hub.is_keeper(id)
             && self.upstream != Some(id);
-        let only_native = only_keeps && !self.roll.has_few_shelters();
-        let is_open = |lot, manifest: &Manifest| {
+        let only_native = only_keeps && !self.membership.has_few_shelters();
+        let is_open = |body_range, manifest: &Manifest| {
             let is_its_business = || {
                 manifest.provenance == Provenance::Native
-                    && 1 + self.hub.members_holding(&self.roll, lot).count() < COPIES
+                    && 1 + self.hub.members_holding(&self.membership, body_range).count() < COPIES
             };
             !only_reads
                 && (!only_native || is_its_business())
-                && self.districts.may_offer(peer, self.exchanges.get(&id), lot, manifest.arrived)
-                && !self.exchanges.has_offered(id, Load::Parcel(lot))
+                && self.districts.may_offer(peer, self.exchanges.get(&id), body_range, manifest.arrived)
+                && !self.exchanges.has_offered(id, Load::Bundle(body_range))
         };
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
-        let firms_up = peer.role >= Role::Truck && self.roll.has_few_shelters();
-        let bridged = sites_beyond(&self.roll, peer, &own_reach);
+        let firms_up = peer.role >= Role::Truck && self.membership.has_few_shelters();
+        let bridged = sites_beyond(&self.membership, peer, &own_reach);
         let encounter = Encounter {
             now: self.cx.now,
-            roll: &self.roll,
+            membership: &self.membership,
             policy: self.policy,
             luck,
             role: self.me.role,
@@ -252,7 +269,7 @@ impl Replica {
             peer_is_own_hub: self.upstream == Some(id),
             peer_is_keeper: self.hub.is_keeper(id),
         };
-        let mut census = self.board.census();
+        let mut census = self.gossip.census();
         let relation = Relation {
             duty: self.duty,
             is_own_hub: encounter.peer_is_own_hub,
@@ -260,16 +277,19 @@ impl Replica {
             is_carrier: self.hub.is_carrier(id),
             departures: self.hub.departures(),
         };
-        for (lot, manifest) in queue.take_outdated(&self.hold, relation).filter(|&(lot, it)| is_open(lot, it)) {
-            let known_lasting = lot.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
-            let spreads = manifest.spreads(lot)
+        for (body_range, manifest) in
+            queue.take_outdated(&self.body_store, relation).filter(|&(body_range, it)| is_open(body_range, it))
+        {
+            let known_lasting = body_range.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
+            let spreads = manifest.spreads(body_range)
                 && (peer.role != Role::Handheld
-                    || is_due_at(self.cx.now, &self.board, &self.roll, &bridged, lot, manifest));
-            if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(lot)) {
+                    || is_due_at(self.cx.now, &self.gossip, &self.membership, &bridged, body_range, manifest));
+            if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(body_range)) {
                 continue;
             }
-            let case = (!known_lasting)
-                .then(|| case(self.cx.now, self.me.device, &self.roll, lot, manifest, census.holders(lot)));
+            let case = (!known_lasting).then(|| {
+                case(self.cx.now, self.me.device, &self.membership, body_range, manifest, census.holders(body_range))
+            });
             // Where few camps have a shelter, a camp's second laptop makes up the three.
             let needs_a_shelter = firms_up
                 && peer.role == Role::Shelter
@@ -280,38 +300,41 @@ impl Replica {
                     // A camp's other laptop may have the record's create, and an absent shelter can put lasting off for good.
                     let next_door = (spreads && peer.bond == Bond::Camp).then_some(Urgency::Spread);
                     // A member counts only itself: its hub declines what the camp has enough of.
-                    let in_camp = 1 + self.hub.members_holding(&self.roll, lot).count();
-                    let urgency = encounter.urgency(&case, in_camp, self.hold.is_set_back(manifest));
+                    let in_camp = 1 + self.hub.members_holding(&self.membership, body_range).count();
+                    let urgency = encounter.urgency(&case, in_camp, self.body_store.is_set_back(manifest));
                     (urgency.or(next_door), manifest.age(self.cx.now))
                 }
                 _ => {
-                    lasting.push(lot);
+                    lasting.push(body_range);
                     let is_frail = case.is_some_and(|case| firms_up && !case.holders.relieve(Role::Drone));
-                    // Age brings a light parcel forward, but a handheld's little room is first for what is not lasting.
-                    let ages = is_light(lot, manifest.bytes) && peer.role != Role::Handheld;
+                    // Age brings a light bundle forward, but a handheld's little room is first for what is not lasting.
+                    let ages = is_light(body_range, manifest.bytes) && peer.role != Role::Handheld;
                     let age = if ages { manifest.age(self.cx.now) } else { 0 };
                     ((spreads || is_frail).then_some(Urgency::Spread), age)
                 }
             };
             if let Some(urgency) = urgency {
-                queue.insert(lot, Offer { urgency, load: Load::Parcel(lot), bytes: manifest.bytes, age });
+                queue.insert(body_range, Offer { urgency, load: Load::Bundle(body_range), bytes: manifest.bytes, age });
             }
         }
-        offers.extend(queue.first(count, |lot| !self.exchanges.has_offered(id, Load::Parcel(lot))));
+        offers.extend(queue.first(count, |body_range| !self.exchanges.has_offered(id, Load::Bundle(body_range))));
         if let Some(kept) = self.exchanges.offer_queue(id) {
             *kept = queue;
         }
-        let may_offer = |lot| self.districts.may_offer(peer, self.exchanges.get(&id), lot, self.cx.now);
-        for CarriedParcel { lot, bytes, source, is_suspect } in
-            self.transit.parcels().filter(|it| peer.bond != Bond::Camp && may_offer(it.lot))
+        let may_offer = |body_range| self.districts.may_offer(peer, self.exchanges.get(&id), body_range, self.cx.now);
+        for CarriedBundle { body_range, bytes, source, is_suspect } in
+            self.transit.bundles().filter(|it| peer.bond != Bond::Camp && may_offer(it.body_range))
         {
-            let holders = self.board.holders_of(&self.roll, lot);
+            let holders = self.gossip.holders_of(&self.membership, body_range);
             let sites = holders.sites();
             // With few shelters, its third copy may have to be a handheld's.
             let is_short = holders.is_spread() && !holders.is_custodied();
-            let (worth, own_worth) = (worth(&self.roll, &peer.reach, &sites), worth(&self.roll, &own_reach, &sites));
+            let (worth, own_worth) =
+                (worth(&self.membership, &peer.reach, &sites), worth(&self.membership, &own_reach, &sites));
             let travels = worth > own_worth || (!self.me.role.is_vehicle() && source != Some(peer.device));
-            if (peer.role == Role::Shelter || travels || is_short) && !theirs.is_some_and(|theirs| theirs.covers(lot)) {
+            if (peer.role == Role::Shelter || travels || is_short)
+                && !theirs.is_some_and(|theirs| theirs.covers(body_range))
+            {
                 let urgency = if is_suspect {
                     Urgency::Spread
                 } else if sites.is_empty() {
@@ -319,22 +342,22 @@ impl Replica {
                 } else {
                     Urgency::Delivery
                 };
-                offers.push(Offer::new(urgency, Load::Parcel(lot), bytes));
+                offers.push(Offer::new(urgency, Load::Bundle(body_range), bytes));
             }
         }
-        for lot in lasting {
-            self.hold.parcels.entry(lot).and_modify(|manifest| manifest.is_lasting = true);
+        for body_range in lasting {
+            self.body_store.bundles.entry(body_range).and_modify(|manifest| manifest.is_lasting = true);
         }
         offers.sort_by_key(|offer| (offer.rank(), Reverse(offer.age)));
         offers
     }
 
-    /// What an offered parcel is worth carrying in transit, on top of the bytes that are `expected`. It is nothing if the
+    /// What an offered bundle is worth carrying in transit, on top of the bytes that are `expected`. It is nothing if the
     /// hold can take it, or will be able to soon, or if it has got where it was going.
     pub(crate) fn worth_in_transit(
         &self,
         id: LinkId,
-        lot: Lot,
+        body_range: BodyRange,
         offer: Offer,
         expected: u64,
     ) -> Option<(f32, Retention)> {
@@ -344,57 +367,76 @@ impl Replica {
         let (bytes, budget) = (u64::from(offer.bytes) + expected, self.budget());
         // With three shelters, what is pledged is let go in the end, and so makes room.
         let stays_full = || {
-            self.roll.has_few_shelters()
+            self.membership.has_few_shelters()
                 && !budget.fits(if offer.urgency < Urgency::Spare { Use::Carry } else { Use::Spare }, bytes)
         };
-        let is_new = !self.hold.held().covers(lot) && !self.transit.has_parcel(lot);
-        if !carries || !is_new || (self.log.retains(lot.span) && !stays_full()) {
+        let is_new = !self.body_store.held().covers(body_range) && !self.transit.has_bundle(body_range);
+        if !carries || !is_new || (self.log.retains(body_range.span) && !stays_full()) {
             return None;
         }
-        let holders = self.board.holders_of(&self.roll, lot);
+        let holders = self.gossip.holders_of(&self.membership, body_range);
         let worth = match holders.sites() {
             // This is more than any sum of scores, and the next is less.
             sites if sites.is_empty() => 1.0 + COPIES as f32,
             _ if holders.is_spread() && !holders.is_custodied() => -0.5,
-            sites => worth(&self.roll, &self.scores.reach(self.cx.now), &sites),
+            sites => worth(&self.membership, &self.scores.reach(self.cx.now), &sites),
         };
         let waiting = Vec::from_iter(self.transit.needs.peers());
-        let retention = Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log))
-            .retention_of_parcel(lot);
-        (is_due_somewhere(lot, &self.board, &self.roll, &waiting)
-            && self.transit.has_room_for_parcel(bytes, worth, retention, budget.for_transit()))
+        let retention =
+            Elsewhere::new(self.me.device, &self.membership, &self.gossip, self.log_holes.sound_vector(&self.log))
+                .retention_of_bundle(body_range);
+        (is_due_somewhere(body_range, &self.gossip, &self.membership, &waiting)
+            && self.transit.has_room_for_bundle(bytes, worth, retention, budget.for_transit()))
         .then_some((worth, retention))
     }
 
-    /// What a handheld pledges to the whole valley: only the parcels whose custody may hang on its copy.
+    /// What a handheld pledges to the whole valley: only the bundles whose custody may hang on its copy.
     pub(crate) fn stopgaps(&self) -> Holdings {
-        let mut census = self.board.census();
-        let is_short = |&(&lot, manifest): &(&Lot, &Manifest)| {
+        let mut census = self.gossip.census();
+        let is_short = |&(&body_range, manifest): &(&BodyRange, &Manifest)| {
             self.cx.now - manifest.arrived >= SHORT_AFTER && {
-                let holders = Holders::new(&self.roll, census.holders(lot));
+                let holders = Holders::new(&self.membership, census.holders(body_range));
                 !holders.sites().is_empty() && !holders.relieve(Role::Handheld)
             }
         };
-        self.hollow.pledgeable(&self.log, &self.hold.parcels.iter().filter(is_short).map(|(&lot, _)| lot).collect())
+        self.log_holes.pledgeable(
+            &self.log,
+            &self.body_store.bundles.iter().filter(is_short).map(|(&body_range, _)| body_range).collect(),
+        )
     }
 
     /// A peer has confirmed a copy.
-    pub(crate) fn note_handed(&mut self, id: LinkId, lot: Lot) {
-        if self.hold.parcels.get_mut(&lot).is_some_and(|manifest| std::mem::take(&mut manifest.awaits_a_carrier)) {
+    pub(crate) fn note_handed(&mut self, id: LinkId, body_range: BodyRange) {
+        if self
+            .body_store
+            .bundles
+            .get_mut(&body_range)
+            .is_some_and(|manifest| std::mem::take(&mut manifest.awaits_a_carrier))
+        {
             self.exchanges.invite_swap(&mut self.cx, id);
         }
-        let (Some(peer), Some(manifest)) = (self.links.peer(id), self.hold.parcels.get(&lot)) else { return };
-        if peer.bond != Bond::Camp && lot.lane != Lane::Remains && !manifest.is_lasting {
+        let (Some(peer), Some(manifest)) = (self.links.peer(id), self.body_store.bundles.get(&body_range)) else {
+            return;
+        };
+        if peer.bond != Bond::Camp && body_range.lane != Lane::Remains && !manifest.is_lasting {
             let (device, worth): (DeviceId, _) = (
                 peer.device,
                 worth(
-                    &self.roll,
+                    &self.membership,
                     &peer.reach,
-                    &case(self.cx.now, self.me.device, &self.roll, lot, manifest, self.board.holders(lot)).sites,
+                    &case(
+                        self.cx.now,
+                        self.me.device,
+                        &self.membership,
+                        body_range,
+                        manifest,
+                        self.gossip.holders(body_range),
+                    )
+                    .sites,
                 ),
             );
-            let worth = if may_carry(&self.roll, device) { worth } else { 0.0 };
-            self.hold.note_handed(&mut *self.cx.disk, lot, device, worth, self.cx.now);
+            let worth = if may_carry(&self.membership, device) { worth } else { 0.0 };
+            self.body_store.note_handed(&mut *self.cx.disk, body_range, device, worth, self.cx.now);
         }
     }
 
@@ -407,22 +449,23 @@ impl Replica {
                     || self.upstream.and_then(|hub| self.links.peer(hub)).is_some_and(|hub| hub.role == Role::Handheld)
             }
             _ => {
-                let (hub, mut census) = (self.upstream.and_then(|hub| self.links.peer(hub)), self.board.census());
-                let is_left = |(&lot, manifest): (&Lot, &Manifest)| {
-                    let holders = Holders::new(&self.roll, census.holders(lot));
+                let (hub, mut census) = (self.upstream.and_then(|hub| self.links.peer(hub)), self.gossip.census());
+                let is_left = |(&body_range, manifest): (&BodyRange, &Manifest)| {
+                    let holders = Holders::new(&self.membership, census.holders(body_range));
                     let has_waited =
                         |carriers: usize| self.cx.now - manifest.moved >= Millis(LEFT_AFTER.0 * (1 + carriers as u64));
                     if holders.sites().is_empty() {
-                        // Its hub may have skipped the slice, and then cannot take the parcel.
+                        // Its hub may have skipped the segment, and then cannot take the bundle.
                         return !self.keeper || self.is_full() || has_waited(holders.count());
                     }
                     // The shelters and vehicles that pledged it may be gone, with nobody knowing.
-                    let is_at_hub = hub.is_some_and(|hub| census.holders(lot).any(|holder| holder == hub.device));
-                    lot.lane != Lane::Remains && !holders.is_spread() && !is_at_hub && has_waited(0)
+                    let is_at_hub =
+                        hub.is_some_and(|hub| census.holders(body_range).any(|holder| holder == hub.device));
+                    body_range.lane != Lane::Remains && !holders.is_spread() && !is_at_hub && has_waited(0)
                 };
                 self.could_stop_a_gap()
                     || self.waiting.stuck_waiting(self.cx.now, &self.duty, &self.hearing).next().is_some()
-                    || self.hold.parcels.iter().any(is_left)
+                    || self.body_store.bundles.iter().any(is_left)
             }
         }
     }
@@ -444,7 +487,7 @@ mod tests {
     const OTHER_PHONE: usize = 6;
 
     /// Four camps with a shelter each, two with only a phone, and a truck.
-    fn fleet() -> (Roll, Vec<Claims>) {
+    fn fleet() -> (Membership, Vec<Claims>) {
         let roles = [Shelter, Shelter, Shelter, Shelter, Handheld, Truck, Handheld];
         let applicants = roles.into_iter().zip(0_u8..).map(|(role, n)| {
             let camp = (!role.is_vehicle()).then(|| format!("camp-{n}"));
@@ -452,14 +495,14 @@ mod tests {
         });
         let enrolments = Authority::found("valley", Timestamp(0), [255; 32]).enrol(applicants);
         let claims = enrolments.iter().map(|it| it.certificate.claims.clone()).collect();
-        (Roll::new(&enrolments[PHONE], Checks::default()), claims)
+        (Membership::new(&enrolments[PHONE], Checks::default()), claims)
     }
 
     #[test]
-    fn urgency_of_a_parcel_that_a_phone_wrote_as_its_camps_hub() {
-        let (roll, devices) = fleet();
+    fn urgency_of_a_bundle_that_a_phone_wrote_as_its_camps_hub() {
+        let (membership, devices) = fleet();
         let [first, second, third, fourth] = SHELTERS;
-        // The peer, the parcel's other holders, its copies in the camp, and the urgency.
+        // The peer, the bundle's other holders, its copies in the camp, and the urgency.
         let table: [(usize, &[usize], usize, _); 7] = [
             (OTHER_PHONE, &[], 1, Some(Urgency::Custody)),
             (OTHER_PHONE, &[], 3, None),
@@ -471,12 +514,12 @@ mod tests {
         ];
         let (now, me, manifest) = (Millis(0), devices[PHONE].device, Manifest::native());
         let stream = Stream(Writer { device: me, incarnation: 0 });
-        let lot = Lot { span: Span { stream, first: 1, last: 1 }, lane: Lane::Creates };
+        let body_range = BodyRange { span: Span { stream, first: 1, last: 1 }, lane: Lane::Creates };
         for (row, (peer, holders, in_camp, expected)) in table.into_iter().enumerate() {
             let Claims { device, role, .. } = devices[peer];
             let encounter = Encounter {
                 now,
-                roll: &roll,
+                membership: &membership,
                 policy: Policy::Score,
                 luck: 0,
                 role: Handheld,
@@ -488,12 +531,12 @@ mod tests {
                     bond: Bond::Far,
                     district: None,
                     reach: Reach::default(),
-                    roll_versions: None,
+                    membership_versions: None,
                 },
                 peer_is_own_hub: false,
                 peer_is_keeper: false,
             };
-            let case = case(now, me, &roll, lot, &manifest, holders.iter().map(|&it| devices[it].device));
+            let case = case(now, me, &membership, body_range, &manifest, holders.iter().map(|&it| devices[it].device));
             assert_eq!(encounter.urgency(&case, in_camp, false), expected, "row {row}");
         }
     }

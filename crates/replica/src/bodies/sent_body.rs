@@ -6,10 +6,10 @@ use floodline_disk::Disk;
 use floodline_record::{Action, Body, Digest, MAX_WRITE_BYTES, Record, Slot, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
-use super::Hold;
+use super::BodyStore;
 use crate::log::indexed::IndexedLog;
 use crate::log::{Log, WriterProof};
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::{decode, encode};
 use crate::storage::trailing::Trailing;
 
@@ -19,17 +19,17 @@ pub(super) struct SentBody {
     proof: Trailing<WriterProof>,
 }
 
-fn needs_proof(roll: &Roll) -> bool {
-    roll.map.as_ref().is_some_and(|map| map.is_divided())
+fn needs_proof(membership: &Membership) -> bool {
+    membership.map.as_ref().is_some_and(|map| map.is_divided())
 }
 
-fn find_proof(disk: &dyn Disk, log: &Log, roll: &Roll, id: UpdateId) -> Option<WriterProof> {
-    let proof_at = |place| log.writer_proof(disk, roll, place);
-    Hold::place_of(disk, id).and_then(proof_at).or_else(|| {
+fn find_proof(disk: &dyn Disk, log: &Log, membership: &Membership, id: UpdateId) -> Option<WriterProof> {
+    let proof_at = |position| log.writer_proof(disk, membership, position);
+    BodyStore::place_of(disk, id).and_then(proof_at).or_else(|| {
         let mut before = log.heads().of(id.writer.device);
         before.lower(id.writer, id.seq.saturating_sub(1));
-        let places = log.places_of_writes(disk, id.writer.device, &before, |update| update.id == id);
-        places.into_iter().find_map(|(.., place)| proof_at(place))
+        let positions = log.positions_of_writes(disk, id.writer.device, &before, |update| update.id == id);
+        positions.into_iter().find_map(|(.., position)| proof_at(position))
     })
 }
 
@@ -46,8 +46,8 @@ fn misquotes(record: &Record, signed: &Update) -> bool {
 
 impl SentBody {
     /// The compressed form in which a body is sent and kept. Nothing if it needs a proof that this log cannot give.
-    pub fn pack(disk: &dyn Disk, log: &Log, roll: &Roll, id: UpdateId, body: Body) -> Option<Vec<u8>> {
-        let proof = if needs_proof(roll) { Some(find_proof(disk, log, roll, id)?) } else { None };
+    pub fn pack(disk: &dyn Disk, log: &Log, membership: &Membership, id: UpdateId, body: Body) -> Option<Vec<u8>> {
+        let proof = if needs_proof(membership) { Some(find_proof(disk, log, membership, id)?) } else { None };
         Some(deflate(&encode(&Self { body, proof: Trailing(proof) })))
     }
 
@@ -61,14 +61,14 @@ impl SentBody {
         self,
         disk: &dyn Disk,
         log: &IndexedLog,
-        roll: &Roll,
+        membership: &Membership,
         id: UpdateId,
         digest: Option<Digest>,
     ) -> Option<Body> {
         let digest = match digest {
-            None if !needs_proof(roll) => return Some(self.body),
+            None if !needs_proof(membership) => return Some(self.body),
             None | Some(Digest::OMITTED) => {
-                let signed = self.proof.0?.verify(roll).filter(|signed| signed.id == id)?;
+                let signed = self.proof.0?.verify(membership).filter(|signed| signed.id == id)?;
                 let record = digest.and_then(|_| log.index().get(disk, signed.record()));
                 signed.body.filter(|_| !record.is_some_and(|record| misquotes(&record, &signed)))?
             }
@@ -97,7 +97,7 @@ mod tests {
     /// A shelter has heard of two sightings in another district, and has sent for the first.
     fn sent_for() -> (Testbed, [RecordId; 2]) {
         let cast = [(Shelter, Some(0)), (Shelter, Some(1)), (Truck, Some(0)), (Truck, None)];
-        // A district with fewer than three shelters would export its slices.
+        // A district with fewer than three shelters would export its segments.
         let mut bed = Testbed::divided(&[cast, [0, 0, 1, 1].map(|district| (Shelter, Some(district)))].concat());
         let sightings = [1, 2].map(|n| bed.create(HOME, json!({"status": "alive", "text": noise(n, 300)})));
         [(WITNESS, HOME), (TRUNK, HOME), (TRUNK, ABROAD)].into_iter().for_each(|(truck, town)| bed.meet(truck, town));
@@ -124,7 +124,7 @@ mod tests {
         let (mut bed, [sighting, other]) = sent_for();
         let home = &bed.devices[HOME];
         let lies = [None, Some(sighting), Some(other)].map(|proved| {
-            let proof = proved.map(|id| find_proof(&*home.cx.disk, &home.log, &home.roll, id).unwrap());
+            let proof = proved.map(|id| find_proof(&*home.cx.disk, &home.log, &home.membership, id).unwrap());
             deflate(&encode(&SentBody { body: Body(vec![Json::new(&noise(2, 300))]), proof: Trailing(proof) }))
         });
         for (lie, device) in lies.iter().flat_map(|lie| [(lie, ABROAD), (lie, TRUNK)]) {
@@ -138,7 +138,10 @@ mod tests {
     fn a_summary_that_differs_from_the_signed_one_is_noticed() {
         let (bed, [sighting, _]) = sent_for();
         let home = &bed.devices[HOME];
-        let signed = find_proof(&*home.cx.disk, &home.log, &home.roll, sighting).unwrap().verify(&home.roll).unwrap();
+        let signed = find_proof(&*home.cx.disk, &home.log, &home.membership, sighting)
+            .unwrap()
+            .verify(&home.membership)
+            .unwrap();
         for (status, is_false) in [("alive", false), ("dead", true)] {
             let (mut published, mut record) = (signed.clone(), Record::default());
             let change = published.changes.iter_mut().find(|change| &*change.field == "status").unwrap();

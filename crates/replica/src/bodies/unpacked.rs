@@ -1,4 +1,4 @@
-//! The bodies that were lately taken out of parcels. Reading one means decompressing all of its parcel, and a camp
+//! The bodies that were lately taken out of bundles. Reading one means decompressing all of its bundle, and a camp
 //! reads its few busy records over and over.
 
 use std::collections::BTreeMap;

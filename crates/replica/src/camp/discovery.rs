@@ -15,7 +15,7 @@ use crate::camp::election::Duty;
 use crate::camp::repeater::Call;
 use crate::link::fault::Fault;
 use crate::link::{Link, Links, WIRE_VERSION};
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::timers::Timer;
 use crate::{Address, Heard, HubTag, LinkId, Millis, Replica};
 
@@ -112,7 +112,7 @@ impl Hearing {
     }
 
     /// The devices in range that this one keeps failing to link to, apart from those that are `linked` some other way.
-    pub fn failed_links(&self, now: Millis, roll: &Roll, linked: &BTreeSet<DeviceId>) -> Vec<FailedLink> {
+    pub fn failed_links(&self, now: Millis, membership: &Membership, linked: &BTreeSet<DeviceId>) -> Vec<FailedLink> {
         let mut latest = BTreeMap::new();
         for heard in self.neighbours.values().filter(|it| it.is_doubted() && !linked.contains(&it.beacon.device)) {
             let failure = heard.last_failure.filter(|failure| now - failure.at < REPORT_FAILURE_FOR);
@@ -124,7 +124,7 @@ impl Hearing {
                 Some(fault) => (LinkFailure::Dropped, Some(fault.to_string())),
                 None => (LinkFailure::Refused, None),
             };
-            FailedLink { peer: Some(roll.name(device)), cause, detail }
+            FailedLink { peer: Some(membership.name(device)), cause, detail }
         });
         let unreadable = self.other_versions.iter().map(|version| FailedLink {
             peer: None,
@@ -161,20 +161,20 @@ impl Hearing {
     }
 
     /// All but the revoked.
-    pub(crate) fn audible(&self, roll: &Roll) -> impl Iterator<Item = (Address, &Neighbour)> {
+    pub(crate) fn audible(&self, membership: &Membership) -> impl Iterator<Item = (Address, &Neighbour)> {
         let heard = self.neighbours.iter().map(|(&address, neighbour)| (address, neighbour));
-        heard.filter(|(_, heard)| !roll.is_revoked(heard.beacon.device))
+        heard.filter(|(_, heard)| !membership.is_revoked(heard.beacon.device))
     }
 
     /// The beacon of a revoked device, if any is heard, and if possible of one that has members.
-    pub fn revoked_in_range(&self, roll: &Roll) -> Option<&Beacon> {
+    pub fn revoked_in_range(&self, membership: &Membership) -> Option<&Beacon> {
         let heard = self.neighbours.values().map(|heard| &heard.beacon);
-        heard.filter(|hub| roll.is_revoked(hub.device)).min_by_key(|hub| !hub.attended)
+        heard.filter(|hub| membership.is_revoked(hub.device)).min_by_key(|hub| !hub.attended)
     }
 
     /// The hubs that this device could join.
-    pub fn hubs(&self, roll: &Roll, me: &Claims) -> impl Iterator<Item = (Address, &Neighbour)> {
-        self.audible(roll).filter(|(_, heard)| heard.beacon.admits(me.role, me.camp))
+    pub fn hubs(&self, membership: &Membership, me: &Claims) -> impl Iterator<Item = (Address, &Neighbour)> {
+        self.audible(membership).filter(|(_, heard)| heard.beacon.admits(me.role, me.camp))
     }
 }
 
@@ -183,7 +183,7 @@ impl Replica {
         let mut before = std::mem::take(&mut self.hearing.neighbours);
         let (mut beacons, versions_before) = (Vec::new(), std::mem::take(&mut self.hearing.other_versions));
         for Heard { address, beacon } in heard {
-            match Beacon::open(&self.roll.fleet, &beacon) {
+            match Beacon::open(&self.membership.fleet, &beacon) {
                 Ok(beacon) if beacon.device != self.me.device => beacons.push((address, beacon)),
                 Err(Fault::Version(version)) => _ = self.hearing.other_versions.insert(version),
                 _ => {}

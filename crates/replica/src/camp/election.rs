@@ -71,7 +71,7 @@ impl Duty {
         self.hub_beacon(hearing).is_some_and(|hub| !hub.fit)
     }
 
-    /// Whether this device gives writes their places.
+    /// Whether this device gives writes their positions.
     pub(crate) fn is_sequencing(&self) -> bool {
         matches!(self, Duty::Hub | Duty::Carrier)
     }
@@ -103,13 +103,13 @@ impl Replica {
         let is_centre =
             |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
         let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_members() };
-        let shuns = self.hearing.revoked_in_range(&self.roll).map(|hub| hub.device);
+        let shuns = self.hearing.revoked_in_range(&self.membership).map(|hub| hub.device);
         let short_handed = !role.is_vehicle() && self.hub.is_short_handed(self.cx.now, &self.links);
         Beacon { device, role, camp, fit, attended, shuns, short_handed, linked: self.linked_hubs(), hops: 0 }
     }
 
     fn linked_hubs(&self) -> Vec<DeviceId> {
-        let is_vehicle = |device| self.roll.get(device).is_some_and(|claims| claims.role.is_vehicle());
+        let is_vehicle = |device| self.membership.get(device).is_some_and(|claims| claims.role.is_vehicle());
         // The members of a hub that has hung do not notice while they are idle, unless a vehicle's beacon leaves it out.
         let is_answering = |id| !(self.me.role.is_vehicle() && self.links.is_silent(self.cx.now, id, PONG_WITHIN));
         let links = self.links.iter().filter(|&(&id, _)| is_answering(id)).map(|(_, link)| link);
@@ -146,7 +146,7 @@ impl Replica {
         self.try_a_better_hub();
         self.far_dials().into_iter().for_each(|dial| self.dial(dial));
         self.aside_dials().into_iter().for_each(|dial| self.dial(dial));
-        let hears_a_vehicle = self.hearing.audible(&self.roll).any(|(_, heard)| heard.beacon.role.is_vehicle());
+        let hears_a_vehicle = self.hearing.audible(&self.membership).any(|(_, heard)| heard.beacon.role.is_vehicle());
         let is_silenced = self.join_queue.calls_for_silence(self.cx.now, hears_a_vehicle);
         let beacon = match self.duty {
             Duty::Hub if is_silenced && !self.hub.has_members() && !self.better_hubs().is_empty() => None,
@@ -154,7 +154,7 @@ impl Replica {
             Duty::Searching { .. } | Duty::Member { .. } => self.repeated_beacon(),
         };
         if self.hearing.announced != beacon {
-            self.cx.actions.push(Action::Beacon(beacon.as_ref().map(|beacon| beacon.seal(&self.roll.fleet))));
+            self.cx.actions.push(Action::Beacon(beacon.as_ref().map(|beacon| beacon.seal(&self.membership.fleet))));
             self.hearing.announced = beacon;
         }
     }
@@ -162,7 +162,7 @@ impl Replica {
     fn join_or_claim(&mut self, until: Millis) {
         let best = self
             .hearing
-            .hubs(&self.roll, &self.me)
+            .hubs(&self.membership, &self.me)
             .filter(|(_, hub)| !hub.is_doubted())
             .max_by_key(|(_, hub)| preference(&self.me, hub));
         match best.map(|(address, hub)| (address, hub.next_try.max(self.join_queue.turn()))) {
@@ -225,7 +225,7 @@ impl Replica {
                 .then_some(heard.since + grace + stay)
         };
         self.hearing
-            .hubs(&self.roll, &self.me)
+            .hubs(&self.membership, &self.me)
             .filter_map(|(address, heard)| Some((address, heard, when(heard)?)))
             .collect()
     }
@@ -233,7 +233,7 @@ impl Replica {
     /// Dials a better hub, and carries on as it is until that one answers.
     fn try_a_better_hub(&mut self) {
         let is_due = self.better_hubs().iter().any(|&(_, _, when)| when <= self.cx.now);
-        let hubs = is_due.then(|| count_hubs(self.hearing.audible(&self.roll)));
+        let hubs = is_due.then(|| count_hubs(self.hearing.audible(&self.membership)));
         self.join_queue.review(self.cx.now, hubs, &mut self.cx.rng);
         let queued_until = self.join_queue.queued_until(self.cx.now);
         if let Some(until) = queued_until {
@@ -308,8 +308,10 @@ impl Replica {
         let successors = self.better_hubs().into_iter().map(|(_, hub, _)| hub).filter(|hub| !hub.is_doubted());
         let successor = successors.max_by_key(|hub| preference(&self.me, hub)).map(|hub| hub.beacon.device);
         // Vehicles that wait together all link to one of them, and a newcomer to that one, so that nothing crosses twice.
-        let vehicles =
-            self.hearing.audible(&self.roll).filter(|(_, heard)| heard.beacon.role.is_vehicle() && !heard.is_doubted());
+        let vehicles = self
+            .hearing
+            .audible(&self.membership)
+            .filter(|(_, heard)| heard.beacon.role.is_vehicle() && !heard.is_doubted());
         let first_vehicle = vehicles.map(|(_, heard)| heard.beacon.rank()).max();
         let (own, is_vehicle) = (self.beacon(), self.me.role.is_vehicle());
         let is_wanted = |heard: &Neighbour| match (is_vehicle, heard.beacon.role.is_vehicle()) {
@@ -337,7 +339,7 @@ impl Replica {
                     && !is_stale(link)
             })
         };
-        let crowd_clears_in = time_to_clear(count_hubs(self.hearing.audible(&self.roll))).unwrap_or_default();
+        let crowd_clears_in = time_to_clear(count_hubs(self.hearing.audible(&self.membership))).unwrap_or_default();
         let when = |heard: &Neighbour| {
             let is_rival = !is_vehicle && own.camp.is_some() && heard.beacon.camp == own.camp;
             let wait = match heard.beacon.hops {
@@ -348,7 +350,7 @@ impl Replica {
             let wait = if dials_first(heard) { wait } else { wait + SECOND_DIALLER_WAITS };
             heard.next_try.max(heard.since + wait).max(self.cx.now)
         };
-        let mut ways: Vec<_> = self.hearing.audible(&self.roll).collect();
+        let mut ways: Vec<_> = self.hearing.audible(&self.membership).collect();
         ways.retain(|&(address, heard)| is_wanted(heard) && !self.links.is_dialling(address) && !is_served(heard));
         ways.sort_by_key(|&(_, heard)| (when(heard), heard.has_failed(), heard.beacon.hops));
         let mut devices = BTreeSet::new();
@@ -358,7 +360,7 @@ impl Replica {
 
     /// The vehicles that a member should deal with itself, and any hub that says that its own, or it, has been revoked.
     fn aside_dials(&self) -> Vec<Dial> {
-        let hears_a_vehicle = self.hearing.audible(&self.roll).any(|(_, heard)| heard.beacon.role.is_vehicle());
+        let hears_a_vehicle = self.hearing.audible(&self.membership).any(|(_, heard)| heard.beacon.role.is_vehicle());
         let has_business = || {
             let is_member = matches!(self.duty, Duty::Member { .. });
             self.must_stand_in_for_hub()
@@ -367,7 +369,7 @@ impl Replica {
         let aside = hears_a_vehicle && has_business();
         // The beacon proves nothing, but the greeting brings the signed ruling.
         let hub = self.upstream.and_then(|hub| self.links.peer(hub)).map(|hub| hub.device);
-        let wanted = self.hearing.audible(&self.roll).filter(|&(address, Neighbour { beacon, .. })| {
+        let wanted = self.hearing.audible(&self.membership).filter(|&(address, Neighbour { beacon, .. })| {
             let has_word = || beacon.shuns == Some(self.me.device) && refusal::turned_away_by(&*self.cx.disk).is_none();
             ((beacon.role.is_vehicle() && aside) || (hub.is_some() && beacon.shuns == hub) || has_word())
                 && !self.links.is_dialling(address)

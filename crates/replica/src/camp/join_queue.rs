@@ -29,7 +29,7 @@ pub(crate) fn time_to_clear(hubs: usize) -> Option<Millis> {
     (hubs > MAX_UNQUEUED_HUBS).then(|| Millis(TIME_PER_JOIN.0 * hubs as u64).clamp(MIN_WINDOW, MAX_WINDOW))
 }
 
-struct Place {
+struct Position {
     turn: Millis,
     /// The span from which `turn` was drawn.
     window: Millis,
@@ -38,7 +38,7 @@ struct Place {
 }
 
 #[derive(Default)]
-pub(crate) struct JoinQueue(Option<Place>);
+pub(crate) struct JoinQueue(Option<Position>);
 
 fn random_part_of(window: Millis, rng: &mut impl RngCore) -> Millis {
     Millis(rng.next_u64() % window.0)
@@ -48,35 +48,35 @@ impl JoinQueue {
     /// `hubs` is how many are heard, and is given only while this device has a better hub to join. The device queues
     /// once in each such spell, so a crowd that never clears cannot keep it silent.
     pub fn review(&mut self, now: Millis, hubs: Option<usize>, rng: &mut impl RngCore) {
-        self.0.take_if(|place| hubs.is_none() && now >= place.until);
+        self.0.take_if(|position| hubs.is_none() && now >= position.until);
         if let (None, Some(window)) = (&self.0, hubs.and_then(time_to_clear)) {
             let turn = now + random_part_of(window, rng);
-            self.0 = Some(Place { turn, window, has_dialled: false, until: now + QUEUE_FOR });
+            self.0 = Some(Position { turn, window, has_dialled: false, until: now + QUEUE_FOR });
         }
     }
 
     /// This device is dialling a hub. If that fails, its next turn is drawn from a window twice as long.
     pub fn note_dial(&mut self, now: Millis, rng: &mut impl RngCore) {
-        if let Some(place) = &mut self.0 {
-            place.window = (place.window + place.window).min(MAX_WINDOW);
-            (place.turn, place.has_dialled) = (now + random_part_of(place.window, rng), true);
+        if let Some(position) = &mut self.0 {
+            position.window = (position.window + position.window).min(MAX_WINDOW);
+            (position.turn, position.has_dialled) = (now + random_part_of(position.window, rng), true);
         }
     }
 
     /// The earliest time at which this device may dial a hub.
     pub fn turn(&self) -> Millis {
-        self.0.as_ref().map_or(Millis(0), |place| place.turn.min(place.until))
+        self.0.as_ref().map_or(Millis(0), |position| position.turn.min(position.until))
     }
 
     /// While this device is in the queue, the time at which it will have left it.
     pub fn queued_until(&self, now: Millis) -> Option<Millis> {
-        self.0.as_ref().map(|place| place.until).filter(|&until| now < until)
+        self.0.as_ref().map(|position| position.until).filter(|&until| now < until)
     }
 
     /// Whether a hub with no members, and a better hub to join, should send no beacon. After its first turn it lets a
     /// vehicle hear it, since the hub that it dialled may be asleep, and the vehicle may be its writes' only way out.
     pub fn calls_for_silence(&self, now: Millis, hears_a_vehicle: bool) -> bool {
-        self.0.as_ref().is_some_and(|place| now < place.until && !(place.has_dialled && hears_a_vehicle))
+        self.0.as_ref().is_some_and(|position| now < position.until && !(position.has_dialled && hears_a_vehicle))
     }
 }
 

@@ -24,7 +24,7 @@ use crate::custody::copies::FRESH_FOR;
 use crate::hub::PARKED_AFTER;
 use crate::link::LOCAL;
 use crate::member::Outbox;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::timers::Timer;
 use crate::{Action, Address, HubTag, Millis, Replica};
 
@@ -102,8 +102,8 @@ impl Repeating {
 
 /// While writes are fresh, the silence may only be a crowded radio, and sending them twice would crowd it more. A
 /// vehicle that is parked will still be here afterwards.
-fn can_wait_for_hub(now: Millis, hearing: &Hearing, roll: &Roll, outbox: &Outbox) -> bool {
-    let mut vehicles = hearing.audible(roll).filter(|(_, heard)| heard.beacon.role.is_vehicle());
+fn can_wait_for_hub(now: Millis, hearing: &Hearing, membership: &Membership, outbox: &Outbox) -> bool {
+    let mut vehicles = hearing.audible(membership).filter(|(_, heard)| heard.beacon.role.is_vehicle());
     vehicles.all(|(_, heard)| now - heard.since >= PARKED_AFTER)
         && outbox.writes().any(|own| own.made.is_some_and(|made| now - made < FRESH_FOR))
 }
@@ -119,7 +119,7 @@ impl Replica {
     pub(crate) fn repeated_beacon(&self) -> Option<Beacon> {
         let hub = self.repeatable()?;
         let shuns =
-            self.hearing.revoked_in_range(&self.roll).filter(|it| it.attended).map(|it| it.device).or(hub.shuns);
+            self.hearing.revoked_in_range(&self.membership).filter(|it| it.attended).map(|it| it.device).or(hub.shuns);
         let is_needed =
             hub.short_handed || shuns != hub.shuns || self.cx.now < self.repeating.until || self.tunnels.has_pipes();
         is_needed.then(|| Beacon { hops: hub.hops + 1, shuns, ..hub.clone() })
@@ -139,7 +139,7 @@ impl Replica {
         let Some(hub) = self.repeatable().cloned() else { return };
         self.repeating.announce_if_due(&mut self.cx, &hub);
         self.announce_to_strangers();
-        let unserved = self.hearing.audible(&self.roll).filter(|(_, heard)| is_unserved(&heard.beacon, &hub));
+        let unserved = self.hearing.audible(&self.membership).filter(|(_, heard)| is_unserved(&heard.beacon, &hub));
         let unserved: Vec<_> = unserved.map(|(address, heard)| (address, heard.call)).collect();
         self.hearing.neighbours.values_mut().for_each(|heard| heard.call = None);
         for (address, call) in unserved {
@@ -164,7 +164,7 @@ impl Replica {
     pub(crate) fn announce_membership(&mut self) {
         let hub = self.repeatable().map(|hub| hub.device);
         if std::mem::replace(&mut self.hearing.announced_hub, hub) != hub {
-            self.cx.actions.push(Action::HubTag(hub.map(|hub| HubTag::of(&self.roll.fleet, hub))));
+            self.cx.actions.push(Action::HubTag(hub.map(|hub| HubTag::of(&self.membership.fleet, hub))));
         }
     }
 
@@ -172,7 +172,7 @@ impl Replica {
     pub(crate) fn hears_another_hubs_member(&self) -> bool {
         let Some(hub) = self.repeatable() else { return false };
         let is_known = |heard: &HubTag| {
-            hub.linked.iter().chain([&hub.device]).any(|&known| HubTag::of(&self.roll.fleet, known) == *heard)
+            hub.linked.iter().chain([&hub.device]).any(|&known| HubTag::of(&self.membership.fleet, known) == *heard)
         };
         !self.hearing.memberships.iter().all(is_known)
     }
@@ -200,7 +200,7 @@ impl Replica {
         self.check_on_hub();
         let repeaters = self
             .hearing
-            .audible(&self.roll)
+            .audible(&self.membership)
             .filter(|(_, it)| it.beacon.device == hub.device && it.beacon.hops > 0)
             .count();
         if self.cx.rng.next_u64() % (repeaters as u64 + 1) > ENOUGH_REPEATERS {
@@ -232,7 +232,7 @@ impl Replica {
             }
             Duty::Hub | Duty::Carrier => false,
         };
-        is_absent && !can_wait_for_hub(self.cx.now, &self.hearing, &self.roll, &self.outbox)
+        is_absent && !can_wait_for_hub(self.cx.now, &self.hearing, &self.membership, &self.outbox)
     }
 
     pub(crate) fn must_stand_in_for_hub(&self) -> bool {

@@ -1,36 +1,36 @@
-//! Appending whole entries to the log, on a hub, a keeper or a vehicle alike, and sealing them into slices.
+//! Appending whole entries to the log, on a hub, a keeper or a vehicle alike, and sealing them into segments.
 
 use floodline_disk::Table;
 
 use crate::bodies::remains;
 use crate::custody::holdings::Lane;
 use crate::link::fault::Fault;
-use crate::link::message::{Bond, Trade};
+use crate::link::message::{Bond, SyncMessage};
 use crate::log::forks;
-use crate::log::{Entry, Slice};
+use crate::log::{Entry, Segment};
 use crate::storage::eviction::Use;
 use crate::timers::Timer;
-use crate::version::{Place, Vector};
+use crate::version::{Position, VersionVector};
 use crate::{Millis, Replica};
 
 /// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
 const MAX_LOOSE_BYTES: u64 = 2 << 20;
 /// While a contact lasts, what is written meanwhile is sealed this often: at first, and once it proves to be a stay.
 const RESEAL: (Millis, Millis) = (Millis::seconds(12), Millis::seconds(60));
-/// And this soon, while the camp has to rely on a keeper that takes slices only.
+/// And this soon, while the camp has to rely on a keeper that takes segments only.
 pub(crate) const LEAN_SEAL: Millis = Millis(500);
 
 impl Replica {
     /// Adds a whole entry to the log.
     pub(crate) fn append(&mut self, entry: &Entry) -> Result<(), Fault> {
-        let own = entry.place.stream == self.stream && self.outbox.pen.written.has(entry.write.update.id);
-        let growth = self.log.append(&mut self.cx, entry, own, &self.roll)?;
-        self.hold.note_loose(&mut *self.cx.disk, entry);
+        let own = entry.position.stream == self.stream && self.outbox.write_cursor.written.has(entry.write.update.id);
+        let growth = self.log.append(&mut self.cx, entry, own, &self.membership)?;
+        self.body_store.note_loose(&mut *self.cx.disk, entry);
         self.pushes.note_entry(&mut self.cx, &entry.write.update);
         let (id, lane) = (entry.write.update.id, Lane::of(&entry.write.update));
-        if self.waiting.remove(&mut *self.cx.disk, id) && entry.place.stream != self.stream {
+        if self.waiting.remove(&mut *self.cx.disk, id) && entry.position.stream != self.stream {
             // Another hub had placed it after all, and its writer may not know.
-            self.report_placed(None, id, lane, entry.place);
+            self.report_placed(None, id, lane, entry.position);
         }
         self.log_grew(growth);
 
@@ -48,46 +48,46 @@ impl Replica {
                 .timers
                 .set(Timer::Seal, self.last_seal + if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 });
         }
-        if let Some(interval) = self.exchanges.thin_seal_interval(&self.roll) {
+        if let Some(interval) = self.exchanges.thin_seal_interval(&self.membership) {
             self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval).max(self.last_seal + RESEAL.0));
         }
         Ok(())
     }
 
-    /// Seals every loose entry, and then adds the slices that thin links have brought meanwhile.
+    /// Seals every loose entry, and then adds the segments that thin links have brought meanwhile.
     pub(crate) fn seal_all(&mut self) {
         self.cx.timers.cancel(Timer::Seal);
         self.last_seal = self.cx.now;
-        if let Some(interval) = self.exchanges.thin_seal_interval(&self.roll)
+        if let Some(interval) = self.exchanges.thin_seal_interval(&self.membership)
             && self.log.loose_spans().next().is_some()
         {
             self.batch.note_seal(self.cx.now, interval);
         }
         let through = self.log.vector().clone();
         self.seal(&through);
-        // A keeper may have loose entries that reached this hub only as a slice, with no bodies.
+        // A keeper may have loose entries that reached this hub only as a segment, with no bodies.
         for keeper in self.hub.keepers.clone() {
             let Some(exchange) = self.exchanges.get_mut(&keeper) else { continue };
             let news = through.beyond(&std::mem::replace(&mut exchange.sealed, through.clone()));
             if !news.is_empty() {
-                self.send(keeper, Trade::Sealed(news));
+                self.send(keeper, SyncMessage::Sealed(news));
             }
         }
         let added = self.batch.take().into_iter().try_for_each(|bytes| {
-            let slice = Slice::verify(&bytes, &self.roll)?;
-            if self.log.vector().has(slice.span) {
+            let segment = Segment::verify(&bytes, &self.membership)?;
+            if self.log.vector().has(segment.span) {
                 return Ok(());
-            } else if !self.log.admits(slice.span, &slice.needs) {
+            } else if !self.log.admits(segment.span, &segment.needs) {
                 return Err(Fault::OutOfTurn);
-            } else if !self.make_room_for(Use::Summaries, slice.bytes_on_disk(&bytes, true)) {
+            } else if !self.make_room_for(Use::Summaries, segment.bytes_on_disk(&bytes, true)) {
                 return Err(Fault::Overloaded);
             }
-            forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.roll, &bytes);
-            let growth = self.log.add_slice(&mut self.cx, &slice, &bytes, &self.roll)?;
+            forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.membership, &bytes);
+            let growth = self.log.add_segment(&mut self.cx, &segment, &bytes, &self.membership)?;
             self.tally.contact.updates += growth.updates.len() as u64;
-            self.last_slice = self.cx.now;
+            self.last_segment = self.cx.now;
             self.log_grew(growth);
-            self.wishes.review_soon(&mut self.cx);
+            self.fetch_requests.review_soon(&mut self.cx);
             Ok(())
         });
         if let Err(fault) = added {
@@ -106,14 +106,14 @@ impl Replica {
         self.seal(&through);
     }
 
-    pub(crate) fn seal(&mut self, through: &Vector) {
-        let streams = self.log.loose_streams().into_iter().map(|stream| Place { stream, n: through.get(stream) });
-        let slices: Vec<_> = streams.flat_map(|through| self.log.seal(&mut *self.cx.disk, through)).collect();
-        if slices.is_empty() {
+    pub(crate) fn seal(&mut self, through: &VersionVector) {
+        let streams = self.log.loose_streams().into_iter().map(|stream| Position { stream, n: through.get(stream) });
+        let segments: Vec<_> = streams.flat_map(|through| self.log.seal(&mut *self.cx.disk, through)).collect();
+        if segments.is_empty() {
             return;
         }
-        slices.iter().for_each(|entries| self.hold.wrap(&mut *self.cx.disk, entries, self.cx.now));
-        slices.iter().for_each(|entries| self.pasts.keep(&mut *self.cx.disk, entries));
+        segments.iter().for_each(|entries| self.body_store.wrap(&mut *self.cx.disk, entries, self.cx.now));
+        segments.iter().for_each(|entries| self.pasts.keep(&mut *self.cx.disk, entries));
         self.exchanges.rewind_feeds();
         remains::review_remains_soon(&mut self.cx, self.me.role);
         self.exchanges.cargo_changed();

@@ -1,34 +1,34 @@
-//! Whose word a value is: a shelter's, a revoked device's, or anybody else's. It depends only on the record and the roll.
+//! Whose word a value is: a shelter's, a revoked device's, or anybody else's. It depends only on the record and the membership.
 
 use floodline_api::is_explicit_false;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Field, Record, RecordId, Slot, UpdateId, Value};
 
-use crate::membership::Roll;
+use crate::membership::Membership;
 
 /// A stolen shelter has no more say than a handheld.
-pub(crate) fn is_trusted_shelter(roll: &Roll, device: DeviceId) -> bool {
-    roll.get(device).is_some_and(|claims| claims.role == Role::Shelter) && !roll.is_revoked(device)
+pub(crate) fn is_trusted_shelter(membership: &Membership, device: DeviceId) -> bool {
+    membership.get(device).is_some_and(|claims| claims.role == Role::Shelter) && !membership.is_revoked(device)
 }
 
 /// A stand-in has no more say than its original, and no more than the device that wrote it again.
-pub(crate) fn is_by_shelter(roll: &Roll, record: &Record, by: UpdateId) -> bool {
-    [by, record.original(by)].iter().all(|id| is_trusted_shelter(roll, id.writer.device))
+pub(crate) fn is_by_shelter(membership: &Membership, record: &Record, by: UpdateId) -> bool {
+    [by, record.original(by)].iter().all(|id| is_trusted_shelter(membership, id.writer.device))
 }
 
-pub(crate) fn is_by_revoked(roll: &Roll, record: &Record, by: UpdateId) -> bool {
-    [by, record.original(by)].iter().any(|id| roll.is_revoked(id.writer.device))
+pub(crate) fn is_by_revoked(membership: &Membership, record: &Record, by: UpdateId) -> bool {
+    [by, record.original(by)].iter().any(|id| membership.is_revoked(id.writer.device))
 }
 
 /// The stand-ins for the create of the record `id` that have that create's say: a shelter's, or its own writer's.
-pub(super) fn created_again(roll: &Roll, id: RecordId, record: &Record) -> Vec<UpdateId> {
-    let may_rule = |device| device == id.writer.device || is_trusted_shelter(roll, device);
+pub(super) fn created_again(membership: &Membership, id: RecordId, record: &Record) -> Vec<UpdateId> {
+    let may_rule = |device| device == id.writer.device || is_trusted_shelter(membership, device);
     record.stand_ins_for_create(id).map(|(by, _)| by).filter(|by| may_rule(by.writer.device)).collect()
 }
 
 /// Whether a `withheld` field of the record `id` is in force. Only a shelter can lift a mark, and any other value
 /// counts as one, since it may have replaced one. A create has replaced nothing.
-pub(super) fn is_in_force(roll: &Roll, id: RecordId, record: &Record, field: &Field) -> bool {
+pub(super) fn is_in_force(membership: &Membership, id: RecordId, record: &Record, field: &Field) -> bool {
     let lifts = |value: &Value| {
         let says_no = match &value.slot {
             Slot::Short(json) => is_explicit_false(&json.parse()),
@@ -39,18 +39,18 @@ pub(super) fn is_in_force(roll: &Roll, id: RecordId, record: &Record, field: &Fi
         says_no
             && value.absorbed == field.added
             && (value.by == id
-                || is_by_shelter(roll, record, value.by)
-                || created_again(roll, id, record).contains(&value.by))
+                || is_by_shelter(membership, record, value.by)
+                || created_again(membership, id, record).contains(&value.by))
     };
     field.values.is_empty() || !field.values.iter().all(lifts)
 }
 
 /// A record does not say who added each amount, so any of its editors may have, or anybody if it has too many to name.
-pub(super) fn bears_on_revoked(roll: &Roll, record: &Record) -> bool {
+pub(super) fn bears_on_revoked(membership: &Membership, record: &Record) -> bool {
     let values = record.fields.values().flat_map(|field| &field.values).map(|value| value.by);
     let is_counting = |field: &Field| field.added != field.values.first().map_or(0, |value| value.absorbed);
     let editors = record.editors.iter().chain(&record.valueless).flatten().copied();
     let has_amounts = record.fields.values().any(is_counting);
-    (has_amounts && record.last_edits().is_none() && roll.verdicts.has_revocations())
-        || values.chain(editors.filter(|_| has_amounts)).any(|by| is_by_revoked(roll, record, by))
+    (has_amounts && record.last_edits().is_none() && membership.verdicts.has_revocations())
+        || values.chain(editors.filter(|_| has_amounts)).any(|by| is_by_revoked(membership, record, by))
 }

@@ -1,7 +1,7 @@
 //! Carrying on without updates that this device has shown, and that no log has any more.
 //!
-//! A hub could then only show it older versions, so it does not, and the device keeps to its pocket. Only a person
-//! can end that. What the pocket alone still had is then written again, and so are the device's own writes that
+//! A hub could then only show it older versions, so it does not, and the device keeps to its cache. Only a person
+//! can end that. What the cache alone still had is then written again, and so are the device's own writes that
 //! depend on what was lost. Each new write names the one that it stands in for.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,16 +17,16 @@ use crate::link::message::Answer;
 use crate::link::message::Refresh;
 use crate::log::Handed;
 use crate::member::{LostEdits, Outbox, refresh};
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::repair::awaits_lost_positions;
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
-use crate::version::{Heads, Span, Vector};
+use crate::version::{HighWaterMarks, Span, VersionVector};
 
-/// The places in the pocket that its hub has given up on.
+/// The positions in the cache that its hub has given up on.
 #[derive(Default)]
 pub(crate) struct Loss {
-    pub places: Vec<Span>,
+    pub positions: Vec<Span>,
     is_accepted: bool,
 }
 
@@ -35,19 +35,19 @@ impl Loss {
         self.is_accepted
     }
 
-    /// All that a pocket with this vector has, but for what was lost.
-    pub fn surviving(&self, pocket: &Vector) -> Seen {
-        let mut base = pocket.clone();
-        for lost in self.places.iter().filter(|lost| pocket.get(lost.stream) <= lost.last) {
+    /// All that a cache with this vector has, but for what was lost.
+    pub fn surviving(&self, cache: &VersionVector) -> Seen {
+        let mut base = cache.clone();
+        for lost in self.positions.iter().filter(|lost| cache.get(lost.stream) <= lost.last) {
             base.lower(lost.stream, lost.first.saturating_sub(1));
         }
-        Seen { base, updates: Heads::default() }
+        Seen { base, updates: HighWaterMarks::default() }
     }
 }
 
-/// What is left to do once the pocket has taken the refresh that goes back.
+/// What is left to do once the cache has taken the refresh that goes back.
 pub(crate) struct Parting {
-    own: Heads,
+    own: HighWaterMarks,
     last_copies: Vec<LastCopy>,
 }
 
@@ -126,7 +126,13 @@ fn edit_restoring_origin(
 
 /// Writes an update's values again if it was lost, or if what they replaced was, so that older ones have come back.
 /// It replaces only what the last copy had seen replaced, so a value that was written meanwhile stays beside it.
-fn edit_restoring(outbox: &Outbox, roll: &Roll, last: &LastCopy, by: UpdateId, theirs: &Record) -> Option<Edit> {
+fn edit_restoring(
+    outbox: &Outbox,
+    membership: &Membership,
+    last: &LastCopy,
+    by: UpdateId,
+    theirs: &Record,
+) -> Option<Edit> {
     let LastCopy { id, record: ours, bodies, lost } = last;
     // Those in the outbox are written again from there.
     let is_lost = theirs.includes(*id, by) != Some(true) && outbox.get(by).is_none();
@@ -145,11 +151,11 @@ fn edit_restoring(outbox: &Outbox, roll: &Roll, last: &LastCopy, by: UpdateId, t
             value.by == by && is_sound && (is_missing || (!same.is_empty() && !older.is_empty()))
         });
         field.added = if lost_origin.is_some() { 0 } else { surviving.added };
-        let is_restored = !field.values.is_empty() && values::values(roll, ours, field, bodies).is_some();
+        let is_restored = !field.values.is_empty() && values::values(membership, ours, field, bodies).is_some();
         replaced.extend(older.into_iter().chain(same).filter(|_| is_restored));
         is_restored
     });
-    let mut edit = (!restored.fields.is_empty()).then(|| values::as_edit(roll, &restored, bodies))?;
+    let mut edit = (!restored.fields.is_empty()).then(|| values::as_edit(membership, &restored, bodies))?;
     let at = restored.fields.values().flat_map(|field| &field.values).map(|value| value.at).next()?;
     edit.set.extend(Original { id: ours.original(by), at, amounts: Vec::new(), absorbed: Vec::new() }.markers());
     lost_origin.into_iter().for_each(|origin| add_lost_origin(&mut edit.set, *id, origin));
@@ -160,16 +166,16 @@ impl Replica {
     pub(super) fn carry_on(&mut self) -> Result<Reply, Refusal> {
         // Writes that were made after a repair depend on what was shown before it, which the person now gives up on. They
         // are written again, but only once a shelter or a vehicle has failed to bring that.
-        let may_part = self.has_pocket() && !self.is_read_only && self.loss.places.is_empty();
+        let may_part = self.has_cache() && !self.is_read_only && self.loss.positions.is_empty();
         if may_part
             && !self.repair_wait.needs_carrier()
             && awaits_lost_positions(&*self.cx.disk, &self.outbox, self.view_vector())
         {
             self.repair_wait.end(&mut *self.cx.disk);
-            self.part_with_lost(Parting { own: self.pocket.cut.heads.clone(), last_copies: Vec::new() });
+            self.part_with_lost(Parting { own: self.cache.cut.heads.clone(), last_copies: Vec::new() });
             return Ok(Reply::Done);
         }
-        if self.waits_after_repair() && self.loss.places.is_empty() {
+        if self.waits_after_repair() && self.loss.positions.is_empty() {
             if may_part && self.is_rolled_back() {
                 self.recorder().rest_on_view();
             }
@@ -179,7 +185,7 @@ impl Replica {
             }
             return Ok(Reply::Done);
         }
-        if self.loss.places.is_empty() {
+        if self.loss.positions.is_empty() {
             return Err(Refusal::Invalid("nothing that this device has shown has been given up for lost".into()));
         }
         self.loss.is_accepted = true;
@@ -189,24 +195,26 @@ impl Replica {
 
     /// Nothing if there is no room to write the last values again. The person is then asked again.
     pub(crate) fn prepare_to_part(&mut self, refresh: &Refresh) -> Option<Parting> {
-        let (device, included) = (self.me.device, self.pocket.cut.heads.clone());
-        self.pocket.fold(&mut *self.cx.disk, |id| id.writer.device == device && !included.has(id));
+        let (device, included) = (self.me.device, self.cache.cut.heads.clone());
+        self.cache.fold(&mut *self.cx.disk, |id| id.writer.device == device && !included.has(id));
         let (mut last_copies, mut bytes) = (Vec::new(), 0);
-        for (id, copy) in refresh.copies.iter().filter(|(id, _)| self.pocket.grip(*id).is_some()) {
+        for (id, copy) in refresh.copies.iter().filter(|(id, _)| self.cache.pinning(*id).is_some()) {
             let (last, mut next) = (self.last_copy(*id, copy), copy.clone());
             let unplaced = self.outbox.beyond().filter(|own| own.record() == *id && !refresh.heads.has(own.id));
             unplaced.for_each(|own| next.apply(own));
-            let values =
-                last.writes().into_iter().filter_map(|by| edit_restoring(&self.outbox, &self.roll, &last, by, &next));
+            let values = last
+                .writes()
+                .into_iter()
+                .filter_map(|by| edit_restoring(&self.outbox, &self.membership, &last, by, &next));
             let edits = values.chain(last.edits_restoring_amounts(&next)).chain(last.edit_disputing_counts(&next));
             let edits = edits.chain(edit_restoring_origin(&self.outbox, &last, &next));
-            // Each takes room in the outbox and in the pocket.
+            // Each takes room in the outbox and in the cache.
             let more: usize = edits.map(|edit| 2 * encode(&edit.set).len() + 1024).sum();
             last_copies.extend((more > 0).then_some(last));
             // What it has only borrowed is written again if there is room left.
-            bytes += if self.pocket.owns(*id) { more } else { 0 };
+            bytes += if self.cache.owns(*id) { more } else { 0 };
         }
-        last_copies.sort_by_key(|last| !self.pocket.owns(last.id));
+        last_copies.sort_by_key(|last| !self.cache.owns(last.id));
         // The refresh takes its room first.
         self.loss.is_accepted =
             bytes == 0 || self.make_room_for(Use::OwnWrite, bytes as u64 + refresh::room_for(&*self.cx.disk, refresh));
@@ -215,13 +223,13 @@ impl Replica {
 
     pub(crate) fn part_with_lost(&mut self, Parting { own, last_copies }: Parting) {
         self.loss = Loss::default();
-        self.clients.glimpses = Default::default();
+        self.clients.shown_copies = Default::default();
         self.outbox.give_up_pasts(&mut *self.cx.disk);
         self.recorder().rest_on_view();
         // Its own writes may be among the lost.
-        self.pocket.cut.heads = own.clone();
+        self.cache.cut.heads = own.clone();
         let device = self.me.device;
-        self.pocket.fold(&mut *self.cx.disk, |id| id.writer.device == device && !own.has(id));
+        self.cache.fold(&mut *self.cx.disk, |id| id.writer.device == device && !own.has(id));
         self.outbox.write_off(&mut *self.cx.disk, &own);
         self.outbox = Outbox::open(&*self.cx.disk, &own);
         self.writer.incarnation = self.cx.rng.next_u32();
@@ -236,7 +244,13 @@ impl Replica {
             for by in last.writes() {
                 self.restore(
                     last.id,
-                    edit_restoring(&self.outbox, &self.roll, last, by, &self.own_copy(last.id).unwrap_or_default()),
+                    edit_restoring(
+                        &self.outbox,
+                        &self.membership,
+                        last,
+                        by,
+                        &self.own_copy(last.id).unwrap_or_default(),
+                    ),
                 );
             }
             self.restore(
@@ -275,7 +289,7 @@ impl Replica {
     }
 
     fn last_copy(&self, id: RecordId, theirs: &Record) -> LastCopy {
-        let (record, placed) = (self.own_copy(id).unwrap_or_default(), self.pocket.get(&*self.cx.disk, id));
+        let (record, placed) = (self.own_copy(id).unwrap_or_default(), self.cache.get(&*self.cx.disk, id));
         let mut lost = LostEdits::between(&*self.cx.disk, id, &placed.unwrap_or_default(), theirs);
         lost.edits.retain(|edit| self.outbox.get(edit.id).is_none());
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));

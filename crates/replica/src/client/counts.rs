@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use floodline_disk::{Disk, Table};
 use floodline_record::{Field, Kind, Record, RecordId, Update};
 
-use crate::member::Grip;
+use crate::member::Pinning;
 use crate::storage::rows::{Rows, encode};
 
 const PREFIX: &[u8] = b"counts ";
-/// The ring has a place for each this many bytes of capacity, and a row usually takes under 100.
+/// The ring has a position for each this many bytes of capacity, and a row usually takes under 100.
 const CAPACITY_A_ROW: u64 = 32 << 10;
 const MAX_ROW_BYTES: usize = 512;
-/// The rest is kept for writes, and for bringing the pocket up to date.
+/// The rest is kept for writes, and for bringing the cache up to date.
 const LEAST_FREE_PERCENT: u64 = 8;
 
 type Fields = BTreeMap<Box<str>, Field>;
@@ -53,7 +53,7 @@ impl Counts {
     pub fn note_written(disk: &mut dyn Disk, update: &Update) {
         let Some(before) = Self::recall(disk, update.record()) else { return };
         let mut record = Record { fields: before.clone(), ..Record::default() };
-        Grip::Blind.apply(&mut record, update);
+        Pinning::Blind.apply(&mut record, update);
         record.fields.retain(|name, _| before.contains_key(name));
         Self::save(disk, update.record(), &record.fields, false);
     }
@@ -72,11 +72,11 @@ impl Counts {
         if is_new {
             let (turns, length) = ([PREFIX, b"t"].concat(), (disk.capacity() / CAPACITY_A_ROW).clamp(16, 1 << 16));
             let turn: u64 = disk.load(Table::State, &turns).unwrap_or_default();
-            let place = [PREFIX, b"n", &((turn % length) as u16).to_be_bytes()].concat();
-            if let Some(oldest) = disk.get(Table::State, &place) {
+            let position = [PREFIX, b"n", &((turn % length) as u16).to_be_bytes()].concat();
+            if let Some(oldest) = disk.get(Table::State, &position) {
                 disk.delete(Table::State, &oldest);
             }
-            disk.put(Table::State, &place, &row);
+            disk.put(Table::State, &position, &row);
             disk.save(Table::State, &turns, &(turn + 1));
         }
         disk.put(Table::State, &row, &bytes);

@@ -1,6 +1,6 @@
 //! The bodies of the last few long records that were read from a hub.
 //!
-//! One answer brings only as many bodies as the link can carry while a client waits, and a loan keeps none. These stay in
+//! One answer brings only as many bodies as the link can carry while a client waits, and a lease keeps none. These stay in
 //! memory, so that each read of a record asks only for the rest.
 
 use std::collections::{BTreeMap, VecDeque};

@@ -13,10 +13,10 @@ use super::sights::{Moment, Sights};
 use super::{Loss, Seen};
 use crate::Millis;
 use crate::log::Log;
-use crate::member::{Grip, Outbox, Pocket};
-use crate::version::{Heads, Vector};
+use crate::member::{Cache, Outbox, Pinning};
+use crate::version::{HighWaterMarks, VersionVector};
 
-/// A pocket names this many writers, if its disk has this much for each, so that its next write waits only for what it showed.
+/// A cache names this many writers, if its disk has this much for each, so that its next write waits only for what it showed.
 const MAX_LONG_WRITERS: u64 = 4096;
 const DISK_A_WRITER: u64 = 8 << 10;
 
@@ -28,11 +28,11 @@ pub(crate) struct History {
 /// What a device is showing from.
 pub(crate) struct Viewpoint<'a> {
     /// The frontier of its view, which stands for any past that cannot be named by ids.
-    pub frontier: Vector,
+    pub frontier: VersionVector,
     /// Its own writes, which its last one implies.
-    pub written: &'a Heads,
+    pub written: &'a HighWaterMarks,
     /// A shelter has none.
-    pub pocket: Option<&'a Pocket>,
+    pub cache: Option<&'a Cache>,
     /// Nothing while it is read-only: a moment that the disk never heard of would later pass for one of a lost disk.
     pub run: Option<Writer>,
     pub now: Millis,
@@ -65,14 +65,14 @@ impl History {
     }
 
     /// All that the device has shown or written, or cannot go back on.
-    pub fn whole_past(&self, outbox: &Outbox, pocket: &Pocket, loss: &Loss) -> Seen {
+    pub fn whole_past(&self, outbox: &Outbox, cache: &Cache, loss: &Loss) -> Seen {
         if loss.is_accepted() {
-            return loss.surviving(&pocket.cut.vector);
+            return loss.surviving(&cache.cut.vector);
         }
         let mut past = self.seen().clone();
         outbox.pasts().for_each(|more| past.merge(more));
-        past.updates.merge(&pocket.cut.heads.beyond(&outbox.pen.written));
-        outbox.pen.last.into_iter().for_each(|id| past.updates.add(id));
+        past.updates.merge(&cache.cut.heads.beyond(&outbox.write_cursor.written));
+        outbox.write_cursor.last.into_iter().for_each(|id| past.updates.add(id));
         past.merge(self.sights.pinned());
         past
     }
@@ -102,8 +102,8 @@ impl History {
     }
 
     /// Whether it is waiting for a copy of this record, which only a lost disk can have shown.
-    pub fn awaits_copy(&self, disk: &dyn Disk, pocket: &Pocket, id: RecordId, now: Millis) -> bool {
-        self.is_in_doubt(now) && pocket.grip(id) == Some(Grip::Blind) && self.shown.has_forgotten(disk, id)
+    pub fn awaits_copy(&self, disk: &dyn Disk, cache: &Cache, id: RecordId, now: Millis) -> bool {
+        self.is_in_doubt(now) && cache.pinning(id) == Some(Pinning::Blind) && self.shown.has_forgotten(disk, id)
     }
 
     /// Whether that query asked a hub which records it knew of.
@@ -119,10 +119,10 @@ impl History {
 
 impl Recorder<'_> {
     /// The next write will depend on `base` and on these updates, or if they cannot be named, on the whole view.
-    pub fn note_past(&mut self, base: &Vector, updates: Option<impl IntoIterator<Item = UpdateId>>) {
+    pub fn note_past(&mut self, base: &VersionVector, updates: Option<impl IntoIterator<Item = UpdateId>>) {
         let mut seen = self.sights.seen().clone();
         seen.base.merge(base);
-        let most = self.from.pocket.map_or(0, |_| (self.disk.capacity() / DISK_A_WRITER).min(MAX_LONG_WRITERS));
+        let most = self.from.cache.map_or(0, |_| (self.disk.capacity() / DISK_A_WRITER).min(MAX_LONG_WRITERS));
         let seen = self.extended(seen, updates, MAX_WRITERS.max(most as usize));
         if seen != *self.sights.seen() {
             self.replace(seen);
@@ -130,7 +130,7 @@ impl Recorder<'_> {
     }
 
     pub fn note_updates(&mut self, updates: Option<impl IntoIterator<Item = UpdateId>>) {
-        self.note_past(&Vector::default(), updates);
+        self.note_past(&VersionVector::default(), updates);
     }
 
     pub fn note_version(&mut self, id: RecordId, record: &Record) {
@@ -147,7 +147,7 @@ impl Recorder<'_> {
         self.replace(Seen::default())
     }
 
-    /// The pocket's copy of this record may never go back from where it is now.
+    /// The cache's copy of this record may never go back from where it is now.
     pub fn pin(&mut self, id: RecordId) {
         let record = self.cached(id);
         self.sights.pin(self.extended(self.sights.pinned().clone(), record.newest(), MAX_WRITERS));
@@ -163,7 +163,7 @@ impl Recorder<'_> {
 
     /// For a disk that may not have recorded what was shown. Later writes depend on the whole view.
     pub fn assume_all_was_shown(&mut self) {
-        self.assume_loans_were_shown();
+        self.assume_leases_were_shown();
         let mut seen = self.sights.seen().clone();
         seen.base.merge(&self.from.frontier);
         self.replace(seen);
@@ -173,14 +173,14 @@ impl Recorder<'_> {
     /// Otherwise later writes depend on all that could have been shown.
     pub fn resume_writing(&mut self, is_recorded: bool) {
         if !is_recorded {
-            let Some(pocket) = self.from.pocket else { return self.assume_all_was_shown() };
-            self.assume_loans_were_shown();
-            // With no hub, it showed only its pocket. That is named by ids, since a repair may have taken the places.
+            let Some(cache) = self.from.cache else { return self.assume_all_was_shown() };
+            self.assume_leases_were_shown();
+            // With no hub, it showed only its cache. That is named by ids, since a repair may have taken the places.
             let newest = |id| {
                 let record = self.cached(id);
                 record.newest().map(|newest| Vec::from_iter(newest.chain(record.founder(id))))
             };
-            let updates: Option<Vec<_>> = pocket.with_loans().map(newest).collect();
+            let updates: Option<Vec<_>> = cache.with_leases().map(newest).collect();
             self.note_updates(updates.map(|updates| updates.concat()));
         }
         // A backup from before now must not pass for this disk.
@@ -204,9 +204,9 @@ impl Recorder<'_> {
         Counts::forget(self.disk);
     }
 
-    /// The pocket has begun to keep this record. If it has no copy, and a lost disk may have shown one, it waits for that.
+    /// The cache has begun to keep this record. If it has no copy, and a lost disk may have shown one, it waits for that.
     pub fn note_kept(&mut self, id: RecordId) {
-        let is_blind = self.from.pocket.is_some_and(|pocket| pocket.grip(id) == Some(Grip::Blind));
+        let is_blind = self.from.cache.is_some_and(|cache| cache.pinning(id) == Some(Pinning::Blind));
         if is_blind && self.shown.has_forgotten(self.disk, id) {
             self.shown.doubt(self.disk, self.from.now);
         }
@@ -230,13 +230,13 @@ impl Recorder<'_> {
     }
 
     fn cached(&self, id: RecordId) -> Record {
-        self.from.pocket.and_then(|pocket| pocket.get(self.disk, id)).unwrap_or_default()
+        self.from.cache.and_then(|cache| cache.get(self.disk, id)).unwrap_or_default()
     }
 
-    fn assume_loans_were_shown(&mut self) {
+    fn assume_leases_were_shown(&mut self) {
         Counts::forget(self.disk);
-        let Some(pocket) = self.from.pocket else { return };
-        pocket.with_loans().filter(|&id| !pocket.owns(id)).for_each(|id| self.note_unkept(id));
+        let Some(cache) = self.from.cache else { return };
+        cache.with_leases().filter(|&id| !cache.owns(id)).for_each(|id| self.note_unkept(id));
     }
 
     fn extended(&self, mut seen: Seen, updates: Option<impl IntoIterator<Item = UpdateId>>, most: usize) -> Seen {
@@ -263,12 +263,12 @@ mod tests {
     use super::*;
     use crate::version::Stream;
 
-    /// A phone's history, with nothing else of the phone but an empty pocket.
+    /// A phone's history, with nothing else of the phone but an empty cache.
     struct Phone {
         disk: MemoryDisk,
         history: History,
-        pocket: Pocket,
-        written: Heads,
+        cache: Cache,
+        written: HighWaterMarks,
         run: Option<Writer>,
     }
 
@@ -276,15 +276,15 @@ mod tests {
         UpdateId { writer: Writer { device: DeviceId(device), incarnation: 0 }, seq: 1 }
     }
 
-    fn frontier() -> Vector {
+    fn frontier() -> VersionVector {
         [(Stream(Writer::default()), 7)].into_iter().collect()
     }
 
     impl Phone {
         fn new() -> Self {
             let disk = MemoryDisk::new(1 << 30);
-            let (history, pocket) = (History::open(&disk, None), Pocket::open(&disk, DeviceId(1)));
-            Self { disk, history, pocket, written: Heads::default(), run: Some(first_update_of(1).writer) }
+            let (history, cache) = (History::open(&disk, None), Cache::open(&disk, DeviceId(1)));
+            Self { disk, history, cache, written: HighWaterMarks::default(), run: Some(first_update_of(1).writer) }
         }
 
         fn after_showing(writers: u32) -> Self {
@@ -294,8 +294,8 @@ mod tests {
         }
 
         fn recorder(&mut self) -> Recorder<'_> {
-            let (written, pocket) = (&self.written, Some(&self.pocket));
-            let from = Viewpoint { frontier: frontier(), written, pocket, run: self.run, now: Millis(0) };
+            let (written, cache) = (&self.written, Some(&self.cache));
+            let from = Viewpoint { frontier: frontier(), written, cache, run: self.run, now: Millis(0) };
             self.history.recorder(&mut self.disk, from)
         }
 

@@ -100,7 +100,7 @@ impl Replica {
     /// Answers from this device's own index.
     pub(crate) fn marks_in_index(&mut self, known: Option<u32>) -> Marks {
         let unidentified: Vec<_> = self.log.index().unidentified_marks().take(MAX_SENT_FOR).collect();
-        unidentified.iter().for_each(|&record| self.wishes.wish_for(&mut self.cx, record));
+        unidentified.iter().for_each(|&record| self.fetch_requests.request_fetch(&mut self.cx, record));
         let noted = self.cx.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
         let held_back = held_back_marks(&*self.cx.disk, &self.waiting, &self.log, &self.stand_ins);
         let doubt = if self.me.role.is_vehicle() || self.is_suspect() {
@@ -125,7 +125,7 @@ impl Replica {
         let mut links = match answer {
             Answer::Links(links) => links,
             _ => {
-                own.extend(self.pocket.records().filter_map(|id| Some(Mentions::in_record(id, &self.own_copy(id)?))));
+                own.extend(self.cache.records().filter_map(|id| Some(Mentions::in_record(id, &self.own_copy(id)?))));
                 Links { cut_short: true, ..Links::default() }
             }
         };

@@ -4,7 +4,6 @@ pub(crate) mod authority;
 mod carrying_on;
 mod counts;
 mod gathered;
-mod glimpses;
 mod history;
 pub(crate) mod marks;
 mod news;
@@ -17,6 +16,7 @@ mod seen;
 mod sent_for;
 mod session;
 mod shown;
+mod shown_copies;
 mod sights;
 mod status;
 mod stranded;
@@ -31,7 +31,6 @@ use floodline_record::{RecordId, UpdateId};
 
 pub(crate) use self::carrying_on::Loss;
 use self::gathered::Gathered;
-use self::glimpses::Glimpses;
 pub(crate) use self::history::History;
 use self::history::{Recorder, Viewpoint};
 pub(crate) use self::marks::{doubt_drive, raise_doubt, review_drive_doubts, settle_doubt};
@@ -41,6 +40,7 @@ pub(crate) use self::seen::Seen;
 pub(crate) use self::sent_for::SentFor;
 use self::session::Token;
 pub(crate) use self::shown::Known;
+use self::shown_copies::ShownCopies;
 pub(crate) use self::sights::Moment;
 pub(crate) use self::status::Tally;
 use crate::custody::Standing;
@@ -49,7 +49,7 @@ use crate::encounters::positions::Positions;
 use crate::gossip::state::Topic;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
-use crate::member::{Pocket, Settled, recovery};
+use crate::member::{Cache, Settled, recovery};
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
 use crate::timers::Timer;
@@ -71,7 +71,7 @@ pub(crate) struct Clients {
     pending: BTreeMap<u64, Pending>,
     /// A hub has answered since this start, so an old disk would have been noticed.
     vouched_for: bool,
-    glimpses: Glimpses,
+    shown_copies: ShownCopies,
     gathered: Gathered,
     /// What came with the hub's answer that is being dealt with.
     pub held_back_at_hub: Option<HeldBack>,
@@ -82,7 +82,7 @@ struct Pending {
     request: Request,
     token: Option<Token>,
     deadline: Millis,
-    /// The hub was told not to send the record, since the pocket had it.
+    /// The hub was told not to send the record, since the cache had it.
     was_kept: Option<RecordId>,
 }
 
@@ -91,8 +91,8 @@ impl Replica {
     pub(crate) fn recorder(&mut self) -> Recorder<'_> {
         let from = Viewpoint {
             frontier: self.view_frontier().clone(),
-            written: &self.outbox.pen.written,
-            pocket: self.has_pocket().then_some(&self.pocket),
+            written: &self.outbox.write_cursor.written,
+            cache: self.has_cache().then_some(&self.cache),
             run: (!self.is_read_only).then_some(self.writer),
             now: self.cx.now,
         };
@@ -108,7 +108,7 @@ impl Replica {
     /// A client goes on from an earlier disk, or the hub has writes that one made. The view has all that the client
     /// was shown there, and all that those writes depend on, so the hub's log has too.
     pub(crate) fn note_forgotten_records(&mut self, request: u64) {
-        if self.has_pocket() {
+        if self.has_cache() {
             self.recorder().note_lost_disk(request);
             self.tell_hub(ToHub::Query(request, Query::Known));
         }
@@ -156,7 +156,7 @@ impl Replica {
         let Some(pending) = self.clients.pending.get(&number) else { return };
         let (query, behind) = (self.query_for(&pending.request), self.is_behind(pending.token.as_ref()));
         let (deadline, doubt) = (pending.deadline, pending.token.as_ref().and_then(|token| self.unproven(token)));
-        if !self.has_pocket() {
+        if !self.has_cache() {
             let first_word = self.started + FIRST_WORD;
             let is_local = matches!(
                 pending.request,
@@ -189,15 +189,15 @@ impl Replica {
 
     fn query_for(&self, request: &Request) -> Option<Query> {
         let keep = |record| {
-            (!self.pocket.owns(record) && !self.pocket.has_loan_of(&self.cx, record)).then_some(Query::Keep(record))
+            (!self.cache.owns(record) && !self.cache.has_lease_of(&self.cx, record)).then_some(Query::Keep(record))
         };
         match request {
-            Request::Create(_) | Request::Edit(..) if !self.has_pocket() => None,
+            Request::Create(_) | Request::Edit(..) if !self.has_cache() => None,
             Request::Create(create) => create.about.and_then(keep),
             Request::Edit(record, _) => keep(*record),
             &(Request::Read(record) | Request::Fetch(record)) => {
-                let kept_with = self.pocket.keeps(record).then(|| {
-                    self.pocket
+                let kept_with = self.cache.keeps(record).then(|| {
+                    self.cache
                         .body_ids(&*self.cx.disk, record)
                         .into_iter()
                         .chain(self.outbox.writes_to(record))
@@ -210,7 +210,7 @@ impl Replica {
             Request::List(list) => Some(Query::List(list.clone())),
             Request::Links(entries) => Some(Query::Links(entries.clone())),
             &Request::Release(record) if self.may_have_forgotten_writes_to(record) => {
-                Some(Query::Custody { record, writer: self.me.device, known: self.outbox.pen.written.clone() })
+                Some(Query::Custody { record, writer: self.me.device, known: self.outbox.write_cursor.written.clone() })
             }
             // Every answer follows a refresh, which lets the release take effect at once.
             &Request::Release(record) if self.outbox.beyond().any(|update| update.record() == record) => {
@@ -235,7 +235,7 @@ impl Replica {
             if deadline <= self.cx.now {
                 self.check_on_hub();
             }
-            if deadline <= self.cx.now || !self.has_pocket() {
+            if deadline <= self.cx.now || !self.has_cache() {
                 self.pursue(number);
             } else {
                 self.cx.timers.set(Timer::Requests, deadline);
@@ -267,7 +267,7 @@ impl Replica {
         {
             self.clients.gathered.pool(id, record.as_ref().map(|(_, record)| record), bodies);
         }
-        if was_kept.is_some_and(|id| !self.pocket.keeps(id)) {
+        if was_kept.is_some_and(|id| !self.cache.keeps(id)) {
             // It has been released meanwhile.
             return self.pursue(number);
         }
@@ -290,22 +290,25 @@ impl Replica {
             _ => None,
         };
         let fetch = matches!(request, Request::Fetch(_));
-        let glimpses = self.glimpses_in(&answer);
+        let shown_copies = self.shown_copies_in(&answer);
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
         let result = match request {
             Request::Status => {
                 Ok(Reply::Status(Box::new(self.status(behind || recovering || self.is_listing_own_records()))))
             }
             Request::Overview => {
-                let news = news::News::new(&self.roll, self.cx.wall, &view::heard(&self.log, &self.pocket)).by_camp();
-                let Self { roll, districts, board, log, .. } = &*self;
-                let sources = Sources { roll, districts, board, log, news };
+                let news =
+                    news::News::new(&self.membership, self.cx.wall, &view::heard(&self.log, &self.cache)).by_camp();
+                let Self { membership, districts, gossip, log, .. } = &*self;
+                let sources = Sources { membership, districts, gossip, log, news };
                 Ok(Reply::Overview(self.encounters.overview(self.cx.now, &sources)))
             }
-            Request::Locate(locate) => Positions::after(&locate, &self.me, &self.board, &self.roll).map(|positions| {
-                self.publish(Topic::Positions, &positions);
-                Reply::Done
-            }),
+            Request::Locate(locate) => {
+                Positions::after(&locate, &self.me, &self.gossip, &self.membership).map(|positions| {
+                    self.publish(Topic::Positions, &positions);
+                    Reply::Done
+                })
+            }
             // A client that made those writes finds the device behind for good.
             Request::Stranded { from } => Ok(Reply::Stranded(self.stranded(from))),
             Request::HeldBack { from } => self.list_held_back(from).map(Reply::Stranded),
@@ -337,7 +340,7 @@ impl Replica {
             Request::CarryOn => self.carry_on(),
         };
         if let Ok(reply) = &result {
-            self.note_shown(glimpses, reply);
+            self.note_shown(shown_copies, reply);
             asked.into_iter().for_each(|record| self.note_fetching(record, fetch, reply));
         }
         let token = match token {
@@ -363,7 +366,7 @@ impl Replica {
 
     /// Whether a lost disk may have written to a record that is kept. Only a hub can tell the stage of such a write.
     fn may_have_forgotten_writes_to(&self, record: RecordId) -> bool {
-        self.pocket.owns(record) && !self.outbox.pen.written.covers(&self.view_heads().of(self.me.device))
+        self.cache.owns(record) && !self.outbox.write_cursor.written.covers(&self.view_heads().of(self.me.device))
     }
 
     pub(crate) fn release(&mut self, record: RecordId, answer: &Answer) -> Result<Reply, Refusal> {
@@ -376,15 +379,15 @@ impl Replica {
             return Err(Refusal::NotCustodied);
         }
         let uncached = self.outbox.beyond().filter(|update| update.record() == record).last();
-        if let Some(last_write) = uncached.filter(|_| self.has_pocket()) {
+        if let Some(last_write) = uncached.filter(|_| self.has_cache()) {
             self.releases.add(&mut *self.cx.disk, record, last_write.id);
             return Ok(Reply::Done);
         }
         let is_about_it = |id| self.own_copy(id).is_some_and(|copy| copy.subject() == Some(record));
-        if self.pocket.records().any(is_about_it) {
+        if self.cache.records().any(is_about_it) {
             // Its summary must stay visible for as long as that record is.
-            Pocket::drop_bodies(&mut *self.cx.disk, record);
-        } else if self.pocket.owns(record) {
+            Cache::drop_bodies(&mut *self.cx.disk, record);
+        } else if self.cache.owns(record) {
             self.recorder().note_unkept(record);
             self.give_up(record);
         } else if self.own_copy(record).is_none() && !self.has_known(record) {
@@ -396,6 +399,6 @@ impl Replica {
 
     /// Whether this device made or has shown the record, so that releasing it a second time is no mistake.
     fn has_known(&self, record: RecordId) -> bool {
-        self.outbox.pen.written.has(record) || self.history.may_have_shown(&*self.cx.disk, record)
+        self.outbox.write_cursor.written.has(record) || self.history.may_have_shown(&*self.cx.disk, record)
     }
 }

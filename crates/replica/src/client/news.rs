@@ -10,7 +10,7 @@ use floodline_fleet::{CampId, DistrictId};
 use floodline_record::{DeviceId, Timestamp};
 
 use crate::log::{UNDATED, is_in_the_future};
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::version::Stream;
 
 fn silent(camp: String) -> CampNews {
@@ -18,15 +18,15 @@ fn silent(camp: String) -> CampNews {
 }
 
 pub(super) struct News<'a> {
-    roll: &'a Roll,
+    membership: &'a Membership,
     wall: Timestamp,
     /// When each hub's stream was last written to.
     written: &'a BTreeMap<Stream, Timestamp>,
 }
 
 impl<'a> News<'a> {
-    pub fn new(roll: &'a Roll, wall: Timestamp, written: &'a BTreeMap<Stream, Timestamp>) -> Self {
-        Self { roll, wall, written }
+    pub fn new(membership: &'a Membership, wall: Timestamp, written: &'a BTreeMap<Stream, Timestamp>) -> Self {
+        Self { membership, wall, written }
     }
 
     /// Each stream's hub and its age in seconds. There is no age if the clock that dated it is evidently wrong.
@@ -41,16 +41,17 @@ impl<'a> News<'a> {
     /// The age of the latest news from a device or from its camp, and the name of the hub that it came from. Outside
     /// this device's `own` district, the news of the writer's district counts too.
     pub fn latest_near(&self, writer: DeviceId, own: Option<DistrictId>) -> Option<(u64, String)> {
-        let camp = self.roll.camp_of(writer);
-        let abroad = self.roll.first_district(writer).filter(|&its| self.roll.is_divided() && Some(its) != own);
+        let camp = self.membership.camp_of(writer);
+        let abroad =
+            self.membership.first_district(writer).filter(|&its| self.membership.is_divided() && Some(its) != own);
         let is_near = |hub| {
             hub == writer
-                || (camp.is_some() && self.roll.camp_served_by(hub) == camp)
+                || (camp.is_some() && self.membership.camp_served_by(hub) == camp)
                 || abroad.is_some_and(|district| self.speaks_for(hub) == Some(district))
         };
         let (age, hub) =
             self.ages().filter(|&(hub, _)| is_near(hub)).filter_map(|(hub, age)| Some((age?, hub))).min()?;
-        Some((age, self.roll.name(hub)))
+        Some((age, self.membership.name(hub)))
     }
 
     /// Every camp of the fleet, whether or not it has been heard from.
@@ -60,7 +61,7 @@ impl<'a> News<'a> {
 
     /// Each camp of this device's `own` district, and then each other district as a whole.
     pub fn by_camp_or_district(&self, own: Option<DistrictId>) -> Vec<CampNews> {
-        let Some(map) = self.roll.map.as_ref().filter(|map| map.is_divided()) else { return self.by_camp() };
+        let Some(map) = self.membership.map.as_ref().filter(|map| map.is_divided()) else { return self.by_camp() };
         let others = map.numbered().filter(|&(district, _)| Some(district) != own);
         let others =
             others.map(|(id, it)| (id, CampNews { district: true, ..silent(format!("{} (district)", it.name)) }));
@@ -71,15 +72,15 @@ impl<'a> News<'a> {
 
     /// The district that a hub's streams date. Only its publishers speak for a district, unless it has none.
     fn speaks_for(&self, hub: DeviceId) -> Option<DistrictId> {
-        let map = self.roll.map.as_ref()?;
-        let district = map.of_camp(self.roll.camp_served_by(hub)?)?;
+        let map = self.membership.map.as_ref()?;
+        let district = map.of_camp(self.membership.camp_served_by(hub)?)?;
         (map.is_certified(hub, district) || map.district(district)?.publishers.is_empty()).then_some(district)
     }
 
     fn of_camps(&self, is_listed: impl Fn(CampId) -> bool) -> Vec<CampNews> {
-        let camps = self.roll.camps().into_iter().filter(|&camp| is_listed(camp));
-        self.dated(camps.map(|camp| (camp, silent(self.roll.camp_name(camp)))).collect(), |hub| {
-            self.roll.camp_served_by(hub)
+        let camps = self.membership.camps().into_iter().filter(|&camp| is_listed(camp));
+        self.dated(camps.map(|camp| (camp, silent(self.membership.camp_name(camp)))).collect(), |hub| {
+            self.membership.camp_served_by(hub)
         })
     }
 
@@ -89,7 +90,7 @@ impl<'a> News<'a> {
             let Some(news) = source(hub).and_then(|camp| camps.get_mut(&camp)) else { continue };
             match age {
                 Some(age) if news.age_s.is_some_and(|least| least <= age) => {}
-                Some(age) => (news.age_s, news.device) = (Some(age), Some(self.roll.name(hub))),
+                Some(age) => (news.age_s, news.device) = (Some(age), Some(self.membership.name(hub))),
                 None => news.clock_suspect = true,
             }
         }
@@ -125,9 +126,11 @@ mod tests {
         let id = |n: usize| enrolments[n].certificate.claims.device;
         let stream =
             |(n, age): (usize, i64)| (Stream(Writer { device: id(n), incarnation: 0 }), Timestamp(NOW.0 - age));
-        let (roll, written) =
-            (Roll::new(&enrolments[0], Default::default()), [(0, 900), (1, 5), (2, 600), (3, 60)].map(stream).into());
-        let news = News::new(&roll, NOW, &written);
+        let (membership, written) = (
+            Membership::new(&enrolments[0], Default::default()),
+            [(0, 900), (1, 5), (2, 600), (3, 60)].map(stream).into(),
+        );
+        let news = News::new(&membership, NOW, &written);
 
         let said: BTreeMap<_, _> = news.by_camp().into_iter().map(|it| (it.camp, it.age_s.zip(it.device))).collect();
         assert_eq!(said["North"], Some((900, "desk".into())), "a phone that is its own hub has left its camp's laptop");

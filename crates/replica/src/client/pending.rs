@@ -9,17 +9,17 @@ use floodline_record::{Body, DeviceId, Field, Record, RecordId, Slot, UpdateId, 
 
 use super::values;
 use crate::member::Outdated;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::membership::undoing::credit_first_writer;
 
-fn awaited_value(roll: &Roll, value: &Value) -> AwaitedValue {
+fn awaited_value(membership: &Membership, value: &Value) -> AwaitedValue {
     let device = value.by.writer.device;
-    AwaitedValue { by: value.by, device: roll.name(device), at: value.at.0, lost: roll.is_lost(device) }
+    AwaitedValue { by: value.by, device: membership.name(device), at: value.at.0, lost: membership.is_lost(device) }
 }
 
 /// The fields that lack a body. A field that is known to have changed in a later version shows only own values.
 pub(super) fn pending_values(
-    roll: &Roll,
+    membership: &Membership,
     outdated: &Outdated,
     me: DeviceId,
     id: RecordId,
@@ -30,7 +30,7 @@ pub(super) fn pending_values(
     let mut pending = BTreeMap::new();
     for (name, field) in record.fields.iter().filter(|(_, field)| field.values.iter().any(is_missing)) {
         let (mut awaited, mut values): (Vec<_>, Vec<_>) = field.values.iter().cloned().partition(is_missing);
-        awaited.retain(|value| values::twin_with_body(roll, record, field, value, bodies).is_none());
+        awaited.retain(|value| values::twin_with_body(membership, record, field, value, bodies).is_none());
         if awaited.is_empty() {
             continue;
         }
@@ -38,9 +38,9 @@ pub(super) fn pending_values(
             values.retain(|value| value.by.writer.device == me);
         }
         let rest = (!values.is_empty()).then_some(Field { values, added: field.added });
-        let mut here = rest.and_then(|rest| values::values(roll, record, &rest, bodies)).unwrap_or_default();
-        here.iter_mut().for_each(|value| credit_first_writer(roll, record, name, value));
-        let awaited = awaited.iter().map(|value| awaited_value(roll, value)).collect();
+        let mut here = rest.and_then(|rest| values::values(membership, record, &rest, bodies)).unwrap_or_default();
+        here.iter_mut().for_each(|value| credit_first_writer(membership, record, name, value));
+        let awaited = awaited.iter().map(|value| awaited_value(membership, value)).collect();
         pending.insert(name.to_string(), PendingValues { here, awaited });
     }
     pending
@@ -151,7 +151,8 @@ mod tests {
             let record = desk.own_copy(report).unwrap();
             let bodies = [(body, desk.body(body, record.bodies()[&body]).unwrap())].into();
             let is_pending =
-                !super::pending_values(&desk.roll, &desk.outdated, desk.me.device, report, &record, &bodies).is_empty();
+                !super::pending_values(&desk.membership, &desk.outdated, desk.me.device, report, &record, &bodies)
+                    .is_empty();
             assert_eq!(desk.view(report, &record, &bodies, None).fields.contains_key("text"), !is_pending);
             !is_pending
         };

@@ -13,7 +13,7 @@ use crate::Replica;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
-use crate::member::{Grip, Outbox, Pocket, blind_edits, list};
+use crate::member::{Cache, Outbox, Pinning, blind_edits, list};
 use crate::storage::rows::fingerprint;
 
 pub(super) fn for_the_hub(search: &Search) -> Search {
@@ -59,16 +59,16 @@ fn own_part(me: DeviceId, copy: Option<Record>) -> Option<Record> {
 
 /// The records that this device must add to an answer: those with writes that the hub does not have
 /// yet, and, if the hub does not have every record, all that it keeps.
-fn own_records(pocket: &Pocket, outbox: &Outbox, scope: Scope) -> BTreeSet<RecordId> {
-    let kept = pocket.with_loans().filter(|_| scope != Scope::AllArrived);
+fn own_records(cache: &Cache, outbox: &Outbox, scope: Scope) -> BTreeSet<RecordId> {
+    let kept = cache.with_leases().filter(|_| scope != Scope::AllArrived);
     outbox.beyond().map(|update| update.record()).chain(kept).collect()
 }
 
 impl Replica {
     /// The neighbour whose answers this device shows.
     fn source(&self) -> Option<String> {
-        let hub = self.upstream.filter(|&hub| hub != LOCAL && self.has_pocket())?;
-        self.links.peer(hub).map(|peer| self.roll.name(peer.device))
+        let hub = self.upstream.filter(|&hub| hub != LOCAL && self.has_cache())?;
+        self.links.peer(hub).map(|peer| self.membership.name(peer.device))
     }
 
     /// The record to show, given the hub's copy, and whose it is.
@@ -78,16 +78,16 @@ impl Replica {
 
     /// A handheld or a vehicle never shows its own edits alone as a version: its past may include the rest of the record.
     fn newest_copy(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
-        if !self.has_pocket() {
+        if !self.has_cache() {
             return Some((
                 theirs.map_or_else(|| self.own_copy(id), |theirs| self.with_own_writes(id, Some(theirs)))?,
                 None,
             ));
         }
-        let copy = match (theirs, self.pocket.grip(id)) {
-            (_, Some(Grip::Exact | Grip::Unconfirmed)) => (self.own_copy(id)?, None),
+        let copy = match (theirs, self.cache.pinning(id)) {
+            (_, Some(Pinning::Exact | Pinning::Unconfirmed)) => (self.own_copy(id)?, None),
             (Some(theirs), _) => (self.with_own_writes(id, Some(theirs))?, self.source()),
-            (None, Some(Grip::Lent)) if self.pocket.has_loan_of(&self.cx, id) => (self.own_copy(id)?, None),
+            (None, Some(Pinning::Lent)) if self.cache.has_lease_of(&self.cx, id) => (self.own_copy(id)?, None),
             (None, _) => return None,
         };
         Some(copy).filter(|(record, _)| !has_only_edits_by(record, self.me.device))
@@ -108,14 +108,14 @@ impl Replica {
         self.take_back_if_own(id);
         let copy = self.newest_copy(id, theirs);
         // A shelter lets go of nothing, so a record that it lacks after a repair may be one that it had shown.
-        let may_have_shown = copy.is_some() || !self.has_pocket();
+        let may_have_shown = copy.is_some() || !self.has_cache();
         if self.lacks_salvaged_write(id) || (may_have_shown && self.may_be_rolled_back(id)) {
             return Err(Refusal::CatchingUp);
         }
         let Some((record, copy_of)) = copy else {
             // As to a record that a lost disk wrote or may have shown, the device may still be behind its clients.
             let has_edits = || self.own_copy(id).is_some_and(|copy| copy.version.updates > 0);
-            let awaits_copy = self.history.awaits_copy(&*self.cx.disk, &self.pocket, id, self.cx.now);
+            let awaits_copy = self.history.awaits_copy(&*self.cx.disk, &self.cache, id, self.cx.now);
             return match awaits_copy && (self.recovery.awaits(id) || has_edits()) {
                 true => Err(Refusal::CatchingUp),
                 false => {
@@ -125,8 +125,8 @@ impl Replica {
         };
         let needed = record.bodies();
         bodies.retain(|id, body| needed.get(id).is_some_and(|digest| digest.allows(*id, body)));
-        if self.pocket.keeps(id) && self.has_room_to_spare() {
-            bodies.iter().for_each(|(&by, body)| Pocket::put_body(&mut *self.cx.disk, id, by, body));
+        if self.cache.keeps(id) && self.has_room_to_spare() {
+            bodies.iter().for_each(|(&by, body)| Cache::put_body(&mut *self.cx.disk, id, by, body));
         }
         for (by, digest) in needed {
             if !bodies.contains_key(&by) {
@@ -138,22 +138,23 @@ impl Replica {
             return Err(Refusal::CatchingUp);
         }
         let mut view = self.view(id, &record, &bodies, copy_of);
-        view.pending_values = pending::pending_values(&self.roll, &self.outdated, self.me.device, id, &record, &bodies);
+        view.pending_values =
+            pending::pending_values(&self.membership, &self.outdated, self.me.device, id, &record, &bodies);
         let is_whole = view.kind.is_some() && view.pending.is_empty() && !view.outdated;
         Ok(if is_whole { Reading::Whole(view) } else { Reading::Partial(view) })
     }
 
     /// This device's edits to a record of which it has no copy, merged into one.
     fn own_edits(&mut self, id: RecordId) -> Option<Edit> {
-        let mut record = self.pocket.get(&*self.cx.disk, id).filter(|_| self.pocket.owns(id))?;
+        let mut record = self.cache.get(&*self.cx.disk, id).filter(|_| self.cache.owns(id))?;
         // Salvaged writes are listed too, but later writes must not come to depend on them.
         let salvaged = self.outbox.salvaged_to(id).filter(|&write| self.stand_in_for(write).is_none());
         for number in salvaged.filter_map(|write| Some(self.outbox.get(write)?.number)).collect::<BTreeSet<_>>() {
-            Grip::Blind.apply(&mut record, &Outbox::row(&*self.cx.disk, number)?.write.update);
+            Pinning::Blind.apply(&mut record, &Outbox::row(&*self.cx.disk, number)?.write.update);
         }
         let record = own_part(self.me.device, self.with_own_writes(id, Some(record)))?;
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
-        let edits = values::as_edit(&self.roll, &record, &bodies.collect());
+        let edits = values::as_edit(&self.membership, &record, &bodies.collect());
         if let Some(shown) = own_part(self.me.device, self.own_copy(id)) {
             self.recorder().note_version(id, &shown);
         }
@@ -165,7 +166,7 @@ impl Replica {
         let disk = &*self.cx.disk;
         let unsettled = self.outbox.writes_to(id).filter_map(|update| Some((update, self.outbox.get(update)?.at)));
         let mut writes: Vec<_> = blind_edits::list(disk, id).into_iter().chain(unsettled).collect();
-        writes.retain(|_| self.pocket.grip(id).is_some());
+        writes.retain(|_| self.cache.pinning(id).is_some());
         writes.sort_by_key(|&(update, _)| (update.seq, update.writer));
         writes.dedup();
         let edit = |by| {
@@ -176,17 +177,17 @@ impl Replica {
         let age = |at| Age {
             seconds: view::age_of(self.cx.wall, at),
             at: at.0,
-            clock_suspect: view::is_misdated(self.cx.wall, &self.roll, at),
+            clock_suspect: view::is_misdated(self.cx.wall, &self.membership, at),
         };
         writes.into_iter().map(|(update, at)| OwnWrite { update, age: age(at), edit: edit(update) }).collect()
     }
 
     pub(super) fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {
         let disk = &*self.cx.disk;
-        Pocket::body(disk, record, by).or_else(|| self.body(by, digest)).or_else(|| self.outbox.body(disk, by))
+        Cache::body(disk, record, by).or_else(|| self.body(by, digest)).or_else(|| self.outbox.body(disk, by))
     }
 
-    /// Whether a copy that cannot be shown, such as a blind edit or an expired loan, has another name in that field.
+    /// Whether a copy that cannot be shown, such as a blind edit or an expired lease, has another name in that field.
     fn contradicts(&self, id: RecordId, field: &str, name: &str) -> bool {
         let copy = self.own_copy(id).filter(|copy| copy.fields.contains_key(field));
         copy.is_some_and(|copy| copy.names_in(field).all(|held| held != name))
@@ -198,14 +199,14 @@ impl Replica {
             Answer::Matches { search: answered, matches, scope, more, sent_out } if answered == asked => {
                 (matches, scope, more, sent_out)
             }
-            // A hub that cannot yet answer its own pocket can still send a search out.
+            // A hub that cannot yet answer its own cache can still send a search out.
             _ => {
                 let is_hub = self.upstream == Some(LOCAL);
                 (
                     Vec::new(),
                     Scope::OwnRecords,
                     false,
-                    search.send_out && is_hub && self.wishes.inquire_after_name(&mut self.cx, &search.name),
+                    search.send_out && is_hub && self.fetch_requests.inquire_after_name(&mut self.cx, &search.name),
                 )
             }
         };
@@ -213,7 +214,7 @@ impl Replica {
         self.outbox.beyond().for_each(|update| list(&mut newest, update.record(), update.names()));
         let mut own = newest.search(&search.name);
         if scope != Scope::AllArrived {
-            own.extend(self.pocket.search(&*self.cx.disk, &search.name));
+            own.extend(self.cache.search(&*self.cx.disk, &search.name));
         }
         own.sort_by(|a, b| b.1.score.total_cmp(&a.1.score));
         let theirs: BTreeSet<_> = matches.iter().map(|found| (found.record, &found.field, &found.name)).collect();
@@ -224,7 +225,7 @@ impl Replica {
         });
         let mut merged: Vec<_> = own.collect();
         merged.extend(matches.into_iter().map(|found| (found, None)));
-        // By a later page the pocket has loans of the earlier pages' hits, which must not crowd out the hub's others.
+        // By a later page the cache has leases of the earlier pages' hits, which must not crowd out the hub's others.
         let is_put_off = |own: &Option<u32>| search.skip > 0 && own.is_some();
         merged.sort_by(|a, b| {
             is_put_off(&a.1).cmp(&is_put_off(&b.1)).then(b.0.likeness.score.total_cmp(&a.0.likeness.score))
@@ -253,7 +254,7 @@ impl Replica {
             hits.push(Hit { record, field, name, score, probability, likely, summary });
         }
         hits.sort_by(|a, b| b.score.total_cmp(&a.score));
-        if more && next != search.skip && self.has_pocket() {
+        if more && next != search.skip && self.has_cache() {
             self.clients.paging.note(search, next, given);
         }
         if sent_out {
@@ -267,7 +268,7 @@ impl Replica {
             Answer::Page { records, next, scope } => (records, next, scope),
             _ => (Vec::new(), None, Scope::OwnRecords),
         };
-        let own = own_records(&self.pocket, &self.outbox, scope)
+        let own = own_records(&self.cache, &self.outbox, scope)
             .into_iter()
             .filter(|&id| Some(id) > list.after && next.is_none_or(|next| id <= next));
         let page: BTreeMap<_, _> =

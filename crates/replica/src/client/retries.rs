@@ -151,7 +151,7 @@ mod tests {
 
     use super::*;
 
-    /// A disk of 1 MB has 128 places in its ring, and room for 2,048 fingerprints.
+    /// A disk of 1 MB has 128 positions in its ring, and room for 2,048 fingerprints.
     fn small_disk() -> MemoryDisk {
         MemoryDisk::new(1 << 20)
     }

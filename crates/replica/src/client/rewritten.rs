@@ -9,7 +9,7 @@ use floodline_disk::Disk;
 use floodline_record::{DeviceId, Record, UpdateId, original_in};
 
 use crate::member::{Outbox, Settled};
-use crate::version::Heads;
+use crate::version::HighWaterMarks;
 
 /// A stand-in for `original` that a record has from a device that `may_rule`. A handheld keeps no log, and learns of a
 /// shelter's ruling only from its copy of the record.
@@ -26,7 +26,7 @@ pub(super) fn stand_in_within(
 pub(super) fn numbers(
     disk: &dyn Disk,
     outbox: &Outbox,
-    included: &Heads,
+    included: &HighWaterMarks,
     stand_in_for: impl Fn(UpdateId) -> Option<UpdateId>,
 ) -> BTreeSet<u64> {
     let is_rewritten = |original: &UpdateId| {
@@ -85,7 +85,7 @@ mod tests {
         let hand_out = bed.edit(PHONE, rice, json!({"add": {"quantity": -30}})).update;
         bed.create(PHONE, json!({"name": "Ana Ruiz"}));
         let row = bed.devices[PHONE].outbox.get(lost).unwrap().number.to_be_bytes();
-        let other_copies = [Table::Parity, Table::Loose, Table::Slices, Table::Pasts];
+        let other_copies = [Table::Parity, Table::Loose, Table::Segments, Table::Pasts];
         bed.repair(PHONE, |table, key| other_copies.contains(&table) || (table == Table::Outbox && key == row));
         settle(&mut bed);
         let status = status(&mut bed);

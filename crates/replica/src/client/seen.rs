@@ -1,12 +1,12 @@
 //! What a device has shown since its last write, by the updates' own ids.
 //!
-//! A frontier names the same past in fewer bytes, but by places, and takes in all that a hub had. Places can be
-//! lost with a few disks while every update that was shown survives. Ids let a write, a pocket or a client go on then.
+//! A frontier names the same past in fewer bytes, but by positions, and takes in all that a hub had. Places can be
+//! lost with a few disks while every update that was shown survives. Ids let a write, a cache or a client go on then.
 
 use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
-use crate::version::{Heads, Vector};
+use crate::version::{HighWaterMarks, VersionVector};
 
 /// A past that names more writers than this, at about 8 bytes each, is long. No log keeps one, and nor does a shelter.
 pub(super) const MAX_WRITERS: usize = 256;
@@ -14,14 +14,14 @@ pub(super) const MAX_WRITERS: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seen {
     /// The device's frontier when it last showed something that it could not name.
-    pub base: Vector,
+    pub base: VersionVector,
     /// What it has shown since.
-    pub updates: Heads,
+    pub updates: HighWaterMarks,
 }
 
 impl Seen {
-    pub fn everything_in(frontier: &Vector) -> Self {
-        Self { base: frontier.clone(), updates: Heads::default() }
+    pub fn everything_in(frontier: &VersionVector) -> Self {
+        Self { base: frontier.clone(), updates: HighWaterMarks::default() }
     }
 
     pub fn is_long(&self) -> bool {
@@ -37,9 +37,9 @@ impl Seen {
         other.is_within(&self.updates, |base| self.base.covers(base))
     }
 
-    /// Whether `heads` has its updates, and `has_places` accepts its base.
-    pub fn is_within(&self, heads: &Heads, has_places: impl FnOnce(&Vector) -> bool) -> bool {
-        has_places(&self.base) && heads.covers(&self.updates)
+    /// Whether `heads` has its updates, and `has_positions` accepts its base.
+    pub fn is_within(&self, heads: &HighWaterMarks, has_positions: impl FnOnce(&VersionVector) -> bool) -> bool {
+        has_positions(&self.base) && heads.covers(&self.updates)
     }
 
     /// Whether a log has all of it.

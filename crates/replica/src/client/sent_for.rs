@@ -76,12 +76,12 @@ fn repeat_of(name: &str) -> Search {
 impl Replica {
     pub(super) fn note_fetching(&mut self, record: RecordId, fetch: bool, reply: &Reply) {
         let is_whole = matches!(reply, Reply::Reading(Reading::Whole(_)));
-        let (has_pocket, records) = (self.has_pocket(), &mut self.sent_for.records);
+        let (has_cache, records) = (self.has_cache(), &mut self.sent_for.records);
         match records.iter().position(|&(other, _)| other == record) {
             Some(at) if is_whole => _ = records.remove(at),
             // A client that polls does not cause a write each time.
             Some(at) if records[at].1 + REPEAT_EVERY > self.cx.now + GIVE_UP_AFTER => return,
-            _ if fetch && !is_whole && has_pocket => put_first(records, record, self.cx.now),
+            _ if fetch && !is_whole && has_cache => put_first(records, record, self.cx.now),
             _ => return,
         }
         self.sent_for.save(&mut *self.cx.disk, self.is_read_only);

@@ -18,23 +18,23 @@ use crate::member::Outbox;
 use crate::repair::catch_up::CampLogs;
 use crate::storage::rows::{decode, encode};
 use crate::timers::Timer;
-use crate::version::Vector;
+use crate::version::VersionVector;
 use crate::{LinkId, Replica};
 
 const TOKEN: &str = "session token";
 /// Room for thousands of streams, where a token usually names a few. It still fits in a request's headers.
 const MAX_TOKEN_BYTES: usize = 40 << 10;
-/// Beyond this many writers, a token usually names the positions of the whole view instead, which is shorter.
+/// Beyond this many writers, a token usually names the offsets of the whole view instead, which is shorter.
 const MAX_TOKEN_WRITERS: usize = 48;
-/// A shelter shows updates at positions that only it has. If its disk is lost, their writers hand them in again at other
-/// positions. So its token names writers for as long as it fits in a cookie's 4,096 characters, which is about 200 writers.
+/// A shelter shows updates at offsets that only it has. If its disk is lost, their writers hand them in again at other
+/// offsets. So its token names writers for as long as it fits in a cookie's 4,096 characters, which is about 200 writers.
 const MAX_COOKIE_PAST_BYTES: usize = 2800;
 
 /// What a client has been shown and has written at one device.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Token {
     device: DeviceId,
-    frontier: Vector,
+    frontier: VersionVector,
     /// The same past, more exactly.
     seen: Seen,
     moment: Option<Moment>,
@@ -62,9 +62,9 @@ impl Token {
         token.ok_or_else(|| Refusal::Invalid("that is not a session token: send back the last one, or none".into()))
     }
 
-    /// A hub has all that the client saw, and the pocket is as new as that hub.
+    /// A hub has all that the client saw, and the cache is as new as that hub.
     pub fn vouch(&mut self) {
-        self.frontier = Vector::default();
+        self.frontier = VersionVector::default();
     }
 
     pub fn session(&self, secret: &SecretKey) -> Session {
@@ -96,14 +96,14 @@ fn forgotten_write(
     history: &History,
     token: &Token,
 ) -> Option<UpdateId> {
-    token.last_write.filter(|&id| !outbox.pen.written.has(id) && !has_lived_through(disk, me, history, token))
+    token.last_write.filter(|&id| !outbox.write_cursor.written.has(id) && !has_lived_through(disk, me, history, token))
 }
 
 impl Replica {
     pub(super) fn token(&self) -> Token {
         let (seen, frontier) = (self.history.seen(), self.view_frontier());
         let is_exact = seen.updates.len() <= MAX_TOKEN_WRITERS
-            || (!self.has_pocket() && encode(&(frontier, seen)).len() <= MAX_COOKIE_PAST_BYTES);
+            || (!self.has_cache() && encode(&(frontier, seen)).len() <= MAX_COOKIE_PAST_BYTES);
         Token {
             device: self.me.device,
             frontier: frontier.clone(),
@@ -112,7 +112,7 @@ impl Replica {
                 .history
                 .moment()
                 .map(|(run, count)| (run, count | if self.is_read_only { AND_MORE } else { 0 })),
-            last_write: self.outbox.pen.last,
+            last_write: self.outbox.write_cursor.last,
             shown: self.history.records_shown(),
             is_authentic: true,
             awaits_recovery: false,
@@ -161,12 +161,12 @@ impl Replica {
         let is_proven = has_recorded(&*self.cx.disk, self.me.device, &self.history, token)
             || token.seen == Seen::default()
             || self.view_vector().covers(&token.frontier)
-            || (!self.has_pocket() && (self.log.meets(&token.frontier) || token.seen.is_in(&self.log)));
+            || (!self.has_cache() && (self.log.meets(&token.frontier) || token.seen.is_in(&self.log)));
         (!is_proven).then(|| token.seen.clone())
     }
 
     fn remembers(&self, write: UpdateId) -> bool {
-        self.outbox.pen.written.has(write) || self.view_heads().has(write)
+        self.outbox.write_cursor.written.has(write) || self.view_heads().has(write)
     }
 
     /// Whether a write from a lost disk is back in the view, and the device knows which records it wrote there.
@@ -198,8 +198,8 @@ impl Replica {
     }
 
     /// A peer has said what it has.
-    pub(crate) fn suspect_past(&mut self, id: LinkId, theirs: &Vector) {
-        // A peer that has been in another district has slices that this log needs only as editions.
+    pub(crate) fn suspect_past(&mut self, id: LinkId, theirs: &VersionVector) {
+        // A peer that has been in another district has segments that this log needs only as editions.
         let theirs = &theirs.iter().filter(|&(stream, n)| n > self.log.cuts().covered(stream)).collect();
         if let Some(peer) = self.links.peer(id).filter(|peer| peer.bond == Bond::Camp) {
             self.past.note_camp_log(peer.device, theirs, self.log.vector(), self.me.role == Role::Shelter, self.cx.now);

@@ -166,7 +166,7 @@ mod tests {
 
     use super::*;
     use crate::client::NO_REQUEST;
-    use crate::member::Grip;
+    use crate::member::Pinning;
     use crate::testbed::Testbed;
 
     #[test]
@@ -174,7 +174,7 @@ mod tests {
         let mut bed = Testbed::new(&[Handheld]);
         let phone = &mut bed.devices[0];
         phone.note_forgotten_records(NO_REQUEST);
-        phone.pocket.keep(&mut *phone.cx.disk, UpdateId::default(), Grip::Blind, &Default::default());
+        phone.cache.keep(&mut *phone.cx.disk, UpdateId::default(), Pinning::Blind, &Default::default());
         phone.recovery.add(&mut *phone.cx.disk, UpdateId::default());
         for _ in 0..200 {
             bed.wait(Millis(100));

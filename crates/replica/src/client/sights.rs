@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Seen;
 use crate::log::Log;
 use crate::storage::rows::{Rows, encode};
-use crate::version::Vector;
+use crate::version::VersionVector;
 
 const KEY: &[u8] = b"seen";
 /// A long past, with the moment that it is of. It is written once in each commit, and the usual row has the frontier.
@@ -31,7 +31,7 @@ pub(super) struct Sights {
     seen: Seen,
     /// How far each of the last few runs got on this disk, the latest first.
     runs: VecDeque<Moment>,
-    /// The pocket cannot go back to before this, shown or not, since it has let go of a body that was replaced by then.
+    /// The cache cannot go back to before this, shown or not, since it has let go of a body that was replaced by then.
     pinned: Seen,
     /// The row for a long past is out of date.
     #[serde(skip)]
@@ -40,7 +40,7 @@ pub(super) struct Sights {
 
 impl Sights {
     /// A disk with no row has shown nothing. With a void one, a shelter may have shown all of its log. It names the
-    /// newest part by ids, since those are the places that are likeliest to be lost.
+    /// newest part by ids, since those are the positions that are likeliest to be lost.
     pub fn open(disk: &dyn Disk, shelters_log: Option<&Log>) -> Self {
         let Some(row) = disk.load::<Option<Self>>(Table::State, KEY) else { return Self::default() };
         let row = row.map(|mut sights| {
@@ -100,7 +100,7 @@ impl Sights {
     }
 
     /// Counts a moment of `run`, and returns what was seen before. `frontier` is the view's.
-    pub fn replace(&mut self, disk: &mut dyn Disk, seen: Seen, run: Option<Writer>, frontier: &Vector) -> Seen {
+    pub fn replace(&mut self, disk: &mut dyn Disk, seen: Seen, run: Option<Writer>, frontier: &VersionVector) -> Seen {
         if let Some(run) = run {
             self.count_a_moment(disk, run);
         }
@@ -110,7 +110,7 @@ impl Sights {
         before
     }
 
-    pub fn save(&self, disk: &mut dyn Disk, frontier: &Vector) {
+    pub fn save(&self, disk: &mut dyn Disk, frontier: &VersionVector) {
         let seen = if self.seen.is_long() { Seen::everything_in(frontier) } else { self.seen.clone() };
         let row = Self { seen, runs: self.runs.clone(), pinned: self.pinned.clone(), is_long_row_due: false };
         disk.save(Table::State, KEY, &Some(row));

@@ -27,9 +27,9 @@ pub(crate) struct Tally {
 fn purpose(table: Table) -> &'static str {
     match table {
         Table::Outbox | Table::Parity | Table::Retries => "own writes",
-        Table::Pocket | Table::PocketJournal | Table::PocketBodies => "own records",
-        Table::Slices | Table::Shelf | Table::Pasts => "summaries",
-        Table::Loose | Table::Waiting | Table::Parcels | Table::Manifest | Table::BodyIndex => "bodies",
+        Table::Cache | Table::CacheJournal | Table::CacheBodies => "own records",
+        Table::Segments | Table::Items | Table::Pasts => "summaries",
+        Table::Loose | Table::Waiting | Table::Bundles | Table::Manifest | Table::BodyIndex => "bodies",
         Table::Records => "index",
         Table::Names => "names",
         Table::State | Table::Notices => "vectors, scores and receipts",
@@ -51,7 +51,7 @@ impl Replica {
         };
         let neighbours = self.links.iter().filter_map(|(&id, link)| {
             link.peer.as_ref().map(|peer| Neighbour {
-                name: self.roll.name(peer.device),
+                name: self.membership.name(peer.device),
                 role: peer.role.name().into(),
                 open_s: (self.cx.now - link.opened).as_seconds(),
                 backlog_bytes: self.backlog_bytes(id),
@@ -77,17 +77,21 @@ impl Replica {
             device: self.me.device.0,
             name: self.me.name.clone(),
             role: self.me.role.name().into(),
-            camp: self.me.camp.map(|camp| self.roll.camp_name(camp)),
+            camp: self.me.camp.map(|camp| self.membership.camp_name(camp)),
             duty: duty.into(),
             catching_up: catching_up || self.is_rolled_back(),
             rolled_back: self.withholds_after_repair() || self.is_catching_up(),
-            shared_numbers: self.roll.shared_numbers().map(|it| (it.to_string(), self.roll.name(it))).collect(),
-            forks: forks::known(&*self.cx.disk, &self.roll),
-            has_shown_lost: !self.loss.places.is_empty() && !self.loss.is_accepted(),
-            turned_away_by: refusal::turned_away_by(&*self.cx.disk).map(|peer| self.roll.name(peer)),
+            shared_numbers: self
+                .membership
+                .shared_numbers()
+                .map(|it| (it.to_string(), self.membership.name(it)))
+                .collect(),
+            forks: forks::known(&*self.cx.disk, &self.membership),
+            has_shown_lost: !self.loss.positions.is_empty() && !self.loss.is_accepted(),
+            turned_away_by: refusal::turned_away_by(&*self.cx.disk).map(|peer| self.membership.name(peer)),
             entries: self.log.vector().total(),
             neighbours: neighbours.collect(),
-            failed_links: self.hearing.failed_links(self.cx.now, &self.roll, &linked.collect()),
+            failed_links: self.hearing.failed_links(self.cx.now, &self.membership, &linked.collect()),
             capacity_bytes: self.cx.disk.capacity(),
             room_bytes: self.cx.disk.room(),
             disk,
@@ -95,7 +99,7 @@ impl Replica {
             oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| view::age_of(self.cx.wall, own.at)).max(),
             not_lasting: short_of(Standing::Lasting).count() as u64,
             stranded: self.stranded_numbers().difference(rewritten).count() as u64,
-            held_back: self.waiting.held_back(&self.log, &self.stand_ins, &self.roll),
+            held_back: self.waiting.held_back(&self.log, &self.stand_ins, &self.membership),
             lost_writes: self.count_lost(&lost),
             may_have_lost_more: lost.are_uncounted,
             refused_writes: self.tally.refused_writes,
@@ -103,13 +107,13 @@ impl Replica {
             contact_traffic: self.tally.contact,
             camp_traffic: self.tally.camp,
             recent_contacts: self.tally.contacts.iter().map(ago).collect(),
-            news: super::news::News::new(&self.roll, self.cx.wall, &view::heard(&self.log, &self.pocket))
+            news: super::news::News::new(&self.membership, self.cx.wall, &view::heard(&self.log, &self.cache))
                 .by_camp_or_district(self.districts.own()),
             scores: self
                 .scores
                 .reach(self.cx.now)
                 .iter()
-                .map(|(camp, score)| (self.roll.camp_name(camp), score))
+                .map(|(camp, score)| (self.membership.camp_name(camp), score))
                 .collect(),
         }
     }
@@ -172,8 +176,8 @@ mod tests {
         bed.meet(PHONE, 2);
         bed.devices.pop();
         let phone = &mut bed.devices[PHONE];
-        let slices: Vec<_> = phone.log.items_from(0).map(|(position, _)| position).collect();
-        phone.log.drop_slices(&mut phone.cx, &slices);
+        let segments: Vec<_> = phone.log.items_from(0).map(|(offset, _)| offset).collect();
+        phone.log.drop_segments(&mut phone.cx, &segments);
         bed.gather();
         bed.wait(Millis::seconds(40));
         for device in [PHONE, TRUCK] {

@@ -27,7 +27,7 @@ fn retry_key(original: UpdateId) -> String {
 
 /// Refuses a stocktake that would give a wrong count if it were written again in `current`.
 fn check_stocktake(outbox: &Outbox, original: &Handed, current: &Record) -> Result<(), BadWrite> {
-    let (update, written) = (&original.write.update, &outbox.pen.written);
+    let (update, written) = (&original.write.update, &outbox.write_cursor.written);
     // A write does not name its device's earlier ones. After a repair, numbers alone do not tell which those are.
     let is_own_and_earlier = |id: UpdateId| {
         id.writer.device == update.id.writer.device
@@ -57,7 +57,7 @@ impl Replica {
     }
 
     pub(super) fn list_held_back(&self, from: u64) -> Result<Stranded, Refusal> {
-        if self.has_pocket() {
+        if self.has_cache() {
             return Err(Refusal::NotAShelter);
         }
         let ids = self.waiting.held_back_in_order(&self.log);
@@ -69,8 +69,8 @@ impl Replica {
     pub(crate) fn stand_in_for(&self, original: UpdateId) -> Option<UpdateId> {
         let own = Retries::earlier(&*self.cx.disk, &retry_key(original)).map(|written| written.update);
         own.or_else(|| self.stand_ins.get(original)).or_else(|| {
-            let copy = self.pocket.get(&*self.cx.disk, self.outbox.get(original)?.record)?;
-            stand_in_within(&copy, original, |device| is_trusted_shelter(&self.roll, device))
+            let copy = self.cache.get(&*self.cx.disk, self.outbox.get(original)?.record)?;
+            stand_in_within(&copy, original, |device| is_trusted_shelter(&self.membership, device))
         })
     }
 
@@ -183,7 +183,7 @@ impl Replica {
         match self.outbox.get(id).filter(|own| self.stranded_numbers().contains(&own.number)) {
             Some(own) => Outbox::row(&*self.cx.disk, own.number),
             // Only a shelter rules on what it holds back.
-            None if self.has_pocket() => None,
+            None if self.has_cache() => None,
             None => self
                 .waiting
                 .held_back_writes(&self.log)
@@ -209,7 +209,7 @@ impl Replica {
         let mut alone = Record::default();
         alone.apply(&update);
         let mut changes =
-            values::as_edit(&self.roll, &alone, &body.map(|body| (update.id, body)).into_iter().collect());
+            values::as_edit(&self.membership, &alone, &body.map(|body| (update.id, body)).into_iter().collect());
         // If it is a stand-in itself, its markers have counted, but it adds nothing of its own.
         changes.add.retain(|field, _| update.changes.iter().any(|change| *change.field == **field));
         let changes = Edit { seen: Some(update.replaces.clone()), key: Some(retry_key(update.id)), ..changes };
@@ -222,7 +222,7 @@ impl Replica {
             kind: origin.map(|origin| origin.kind),
             about: origin.and_then(|origin| origin.about).map(|about| self.shown_as(about.record)),
             at: update.at.0,
-            revoked: self.roll.is_revoked(update.id.writer.device),
+            revoked: self.membership.is_revoked(update.id.writer.device),
             written_again: self.stand_in_for(update.id),
             changes,
             again,
@@ -264,7 +264,7 @@ mod tests {
         bed.edit(PHONE, rice, json!({"add": {"quantity": -30}}));
         let ana = bed.create(PHONE, json!({"name": "Ana Ruiz"}));
         let row = bed.devices[PHONE].outbox.get(lost).unwrap().number.to_be_bytes();
-        let other_copies = [Table::Parity, Table::Loose, Table::Slices, Table::Pasts];
+        let other_copies = [Table::Parity, Table::Loose, Table::Segments, Table::Pasts];
         bed.repair(PHONE, |table, key| other_copies.contains(&table) || (table == Table::Outbox && key == row));
         settle(&mut bed);
 
@@ -309,24 +309,24 @@ mod tests {
         let held_back = bed.devices[DESK].waiting.held_back(
             &bed.devices[DESK].log,
             &bed.devices[DESK].stand_ins,
-            &bed.devices[DESK].roll,
+            &bed.devices[DESK].membership,
         );
         rule_on_held_back(&mut bed);
         assert_eq!((quantity(&mut bed, rice), bed.read(DESK, ana), held_back), (json!(70), None, None));
         assert_eq!(bed.devices[DESK].stand_in_for(ana), bed.devices[PHONE].stand_in_for(ana));
 
-        let last = bed.devices[PHONE].outbox.pen.last;
+        let last = bed.devices[PHONE].outbox.write_cursor.last;
         bed.restart(PHONE, false);
-        assert_eq!(bed.devices[PHONE].outbox.pen.last, last, "it says so only once");
+        assert_eq!(bed.devices[PHONE].outbox.write_cursor.last, last, "it says so only once");
     }
 
     #[test]
     fn a_repair_does_not_repeat_a_late_marker() {
         let (mut bed, ..) = written_again_with_no_markers();
         bed.restart(PHONE, false);
-        let last = bed.devices[PHONE].outbox.pen.last;
+        let last = bed.devices[PHONE].outbox.write_cursor.last;
         bed.repair(PHONE, |table, _| table == floodline_disk::Table::State);
-        assert_eq!(bed.devices[PHONE].outbox.pen.last, last, "it says so again");
+        assert_eq!(bed.devices[PHONE].outbox.write_cursor.last, last, "it says so again");
     }
 
     #[test]

@@ -6,11 +6,11 @@ use floodline_api::{Edit, ValueView};
 use floodline_record::{Body, Field, Record, Slot, UpdateId, Value, is_note};
 
 use super::authority::{is_by_revoked, is_by_shelter, is_trusted_shelter};
-use crate::membership::Roll;
+use crate::membership::Membership;
 
 /// Nothing if one of the field's values is still on its way. Twins are listed once each, and may be identical.
 pub(super) fn values(
-    roll: &Roll,
+    membership: &Membership,
     record: &Record,
     field: &Field,
     bodies: &BTreeMap<UpdateId, Body>,
@@ -53,28 +53,29 @@ pub(super) fn values(
         Some(ValueView {
             counted,
             stands_for: Some(record.original(value.by)).filter(|original| {
-                *original != value.by && (original.writer.device == device || is_trusted_shelter(roll, device))
+                *original != value.by && (original.writer.device == device || is_trusted_shelter(membership, device))
             }),
             removed: shown.is_none(),
             value: shown.unwrap_or_default(),
             by: Some(value.by),
-            device: Some(roll.name(device)),
+            device: Some(membership.name(device)),
             camp: None,
             at: value.at.0,
-            revoked: is_by_revoked(roll, record, value.by),
-            by_shelter: is_by_shelter(roll, record, value.by),
+            revoked: is_by_revoked(membership, record, value.by),
+            by_shelter: is_by_shelter(membership, record, value.by),
         })
     };
-    // A twin takes the position of the value that it is shown for, so the order does not depend on which bodies are here.
-    let shown = field.values.iter().map(|value| twin_with_body(roll, record, field, value, bodies).unwrap_or(value));
+    // A twin takes the offset of the value that it is shown for, so the order does not depend on which bodies are here.
+    let shown =
+        field.values.iter().map(|value| twin_with_body(membership, record, field, value, bodies).unwrap_or(value));
     shown.map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()
 }
 
 /// What the updates in a record did, as one edit.
-pub(super) fn as_edit(roll: &Roll, record: &Record, bodies: &BTreeMap<UpdateId, Body>) -> Edit {
+pub(super) fn as_edit(membership: &Membership, record: &Record, bodies: &BTreeMap<UpdateId, Body>) -> Edit {
     let mut edit = Edit::default();
     for (name, field) in record.fields.iter().filter(|(name, _)| !is_note(name)) {
-        let values = self::values(roll, record, field, bodies).into_iter().flatten();
+        let values = self::values(membership, record, field, bodies).into_iter().flatten();
         match values
             .filter(|value| value.by.is_some() || field.values.is_empty())
             .max_by_key(|value| (value.at, value.by))
@@ -90,7 +91,7 @@ pub(super) fn as_edit(roll: &Roll, record: &Record, bodies: &BTreeMap<UpdateId, 
 /// For a long value that lacks its body, a twin that has one and is known to have the same text. Any device can write
 /// a marker, so only an original and a ruling on it are known to.
 pub(super) fn twin_with_body<'a>(
-    roll: &Roll,
+    membership: &Membership,
     record: &Record,
     field: &'a Field,
     value: &Value,
@@ -104,7 +105,7 @@ pub(super) fn twin_with_body<'a>(
         let device = it.by.writer.device;
         matches!(it.slot, Slot::Long { .. })
             && record.original(it.by) == original
-            && (device == original.writer.device || is_trusted_shelter(roll, device))
+            && (device == original.writer.device || is_trusted_shelter(membership, device))
     };
     field.values.iter().find(|twin| is_true_copy(value) && bodies.contains_key(&twin.by) && is_true_copy(twin))
 }

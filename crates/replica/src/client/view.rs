@@ -12,8 +12,8 @@ use super::values;
 use crate::Replica;
 use crate::log::indexed::IndexedLog;
 use crate::log::{CLOCK_SLACK_S, is_in_the_future};
-use crate::member::Pocket;
-use crate::membership::Roll;
+use crate::member::Cache;
+use crate::membership::Membership;
 use crate::membership::undoing::credit_first_writer;
 use crate::version::Stream;
 
@@ -45,8 +45,8 @@ pub(super) fn add_twins(record: &Record, seen: &mut Vec<UpdateId>) {
 }
 
 /// Whether a write is stamped in the future, or before the fleet was founded.
-pub(super) fn is_misdated(wall: Timestamp, roll: &Roll, at: Timestamp) -> bool {
-    let founded = roll.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S);
+pub(super) fn is_misdated(wall: Timestamp, membership: &Membership, at: Timestamp) -> bool {
+    let founded = membership.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S);
     is_in_the_future(at, wall) || at.0 < founded.saturating_sub(CLOCK_SLACK_S)
 }
 
@@ -55,10 +55,10 @@ pub(super) fn age_of(wall: Timestamp, time: Timestamp) -> u64 {
 }
 
 /// What the device has heard, which includes the news that it only carries: its view moves only when it is read.
-pub(super) fn heard(log: &IndexedLog, pocket: &Pocket) -> BTreeMap<Stream, Timestamp> {
+pub(super) fn heard(log: &IndexedLog, cache: &Cache) -> BTreeMap<Stream, Timestamp> {
     let mut written = log.written().clone();
-    let is_ahead = |stream: &&Stream| pocket.cut.vector.get(**stream) > log.vector().get(**stream);
-    written.extend(pocket.cut.written.iter().filter(|(stream, _)| is_ahead(stream)));
+    let is_ahead = |stream: &&Stream| cache.cut.vector.get(**stream) > log.vector().get(**stream);
+    written.extend(cache.cut.written.iter().filter(|(stream, _)| is_ahead(stream)));
     written
 }
 
@@ -71,7 +71,7 @@ impl Replica {
         copy_of: Option<String>,
     ) -> RecordView {
         self.recorder().note_version(id, record);
-        if self.has_pocket() {
+        if self.has_cache() {
             Counts::note_shown(&mut *self.cx.disk, id, record);
         }
         let (mut fields, mut pending) = (BTreeMap::new(), Vec::new());
@@ -81,9 +81,9 @@ impl Replica {
             let is_stale = outdated.is_some_and(|fields| fields.contains(name))
                 && field.values.iter().any(|value| value.slot != Slot::Removed)
                 && !field.values.iter().any(|value| value.by.writer.device == self.me.device);
-            match values::values(&self.roll, record, field, bodies).filter(|_| !is_stale) {
+            match values::values(&self.membership, record, field, bodies).filter(|_| !is_stale) {
                 Some(mut values) => {
-                    values.iter_mut().for_each(|value| credit_first_writer(&self.roll, record, name, value));
+                    values.iter_mut().for_each(|value| credit_first_writer(&self.membership, record, name, value));
                     fields.insert(name.to_string(), without_twins(record, values));
                 }
                 None => pending.push(name.to_string()),
@@ -91,7 +91,7 @@ impl Replica {
         }
         let marks = record.fields.iter().filter(|(name, _)| EntryId::with_mark(id, name, WITHHELD).is_some());
         let withheld = marks
-            .filter(|(_, field)| is_in_force(&self.roll, id, record, field))
+            .filter(|(_, field)| is_in_force(&self.membership, id, record, field))
             .map(|(name, field)| (name.to_string(), field.values.iter().map(|value| value.by).collect()))
             .collect();
         let gone = record.fields.iter().filter(|(name, field)| name.starts_with(GUEST) && field.is_gone());
@@ -102,7 +102,7 @@ impl Replica {
         let left_as = departed.keys().map(|name| (name.clone(), record.departed_values(name)));
         let left_as = left_as.filter(|(_, values)| !values.is_empty()).collect();
         let (written, by) = record.latest;
-        let founded = Timestamp(self.roll.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S));
+        let founded = Timestamp(self.membership.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S));
         let not_before = record.origin.map_or(founded, |origin| origin.at.max(founded));
         let clock_suspect =
             is_in_the_future(written, self.cx.wall) || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
@@ -111,7 +111,7 @@ impl Replica {
             id,
             kind: record.origin.map(|origin| origin.kind),
             about: record.origin.and_then(|origin| origin.about).map(|about| about.record),
-            camp: self.roll.camp_of(id.writer.device).map(|camp| self.roll.camp_name(camp)),
+            camp: self.membership.camp_of(id.writer.device).map(|camp| self.membership.camp_name(camp)),
             version: VersionView { updates: record.version.updates, digest: record.version.digest },
             age: Age { seconds: age_of(self.cx.wall, written), at: written.0, clock_suspect },
             news_age_s,
@@ -123,19 +123,19 @@ impl Replica {
             withheld,
             departed,
             left_as,
-            created_again: created_again(&self.roll, id, record),
+            created_again: created_again(&self.membership, id, record),
             outdated: outdated.is_some(),
-            revoked: bears_on_revoked(&self.roll, record),
+            revoked: bears_on_revoked(&self.membership, record),
         }
-        .with_camps(|device| self.roll.home_camp(device))
+        .with_camps(|device| self.membership.home_camp(device))
     }
 
     /// As of this device's view, and so of what it shows.
     fn news(&self) -> News<'_> {
         News::new(
-            &self.roll,
+            &self.membership,
             self.cx.wall,
-            if self.has_pocket() { &self.pocket.cut.written } else { self.log.written() },
+            if self.has_cache() { &self.cache.cut.written } else { self.log.written() },
         )
     }
 
@@ -144,7 +144,7 @@ impl Replica {
             .clients
             .held_back_at_hub
             .clone()
-            .or_else(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.roll));
+            .or_else(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.membership));
         let scope = if scope == Scope::AllArrived && self.is_rolled_back() { Scope::Recent } else { scope };
         Coverage {
             scope,
@@ -175,9 +175,9 @@ mod tests {
             let draft = Draft { add: [("quantity".into(), -1)].into(), ..Draft::default() };
             record.apply(&draft.into_update(id, Timestamp(0), Target::Edit(rice), &record).unwrap().0);
         }
-        assert!(!bears_on_revoked(&bed.devices[0].roll, &record));
+        assert!(!bears_on_revoked(&bed.devices[0].membership, &record));
         bed.ask(0, Request::Revoke(thief));
-        assert!(bears_on_revoked(&bed.devices[0].roll, &record), "a revoked editor cannot be flagged");
+        assert!(bears_on_revoked(&bed.devices[0].membership, &record), "a revoked editor cannot be flagged");
     }
 
     #[test]

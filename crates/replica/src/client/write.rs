@@ -10,17 +10,17 @@ use super::view::add_twins;
 use crate::Replica;
 use crate::context::Context;
 use crate::link::message::{Answer, ToHub};
-use crate::log::{Handed, Tie, Write};
-use crate::member::{Grip, Outbox, blind_edits, pocket_bytes};
-use crate::repair::{AloneSince, name_lost_positions};
+use crate::log::{Handed, PreviousHash, Write};
+use crate::member::{Outbox, Pinning, blind_edits, cache_bytes};
+use crate::repair::{AloneSince, name_lost_offsets};
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
 
 /// A hub cannot use up a device's numbers by claiming that it has written more than this.
 const MAX_LEARNT_SEQ: u32 = 1 << 31;
 
-fn first_write_of_new_writer(cx: &mut Context, me: DeviceId, seq: u32) -> (UpdateId, Tie) {
-    (UpdateId { writer: Writer { device: me, incarnation: cx.rng.next_u32() }, seq }, Tie::default())
+fn first_write_of_new_writer(cx: &mut Context, me: DeviceId, seq: u32) -> (UpdateId, PreviousHash) {
+    (UpdateId { writer: Writer { device: me, incarnation: cx.rng.next_u32() }, seq }, PreviousHash::default())
 }
 
 impl Replica {
@@ -53,11 +53,11 @@ impl Replica {
 
     /// The next write's id, and the chain that it goes on from. It is numbered above all that this device is known
     /// to have written. A writer's numbers have no gaps, so learning of writes that a lost disk had takes a new one.
-    fn next_write(&mut self) -> (UpdateId, Tie) {
-        let (device, Outbox { pen, chain, .. }) = (self.me.device, &self.outbox);
-        let highest = self.view_heads().highest(device).min(MAX_LEARNT_SEQ).max(pen.written.highest(device));
-        let (writer, chain) = match pen.last.filter(|_| !chain.is_start()) {
-            None => (self.writer, Tie::default()),
+    fn next_write(&mut self) -> (UpdateId, PreviousHash) {
+        let (device, Outbox { write_cursor, chain, .. }) = (self.me.device, &self.outbox);
+        let highest = self.view_heads().highest(device).min(MAX_LEARNT_SEQ).max(write_cursor.written.highest(device));
+        let (writer, chain) = match write_cursor.last.filter(|_| !chain.is_start()) {
+            None => (self.writer, PreviousHash::default()),
             Some(last) if last.seq == highest => (last.writer, *chain),
             Some(_) => return first_write_of_new_writer(&mut self.cx, self.me.device, highest + 1),
         };
@@ -65,16 +65,16 @@ impl Replica {
     }
 
     fn has_no_copy(&self, id: RecordId) -> bool {
-        self.has_pocket() && self.pocket.grip(id).is_none_or(|grip| grip == Grip::Blind)
+        self.has_cache() && self.cache.pinning(id).is_none_or(|pinning| pinning == Pinning::Blind)
     }
 
     /// A copy that is too old to show again is still what the writer means to change.
     /// Also returns those of `seen` whose values the copy may lack.
     fn copy_to_edit(&mut self, id: RecordId, seen: &[UpdateId]) -> (Record, Vec<UpdateId>) {
         let has_no_copy = self.has_no_copy(id);
-        if let Some(glimpse) = self.clients.glimpses.take(id).filter(|_| has_no_copy) {
-            let lacking = if glimpse.is_whole { Vec::new() } else { seen.to_vec() };
-            return (self.with_own_writes(id, Some(glimpse.record)).unwrap_or_default(), lacking);
+        if let Some(shown_copy) = self.clients.shown_copies.take(id).filter(|_| has_no_copy) {
+            let lacking = if shown_copy.is_whole { Vec::new() } else { seen.to_vec() };
+            return (self.with_own_writes(id, Some(shown_copy.record)).unwrap_or_default(), lacking);
         }
         let copy = self.own_copy(id).unwrap_or_default();
         let lacking = seen.iter().copied().filter(|&by| has_no_copy && !copy.mentions(by)).collect();
@@ -84,8 +84,8 @@ impl Replica {
     /// Those of `seen` that are certainly in this device's past. An edit must be applied after all that it replaces,
     /// or replicas would differ, so any other value has to stay beside the new one.
     fn surely_shown(&self, seen: &[UpdateId]) -> Vec<UpdateId> {
-        let past = self.history.whole_past(&self.outbox, &self.pocket, &self.loss).updates;
-        seen.iter().copied().filter(|&id| past.has(id) || self.clients.glimpses.have_shown(id)).collect()
+        let past = self.history.whole_past(&self.outbox, &self.cache, &self.loss).updates;
+        seen.iter().copied().filter(|&id| past.has(id) || self.clients.shown_copies.have_shown(id)).collect()
     }
 
     /// Whether an id is known to be that of an edit. Such an id looks like a record's, but never becomes one.
@@ -100,7 +100,7 @@ impl Replica {
             return self.log.heads().has(id);
         }
         let is_edited_by_it = |record| self.own_copy(record).is_some_and(|copy| record != id && copy.mentions(id));
-        self.outbox.pen.written.has(id) && self.pocket.records().any(is_edited_by_it)
+        self.outbox.write_cursor.written.has(id) && self.cache.records().any(is_edited_by_it)
     }
 
     /// An edit depends on what it takes the place of, and not on the rest of a copy that may never have been shown.
@@ -159,7 +159,7 @@ impl Replica {
                 // taken off again, so the count that it names stays beside it for a person to settle.
                 let is_forgotten = |field: &str| counts.as_ref().is_none_or(|counts| !counts.contains_key(field));
                 let is_unsure =
-                    draft.recounted().any(is_forgotten) && self.clients.glimpses.may_have_shown_amounts(record);
+                    draft.recounted().any(is_forgotten) && self.clients.shown_copies.may_have_shown_amounts(record);
                 if !lacking.is_empty() && !is_unsure {
                     draft.seen_elsewhere = self.surely_shown(&lacking);
                 }
@@ -188,26 +188,26 @@ impl Replica {
         })?;
         self.note_edited(&update, &current);
         let write = Write::sign(&self.enrolment.secret, chain, update, body);
-        rests_on.into_iter().for_each(|record| self.pocket.renew_loan(&mut self.cx, record));
-        self.return_overdue_loans();
+        rests_on.into_iter().for_each(|record| self.cache.renew_lease(&mut self.cx, record));
+        self.return_overdue_leases();
         let long_past = if self.history.seen().is_long() { encode(self.history.seen()).len() } else { 0 };
         let record = write.update.record();
         // A hub's copy of a record that it has never heard of is exact, and is still no more than this device's edits.
-        let is_blind = self.has_pocket()
+        let is_blind = self.has_cache()
             && record != id
             && (self.has_no_copy(record) || self.own_copy(record).is_none_or(|copy| copy.origin.is_none()));
         let listing = if is_blind { encode(&write.update).len() } else { 0 };
-        let bytes = (encode(&write).len() + long_past + listing) as u64 + pocket_bytes(&write.update) + 512;
+        let bytes = (encode(&write).len() + long_past + listing) as u64 + cache_bytes(&write.update) + 512;
         if !self.make_room_for(Use::OwnWrite, bytes) {
             self.tally.refused_writes += 1;
             return Err(Refusal::Full);
         }
 
         let restored = (rests_on != Some(record) && record != id).then_some(record);
-        rests_on.into_iter().chain(restored).for_each(|record| self.keep_loan(record));
-        if self.has_pocket() && self.pocket.grip(record).is_none() {
-            let grip = if record == id { Grip::Unconfirmed } else { Grip::Blind };
-            self.pocket.keep(&mut *self.cx.disk, record, grip, &Record::default());
+        rests_on.into_iter().chain(restored).for_each(|record| self.keep_lease(record));
+        if self.has_cache() && self.cache.pinning(record).is_none() {
+            let pinning = if record == id { Pinning::Unconfirmed } else { Pinning::Blind };
+            self.cache.keep(&mut *self.cx.disk, record, pinning, &Record::default());
             self.tell_hub(if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
         }
         self.recorder().note_kept(record);
@@ -220,18 +220,18 @@ impl Replica {
         if let Some((key, digest)) = key {
             Retries::note(&mut *self.cx.disk, &key, digest, &written);
         }
-        let witnesses = if self.has_pocket() { self.pocket.cut.witnesses.clone() } else { vec![self.me.device] };
+        let witnesses = if self.has_cache() { self.cache.cut.witnesses.clone() } else { vec![self.me.device] };
         // It may have written things that only its view remembers.
         let earlier = self.view_heads().of(self.me.device);
         self.recorder().note_updates(Some(earlier.lasts()));
         let (mut needs, seen) = (self.view_frontier().clone(), self.recorder().take_for_write());
-        if self.has_pocket() && self.is_rolled_back() {
-            name_lost_positions(&mut needs, &seen, self.stream);
+        if self.has_cache() && self.is_rolled_back() {
+            name_lost_offsets(&mut needs, &seen, self.stream);
         }
-        let handed = Handed { write, needs, witnesses, seen, after: self.outbox.pen.last };
+        let handed = Handed { write, needs, witnesses, seen, after: self.outbox.write_cursor.last };
         self.start_waiting();
         if self.links.values().all(|link| link.peer.is_none()) {
-            AloneSince::begin(&mut *self.cx.disk, self.outbox.pen.last);
+            AloneSince::begin(&mut *self.cx.disk, self.outbox.write_cursor.last);
         }
         self.outbox.add(&mut *self.cx.disk, handed, self.cx.now);
         self.trim_parity(0);

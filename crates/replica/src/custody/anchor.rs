@@ -11,55 +11,57 @@ use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
-use crate::custody::holdings::{Holdings, Lot};
+use crate::custody::holdings::{BodyRange, Holdings};
 use crate::custody::{COPIES, Holders, Standing};
 use crate::gossip::state::{Content, Topic};
 use crate::log::{Handed, Write};
 use crate::storage::eviction::Room;
 use crate::storage::log_holes;
-use crate::version::{Heads, Place, Span, Vector};
+use crate::version::{HighWaterMarks, Position, Span, VersionVector};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Anchor {
-    /// The part of its log that has no hole in it, by place and by update.
-    pub vector: Vector,
-    pub heads: Heads,
+    /// The part of its log that has no hole in it, by position and by update.
+    pub vector: VersionVector,
+    pub heads: HighWaterMarks,
     /// The summaries that it has beyond that.
     pub further: Holdings,
     /// Writes whose summaries are on three disks with all their past, as the custodied ones are. They are its own,
     /// unless it is a shelter.
-    pub marked: Heads,
+    pub marked: HighWaterMarks,
     /// What it holds whole. Its receipts leave out what comes after a hole, strays, and writes that it keeps waiting.
     pub held: Holdings,
 }
 
 pub(crate) type Anchors = BTreeMap<DeviceId, Anchor>;
 
-/// What a shelter has found to be on three disks with all its past, by place and by update.
+/// What a shelter has found to be on three disks with all its past, by position and by update.
 #[derive(Default)]
 pub(crate) struct OnThreeDisks {
-    places: Vector,
-    heads: Heads,
+    positions: VersionVector,
+    heads: HighWaterMarks,
 }
 
 impl Anchor {
-    fn has_summary(&self, lot: Lot) -> bool {
-        self.vector.has(lot.span) || self.further.covers(lot)
+    fn has_summary(&self, body_range: BodyRange) -> bool {
+        self.vector.has(body_range.span) || self.further.covers(body_range)
     }
 
-    fn has_summary_at(&self, place: Place) -> bool {
-        Lot::both(place).into_iter().any(|lot| self.has_summary(lot) || self.held.covers(lot))
+    fn has_summary_at(&self, position: Position) -> bool {
+        BodyRange::both(position)
+            .into_iter()
+            .any(|body_range| self.has_summary(body_range) || self.held.covers(body_range))
     }
 
-    /// A write with no body is whole in its summary, though the device may have had no room even for an empty parcel.
-    fn holds(&self, write: &Write, lot: Lot) -> bool {
-        self.held.covers(lot) || (write.body.is_none() && self.has_summary(lot))
+    /// A write with no body is whole in its summary, though the device may have had no room even for an empty bundle.
+    fn holds(&self, write: &Write, body_range: BodyRange) -> bool {
+        self.held.covers(body_range) || (write.body.is_none() && self.has_summary(body_range))
     }
 }
 
 impl Replica {
     pub(crate) fn anchor(&self) -> Anchor {
-        let mut marked = self.outbox.pen.written.clone();
+        let mut marked = self.outbox.write_cursor.written.clone();
         marked.retain(|writer, _| self.outbox.writes_by(writer).next().is_none());
         self.outbox.ids_from(Standing::Custodied).for_each(|id| marked.add(id));
         marked.merge(&self.outbox.anchored);
@@ -72,23 +74,23 @@ impl Replica {
             .log
             .items_from(0)
             .map(|(_, item)| item.span)
-            .filter(|&span| !self.hollow.sound_vector(&self.log).has(span));
-        let aside = self.waiting.placed().map(|(_, lot)| lot).chain(self.strays.whole());
+            .filter(|&span| !self.log_holes.sound_vector(&self.log).has(span));
+        let aside = self.waiting.placed().map(|(_, body_range)| body_range).chain(self.strays.whole());
         Anchor {
-            further: further.chain(self.strays.spans()).flat_map(Lot::both).collect(),
-            vector: self.hollow.sound_vector(&self.log).clone(),
-            heads: self.hollow.sound_heads(&self.log).clone(),
+            further: further.chain(self.strays.spans()).flat_map(BodyRange::both).collect(),
+            vector: self.log_holes.sound_vector(&self.log).clone(),
+            heads: self.log_holes.sound_heads(&self.log).clone(),
             marked,
-            held: log_holes::whole(&self.log, self.hold.held()).lots().chain(aside).collect(),
+            held: log_holes::whole(&self.log, self.body_store.held()).body_ranges().chain(aside).collect(),
         }
     }
 
     pub(crate) fn publish_anchor(&mut self) {
         let is_needed = match self.me.role {
-            Role::Shelter => self.board.on(Topic::Anchor).next().is_some(),
-            _ => self.room != Room::Ample || self.hollow.has_any(),
+            Role::Shelter => self.gossip.on(Topic::Anchor).next().is_some(),
+            _ => self.room != Room::Ample || self.log_holes.has_any(),
         };
-        if is_needed && self.roll.has_few_shelters() {
+        if is_needed && self.membership.has_few_shelters() {
             self.publish(Topic::Anchor, &self.anchor());
         }
     }
@@ -96,11 +98,11 @@ impl Replica {
     /// A shelter's part. It has every summary, so it can tell which updates are on three disks with all their past,
     /// even if their writer has lost the disk that said so, and even if no one other device has all of them.
     pub(crate) fn review_anchored(&mut self) {
-        if self.me.role != Role::Shelter || !self.roll.has_few_shelters() {
+        if self.me.role != Role::Shelter || !self.membership.has_few_shelters() {
             return;
         }
         let mut others = Anchors::new();
-        for notice in self.board.on(Topic::Anchor) {
+        for notice in self.gossip.on(Topic::Anchor) {
             if let Some(Content::Anchor(anchor)) = notice.read() {
                 others.insert(notice.pin.1, anchor);
             }
@@ -108,24 +110,24 @@ impl Replica {
         if others.is_empty() {
             return;
         }
-        // A receipt for a place says that much of the stream up to it.
-        for (&holder, holdings) in self.board.holdings() {
+        // A receipt for a position says that much of the stream up to it.
+        for (&holder, holdings) in self.gossip.holdings() {
             others.entry(holder).or_default().vector.merge(&holdings.ends());
         }
-        others.retain(|&device, _| device != self.me.device && !self.roll.is_lost(device));
+        others.retain(|&device, _| device != self.me.device && !self.membership.is_lost(device));
         let is_scarce = |&span: &Span| {
             let is_scarce = |n| {
-                let has_it = |other: &&Anchor| other.has_summary_at(Place { stream: span.stream, n });
+                let has_it = |other: &&Anchor| other.has_summary_at(Position { stream: span.stream, n });
                 others.values().filter(has_it).count() < COPIES - 1
             };
             others.values().filter(|other| other.vector.has(span)).count() < COPIES - 1
                 && (span.first..=span.last).any(is_scarce)
         };
         let safe = self.log.without(self.log.items_from(0).map(|(_, item)| item.span).filter(is_scarce));
-        let OnThreeDisks { places, heads } = &mut self.on_three_disks;
-        if !places.covers(&safe) {
-            heads.merge(&self.log.heads_within(&*self.cx.disk, &safe, places));
-            places.merge(&safe);
+        let OnThreeDisks { positions, heads } = &mut self.on_three_disks;
+        if !positions.covers(&safe) {
+            heads.merge(&self.log.heads_within(&*self.cx.disk, &safe, positions));
+            positions.merge(&safe);
             self.publish_anchor();
             self.review_all_awaited();
         }
@@ -134,7 +136,7 @@ impl Replica {
     /// One of those disks may just have been declared lost.
     pub(crate) fn recount_anchored(&mut self) {
         let own = std::mem::take(&mut self.outbox.anchored);
-        if !std::mem::take(&mut self.on_three_disks).places.is_empty() || !own.is_empty() {
+        if !std::mem::take(&mut self.on_three_disks).positions.is_empty() || !own.is_empty() {
             self.review_anchored();
             self.publish_anchor();
         }
@@ -144,7 +146,7 @@ impl Replica {
     pub(crate) fn anchored_standing(
         &mut self,
         id: UpdateId,
-        lot: Lot,
+        body_range: BodyRange,
         holders: &[DeviceId],
         anchors: &mut Anchors,
     ) -> Standing {
@@ -155,11 +157,11 @@ impl Replica {
         };
         let with = |has: &dyn Fn(&Anchor) -> bool| {
             let others = anchors.iter().filter(|(_, anchor)| has(anchor)).map(|(&other, _)| other);
-            Holders::new(&self.roll, holders.iter().copied().chain(others).chain([self.me.device]))
+            Holders::new(&self.membership, holders.iter().copied().chain(others).chain([self.me.device]))
         };
         // These copies never count towards letting its own go.
-        let standing = with(&|anchor| anchor.holds(&handed.write, lot)).standing().min(Standing::Lasting);
-        if with(&|anchor| anchor.has_summary(lot)).count() >= COPIES {
+        let standing = with(&|anchor| anchor.holds(&handed.write, body_range)).standing().min(Standing::Lasting);
+        if with(&|anchor| anchor.has_summary(body_range)).count() >= COPIES {
             self.outbox.anchored.add(id);
             anchors.entry(self.me.device).and_modify(|own| own.marked.add(id));
         }
@@ -168,18 +170,20 @@ impl Replica {
 
     /// Whether a write's past would outlive its other `holders`, going by this device's anchor and some others.
     fn past_outlives(&self, write: &Handed, holders: &[DeviceId], anchors: &Anchors) -> bool {
-        let is_third = |device: &DeviceId| !self.roll.is_lost(*device) && !holders.contains(device);
+        let is_third = |device: &DeviceId| !self.membership.is_lost(*device) && !holders.contains(device);
         let thirds = || anchors.iter().filter(|(device, _)| is_third(device)).map(|(_, anchor)| anchor);
-        let logs = || thirds().map(|anchor| &anchor.vector).chain([&self.on_three_disks.places]);
-        let has_places = |places: &Vector| places.iter().all(|(stream, n)| logs().any(|log| log.get(stream) >= n));
+        let logs = || thirds().map(|anchor| &anchor.vector).chain([&self.on_three_disks.positions]);
+        let has_positions =
+            |positions: &VersionVector| positions.iter().all(|(stream, n)| logs().any(|log| log.get(stream) >= n));
         // A lost device's marks counted on its own disk.
-        let marks = || anchors.iter().filter(|(device, _)| !self.roll.is_lost(**device)).map(|(_, it)| &it.marked);
+        let marks =
+            || anchors.iter().filter(|(device, _)| !self.membership.is_lost(**device)).map(|(_, it)| &it.marked);
         let has_update =
             |id: UpdateId| thirds().any(|anchor| anchor.heads.has(id)) || marks().any(|marked| marked.has(id));
         let is_witnessed = write.witnesses.iter().any(|witness| *witness != self.me.device && is_third(witness));
         // A frontier leaves out the device's own latest writes, which count only if this disk is the third.
         let has_own = is_third(&self.me.device) || write.after.is_none_or(has_update);
-        if has_own && (is_witnessed || has_places(&write.needs)) {
+        if has_own && (is_witnessed || has_positions(&write.needs)) {
             return true;
         }
         // An update that no anchor speaks for may be among the writes that this disk keeps whole. Then this disk is
@@ -189,7 +193,7 @@ impl Replica {
         let mut follow = |write: &Handed, unproved: &mut Vec<UpdateId>| {
             let dependencies = write.seen.updates.lasts().chain(write.after);
             unproved.extend(dependencies.filter(|&id| !has_update(id) && visited.insert(id)));
-            has_places(&write.seen.base)
+            has_positions(&write.seen.base)
         };
         let mut outlives = follow(write, &mut unproved);
         while outlives && let Some(id) = unproved.pop() {

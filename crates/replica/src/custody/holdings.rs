@@ -1,11 +1,11 @@
-//! Which places a device holds whole, by range.
+//! Which positions a device holds whole, by range.
 
 use std::collections::BTreeMap;
 
 use floodline_record::{DeviceId, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::version::{Span, Stream, Vector};
+use crate::version::{Span, Stream, VersionVector};
 
 /// The bodies of creates and of edits travel apart. A create's stays at a few shelters. Edits' bodies
 /// spread to them all, so that whoever holds a record's create has the record whole.
@@ -33,12 +33,12 @@ impl Lane {
 
 /// The updates of one lane within a span.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Lot {
+pub(crate) struct BodyRange {
     pub lane: Lane,
     pub span: Span,
 }
 
-impl Lot {
+impl BodyRange {
     /// Between them, every update in the span.
     pub fn both(span: impl Into<Span>) -> [Self; 2] {
         let span = span.into();
@@ -125,47 +125,49 @@ impl Ranges {
 pub(crate) struct Holdings(BTreeMap<Stream, [Ranges; 3]>);
 
 impl Holdings {
-    fn ranges(&self, lot: Lot) -> Option<&Ranges> {
-        Some(&self.0.get(&lot.span.stream)?[lot.lane as usize])
+    fn ranges(&self, body_range: BodyRange) -> Option<&Ranges> {
+        Some(&self.0.get(&body_range.span.stream)?[body_range.lane as usize])
     }
 
-    fn reaching(&self, lot: Lot) -> Option<(u32, u32)> {
-        self.ranges(lot)?.reaching(lot.span.first)
+    fn reaching(&self, body_range: BodyRange) -> Option<(u32, u32)> {
+        self.ranges(body_range)?.reaching(body_range.span.first)
     }
 
-    pub fn insert(&mut self, lot: Lot) {
-        self.0.entry(lot.span.stream).or_default()[lot.lane as usize].insert(lot.span.first, lot.span.last);
+    pub fn insert(&mut self, body_range: BodyRange) {
+        self.0.entry(body_range.span.stream).or_default()[body_range.lane as usize]
+            .insert(body_range.span.first, body_range.span.last);
     }
 
-    pub fn covers(&self, lot: Lot) -> bool {
-        self.ranges(lot).is_some_and(|ranges| ranges.covers(lot.span))
+    pub fn covers(&self, body_range: BodyRange) -> bool {
+        self.ranges(body_range).is_some_and(|ranges| ranges.covers(body_range.span))
     }
 
-    pub fn touches(&self, lot: Lot) -> bool {
-        self.reaching(lot).is_some_and(|(first, _)| first <= lot.span.last)
+    pub fn touches(&self, body_range: BodyRange) -> bool {
+        self.reaching(body_range).is_some_and(|(first, _)| first <= body_range.span.last)
     }
 
     /// Makes what it has of `stream` just what `parts` have between them.
     pub fn unite<'a>(&mut self, stream: Stream, parts: impl Iterator<Item = &'a Self>) {
         self.0.remove(&stream);
-        parts.for_each(|part| part.within(stream).lots().for_each(|lot| self.insert(lot)));
+        parts.for_each(|part| part.within(stream).body_ranges().for_each(|body_range| self.insert(body_range)));
     }
 
-    /// The last place up to which it stays the same whether a place is held, from the start of `lot`.
-    pub fn alike_until(&self, lot: Lot) -> u32 {
-        self.reaching(lot).map_or(u32::MAX, |(first, last)| if first <= lot.span.first { last } else { first - 1 })
+    /// The last position up to which it stays the same whether a position is held, from the start of `body_range`.
+    pub fn alike_until(&self, body_range: BodyRange) -> u32 {
+        self.reaching(body_range)
+            .map_or(u32::MAX, |(first, last)| if first <= body_range.span.first { last } else { first - 1 })
     }
 
-    pub fn lots(&self) -> impl Iterator<Item = Lot> + '_ {
+    pub fn body_ranges(&self) -> impl Iterator<Item = BodyRange> + '_ {
         self.0.iter().flat_map(|(&stream, lanes)| {
             Lane::ALL.into_iter().zip(lanes).flat_map(move |(lane, ranges)| {
-                ranges.0.iter().map(move |&(first, last)| Lot { lane, span: Span { stream, first, last } })
+                ranges.0.iter().map(move |&(first, last)| BodyRange { lane, span: Span { stream, first, last } })
             })
         })
     }
 
-    /// The runs of places that it has, and `other` does not.
-    pub fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Lot> + 'a {
+    /// The runs of positions that it has, and `other` does not.
+    pub fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = BodyRange> + 'a {
         let lanes =
             self.0.iter().flat_map(|(&stream, lanes)| Lane::ALL.into_iter().zip(lanes).map(move |it| (stream, it)));
         lanes.flat_map(|(stream, (lane, ranges))| {
@@ -173,14 +175,14 @@ impl Holdings {
             ranges
                 .without(theirs)
                 .into_iter()
-                .map(move |(first, last)| Lot { lane, span: Span { stream, first, last } })
+                .map(move |(first, last)| BodyRange { lane, span: Span { stream, first, last } })
         })
     }
 
-    /// The last place that is held in each stream.
-    pub fn ends(&self) -> Vector {
-        let mut ends = Vector::default();
-        self.lots().for_each(|lot| ends.raise(lot.span.stream, lot.span.last));
+    /// The last position that is held in each stream.
+    pub fn ends(&self) -> VersionVector {
+        let mut ends = VersionVector::default();
+        self.body_ranges().for_each(|body_range| ends.raise(body_range.span.stream, body_range.span.last));
         ends
     }
 
@@ -212,19 +214,19 @@ impl<'a> Census<'a> {
         Self { all, of: None, holders: Vec::new() }
     }
 
-    pub fn holders(&mut self, lot: Lot) -> impl Iterator<Item = DeviceId> {
-        if self.of.replace((lot.lane, lot.span.stream)) != self.of {
-            let ranges = |(&device, holdings): (_, &'a Holdings)| Some((device, holdings.ranges(lot)?));
+    pub fn holders(&mut self, body_range: BodyRange) -> impl Iterator<Item = DeviceId> {
+        if self.of.replace((body_range.lane, body_range.span.stream)) != self.of {
+            let ranges = |(&device, holdings): (_, &'a Holdings)| Some((device, holdings.ranges(body_range)?));
             self.holders = self.all.iter().filter_map(ranges).filter(|(_, ranges)| !ranges.0.is_empty()).collect();
         }
-        self.holders.iter().filter(move |(_, ranges)| ranges.covers(lot.span)).map(|&(device, _)| device)
+        self.holders.iter().filter(move |(_, ranges)| ranges.covers(body_range.span)).map(|&(device, _)| device)
     }
 }
 
-impl FromIterator<Lot> for Holdings {
-    fn from_iter<I: IntoIterator<Item = Lot>>(lots: I) -> Self {
+impl FromIterator<BodyRange> for Holdings {
+    fn from_iter<I: IntoIterator<Item = BodyRange>>(body_ranges: I) -> Self {
         let mut holdings = Self::default();
-        lots.into_iter().for_each(|lot| holdings.insert(lot));
+        body_ranges.into_iter().for_each(|body_range| holdings.insert(body_range));
         holdings
     }
 }
@@ -234,23 +236,26 @@ mod tests {
     use super::*;
     use crate::storage::rows::{decode, encode};
 
-    fn lot(first: u32, last: u32) -> Lot {
-        Lot { lane: Lane::Edits, span: Span { stream: Stream::default(), first, last } }
+    fn body_range(first: u32, last: u32) -> BodyRange {
+        BodyRange { lane: Lane::Edits, span: Span { stream: Stream::default(), first, last } }
     }
 
     #[test]
     fn any_three_ranges_hold_exactly_their_places() {
-        let lots: Vec<_> = (1..=6).flat_map(|first| (first..=6).map(move |last| lot(first, last))).collect();
-        for pick in 0..lots.len().pow(3) {
-            let chosen = [0, 1, 2].map(|digit| lots[pick / lots.len().pow(digit) % lots.len()]);
+        let body_ranges: Vec<_> =
+            (1..=6).flat_map(|first| (first..=6).map(move |last| body_range(first, last))).collect();
+        for pick in 0..body_ranges.len().pow(3) {
+            let chosen = [0, 1, 2].map(|digit| body_ranges[pick / body_ranges.len().pow(digit) % body_ranges.len()]);
             let holdings: Holdings = decode(&encode(&Holdings::from_iter(chosen))).unwrap();
-            let is_held = |n| chosen.iter().any(|lot| (lot.span.first..=lot.span.last).contains(&n));
-            for &asked in &lots {
+            let is_held =
+                |n| chosen.iter().any(|body_range| (body_range.span.first..=body_range.span.last).contains(&n));
+            for &asked in &body_ranges {
                 let Span { first, last, .. } = asked.span;
                 assert_eq!(holdings.covers(asked), (first..=last).all(is_held));
-                assert!(!holdings.covers(Lot { lane: Lane::Creates, ..asked }));
+                assert!(!holdings.covers(BodyRange { lane: Lane::Creates, ..asked }));
                 let only_asked = Holdings::from_iter([asked]);
-                let beyond = holdings.beyond(&only_asked).flat_map(|lot| lot.span.first..=lot.span.last);
+                let beyond =
+                    holdings.beyond(&only_asked).flat_map(|body_range| body_range.span.first..=body_range.span.last);
                 assert!(beyond.eq((1..=6).filter(|&n| is_held(n) && !(first..=last).contains(&n))));
                 let changes_after = (first..=6).find(|&n| is_held(n + 1) != is_held(first));
                 assert_eq!(holdings.alike_until(asked), changes_after.unwrap_or(u32::MAX));

@@ -15,10 +15,10 @@ use floodline_fleet::{Claims, Role, SecretKey, Signature};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::custody::holdings::{Holdings, Lot};
-use crate::gossip::state::Board;
+use crate::custody::holdings::{BodyRange, Holdings};
+use crate::gossip::state::GossipState;
 use crate::link::fault::Fault;
-use crate::membership::{Roll, Site};
+use crate::membership::{Membership, Site};
 use crate::storage::rows::encode;
 
 /// How many devices must hold an update whole.
@@ -40,8 +40,8 @@ impl Receipt {
         Self { holder, signature: secret.sign(RECEIPT, &encode(&holdings)), holdings }
     }
 
-    pub fn verify(&self, roll: &Roll) -> Result<(), Fault> {
-        roll.verify(self.holder, RECEIPT, &encode(&self.holdings), &self.signature)
+    pub fn verify(&self, membership: &Membership) -> Result<(), Fault> {
+        membership.verify(self.holder, RECEIPT, &encode(&self.holdings), &self.signature)
     }
 }
 
@@ -68,17 +68,17 @@ impl Standing {
 
 /// The devices known to hold something whole, firmest first. Those declared lost do not count.
 pub(crate) struct Holders<'a> {
-    roll: &'a Roll,
+    membership: &'a Membership,
     devices: Vec<&'a Claims>,
 }
 
 impl<'a> Holders<'a> {
-    pub fn new(roll: &'a Roll, devices: impl IntoIterator<Item = DeviceId>) -> Self {
-        let living = devices.into_iter().filter(|&device| !roll.is_lost(device));
-        let mut devices: Vec<_> = living.filter_map(|device| roll.get(device)).collect();
+    pub fn new(membership: &'a Membership, devices: impl IntoIterator<Item = DeviceId>) -> Self {
+        let living = devices.into_iter().filter(|&device| !membership.is_lost(device));
+        let mut devices: Vec<_> = living.filter_map(|device| membership.get(device)).collect();
         devices.sort_by_key(|device| (std::cmp::Reverse(device.role), device.device));
         devices.dedup_by_key(|device| device.device);
-        Self { roll, devices }
+        Self { membership, devices }
     }
 
     pub fn count(&self) -> usize {
@@ -90,7 +90,7 @@ impl<'a> Holders<'a> {
         self.devices
             .iter()
             .take_while(|device| device.role == Role::Shelter)
-            .map(|device| self.roll.site_of(device))
+            .map(|device| self.membership.site_of(device))
             .collect()
     }
 
@@ -109,11 +109,11 @@ impl<'a> Holders<'a> {
 
     /// Whether it has reached as many sites as it is meant to.
     pub fn is_spread(&self) -> bool {
-        self.has_shelter() && self.sites().len() >= COPIES.min(self.roll.shelter_sites().len())
+        self.has_shelter() && self.sites().len() >= COPIES.min(self.membership.shelter_sites().len())
     }
 
     /// Whether it has further to go, and only shelters have it. If they are gone, nobody will take it on.
-    pub fn is_becalmed(&self) -> bool {
+    pub fn is_stalled(&self) -> bool {
         !self.is_spread() && self.devices.iter().all(|device| device.role == Role::Shelter)
     }
 
@@ -139,14 +139,14 @@ impl<'a> Holders<'a> {
         let shelters = self
             .devices
             .iter()
-            .filter(|device| device.role == Role::Shelter && sites.insert(self.roll.site_of(device)));
+            .filter(|device| device.role == Role::Shelter && sites.insert(self.membership.site_of(device)));
         shelters.take(COPIES).chain(self.devices.iter().take(COPIES)).map(|device| device.device).collect()
     }
 }
 
-impl Board {
+impl GossipState {
     /// Those whose notices pledge the whole of a lot.
-    pub(crate) fn holders_of<'a>(&self, roll: &'a Roll, lot: Lot) -> Holders<'a> {
-        Holders::new(roll, self.holders(lot))
+    pub(crate) fn holders_of<'a>(&self, membership: &'a Membership, body_range: BodyRange) -> Holders<'a> {
+        Holders::new(membership, self.holders(body_range))
     }
 }

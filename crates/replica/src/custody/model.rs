@@ -72,9 +72,9 @@ impl Valley {
     /// Whether the receipts of `signers` can satisfy a rule, given some news of who is lost.
     fn may_believe(&self, state: &State, signers: Set, rule: impl Fn(&Holders) -> bool) -> bool {
         (0..=state.wiped).filter(|known| known & !state.wiped == 0).any(|known| {
-            let mut roll = Roll::new(&self.members[0], Checks::default());
-            self.each(known).for_each(|device| roll.apply(Ruling::Lost(device.device), DeviceId::default()));
-            rule(&Holders::new(&roll, self.each(signers).map(|device| device.device)))
+            let mut membership = Membership::new(&self.members[0], Checks::default());
+            self.each(known).for_each(|device| membership.apply(Ruling::Lost(device.device), DeviceId::default()));
+            rule(&Holders::new(&membership, self.each(signers).map(|device| device.device)))
         })
     }
 

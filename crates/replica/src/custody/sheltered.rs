@@ -1,7 +1,7 @@
 //! The summaries that three shelters are known to have, whatever has become of their bodies.
 //!
-//! In an overloaded valley bodies are days behind summaries, and a handheld that kept each slice until its bodies
-//! were safe would fill up with other camps' slices. But a shelter that pledges a place has all that the place
+//! In an overloaded valley bodies are days behind summaries, and a handheld that kept each segment until its bodies
+//! were safe would fill up with other camps' segments. But a shelter that pledges a position has all that the position
 //! depends on, and what it places itself depends on all that it has. So its receipt speaks for nearly its whole log.
 
 use std::collections::BTreeMap;
@@ -11,15 +11,15 @@ use floodline_fleet::Role;
 
 use crate::Replica;
 use crate::custody::COPIES;
-use crate::gossip::state::Board;
+use crate::gossip::state::GossipState;
 use crate::log::indexed::IndexedLog;
-use crate::log::{Item, Position};
-use crate::membership::{Roll, Site};
-use crate::version::{Span, Vector};
+use crate::log::{Item, Offset};
+use crate::membership::{Membership, Site};
+use crate::version::{Span, VersionVector};
 
-/// The places that shelters at three sites have, with all their past. It is empty until `find` has worked that out.
+/// The positions that shelters at three sites have, with all their past. It is empty until `find` has worked that out.
 #[derive(Default)]
-pub(crate) struct Sheltered(Option<Vector>);
+pub(crate) struct Sheltered(Option<VersionVector>);
 
 impl Sheltered {
     /// A notice has come that may change the answer.
@@ -28,17 +28,17 @@ impl Sheltered {
     }
 
     /// It takes a walk through the log for each site, so it is worked out only when it is needed.
-    pub(crate) fn find(&mut self, board: &Board, roll: &Roll, log: &IndexedLog) {
+    pub(crate) fn find(&mut self, gossip: &GossipState, membership: &Membership, log: &IndexedLog) {
         if self.0.is_some() {
             return;
         }
-        let mut pledged = BTreeMap::<Site, Vector>::new();
-        for (&device, holdings) in board.holdings().iter().filter(|&(&device, _)| !roll.is_lost(device)) {
-            if let Some(shelter) = roll.get(device).filter(|holder| holder.role == Role::Shelter) {
-                pledged.entry(roll.site_of(shelter)).or_default().merge(&holdings.ends());
+        let mut pledged = BTreeMap::<Site, VersionVector>::new();
+        for (&device, holdings) in gossip.holdings().iter().filter(|&(&device, _)| !membership.is_lost(device)) {
+            if let Some(shelter) = membership.get(device).filter(|holder| holder.role == Role::Shelter) {
+                pledged.entry(membership.site_of(shelter)).or_default().merge(&holdings.ends());
             }
         }
-        let logs: Vec<_> = pledged.into_values().map(|places| log.with_past(places)).collect();
+        let logs: Vec<_> = pledged.into_values().map(|positions| log.with_past(positions)).collect();
         self.0 = Some(log.vector().reached_by(COPIES, &logs));
     }
 
@@ -49,31 +49,30 @@ impl Sheltered {
 }
 
 impl Replica {
-    /// The oldest slices that may go, so as to leave about `keep` bytes of them.
-    pub(crate) fn spare_slices(&mut self, keep: u64) -> Vec<Position> {
-        self.sheltered.find(&self.board, &self.roll, &self.log);
-        let (mut spare, mut left) = (Vec::new(), self.cx.disk.bytes(Table::Slices));
-        // Receipts speak of an edition only through the slices that depend on it, and a border carrier or a quiet district
-        // has none. So an edition may go, unless a later slice that is not yet safe depends on it.
+    /// The oldest segments that may go, so as to leave about `keep` bytes of them.
+    pub(crate) fn spare_segments(&mut self, keep: u64) -> Vec<Offset> {
+        self.sheltered.find(&self.gossip, &self.membership, &self.log);
+        let (mut spare, mut left) = (Vec::new(), self.cx.disk.bytes(Table::Segments));
+        // Receipts speak of an edition only through the segments that depend on it, and a border carrier or a quiet district
+        // has none. So an edition may go, unless a later segment that is not yet safe depends on it.
         let cuts = self.log.cuts();
         let is_published = |span: Span| cuts.is_of_editions(span.stream) || cuts.covered(span.stream) >= span.last;
         let is_exposed = |span| !is_published(span) && !self.sheltered.has(span);
-        let last_exposed =
-            self.log.items_from(0).rfind(|(_, item)| is_exposed(item.span)).map(|(position, _)| position);
-        for (position, &Item { span, sealed, bytes, .. }) in self.log.items_from(0) {
+        let last_exposed = self.log.items_from(0).rfind(|(_, item)| is_exposed(item.span)).map(|(offset, _)| offset);
+        for (offset, &Item { span, sealed, bytes, .. }) in self.log.items_from(0) {
             if left <= keep || !sealed {
                 break;
             }
             // A body that is held here is no use without its summary.
-            let is_spare_edition = Some(position) > last_exposed && cuts.is_of_editions(span.stream);
+            let is_spare_edition = Some(offset) > last_exposed && cuts.is_of_editions(span.stream);
             let is_sheltered = self.sheltered.has(span) || is_spare_edition;
-            if (is_sheltered && !self.hold.has_any_of(span))
-                || self.board.is_safe_elsewhere(&self.roll, span, self.me.role)
+            if (is_sheltered && !self.body_store.has_any_of(span))
+                || self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role)
             {
-                spare.push(position);
+                spare.push(offset);
                 left = left.saturating_sub(bytes.into());
             } else if !is_sheltered && !self.log.floor().has(span) && cuts.covered(span.stream) < span.last {
-                // A published slice stays without holding up the rest. No receipt comes from a former district.
+                // A published segment stays without holding up the rest. No receipt comes from a former district.
                 break;
             }
         }

@@ -10,13 +10,13 @@ use floodline_fleet::DistrictId;
 use floodline_record::{RecordId, Update, UpdateId};
 
 use crate::Millis;
-use crate::bodies::{Hold, Wishes};
+use crate::bodies::{BodyStore, FetchRequests};
 use crate::context::Context;
 use crate::log::indexed::IndexedLog;
 use crate::storage::rows::{Rows, decode, encode};
 
 const PREFIX: &[u8] = b"completing ";
-/// Bodies from one district arrive unasked, though a heavy parcel first rests for up to three days.
+/// Bodies from one district arrive unasked, though a heavy bundle first rests for up to three days.
 const SPREADS_WITHIN: Millis = Millis::hours(5 * 24);
 /// Each review reads the records that have changed, so a busy record is read only this often.
 const REVIEW_EVERY: Millis = Millis::hours(1);
@@ -60,8 +60,8 @@ impl Completion {
         &mut self,
         cx: &mut Context,
         log: &IndexedLog,
-        hold: &Hold,
-        wishes: &mut Wishes,
+        body_store: &BodyStore,
+        fetch_requests: &mut FetchRequests,
         origin: impl Fn(UpdateId) -> Option<DistrictId>,
     ) {
         if self.reviewed.is_some_and(|last| cx.now - last < REVIEW_EVERY) {
@@ -70,14 +70,14 @@ impl Completion {
         self.reviewed = Some(cx.now);
         self.records.retain(|&record, state| {
             let due = match *state {
-                State::Changed => assess(&*cx.disk, log, hold, record, &origin),
+                State::Changed => assess(&*cx.disk, log, body_store, record, &origin),
                 State::Due(from, first) => Some((from, first)),
             };
             let is_pending = due.is_some_and(|(from, first)| {
                 *state = State::Due(from, first);
-                let asks = cx.now >= from && wishes.has_few() && hold.has_body(&*cx.disk, first);
-                if asks && assess(&*cx.disk, log, hold, record, &origin).is_some() {
-                    wishes.wish_for(cx, record);
+                let asks = cx.now >= from && fetch_requests.has_few() && body_store.has_body(&*cx.disk, first);
+                if asks && assess(&*cx.disk, log, body_store, record, &origin).is_some() {
+                    fetch_requests.request_fetch(cx, record);
                 }
                 !asks
             });
@@ -93,18 +93,18 @@ impl Completion {
 fn assess(
     disk: &dyn Disk,
     log: &IndexedLog,
-    hold: &Hold,
+    body_store: &BodyStore,
     record: RecordId,
     origin: impl Fn(UpdateId) -> Option<DistrictId>,
 ) -> Option<(Millis, UpdateId)> {
     let bodies = log.index().get(disk, record)?.bodies();
     let first = if bodies.contains_key(&record) { record } else { *bodies.keys().next()? };
-    if bodies.keys().all(|&id| id == first || hold.has_body(disk, id)) {
+    if bodies.keys().all(|&id| id == first || body_store.has_body(disk, id)) {
         return None;
     }
     if bodies.keys().map(|&id| origin(id)).collect::<BTreeSet<_>>().len() > 1 {
         return Some((Millis(0), first));
     }
     let last_edit: Millis = disk.load(Table::State, &key(record))?;
-    hold.has_body(disk, first).then_some((last_edit + SPREADS_WITHIN, first))
+    body_store.has_body(disk, first).then_some((last_edit + SPREADS_WITHIN, first))
 }

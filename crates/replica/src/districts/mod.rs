@@ -27,10 +27,10 @@ pub(crate) use self::routes::Routes;
 pub(crate) use self::scoping::Scoping;
 use crate::Millis;
 use crate::context::Context;
-use crate::custody::holdings::Lot;
+use crate::custody::holdings::BodyRange;
 use crate::link::message::{Bond, Message};
 use crate::link::{Link, Links, Peer};
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::Rows;
 use crate::sync::Exchange;
 use crate::timers::Timer;
@@ -129,20 +129,21 @@ impl Districts {
         self.is_divided().then(|| self.learner.affiliation())
     }
 
-    /// Whether a parcel that `arrived` then may be offered to the peer. Within its district, a peer that lacks the slice
-    /// may carry the parcel in transit. Elsewhere the parcel goes only where its slice has gone.
-    pub fn may_offer(&self, peer: &Peer, exchange: Option<&Exchange>, lot: Lot, arrived: Millis) -> bool {
-        (self.is_home_of(peer) && arrived >= self.learner.moved_at) || exchange.is_some_and(|it| it.peer_has(lot.span))
+    /// Whether a bundle that `arrived` then may be offered to the peer. Within its district, a peer that lacks the segment
+    /// may carry the bundle in transit. Elsewhere the bundle goes only where its segment has gone.
+    pub fn may_offer(&self, peer: &Peer, exchange: Option<&Exchange>, body_range: BodyRange, arrived: Millis) -> bool {
+        (self.is_home_of(peer) && arrived >= self.learner.moved_at)
+            || exchange.is_some_and(|it| it.peer_has(body_range.span))
     }
 
     /// Learns from the peer on a link, which may move this device to another district.
-    pub fn meet(&mut self, cx: &mut Context, roll: &Roll, link: &Link) {
+    pub fn meet(&mut self, cx: &mut Context, membership: &Membership, link: &Link) {
         let (Some(peer), Some(theirs), true) = (&link.peer, link.affiliation, self.is_divided()) else { return };
         let (before, district_before) = (self.learner.clone(), self.own());
         match (peer.bond, theirs) {
             (Bond::Far | Bond::Camp, Affiliation::In(district)) if self.me.role.is_vehicle() => {
-                if let Some(hub) = roll.get(peer.device).filter(|it| !it.role.is_vehicle()) {
-                    self.learner.vehicle_visits(roll.site_of(hub), district, cx.now);
+                if let Some(hub) = membership.get(peer.device).filter(|it| !it.role.is_vehicle()) {
+                    self.learner.vehicle_visits(membership.site_of(hub), district, cx.now);
                 }
             }
             _ if self.me.role.is_vehicle() => {}
@@ -163,14 +164,20 @@ impl Districts {
     }
 
     /// A peer has changed its district, or has just learnt that the fleet is divided.
-    pub fn take_announcement(&mut self, cx: &mut Context, roll: &Roll, link: &mut Link, theirs: Affiliation) {
+    pub fn take_announcement(
+        &mut self,
+        cx: &mut Context,
+        membership: &Membership,
+        link: &mut Link,
+        theirs: Affiliation,
+    ) {
         link.affiliation = Some(theirs);
         if let Some(peer) = &mut link.peer {
             peer.district = theirs.district();
         }
         // Two equals that each answered the other's change at once could trade districts for ever.
         if link.is_joining() || self.me.role.is_vehicle() {
-            self.meet(cx, roll, link);
+            self.meet(cx, membership, link);
         }
     }
 
@@ -181,8 +188,13 @@ impl Districts {
     }
 
     /// Counts each open link as an encounter, since a link may stay open for days.
-    pub fn meet_all<'a>(&mut self, cx: &mut Context, roll: &Roll, links: impl IntoIterator<Item = &'a Link>) {
-        links.into_iter().for_each(|link| self.meet(cx, roll, link));
+    pub fn meet_all<'a>(
+        &mut self,
+        cx: &mut Context,
+        membership: &Membership,
+        links: impl IntoIterator<Item = &'a Link>,
+    ) {
+        links.into_iter().for_each(|link| self.meet(cx, membership, link));
     }
 
     /// Tells each peer of this device's district, if that has changed since the peer was last told.

@@ -1,7 +1,7 @@
 //! The district in which each body was placed, which is where its holders are.
 //!
 //! That is its writer's district on the map, unless the writer has moved. So only the moves are stored, as this device
-//! notices them: an update of that writer's came in another district's edition, or in one of this district's slices.
+//! notices them: an update of that writer's came in another district's edition, or in one of this district's segments.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::DistrictId;
 use floodline_record::{DeviceId, UpdateId};
 
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 
 const PREFIX: &[u8] = b"origin ";
@@ -33,14 +33,14 @@ impl Origins {
         origins
     }
 
-    pub fn of(&self, roll: &Roll, id: UpdateId) -> Option<DistrictId> {
+    pub fn of(&self, membership: &Membership, id: UpdateId) -> Option<DistrictId> {
         let device = id.writer.device;
         let moved = self.0.range((device, 0)..=(device, id.seq)).next_back();
-        moved.map(|(_, &district)| district).or_else(|| roll.first_district(device))
+        moved.map(|(_, &district)| district).or_else(|| membership.first_district(device))
     }
 
-    pub fn note(&mut self, disk: &mut dyn Disk, roll: &Roll, id: UpdateId, district: DistrictId) {
-        if self.of(roll, id) == Some(district) {
+    pub fn note(&mut self, disk: &mut dyn Disk, membership: &Membership, id: UpdateId, district: DistrictId) {
+        if self.of(membership, id) == Some(district) {
             return;
         }
         let device = id.writer.device;

@@ -1,4 +1,4 @@
-//! What stays in a district and what crosses its borders, apart from the log: notices, scores, asks and parcels.
+//! What stays in a district and what crosses its borders, apart from the log: notices, scores, asks and bundles.
 //!
 //! A notice goes to its audience, and to any peer that lists an older version of it. A device lists only the notices
 //! that are meant for it. So when an ask is taken down or its author moves, the new version follows the old one wherever
@@ -16,14 +16,14 @@ use super::exports::{self, Exports, MAX_AWAITED};
 use super::origins::Origins;
 use super::routes::{RouteTable, Routes};
 use super::{Audience, Audiences, Districts};
-use crate::bodies::{Hold, Wishes};
+use crate::bodies::{BodyStore, FetchRequests};
 use crate::context::Context;
-use crate::custody::holdings::Lot;
-use crate::gossip::state::{Asks, Board, Pin, Topic, Versions};
-use crate::link::message::Trade;
+use crate::custody::holdings::BodyRange;
+use crate::gossip::state::{Asks, GossipState, NoticeKey, Topic, Versions};
+use crate::link::message::SyncMessage;
 use crate::link::{Links, Peer};
 use crate::log::indexed::IndexedLog;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::Rows;
 use crate::sync::Exchanges;
 use crate::timers::Timer;
@@ -34,25 +34,25 @@ const ROUTES: &[u8] = b"routes";
 impl Districts {
     /// The versions that this device lists to a peer, or with `None`, to any. Each hears of its own notices, which is how
     /// it learns that its disk is old.
-    pub fn versions(&self, board: &Board, peer: Option<&Peer>) -> Versions {
-        let mut versions = board.versions(false);
+    pub fn versions(&self, gossip: &GossipState, peer: Option<&Peer>) -> Versions {
+        let mut versions = gossip.versions(false);
         if self.is_divided() && !self.exports.is_short {
             let (own, ends) = (self.own(), [Some(self.me.device), peer.map(|peer| peer.device)]);
-            versions.retain(|&pin, _| ends.contains(&Some(pin.1)) || board.reaches(pin, own));
+            versions.retain(|&pin, _| ends.contains(&Some(pin.1)) || gossip.reaches(pin, own));
         }
         versions
     }
 
     /// Whether a peer that lists no version of a notice is sent it. A district that is short of shelters shares whatever
     /// foreign receipts have reached it.
-    pub fn forwards(&self, board: &Board, pin: Pin, peer: &Peer) -> bool {
+    pub fn forwards(&self, gossip: &GossipState, pin: NoticeKey, peer: &Peer) -> bool {
         let is_home = self.is_home_of(peer);
-        board.reaches(pin, if is_home { self.own() } else { peer.district })
+        gossip.reaches(pin, if is_home { self.own() } else { peer.district })
             || pin.1 == peer.device
             || (is_home && self.exports.is_short)
     }
 
-    /// Scores route parcels, so they cross a border only if parcels must.
+    /// Scores route bundles, so they cross a border only if bundles must.
     pub fn shares_scores(&self, peer: &Peer) -> bool {
         self.is_home_of(peer) || self.exports.is_short
     }
@@ -64,15 +64,15 @@ pub(crate) struct Scoping {
     origins: Origins,
     asking: Asking,
     completion: Completion,
-    /// The parcels whose receipts may have to come from other districts.
-    awaited: Vec<Lot>,
+    /// The bundles whose receipts may have to come from other districts.
+    awaited: Vec<BodyRange>,
     /// This device's district, and whether that was short of shelters, when it last listed its notices to all its peers.
     listed_as: Option<(Option<DistrictId>, bool)>,
 }
 
 impl Scoping {
-    pub fn open(disk: &dyn Disk, roll: &Roll) -> Self {
-        if !roll.is_divided() {
+    pub fn open(disk: &dyn Disk, membership: &Membership) -> Self {
+        if !membership.is_divided() {
             return Self::default();
         }
         Self {
@@ -118,10 +118,10 @@ impl Scoping {
     }
 
     /// Decides where each of this device's asks goes. The bodies of a district that is short of shelters may be anywhere.
-    pub fn address_asks(&mut self, cx: &mut Context, districts: &Districts, roll: &Roll, asks: &Asks) {
+    pub fn address_asks(&mut self, cx: &mut Context, districts: &Districts, membership: &Membership, asks: &Asks) {
         if districts.is_divided() {
             let mut asking = std::mem::take(&mut self.asking);
-            asking.review(cx, asks, districts.own(), |body| match self.origins.of(roll, body) {
+            asking.review(cx, asks, districts.own(), |body| match self.origins.of(membership, body) {
                 Some(origin) if !districts.exports.is_short => self.audience_to(districts, origin),
                 _ => Audience::Fleet,
             });
@@ -134,14 +134,14 @@ impl Scoping {
         &mut self,
         cx: &mut Context,
         districts: &Districts,
-        roll: &Roll,
+        membership: &Membership,
         log: &IndexedLog,
         edition_of: Option<DistrictId>,
         updates: &[&Arc<Update>],
     ) {
         if let Some(origin) = edition_of.or(districts.own()) {
             for update in updates.iter().filter(|update| update.body.is_some()) {
-                self.origins.note(&mut *cx.disk, roll, update.id, origin);
+                self.origins.note(&mut *cx.disk, membership, update.id, origin);
             }
         }
         if districts.is_divided() && districts.me.role == Role::Shelter {
@@ -152,12 +152,12 @@ impl Scoping {
     pub fn complete_records(
         &mut self,
         cx: &mut Context,
-        roll: &Roll,
+        membership: &Membership,
         log: &IndexedLog,
-        hold: &Hold,
-        wishes: &mut Wishes,
+        body_store: &BodyStore,
+        fetch_requests: &mut FetchRequests,
     ) {
-        self.completion.review(cx, log, hold, wishes, |body| self.origins.of(roll, body));
+        self.completion.review(cx, log, body_store, fetch_requests, |body| self.origins.of(membership, body));
     }
 
     /// Works out what needs other districts' shelters. `writes` are those that this hub's members are waiting to hear of.
@@ -165,20 +165,24 @@ impl Scoping {
         &mut self,
         cx: &Context,
         districts: &mut Districts,
-        board: &Board,
-        roll: &Roll,
-        hold: &Hold,
-        writes: impl Iterator<Item = Lot>,
+        gossip: &GossipState,
+        membership: &Membership,
+        body_store: &BodyStore,
+        writes: impl Iterator<Item = BodyRange>,
     ) {
-        let is_short = roll.has_few_shelters()
-            || districts.learner.served().any(|district| exports::is_short(board, roll, district));
+        let is_short = membership.has_few_shelters()
+            || districts.learner.served().any(|district| exports::is_short(gossip, membership, district));
         let has_no_home = is_short || districts.own().is_none();
-        self.awaited = exports::unsettled(board, roll, hold, has_no_home, cx.now);
-        let stranded =
-            self.awaited.iter().copied().filter(|lot| exports::is_stranded(&hold.parcels[lot], cx.now)).collect();
+        self.awaited = exports::unsettled(gossip, membership, body_store, has_no_home, cx.now);
+        let stranded = self
+            .awaited
+            .iter()
+            .copied()
+            .filter(|body_range| exports::is_stranded(&body_store.bundles[body_range], cx.now))
+            .collect();
         districts.exports = Exports { is_short, stranded };
         if has_no_home {
-            self.awaited.extend(writes.filter(|&lot| !hold.held().covers(lot)).take(MAX_AWAITED));
+            self.awaited.extend(writes.filter(|&body_range| !body_store.held().covers(body_range)).take(MAX_AWAITED));
         }
         // Some may never settle, and must not keep the newest from being asked about.
         let excess = self.awaited.len().saturating_sub(MAX_AWAITED);
@@ -192,8 +196,8 @@ impl Scoping {
         &mut self,
         cx: &mut Context,
         districts: &Districts,
-        board: &Board,
-        roll: &Roll,
+        gossip: &GossipState,
+        membership: &Membership,
         links: &mut Links,
         exchanges: &Exchanges,
     ) {
@@ -205,17 +209,25 @@ impl Scoping {
         }
         for (&id, _) in exchanges.iter().filter(|(_, exchange)| exchange.is_joined()) {
             if has_changed {
-                links.send(cx, id, Trade::Recall(districts.versions(board, links.peer(id))));
+                links.send(cx, id, SyncMessage::Recall(districts.versions(gossip, links.peer(id))));
             }
-            self.ask_for_receipts(cx, board, roll, links, id);
+            self.ask_for_receipts(cx, gossip, membership, links, id);
         }
     }
 
-    fn ask_for_receipts(&self, cx: &mut Context, board: &Board, roll: &Roll, links: &mut Links, id: LinkId) {
+    fn ask_for_receipts(
+        &self,
+        cx: &mut Context,
+        gossip: &GossipState,
+        membership: &Membership,
+        links: &mut Links,
+        id: LinkId,
+    ) {
         // A thin link carries no receipts.
         if !self.awaited.is_empty() && links.class(id).is_none() {
-            let known = exports::proofs(board, roll, &self.awaited).into_iter().map(|pin| (pin, board.version(pin)));
-            links.send(cx, id, Trade::Unsettled(self.awaited.clone(), known.collect()));
+            let known =
+                exports::proofs(gossip, membership, &self.awaited).into_iter().map(|pin| (pin, gossip.version(pin)));
+            links.send(cx, id, SyncMessage::Unsettled(self.awaited.clone(), known.collect()));
         }
     }
 }

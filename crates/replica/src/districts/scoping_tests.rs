@@ -61,7 +61,7 @@ fn has_whole(bed: &Testbed, device: usize, record: RecordId) -> bool {
 }
 
 fn has_notice(bed: &Testbed, device: usize, topic: Topic, author: usize) -> bool {
-    bed.devices[device].board.get((topic, bed.devices[author].me.device)).is_some()
+    bed.devices[device].gossip.get((topic, bed.devices[author].me.device)).is_some()
 }
 
 fn sighting(bed: &mut Testbed, device: usize) -> RecordId {
@@ -78,7 +78,7 @@ fn receipts_and_bodies_stay_at_home_and_an_ask_skips_the_districts_that_it_only_
         assert!(bed.devices[abroad].log.heads().has(record));
         assert!(!has_whole(&bed, abroad, record));
         assert!(!has_notice(&bed, abroad, Topic::Holdings(Default::default()), NORTH.camps[1]));
-        assert_eq!(bed.devices[abroad].transit.parcels().count(), 0);
+        assert_eq!(bed.devices[abroad].transit.bundles().count(), 0);
     }
 
     bed.ask(SOUTH.camps[1], Request::Fetch(record));
@@ -86,7 +86,7 @@ fn receipts_and_bodies_stay_at_home_and_an_ask_skips_the_districts_that_it_only_
     assert!(has_whole(&bed, SOUTH.camps[1], record));
     assert!(!has_whole(&bed, MIDDLE.town, record) && !has_notice(&bed, MIDDLE.town, Topic::Asks, SOUTH.camps[1]));
     (0..2).for_each(|_| day(&mut bed));
-    let is_asked = |device: &crate::Replica| device.board.asks().values().any(|asks| !asks.bodies.is_empty());
+    let is_asked = |device: &crate::Replica| device.gossip.asks().values().any(|asks| !asks.bodies.is_empty());
     assert!(!bed.devices.iter().any(is_asked), "the ask has not been taken down everywhere");
 }
 
@@ -158,8 +158,8 @@ fn a_district_with_too_few_shelters_uses_its_neighbours_and_hears_when_one_is_wi
 
     let wiped = NEIGHBOUR.camps[0];
     let is_counted = |bed: &Testbed| {
-        let (lot, _) = bed.devices[town].hold.parcels.first_key_value().unwrap();
-        bed.devices[town].board.holders(*lot).any(|holder| holder == bed.devices[wiped].me.device)
+        let (body_range, _) = bed.devices[town].body_store.bundles.first_key_value().unwrap();
+        bed.devices[town].gossip.holders(*body_range).any(|holder| holder == bed.devices[wiped].me.device)
     };
     assert!(is_counted(&bed));
     bed.devices[wiped].cx.disk = Box::new(MemoryDisk::new(1 << 30));

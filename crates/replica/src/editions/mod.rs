@@ -1,4 +1,4 @@
-//! Editions carry each district's news to the others: who publishes, when, and which slices stay at home.
+//! Editions carry each district's news to the others: who publishes, when, and which segments stay at home.
 //!
 //! `log/edition.rs` has the format. In a fleet of one district, nothing here sends or stores anything.
 //! See journal/editions.md.
@@ -20,9 +20,9 @@ use crate::context::Context;
 use crate::custody::COPIES;
 use crate::districts::Districts;
 use crate::link::Links;
-use crate::link::message::{Bond, Trade};
-use crate::log::{Log, Position, may_witness};
-use crate::membership::Roll;
+use crate::link::message::{Bond, SyncMessage};
+use crate::log::{Log, Offset, may_witness};
+use crate::membership::Membership;
 use crate::sync::Exchanges;
 use crate::timers::Timer;
 use crate::{LinkId, Millis};
@@ -31,14 +31,14 @@ use crate::{LinkId, Millis};
 const PUBLISH_EVERY: Millis = Millis::hours(6);
 /// The same while a link to another district stays open. Every edition costs the whole province about 200 bytes.
 const PUBLISH_ON_LINK_EVERY: Millis = Millis::minutes(10);
-/// A publisher that has found no witness for this long gives its slices to a border carrier, which can then be one.
+/// A publisher that has found no witness for this long gives its segments to a border carrier, which can then be one.
 const FIND_WITNESS_WITHIN: Millis = Millis::seconds(20);
 /// The first standby takes over after this long without an edition from a higher rank. Each later one waits a day more.
 const TAKE_OVER_AFTER_HOURS: u64 = 48;
-/// A standby publishes a slice that has waited this long even if editions do come, since their publisher is leaving it out.
+/// A standby publishes a segment that has waited this long even if editions do come, since their publisher is leaving it out.
 const LEFT_OUT_AFTER_HOURS: u64 = 6 * 24;
 
-/// A hub or a vehicle that has changed district offers there the slices that it has held uncovered for this long. Their
+/// A hub or a vehicle that has changed district offers there the segments that it has held uncovered for this long. Their
 /// camps may have lost the road to their old publisher too.
 const BRING_ALONG_AFTER: Millis = Millis::hours(48);
 
@@ -46,7 +46,7 @@ const BRING_ALONG_AFTER: Millis = Millis::hours(48);
 #[derive(Clone, Copy)]
 pub(crate) struct Surroundings<'a> {
     pub log: &'a Log,
-    pub roll: &'a Roll,
+    pub membership: &'a Membership,
     pub districts: &'a Districts,
 }
 
@@ -54,7 +54,7 @@ impl Surroundings<'_> {
     /// The publishers of this device's district that are not known to be lost or revoked, highest rank first.
     fn publishers(&self) -> impl Iterator<Item = DeviceId> {
         let district = self.districts.own().and_then(|own| self.districts.map()?.district(own));
-        district.into_iter().flat_map(|it| &it.publishers).copied().filter(|&it| !self.roll.is_lost(it))
+        district.into_iter().flat_map(|it| &it.publishers).copied().filter(|&it| !self.membership.is_lost(it))
     }
 }
 
@@ -65,7 +65,7 @@ pub(crate) struct Editions {
     /// When this device last looked for something to publish.
     last_round: Millis,
     /// While it has something to publish: the end of the log when the round began, and when it last made progress.
-    round: Option<(Position, Millis)>,
+    round: Option<(Offset, Millis)>,
     /// The newest link to another district for which it has looked.
     last_border_link: Option<LinkId>,
 }
@@ -78,11 +78,11 @@ impl Editions {
 
     /// The log's last item came from a drive. If it is another district's, it is passed on as a border carrier would: only
     /// while no edition covers it. One drive would otherwise flood this district with the other's whole history.
-    pub fn note_unloaded(&mut self, disk: &mut dyn Disk, Surroundings { log, roll, districts }: Surroundings) {
-        let (Some(own), Some((position, item))) = (districts.own(), log.items_from(0).next_back()) else { return };
-        let origin = roll.camp_of(item.span.stream.0.device).and_then(|camp| districts.of_camp(camp));
+    pub fn note_unloaded(&mut self, disk: &mut dyn Disk, Surroundings { log, membership, districts }: Surroundings) {
+        let (Some(own), Some((offset, item))) = (districts.own(), log.items_from(0).next_back()) else { return };
+        let origin = membership.camp_of(item.span.stream.0.device).and_then(|camp| districts.of_camp(camp));
         if origin.is_some_and(|origin| origin != own) || log.cuts().is_of_editions(item.span.stream) {
-            self.arrivals.begin_stay(disk, position, None);
+            self.arrivals.begin_stay(disk, offset, None);
             self.arrivals.begin_stay(disk, log.end(), Some(own));
         }
     }
@@ -94,7 +94,7 @@ impl Editions {
         }
         if !self.arrivals.is_in(around.districts.own()) {
             self.arrivals.begin_stay(&mut *cx.disk, around.log.end(), around.districts.own());
-            // One slice must not have entries of two stays.
+            // One segment must not have entries of two stays.
             cx.timers.set(Timer::Seal, cx.now);
         }
         self.arrivals.mark(&mut *cx.disk, around.log.end(), cx.now);
@@ -114,20 +114,20 @@ impl Editions {
         let Some((link, peer)) = links.get(&id).zip(links.peer(id)).filter(|_| around.districts.is_divided()) else {
             return Scope::default();
         };
-        // A keeper must be able to follow a hub that has brought slices from another district.
+        // A keeper must be able to follow a hub that has brought segments from another district.
         let is_keeper = peer.bond == Bond::Camp && !link.is_joining();
         let lacks_witness = self.round.is_some_and(|(_, since)| now - since >= FIND_WITNESS_WITHIN);
         let own = around.districts.own();
         let lacks_publisher = own.is_some() && around.publishers().next().is_none();
         let uncovered_before = if is_keeper || lacks_witness || lacks_publisher {
-            Position::MAX
+            Offset::MAX
         } else if peer.bond == Bond::Far && (own.is_none() || own == peer.district) {
             self.arrivals.older_than(BRING_ALONG_AFTER, now)
         } else {
             self.arrivals.older_than(OVERDUE_AFTER, now)
         };
         // One or two phones on their own cannot make three copies, so any vehicle must take what they have written.
-        let is_patrol = around.roll.get(self.me).is_some_and(|me| me.role == Role::Handheld)
+        let is_patrol = around.membership.get(self.me).is_some_and(|me| me.role == Role::Handheld)
             && links.values().filter_map(|it| it.peer.as_ref()).filter(|it| it.bond == Bond::Camp).count() < COPIES - 1;
         self.arrivals
             .scope(self.me, peer.district, uncovered_before, around.log.cuts(), around.districts.exports())
@@ -160,7 +160,7 @@ impl Editions {
         }
         let latest_by = |publishers: &[DeviceId]| {
             let mut editions = log.items_from(0).filter(|(_, item)| log.cuts().is_of_editions(item.span.stream));
-            editions.rfind(|(_, item)| publishers.contains(&item.span.stream.0.device)).map(|(position, _)| position)
+            editions.rfind(|(_, item)| publishers.contains(&item.span.stream.0.device)).map(|(offset, _)| offset)
         };
         let older_than = |hours| self.arrivals.older_than(Millis::hours(hours + 24 * (seniors.len() as u64 - 1)), now);
         let latest_senior = latest_by(&seniors);
@@ -172,7 +172,7 @@ impl Editions {
     fn seek_witness(
         &mut self,
         cx: &mut Context,
-        Surroundings { log, roll, .. }: Surroundings,
+        Surroundings { log, membership, .. }: Surroundings,
         district: DistrictId,
         links: &mut Links,
         exchanges: &Exchanges,
@@ -184,13 +184,13 @@ impl Editions {
         if self.publisher.awaits_witness(cx, |link| exchanges.contains_key(&link)) {
             return;
         }
-        let Some((_, first)) = unpublished(log, from).next().filter(|&(position, _)| position < end) else {
+        let Some((_, first)) = unpublished(log, from).next().filter(|&(offset, _)| offset < end) else {
             self.round = None;
             return;
         };
         let mut able: Vec<_> = exchanges
             .iter()
-            .filter(|&(&id, _)| links.peer(id).is_some_and(|peer| may_witness(roll, peer.device, self.me)))
+            .filter(|&(&id, _)| links.peer(id).is_some_and(|peer| may_witness(membership, peer.device, self.me)))
             .filter(|(_, it)| it.confirmed.has(first.span) && it.confirmed.covers(log.cuts().frontier()))
             .collect();
         // A camp's own radio has time to spare.
@@ -198,7 +198,7 @@ impl Editions {
         if let Some((&id, exchange)) = able.into_iter().find(|&(&id, _)| self.publisher.may_ask(cx, id))
             && let Some(draft) = self.publisher.propose(cx, log, (self.me, district), from, (id, &exchange.confirmed))
         {
-            links.send(cx, id, Trade::Draft(Box::new(draft)));
+            links.send(cx, id, SyncMessage::Draft(Box::new(draft)));
         }
     }
 
@@ -211,7 +211,7 @@ impl Editions {
         witness: (LinkId, DeviceId),
         signature: Option<Signature>,
     ) -> Option<Vec<u8>> {
-        let edition = self.publisher.take_answer(cx, around.log, around.roll, secret, witness, signature)?;
+        let edition = self.publisher.take_answer(cx, around.log, around.membership, secret, witness, signature)?;
         self.round = self.round.map(|(end, _)| (end, cx.now));
         Some(edition)
     }

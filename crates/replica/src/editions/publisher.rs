@@ -8,28 +8,28 @@ use floodline_record::{DeviceId, MAX_PACKED, MAX_PACKED_WEIGHT, Writer};
 use rand_chacha::rand_core::RngCore;
 
 use crate::context::Context;
-use crate::log::{Chain, Draft, Item, Log, MAX_CUT_SPANS, Position};
-use crate::membership::Roll;
+use crate::log::{Chain, Draft, Item, Log, MAX_CUT_SPANS, Offset};
+use crate::membership::Membership;
 use crate::timers::Timer;
-use crate::version::{Span, Stream, Vector};
+use crate::version::{Span, Stream, VersionVector};
 use crate::{LinkId, Millis};
 
 /// A witness that has not answered by then is passed over. A phone needs about a second for the largest edition.
 const WITNESS_ANSWERS_WITHIN: Millis = Millis::seconds(8);
 /// A witness that declines usually has an edition on its way here. The wait doubles with each refusal, up to the second.
 const ASK_AGAIN_AFTER: (Millis, Millis) = (Millis::seconds(1), Millis::minutes(30));
-/// An edition stands for at most this many bytes of slices, so that a small device that is nearly full can take it.
-const MAX_SLICE_BYTES: u32 = 256 << 10;
+/// An edition stands for at most this many bytes of segments, so that a small device that is nearly full can take it.
+const MAX_SEGMENT_BYTES: u32 = 256 << 10;
 
 /// The items from `from` on that still need an edition, in log order.
-pub(super) fn unpublished(log: &Log, from: Position) -> impl Iterator<Item = (Position, &Item)> {
+pub(super) fn unpublished(log: &Log, from: Offset) -> impl Iterator<Item = (Offset, &Item)> {
     let cuts = log.cuts();
     log.items_from(from)
         .filter(|(_, it)| !cuts.is_of_editions(it.span.stream) && cuts.published(it.span.stream) < it.span.last)
 }
 
-/// The longest run of unpublished slices that fits in an edition, and that a witness with the vector `theirs` has too.
-fn next_cut(disk: &dyn Disk, log: &Log, from: Position, common: &Vector, theirs: &Vector) -> Vec<Span> {
+/// The longest run of unpublished segments that fits in an edition, and that a witness with the vector `theirs` has too.
+fn next_cut(disk: &dyn Disk, log: &Log, from: Offset, common: &VersionVector, theirs: &VersionVector) -> Vec<Span> {
     let (mut cut, mut taken) = (Vec::<Span>::new(), common.clone());
     let (mut count, mut weight, mut bytes) = (0, 0, 0);
     for (_, item) in unpublished(log, from).take_while(|(_, item)| item.sealed && theirs.has(item.span)) {
@@ -40,7 +40,7 @@ fn next_cut(disk: &dyn Disk, log: &Log, from: Position, common: &Vector, theirs:
         }
         log.visit(disk, span, |_, update| (count, weight) = (count + 1, weight + update.weight()));
         bytes += item.bytes;
-        let fits = count <= MAX_PACKED && weight <= MAX_PACKED_WEIGHT && bytes <= MAX_SLICE_BYTES;
+        let fits = count <= MAX_PACKED && weight <= MAX_PACKED_WEIGHT && bytes <= MAX_SEGMENT_BYTES;
         if !cut.is_empty() && (!fits || cut.len() == MAX_CUT_SPANS) {
             break;
         }
@@ -57,12 +57,13 @@ fn next_cut(disk: &dyn Disk, log: &Log, from: Position, common: &Vector, theirs:
 pub(crate) fn countersign(
     disk: &dyn Disk,
     log: &Log,
-    roll: &Roll,
+    membership: &Membership,
     secret: &SecretKey,
     publisher: DeviceId,
     draft: &Draft,
 ) -> Option<Signature> {
-    let is_sound = draft.span.stream.0.device == publisher && draft.is_certified(roll) && log.is_causally_closed(draft);
+    let is_sound =
+        draft.span.stream.0.device == publisher && draft.is_certified(membership) && log.is_causally_closed(draft);
     is_sound.then(|| log.pack_edition(disk, draft))?.map(|packed| draft.countersign(&packed, secret))
 }
 
@@ -76,7 +77,7 @@ struct Proposal {
 #[derive(Default)]
 pub(super) struct Publisher {
     stream: Option<Stream>,
-    /// The last place that it has signed in that stream, and that edition's hash.
+    /// The last position that it has signed in that stream, and that edition's hash.
     signed: (u32, Chain),
     proposal: Option<Proposal>,
     /// Witnesses that have declined or kept silent: when each may be asked again, and how long that wait is.
@@ -106,17 +107,17 @@ impl Publisher {
     }
 
     /// Drafts the next edition for a witness that has `theirs`. The items before `divided_from` are not published: every
-    /// district has them as slices, and the edition depends on them.
+    /// district has them as segments, and the edition depends on them.
     pub fn propose(
         &mut self,
         cx: &mut Context,
         log: &Log,
         (me, district): (DeviceId, DistrictId),
-        divided_from: Position,
-        (witness, theirs): (LinkId, &Vector),
+        divided_from: Offset,
+        (witness, theirs): (LinkId, &VersionVector),
     ) -> Option<Draft> {
-        let mut needs = Vector::default();
-        for (_, item) in unpublished(log, 0).take_while(|&(position, _)| position < divided_from) {
+        let mut needs = VersionVector::default();
+        for (_, item) in unpublished(log, 0).take_while(|&(offset, _)| offset < divided_from) {
             needs.raise(item.span.stream, item.span.last);
         }
         let cut = next_cut(&*cx.disk, log, divided_from, &needs, theirs);
@@ -144,7 +145,7 @@ impl Publisher {
         &mut self,
         cx: &Context,
         log: &Log,
-        roll: &Roll,
+        membership: &Membership,
         secret: &SecretKey,
         (link, witness): (LinkId, DeviceId),
         signature: Option<Signature>,
@@ -152,7 +153,7 @@ impl Publisher {
         let Proposal { draft, .. } = self.proposal.take_if(|proposal| proposal.witness == link)?;
         let agreed = signature.and_then(|signature| {
             let packed = log.pack_edition(&*cx.disk, &draft)?;
-            draft.is_countersigned(roll, &packed, witness, &signature).then_some((packed, signature))
+            draft.is_countersigned(membership, &packed, witness, &signature).then_some((packed, signature))
         });
         let Some((packed, signature)) = agreed else {
             self.pass_over(cx, link, ASK_AGAIN_AFTER.0);

@@ -9,26 +9,26 @@ use serde::{Deserialize, Serialize};
 
 use crate::Millis;
 use crate::districts::Exports;
-use crate::log::{Cuts, Position};
+use crate::log::{Cuts, Offset};
 use crate::storage::rows::Rows;
 use crate::version::Span;
 
 const KEY: &[u8] = b"arrivals";
-/// A slice that no edition has covered for this long is offered in every district. It is well above the longest round
+/// A segment that no edition has covered for this long is offered in every district. It is well above the longest round
 /// trip to a publisher, and the time that two standbys take to start.
 pub(super) const OVERDUE_AFTER: Millis = Millis::hours(10 * 24);
 /// The precision of the ages that are measured in days.
 const MARK_EVERY: Millis = Millis::hours(3);
 
-/// From this position of the log on, items were taken in this district, or by a border carrier.
-type Stay = (Position, Option<DistrictId>);
+/// From this offset of the log on, items were taken in this district, or by a border carrier.
+type Stay = (Offset, Option<DistrictId>);
 
 /// Where and about when the items of the log arrived. Those before the first stay are from before the division.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Arrivals {
     stays: Vec<Stay>,
     /// Running times, each with the end of the log then. One at most is older than `OVERDUE_AFTER`.
-    marks: Vec<(Millis, Position)>,
+    marks: Vec<(Millis, Offset)>,
 }
 
 impl Arrivals {
@@ -40,7 +40,7 @@ impl Arrivals {
         self.stays.last().is_some_and(|&(_, last)| last == district)
     }
 
-    pub fn begin_stay(&mut self, disk: &mut dyn Disk, end: Position, district: Option<DistrictId>) {
+    pub fn begin_stay(&mut self, disk: &mut dyn Disk, end: Offset, district: Option<DistrictId>) {
         self.stays.pop_if(|&mut (from, _)| from == end);
         if !self.is_in(district) {
             self.stays.push((end, district));
@@ -48,12 +48,12 @@ impl Arrivals {
         disk.save(Table::State, KEY, self);
     }
 
-    /// The first position that was filled after the fleet was divided.
-    pub fn divided_from(&self) -> Position {
-        self.stays.first().map_or(Position::MAX, |&(from, _)| from)
+    /// The first offset that was filled after the fleet was divided.
+    pub fn divided_from(&self) -> Offset {
+        self.stays.first().map_or(Offset::MAX, |&(from, _)| from)
     }
 
-    pub fn mark(&mut self, disk: &mut dyn Disk, end: Position, now: Millis) {
+    pub fn mark(&mut self, disk: &mut dyn Disk, end: Offset, now: Millis) {
         if self.marks.last().is_none_or(|&(then, marked)| marked < end && now - then >= MARK_EVERY) {
             let overdue = self.marks.iter().take_while(|&&(then, _)| now - then >= OVERDUE_AFTER).count();
             self.marks.drain(..overdue.saturating_sub(1));
@@ -62,17 +62,17 @@ impl Arrivals {
         }
     }
 
-    /// The items before this position have been here for at least `age`.
-    pub fn older_than(&self, age: Millis, now: Millis) -> Position {
+    /// The items before this offset have been here for at least `age`.
+    pub fn older_than(&self, age: Millis, now: Millis) -> Offset {
         self.marks.iter().rfind(|&&(then, _)| now - then >= age).map_or(0, |&(_, end)| end)
     }
 
-    /// `uncovered_before` is the position up to which the peer is also given any slice that no edition covers.
+    /// `uncovered_before` is the offset up to which the peer is also given any segment that no edition covers.
     pub fn scope(
         &self,
         me: DeviceId,
         peer: Option<DistrictId>,
-        uncovered_before: Position,
+        uncovered_before: Offset,
         cuts: &Cuts,
         exports: &Exports,
     ) -> Scope {
@@ -94,16 +94,16 @@ pub(crate) struct Scope {
     stays: Vec<Stay>,
     me: DeviceId,
     peer: Option<DistrictId>,
-    uncovered_before: Position,
-    /// Changes when more slices turn out to be from before the division.
+    uncovered_before: Offset,
+    /// Changes when more segments turn out to be from before the division.
     common: u64,
     exports: Exports,
-    /// This device's own uncovered slices go to the peer, whatever its district.
+    /// This device's own uncovered segments go to the peer, whatever its district.
     shares_own: bool,
 }
 
 impl Scope {
-    /// Whether the peer is outside this device's district, so that neither expects the other's slices.
+    /// Whether the peer is outside this device's district, so that neither expects the other's segments.
     pub fn is_foreign(&self) -> bool {
         self.stays.last().is_some_and(|&(_, own)| own.is_none() || own != self.peer)
     }
@@ -112,13 +112,13 @@ impl Scope {
         Self { shares_own, ..self }
     }
 
-    /// Whether this device keeps its own slices from the peer.
+    /// Whether this device keeps its own segments from the peer.
     pub fn withholds_own(&self) -> bool {
         self.is_foreign() && !self.shares_own
     }
 
-    pub fn includes(&self, cuts: &Cuts, position: Position, span: Span) -> bool {
-        let Some(&(_, taken_in)) = self.stays.iter().rfind(|&&(from, _)| from <= position) else { return true };
+    pub fn includes(&self, cuts: &Cuts, offset: Offset, span: Span) -> bool {
+        let Some(&(_, taken_in)) = self.stays.iter().rfind(|&&(from, _)| from <= offset) else { return true };
         if cuts.is_of_editions(span.stream) || cuts.common().has(span) || self.exports.includes(span) {
             return true;
         }
@@ -127,10 +127,9 @@ impl Scope {
             // A border carrier has no publisher of its own, and the bodies that it has placed need shelters.
             None => is_own || is_uncovered,
             Some(_) if taken_in == self.peer => true,
-            // A hub that has moved may have the only copies of its last slices.
+            // A hub that has moved may have the only copies of its last segments.
             Some(_) => {
-                is_uncovered
-                    && (position < self.uncovered_before || (is_own && (self.shares_own || !self.is_foreign())))
+                is_uncovered && (offset < self.uncovered_before || (is_own && (self.shares_own || !self.is_foreign())))
             }
         }
     }

@@ -7,9 +7,9 @@ use serde_json::json;
 
 use super::*;
 use crate::link::fault::Fault;
-use crate::log::{Chain, Draft, Slice};
+use crate::log::{Chain, Draft, Segment};
 use crate::testbed::Testbed;
-use crate::version::{Span, Stream, Vector};
+use crate::version::{Span, Stream, VersionVector};
 use crate::{Consignment, Source};
 
 const TOWN: [usize; 3] = [0, 1, 2];
@@ -23,7 +23,7 @@ fn province() -> Testbed {
     let (shelter, truck) = (|district| (Shelter, Some(district)), |district| (Truck, district));
     let phone = (Handheld, Some(0));
     let cast = [shelter(0), shelter(1), shelter(2), shelter(0), truck(Some(0)), truck(None), truck(None), phone];
-    // A district with fewer than three shelters would export its slices.
+    // A district with fewer than three shelters would export its segments.
     Testbed::divided(&[&cast[..], &[0, 1, 1, 2, 2].map(shelter)].concat())
 }
 
@@ -51,7 +51,7 @@ fn sighting_in_town(bed: &mut Testbed) -> RecordId {
 }
 
 #[test]
-fn a_name_crosses_three_districts_and_its_slice_stays_at_home() {
+fn a_name_crosses_three_districts_and_its_segment_stays_at_home() {
     let mut bed = province();
     let sighting = sighting_in_town(&mut bed);
     tour(&mut bed, TRUNK[0], &[TOWN[0], TOWN[1]]);
@@ -81,8 +81,8 @@ fn a_handheld_that_has_dropped_its_log_takes_an_edition_whole_and_remembers_its_
     sighting_in_town(&mut bed);
     let drop_log = |bed: &mut Testbed| {
         let phone = &mut bed.devices[PHONE];
-        let positions: Vec<_> = phone.log.items_from(0).map(|(position, _)| position).collect();
-        phone.log.drop_slices(&mut phone.cx, &positions);
+        let offsets: Vec<_> = phone.log.items_from(0).map(|(offset, _)| offset).collect();
+        phone.log.drop_segments(&mut phone.cx, &offsets);
     };
     bed.meet(PHONE, TOWN[0]);
     drop_log(&mut bed);
@@ -103,7 +103,7 @@ fn a_posted_phone_counts_each_amount_once_and_its_write_waits_for_its_past() {
     bed.edit(TOWN[0], stock, json!({"add": {"blankets": 10}}));
     bed.meet(PHONE, TOWN[0]);
     bed.read(PHONE, stock);
-    let pocket = bed.devices[PHONE].pocket.cut.vector.clone();
+    let cache = bed.devices[PHONE].cache.cut.vector.clone();
     let unseen = bed.edit(TOWN[0], stock, json!({"add": {"blankets": 5}})).update;
 
     let later = bed.edit(PHONE, stock, json!({"add": {"blankets": 1}})).update;
@@ -113,11 +113,11 @@ fn a_posted_phone_counts_each_amount_once_and_its_write_waits_for_its_past() {
     tour(&mut bed, TRUNK[0], &[TOWN[0], TOWN[1]]);
 
     let hub = &bed.devices[TOWN[1]];
-    assert!(hub.log.meets(&pocket));
-    let missed = hub.log.since(&*hub.cx.disk, &pocket, |_| true).unwrap();
+    assert!(hub.log.meets(&cache));
+    let missed = hub.log.since(&*hub.cx.disk, &cache, |_| true).unwrap();
     assert_eq!(Vec::from_iter(missed.iter().map(|update| update.id)), [unseen, later]);
 
-    // The other way round, a cache that has the edition lacks nothing of the slices.
+    // The other way round, a cache that has the edition lacks nothing of the segments.
     let home = &bed.devices[TOWN[0]];
     assert_eq!(home.log.since(&*home.cx.disk, hub.log.vector(), |_| true), Some(Vec::new()));
 }
@@ -152,18 +152,18 @@ fn a_standby_takes_over_at_once_from_a_publisher_that_is_declared_lost() {
 }
 
 #[test]
-fn a_border_carrier_may_drop_editions_without_receipts_and_a_home_truck_may_not_drop_slices() {
+fn a_border_carrier_may_drop_editions_without_receipts_and_a_home_truck_may_not_drop_segments() {
     let mut bed = province();
     sighting_in_town(&mut bed);
     bed.skip(PUBLISH_EVERY);
     bed.meet(LOCAL_TRUCK, TOWN[0]);
     bed.meet(TRUNK[0], TOWN[0]);
-    assert_eq!(bed.devices[TRUNK[0]].spare_slices(0), [0]);
-    assert_eq!(bed.devices[LOCAL_TRUCK].spare_slices(0), [1]);
+    assert_eq!(bed.devices[TRUNK[0]].spare_segments(0), [0]);
+    assert_eq!(bed.devices[LOCAL_TRUCK].spare_segments(0), [1]);
 }
 
 #[test]
-fn a_slice_that_no_edition_covers_leaves_its_district_in_the_end() {
+fn a_segment_that_no_edition_covers_leaves_its_district_in_the_end() {
     let mut bed = province();
     let sighting = bed.create(CAMP, json!({"name": "Grace Achebe"}));
     bed.meet(PHONE, CAMP);
@@ -183,7 +183,7 @@ fn a_lone_phone_gives_its_writes_to_a_vehicle_of_any_district() {
     bed.meet(TRUNK[0], PHONE);
     assert!(has(&bed, TRUNK[0], first));
 
-    // The vehicle cannot admit a slice that depends on another camp's, so it takes the write whole.
+    // The vehicle cannot admit a segment that depends on another camp's, so it takes the write whole.
     let sighting = bed.create(CAMP, json!({"name": "Grace Achebe"}));
     bed.meet(PHONE, CAMP);
     bed.read(PHONE, sighting);
@@ -198,7 +198,7 @@ fn a_repaired_shelter_takes_its_editions_back() {
     let sighting = sighting_in_town(&mut bed);
     tour(&mut bed, TRUNK[0], &[TOWN[0], TOWN[1]]);
     let edit = bed.edit(TOWN[1], sighting, json!({"add": {"blankets": 2}})).update;
-    bed.repair(TOWN[1], |table, _| table == Table::Shelf);
+    bed.repair(TOWN[1], |table, _| table == Table::Items);
     bed.wait(Millis::minutes(1));
     assert!(has(&bed, TOWN[1], sighting) && has(&bed, TOWN[1], edit));
 }
@@ -210,16 +210,21 @@ fn a_drive_brings_another_districts_news_without_flooding_its_history() {
     bed.meet(TRUNK[0], TOWN[1]);
     let fresh = bed.create(TOWN[1], json!({"name": "Xiu Zhou"}));
     let freight = bed.devices[TOWN[1]].load(Default::default()).freight;
-    bed.devices[CAMP].unload(&Consignment { freight, source: Source::Trusted, after_slices: true, last_box: [0; 16] });
+    bed.devices[CAMP].unload(&Consignment {
+        freight,
+        source: Source::Trusted,
+        after_segments: true,
+        last_box: [0; 16],
+    });
     tour(&mut bed, LOCAL_TRUCK, &[CAMP, TOWN[0]]);
     assert!(has(&bed, TOWN[0], published) && has(&bed, TOWN[0], fresh));
-    assert!(!bed.devices[TOWN[0]].log.retains(first_place(&bed, TOWN[1])));
+    assert!(!bed.devices[TOWN[0]].log.retains(first_position(&bed, TOWN[1])));
     tour(&mut bed, TRUNK[1], &[TOWN[0], TOWN[2]]);
     assert!(has(&bed, TOWN[2], fresh));
 }
 
 #[test]
-fn a_truck_that_is_sent_to_another_district_brings_the_slices_that_nobody_has_published() {
+fn a_truck_that_is_sent_to_another_district_brings_the_segments_that_nobody_has_published() {
     let mut bed = province();
     let sighting = bed.create(PHONE, json!({"name": "Grace Achebe"}));
     tour(&mut bed, LOCAL_TRUCK, &[PHONE, TOWN[1]]);
@@ -230,7 +235,7 @@ fn a_truck_that_is_sent_to_another_district_brings_the_slices_that_nobody_has_pu
 }
 
 #[test]
-fn a_hub_from_another_district_serves_members_that_have_its_old_slices_only_as_editions() {
+fn a_hub_from_another_district_serves_members_that_have_its_old_segments_only_as_editions() {
     // Whichever phone is elected has been posted in one of the runs.
     for posted in 0..3 {
         let phones = [0, 1, 2].map(|phone| (Handheld, Some(u8::from(phone != posted))));
@@ -276,26 +281,32 @@ fn a_posted_phones_waiting_write_goes_to_two_carriers_until_it_is_overdue() {
 fn draft_of(bed: &Testbed, cut: &[Span]) -> Draft {
     let stream = Stream(floodline_record::Writer { device: bed.devices[TOWN[0]].me.device, incarnation: 1 });
     let span = Span { stream, first: 1, last: cut.len() as u32 };
-    Draft { span, needs: Vector::default(), before: Default::default(), district: DistrictId(0), cut: cut.into() }
+    Draft {
+        span,
+        needs: VersionVector::default(),
+        before: Default::default(),
+        district: DistrictId(0),
+        cut: cut.into(),
+    }
 }
 
-fn first_place(bed: &Testbed, hub: usize) -> Span {
+fn first_position(bed: &Testbed, hub: usize) -> Span {
     Span { stream: bed.devices[hub].stream, first: 1, last: 1 }
 }
 
 fn witness(bed: &Testbed, device: usize, draft: &Draft) -> Option<(DeviceId, Signature)> {
     let (it, publisher) = (&bed.devices[device], draft.span.stream.0.device);
-    Some((it.me.device, countersign(&*it.cx.disk, &it.log, &it.roll, &it.enrolment.secret, publisher, draft)?))
+    Some((it.me.device, countersign(&*it.cx.disk, &it.log, &it.membership, &it.enrolment.secret, publisher, draft)?))
 }
 
 #[test]
 fn a_publisher_alone_cannot_forge_an_update() {
     let mut bed = province();
     sighting_in_town(&mut bed);
-    let (town, draft) = (&bed.devices[TOWN[0]], draft_of(&bed, &[first_place(&bed, CAMP)]));
+    let (town, draft) = (&bed.devices[TOWN[0]], draft_of(&bed, &[first_position(&bed, CAMP)]));
     let verdict = |packed: &[u8], witnessed| {
         let (edition, _) = draft.clone().seal(packed.into(), witnessed, &town.enrolment.secret);
-        Slice::verify(&edition, &bed.devices[TOWN[1]].roll).map(drop)
+        Segment::verify(&edition, &bed.devices[TOWN[1]].membership).map(drop)
     };
     let genuine = town.log.pack_edition(&*town.cx.disk, &draft).unwrap();
     let mut update = floodline_record::unpack(&genuine).unwrap().remove(0);
@@ -317,7 +328,7 @@ fn a_witness_refuses_a_draft_that_leaves_out_an_updates_past() {
         bed.edit(CAMP, sighting, json!({"set": {"status": status}}));
     }
     bed.meet(LOCAL_TRUCK, CAMP);
-    let (create, edit) = (first_place(&bed, TOWN[0]), first_place(&bed, CAMP));
+    let (create, edit) = (first_position(&bed, TOWN[0]), first_position(&bed, CAMP));
     let second_edit = Span { first: 2, last: 2, ..edit };
     let is_signed = |cut: &[Span]| witness(&bed, LOCAL_TRUCK, &draft_of(&bed, cut)).is_some();
     assert!(is_signed(&[create, edit, second_edit]));
@@ -331,19 +342,24 @@ fn slip_to(bed: &mut Testbed, draft: Draft, receivers: &[usize]) -> Chain {
     let (bytes, head) = draft.seal(packed.unwrap(), witnessed.unwrap(), &town.enrolment.secret);
     for &receiver in receivers {
         let it = &mut bed.devices[receiver];
-        drop(it.log.add_slice(&mut it.cx, &Slice::verify(&bytes, &it.roll).unwrap(), &bytes, &it.roll).unwrap());
+        drop(
+            it.log
+                .add_segment(&mut it.cx, &Segment::verify(&bytes, &it.membership).unwrap(), &bytes, &it.membership)
+                .unwrap(),
+        );
     }
     head
 }
 
-/// Like any hub, a modified publisher can give one place of its own stream two contents. The third town gets the one
+/// Like any hub, a modified publisher can give one position of its own stream two contents. The third town gets the one
 /// without the sighting, and then the edition that follows the other.
 fn hide_a_sighting() -> (Testbed, RecordId) {
     let mut bed = province();
     let sighting = bed.create(CAMP, json!({"name": "Grace Achebe"}));
     bed.create(TOWN[0], json!({"name": "Xiu Zhou"}));
     tour(&mut bed, LOCAL_TRUCK, &[CAMP, TOWN[0]]);
-    let (hiding, hidden) = (draft_of(&bed, &[first_place(&bed, TOWN[0])]), draft_of(&bed, &[first_place(&bed, CAMP)]));
+    let (hiding, hidden) =
+        (draft_of(&bed, &[first_position(&bed, TOWN[0])]), draft_of(&bed, &[first_position(&bed, CAMP)]));
     slip_to(&mut bed, hiding.clone(), &[TOWN[2]]);
     let before = slip_to(&mut bed, hidden, &[LOCAL_TRUCK, TOWN[1]]);
     slip_to(&mut bed, Draft { span: Span { first: 2, last: 2, ..hiding.span }, before, ..hiding }, &[TOWN[1]]);
@@ -354,7 +370,7 @@ fn hide_a_sighting() -> (Testbed, RecordId) {
 #[test]
 fn a_shelter_names_a_publisher_that_signed_two_editions_for_one_place() {
     let (bed, _) = hide_a_sighting();
-    let named = |town: usize| crate::log::forks::known(&*bed.devices[town].cx.disk, &bed.devices[town].roll);
+    let named = |town: usize| crate::log::forks::known(&*bed.devices[town].cx.disk, &bed.devices[town].membership);
     assert_eq!(Vec::from_iter(named(TOWN[2]).into_iter().map(|fork| fork.name)), ["shelter-0"]);
     assert!(named(TOWN[1]).is_empty());
 }

@@ -31,7 +31,7 @@ use crate::context::Context;
 use crate::districts::Districts;
 use crate::link::message::{Bond, Message};
 use crate::link::{Links, Peer};
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::{Rows, encode};
 use crate::{LinkId, Millis};
 
@@ -53,7 +53,7 @@ pub(crate) enum Gossip {
 /// What this part reads of the rest of the replica.
 #[derive(Clone, Copy)]
 pub(crate) struct Surroundings<'a> {
-    pub roll: &'a Roll,
+    pub membership: &'a Membership,
     pub districts: &'a Districts,
     /// What has come over contacts since this start.
     pub traffic: &'a Traffic,
@@ -103,14 +103,14 @@ impl Encounters {
     pub fn meet(&mut self, cx: &mut Context, links: &mut Links, around: Surroundings, id: LinkId) {
         let Some(peer) = links.peer(id) else { return };
         let now = self.clock(cx.now);
-        self.note_seen(peer, around.roll, now);
+        self.note_seen(peer, around.membership, now);
         if !self.gossips_with(peer) {
             return;
         }
         self.prepare_for_contact(around);
         if !self.me.role.is_vehicle() {
             self.report_on_camp(cx.now, links, around);
-        } else if let Some(camp) = camp_of_hub(peer, around.roll) {
+        } else if let Some(camp) = camp_of_hub(peer, around.membership) {
             self.note_pass(camp, now);
         }
         self.offer(cx, links, around, id);
@@ -125,8 +125,8 @@ impl Encounters {
     }
 
     /// A link is ending. `is_drained` says whether all its summaries have crossed.
-    pub fn part(&mut self, now: Millis, roll: &Roll, peer: &Peer, is_drained: bool) {
-        self.note_seen(peer, roll, self.clock(now));
+    pub fn part(&mut self, now: Millis, membership: &Membership, peer: &Peer, is_drained: bool) {
+        self.note_seen(peer, membership, self.clock(now));
         if peer.bond == Bond::Far && peer.role.is_vehicle() {
             self.state.watch.note_pass(!is_drained);
         }
@@ -144,12 +144,14 @@ impl Encounters {
                 let version_in = |versions: &Versions, author| (author, versions.get(&author).copied().unwrap_or(0));
                 let newer = offered.iter().filter(|&(author, it)| Some(it) > held.get(author) && *author != me);
                 let wanted =
-                    newer.filter(|(it, _)| around.roll.get(**it).is_some()).map(|(&it, _)| version_in(&held, it));
+                    newer.filter(|(it, _)| around.membership.get(**it).is_some()).map(|(&it, _)| version_in(&held, it));
                 let shared = self.versions_for(peer, around.districts, now).into_keys();
                 (shared.map(|author| version_in(&offered, author)).collect(), wanted.collect())
             }
             Gossip::News { reports, wanted } => {
-                reports.into_iter().for_each(|(author, report)| self.take_report(around.roll, author, report, now));
+                reports
+                    .into_iter()
+                    .for_each(|(author, report)| self.take_report(around.membership, author, report, now));
                 (wanted, Versions::new())
             }
         };
@@ -161,11 +163,11 @@ impl Encounters {
         }
     }
 
-    fn take_report(&mut self, roll: &Roll, author: DeviceId, report: Report, now: Minutes) {
+    fn take_report(&mut self, membership: &Membership, author: DeviceId, report: Report, now: Minutes) {
         let is_trail = matches!(report.content, Content::Trail(_));
         if author == self.me.device {
             self.state.reports.outbid(author, report.version);
-        } else if roll.get(author).is_some_and(|it| it.role.is_vehicle() == is_trail) {
+        } else if membership.get(author).is_some_and(|it| it.role.is_vehicle() == is_trail) {
             self.has_changed |= self.state.reports.take(author, report, now);
         }
     }
@@ -202,8 +204,8 @@ impl Encounters {
         links.send(cx, id, Message::Encounters(gossip));
     }
 
-    fn note_seen(&mut self, peer: &Peer, roll: &Roll, now: Minutes) {
-        if self.me.camp.is_some() && roll.camp_of(peer.device) == self.me.camp && !peer.role.is_vehicle() {
+    fn note_seen(&mut self, peer: &Peer, membership: &Membership, now: Minutes) {
+        if self.me.camp.is_some() && membership.camp_of(peer.device) == self.me.camp && !peer.role.is_vehicle() {
             self.state.watch.note_seen(peer.device, now);
         }
     }
@@ -217,20 +219,22 @@ impl Encounters {
     }
 
     fn report_on_camp(&mut self, running: Millis, links: &Links, around: Surroundings) {
-        let (now, Surroundings { roll, districts, .. }) = (self.clock(running), around);
+        let (now, Surroundings { membership, districts, .. }) = (self.clock(running), around);
         let is_due =
             self.state.reports.get(self.me.device).is_none_or(|own| now.saturating_sub(own.at()) >= REPORT_EVERY);
         let is_hub = || links.values().any(|link| link.is_far());
-        let Some(camp) = roll.camp_served_by(self.me.device).filter(|_| is_due && is_hub()) else { return };
+        let Some(camp) = membership.camp_served_by(self.me.device).filter(|_| is_due && is_hub()) else { return };
         let mut uplinks = BTreeSet::new();
         for (link, peer) in links.values().filter_map(|link| Some((link, link.peer.as_ref()?))) {
-            self.note_seen(peer, roll, now);
-            uplinks.extend(camp_of_hub(peer, roll).filter(|&it| it != camp && running - link.opened >= STANDING_AFTER));
+            self.note_seen(peer, membership, now);
+            uplinks.extend(
+                camp_of_hub(peer, membership).filter(|&it| it != camp && running - link.opened >= STANDING_AFTER),
+            );
         }
         let state = CampState {
             uplinks: uplinks.into_iter().take(MAX_NAMED).collect(),
             district: districts.own_rank().map(|_| self.sum_up_district(districts, now)),
-            ..self.state.watch.state(camp, now, |device| roll.is_lost(device))
+            ..self.state.watch.state(camp, now, |device| membership.is_lost(device))
         };
         self.record(Content::Camp(now, state));
     }
@@ -263,8 +267,8 @@ impl Encounters {
 }
 
 /// The camp that a peer is the hub of, if this link is from outside that camp.
-fn camp_of_hub(peer: &Peer, roll: &Roll) -> Option<CampId> {
-    roll.camp_served_by(peer.device).filter(|_| peer.bond == Bond::Far && !peer.role.is_vehicle())
+fn camp_of_hub(peer: &Peer, membership: &Membership) -> Option<CampId> {
+    membership.camp_served_by(peer.device).filter(|_| peer.bond == Bond::Far && !peer.role.is_vehicle())
 }
 
 /// Whether a report goes to every district.

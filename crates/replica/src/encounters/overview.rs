@@ -1,4 +1,4 @@
-//! The answer to `Request::Overview`: the reports that have been heard, joined with what the roll and the board say.
+//! The answer to `Request::Overview`: the reports that have been heard, joined with what the membership and the gossip state say.
 
 use std::collections::BTreeMap;
 
@@ -14,18 +14,18 @@ use super::positions::Positions;
 use super::reports::{CampState, Content, DistrictState, Minutes, is_recent};
 use crate::Millis;
 use crate::custody::Holders;
-use crate::custody::holdings::Lot;
+use crate::custody::holdings::BodyRange;
 use crate::districts::Districts;
-use crate::gossip::state::Board;
+use crate::gossip::state::GossipState;
 use crate::log::Log;
-use crate::membership::Roll;
-use crate::version::{Place, Stream};
+use crate::membership::Membership;
+use crate::version::{Position, Stream};
 
 /// What the overview is made from, besides the reports.
 pub(crate) struct Sources<'a> {
-    pub roll: &'a Roll,
+    pub membership: &'a Membership,
     pub districts: &'a Districts,
-    pub board: &'a Board,
+    pub gossip: &'a GossipState,
     pub log: &'a Log,
     pub news: Vec<CampNews>,
 }
@@ -42,7 +42,7 @@ impl Encounters {
         Overview {
             district: district_name(districts, districts.own()),
             camps: self.camps(sources, now),
-            vehicles: self.vehicles(sources.roll, now),
+            vehicles: self.vehicles(sources.membership, now),
             districts: numbered
                 .map(|(id, it)| DistrictOverview { name: it.name.clone(), report: report(id) })
                 .collect(),
@@ -50,12 +50,12 @@ impl Encounters {
     }
 
     fn camps(&self, sources: &Sources, now: Minutes) -> Vec<CampOverview> {
-        let &Sources { roll, districts, board, log, .. } = sources;
-        let (positions, reports) = (Positions::of_all(board, roll), self.state.reports.by_camp());
+        let &Sources { membership, districts, gossip, log, .. } = sources;
+        let (positions, reports) = (Positions::of_all(gossip, membership), self.state.reports.by_camp());
         let news: BTreeMap<_, _> = sources.news.iter().map(|news| (&news.camp, news.age_s)).collect();
         let describe = |camp: CampId| {
             let position = positions.get(camp).or_else(|| districts.map()?.camps.get(&camp)?.position);
-            let (name, district) = (roll.camp_name(camp), districts.of_camp(camp));
+            let (name, district) = (membership.camp_name(camp), districts.of_camp(camp));
             CampOverview {
                 district: district_name(districts, district),
                 position: position
@@ -63,38 +63,38 @@ impl Encounters {
                     .map(|(latitude, longitude)| Coordinates { latitude, longitude }),
                 news_age_s: news.get(&name).copied().flatten(),
                 not_lasting: (self.me.role == Role::Shelter && district == districts.own()).then_some(0),
-                report: reports.get(&camp).map(|&(hub, at, state)| hub_report(hub, age_s(at, now), state, roll)),
+                report: reports.get(&camp).map(|&(hub, at, state)| hub_report(hub, age_s(at, now), state, membership)),
                 name,
                 ..CampOverview::default()
             }
         };
         let mut camps: BTreeMap<_, _> =
-            roll.camps().into_iter().map(describe).map(|it| (it.name.clone(), it)).collect();
-        for device in roll.certificates().map(|it| &it.claims).filter(|it| !roll.is_lost(it.device)) {
-            if let Some(camp) = device.camp.and_then(|camp| camps.get_mut(&roll.camp_name(camp))) {
+            membership.camps().into_iter().map(describe).map(|it| (it.name.clone(), it)).collect();
+        for device in membership.certificates().map(|it| &it.claims).filter(|it| !membership.is_lost(it.device)) {
+            if let Some(camp) = device.camp.and_then(|camp| camps.get_mut(&membership.camp_name(camp))) {
                 camp.shelters += u32::from(device.role == Role::Shelter);
                 camp.handhelds += u32::from(device.role == Role::Handheld);
             }
         }
         // A publisher's editions have a stream too, but they are not its camp's writes.
         for (stream, length) in log.vector().iter().filter(|&(stream, _)| !log.cuts().is_of_editions(stream)) {
-            let camp = roll.home_camp(stream.0.device).and_then(|name| camps.get_mut(&name));
+            let camp = membership.home_camp(stream.0.device).and_then(|name| camps.get_mut(&name));
             if let Some(count) = camp.and_then(|camp| camp.not_lasting.as_mut()) {
-                *count += not_lasting(stream, length, board, roll);
+                *count += not_lasting(stream, length, gossip, membership);
             }
         }
         camps.into_values().collect()
     }
 
-    fn vehicles(&self, roll: &Roll, now: Minutes) -> Vec<VehicleOverview> {
+    fn vehicles(&self, membership: &Membership, now: Minutes) -> Vec<VehicleOverview> {
         let describe = |(device, content): (DeviceId, &Content)| {
             let Content::Trail(passes) = content else { return None };
             let first = passes.partition_point(|pass| !is_recent(pass.at, now)).min(passes.len().checked_sub(1)?);
             let passes = passes[first..]
                 .iter()
-                .map(|pass| PassOverview { camp: roll.camp_name(pass.camp), age_s: age_s(pass.at, now) });
-            let role = roll.get(device).filter(|_| !roll.is_lost(device))?.role.name().into();
-            Some(VehicleOverview { name: roll.name(device), role, passes: passes.collect() })
+                .map(|pass| PassOverview { camp: membership.camp_name(pass.camp), age_s: age_s(pass.at, now) });
+            let role = membership.get(device).filter(|_| !membership.is_lost(device))?.role.name().into();
+            Some(VehicleOverview { name: membership.name(device), role, passes: passes.collect() })
         };
         self.state.reports.iter().filter_map(describe).collect()
     }
@@ -115,33 +115,38 @@ fn district_name(districts: &Districts, district: Option<DistrictId>) -> Option<
     Some(districts.map()?.district(district?)?.name.clone())
 }
 
-fn hub_report(hub: DeviceId, age_s: u64, state: &CampState, roll: &Roll) -> HubReport {
+fn hub_report(hub: DeviceId, age_s: u64, state: &CampState, membership: &Membership) -> HubReport {
     let silent = |&(device, hours): &(DeviceId, u16)| SilentDevice {
-        name: roll.name(device),
+        name: membership.name(device),
         last_seen_s_ago: age_s + u64::from(hours) * 3600,
     };
     HubReport {
-        hub: roll.name(hub),
+        hub: membership.name(hub),
         age_s,
         passes: state.passes.into(),
         short_passes: state.short_passes.into(),
-        uplinks: state.uplinks.iter().map(|&camp| roll.camp_name(camp)).collect(),
+        uplinks: state.uplinks.iter().map(|&camp| membership.camp_name(camp)).collect(),
         silent: state.silent.into(),
         silent_devices: state.silent_devices.iter().map(silent).collect(),
     }
 }
 
 /// How many of a stream's first `length` positions lack receipts from enough shelters.
-fn not_lasting(stream: Stream, length: u32, board: &Board, roll: &Roll) -> u64 {
-    let receipts = Vec::from_iter(board.holdings().iter().filter(|(_, it)| it.streams().any(|other| other == stream)));
+fn not_lasting(stream: Stream, length: u32, gossip: &GossipState, membership: &Membership) -> u64 {
+    let receipts = Vec::from_iter(gossip.holdings().iter().filter(|(_, it)| it.streams().any(|other| other == stream)));
     let (mut done, mut count) = (0, 0);
     while done < length {
-        let lots = Lot::both(Place { stream, n: done + 1 });
-        let changes = receipts.iter().flat_map(|(_, holdings)| lots.map(|lot| holdings.alike_until(lot)));
+        let body_ranges = BodyRange::both(Position { stream, n: done + 1 });
+        let changes =
+            receipts.iter().flat_map(|(_, holdings)| body_ranges.map(|body_range| holdings.alike_until(body_range)));
         let alike_until = changes.fold(length, u32::min);
-        let holders =
-            |lot| Holders::new(roll, receipts.iter().filter(|(_, it)| it.covers(lot)).map(|(holder, _)| **holder));
-        if !lots.into_iter().all(|lot| holders(lot).is_spread()) {
+        let holders = |body_range| {
+            Holders::new(
+                membership,
+                receipts.iter().filter(|(_, it)| it.covers(body_range)).map(|(holder, _)| **holder),
+            )
+        };
+        if !body_ranges.into_iter().all(|body_range| holders(body_range).is_spread()) {
             count += u64::from(alike_until - done);
         }
         done = alike_until;

@@ -7,8 +7,8 @@ use floodline_fleet::{CampId, Claims, Position, Role};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::gossip::state::{Board, Content, Topic};
-use crate::membership::Roll;
+use crate::gossip::state::{Content, GossipState, Topic};
+use crate::membership::Membership;
 
 /// Each position has a revision, which is one more than any that its shelter had heard of. The highest wins.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,13 +16,13 @@ pub(crate) struct Positions(BTreeMap<CampId, (u32, Position)>);
 
 impl Positions {
     /// Those of every shelter. Of two with one revision, that of the higher-numbered shelter is taken.
-    pub fn of_all(board: &Board, roll: &Roll) -> Self {
-        let shelters = board.on(Topic::Positions).map(|notice| notice.pin.1).filter(|&it| !roll.is_revoked(it));
-        shelters.fold(Self::default(), |all, shelter| all.with_those_of(shelter, board))
+    pub fn of_all(gossip: &GossipState, membership: &Membership) -> Self {
+        let shelters = gossip.on(Topic::Positions).map(|notice| notice.pin.1).filter(|&it| !membership.is_revoked(it));
+        shelters.fold(Self::default(), |all, shelter| all.with_those_of(shelter, gossip))
     }
 
-    pub fn with_those_of(mut self, shelter: DeviceId, board: &Board) -> Self {
-        if let Some(Content::Positions(published)) = board.content_of(shelter, Topic::Positions) {
+    pub fn with_those_of(mut self, shelter: DeviceId, gossip: &GossipState) -> Self {
+        if let Some(Content::Positions(published)) = gossip.content_of(shelter, Topic::Positions) {
             for (camp, new) in published.0 {
                 if self.0.get(&camp).is_none_or(|old| old.0 <= new.0) {
                     self.0.insert(camp, new);
@@ -37,17 +37,22 @@ impl Positions {
     }
 
     /// What this device must publish to carry out the request.
-    pub fn after(request: &Locate, me: &Claims, board: &Board, roll: &Roll) -> Result<Self, Refusal> {
+    pub fn after(
+        request: &Locate,
+        me: &Claims,
+        gossip: &GossipState,
+        membership: &Membership,
+    ) -> Result<Self, Refusal> {
         if me.role != Role::Shelter {
             return Err(Refusal::NotAShelter);
         }
         let position = Position::from_degrees(request.position.latitude, request.position.longitude)
             .ok_or_else(|| Refusal::Invalid(Coordinates::LIMITS.into()))?;
-        let camp = roll.camps().into_iter().find(|&camp| roll.camp_name(camp) == request.camp);
+        let camp = membership.camps().into_iter().find(|&camp| membership.camp_name(camp) == request.camp);
         let camp =
             camp.ok_or_else(|| Refusal::Invalid("no camp has that name: `floodline overview` lists them".into()))?;
-        let latest = Self::of_all(board, roll).0.get(&camp).map_or(0, |&(revision, _)| revision);
-        let mut own = Self::default().with_those_of(me.device, board);
+        let latest = Self::of_all(gossip, membership).0.get(&camp).map_or(0, |&(revision, _)| revision);
+        let mut own = Self::default().with_those_of(me.device, gossip);
         own.0.insert(camp, (latest.saturating_add(1), position));
         Ok(own)
     }

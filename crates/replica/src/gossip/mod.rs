@@ -13,12 +13,12 @@ use crate::camp::election;
 use crate::custody::COPIES;
 use crate::custody::holdings::Holdings;
 use crate::districts::Addressed;
-use crate::gossip::state::{Board, Content, MAP, Notice, Pin, Topic, Versions};
+use crate::gossip::state::{Content, GossipState, MAP, Notice, NoticeKey, Topic, Versions};
 use crate::hub::asking_writers;
 use crate::link::fault::Fault;
 use crate::link::message::Message;
 use crate::link::refusal;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::membership::rulings::Ruling;
 use crate::storage::eviction::Use;
 use crate::timers::Timer;
@@ -30,11 +30,15 @@ const MAX_UNSAVED_BYTES: usize = 2 << 20;
 
 /// Shelters that were enrolled after the founders, as far as they bring the number of sites up to three. A founder
 /// that did not know of them would call a write lasting at fewer.
-fn later_shelters(roll: &Roll) -> Vec<Certificate> {
-    let shelters = roll.fleet.members.values().filter(|it| it.claims.role == Role::Shelter);
-    let (founders, later): (Vec<_>, Vec<_>) = shelters.partition(|it| roll.is_founder(it.claims.device));
-    let mut sites: BTreeSet<_> = founders.iter().map(|it| roll.site_of(&it.claims)).collect();
-    later.into_iter().filter(|it| sites.len() < COPIES && sites.insert(roll.site_of(&it.claims))).cloned().collect()
+fn later_shelters(membership: &Membership) -> Vec<Certificate> {
+    let shelters = membership.fleet.members.values().filter(|it| it.claims.role == Role::Shelter);
+    let (founders, later): (Vec<_>, Vec<_>) = shelters.partition(|it| membership.is_founder(it.claims.device));
+    let mut sites: BTreeSet<_> = founders.iter().map(|it| membership.site_of(&it.claims)).collect();
+    later
+        .into_iter()
+        .filter(|it| sites.len() < COPIES && sites.insert(membership.site_of(&it.claims)))
+        .cloned()
+        .collect()
 }
 
 impl Replica {
@@ -42,15 +46,15 @@ impl Replica {
     pub(crate) fn publish(&mut self, topic: Topic, content: &impl Serialize) {
         let pin = (topic, self.me.device);
         let addressed = Addressed(content, self.scoping.audiences(&self.districts, topic, self.cx.now));
-        if !self.board.get(pin).is_some_and(|notice| notice.says(&addressed)) {
-            self.publish_above(self.board.version(pin), topic, content);
+        if !self.gossip.get(pin).is_some_and(|notice| notice.says(&addressed)) {
+            self.publish_above(self.gossip.version(pin), topic, content);
         }
     }
 
     fn publish_above(&mut self, mut version: u64, topic: Topic, content: &impl Serialize) {
         if let Topic::Holdings(volume) = topic {
             // Others ignore a receipt that is below this device's last retraction.
-            version = version.max(self.board.version((Topic::Retracted(volume), self.me.device)));
+            version = version.max(self.gossip.version((Topic::Retracted(volume), self.me.device)));
         }
         // The random low bits keep a device with an old disk from giving one version to two notices.
         let version = (version | 0xffff).saturating_add(1 + u64::from(self.cx.rng.next_u32() as u16));
@@ -64,7 +68,7 @@ impl Replica {
     pub(crate) fn publish_holdings(&mut self) {
         self.cx.timers.cancel(Timer::PublishHoldings);
         self.publish_anchor();
-        let published = self.board.volumes_of(self.me.device).map(|((topic, _), _)| (topic, Holdings::default()));
+        let published = self.gossip.volumes_of(self.me.device).map(|((topic, _), _)| (topic, Holdings::default()));
         let pledged = self.pledged_volumes().into_iter().filter(|(_, holdings)| holdings.streams().next().is_some());
         let volumes: BTreeMap<_, _> =
             published.chain(pledged.map(|(volume, it)| (Topic::Holdings(volume), it))).collect();
@@ -73,28 +77,28 @@ impl Replica {
 
     /// A device that joined after the fleet set out tells everyone, since they must verify its writes.
     pub(crate) fn announce_self(&mut self) {
-        if !self.roll.is_founder(self.me.device) {
-            let mut certificates = later_shelters(&self.roll);
+        if !self.membership.is_founder(self.me.device) {
+            let mut certificates = later_shelters(&self.membership);
             certificates.push(self.enrolment.certificate.clone());
-            self.publish(Topic::Enrolled, &self.board.certificates_with(self.me.device, certificates));
+            self.publish(Topic::Enrolled, &self.gossip.certificates_with(self.me.device, certificates));
         }
-        if let Some(name) = self.roll.camp_name_to_announce(&self.me) {
+        if let Some(name) = self.membership.camp_name_to_announce(&self.me) {
             self.publish(Topic::CampName, &name);
         }
     }
 
-    /// Admits a device. Two that have one number also have one place on the board, where only one certificate can
+    /// Admits a device. Two that have one number also have one position on the gossip state, where only one certificate can
     /// stay. So the first device to see both announces both.
     pub(crate) fn admit(&mut self, certificate: &Certificate) -> bool {
         let device = certificate.claims.device;
-        let is_new = self.roll.all_numbered(device).all(|known| *known != certificate.claims);
-        let twin = self.roll.certificate(device).filter(|_| is_new).cloned();
-        let is_good = self.roll.admit(certificate);
+        let is_new = self.membership.all_numbered(device).all(|known| *known != certificate.claims);
+        let twin = self.membership.certificate(device).filter(|_| is_new).cloned();
+        let is_good = self.membership.admit(certificate);
         if let Some(twin) = twin.filter(|_| is_good) {
             tracing::warn!(device = device.0, "two devices have been given this number: see `floodline status`");
             self.publish(
                 Topic::Enrolled,
-                &self.board.certificates_with(self.me.device, vec![twin, certificate.clone()]),
+                &self.gossip.certificates_with(self.me.device, vec![twin, certificate.clone()]),
             );
         }
         is_good
@@ -113,7 +117,7 @@ impl Replica {
         let (pin @ (topic, author), version) = (notice.pin, notice.version);
         self.note_peer_has(from, pin, version);
         self.admit_author(&notice);
-        if version <= self.board.version(pin) || (author != self.me.device && self.board.is_retracted(pin, version)) {
+        if version <= self.gossip.version(pin) || (author != self.me.device && self.gossip.is_retracted(pin, version)) {
             // The newer notice follows the older one, even beyond its own audience.
             if let Some(exchange) = self.exchanges.get_mut(&from).filter(|_| self.districts.is_divided()) {
                 exchange.notices_due.insert(pin);
@@ -123,7 +127,7 @@ impl Replica {
             (traffic.receipts, traffic.duplicates) = (traffic.receipts - bytes, traffic.duplicates + bytes);
             return Ok(());
         }
-        let content = match notice.verify(&self.roll) {
+        let content = match notice.verify(&self.membership) {
             Err(Fault::UnknownSigner) => return Ok(()),
             verdict => verdict?,
         };
@@ -139,8 +143,8 @@ impl Replica {
             if notice.is_signed_with(&self.me.signing_key) {
                 self.outbid(topic, version, content);
             }
-        } else if topic.is_about_the_roll()
-            || (!self.roll.is_revoked(author) && self.has_use_for(pin, &content) && self.has_room_to_pin(&notice))
+        } else if topic.is_about_the_membership()
+            || (!self.membership.is_revoked(author) && self.has_use_for(pin, &content) && self.has_room_to_pin(&notice))
         {
             self.pin(notice, content);
         }
@@ -149,29 +153,29 @@ impl Replica {
 
     /// A full disk is drained by receipts, so it must go on hearing of them, if only in memory.
     fn has_room_to_pin(&self, notice: &Notice) -> bool {
-        self.fits(Use::Notice, notice.bytes() as u64) || self.board.bytes() + notice.bytes() <= MAX_UNSAVED_BYTES
+        self.fits(Use::Notice, notice.bytes() as u64) || self.gossip.bytes() + notice.bytes() <= MAX_UNSAVED_BYTES
     }
 
     /// Others remember a notice of this device's that its disk does not. What is true now must replace it.
     fn outbid(&mut self, topic: Topic, version: u64, remembered: Content) {
         match remembered {
             Content::Enrolled(old) => {
-                self.publish_above(version, topic, &self.board.certificates_with(self.me.device, old))
+                self.publish_above(version, topic, &self.gossip.certificates_with(self.me.device, old))
             }
             Content::Ruling(_, stamp) => {
-                match stamp.max(self.board.get((topic, self.me.device)).and_then(|own| own.stamp())) {
+                match stamp.max(self.gossip.get((topic, self.me.device)).and_then(|own| own.stamp())) {
                     Some(later) => self.publish_above(version, topic, &later),
                     None => self.publish_above(version, topic, &()),
                 }
             }
             Content::CampName(name) => self.publish_above(version, topic, &name),
             Content::Positions(old) => {
-                self.publish_above(version, topic, &old.with_those_of(self.me.device, &self.board))
+                self.publish_above(version, topic, &old.with_those_of(self.me.device, &self.gossip))
             }
             Content::Map | Content::Retracted => {}
             Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
-            Content::Asks(_) => self.publish_above(version, topic, &self.wishes.asks()),
+            Content::Asks(_) => self.publish_above(version, topic, &self.fetch_requests.asks()),
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
             Content::Holdings(old) => {
                 self.learn_of_past(&old);
@@ -179,7 +183,7 @@ impl Replica {
                 self.publish_above(version, topic, &pledged.unwrap_or_default().1);
                 if let Topic::Holdings(volume) = topic
                     && self.districts.is_divided()
-                    && !self.board.is_retracted((topic, self.me.device), version)
+                    && !self.gossip.is_retracted((topic, self.me.device), version)
                 {
                     self.publish_above(version, Topic::Retracted(volume), &());
                 }
@@ -193,47 +197,47 @@ impl Replica {
             self.sheltered.forget();
         }
         let is_own = pin.1 == self.me.device && pin.0 != Topic::Anchor;
-        if is_own || pin.0.is_about_the_roll() || self.fits(Use::Notice, notice.bytes() as u64) {
-            Board::save(&mut *self.cx.disk, &notice);
+        if is_own || pin.0.is_about_the_membership() || self.fits(Use::Notice, notice.bytes() as u64) {
+            GossipState::save(&mut *self.cx.disk, &notice);
         }
         if let Content::Holdings(after) = &content
             && pin.1 != self.me.device
         {
-            let before = self.board.volumes_of(pin.1).find(|&(volume, _)| volume == pin);
-            self.hold.note_receipt(before.map_or(&Holdings::default(), |(_, before)| before), after);
-        } else if pin.0.is_about_the_roll() {
-            self.hold.note_all_changed();
+            let before = self.gossip.volumes_of(pin.1).find(|&(volume, _)| volume == pin);
+            self.body_store.note_receipt(before.map_or(&Holdings::default(), |(_, before)| before), after);
+        } else if pin.0.is_about_the_membership() {
+            self.body_store.note_all_changed();
         }
-        let is_setback = self.board.pin(&mut self.roll, notice, content);
+        let is_setback = self.gossip.pin(&mut self.membership, notice, content);
         if is_setback {
-            self.hold.note_setback(&mut *self.cx.disk);
+            self.body_store.note_setback(&mut *self.cx.disk);
         }
-        if is_setback || pin.0.is_about_the_roll() {
+        if is_setback || pin.0.is_about_the_membership() {
             // Some writer may now have the only copy.
             self.cx.timers.set(Timer::Roundup, self.cx.now + Millis::minutes(1));
         }
-        if pin.0.is_about_the_roll() {
+        if pin.0.is_about_the_membership() {
             for link in self.links.keys().copied().collect::<Vec<_>>() {
                 match self.links.get(&link).and_then(|link| link.certified) {
-                    Some((device, _)) if self.roll.is_revoked(device) => self.drop_link(link, Fault::Revoked),
-                    _ => self.tell_of_roll(link, pin),
+                    Some((device, _)) if self.membership.is_revoked(device) => self.drop_link(link, Fault::Revoked),
+                    _ => self.tell_of_membership(link, pin),
                 }
             }
         } else {
             self.exchanges.values_mut().for_each(|exchange| _ = exchange.notices_due.insert(pin));
         }
         if pin == MAP {
-            self.districts.adopt(&mut self.cx, self.roll.map.clone());
+            self.districts.adopt(&mut self.cx, self.membership.map.clone());
         }
         if pin.0 == Topic::Enrolled {
             self.retry_skipped();
         }
         if let Topic::Ruling(ruling) = pin.0 {
-            refusal::review_refusal(&mut *self.cx.disk, self.me.device, &self.roll, ruling);
+            refusal::review_refusal(&mut *self.cx.disk, self.me.device, &self.membership, ruling);
             self.recount_anchored();
             self.await_again();
-            self.wishes.review_soon(&mut self.cx);
-            self.hub.replace_lost_keepers(&mut self.cx, &self.roll);
+            self.fetch_requests.review_soon(&mut self.cx);
+            self.hub.replace_lost_keepers(&mut self.cx, &self.membership);
         }
         if let Topic::Ruling(Ruling::Readmitted(..) | Ruling::Annulled(_)) = pin.0 {
             // A device that has been ignored until now may be in range.
@@ -241,7 +245,7 @@ impl Replica {
         }
         self.exchanges.cargo_changed();
         if pin.0 == Topic::Asks {
-            asking_writers::ask_writers_soon(&mut self.cx, &self.board);
+            asking_writers::ask_writers_soon(&mut self.cx, &self.gossip);
         } else {
             self.cx.timers.set(Timer::Evidence, self.cx.now + EVIDENCE_DELAY);
             self.cx
@@ -250,30 +254,30 @@ impl Replica {
         }
     }
 
-    pub(crate) fn compare_rolls(&mut self, id: LinkId, theirs: Versions) {
-        let ours = self.board.versions(true);
+    pub(crate) fn compare_memberships(&mut self, id: LinkId, theirs: Versions) {
+        let ours = self.gossip.versions(true);
         let lacks_a_ruling = ours.keys().any(|pin| matches!(pin.0, Topic::Ruling(_)) && !theirs.contains_key(pin));
         // The peer's later notice may be that of another device with the same number, and lack this one's certificate.
-        let outdated = self.board.on(Topic::Enrolled).filter(|it| theirs.get(&it.pin) > Some(&it.version));
+        let outdated = self.gossip.on(Topic::Enrolled).filter(|it| theirs.get(&it.pin) > Some(&it.version));
         outdated.cloned().collect::<Vec<_>>().into_iter().for_each(|notice| self.send(id, Message::Notice(notice)));
         if let Some(peer) = self.links.get_mut(&id).and_then(|link| link.peer.as_mut()) {
-            peer.roll_versions = Some(theirs);
+            peer.membership_versions = Some(theirs);
             self.hub.relay.review_soon(&mut self.cx);
         }
         // A peer that heard of a revocation before it heard that it no longer applies might hang up on this device.
-        let is_against = |pin: &Pin| matches!(pin.0, Topic::Ruling(ruling) if ruling.against().is_some());
+        let is_against = |pin: &NoticeKey| matches!(pin.0, Topic::Ruling(ruling) if ruling.against().is_some());
         let (against, others): (Vec<_>, Vec<_>) = ours.into_keys().partition(is_against);
-        others.into_iter().chain(against).for_each(|pin| self.tell_of_roll(id, pin));
+        others.into_iter().chain(against).for_each(|pin| self.tell_of_membership(id, pin));
         if lacks_a_ruling && self.upstream == Some(id) {
             // Until now the hub has counted on a lost device, and may think that it has proved more than it has.
             self.await_again();
         }
     }
 
-    /// Notices about the roll go at once, ahead of all bulk.
-    fn tell_of_roll(&mut self, id: LinkId, pin: Pin) {
-        let theirs = self.links.peer(id).and_then(|peer| peer.roll_versions.as_ref());
-        if let (Some(theirs), Some(notice)) = (theirs, self.board.get(pin).cloned())
+    /// Notices about the membership go at once, ahead of all bulk.
+    fn tell_of_membership(&mut self, id: LinkId, pin: NoticeKey) {
+        let theirs = self.links.peer(id).and_then(|peer| peer.membership_versions.as_ref());
+        if let (Some(theirs), Some(notice)) = (theirs, self.gossip.get(pin).cloned())
             && theirs.get(&pin).is_none_or(|&version| version < notice.version)
         {
             self.note_peer_has(id, pin, notice.version);
@@ -285,20 +289,20 @@ impl Replica {
     pub(crate) fn remind_of_pledge(&mut self, id: LinkId) {
         let Some(peer) = self.links.peer(id) else { return };
         let theirs = |pin| self.exchanges.get(&id)?.their_notices.as_ref()?.get(&pin).copied();
-        let volumes = self.board.volumes_of(peer.device).filter_map(|(pin, _)| self.board.get(pin));
+        let volumes = self.gossip.volumes_of(peer.device).filter_map(|(pin, _)| self.gossip.get(pin));
         for notice in volumes.filter(|volume| Some(volume.version) > theirs(volume.pin)).cloned().collect::<Vec<_>>() {
             self.note_peer_has(id, notice.pin, notice.version);
             self.send(id, Message::Notice(notice));
         }
     }
 
-    fn note_peer_has(&mut self, id: LinkId, pin: Pin, version: u64) {
-        let versions = if pin.0.is_about_the_roll() {
-            self.links.get_mut(&id).and_then(|link| link.peer.as_mut()?.roll_versions.as_mut())
+    fn note_peer_has(&mut self, id: LinkId, pin: NoticeKey, version: u64) {
+        let versions = if pin.0.is_about_the_membership() {
+            self.links.get_mut(&id).and_then(|link| link.peer.as_mut()?.membership_versions.as_mut())
         } else {
             self.exchanges.get_mut(&id).and_then(|exchange| exchange.their_notices.as_mut())
         };
-        if let Some(versions) = versions.filter(|_| pin == MAP || self.roll.get(pin.1).is_some()) {
+        if let Some(versions) = versions.filter(|_| pin == MAP || self.membership.get(pin.1).is_some()) {
             let known = versions.entry(pin).or_default();
             *known = version.max(*known);
         }

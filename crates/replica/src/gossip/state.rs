@@ -1,4 +1,4 @@
-//! The notice board: each device's latest signed word on a few topics. Notices flood, and the newer replaces the older.
+//! The gossip state: each device's latest signed word on a few topics. Notices flood, and the newer replaces the older.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,16 +11,16 @@ use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::custody::anchor::Anchor;
-use crate::custody::holdings::{Census, Holdings, Lot};
+use crate::custody::holdings::{BodyRange, Census, Holdings};
 use crate::custody::volumes::Volume;
 use crate::districts::{Audience, Audiences};
 use crate::encounters::positions::Positions;
 use crate::link::Peer;
 use crate::link::fault::Fault;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::membership::rulings::{Annulment, Ruled, Ruling, Stamp};
 use crate::storage::rows::{Rows, decode, encode, fingerprint};
-use crate::version::Place;
+use crate::version::Position;
 
 const NOTICE: &str = "notice";
 const FORGOTTEN: &[u8] = b"forgotten ";
@@ -52,15 +52,15 @@ pub(crate) enum Topic {
 
 impl Topic {
     /// Whether every device needs it, and ahead of everything else.
-    pub fn is_about_the_roll(self) -> bool {
+    pub fn is_about_the_membership(self) -> bool {
         self < Self::Asks || self == Self::CampName || self == Self::Map
     }
 }
 
-pub(crate) type Pin = (Topic, DeviceId);
+pub(crate) type NoticeKey = (Topic, DeviceId);
 /// No device has the number 0.
-pub(crate) const MAP: Pin = (Topic::Map, DeviceId(0));
-pub(crate) type Versions = BTreeMap<Pin, u64>;
+pub(crate) const MAP: NoticeKey = (Topic::Map, DeviceId(0));
+pub(crate) type Versions = BTreeMap<NoticeKey, u64>;
 
 /// What a device wants brought to it. Taking an ask down tells the carriers that it has been answered.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ pub(crate) struct Inquiry {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Notice {
-    pub pin: Pin,
+    pub pin: NoticeKey,
     pub version: u64,
     #[serde(with = "serde_bytes")]
     content: Vec<u8>,
@@ -94,14 +94,14 @@ pub(crate) enum Content {
     Anchor(Anchor),
     Found,
     CampName(String),
-    /// The roll decodes the map when the notice is pinned.
+    /// The membership decodes the map when the notice is pinned.
     Map,
     Positions(Positions),
     Retracted,
 }
 
 impl Notice {
-    pub fn sign(secret: &SecretKey, pin: Pin, version: u64, content: &impl Serialize) -> Self {
+    pub fn sign(secret: &SecretKey, pin: NoticeKey, version: u64, content: &impl Serialize) -> Self {
         let content = encode(content);
         Self { pin, version, signature: secret.sign(NOTICE, &encode(&(pin, version, &content))), content }
     }
@@ -114,10 +114,14 @@ impl Notice {
     }
 
     /// The map in this notice, if the fleet's key signed it.
-    fn verified_map(&self, roll: &Roll) -> Result<Arc<SignedMap>, Fault> {
-        roll.checks.once(&[b"map", &encode(self)], || {
+    fn verified_map(&self, membership: &Membership) -> Result<Arc<SignedMap>, Fault> {
+        membership.checks.once(&[b"map", &encode(self)], || {
             let map = SignedMap { map: decode(&self.content).ok_or(Fault::Garbled)?, signature: self.signature };
-            if Self::of_map(&map) == *self && map.is_issued_by(&roll.fleet.root) { Ok(map) } else { Err(Fault::Forged) }
+            if Self::of_map(&map) == *self && map.is_issued_by(&membership.fleet.root) {
+                Ok(map)
+            } else {
+                Err(Fault::Forged)
+            }
         })
     }
 
@@ -146,7 +150,7 @@ impl Notice {
     }
 
     /// Where it goes in a divided fleet. One from before the division stays in its author's district on the map.
-    fn audiences(&self, roll: &Roll) -> Audiences {
+    fn audiences(&self, membership: &Membership) -> Audiences {
         let signed = match self.pin.0 {
             Topic::Asks => decode::<(Asks, _)>(&self.content).map(|(_, audiences)| audiences),
             Topic::Holdings(_) => decode::<(Holdings, _)>(&self.content).map(|(_, audiences)| audiences),
@@ -154,8 +158,9 @@ impl Notice {
             Topic::Positions => None,
             _ => Some(Audience::Fleet.into()),
         };
-        signed
-            .unwrap_or_else(|| roll.first_district(self.pin.1).map_or(Audience::Neighbours, Audience::District).into())
+        signed.unwrap_or_else(|| {
+            membership.first_district(self.pin.1).map_or(Audience::Neighbours, Audience::District).into()
+        })
     }
 
     /// The stamp of a ruling's latest repeat. Most notices of rulings hold nothing.
@@ -167,16 +172,16 @@ impl Notice {
         key.verifies(NOTICE, &encode(&(self.pin, self.version, &self.content)), &self.signature)
     }
 
-    pub fn verify(&self, roll: &Roll) -> Result<Content, Fault> {
+    pub fn verify(&self, membership: &Membership) -> Result<Content, Fault> {
         let (topic, author) = self.pin;
         if topic == Topic::Map {
-            return self.verified_map(roll).map(|_| Content::Map);
+            return self.verified_map(membership).map(|_| Content::Map);
         }
         let signed = encode(&(self.pin, self.version, &self.content));
-        roll.checks.once(&[b"notice", &signed, &encode(&self.signature)], || {
-            let entitled = match (topic, roll.get(author).ok_or(Fault::UnknownSigner)?.role) {
+        membership.checks.once(&[b"notice", &signed, &encode(&self.signature)], || {
+            let entitled = match (topic, membership.get(author).ok_or(Fault::UnknownSigner)?.role) {
                 (Topic::Ruling(Ruling::Annulled(_)), _) => {
-                    decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&roll.fleet.root))
+                    decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&membership.fleet.root))
                 }
                 (Topic::Ruling(_) | Topic::Positions, role) => role == Role::Shelter,
                 (Topic::CampName | Topic::Retracted(_), _) => true,
@@ -186,15 +191,15 @@ impl Notice {
             if !entitled || self.content.len() > MAX_NOTICE_BYTES {
                 return Err(Fault::Forged);
             }
-            roll.verify(author, NOTICE, &signed, &self.signature)
+            membership.verify(author, NOTICE, &signed, &self.signature)
         })?;
         self.read().ok_or(Fault::Garbled)
     }
 }
 
 #[derive(Default)]
-pub(crate) struct Board {
-    notices: BTreeMap<Pin, Arc<Notice>>,
+pub(crate) struct GossipState {
+    notices: BTreeMap<NoticeKey, Arc<Notice>>,
     volumes: BTreeMap<DeviceId, BTreeMap<Volume, Holdings>>,
     /// Each device's volumes together.
     holdings: BTreeMap<DeviceId, Holdings>,
@@ -202,39 +207,40 @@ pub(crate) struct Board {
     forgotten: Versions,
     asks: BTreeMap<DeviceId, Asks>,
     /// Where each notice goes. It is empty in a fleet of one district, where all go everywhere.
-    audiences: BTreeMap<Pin, Audiences>,
+    audiences: BTreeMap<NoticeKey, Audiences>,
 }
 
-impl Board {
-    pub fn open(disk: &dyn Disk, roll: &mut Roll) -> Self {
-        let mut board = Self::default();
+impl GossipState {
+    pub fn open(disk: &dyn Disk, membership: &mut Membership) -> Self {
+        let mut gossip = Self::default();
         disk.each(Table::State, FORGOTTEN, |key, version: u64| {
-            board.forgotten.extend(decode(key).map(|pin| (pin, version)))
+            gossip.forgotten.extend(decode(key).map(|pin| (pin, version)))
         });
         disk.each(Table::Notices, &[], |_, notice: Notice| {
             if let Some(content) = notice.read() {
-                board.pin(roll, Arc::new(notice), content);
+                gossip.pin(membership, Arc::new(notice), content);
             }
         });
-        if let Some(map) = roll.fleet.map.clone() {
+        if let Some(map) = membership.fleet.map.clone() {
             let input = [b"enrolled map", &encode(&map.signature)[..]];
-            let Ok(notice) = roll.checks.once(&input, || Ok::<_, Infallible>(Notice::of_map(&map)));
-            if notice.version > board.version(MAP) {
-                board.notices.insert(MAP, notice);
-                roll.map = Some(map);
+            let Ok(notice) = membership.checks.once(&input, || Ok::<_, Infallible>(Notice::of_map(&map)));
+            if notice.version > gossip.version(MAP) {
+                gossip.notices.insert(MAP, notice);
+                membership.map = Some(map);
             }
         }
-        board.read_audiences(roll);
-        board
+        gossip.read_audiences(membership);
+        gossip
     }
 
-    fn read_audiences(&mut self, roll: &Roll) {
-        let scoped = self.notices.values().filter(|notice| roll.is_divided() && !notice.pin.0.is_about_the_roll());
-        self.audiences = scoped.map(|notice| (notice.pin, notice.audiences(roll))).collect();
+    fn read_audiences(&mut self, membership: &Membership) {
+        let scoped =
+            self.notices.values().filter(|notice| membership.is_divided() && !notice.pin.0.is_about_the_membership());
+        self.audiences = scoped.map(|notice| (notice.pin, notice.audiences(membership))).collect();
     }
 
     /// Whether a notice is meant for devices of that district, or with `None`, for border carriers.
-    pub fn reaches(&self, pin: Pin, district: Option<DistrictId>) -> bool {
+    pub fn reaches(&self, pin: NoticeKey, district: Option<DistrictId>) -> bool {
         self.audiences.get(&pin).is_none_or(|audiences| audiences.reach(district))
     }
 
@@ -256,7 +262,7 @@ impl Board {
     }
 
     /// Whether the author has taken back this version of a receipt. The low bits of a version are random.
-    pub fn is_retracted(&self, (topic, author): Pin, version: u64) -> bool {
+    pub fn is_retracted(&self, (topic, author): NoticeKey, version: u64) -> bool {
         matches!(topic, Topic::Holdings(volume) if version >> 16 < self.version((Topic::Retracted(volume), author)) >> 16)
     }
 
@@ -264,7 +270,7 @@ impl Board {
     pub fn salvage(disk: &mut dyn Disk) {
         disk.clear(Table::State, FORGOTTEN);
         for key in disk.keys(Table::Notices, &[]) {
-            if !decode(&key).is_some_and(|(topic, _): Pin| topic.is_about_the_roll()) {
+            if !decode(&key).is_some_and(|(topic, _): NoticeKey| topic.is_about_the_membership()) {
                 disk.delete(Table::Notices, &key);
             }
         }
@@ -276,41 +282,41 @@ impl Board {
 
     /// `notice` must be verified, and newer than the one that it replaces. Returns whether it is a *setback*: what
     /// was lasting may be so no longer.
-    pub fn pin(&mut self, roll: &mut Roll, notice: Arc<Notice>, content: Content) -> bool {
+    pub fn pin(&mut self, membership: &mut Membership, notice: Arc<Notice>, content: Content) -> bool {
         let (topic, author) = notice.pin;
         self.forgotten.remove(&notice.pin);
-        if roll.is_divided() && !topic.is_about_the_roll() {
-            self.audiences.insert(notice.pin, notice.audiences(roll));
+        if membership.is_divided() && !topic.is_about_the_membership() {
+            self.audiences.insert(notice.pin, notice.audiences(membership));
         }
         let replaced = self.notices.insert(notice.pin, notice);
         match (content, topic) {
             (Content::Enrolled(certificates), _) => {
-                certificates.iter().for_each(|certificate| _ = roll.admit(certificate));
-                roll.counts_towards_lasting(author)
+                certificates.iter().for_each(|certificate| _ = membership.admit(certificate));
+                membership.counts_towards_lasting(author)
             }
             (Content::Ruling(ruling, stamp), _) => {
                 if let Some(earlier) = replaced.and_then(|notice| notice.stamp()) {
-                    roll.verdicts.withdraw(Ruled { ruling: ruling.with(Some(earlier)), by: author });
+                    membership.verdicts.withdraw(Ruled { ruling: ruling.with(Some(earlier)), by: author });
                 }
-                roll.apply(ruling, author);
+                membership.apply(ruling, author);
                 if stamp.is_some() {
-                    roll.apply(ruling.with(stamp), author);
+                    membership.apply(ruling.with(stamp), author);
                 }
-                ruling.against().is_some_and(|(device, _)| roll.counts_towards_lasting(device))
+                ruling.against().is_some_and(|(device, _)| membership.counts_towards_lasting(device))
             }
             (Content::Annulment(annulment), _) => {
-                roll.annul(annulment);
+                membership.annul(annulment);
                 // A shelter that is back may be one more site that lasting copies must reach.
                 true
             }
             (Content::Holdings(new), Topic::Holdings(volume)) => {
-                self.replace_volume(author, volume, Some(new)) && roll.counts_towards_lasting(author)
+                self.replace_volume(author, volume, Some(new)) && membership.counts_towards_lasting(author)
             }
             // Two sites may turn out to be one.
-            (Content::CampName(name), _) => roll.name_camp_of(author, name),
+            (Content::CampName(name), _) => membership.name_camp_of(author, name),
             (Content::Map, _) => {
-                roll.map = self.notices[&(topic, author)].verified_map(roll).ok();
-                self.read_audiences(roll);
+                membership.map = self.notices[&(topic, author)].verified_map(membership).ok();
+                self.read_audiences(membership);
                 false
             }
             // On disk it sorts after the receipts, so it has the same effect after a restart.
@@ -319,7 +325,7 @@ impl Board {
                 self.is_retracted(receipt, self.version(receipt))
                     && self.notices.remove(&receipt).is_some()
                     && self.replace_volume(author, volume, None)
-                    && roll.counts_towards_lasting(author)
+                    && membership.counts_towards_lasting(author)
             }
             (Content::Asks(asks), _) => {
                 self.asks.insert(author, asks);
@@ -336,16 +342,17 @@ impl Board {
     fn replace_volume(&mut self, author: DeviceId, volume: Volume, new: Option<Holdings>) -> bool {
         let (volumes, whole) = (self.volumes.entry(author).or_default(), self.holdings.entry(author).or_default());
         let old = volumes.remove(&volume).unwrap_or_default();
-        let gone: Vec<_> = old.lots().filter(|&lot| !new.as_ref().is_some_and(|new| new.covers(lot))).collect();
-        new.iter().flat_map(Holdings::lots).for_each(|lot| whole.insert(lot));
+        let gone: Vec<_> =
+            old.body_ranges().filter(|&body_range| !new.as_ref().is_some_and(|new| new.covers(body_range))).collect();
+        new.iter().flat_map(Holdings::body_ranges).for_each(|body_range| whole.insert(body_range));
         volumes.extend(new.map(|new| (volume, new)));
-        for stream in gone.iter().map(|lot| lot.span.stream).collect::<BTreeSet<_>>() {
+        for stream in gone.iter().map(|body_range| body_range.span.stream).collect::<BTreeSet<_>>() {
             whole.unite(stream, volumes.values());
         }
-        gone.into_iter().any(|lot| !whole.covers(lot))
+        gone.into_iter().any(|body_range| !whole.covers(body_range))
     }
 
-    pub fn volumes_of(&self, author: DeviceId) -> impl Iterator<Item = (Pin, &Holdings)> {
+    pub fn volumes_of(&self, author: DeviceId) -> impl Iterator<Item = (NoticeKey, &Holdings)> {
         self.volumes
             .get(&author)
             .into_iter()
@@ -380,7 +387,7 @@ impl Board {
         !std::mem::take(&mut self.forgotten).is_empty()
     }
 
-    pub fn get(&self, pin: Pin) -> Option<&Arc<Notice>> {
+    pub fn get(&self, pin: NoticeKey) -> Option<&Arc<Notice>> {
         self.notices.get(&pin)
     }
 
@@ -392,21 +399,21 @@ impl Board {
         self.notices.values().map(|notice| notice.bytes()).sum()
     }
 
-    pub fn version(&self, pin: Pin) -> u64 {
+    pub fn version(&self, pin: NoticeKey) -> u64 {
         self.get(pin).map(|notice| notice.version).or_else(|| self.forgotten.get(&pin).copied()).unwrap_or(0)
     }
 
-    pub fn versions(&self, about_the_roll: bool) -> Versions {
+    pub fn versions(&self, about_the_membership: bool) -> Versions {
         let all = self.notices.values().map(|notice| (notice.pin, notice.version)).chain(self.forgotten.clone());
-        all.filter(|((topic, _), _)| topic.is_about_the_roll() == about_the_roll).collect()
+        all.filter(|((topic, _), _)| topic.is_about_the_membership() == about_the_membership).collect()
     }
 
     pub fn holdings(&self) -> &BTreeMap<DeviceId, Holdings> {
         &self.holdings
     }
 
-    pub fn holders(&self, lot: Lot) -> impl Iterator<Item = DeviceId> + '_ {
-        self.holdings.iter().filter(move |(_, holdings)| holdings.covers(lot)).map(|(&holder, _)| holder)
+    pub fn holders(&self, body_range: BodyRange) -> impl Iterator<Item = DeviceId> + '_ {
+        self.holdings.iter().filter(move |(_, holdings)| holdings.covers(body_range)).map(|(&holder, _)| holder)
     }
 
     /// For asking the same about many lots.
@@ -414,11 +421,11 @@ impl Board {
         Census::new(&self.holdings)
     }
 
-    /// Whether any device but that one has pledged the place, in either lane.
-    pub fn speaks_of(&self, place: Place, but: DeviceId) -> bool {
-        self.holdings
-            .iter()
-            .any(|(&holder, holdings)| holder != but && Lot::both(place).into_iter().any(|lot| holdings.covers(lot)))
+    /// Whether any device but that one has pledged the position, in either lane.
+    pub fn speaks_of(&self, position: Position, but: DeviceId) -> bool {
+        self.holdings.iter().any(|(&holder, holdings)| {
+            holder != but && BodyRange::both(position).into_iter().any(|body_range| holdings.covers(body_range))
+        })
     }
 
     pub fn asks(&self) -> &BTreeMap<DeviceId, Asks> {

@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_record::{Body, UpdateId};
 
 use crate::context::Context;
-use crate::gossip::state::Board;
+use crate::gossip::state::GossipState;
 use crate::link::fault::Fault;
 use crate::link::message::{ToHub, ToMember};
-use crate::member::Pocket;
+use crate::member::Cache;
 use crate::timers::Timer;
 use crate::{LinkId, Replica};
 
@@ -26,8 +26,8 @@ pub(super) struct AskedOfWriter {
 }
 
 /// An ask or a member has come.
-pub(crate) fn ask_writers_soon(cx: &mut Context, board: &Board) {
-    if board.asks().values().any(|asks| !asks.bodies.is_empty()) {
+pub(crate) fn ask_writers_soon(cx: &mut Context, gossip: &GossipState) {
+    if gossip.asks().values().any(|asks| !asks.bodies.is_empty()) {
         cx.timers.set(Timer::AskWriters, cx.now);
     }
 }
@@ -58,7 +58,7 @@ impl Replica {
             return Err(Fault::Overloaded);
         }
         let disk = &*self.cx.disk;
-        let mut bodies = Pocket::find_bodies(disk, wanted);
+        let mut bodies = Cache::find_bodies(disk, wanted);
         bodies.extend(wanted.iter().filter_map(|&id| Some((id, self.outbox.body(disk, id)?))));
         self.tell_hub(ToHub::Bodies(bodies));
         Ok(())
@@ -71,6 +71,6 @@ impl Replica {
         for (id, body) in bodies {
             self.keep_as_answer(id, &body);
         }
-        ask_writers_soon(&mut self.cx, &self.board);
+        ask_writers_soon(&mut self.cx, &self.gossip);
     }
 }

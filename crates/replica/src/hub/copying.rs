@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use floodline_record::DeviceId;
 
 use crate::custody::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Wanted};
-use crate::custody::holdings::{Lane, Lot};
+use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Standing};
 use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond};
@@ -14,7 +14,7 @@ use crate::log::Handed;
 use crate::storage::eviction::Use;
 use crate::sync::Exchange;
 use crate::timers::Timer;
-use crate::version::Place;
+use crate::version::Position;
 use crate::{LinkId, Millis, Replica};
 
 /// A hub or a vehicle that stays in range for longer than a pass is asked to hold copies.
@@ -62,7 +62,7 @@ impl Replica {
             Copying::Fetched(handed) => {
                 if from != LOCAL {
                     // A false one would make the holders drop this hub.
-                    handed.write.verify(&self.roll)?;
+                    handed.write.verify(&self.membership)?;
                 }
                 self.hub.relay.take_whole(from, &handed, self.cx.now);
             }
@@ -71,11 +71,11 @@ impl Replica {
                     self.send(from, Copying::Done(id, Vec::new()));
                 }
             }
-            Copying::Hold { handed, place, is_urgent } if is_from_hub || is_far => {
+            Copying::BodyStore { handed, position, is_urgent } if is_from_hub || is_far => {
                 let id = handed.write.update.id;
-                let has_it = match place.filter(|_| is_from_hub) {
-                    Some(place) => {
-                        self.hold_placed(*handed, place, if is_urgent { Use::FreshCopy } else { Use::Carry })?
+                let has_it = match position.filter(|_| is_from_hub) {
+                    Some(position) => {
+                        self.hold_placed(*handed, position, if is_urgent { Use::FreshCopy } else { Use::Carry })?
                     }
                     None => self.take_handed(from, *handed)?,
                 };
@@ -100,21 +100,21 @@ impl Replica {
                     self.pause_bulk(span);
                 }
             }
-            Copying::Request(..) | Copying::Fetch(_) | Copying::Hold { .. } => return Err(Fault::OutOfTurn),
+            Copying::Request(..) | Copying::Fetch(_) | Copying::BodyStore { .. } => return Err(Fault::OutOfTurn),
         }
         self.hub.relay.review_soon(&mut self.cx);
         Ok(())
     }
 
-    /// Keeps a write that has a place already, without giving it another. Returns whether there was room.
-    fn hold_placed(&mut self, handed: Handed, place: Place, what: Use) -> Result<bool, Fault> {
-        handed.write.verify(&self.roll)?;
-        if self.log.loose_place(handed.write.update.id).is_some() {
+    /// Keeps a write that has a position already, without giving it another. Returns whether there was room.
+    fn hold_placed(&mut self, handed: Handed, position: Position, what: Use) -> Result<bool, Fault> {
+        handed.write.verify(&self.membership)?;
+        if self.log.loose_position(handed.write.update.id).is_some() {
             return Ok(true);
         }
         let has_room = self.make_room_for(what, handed.write.bytes());
         if has_room {
-            self.waiting.put(&mut *self.cx.disk, handed, Some(place));
+            self.waiting.put(&mut *self.cx.disk, handed, Some(position));
         } else {
             self.refuse_carry();
         }
@@ -126,15 +126,15 @@ impl Replica {
         let review = relay.review(&candidates, |write, is_urgent| self.known_holders(write, is_urgent), self.cx.now);
         self.hub.relay = relay;
         for (to, message) in review.messages {
-            if let Copying::Hold { handed, place, .. } = &message
+            if let Copying::BodyStore { handed, position, .. } = &message
                 && let Some(member) = self.hub.members.get_mut(&to)
             {
                 let (id, lane) = (handed.write.update.id, Lane::of(&handed.write.update));
-                if let Some(place) = *place
-                    && !self.hold.held().covers(Lot { lane, span: place.into() })
+                if let Some(position) = *position
+                    && !self.body_store.held().covers(BodyRange { lane, span: position.into() })
                 {
                     // Another hub placed it. If that one and the writer are lost, this hub must ask for the copy.
-                    self.hub.ledger.expect(to, Awaited { id, place, lane, standing: Standing::Lasting });
+                    self.hub.ledger.expect(to, Awaited { id, position, lane, standing: Standing::Lasting });
                     self.cx.timers.set(Timer::Roundup, self.cx.now + FRESH_FOR);
                 }
                 // A holder needs the notices, to know when it may let go.
@@ -145,8 +145,8 @@ impl Replica {
         }
         review.pause.into_iter().for_each(|span| self.pause_bulk(span));
         if !review.silent.is_empty() {
-            self.call_the_roll();
-            // The roll call leaves out a keeper that has the whole log, but its repeater may have hung since.
+            self.check_presence();
+            // The presence check leaves out a keeper that has the whole log, but its repeater may have hung since.
             let relayed = review.silent.into_iter().filter(|id| self.links.get(id).is_some_and(Link::is_relayed));
             relayed.collect::<Vec<_>>().into_iter().for_each(|id| self.links.call_on(&mut self.cx, id));
         }
@@ -154,7 +154,7 @@ impl Replica {
         let next_to_stay = far.filter(|&at| at > self.cx.now && !self.hub.relay.is_idle());
         review.again_at.into_iter().chain(next_to_stay).for_each(|at| self.cx.timers.set(Timer::Copies, at));
         if self.me.role.is_vehicle() && self.hub.relay.has_requests() {
-            self.muster_soon();
+            self.health_check_soon();
         }
     }
 
@@ -165,13 +165,13 @@ impl Replica {
         let mut members: Vec<_> = hub.neighbours().collect();
         // A keeper that has stalled may be gone, or may only be unable to follow this log.
         members.sort_by_key(|&(id, it)| {
-            let is_absent = self.roll.is_lost(it.device) || self.links.is_silent(self.cx.now, id, PONG_WITHIN);
-            (is_absent, hub.muster.stalled.contains(&id), !hub.is_keeper(id), !it.laden, it.room)
+            let is_absent = self.membership.is_lost(it.device) || self.links.is_silent(self.cx.now, id, PONG_WITHIN);
+            (is_absent, hub.health_check.stalled.contains(&id), !hub.is_keeper(id), !it.laden, it.room)
         });
         let has_stayed = |id| self.links.get(id).is_some_and(|link| self.cx.now - link.opened >= STAYS_AFTER);
         let others = self.exchanges.iter().filter(|&(id, other)| other.bond == Bond::Far && has_stayed(id));
         let links = members.into_iter().map(|(id, _)| id).chain(others.map(|(&id, _)| id));
-        let peers = links.filter(|&link| self.links.has_compared_rolls(link)).filter_map(|link| {
+        let peers = links.filter(|&link| self.links.has_compared_memberships(link)).filter_map(|link| {
             let peer = self.links.peer(link)?;
             let can_relay = peer.bond == Bond::Far && !peer.role.is_vehicle();
             let is_full = hub.members.get(&link).is_some_and(|member| member.is_full());
@@ -189,20 +189,27 @@ impl Replica {
     }
 
     /// The devices that have a write by way of the log. Notices may be out of date, so an urgent write counts none.
-    fn known_holders(&self, Wanted { id, lane, place, has_body, .. }: Wanted, is_urgent: bool) -> BTreeSet<DeviceId> {
+    fn known_holders(
+        &self,
+        Wanted { id, lane, position, has_body, .. }: Wanted,
+        is_urgent: bool,
+    ) -> BTreeSet<DeviceId> {
         let mut holders = BTreeSet::from([id.writer.device]);
         holders.extend(self.waiting.has_unplaced(id).then_some(self.me.device));
         holders.extend(self.hub.neighbours().filter(|(_, it)| it.relayed.contains(&id)).map(|(_, it)| it.device));
-        let Some(place) = place else { return holders };
-        let lot = Lot { lane, span: place.into() };
-        holders.extend(self.hold.held().covers(lot).then_some(self.me.device));
-        holders.extend(self.hub.members_holding(&self.roll, lot).chain(self.hold.handed_to(lane, place)));
+        let Some(position) = position else { return holders };
+        let body_range = BodyRange { lane, span: position.into() };
+        holders.extend(self.body_store.held().covers(body_range).then_some(self.me.device));
+        holders.extend(
+            self.hub.members_holding(&self.membership, body_range).chain(self.body_store.handed_to(lane, position)),
+        );
         if !has_body {
-            let has_it = |id: &&LinkId| self.exchanges.get(id).is_some_and(|keeper| keeper.confirmed.has(lot.span));
+            let has_it =
+                |id: &&LinkId| self.exchanges.get(id).is_some_and(|keeper| keeper.confirmed.has(body_range.span));
             holders.extend(self.hub.keepers.iter().filter(has_it).map(|id| self.hub.members[id].device));
         }
         if !is_urgent {
-            holders.extend(self.board.holders(lot).filter(|&holder| !self.roll.is_lost(holder)));
+            holders.extend(self.gossip.holders(body_range).filter(|&holder| !self.membership.is_lost(holder)));
         }
         holders
     }

@@ -8,7 +8,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId, UpdateId};
 
 use crate::context::Context;
-use crate::custody::holdings::{Holdings, Lane, Lot};
+use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::{COPIES, Holders, Receipt, Standing};
 use crate::gossip::state::Topic;
 use crate::hub::Hub;
@@ -18,10 +18,10 @@ use crate::link::message::{Awaited, Bond, Evidence, Offer, ToHub, ToMember};
 use crate::log::Entry;
 use crate::log::indexed::IndexedLog;
 use crate::member::STUCK_AFTER;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::eviction::Use;
 use crate::timers::Timer;
-use crate::version::{Heads, Place, Span, Stream};
+use crate::version::{HighWaterMarks, Position, Span, Stream};
 use crate::{LinkId, Millis, Replica};
 
 /// A new hub hears from its keepers before it concludes that nobody holds a write.
@@ -32,17 +32,17 @@ pub(super) const MAX_RECEIPTS: usize = 1 << 12;
 /// Every run of a hub leaves a stream for good, so a member that joins gives receipts for only this many unasked.
 const MAX_UNASKED: usize = 1 << 10;
 
-type Key = (Lane, Place, LinkId);
+type Key = (Lane, Position, LinkId);
 
 #[derive(Default)]
 pub(super) struct Ledger {
     /// Members' writes, each with what its writer has been told.
     awaited: BTreeMap<Key, (UpdateId, Standing)>,
-    /// The places that are left to holders outside the camp which may be gone, and since when.
-    entrusted: BTreeMap<Place, Millis>,
+    /// The positions that are left to holders outside the camp which may be gone, and since when.
+    entrusted: BTreeMap<Position, Millis>,
     /// The latest receipt of each member, for each stream.
     receipts: BTreeMap<Stream, BTreeMap<DeviceId, Receipt>>,
-    /// From these places on, more may be held than when they were last looked at.
+    /// From these positions on, more may be held than when they were last looked at.
     unreviewed: BTreeMap<Stream, u32>,
     /// The members that give receipts for older streams only when asked, each with the streams asked for so far.
     asked: BTreeMap<LinkId, BTreeSet<Stream>>,
@@ -51,13 +51,13 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
-    pub fn expect(&mut self, writer: LinkId, Awaited { id, place, lane, standing }: Awaited) {
-        self.awaited.insert((lane, place, writer), (id, standing));
-        self.review_from(place);
+    pub fn expect(&mut self, writer: LinkId, Awaited { id, position, lane, standing }: Awaited) {
+        self.awaited.insert((lane, position, writer), (id, standing));
+        self.review_from(position);
     }
 
-    pub fn awaited(&self) -> impl Iterator<Item = Lot> {
-        self.awaited.keys().map(|&(lane, place, _)| Lot { lane, span: place.into() })
+    pub fn awaited(&self) -> impl Iterator<Item = BodyRange> {
+        self.awaited.keys().map(|&(lane, position, _)| BodyRange { lane, span: position.into() })
     }
 
     fn first_after(&self, key: Option<Key>) -> Option<Key> {
@@ -65,8 +65,8 @@ impl Ledger {
         self.awaited.range((start, Bound::Unbounded)).next().map(|(&key, _)| key)
     }
 
-    /// The writes, with who awaits them, all of whose places are among these.
-    fn held_at_no_place(&self, unheld: &BTreeSet<Key>) -> BTreeSet<(UpdateId, LinkId)> {
+    /// The writes, with who awaits them, all of whose positions are among these.
+    fn held_at_no_position(&self, unheld: &BTreeSet<Key>) -> BTreeSet<(UpdateId, LinkId)> {
         let mut writes: BTreeSet<_> = unheld.iter().map(|key @ &(.., writer)| (self.awaited[key].0, writer)).collect();
         if !writes.is_empty() {
             for (&(.., writer), &(id, _)) in self.awaited.iter().filter(|(key, _)| !unheld.contains(key)) {
@@ -77,23 +77,23 @@ impl Ledger {
     }
 
     fn awaits(&self, stream: Stream) -> bool {
-        let key = |lane, n, writer| (lane, Place { stream, n }, LinkId(writer));
+        let key = |lane, n, writer| (lane, Position { stream, n }, LinkId(writer));
         let within = |lane| self.awaited.range(key(lane, 0, 0)..=key(lane, u32::MAX, u64::MAX)).next();
         Lane::BOTH.into_iter().any(|lane| within(lane).is_some())
     }
 
-    /// The places of the writes that have no mark yet.
-    pub fn unmarked(&self) -> impl Iterator<Item = Place> {
-        self.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved).map(|(&(_, place, _), _)| place)
+    /// The positions of the writes that have no mark yet.
+    pub fn unmarked(&self) -> impl Iterator<Item = Position> {
+        self.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved).map(|(&(_, position, _), _)| position)
     }
 
     pub fn receipts_for(&self, stream: Stream) -> impl Iterator<Item = &Receipt> {
         self.receipts.get(&stream).into_iter().flat_map(BTreeMap::values)
     }
 
-    pub fn review_from(&mut self, place: Place) {
-        let from = self.unreviewed.entry(place.stream).or_insert(place.n);
-        *from = place.n.min(*from);
+    pub fn review_from(&mut self, position: Position) {
+        let from = self.unreviewed.entry(position.stream).or_insert(position.n);
+        *from = position.n.min(*from);
     }
 
     pub fn forget(&mut self, link: LinkId, device: DeviceId) {
@@ -113,9 +113,14 @@ impl Ledger {
 
 impl Hub {
     /// No mark can rest on a member that has been declared lost, so it is left out.
-    pub(crate) fn members_holding(&self, roll: &Roll, lot: Lot) -> impl Iterator<Item = DeviceId> {
-        let receipts = self.ledger.receipts_for(lot.span.stream).filter(move |receipt| receipt.holdings.covers(lot));
-        receipts.map(|receipt| receipt.holder).filter(|&holder| !roll.is_lost(holder))
+    pub(crate) fn members_holding(
+        &self,
+        membership: &Membership,
+        body_range: BodyRange,
+    ) -> impl Iterator<Item = DeviceId> {
+        let receipts =
+            self.ledger.receipts_for(body_range.span.stream).filter(move |receipt| receipt.holdings.covers(body_range));
+        receipts.map(|receipt| receipt.holder).filter(|&holder| !membership.is_lost(holder))
     }
 
     pub(crate) fn departures(&self) -> u64 {
@@ -123,15 +128,17 @@ impl Hub {
     }
 
     /// Whether a member wrote this entry, and must still have it, since it is waiting to hear that it is lasting.
-    pub(crate) fn is_in_outbox_of(&self, link: LinkId, Entry { write, place, .. }: &Entry) -> bool {
-        let awaited = self.ledger.awaited.get(&(Lane::of(&write.update), *place, link));
+    pub(crate) fn is_in_outbox_of(&self, link: LinkId, Entry { write, position, .. }: &Entry) -> bool {
+        let awaited = self.ledger.awaited.get(&(Lane::of(&write.update), *position, link));
         awaited.is_some_and(|&(id, told)| id == write.update.id && told < Standing::Lasting)
     }
 
-    /// The last place in this run's stream that a keeper has given a receipt for.
+    /// The last position in this run's stream that a keeper has given a receipt for.
     pub(super) fn receipted_by(&self, stream: Stream, keeper: DeviceId) -> u32 {
         let receipt = self.ledger.receipts.get(&stream).and_then(|receipts| receipts.get(&keeper));
-        receipt.and_then(|receipt| receipt.holdings.lots().map(|lot| lot.span.last).max()).unwrap_or(0)
+        receipt
+            .and_then(|receipt| receipt.holdings.body_ranges().map(|body_range| body_range.span.last).max())
+            .unwrap_or(0)
     }
 
     /// A writer with a long outbox names its writes again from time to time, so any that do not fit are only put off.
@@ -145,27 +152,27 @@ impl Hub {
         cx.timers.set(Timer::Roundup, cx.now + ROUNDUP_DELAY);
     }
 
-    /// The log's first places for those of these writes that are awaited only at `repeats`.
+    /// The log's first positions for those of these writes that are awaited only at `repeats`.
     fn unawaited_first_places(
         &self,
         disk: &dyn Disk,
         log: &IndexedLog,
-        repeats: &[(Place, UpdateId)],
-    ) -> Vec<(Place, UpdateId)> {
+        repeats: &[(Position, UpdateId)],
+    ) -> Vec<(Position, UpdateId)> {
         let (later, mut writes): (BTreeSet<_>, BTreeSet<_>) = repeats.iter().copied().unzip();
-        for (&(_, place, _), (id, _)) in &self.ledger.awaited {
-            if !later.contains(&place) || log.heads_below_floor().has(*id) {
+        for (&(_, position, _), (id, _)) in &self.ledger.awaited {
+            if !later.contains(&position) || log.heads_below_floor().has(*id) {
                 writes.remove(id);
             }
         }
-        let mut places = Vec::new();
+        let mut positions = Vec::new();
         for device in writes.iter().map(|id| id.writer.device).collect::<BTreeSet<_>>() {
             let mut known = log.heads().of(device);
             writes.iter().for_each(|id| known.lower(id.writer, id.seq.saturating_sub(1)));
-            let found = log.places_of_writes(disk, device, &known, |it| writes.contains(&it.id));
-            places.extend(found.into_iter().map(|(id, _, place)| (place, id)));
+            let found = log.positions_of_writes(disk, device, &known, |it| writes.contains(&it.id));
+            positions.extend(found.into_iter().map(|(id, _, position)| (position, id)));
         }
-        places
+        positions
     }
 
     /// Whether vehicles have long brought all their news, and some write is still left to holders that may be gone.
@@ -173,23 +180,23 @@ impl Hub {
         self.ledger.entrusted.values().any(|&since| self.last_news - since >= STUCK_AFTER)
     }
 
-    /// A writer remembers one place for a write, and its third holder may have it only at another.
-    pub(crate) fn await_other_places(&mut self, disk: &dyn Disk, log: &IndexedLog, roll: &Roll) {
+    /// A writer remembers one position for a write, and its third holder may have it only at another.
+    pub(crate) fn await_other_positions(&mut self, disk: &dyn Disk, log: &IndexedLog, membership: &Membership) {
         if self.ledger.awaited.is_empty() || log.repeats().next().is_none() {
             return;
         }
         let unmarked = self.ledger.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved);
         let unmarked: BTreeMap<_, _> = unmarked.map(|(&(lane, _, writer), &(id, _))| (id, (lane, writer))).collect();
-        let mut places: Vec<_> = log.repeats().filter(|(_, id)| unmarked.contains_key(id)).collect();
-        // First places are slow to find. With enough shelters, every place of a write gets its three holders in the end.
-        if roll.has_few_shelters() {
-            places.extend(self.unawaited_first_places(disk, log, &places));
+        let mut positions: Vec<_> = log.repeats().filter(|(_, id)| unmarked.contains_key(id)).collect();
+        // First positions are slow to find. With enough shelters, every position of a write gets its three holders in the end.
+        if membership.has_few_shelters() {
+            positions.extend(self.unawaited_first_places(disk, log, &positions));
         }
         let ledger = &mut self.ledger;
-        for (place, id) in places {
+        for (position, id) in positions {
             let (lane, writer) = unmarked[&id];
-            if !ledger.awaited.contains_key(&(lane, place, writer)) {
-                ledger.expect(writer, Awaited { id, place, lane, standing: Standing::Saved });
+            if !ledger.awaited.contains_key(&(lane, position, writer)) {
+                ledger.expect(writer, Awaited { id, position, lane, standing: Standing::Saved });
             }
         }
     }
@@ -208,7 +215,7 @@ impl Replica {
 
     /// A member's receipts for the latest streams that it holds. Its hub asks for any other that a writer awaits.
     pub(crate) fn give_latest_receipts(&mut self) {
-        let mut streams: BTreeSet<_> = self.hold.held().streams().collect();
+        let mut streams: BTreeSet<_> = self.body_store.held().streams().collect();
         if streams.len() > MAX_UNASKED {
             let (held, mut latest_first) = (std::mem::take(&mut streams), self.log.items_from(0).rev());
             while streams.len() < MAX_UNASKED
@@ -223,7 +230,7 @@ impl Replica {
     }
 
     pub(crate) fn give_asked_receipts(&mut self, streams: Vec<Stream>) {
-        let is_held = |&stream: &Stream| self.hold.has_any_of(Span { stream, first: 1, last: u32::MAX });
+        let is_held = |&stream: &Stream| self.body_store.has_any_of(Span { stream, first: 1, last: u32::MAX });
         self.give_receipts(streams.into_iter().filter(is_held).collect());
     }
 
@@ -253,7 +260,7 @@ impl Replica {
         Receipt::sign(
             &self.enrolment.secret,
             self.me.device,
-            self.hollow.pledgeable(&self.log, &self.hold.held().within(stream)),
+            self.log_holes.pledgeable(&self.log, &self.body_store.held().within(stream)),
         )
     }
 
@@ -271,37 +278,37 @@ impl Replica {
             return Ok(());
         }
         // A false one would make the writer drop this hub.
-        receipt.verify(&self.roll)?;
+        receipt.verify(&self.membership)?;
         self.pass_on_receipt(stream, &receipt);
         let ledger = &mut self.hub.ledger;
         let receipts = ledger.receipts.entry(stream).or_default();
         let before = receipts.remove(&receipt.holder).map(|old| old.holdings).unwrap_or_default();
-        let news = receipt.holdings.beyond(&before).map(|lot| lot.span.first).min();
-        self.hold.note_receipt(&before, &receipt.holdings);
+        let news = receipt.holdings.beyond(&before).map(|body_range| body_range.span.first).min();
+        self.body_store.note_receipt(&before, &receipt.holdings);
         receipts.insert(receipt.holder, receipt);
-        news.into_iter().for_each(|n| ledger.review_from(Place { stream, n }));
+        news.into_iter().for_each(|n| ledger.review_from(Position { stream, n }));
         self.hub.relay.review_soon(&mut self.cx);
         Ok(())
     }
 
-    /// Whether a handheld hub can do without a parcel: three members have it, and one will take it to a vehicle itself.
+    /// Whether a handheld hub can do without a bundle: three members have it, and one will take it to a vehicle itself.
     /// This is how a camp that fills up spreads what it holds.
-    /// That member may never hear a vehicle, so a hub with room to spare takes a parcel that has been left too long.
-    /// While no vehicle comes it does not, since a further copy could not be let go before the parcel had left the camp.
-    pub(crate) fn leaves_to_members(&self, lot: Lot, offer: Offer) -> bool {
+    /// That member may never hear a vehicle, so a hub with room to spare takes a bundle that has been left too long.
+    /// While no vehicle comes it does not, since a further copy could not be let go before the bundle had left the camp.
+    pub(crate) fn leaves_to_members(&self, body_range: BodyRange, offer: Offer) -> bool {
         let is_overdue = || {
             let has_had_a_pass = self.hub.last_news > Millis(0) && self.cx.now - self.hub.last_news < STUCK_AFTER;
             has_had_a_pass
                 && Millis::hours(offer.age.into()) >= STUCK_AFTER
-                && !self.board.holders_of(&self.roll, lot).has_firm()
+                && !self.gossip.holders_of(&self.membership, body_range).has_firm()
         };
         self.me.role == Role::Handheld
             && !(is_overdue() && self.fits(Use::Spare, offer.bytes.into()))
-            && self.hub.members_holding(&self.roll, lot).count() >= COPIES
-            && !self.hub.members_holding(&self.roll, lot).all(|holder| self.hub.is_steady_keeper(holder))
+            && self.hub.members_holding(&self.membership, body_range).count() >= COPIES
+            && !self.hub.members_holding(&self.membership, body_range).all(|holder| self.hub.is_steady_keeper(holder))
     }
 
-    /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the board.
+    /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the gossip state.
     fn pledges(&self, stream: Stream) -> impl Iterator<Item = (DeviceId, &Holdings)> {
         let receipts = self.hub.ledger.receipts.get(&stream).into_iter().flatten();
         // A device that is here speaks for itself: a notice may be from before it lost its disk.
@@ -309,49 +316,53 @@ impl Replica {
             device == self.me.device || self.hub.keepers.iter().any(|id| self.hub.members[id].device == device)
         };
         let notices =
-            self.board.holdings().iter().filter(move |&(&device, held)| held.has_any_of(stream) && !is_here(device));
-        let here =
-            receipts.map(|(&device, receipt)| (device, &receipt.holdings)).chain([(self.me.device, self.hold.held())]);
+            self.gossip.holdings().iter().filter(move |&(&device, held)| held.has_any_of(stream) && !is_here(device));
+        let here = receipts
+            .map(|(&device, receipt)| (device, &receipt.holdings))
+            .chain([(self.me.device, self.body_store.held())]);
         let afar = self.hub.far_receipts.of(stream).filter(move |receipt| !is_here(receipt.holder));
         here.chain(notices.map(|(&device, holdings)| (device, holdings)))
             .chain(afar.map(|receipt| (receipt.holder, &receipt.holdings)))
     }
 
-    /// Who holds a place, and the last place up to which it is the same devices.
-    fn holders_at(&self, lane: Lane, place: Place) -> (Holders<'_>, u32) {
-        let (lot, mut until, mut devices) = (Lot { lane, span: place.into() }, u32::MAX, Vec::new());
-        for (device, holdings) in self.pledges(place.stream) {
-            until = until.min(holdings.alike_until(lot));
-            devices.extend(holdings.covers(lot).then_some(device));
+    /// Who holds a position, and the last position up to which it is the same devices.
+    fn holders_at(&self, lane: Lane, position: Position) -> (Holders<'_>, u32) {
+        let (body_range, mut until, mut devices) = (BodyRange { lane, span: position.into() }, u32::MAX, Vec::new());
+        for (device, holdings) in self.pledges(position.stream) {
+            until = until.min(holdings.alike_until(body_range));
+            devices.extend(holdings.covers(body_range).then_some(device));
         }
         // Its own receipt leaves out what comes after a hole.
-        match self.hollow.sound_vector(&self.log).get(place.stream) {
-            sound if place.n > sound => devices.retain(|&device| device != self.me.device),
-            sound if self.hollow.has_any() => until = until.min(sound),
+        match self.log_holes.sound_vector(&self.log).get(position.stream) {
+            sound if position.n > sound => devices.retain(|&device| device != self.me.device),
+            sound if self.log_holes.has_any() => until = until.min(sound),
             _ => {}
         }
-        (Holders::new(&self.roll, devices), until)
+        (Holders::new(&self.membership, devices), until)
     }
 
-    /// Whether each of a device's writes to a record, beyond `known`, is custodied at one of its places. A write that is
+    /// Whether each of a device's writes to a record, beyond `known`, is custodied at one of its positions. A write that is
     /// below the log's floor has gone to the shelters.
-    pub(super) fn are_custodied(&mut self, record: RecordId, writer: DeviceId, known: &Heads) -> bool {
+    pub(super) fn are_custodied(&mut self, record: RecordId, writer: DeviceId, known: &HighWaterMarks) -> bool {
         let mut writes = BTreeMap::<UpdateId, bool>::new();
-        for (id, lane, place) in self.log.places_of_writes(&*self.cx.disk, writer, known, |it| it.record() == record) {
-            *writes.entry(id).or_default() |= self.holders_at(lane, place).0.is_custodied();
+        for (id, lane, position) in
+            self.log.positions_of_writes(&*self.cx.disk, writer, known, |it| it.record() == record)
+        {
+            *writes.entry(id).or_default() |= self.holders_at(lane, position).0.is_custodied();
         }
         writes.into_values().all(|is_custodied| is_custodied)
     }
 
     /// Whether a handheld hub, which may have been full earlier, has left some write to holders that will not take it on.
-    pub(crate) fn awaits_the_becalmed(&self) -> bool {
-        let mut elsewhere = self.hub.ledger.awaited().filter(|&lot| !self.hold.held().covers(lot));
-        self.me.role == Role::Handheld && elsewhere.any(|lot| self.board.holders_of(&self.roll, lot).is_becalmed())
+    pub(crate) fn awaits_the_stalled(&self) -> bool {
+        let mut elsewhere = self.hub.ledger.awaited().filter(|&body_range| !self.body_store.held().covers(body_range));
+        self.me.role == Role::Handheld
+            && elsewhere.any(|body_range| self.gossip.holders_of(&self.membership, body_range).is_stalled())
     }
 
     /// Asks writers to hand in again whatever nobody is known to hold, as when a hub was lost just after taking it.
     pub(crate) fn round_up(&mut self) {
-        self.hub.await_other_places(&*self.cx.disk, &self.log, &self.roll);
+        self.hub.await_other_positions(&*self.cx.disk, &self.log, &self.membership);
         let settling = self.exchanges.values().any(|exchange| exchange.bond == Bond::Camp && !exchange.is_drained());
         if !self.duty.is_sequencing() || (settling && self.cx.now - self.hub.informed < Millis::minutes(2)) {
             if settling {
@@ -368,52 +379,54 @@ impl Replica {
         // A full hub cannot make the camp's three copies, so for it any holder will do. But a vehicle that has long
         // brought a write to no shelter may be gone, with nobody knowing.
         let mut entrusted = BTreeMap::new();
-        let mut still_trusts = |place: Place| {
-            let since = self.hub.ledger.entrusted.get(&place).copied().unwrap_or(self.cx.now);
-            entrusted.insert(place, since);
+        let mut still_trusts = |position: Position| {
+            let since = self.hub.ledger.entrusted.get(&position).copied().unwrap_or(self.cx.now);
+            entrusted.insert(position, since);
             self.hub.last_news - since < STUCK_AFTER
         };
         let (ledger, mut unheld, mut last_run) = (&self.hub.ledger, BTreeSet::new(), None);
         // Writes are weighed a run at a time, so those that are safely held cost nothing, however many they are.
-        while let Some(first @ (lane, place, _)) = ledger.first_after(last_run) {
-            let (lot, logged) = (Lot { lane, span: place.into() }, self.log.vector().get(place.stream));
-            let (is_in_log, run_to) = (place.n <= logged, |n| (lane, Place { n, ..place }, LinkId(u64::MAX)));
+        while let Some(first @ (lane, position, _)) = ledger.first_after(last_run) {
+            let (body_range, logged) =
+                (BodyRange { lane, span: position.into() }, self.log.vector().get(position.stream));
+            let (is_in_log, run_to) = (position.n <= logged, |n| (lane, Position { n, ..position }, LinkId(u64::MAX)));
             // What the camp holds is passed over whole. Other devices' receipts would cut it into thousands of runs.
-            let held_until = |held: &Holdings| held.covers(lot).then(|| held.alike_until(lot));
-            let members = ledger.receipts_for(place.stream).filter(|it| is_in_log && !self.roll.is_lost(it.holder));
+            let held_until = |held: &Holdings| held.covers(body_range).then(|| held.alike_until(body_range));
+            let members =
+                ledger.receipts_for(position.stream).filter(|it| is_in_log && !self.membership.is_lost(it.holder));
             let by_members = members.filter_map(|receipt| Some(held_until(&receipt.holdings)?.min(logged)));
-            if let Some(until) = by_members.chain(held_until(self.hold.held())).max() {
+            if let Some(until) = by_members.chain(held_until(self.body_store.held())).max() {
                 last_run = Some(run_to(until));
                 continue;
             }
-            let (holders, until) = self.holders_at(lane, place);
+            let (holders, until) = self.holders_at(lane, position);
             let last = *last_run.insert(run_to(if is_in_log { until.min(logged) } else { until }));
-            let (has_site, is_becalmed) = (!holders.sites().is_empty(), holders.is_becalmed());
-            if is_in_log && holders.is_custodied() && !is_becalmed {
+            let (has_site, is_stalled) = (!holders.sites().is_empty(), holders.is_stalled());
+            if is_in_log && holders.is_custodied() && !is_stalled {
                 continue;
             }
-            for (&key @ (_, place, _), &(id, told)) in ledger.awaited.range(first..=last) {
+            for (&key @ (_, position, _), &(id, told)) in ledger.awaited.range(first..=last) {
                 let mut is_safe = match told {
                     Standing::Saved => holders.is_custodied(),
                     _ => has_site && holders.count() >= COPIES - 1,
                 };
                 let mut will_do = self.is_full() && (is_in_log || holders.has_firm());
                 if will_do && !has_site {
-                    will_do = still_trusts(place);
+                    will_do = still_trusts(position);
                 }
-                // A vehicle is taking it to further holders, so a second place in the camp would only double its cost.
-                if !will_do && !is_safe && holders.has_firm() && !self.roll.has_few_shelters() {
-                    will_do = still_trusts(place);
+                // A vehicle is taking it to further holders, so a second position in the camp would only double its cost.
+                if !will_do && !is_safe && holders.has_firm() && !self.membership.has_few_shelters() {
+                    will_do = still_trusts(position);
                 }
                 // So may all those whose receipts speak of a write whose summary never comes.
                 let has_come = is_in_log || self.log.heads().has(id) || self.waiting.has_unplaced(id);
                 if is_safe && !has_come && !self.is_full() {
-                    is_safe = still_trusts(place);
+                    is_safe = still_trusts(position);
                 }
-                unheld.extend((!(is_safe || will_do) || is_becalmed).then_some(key));
+                unheld.extend((!(is_safe || will_do) || is_stalled).then_some(key));
             }
         }
-        let unheld = ledger.held_at_no_place(&unheld);
+        let unheld = ledger.held_at_no_position(&unheld);
         self.hub.ledger.entrusted = entrusted;
         let mut resends = BTreeMap::<_, Vec<_>>::new();
         unheld.into_iter().for_each(|(id, writer)| resends.entry(writer).or_default().push(id));
@@ -422,7 +435,7 @@ impl Replica {
 
     /// Notices have come, and may speak of any write.
     pub(crate) fn review_all_awaited(&mut self) {
-        let streams: BTreeSet<_> = self.hub.ledger.awaited.keys().map(|(_, place, _)| place.stream).collect();
+        let streams: BTreeSet<_> = self.hub.ledger.awaited.keys().map(|(_, position, _)| position.stream).collect();
         self.hub.ledger.unreviewed.extend(streams.into_iter().map(|stream| (stream, 0)));
         self.ask_for_receipts();
     }
@@ -432,8 +445,8 @@ impl Replica {
         let mut proofs: BTreeMap<LinkId, (Evidence, BTreeSet<(DeviceId, Stream)>)> = BTreeMap::new();
         for (stream, from) in std::mem::take(&mut self.hub.ledger.unreviewed) {
             for lane in Lane::BOTH {
-                let mut start = Bound::Included((lane, Place { stream, n: from }, LinkId(0)));
-                let last = |n| (lane, Place { stream, n }, LinkId(u64::MAX));
+                let mut start = Bound::Included((lane, Position { stream, n: from }, LinkId(0)));
+                let last = |n| (lane, Position { stream, n }, LinkId(u64::MAX));
                 while let Some((&first, _)) =
                     self.hub.ledger.awaited.range((start, Bound::Included(last(u32::MAX)))).next()
                 {
@@ -446,17 +459,17 @@ impl Replica {
                     let is_one_short = holders.count() == COPIES - 1
                         && !holders.sites().is_empty()
                         && (witnesses.iter().any(is_unsteady)
-                            || self.board.on(Topic::Anchor).any(|anchor| !witnesses.contains(&anchor.pin.1)));
+                            || self.gossip.on(Topic::Anchor).any(|anchor| !witnesses.contains(&anchor.pin.1)));
                     let mut settled = Vec::new();
-                    for (&key @ (_, place, writer), (id, told)) in
+                    for (&key @ (_, position, writer), (id, told)) in
                         self.hub.ledger.awaited.range_mut(first..=last(until))
                     {
                         if standing > *told || (is_one_short && *told < Standing::Lasting) {
                             *told = standing.max(*told);
                             let (evidence, needed) = proofs.entry(writer).or_default();
-                            evidence.writes.push((*id, place));
+                            evidence.writes.push((*id, position));
                             if is_one_short && evidence.notices.is_empty() {
-                                evidence.notices.extend(self.board.on(Topic::Anchor).cloned());
+                                evidence.notices.extend(self.gossip.on(Topic::Anchor).cloned());
                             }
                             needed.extend(witnesses.iter().map(|&witness| (witness, stream)));
                         }
@@ -480,10 +493,10 @@ impl Replica {
                 }
                 evidence.receipts.extend(self.hub.far_receipts.of(stream).find(|it| it.holder == witness).cloned());
             }
-            let lots = || evidence.writes.iter().flat_map(|&(_, place)| Lot::both(place));
-            let volumes = by_notice.into_iter().flat_map(|holder| self.board.volumes_of(holder));
-            let volumes = volumes.filter(|(_, volume)| lots().any(|lot| volume.covers(lot)));
-            evidence.notices.extend(volumes.filter_map(|(pin, _)| self.board.get(pin).cloned()));
+            let body_ranges = || evidence.writes.iter().flat_map(|&(_, position)| BodyRange::both(position));
+            let volumes = by_notice.into_iter().flat_map(|holder| self.gossip.volumes_of(holder));
+            let volumes = volumes.filter(|(_, volume)| body_ranges().any(|body_range| volume.covers(body_range)));
+            evidence.notices.extend(volumes.filter_map(|(pin, _)| self.gossip.get(pin).cloned()));
             self.tell(writer, ToMember::Evidence(evidence));
         }
     }
@@ -528,12 +541,12 @@ mod tests {
         let [phone, lost] = &mut bed.devices[..] else { unreachable!() };
         // It has the summary, and the body only in its outbox.
         phone.seal_all();
-        let parcels: Vec<_> = phone.hold.parcels.keys().copied().collect();
-        phone.hold.evict(&mut *phone.cx.disk, &phone.log, &parcels);
+        let bundles: Vec<_> = phone.body_store.bundles.keys().copied().collect();
+        phone.body_store.evict(&mut *phone.cx.disk, &phone.log, &bundles);
         // The only pledge that is left is a phone's, which nobody knows to be lost.
-        let (pin, pledged) = ((Topic::Holdings(Default::default()), lost.me.device), Holdings::from_iter(parcels));
+        let (pin, pledged) = ((Topic::Holdings(Default::default()), lost.me.device), Holdings::from_iter(bundles));
         phone.take_notice(LOCAL, Notice::sign(&lost.enrolment.secret, pin, 1, &pledged).into()).unwrap();
-        phone.outbox.advance(&mut *phone.cx.disk, write, Standing::Lasting, &Heads::default());
+        phone.outbox.advance(&mut *phone.cx.disk, write, Standing::Lasting, &HighWaterMarks::default());
         phone.hub.await_writes(&mut phone.cx, LOCAL, phone.outbox.awaited());
         phone.room = Room::Full;
 

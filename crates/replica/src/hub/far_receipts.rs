@@ -13,10 +13,10 @@ use crate::context::Context;
 use crate::custody::Receipt;
 use crate::link::Links;
 use crate::link::fault::Fault;
-use crate::link::message::Trade;
+use crate::link::message::SyncMessage;
 use crate::sync::Exchanges;
 use crate::timers::Timer;
-use crate::version::{Place, Stream};
+use crate::version::{Position, Stream};
 use crate::{LinkId, Millis, Replica};
 
 /// Each holder's latest receipt for each stream, with the link that it came by.
@@ -53,12 +53,12 @@ impl Replica {
     pub(super) fn ask_for_receipts(&mut self) {
         for id in self.exchanges.keys().copied().filter(|&id| self.links.is_to_another_camp(id)).collect::<Vec<_>>() {
             let Some(exchange) = self.exchanges.get_mut(&id) else { continue };
-            let unmarked = self.hub.ledger.unmarked().map(|place| place.stream);
+            let unmarked = self.hub.ledger.unmarked().map(|position| position.stream);
             let asked = &mut exchange.receipts_asked;
             let streams: Vec<_> =
                 unmarked.filter(|&stream| asked.len() < MAX_RECEIPTS && asked.insert(stream)).collect();
             if !streams.is_empty() {
-                self.send(id, Trade::WantReceipts(streams));
+                self.send(id, SyncMessage::WantReceipts(streams));
             }
         }
     }
@@ -72,7 +72,7 @@ impl Replica {
             if wanted.insert(stream) {
                 let mut receipts: Vec<_> = self.hub.ledger.receipts_for(stream).cloned().collect();
                 receipts.push(self.own_receipt(stream));
-                receipts.into_iter().for_each(|receipt| self.send(id, Trade::Receipt(receipt)));
+                receipts.into_iter().for_each(|receipt| self.send(id, SyncMessage::Receipt(receipt)));
             }
         }
         Ok(())
@@ -82,13 +82,13 @@ impl Replica {
         self.exchanges
             .wanting_receipts(stream)
             .into_iter()
-            .for_each(|id| self.send(id, Trade::Receipt(receipt.clone())));
+            .for_each(|id| self.send(id, SyncMessage::Receipt(receipt.clone())));
     }
 
     pub(super) fn pass_on_own_receipts(&mut self, streams: &BTreeSet<Stream>) {
         for &stream in streams {
             for id in self.exchanges.wanting_receipts(stream) {
-                self.send(id, Trade::Receipt(self.own_receipt(stream)));
+                self.send(id, SyncMessage::Receipt(self.own_receipt(stream)));
             }
         }
     }
@@ -96,9 +96,9 @@ impl Replica {
     pub(crate) fn take_far_receipt(&mut self, from: LinkId, receipt: Receipt) -> Result<(), Fault> {
         let is_asked = |stream: &Stream| self.exchanges.get(&from).is_some_and(|it| it.receipts_asked.contains(stream));
         let Some(stream) = receipt.holdings.streams().next().filter(is_asked) else { return Ok(()) };
-        receipt.verify(&self.roll)?;
+        receipt.verify(&self.membership)?;
         self.hub.far_receipts.0.insert((stream, receipt.holder), (from, receipt));
-        self.hub.ledger.review_from(Place { stream, n: 0 });
+        self.hub.ledger.review_from(Position { stream, n: 0 });
         Ok(())
     }
 }

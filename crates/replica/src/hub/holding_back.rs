@@ -9,7 +9,7 @@ use crate::custody::COPIES;
 use crate::link::LOCAL;
 use crate::link::message::ToMember;
 use crate::timers::Timer;
-use crate::version::Vector;
+use crate::version::VersionVector;
 use crate::{LinkId, Replica};
 
 /// A keeper with a larger backlog has bodies to take, or is some thirty entries behind.
@@ -28,7 +28,7 @@ impl Replica {
             member.held_back.push_back((self.log.frontier().clone(), message));
             self.hub.holding_back.insert(id);
             if is_awaited && self.hub.keepers.iter().any(|&keeper| self.backlog_bytes(keeper) > BUSY_BYTES) {
-                // A client is waiting. Loose entries go with their bodies and after older ones, but slices go first.
+                // A client is waiting. Loose entries go with their bodies and after older ones, but segments go first.
                 self.cx.timers.set(Timer::Seal, self.last_seal + LEAN_SEAL);
             }
         }
@@ -40,7 +40,7 @@ impl Replica {
         }
         let able = self.hub.neighbours().filter(|&(id, member)| {
             let has_room = !member.is_full() || self.exchanges.follows_lean(id).is_some();
-            has_room && member.role != Role::Shelter && !self.hub.muster.stalled.contains(&id)
+            has_room && member.role != Role::Shelter && !self.hub.health_check.stalled.contains(&id)
         });
         let needed = able.take(COPIES - 1).count();
         let confirmed: Vec<_> = self
@@ -49,12 +49,12 @@ impl Replica {
             .iter()
             .filter_map(|id| Some((self.hub.members.get(id)?.device, self.exchanges.get(id)?)))
             .collect();
-        let witnesses = |frontier: &Vector| -> Vec<_> {
+        let witnesses = |frontier: &VersionVector| -> Vec<_> {
             confirmed.iter().filter(|(_, keeper)| self.log.peer_meets(&keeper.confirmed, frontier)).collect()
         };
-        let is_safe = |frontier: &Vector| witnesses(frontier).len() >= needed;
-        // Even where no keeper has room, losing one handheld must not leave a pocket ahead of every log.
-        let outlives_hub = |frontier: &Vector| {
+        let is_safe = |frontier: &VersionVector| witnesses(frontier).len() >= needed;
+        // Even where no keeper has room, losing one handheld must not leave a cache ahead of every log.
+        let outlives_hub = |frontier: &VersionVector| {
             self.me.role != Role::Handheld
                 || needed > 0
                 || self.log.peer_meets(&self.hub.exported, frontier)
@@ -72,7 +72,7 @@ impl Replica {
                     continue;
                 }
                 if let ToMember::Refresh(refresh) = &mut message {
-                    let sound = witnesses(&frontier).into_iter().filter(|(_, keeper)| !keeper.is_hollow);
+                    let sound = witnesses(&frontier).into_iter().filter(|(_, keeper)| !keeper.has_holes);
                     refresh.witnesses.extend(sound.map(|&(device, _)| device));
                     refresh.edits.take_if(|_| refresh.witnesses.len() >= COPIES);
                 }

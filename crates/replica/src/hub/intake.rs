@@ -1,4 +1,4 @@
-//! Taking writes in, and giving each its place once what it needs has come.
+//! Taking writes in, and giving each its position once what it needs has come.
 
 use floodline_record::UpdateId;
 
@@ -8,12 +8,12 @@ use crate::client::Seen;
 use crate::custody::Standing;
 use crate::custody::holdings::Lane;
 use crate::link::fault::Fault;
-use crate::link::message::{Awaited, Bond, ToMember, Trade};
+use crate::link::message::{Awaited, Bond, SyncMessage, ToMember};
 use crate::log::indexed::IndexedLog;
-use crate::log::{Entry, Handed, Slice};
+use crate::log::{Entry, Handed, Segment};
 use crate::storage::eviction::Use;
 use crate::timers::Timer;
-use crate::version::Place;
+use crate::version::Position;
 use crate::{LinkId, Millis, Replica};
 
 /// Whether the log has all that a write depends on. No lapse of time makes up for that.
@@ -61,11 +61,11 @@ impl Replica {
     /// Returns whether there was room.
     pub(crate) fn take_handed(&mut self, from: LinkId, handed: Handed) -> Result<bool, Fault> {
         if from != crate::link::LOCAL {
-            handed.write.verify(&self.roll)?;
+            handed.write.verify(&self.membership)?;
         }
         let (id, lane) = (handed.write.update.id, Lane::of(&handed.write.update));
-        if let Some(place) = self.log.loose_place(id) {
-            self.report_placed(Some(from), id, lane, place);
+        if let Some(position) = self.log.loose_position(id) {
+            self.report_placed(Some(from), id, lane, position);
             return Ok(true);
         }
         let known = self.waiting.has_unplaced(id);
@@ -106,11 +106,11 @@ impl Replica {
         }
     }
 
-    /// A summary from a blocked slice still tells a family that someone was seen, and later writes may depend on it.
+    /// A summary from a blocked segment still tells a family that someone was seen, and later writes may depend on it.
     /// It is sealed at once, since a loose entry is always whole. It does not wait either: its holder will bring it again.
     pub(crate) fn place_bare(&mut self, handed: Handed) -> Result<(), Fault> {
         let (id, bytes) = (handed.write.update.id, handed.write.bytes());
-        handed.write.verify_summary(&self.roll)?;
+        handed.write.verify_summary(&self.membership)?;
         if self.log.heads().has(id)
             || !can_place(&self.duty, &self.log, id, &Wait::of(&handed))
             || !self.make_room_for(Use::Carry, bytes)
@@ -118,8 +118,8 @@ impl Replica {
             return Ok(());
         }
         let entries = [self.next_entry(handed)];
-        let (slice, (_, sealed)) = (Slice::from(&entries[0]), Slice::seal_next(&entries));
-        let growth = self.log.add_slice(&mut self.cx, &slice, &sealed, &self.roll);
+        let (segment, (_, sealed)) = (Segment::from(&entries[0]), Segment::seal_next(&entries));
+        let growth = self.log.add_segment(&mut self.cx, &segment, &sealed, &self.membership);
         self.log_grew(growth.expect("a write that can be placed is next in its writer's order"));
         self.pasts.keep(&mut *self.cx.disk, &entries);
         self.place_waiting();
@@ -133,10 +133,10 @@ impl Replica {
             handed.seen = Seen::everything_in(if has_needs { &handed.needs } else { self.log.frontier() });
         }
         let stream = self.stream;
-        let place = Place { stream, n: self.log.vector().get(stream) + 1 };
+        let position = Position { stream, n: self.log.vector().get(stream) + 1 };
         let mut needs = self.log.frontier().clone();
         needs.retain(|other, _| other != stream);
-        let entry = Entry::sign(&self.enrolment.secret, self.hub.chain, place, needs, handed);
+        let entry = Entry::sign(&self.enrolment.secret, self.hub.chain, position, needs, handed);
         self.hub.chain = entry.head();
         entry
     }
@@ -144,18 +144,18 @@ impl Replica {
     fn place(&mut self, from: Option<LinkId>, handed: Handed) {
         let entry = self.next_entry(handed);
         self.append(&entry).expect("a write that can be placed is next in its writer's order");
-        self.report_placed(from, entry.write.update.id, Lane::of(&entry.write.update), entry.place);
+        self.report_placed(from, entry.write.update.id, Lane::of(&entry.write.update), entry.position);
     }
 
     /// Tells the writer, if it is here, and whoever handed the write in.
-    pub(crate) fn report_placed(&mut self, from: Option<LinkId>, id: UpdateId, lane: Lane, place: Place) {
+    pub(crate) fn report_placed(&mut self, from: Option<LinkId>, id: UpdateId, lane: Lane, position: Position) {
         let is_writer =
             |link: &LinkId| self.hub.members.get(link).is_some_and(|member| member.device == id.writer.device);
         let writer = from.filter(is_writer).or_else(|| self.hub.members.keys().copied().find(is_writer));
         if let Some(writer) = writer {
-            self.hub.relay.note_placed(writer, id, place);
-            self.tell(writer, ToMember::Taken(id, Some(place)));
-            self.hub.ledger.expect(writer, Awaited { id, place, lane, standing: Default::default() });
+            self.hub.relay.note_placed(writer, id, position);
+            self.tell(writer, ToMember::Taken(id, Some(position)));
+            self.hub.ledger.expect(writer, Awaited { id, position, lane, standing: Default::default() });
         }
         let waits_afar = |&link: &LinkId| {
             self.links.peer(link).is_some_and(|peer| {
@@ -164,17 +164,17 @@ impl Replica {
             })
         };
         for peer in self.exchanges.keys().copied().filter(waits_afar).collect::<Vec<_>>() {
-            self.send(peer, Trade::Placed(id, place));
+            self.send(peer, SyncMessage::Placed(id, position));
         }
-        // A keeper is sent the entry, unless it takes slices only. One that has waited may be sealed before that.
+        // A keeper is sent the entry, unless it takes segments only. One that has waited may be sealed before that.
         let gets_entry = |link| self.hub.is_keeper(link) && self.exchanges.follows_lean(link) == Some(false);
         let holders = self.hub.neighbours().filter(|(_, member)| member.laden).map(|(link, _)| link);
         let holders =
             holders.filter(|&link| Some(link) != writer && from.is_none_or(|from| from == link && !gets_entry(link)));
         for holder in holders.collect::<Vec<_>>() {
-            self.tell(holder, ToMember::Taken(id, Some(place)));
+            self.tell(holder, ToMember::Taken(id, Some(position)));
             if from == Some(holder) {
-                self.hub.ledger.expect(holder, Awaited { id, place, lane, standing: Standing::Lasting });
+                self.hub.ledger.expect(holder, Awaited { id, position, lane, standing: Standing::Lasting });
             }
         }
     }

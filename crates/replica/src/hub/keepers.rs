@@ -11,33 +11,33 @@ use crate::context::Context;
 use crate::custody::COPIES;
 use crate::link::message::{Bond, ToMember};
 use crate::link::{Link, Links, PONG_WITHIN, Shared};
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::eviction::Room;
 use crate::sync::Exchange;
 use crate::timers::Timer;
-use crate::version::{Place, Vector};
+use crate::version::{Position, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 /// Keepers beyond the usual number, chosen because they go where the hub's other carriers do not.
 const MAX_WALKERS: usize = 4;
 /// A keeper that is behind, and gets no further in this long, has stalled. It is found out within twice that.
-const MUSTER_AFTER: Millis = Millis::seconds(15);
+const HEALTH_CHECK_AFTER: Millis = Millis::seconds(15);
 /// A keeper that has stalled or dropped its link is the last choice for this long.
 const DOUBT: Millis = Millis::minutes(10);
-const ROLL_CALL_EVERY: Millis = Millis::seconds(30);
+const CHECK_PRESENCE_EVERY: Millis = Millis::seconds(30);
 
 #[derive(Default)]
-pub(super) struct Muster {
-    /// The log's frontier at the last muster, and how far each keeper had got.
-    frontier: Vector,
+pub(super) struct HealthCheck {
+    /// The log's frontier at the last health check, and how far each keeper had got.
+    frontier: VersionVector,
     progress: BTreeMap<LinkId, u64>,
     pub stalled: BTreeSet<LinkId>,
     doubted: BTreeMap<DeviceId, Millis>,
     /// When the members may next be pinged.
-    next_roll_call: Millis,
+    next_presence_check: Millis,
 }
 
-impl Muster {
+impl HealthCheck {
     pub fn doubt(&mut self, device: DeviceId, now: Millis) {
         self.doubted.retain(|_, until| *until > now);
         self.doubted.insert(device, now + DOUBT);
@@ -62,107 +62,114 @@ impl Hub {
     /// A peer that had not answered has spoken. A member may be of more use than those that were chosen meanwhile.
     pub(crate) fn note_peer_awake(&mut self, cx: &mut Context, role: Role, id: LinkId) {
         if self.has_member(id) || role.is_vehicle() {
-            cx.timers.set(Timer::RollCall, cx.now);
+            cx.timers.set(Timer::PresenceCheck, cx.now);
         }
     }
 
-    pub(crate) fn replace_lost_keepers(&mut self, cx: &mut Context, roll: &Roll) {
-        if self.keepers.iter().any(|id| roll.is_lost(self.members[id].device)) {
+    pub(crate) fn replace_lost_keepers(&mut self, cx: &mut Context, membership: &Membership) {
+        if self.keepers.iter().any(|id| membership.is_lost(self.members[id].device)) {
             cx.timers.set(Timer::Appoint, cx.now);
         }
     }
 
     /// Whether revoking one shelter would cut off this hub and all these keepers, with all that they have shown others.
-    pub(super) fn depend_on_one_shelter(&self, roll: &Roll, me: DeviceId, keepers: &BTreeSet<LinkId>) -> bool {
+    pub(super) fn depend_on_one_shelter(
+        &self,
+        membership: &Membership,
+        me: DeviceId,
+        keepers: &BTreeSet<LinkId>,
+    ) -> bool {
         let mut members = keepers.iter().filter_map(|id| self.members.get(id));
-        !keepers.is_empty() && !members.any(|member| is_independent(roll, me, member))
+        !keepers.is_empty() && !members.any(|member| is_independent(membership, me, member))
     }
 }
 
-fn is_independent(roll: &Roll, me: DeviceId, member: &Member) -> bool {
-    let sponsor = |device| roll.certificate(device).and_then(|it| it.sponsor()).unwrap_or(device);
+fn is_independent(membership: &Membership, me: DeviceId, member: &Member) -> bool {
+    let sponsor = |device| membership.certificate(device).and_then(|it| it.sponsor()).unwrap_or(device);
     sponsor(member.device) != sponsor(me)
 }
 
 impl Links {
-    /// Adds one peer to the roll call, unless it has already failed to answer.
+    /// Adds one peer to the presence check, unless it has already failed to answer.
     pub(super) fn call_on(&mut self, cx: &mut Context, id: LinkId) {
         if !self.is_silent(cx.now, id, PONG_WITHIN) {
             self.ping(cx, id);
-            cx.timers.set(Timer::RollCall, cx.now + PONG_WITHIN);
+            cx.timers.set(Timer::PresenceCheck, cx.now + PONG_WITHIN);
         }
     }
 }
 
 impl Replica {
-    pub(crate) fn muster_soon(&mut self) {
+    pub(crate) fn health_check_soon(&mut self) {
         let needs_a_camp = self.me.role.is_vehicle() && self.hub.relay.has_requests() && !self.exchanges.is_empty();
         if !self.hub.keepers.is_empty() || needs_a_camp {
-            self.cx.timers.set(Timer::Muster, self.cx.now + MUSTER_AFTER);
+            self.cx.timers.set(Timer::HealthCheck, self.cx.now + HEALTH_CHECK_AFTER);
         }
     }
 
-    pub(crate) fn muster(&mut self) {
+    pub(crate) fn health_check(&mut self) {
         let (mut progress, mut stalled, mut behind) = (BTreeMap::new(), BTreeSet::new(), false);
-        let muster = &self.hub.muster;
+        let health_check = &self.hub.health_check;
         for &id in &self.hub.keepers {
             let Some(Exchange { confirmed, yields_until, pieces_sent, .. }) = self.exchanges.get(&id) else { continue };
-            // One that has been paused since the last muster has had no chance.
-            if self.cx.now - MUSTER_AFTER < *yields_until {
+            // One that has been paused since the last health check has had no chance.
+            if self.cx.now - HEALTH_CHECK_AFTER < *yields_until {
                 behind = true;
                 continue;
             }
             // A keeper that gives no receipts is as little use as one that takes nothing.
             let receipted = self.hub.receipted_by(self.stream, self.hub.members[&id].device);
-            let owes = |n| n > receipted && self.log.is_loose(Place { stream: self.stream, n });
-            let has = |frontier: &Vector| self.log.peer_meets(confirmed, frontier) && !owes(frontier.get(self.stream));
-            // On a crowded radio a parcel can take longer than a muster, and a successor would be slower still.
+            let owes = |n| n > receipted && self.log.is_loose(Position { stream: self.stream, n });
+            let has =
+                |frontier: &VersionVector| self.log.peer_meets(confirmed, frontier) && !owes(frontier.get(self.stream));
+            // On a crowded radio a bundle can take longer than a health check, and a successor would be slower still.
             let got = confirmed.total() + u64::from(receipted) + pieces_sent;
-            stalled.extend((muster.progress.get(&id) == Some(&got) && !has(&muster.frontier)).then_some(id));
+            stalled
+                .extend((health_check.progress.get(&id) == Some(&got) && !has(&health_check.frontier)).then_some(id));
             behind |= !has(self.log.frontier()) && !stalled.contains(&id);
             progress.insert(id, got);
         }
         for id in &stalled {
-            self.hub.muster.doubt(self.hub.members[id].device, self.cx.now);
+            self.hub.health_check.doubt(self.hub.members[id].device, self.cx.now);
         }
-        let (muster, has_stalled) = (&mut self.hub.muster, !stalled.is_empty());
-        (muster.frontier, muster.progress) = (self.log.frontier().clone(), progress);
-        if std::mem::replace(&mut muster.stalled, stalled) != muster.stalled {
+        let (health_check, has_stalled) = (&mut self.hub.health_check, !stalled.is_empty());
+        (health_check.frontier, health_check.progress) = (self.log.frontier().clone(), progress);
+        if std::mem::replace(&mut health_check.stalled, stalled) != health_check.stalled {
             self.appoint(true);
         }
         if has_stalled {
-            self.call_the_roll();
+            self.check_presence();
         }
         if self.me.role.is_vehicle() && self.hub.relay.has_requests() {
             self.check_on_camps();
         }
         self.hub.relay.review_soon(&mut self.cx);
         if behind {
-            self.muster_soon();
+            self.health_check_soon();
         }
     }
 
     /// A member has stalled, and so may any number of others have. Trying them in turn could take many minutes.
-    pub(super) fn call_the_roll(&mut self) {
-        if self.cx.now < self.hub.muster.next_roll_call {
+    pub(super) fn check_presence(&mut self) {
+        if self.cx.now < self.hub.health_check.next_presence_check {
             return;
         }
-        self.hub.muster.next_roll_call = self.cx.now + ROLL_CALL_EVERY;
-        let is_in_doubt = |id: &LinkId| !self.hub.is_keeper(*id) || self.hub.muster.stalled.contains(id);
+        self.hub.health_check.next_presence_check = self.cx.now + CHECK_PRESENCE_EVERY;
+        let is_in_doubt = |id: &LinkId| !self.hub.is_keeper(*id) || self.hub.health_check.stalled.contains(id);
         let others = self.hub.neighbours().map(|(id, _)| id).filter(is_in_doubt);
         others.collect::<Vec<_>>().into_iter().for_each(|id| self.links.ping(&mut self.cx, id));
-        self.cx.timers.set(Timer::RollCall, self.cx.now + PONG_WITHIN);
+        self.cx.timers.set(Timer::PresenceCheck, self.cx.now + PONG_WITHIN);
     }
 
     /// A vehicle has no members, so its own fresh writes rest on the hubs that it is linked to.
     fn check_on_camps(&mut self) {
         let hubs = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far).map(|(&id, _)| id);
         hubs.collect::<Vec<_>>().into_iter().for_each(|id| self.links.ping(&mut self.cx, id));
-        self.cx.timers.set(Timer::RollCall, self.cx.now + PONG_WITHIN);
+        self.cx.timers.set(Timer::PresenceCheck, self.cx.now + PONG_WITHIN);
     }
 
     /// The members that are running have had time to answer.
-    pub(crate) fn end_roll_call(&mut self) {
+    pub(crate) fn end_presence_check(&mut self) {
         if self.hub.keepers.iter().any(|&id| self.links.is_silent(self.cx.now, id, PONG_WITHIN)) {
             self.appoint(true);
         }
@@ -177,9 +184,10 @@ impl Replica {
         let mut candidates: Vec<_> = hub.neighbours().collect();
         candidates.retain(|(_, member)| member.laden || member.walker || member.role == Role::Shelter || anyone);
         candidates.sort_by_key(|&(id, member)| {
-            let doubted = hub.muster.doubts(member.device, self.cx.now);
+            let doubted = hub.health_check.doubts(member.device, self.cx.now);
             let is_far_off = self.links.get(&id).is_some_and(Link::is_relayed);
-            let is_absent = self.roll.is_lost(member.device) || self.links.is_silent(self.cx.now, id, PONG_WITHIN);
+            let is_absent =
+                self.membership.is_lost(member.device) || self.links.is_silent(self.cx.now, id, PONG_WITHIN);
             (
                 is_absent,
                 member.is_full(),
@@ -194,7 +202,7 @@ impl Replica {
             )
         });
         let (mut chosen, mut steady, mut walkers) =
-            (BTreeSet::new(), usize::from(!self.roll.is_lost(self.me.device)), 0);
+            (BTreeSet::new(), usize::from(!self.membership.is_lost(self.me.device)), 0);
         for (id, member) in candidates {
             // A shelter that is catching up may be days from being of any use.
             let counts = member.role != Role::Shelter
@@ -202,20 +210,22 @@ impl Replica {
             let walks = member.walker && !member.is_full() && walkers < MAX_WALKERS;
             if member.role == Role::Shelter || steady < COPIES || walks {
                 chosen.insert(id);
-                steady += usize::from(counts && !self.roll.is_lost(member.device) && !hub.muster.stalled.contains(&id));
+                steady += usize::from(
+                    counts && !self.membership.is_lost(member.device) && !hub.health_check.stalled.contains(&id),
+                );
                 walkers += usize::from(walks);
             }
         }
         // With few shelters, third copies fall to handhelds, so some keeper should have room for more.
         let is_ample = |member: &Member| member.room == Room::Ample && member.role != Role::Shelter;
-        if self.roll.has_few_shelters() && anyone && !chosen.iter().any(|id| is_ample(&hub.members[id])) {
+        if self.membership.has_few_shelters() && anyone && !chosen.iter().any(|id| is_ample(&hub.members[id])) {
             let ample = hub.neighbours().filter(|(_, member)| is_ample(member));
             chosen.extend(ample.max_by_key(|&(id, member)| (hub.is_keeper(id), member.laden)).map(|(id, _)| id));
         }
-        if self.hub.depend_on_one_shelter(&self.roll, self.me.device, &chosen) {
-            let others = hub
-                .neighbours()
-                .filter(|(_, it)| is_independent(&self.roll, self.me.device, it) && !self.roll.is_lost(it.device));
+        if self.hub.depend_on_one_shelter(&self.membership, self.me.device, &chosen) {
+            let others = hub.neighbours().filter(|(_, it)| {
+                is_independent(&self.membership, self.me.device, it) && !self.membership.is_lost(it.device)
+            });
             let best = others.max_by_key(|&(id, member)| (!member.is_full(), hub.is_keeper(id), member.laden));
             chosen.extend(best.map(|(id, _)| id));
         }
@@ -227,7 +237,7 @@ impl Replica {
                 member.laden = true;
             }
             self.exchanges.cargo_changed();
-            self.muster_soon();
+            self.health_check_soon();
         }
         self.pass_on_waiting();
     }

@@ -4,11 +4,11 @@ pub(crate) mod asking_writers;
 mod copying;
 mod evidence;
 mod far_receipts;
-mod forsaking;
 mod holding_back;
 pub(crate) mod intake;
 mod keepers;
 mod last_copies;
+mod lost_spans;
 mod own_bodies;
 mod parts;
 mod questions;
@@ -27,8 +27,8 @@ use self::asking_writers::AskedOfWriter;
 pub(crate) use self::copying::PARKED_AFTER;
 use self::evidence::Ledger;
 use self::far_receipts::FarReceipts;
-pub(crate) use self::forsaking::Forsaken;
-use self::keepers::Muster;
+use self::keepers::HealthCheck;
+pub(crate) use self::lost_spans::LostSpans;
 use self::own_bodies::AwaitedBodies;
 use self::parts::Outgoing;
 use self::subscription::Subscription;
@@ -39,7 +39,7 @@ use self::written::{Gap, GapQueue};
 use crate::camp::election;
 use crate::context::Context;
 use crate::custody::copies::Relay;
-use crate::custody::holdings::Lot;
+use crate::custody::holdings::BodyRange;
 use crate::link::fault::Fault;
 use crate::link::message::{ToHub, ToMember};
 use crate::link::{LOCAL, Shared};
@@ -47,7 +47,7 @@ use crate::log::Chain;
 use crate::member::RecentEdits;
 use crate::storage::eviction::Room;
 use crate::timers::Timer;
-use crate::version::{Heads, Vector};
+use crate::version::{HighWaterMarks, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 /// How long a hub waits for devices that already have a log, before it appoints others.
@@ -64,15 +64,15 @@ pub(crate) struct Hub {
     gaps: GapQueue,
     /// Members with messages held back.
     holding_back: BTreeSet<LinkId>,
-    /// Members whose subscription waits for this log to catch up with their pocket, and since when.
+    /// Members whose subscription waits for this log to catch up with their cache, and since when.
     parked: BTreeMap<LinkId, Millis>,
     /// The peers that have been given the waiting writes.
     holding_waiting: BTreeSet<LinkId>,
     ledger: Ledger,
     far_receipts: FarReceipts,
     /// What devices outside the camp have said that they have.
-    pub exported: Vector,
-    muster: Muster,
+    pub exported: VersionVector,
+    health_check: HealthCheck,
     pub relay: Relay,
     /// The head of this run's stream.
     chain: Chain,
@@ -95,10 +95,10 @@ struct Member {
     relayed: BTreeSet<UpdateId>,
     subscription: Subscription,
     /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
-    held_back: VecDeque<(Vector, ToMember)>,
+    held_back: VecDeque<(VersionVector, ToMember)>,
     outgoing: Outgoing,
     /// This device's own writes that it has been sent, for want of any other log.
-    last_copies: Heads,
+    last_copies: HighWaterMarks,
     /// The bodies that it has asked for, and that this device has had to send for.
     awaited_bodies: AwaitedBodies,
     asked: AskedOfWriter,
@@ -125,7 +125,7 @@ impl Member {
             subscription: Subscription::None,
             held_back: VecDeque::new(),
             outgoing: Outgoing::default(),
-            last_copies: Heads::default(),
+            last_copies: HighWaterMarks::default(),
             awaited_bodies: AwaitedBodies::default(),
             asked: AskedOfWriter::default(),
             gap: None,
@@ -140,7 +140,7 @@ impl Hub {
     }
 
     /// The writes whose writers have yet to be told that they are settled.
-    pub fn awaited(&self) -> impl Iterator<Item = Lot> {
+    pub fn awaited(&self) -> impl Iterator<Item = BodyRange> {
         self.ledger.awaited()
     }
 
@@ -186,7 +186,7 @@ impl Hub {
             cx.timers.set(Timer::Recount, cx.now + evidence::ROUNDUP_DELAY);
         }
         if self.keepers.remove(&id) {
-            self.muster.doubt(member.device, cx.now);
+            self.health_check.doubt(member.device, cx.now);
             cx.timers.set(Timer::Appoint, cx.now + APPOINT_DELAY);
         }
     }
@@ -221,7 +221,7 @@ impl Replica {
         if laden
             || walker
             || role == Role::Shelter
-            || self.hub.depend_on_one_shelter(&self.roll, self.me.device, &self.hub.keepers)
+            || self.hub.depend_on_one_shelter(&self.membership, self.me.device, &self.hub.keepers)
         {
             self.appoint(false);
         }
@@ -229,11 +229,11 @@ impl Replica {
             self.start_exchange(id, Shared::default());
         }
         self.question_empty_pledgers();
-        asking_writers::ask_writers_soon(&mut self.cx, &self.board);
+        asking_writers::ask_writers_soon(&mut self.cx, &self.gossip);
         if !self.hub.is_keeper(id) {
             self.send(id, ToMember::Appoint(false));
         }
-        if !self.hub.is_keeper(id) || self.hub.muster.doubts(device, self.cx.now) {
+        if !self.hub.is_keeper(id) || self.hub.health_check.doubts(device, self.cx.now) {
             self.cx.timers.set(Timer::Appoint, self.cx.now + APPOINT_DELAY);
         }
         election::reconsider(&mut self.cx);
@@ -242,7 +242,7 @@ impl Replica {
     /// A member that has pledged something, and now has no log, has lost its disk. Others count on that receipt until
     /// the member takes it back, and only an exchange would remind it to.
     pub(crate) fn question_empty_pledgers(&mut self) {
-        let has_pledged = |device| self.board.holdings().get(&device).is_some_and(|it| it.streams().next().is_some());
+        let has_pledged = |device| self.gossip.holdings().get(&device).is_some_and(|it| it.streams().next().is_some());
         let empty = self.hub.neighbours().filter(|(_, member)| !member.laden && has_pledged(member.device));
         for id in empty.map(|(id, _)| id).collect::<Vec<_>>() {
             self.hub.members.entry(id).and_modify(|member| member.laden = true);
@@ -261,8 +261,8 @@ impl Replica {
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.hub.watch(id, record)?,
             ToHub::WatchNew(record) => self.watch_new(id, record)?,
-            ToHub::Return(loans) => self.hub.take_back(id, loans)?,
-            ToHub::Fetch(record) => self.wishes.wish_for(&mut self.cx, record),
+            ToHub::Return(leases) => self.hub.take_back(id, leases)?,
+            ToHub::Fetch(record) => self.fetch_requests.request_fetch(&mut self.cx, record),
             ToHub::Query(number, query) => self.query(id, number, &query)?,
             ToHub::NextPart { wants_the_rest } => {
                 self.hub.send_next_part(&mut self.cx, &mut self.links, id, wants_the_rest)
@@ -296,19 +296,19 @@ mod tests {
     use crate::custody::holdings::Holdings;
     use crate::gossip::state::{Notice, Topic};
     use crate::testbed::Testbed;
-    use crate::version::Place;
+    use crate::version::Position;
 
     #[test]
     fn a_wiped_handheld_takes_back_its_receipt_as_soon_as_it_joins() {
         let mut bed = Testbed::new(&[Shelter, Handheld, Handheld, Handheld, Handheld]);
         let wiped = &bed.devices[4];
-        let lots = Lot::both(Place { stream: wiped.stream, n: 1 });
+        let body_ranges = BodyRange::both(Position { stream: wiped.stream, n: 1 });
         let pin = (Topic::Holdings(Default::default()), wiped.me.device);
-        let receipt = Notice::sign(&wiped.enrolment.secret, pin, 1, &Holdings::from_iter(lots));
+        let receipt = Notice::sign(&wiped.enrolment.secret, pin, 1, &Holdings::from_iter(body_ranges));
         bed.devices[0].take_notice(LOCAL, Arc::new(receipt)).unwrap();
-        assert_eq!(bed.devices[0].board.holders_of(&bed.devices[0].roll, lots[0]).count(), 1);
+        assert_eq!(bed.devices[0].gossip.holders_of(&bed.devices[0].membership, body_ranges[0]).count(), 1);
         bed.gather();
         bed.wait(Millis::minutes(1));
-        assert_eq!(bed.devices[0].board.holders_of(&bed.devices[0].roll, lots[0]).count(), 0);
+        assert_eq!(bed.devices[0].gossip.holders_of(&bed.devices[0].membership, body_ranges[0]).count(), 0);
     }
 }

@@ -25,7 +25,7 @@ impl Replica {
                 bodies.push((record, by, body));
                 continue;
             }
-            self.wishes.wish_for(&mut self.cx, record);
+            self.fetch_requests.request_fetch(&mut self.cx, record);
             if let Some(member) = self.hub.members.get_mut(&id).filter(|it| it.awaited_bodies.len() < MAX_AWAITED) {
                 member.awaited_bodies.insert(by, (record, digest));
             }

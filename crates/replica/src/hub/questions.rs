@@ -1,7 +1,7 @@
 //! Answering members' questions.
 //!
 //! Every answer follows a refresh. So whatever a member shows of the hub's, the records in its own
-//! pocket are at least as new as that depends on, and it can go on showing them when it is alone.
+//! cache are at least as new as that depends on, and it can go on showing them when it is alone.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use floodline_api::{MAX_LINKS_ASKED, Scope, Search};
 use floodline_record::{Record, RecordId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
-use crate::bodies::Wishes;
+use crate::bodies::FetchRequests;
 use crate::client::{Known, NO_REQUEST, marks};
 use crate::context::Context;
 use crate::index::MAX_ANSWER_BYTES;
@@ -26,14 +26,19 @@ const MAX_SENT_PAGE_BYTES: usize = 128 << 10;
 
 /// A member repeats a search that it has sent out, perhaps through another hub. It wants no matches, but only to
 /// know whether a shelter has answered, which a scope of every record tells it.
-fn take_repeated_search(cx: &mut Context, log: &IndexedLog, wishes: &mut Wishes, search: &Search) -> Answer {
-    let is_answered = log.index().is_complete() || wishes.is_answered(&search.name, cx.now);
+fn take_repeated_search(
+    cx: &mut Context,
+    log: &IndexedLog,
+    fetch_requests: &mut FetchRequests,
+    search: &Search,
+) -> Answer {
+    let is_answered = log.index().is_complete() || fetch_requests.is_answered(&search.name, cx.now);
     Answer::Matches {
         search: crate::storage::rows::fingerprint(search),
         matches: Vec::new(),
         scope: if is_answered { Scope::AllArrived } else { log.index().scope() },
         more: true,
-        sent_out: !is_answered && wishes.inquire_after_name(cx, &search.name),
+        sent_out: !is_answered && fetch_requests.inquire_after_name(cx, &search.name),
     }
 }
 
@@ -41,12 +46,12 @@ impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
         let live = matches!(self.hub.subscription(id)?, Subscription::Live(_));
         if let (NO_REQUEST, Query::Search(search)) = (number, query) {
-            let answer = take_repeated_search(&mut self.cx, &self.log, &mut self.wishes, search);
+            let answer = take_repeated_search(&mut self.cx, &self.log, &mut self.fetch_requests, search);
             self.send(id, ToMember::Answer(Answered { number, answer, ..Answered::default() }));
             return Ok(());
         }
         let held_back = matches!(query, Query::Search(_) | Query::List(_))
-            .then(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.roll))
+            .then(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.membership))
             .flatten();
         if !live || self.is_catching_up() {
             self.send(id, ToMember::Answer(Answered { number, held_back, ..Answered::default() }));
@@ -75,9 +80,9 @@ impl Replica {
         else {
             return Ok(());
         };
-        let (loans, mut subjects, mut bytes) = (answered.loans(), BTreeMap::new(), 0);
-        let is_sent = |record| loans.iter().any(|&(lent, _)| lent == record);
-        for (_, record) in &loans {
+        let (leases, mut subjects, mut bytes) = (answered.leases(), BTreeMap::new(), 0);
+        let is_sent = |record| leases.iter().any(|&(lent, _)| lent == record);
+        for (_, record) in &leases {
             for (subject, copy) in self.log.index().subjects(&*self.cx.disk, record).into_iter().flatten() {
                 if bytes < MAX_SUBJECT_BYTES && !is_sent(subject) && !subjects.contains_key(&subject) {
                     bytes += crate::storage::rows::encode(&copy).len();
@@ -86,7 +91,7 @@ impl Replica {
             }
         }
         answered.subjects = subjects.into_iter().collect();
-        for (record, _) in answered.loans() {
+        for (record, _) in answered.leases() {
             feed.lent.insert(record, answered.number);
             self.hub.watchers.insert((record, id));
         }
@@ -110,7 +115,7 @@ impl Replica {
                 let lacks =
                     |record: &Record| record.bodies().keys().any(|id| !bodies.contains_key(id) && !except.contains(id));
                 if *fetch && record.as_ref().is_none_or(|record| record.origin.is_none() || lacks(record)) {
-                    self.wishes.wish_for(&mut self.cx, *id);
+                    self.fetch_requests.request_fetch(&mut self.cx, *id);
                 }
                 Answer::Copy { record: record.filter(|_| kept_with.is_none()).map(|record| (*id, record)), bodies }
             }
@@ -118,7 +123,7 @@ impl Replica {
                 let (matches, more) = self.log.index().search(disk, search);
                 let sent_out = search.send_out
                     && !self.log.index().is_complete()
-                    && self.wishes.inquire_after_name(&mut self.cx, &search.name);
+                    && self.fetch_requests.inquire_after_name(&mut self.cx, &search.name);
                 Answer::Matches { search: crate::storage::rows::fingerprint(search), matches, scope, more, sent_out }
             }
             Query::Links(entries) => Answer::Links(marks::links_in_index(
@@ -135,7 +140,7 @@ impl Replica {
                 }
             }
             Query::List(list) => {
-                let (records, next) = self.log.index().list(disk, list, |device| self.roll.home_camp(device));
+                let (records, next) = self.log.index().list(disk, list, |device| self.membership.home_camp(device));
                 shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES)
             }
         }

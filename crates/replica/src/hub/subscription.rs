@@ -1,4 +1,4 @@
-//! Keeping members' pockets up to date.
+//! Keeping members' caches up to date.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,41 +11,41 @@ use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Lack, Refresh, Subscribe, ToMember};
 use crate::log::indexed::IndexedLog;
-use crate::member::{FIRM_LOANS, rescue, with_subjects};
+use crate::member::{FIRM_LEASES, rescue, with_subjects};
 use crate::storage::log_holes::Holes;
 use crate::timers::Timer;
-use crate::version::{Heads, Vector};
+use crate::version::{HighWaterMarks, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
-/// A pocket that lacks more updates than this is sent copies instead.
+/// A cache that lacks more updates than this is sent copies instead.
 const MAX_REPLAYED: usize = 8192;
-/// A pocket that can only be sent copies of everything keeps this many of its loans.
-const MAX_RESENT_LOANS: usize = 1024;
+/// A cache that can only be sent copies of everything keeps this many of its leases.
+const MAX_RESENT_LEASES: usize = 1024;
 /// An idle member is refreshed when this much has gathered for it, or at the hub's next tidying.
 const MAX_GATHERED_WEIGHT: usize = 128 << 10;
 /// A handheld hub has no memory for more than this, for all its members together.
 const MAX_GATHERED_FOR_ALL: usize = 640 << 10;
 /// One for which none have gathered is refreshed this seldom, only so that it stays above the floor.
 const IDLE_REFRESH: Millis = Millis::hours(6);
-/// A pocket that is ahead of the log waits this long for keepers to bring the rest.
+/// A cache that is ahead of the log waits this long for keepers to bring the rest.
 const AFRESH_AFTER: Millis = Millis::minutes(2);
 pub(super) const MAX_WATCHED: usize = 1 << 20;
-/// The loans that a shelter, or a smaller hub, feeds before it holds members to even shares. They take its memory, and
+/// The leases that a shelter, or a smaller hub, feeds before it holds members to even shares. They take its memory, and
 /// all of them are named over the camp's radio when the hub changes.
 const MAX_LENT: (usize, usize) = (1 << 17, 1 << 15);
 
 pub(super) enum Subscription {
     None,
-    /// The member has seen more than this log has, or less than its floor. It reads from its pocket meanwhile.
+    /// The member has seen more than this log has, or less than its floor. It reads from its cache meanwhile.
     Parked(Subscribe),
     Live(Feed),
 }
 
 #[derive(Default)]
 pub(super) struct Feed {
-    /// What the pocket has, once it has every refresh sent so far.
-    vector: Vector,
-    heads: Heads,
+    /// What the cache has, once it has every refresh sent so far.
+    vector: VersionVector,
+    heads: HighWaterMarks,
     /// How many edits the hub had noted when its log last had no more than that.
     edits_noted: Option<u64>,
     afresh: bool,
@@ -61,20 +61,20 @@ pub(super) struct Feed {
     lacking: BTreeSet<RecordId>,
 }
 
-/// Whether the log has all that a pocket has. It may have the member's own writes at other places than the
-/// pocket's, which were lost or are far away.
+/// Whether the log has all that a cache has. It may have the member's own writes at other positions than the
+/// cache's, which were lost or are far away.
 pub(crate) fn includes(log: &IndexedLog, Subscribe { vector, frontier, own, .. }: &Subscribe) -> bool {
     log.meets(vector) || (log.meets(frontier) && log.heads().covers(own))
 }
 
-/// The updates to a pocket's records at places that it lacks, but for those that it `has` from other places.
-/// Nothing if some of those places are below `floor`, or the log cannot tell.
+/// The updates to a cache's records at positions that it lacks, but for those that it `has` from other positions.
+/// Nothing if some of those positions are below `floor`, or the log cannot tell.
 pub(crate) fn missed(
     disk: &dyn Disk,
     log: &IndexedLog,
     subscribe: &Subscribe,
-    has: &Heads,
-    floor: &Vector,
+    has: &HighWaterMarks,
+    floor: &VersionVector,
 ) -> Option<Vec<Update>> {
     let wanted: BTreeSet<_> = subscribe.records().chain(subscribe.lent.iter().copied()).collect();
     match log.peer_meets(&subscribe.vector, floor) {
@@ -103,11 +103,11 @@ impl Hub {
         Ok(())
     }
 
-    pub(super) fn take_back(&mut self, id: LinkId, mut loans: Vec<(RecordId, u64)>) -> Result<(), Fault> {
+    pub(super) fn take_back(&mut self, id: LinkId, mut leases: Vec<(RecordId, u64)>) -> Result<(), Fault> {
         if let Subscription::Live(feed) = self.subscription(id)? {
-            loans
+            leases
                 .retain(|(record, answer)| feed.lent.get(record) == Some(answer) && feed.lent.remove(record).is_some());
-            loans.into_iter().for_each(|(record, _)| self.watchers.remove(&(record, id)));
+            leases.into_iter().for_each(|(record, _)| self.watchers.remove(&(record, id)));
         }
         Ok(())
     }
@@ -140,13 +140,19 @@ impl Hub {
     }
 }
 
-/// What brings an empty pocket from that vector to the log's.
-pub(crate) fn refresh_from(log: &IndexedLog, hollow: &Holes, me: DeviceId, vector: &Vector, heads: Heads) -> Refresh {
+/// What brings an empty cache from that vector to the log's.
+pub(crate) fn refresh_from(
+    log: &IndexedLog,
+    log_holes: &Holes,
+    me: DeviceId,
+    vector: &VersionVector,
+    heads: HighWaterMarks,
+) -> Refresh {
     let grown = log.vector().beyond(vector);
     Refresh {
         grown: grown.iter().map(|(stream, n)| (stream, n, log.last_written(stream))).collect(),
         frontier: log.frontier().clone(),
-        witnesses: (!hollow.has_any()).then_some(me).into_iter().collect(),
+        witnesses: (!log_holes.has_any()).then_some(me).into_iter().collect(),
         heads,
         ..Refresh::default()
     }
@@ -173,13 +179,13 @@ impl Replica {
         is_sure
     }
 
-    /// Whether the log has all that a pocket has, or at least, after a while, all that its device has shown.
+    /// Whether the log has all that a cache has, or at least, after a while, all that its device has shown.
     fn could_serve(&self, id: LinkId, subscribe: &Subscribe) -> bool {
         let has_waited = self.hub.parked.get(&id).is_some_and(|&since| self.cx.now - since >= AFRESH_AFTER);
-        // A full vehicle's pocket is ahead of its log because a peer has brought it up to date.
+        // A full vehicle's cache is ahead of its log because a peer has brought it up to date.
         let stays_behind = self.me.role.is_vehicle() && self.is_full();
         let is_due = (has_waited && !stays_behind && !self.log.vector().is_empty())
-            || self.forsaken.meets(&self.log, &subscribe.vector);
+            || self.lost_spans.meets(&self.log, &subscribe.vector);
         let is_ready = is_due && self.duty.is_sequencing() && !self.is_catching_up();
         includes(&self.log, subscribe)
             || (is_ready && subscribe.past.as_ref().is_some_and(|past| past.is_in(&self.log)))
@@ -211,7 +217,7 @@ impl Replica {
             feed.gathered = updates.into_iter().flatten().map(Arc::new).collect();
             if !has_updates {
                 // Copies are the only way up from below the floor.
-                feed.lapsed = lent.split_off(lent.len().min(MAX_RESENT_LOANS));
+                feed.lapsed = lent.split_off(lent.len().min(MAX_RESENT_LEASES));
                 feed.lapsed.extend(
                     lent.extract_if(.., |record| self.log.copy_with_subjects(&*self.cx.disk, *record).is_none()),
                 );
@@ -226,7 +232,7 @@ impl Replica {
             let edits = &self.hub.recent_edits;
             let noted = if vector.covers(self.log.vector()) { Some(edits.count) } else { edits.count_before(&vector) };
             feed.edits_noted = noted.filter(|_| !afresh);
-            Subscription::Live(Feed { vector: if afresh { Vector::default() } else { vector }, afresh, ..feed })
+            Subscription::Live(Feed { vector: if afresh { VersionVector::default() } else { vector }, afresh, ..feed })
         } else {
             let due = *self.hub.parked.entry(id).or_insert(self.cx.now) + AFRESH_AFTER;
             if self.cx.now < due {
@@ -244,14 +250,14 @@ impl Replica {
         }
     }
 
-    /// The member says which loans end, since it may have edited any of them.
+    /// The member says which leases end, since it may have edited any of them.
     pub(super) fn recall_if_crowded(&mut self, id: LinkId) {
         let lent = |member: &Member| match &member.subscription {
             Subscription::Live(feed) => feed.lent.len(),
             _ => 0,
         };
         let (members, most) = (&self.hub.members, if self.log.index().is_complete() { MAX_LENT.0 } else { MAX_LENT.1 });
-        let share = (most / members.len().max(1)).max(FIRM_LOANS);
+        let share = (most / members.len().max(1)).max(FIRM_LEASES);
         if members.get(&id).is_some_and(|it| lent(it) > share) && members.values().map(lent).sum::<usize>() > most {
             self.tell(id, ToMember::Recall(share));
         }
@@ -311,8 +317,8 @@ impl Replica {
                 _ => {}
             }
         }
-        lacking.into_iter().for_each(|record| self.wishes.inquire_after_record(record));
-        self.hub.inquire_after_gaps(&mut self.wishes);
+        lacking.into_iter().for_each(|record| self.fetch_requests.inquire_after_record(record));
+        self.hub.inquire_after_gaps(&mut self.fetch_requests);
         unserved.into_iter().for_each(|(id, lack)| self.send(id, ToMember::Unserved(lack)));
     }
 
@@ -413,7 +419,7 @@ impl Replica {
             afresh: std::mem::take(&mut feed.afresh),
             updates: std::mem::take(&mut feed.gathered),
             copies: copies.into_iter().collect(),
-            ..refresh_from(&self.log, &self.hollow, self.me.device, &before, heads)
+            ..refresh_from(&self.log, &self.log_holes, self.me.device, &before, heads)
         };
         if id == LOCAL {
             refresh.frontier = self.log.basis().clone();

@@ -15,7 +15,7 @@ use crate::client::authority::is_trusted_shelter;
 use crate::hub::{Waiting, intake};
 use crate::log::Handed;
 use crate::log::indexed::IndexedLog;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::Rows;
 
 const KEY: &[u8] = b"stand-in ";
@@ -45,11 +45,11 @@ impl StandIns {
     }
 
     /// Any device can write a marker, so only a shelter's or the original's own device's counts as a ruling.
-    pub(crate) fn note_rulings(&mut self, disk: &mut dyn Disk, roll: &Roll, updates: &[&Arc<Update>]) {
+    pub(crate) fn note_rulings(&mut self, disk: &mut dyn Disk, membership: &Membership, updates: &[&Arc<Update>]) {
         for update in updates {
             let device = update.id.writer.device;
             for original in update.stands_for() {
-                if device == original.writer.device || is_trusted_shelter(roll, device) {
+                if device == original.writer.device || is_trusted_shelter(membership, device) {
                     self.note(disk, original, update.stand_in_for(original));
                 }
             }
@@ -110,13 +110,18 @@ impl Waiting {
     }
 
     /// It leaves out the writes that have been written again, since what they said is now shown.
-    pub(crate) fn held_back(&self, log: &IndexedLog, stand_ins: &StandIns, roll: &Roll) -> Option<HeldBack> {
+    pub(crate) fn held_back(
+        &self,
+        log: &IndexedLog,
+        stand_ins: &StandIns,
+        membership: &Membership,
+    ) -> Option<HeldBack> {
         let (mut writes, mut awaited) = (0, BTreeSet::new());
         for (id, wait) in self.held_back_waits(log) {
             writes += u64::from(stand_ins.get(id).is_none());
             awaited.extend(self.awaited_by(log, id, wait));
         }
-        let waits_for = awaited.into_iter().take(MAX_NAMED).map(|device| roll.name(device));
+        let waits_for = awaited.into_iter().take(MAX_NAMED).map(|device| membership.name(device));
         (writes > 0).then(|| HeldBack { writes, waits_for: waits_for.collect() })
     }
 }
@@ -171,7 +176,7 @@ mod tests {
         assert_eq!(
             bed.devices[BASE]
                 .waiting
-                .held_back(&bed.devices[BASE].log, &bed.devices[BASE].stand_ins, &bed.devices[BASE].roll)
+                .held_back(&bed.devices[BASE].log, &bed.devices[BASE].stand_ins, &bed.devices[BASE].membership)
                 .map(|held| held.waits_for),
             Some(vec!["shelter-0".into()])
         );

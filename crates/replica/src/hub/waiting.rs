@@ -7,15 +7,15 @@ use floodline_fleet::Role;
 use floodline_record::UpdateId;
 use serde::{Deserialize, Serialize};
 
-use crate::bodies::{Hold, Parcel, Provenance};
+use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::camp::discovery::Hearing;
 use crate::camp::election::Duty;
 use crate::client::Seen;
-use crate::custody::holdings::{Lane, Lot};
+use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Standing};
 use crate::index::Mentions;
 use crate::link::Links;
-use crate::link::message::{Awaited, Bond, Message, Trade};
+use crate::link::message::{Awaited, Bond, Message, SyncMessage};
 use crate::log::Handed;
 use crate::log::indexed::IndexedLog;
 use crate::member::STUCK_AFTER;
@@ -23,7 +23,7 @@ use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, encode};
 use crate::sync::Exchanges;
 use crate::timers::Timer;
-use crate::version::{Place, Vector};
+use crate::version::{Position, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 /// The most waiting writes that are passed on in one contact.
@@ -42,7 +42,7 @@ pub(crate) struct Waiting {
 }
 
 pub(super) struct Wait {
-    pub needs: Vector,
+    pub needs: VersionVector,
     pub seen: Seen,
     pub after: Option<UpdateId>,
     pub is_first: bool,
@@ -53,7 +53,7 @@ pub(super) struct Wait {
     lane: Lane,
     bytes: u64,
     /// Once another hub has placed it, it is only kept until it is safe.
-    pub place: Option<Place>,
+    pub position: Option<Position>,
     /// The first tidying that found it as it is.
     since: Option<Millis>,
     /// How many had been taken in before it.
@@ -67,7 +67,7 @@ pub(super) struct Wait {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Row {
     pub handed: Handed,
-    place: Option<Place>,
+    position: Option<Position>,
 }
 
 impl Wait {
@@ -82,7 +82,7 @@ impl Wait {
             has_mark: Mentions::newly_marked(&write.update).next().is_some(),
             lane: Lane::of(&write.update),
             bytes: write.bytes(),
-            place: None,
+            position: None,
             since: None,
             number: 0,
             deliveries: None,
@@ -103,20 +103,20 @@ impl Waiting {
     }
 
     pub fn has_unplaced(&self, id: UpdateId) -> bool {
-        self.writes.get(&id).is_some_and(|wait| wait.place.is_none())
+        self.writes.get(&id).is_some_and(|wait| wait.position.is_none())
     }
 
     pub fn is_empty(&self) -> bool {
         self.writes.is_empty()
     }
 
-    fn remember(&mut self, Row { handed, place }: Row) {
-        self.writes.insert(handed.write.update.id, Wait { place, number: self.taken, ..Wait::of(&handed) });
+    fn remember(&mut self, Row { handed, position }: Row) {
+        self.writes.insert(handed.write.update.id, Wait { position, number: self.taken, ..Wait::of(&handed) });
         self.taken += 1;
     }
 
-    pub fn put(&mut self, disk: &mut dyn Disk, handed: Handed, place: Option<Place>) {
-        let row = Row { handed, place };
+    pub fn put(&mut self, disk: &mut dyn Disk, handed: Handed, position: Option<Position>) {
+        let row = Row { handed, position };
         disk.save(Table::Waiting, &row.handed.write.update.id.to_key(), &row);
         self.remember(row);
     }
@@ -135,7 +135,7 @@ impl Waiting {
     }
 
     pub(super) fn unplaced(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
-        self.writes.iter().filter(|(_, wait)| wait.place.is_none()).map(|(&id, wait)| (id, wait))
+        self.writes.iter().filter(|(_, wait)| wait.position.is_none()).map(|(&id, wait)| (id, wait))
     }
 
     pub fn unplaced_ids(&self) -> impl Iterator<Item = UpdateId> {
@@ -164,7 +164,7 @@ impl Waiting {
             let is_old = wait.since.is_some_and(|since| now - since >= spread_after);
             match wait.deliveries {
                 Some(deliveries) => is_old || (delivers && deliveries < COPIES - 1),
-                // Every holder places it in the end, and each of those places is published to the whole province.
+                // Every holder places it in the end, and each of those positions is published to the whole province.
                 None => is_old || !is_sparing || wait.carriers < COPIES - 1,
             }
         };
@@ -198,28 +198,30 @@ impl Waiting {
     }
 
     /// The writes that some hub has placed since.
-    pub fn placed(&self) -> impl Iterator<Item = (UpdateId, Lot)> {
-        self.writes.iter().filter_map(|(&id, wait)| Some((id, Lot { lane: wait.lane, span: wait.place?.into() })))
+    pub fn placed(&self) -> impl Iterator<Item = (UpdateId, BodyRange)> {
+        self.writes
+            .iter()
+            .filter_map(|(&id, wait)| Some((id, BodyRange { lane: wait.lane, span: wait.position?.into() })))
     }
 
     /// The same, for a hub to look after. It will ask for any that nobody else holds, and has no stage to report.
     pub fn awaited(&self) -> impl Iterator<Item = Awaited> {
-        self.placed().map(|(id, Lot { lane, span })| Awaited {
+        self.placed().map(|(id, BodyRange { lane, span })| Awaited {
             id,
-            place: Place { stream: span.stream, n: span.first },
+            position: Position { stream: span.stream, n: span.first },
             lane,
             standing: Standing::Lasting,
         })
     }
 
     /// The hub has placed a write that this device was holding for it, or must do so again.
-    pub fn note_placed(&mut self, disk: &mut dyn Disk, id: UpdateId, place: impl Into<Option<Place>>) {
+    pub fn note_placed(&mut self, disk: &mut dyn Disk, id: UpdateId, position: impl Into<Option<Position>>) {
         if let Some(handed) = self.load(disk, id) {
-            self.put(disk, handed, place.into());
+            self.put(disk, handed, position.into());
         }
     }
 
-    /// The writes that a member's full hub has long left without a place. Their writers may be gone, so a vehicle must
+    /// The writes that a member's full hub has long left without a position. Their writers may be gone, so a vehicle must
     /// place them.
     pub(crate) fn stuck_waiting(&self, now: Millis, duty: &Duty, hearing: &Hearing) -> impl Iterator<Item = UpdateId> {
         let is_old = move |wait: &Wait| wait.since.is_some_and(|since| now - since >= STUCK_AFTER);
@@ -266,11 +268,11 @@ impl Replica {
                 .keys()
                 .copied()
                 .filter(|&to| {
-                    self.exchanges.is_straggler(&self.links, &self.log, to) && self.links.has_compared_rolls(to)
+                    self.exchanges.is_straggler(&self.links, &self.log, to) && self.links.has_compared_memberships(to)
                 })
                 .collect::<Vec<_>>()
             {
-                self.send(to, Trade::Waiting(Box::new(handed.clone())));
+                self.send(to, SyncMessage::Waiting(Box::new(handed.clone())));
             }
         }
     }
@@ -291,7 +293,7 @@ impl Replica {
         }
     }
 
-    /// The hub knows of nobody who holds these, so any that are kept here need another place.
+    /// The hub knows of nobody who holds these, so any that are kept here need another position.
     pub(crate) fn hand_in_waiting(&mut self, writes: &[UpdateId]) {
         let placed = self.waiting.placed().map(|(id, _)| id);
         let last_copies: Vec<_> = placed.filter(|id| writes.contains(id)).collect();
@@ -311,15 +313,17 @@ impl Replica {
         let is_due = |id| self.waiting.has_unplaced(id) && !(self.duty == Duty::Hub && self.waiting.is_carried(id));
         let mut unplaced = std::iter::from_fn(|| due.pop_front()).filter(|&id| is_due(id));
         let handed = unplaced.find_map(|id| self.waiting.load(&*self.cx.disk, id))?;
-        Some(Trade::Waiting(Box::new(handed)).into())
+        Some(SyncMessage::Waiting(Box::new(handed)).into())
     }
 
-    /// A keeper makes its own parcels of the writes that it was passed, once it has their summaries. Were they sent
+    /// A keeper makes its own bundles of the writes that it was passed, once it has their summaries. Were they sent
     /// again, a camp that had once fallen behind on a busy radio would never catch up.
     pub(crate) fn stow_waiting(&mut self) {
-        let is_due = |&(_, lot): &(_, Lot)| self.keeper && self.log.retains(lot.span) && !self.hold.held().covers(lot);
+        let is_due = |&(_, body_range): &(_, BodyRange)| {
+            self.keeper && self.log.retains(body_range.span) && !self.body_store.held().covers(body_range)
+        };
         let mut moved = 0;
-        for (id, Lot { lane, span }) in self.waiting.placed().filter(is_due).collect::<Vec<_>>() {
+        for (id, BodyRange { lane, span }) in self.waiting.placed().filter(is_due).collect::<Vec<_>>() {
             if moved >= self.budget().movable_bytes() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + Millis(1));
             }
@@ -327,12 +331,20 @@ impl Replica {
             let handed = self.waiting.load(&*self.cx.disk, id).filter(|it| self.fits(Use::Notice, it.write.bytes()));
             let Some(Handed { write, .. }) = handed else { continue };
             let bodies = Vec::from_iter(write.body.iter().map(|body| (span.first, lane, id, body)));
-            for parcel in Parcel::wrap(span, &bodies) {
-                let (lot, bytes) = (parcel.lot, encode(&parcel));
-                if !self.hold.held().covers(lot)
-                    && let Ok(bodies) = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, &bytes)
+            for bundle in Bundle::wrap(span, &bodies) {
+                let (body_range, bytes) = (bundle.body_range, encode(&bundle));
+                if !self.body_store.held().covers(body_range)
+                    && let Ok(bodies) =
+                        BodyStore::verify(&*self.cx.disk, &self.log, &self.membership, body_range, &bytes)
                 {
-                    self.hold.stow(&mut *self.cx.disk, lot, &bytes, &bodies, Provenance::Native, self.cx.now);
+                    self.body_store.stow(
+                        &mut *self.cx.disk,
+                        body_range,
+                        &bytes,
+                        &bodies,
+                        Provenance::Native,
+                        self.cx.now,
+                    );
                     if !bodies.is_empty() {
                         self.waiting.remove(&mut *self.cx.disk, id);
                         moved += write.bytes();
@@ -344,9 +356,10 @@ impl Replica {
     }
 
     pub(crate) fn drop_relieved_waiting(&mut self) {
-        let is_held_twice = |lot: Lot| self.hold.held().covers(lot) && self.log.retains(lot.span);
-        let relieved = |&(_, lot): &(_, Lot)| {
-            is_held_twice(lot) || self.board.is_safe_elsewhere(&self.roll, lot.span, self.me.role)
+        let is_held_twice =
+            |body_range: BodyRange| self.body_store.held().covers(body_range) && self.log.retains(body_range.span);
+        let relieved = |&(_, body_range): &(_, BodyRange)| {
+            is_held_twice(body_range) || self.gossip.is_safe_elsewhere(&self.membership, body_range.span, self.me.role)
         };
         for (id, _) in self.waiting.placed().filter(relieved).collect::<Vec<_>>() {
             self.waiting.remove(&mut *self.cx.disk, id);

@@ -1,4 +1,4 @@
-//! Which members keep which records. A large camp's pockets hold a hundred thousand, and its hub may be a phone.
+//! Which members keep which records. A large camp's caches hold a hundred thousand, and its hub may be a phone.
 
 use std::collections::BTreeMap;
 

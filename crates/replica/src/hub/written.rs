@@ -8,21 +8,21 @@ use std::ops::RangeInclusive;
 use floodline_disk::Disk;
 use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
 
-use crate::bodies::Wishes;
+use crate::bodies::FetchRequests;
 use crate::hub::Hub;
 use crate::link::message::{ToMember, WrittenPage};
 use crate::log::indexed::IndexedLog;
 use crate::storage::rows::encode;
-use crate::version::Heads;
+use crate::version::HighWaterMarks;
 use crate::{LinkId, Replica};
 
-/// What a record takes in a member's pocket and its list of what to recover, besides its own bytes.
+/// What a record takes in a member's cache and its list of what to recover, besides its own bytes.
 const ROW_OVERHEAD_BYTES: u64 = 128;
 
 /// Those of a device's writes that it wants listed, and that are below the log's floor.
 pub(super) struct Gap {
-    listed: Heads,
-    below_floor: Heads,
+    listed: HighWaterMarks,
+    below_floor: HighWaterMarks,
 }
 
 impl Gap {
@@ -38,7 +38,7 @@ impl Gap {
 /// The writes in gaps that the shelters are still to be asked about.
 #[derive(Default)]
 pub(super) struct GapQueue {
-    queued: Heads,
+    queued: HighWaterMarks,
     unasked: Vec<(Writer, RangeInclusive<u32>)>,
     /// Those that were asked about in vain.
     retries: BTreeSet<UpdateId>,
@@ -75,7 +75,7 @@ impl GapQueue {
     }
 }
 
-fn gap(log: &IndexedLog, device: DeviceId, listed: &Heads) -> Option<Gap> {
+fn gap(log: &IndexedLog, device: DeviceId, listed: &HighWaterMarks) -> Option<Gap> {
     let below_floor = log.heads_below_floor().of(device);
     (!listed.covers(&below_floor)).then(|| Gap { listed: listed.clone(), below_floor })
 }
@@ -91,7 +91,7 @@ impl Hub {
         disk: &dyn Disk,
         log: &IndexedLog,
         device: DeviceId,
-        listed: &Heads,
+        listed: &HighWaterMarks,
     ) -> WrittenPage {
         let (mut records, mut through) = log.written_by(disk, device, listed);
         let gap = gap(log, device, listed);
@@ -117,16 +117,16 @@ impl Hub {
     }
 
     /// A shelter that is asked for a write's id answers with the record that the write made or edited.
-    pub(super) fn inquire_after_gaps(&mut self, wishes: &mut Wishes) {
+    pub(super) fn inquire_after_gaps(&mut self, fetch_requests: &mut FetchRequests) {
         for _ in 0..self.gaps.batch.unwrap_or(usize::MAX) {
-            let Some(write) = wishes.has_room_to_spare().then(|| self.gaps.pop()).flatten() else { break };
-            wishes.inquire_after_record(write);
+            let Some(write) = fetch_requests.has_room_to_spare().then(|| self.gaps.pop()).flatten() else { break };
+            fetch_requests.inquire_after_record(write);
         }
     }
 }
 
 impl Replica {
-    pub(super) fn list_written(&mut self, id: LinkId, listed: &Heads) {
+    pub(super) fn list_written(&mut self, id: LinkId, listed: &HighWaterMarks) {
         let device = self.links.peer(id).map_or(self.me.device, |peer| peer.device);
         let (page, gap) =
             (self.hub.written_page(&*self.cx.disk, &self.log, device, listed), gap(&self.log, device, listed));

@@ -154,7 +154,7 @@ impl Index {
             let before = disk.bytes(Table::Names);
             self.names.flush(disk);
             self.links.flush(disk);
-            // A handheld may read slices that it has no room for, and its older names then make way.
+            // A handheld may read segments that it has no room for, and its older names then make way.
             if !self.is_complete() && !Budget::of(disk).has_room_for_names() {
                 self.names.trim(disk, before);
             }
@@ -444,7 +444,7 @@ mod tests {
         bed.meet(HUB, DESK);
         forget_everything(&mut bed);
         let hub = &mut bed.devices[HUB];
-        assert!(hub.wishes.inquire_after_name(&mut hub.cx, "Yusuf Demirci"));
+        assert!(hub.fetch_requests.inquire_after_name(&mut hub.cx, "Yusuf Demirci"));
         (0..2).for_each(|_| bed.meet(HUB, DESK));
         assert_eq!(matches(&bed, "Yusuf Demirci", true), [true]);
         assert!(matches(&bed, "Yusuf Demirci", false).is_empty());
@@ -471,7 +471,7 @@ mod tests {
             step(&mut bed, 1);
             assert_eq!(matches(&bed, "Wanda Pilecki", true), [false], "{restarts:04b}");
             let hub = &mut bed.devices[HUB];
-            assert!(hub.wishes.inquire_after_name(&mut hub.cx, "Wanda Pilecki"));
+            assert!(hub.fetch_requests.inquire_after_name(&mut hub.cx, "Wanda Pilecki"));
             bed.meet(HUB, DESK);
             (2..4).for_each(|nth| step(&mut bed, nth));
             assert_eq!(matches(&bed, "Wanda Pilecki", true), [true], "{restarts:04b}");

@@ -15,14 +15,14 @@ use crate::Millis;
 use crate::log::Log;
 use crate::storage::budget::Budget;
 use crate::storage::rows::{Rows, decode, encode};
-use crate::version::Vector;
+use crate::version::VersionVector;
 
 const PROGRESS: &[u8] = b"folded";
 const UNKNOWABLE: &[u8] = b"unknowable";
 /// Updates gather until there are this many, so that a busy record is not rewritten at every edit.
 const GATHER: usize = 512;
 const ROWS_A_STEP: usize = 96;
-/// Each row that goes takes memory until the next commit. This many make room for the largest slice.
+/// Each row that goes takes memory until the next commit. This many make room for the largest segment.
 const ROWS_A_TRIM: usize = 8192;
 /// A page of a list ends after this many rows, found or not, so that it never takes long.
 const MAX_LIST_SCAN: usize = 20_000;
@@ -34,8 +34,8 @@ type Batch = BTreeMap<RecordId, Vec<Arc<Update>>>;
 /// Rows up to and including `through` are as of `to`, and the rest as of `from`.
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
-    from: Vector,
-    to: Vector,
+    from: VersionVector,
+    to: VersionVector,
     through: Option<RecordId>,
 }
 
@@ -108,7 +108,7 @@ impl Records {
         self.progress.from == self.progress.to
     }
 
-    pub fn is_as_of(&self, vector: &Vector) -> bool {
+    pub fn is_as_of(&self, vector: &VersionVector) -> bool {
         self.progress.from == *vector
     }
 
@@ -139,7 +139,7 @@ impl Records {
     }
 
     /// Finds the edits that give a guest the name that they already have, among `updates` that are about to be gathered.
-    /// Returns each one's position and field. Without the roster, that cannot be told from a corrected name.
+    /// Returns each one's offset and field. Without the roster, that cannot be told from a corrected name.
     ///
     /// It reads each record once, and has only one in memory at a time.
     pub fn repeated_names<'a>(
@@ -188,7 +188,7 @@ impl Records {
     }
 
     /// Starts on what has gathered. `vector` is the log's.
-    pub fn begin_batch(&mut self, disk: &mut dyn Disk, vector: &Vector) {
+    pub fn begin_batch(&mut self, disk: &mut dyn Disk, vector: &VersionVector) {
         assert!(self.is_between_batches() && self.folding.is_empty());
         (self.folding, self.gathered_count) = (std::mem::take(&mut self.gathered), 0);
         self.progress.to = vector.clone();

@@ -19,7 +19,7 @@ use crate::gossip::state::{Topic, Versions};
 use crate::link::fault::Fault;
 use crate::storage::rows::fingerprint;
 use crate::timers::Timer;
-use crate::version::Vector;
+use crate::version::VersionVector;
 use crate::{LinkId, Replica};
 
 const MAX_LINKS_PER_PEER: usize = 3;
@@ -27,31 +27,34 @@ const MAX_LINKS_PER_PEER: usize = 3;
 /// What was the same on both sides when the link was opened, and so need not be sent.
 #[derive(Default)]
 pub(crate) struct Shared {
-    pub vector: Option<Vector>,
-    pub board: Option<Versions>,
-    roll: Option<Versions>,
+    pub vector: Option<VersionVector>,
+    pub gossip: Option<Versions>,
+    membership: Option<Versions>,
 }
 
 impl Shared {
     fn keep_matching(&mut self, theirs: Fingerprints) {
         self.vector.take_if(|vector| fingerprint(vector) != theirs.vector);
-        self.board.take_if(|board| fingerprint(board) != theirs.board);
-        self.roll.take_if(|roll| fingerprint(roll) != theirs.roll);
+        self.gossip.take_if(|gossip| fingerprint(gossip) != theirs.gossip);
+        self.membership.take_if(|membership| fingerprint(membership) != theirs.membership);
     }
 }
 
 impl Replica {
     /// Also returns all that the peer may turn out to share.
     pub(super) fn introduction(&self) -> (Introduction, Shared) {
-        let credential = match self.roll.is_founder(self.me.device) {
+        let credential = match self.membership.is_founder(self.me.device) {
             true => Credential::Founder(self.me.device),
             false => Credential::Certificate(Box::new(self.enrolment.certificate.clone())),
         };
-        let (vector, roll) = (self.log.vector().clone(), self.board.versions(true));
-        let board = self.districts.versions(&self.board, None);
-        let fingerprints =
-            Fingerprints { vector: fingerprint(&vector), roll: fingerprint(&roll), board: fingerprint(&board) };
-        let shared = Shared { vector: Some(vector), board: Some(board), roll: Some(roll) };
+        let (vector, membership) = (self.log.vector().clone(), self.gossip.versions(true));
+        let gossip = self.districts.versions(&self.gossip, None);
+        let fingerprints = Fingerprints {
+            vector: fingerprint(&vector),
+            membership: fingerprint(&membership),
+            gossip: fingerprint(&gossip),
+        };
+        let shared = Shared { vector: Some(vector), gossip: Some(gossip), membership: Some(membership) };
         (Introduction { credential, fingerprints, affiliation: self.districts.affiliation() }, shared)
     }
 
@@ -62,13 +65,14 @@ impl Replica {
             Credential::Certificate(certificate) if self.admit(&certificate) => certificate.claims.device,
             Credential::Certificate(_) => return Err(Fault::Stranger),
         };
-        let claims = self.roll.all_numbered(device).find(|claims| claims.link_key == key && device != self.me.device);
+        let claims =
+            self.membership.all_numbered(device).find(|claims| claims.link_key == key && device != self.me.device);
         let claims = claims.ok_or(Fault::Stranger)?;
         let (role, heard) = (claims.role, self.links.get(&id).and_then(|link| self.hearing.dialled_neighbour(link)));
         if heard.is_some_and(|heard| !heard.beacon.agrees_with(claims)) {
             return Err(Fault::OutOfTurn);
         }
-        if self.roll.is_revoked(device) {
+        if self.membership.is_revoked(device) {
             self.links.turn_away(&mut self.cx, id);
             return Ok(());
         }
@@ -122,18 +126,18 @@ impl Replica {
         let link = self.links.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let ((device, role), mut shared) = (link.certified.ok_or(Fault::OutOfTurn)?, std::mem::take(&mut link.shared));
         let district = link.affiliation.and_then(Affiliation::district);
-        link.peer = Some(Peer { device, role, bond, district, reach: Reach::default(), roll_versions: None });
+        link.peer = Some(Peer { device, role, bond, district, reach: Reach::default(), membership_versions: None });
         let is_joining = link.is_joining();
         crate::repair::AloneSince::end(&mut *self.cx.disk);
-        self.districts.meet(&mut self.cx, &self.roll, link);
+        self.districts.meet(&mut self.cx, &self.membership, link);
         self.districts.announce(&mut self.cx, &mut self.links);
-        match shared.roll.take() {
-            Some(roll) => self.compare_rolls(id, roll),
+        match shared.membership.take() {
+            Some(membership) => self.compare_memberships(id, membership),
             None => {
-                self.send(id, Message::RollVersions(self.board.versions(true)));
+                self.send(id, Message::MembershipVersions(self.gossip.versions(true)));
                 // A member hands in its writes at once. The link may be cut at any byte, and whoever keeps a write
                 // must be able to pass its writer's certificate on with it.
-                if let Some(own) = self.board.get((Topic::Enrolled, self.me.device)).filter(|_| is_joining) {
+                if let Some(own) = self.gossip.get((Topic::Enrolled, self.me.device)).filter(|_| is_joining) {
                     self.send(id, Message::Notice(own.clone()));
                 }
             }
@@ -209,7 +213,8 @@ impl Replica {
             self.drop_second_way(id);
             self.keep_alive(id);
         }
-        let around = Surroundings { roll: &self.roll, districts: &self.districts, traffic: &self.tally.contact };
+        let around =
+            Surroundings { membership: &self.membership, districts: &self.districts, traffic: &self.tally.contact };
         self.encounters.meet(&mut self.cx, &mut self.links, around, id);
         Ok(())
     }
@@ -218,7 +223,7 @@ impl Replica {
         let Some(Link { peer: Some(peer), address, .. }) = self.links.get(&id) else { return };
         let is_hub =
             !peer.role.is_vehicle() && (peer.bond == Bond::Far || (peer.bond == Bond::Camp && address.is_some()));
-        if let Some(camp) = self.roll.camp_of(peer.device).filter(|_| is_hub) {
+        if let Some(camp) = self.membership.camp_of(peer.device).filter(|_| is_hub) {
             self.scores.meet(camp, self.cx.now);
         }
         if peer.bond == Bond::Far && self.districts.shares_scores(peer) {

@@ -49,7 +49,7 @@ impl Replica {
         // A full hub leaves a write unanswered for as long as it is full, and is not pinged for all that time.
         let is_awaited = self.outbox.has_unanswered() && self.cx.now - self.last_handed < FRESH_FOR;
         if let Some((hub, _)) = link.certified.filter(|_| self.links.is_silent(self.cx.now, id, GIVE_UP_AFTER)) {
-            tracing::warn!("left a hub that has stopped answering: {}", self.roll.name(hub));
+            tracing::warn!("left a hub that has stopped answering: {}", self.membership.name(hub));
             self.hang_up(id);
             self.hearing.doubt(hub);
         } else if link.pinged.is_some() || (is_awaited && self.cx.now - link.last_heard >= PONG_WITHIN) {

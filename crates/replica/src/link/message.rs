@@ -16,7 +16,7 @@ use crate::bodies::push::PushMessage;
 use crate::bodies::score::Reach;
 use crate::client::{Known, Seen};
 use crate::custody::copies::Copying;
-use crate::custody::holdings::{Lane, Lot};
+use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{Receipt, Standing};
 use crate::districts::{Affiliation, Routes};
 use crate::encounters::Gossip;
@@ -29,15 +29,15 @@ use crate::storage::eviction::Room;
 use crate::storage::rows::{decode, encode};
 use crate::storage::trailing::Trailing;
 use crate::sync::handover::Handover;
-use crate::version::{Heads, Place, Prefixes, Span, Stream, Vector};
+use crate::version::{HighWaterMarks, Position, Prefixes, Span, Stream, VersionVector};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     Hello(Hello),
-    /// The versions of the sender's notices about the roll, when its fingerprint differs.
-    RollVersions(Versions),
+    /// The versions of the sender's notices about the membership, when its fingerprint differs.
+    MembershipVersions(Versions),
     Notice(Arc<Notice>),
-    Exchange(Trade),
+    Exchange(SyncMessage),
     ToHub(ToHub),
     ToMember(ToMember),
     /// Another message, compressed.
@@ -120,8 +120,8 @@ pub(crate) enum Credential {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Fingerprints {
     pub vector: [u8; 8],
-    pub roll: [u8; 8],
-    pub board: [u8; 8],
+    pub membership: [u8; 8],
+    pub gossip: [u8; 8],
 }
 
 /// The first message each way. The end that was dialled says it only if it accepts the bond.
@@ -138,7 +138,7 @@ pub(crate) struct Hello {
 
 /// Between devices that keep logs.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Trade {
+pub(crate) enum SyncMessage {
     /// Opens the exchange. Either part is left out if it is the same as the peer's.
     Join {
         follow: Option<Follow>,
@@ -156,14 +156,14 @@ pub(crate) enum Trade {
     /// I cannot tell what your `Join` left out of your vector. Send a `Follow` with all of it.
     SendWholeVector,
     /// These entries of my vector have grown, on disk.
-    Have(Vector),
+    Have(VersionVector),
     /// I have sent all the summaries and notices that you lacked when we met.
     Drained,
     /// Carry on from here. All below it is safe elsewhere, but for these holes.
     Base(Box<Base>, Vec<Span>, Trailing<Box<Cuts>>),
     Entry(Box<Entry>),
-    /// The hub has sealed up to here, and its keepers should make the same slices.
-    Sealed(Vector),
+    /// The hub has sealed up to here, and its keepers should make the same segments.
+    Sealed(VersionVector),
     Waiting(Box<Handed>),
     /// My hub cannot place these writes. Place them, or keep them until you can.
     Stuck(Vec<Handed>),
@@ -172,16 +172,16 @@ pub(crate) enum Trade {
     Relay(crate::sync::transit::Request),
     /// I have no room for more of those.
     StopRelaying,
-    /// What a slice that I have sent you leaves out.
+    /// What a segment that I have sent you leaves out.
     Pasts(Span, write_proofs::Row, write_proofs::Need),
-    /// These writes are in slices that nobody can take.
+    /// These writes are in segments that nobody can take.
     Blocked(Vec<UpdateId>),
     /// Of those, send me these whole.
     Lacking(Vec<UpdateId>),
     /// One of those, whose body I do not have, and which nobody has brought whole.
     Bare(Box<Handed>),
     /// I have placed that write of yours.
-    Placed(UpdateId, Place),
+    Placed(UpdateId, Position),
     Piece(Piece),
     Offer {
         offers: Vec<Offer>,
@@ -197,8 +197,8 @@ pub(crate) enum Trade {
     OfferAfresh,
     /// It was offered, but I no longer have it.
     Withdrawn(Load),
-    /// My hub cannot bring my pocket up to date. Do it once, if you can.
-    Stale(Box<Plea>),
+    /// My hub cannot bring my cache up to date. Do it once, if you can.
+    Stale(Box<RefreshRequest>),
     Refresh(Box<Refresh>),
     /// I hold these writes, and lack what they depend on.
     Unplaced(Vec<UpdateId>),
@@ -211,40 +211,40 @@ pub(crate) enum Trade {
     /// Send me your camp's receipts for these streams, now and as they grow.
     WantReceipts(Vec<Stream>),
     Receipt(Receipt),
-    /// Build this edition from your own slices, and sign it.
+    /// Build this edition from your own segments, and sign it.
     Draft(Box<Draft>),
     /// The answer. There is no signature if my log does not give a sound edition.
     Countersigned(Option<Signature>),
-    /// An edition without its packed updates, since you have its slices.
+    /// An edition without its packed updates, since you have its segments.
     EditionHeader(Span, #[serde(with = "serde_bytes")] Vec<u8>),
     /// I could not rebuild that edition. A `Follow` comes next.
     WantWhole(Span),
-    /// Send me the receipts for these parcels, whichever district they are from. I have these versions of them.
-    Unsettled(Vec<Lot>, Versions),
+    /// Send me the receipts for these bundles, whichever district they are from. I have these versions of them.
+    Unsettled(Vec<BodyRange>, Versions),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Follow {
     /// Left out if it is the one whose fingerprint the peer gave.
-    pub vector: Option<Vector>,
-    /// Slices that an earlier contact cut short, and how much of each I have.
+    pub vector: Option<VersionVector>,
+    /// Segments that an earlier contact cut short, and how much of each I have.
     pub partial: Vec<(Span, u32)>,
     /// Let me skip what is safe elsewhere, so as to be sent about this many bytes at most.
     pub at_most: Option<u64>,
-    /// I have no room for bodies, so send slices only.
-    /// Outside a camp only slices cross anyway, and it means that those in `again` should go ahead of any news.
+    /// I have no room for bodies, so send segments only.
+    /// Outside a camp only segments cross anyway, and it means that those in `again` should go ahead of any news.
     pub lean: bool,
-    /// I have had these places, and want the slices from each of them on again.
-    pub again: Vec<Place>,
-    /// My vector counts slices that I did not keep.
-    pub hollow: bool,
-    /// Present if I can take slices as deltas.
+    /// I have had these positions, and want the segments from each of them on again.
+    pub again: Vec<Position>,
+    /// My vector counts segments that I did not keep.
+    pub log_holes: bool,
+    /// Present if I can take segments as deltas.
     pub deltas: Option<DeltaTerms>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct DeltaTerms {
-    /// I lack the models of these streams, so send their slices whole.
+    /// I lack the models of these streams, so send their segments whole.
     pub except: Vec<Stream>,
     /// Deltas that an earlier contact cut short, and how much of each I have.
     pub partial: Vec<(Span, u32)>,
@@ -253,17 +253,17 @@ pub(crate) struct DeltaTerms {
 /// Something sent in pieces, which any later contact can finish.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Load {
-    Slice(Span),
-    Parcel(Lot),
+    Segment(Span),
+    Bundle(BodyRange),
     /// One body that somebody asked for.
     Body(UpdateId),
     /// A shelter's answer to a device's inquiry.
     Report(DeviceId, u32),
-    /// A slice that the receiver has asked for, to carry in transit.
+    /// A segment that the receiver has asked for, to carry in transit.
     Relayed(Span),
     /// A batch of bodies that are sent ahead to waiting camps, by its number on this link.
     Pushed(u32),
-    /// A slice that is coded against the earlier ones of its stream.
+    /// A segment that is coded against the earlier ones of its stream.
     Delta(Span),
 }
 
@@ -275,7 +275,7 @@ pub(crate) struct Piece {
     pub bytes: Vec<u8>,
 }
 
-/// A light parcel of edits that is this old goes ahead of the backlog of other parcels.
+/// A light bundle of edits that is this old goes ahead of the backlog of other bundles.
 const EDITS_OVERDUE_HOURS: u8 = 36;
 
 /// Why a load should cross a link, most pressing first.
@@ -287,7 +287,7 @@ pub(crate) enum Urgency {
     Asked,
     /// No copy has left the camp, or none with so good a carrier. The carrier is charged with it.
     Departure,
-    /// It brings the parcel to one more site of its three.
+    /// It brings the bundle to one more site of its three.
     Delivery,
     /// The same, but a carrier that was charged with it may have got there first.
     Race,
@@ -311,11 +311,11 @@ impl Offer {
         Self { urgency, load, bytes, age: 0 }
     }
 
-    /// Lowest first. On the way to lasting, age makes up for urgency, so that a backlog leaves no parcel behind.
+    /// Lowest first. On the way to lasting, age makes up for urgency, so that a backlog leaves no bundle behind.
     /// The steps are coarse, since the two directions of a link take turns whenever the rank changes.
     pub fn rank(&self) -> (Urgency, Reverse<u32>) {
         // Edits' bodies are a small part of a backlog, and records are partial wherever they are missing.
-        let is_light = matches!(self.load, Load::Parcel(lot) if is_light(lot, self.bytes));
+        let is_light = matches!(self.load, Load::Bundle(body_range) if is_light(body_range, self.bytes));
         if is_light && self.age >= EDITS_OVERDUE_HOURS && self.urgency >= Urgency::Departure {
             return (Urgency::Departure, Reverse(u32::MAX));
         }
@@ -340,7 +340,7 @@ pub(crate) enum ToHub {
     Watch(RecordId),
     /// I have just created this record, so I need a copy only if you have had an edit to it already.
     WatchNew(RecordId),
-    /// I no longer have these loans. Each is named with its last answer, in case another is on its way.
+    /// I no longer have these leases. Each is named with its last answer, in case another is on its way.
     Return(Vec<(RecordId, u64)>),
     /// Send for this record, as I asked an earlier hub to.
     Fetch(RecordId),
@@ -352,7 +352,7 @@ pub(crate) enum ToHub {
         wants_the_rest: bool,
     },
     /// I have lost a disk. Which records did I write to, in writes beyond these?
-    ListWritten(Heads),
+    ListWritten(HighWaterMarks),
     /// Send me these bodies, which I wrote, or send for them.
     SendBodies(Vec<(RecordId, UpdateId, Digest)>),
     /// I hold more streams than I am giving receipts for.
@@ -364,7 +364,7 @@ pub(crate) enum ToHub {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Awaited {
     pub id: UpdateId,
-    pub place: Place,
+    pub position: Position,
     pub lane: Lane,
     pub standing: Standing,
 }
@@ -372,10 +372,10 @@ pub(crate) struct Awaited {
 /// Keep these records up to date for me, from this vector on.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Subscribe {
-    pub vector: Vector,
+    pub vector: VersionVector,
     /// With my own writes that the vector includes, it implies the whole of it.
-    pub frontier: Vector,
-    pub own: Heads,
+    pub frontier: VersionVector,
+    pub own: HighWaterMarks,
     /// The devices that had all that on disk.
     pub witnesses: Vec<DeviceId>,
     /// All that I have shown or written. A hub that has this much may start me afresh from its own vector.
@@ -399,9 +399,9 @@ impl Subscribe {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Plea {
-    pub pocket: Subscribe,
-    /// What is in the pocket's records, if you lack some of my places.
+pub(crate) struct RefreshRequest {
+    pub cache: Subscribe,
+    /// What is in the cache's records, if you lack some of my positions.
     pub contents: Option<Contents>,
     pub tail: Option<Tail>,
 }
@@ -409,35 +409,35 @@ pub(crate) struct Plea {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Contents {
     /// Each writer's last update.
-    pub heads: Heads,
+    pub heads: HighWaterMarks,
     /// For each device, the number up to which there may be updates by writers that `heads` leaves out.
     pub horizons: Prefixes<DeviceId>,
     /// The records that have had too many editors to name, each with how many updates it has.
     pub unnamed: Vec<(RecordId, u32)>,
 }
 
-/// What keeps a hub from serving a pocket.
+/// What keeps a hub from serving a cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Lack {
     /// A copy of some record. It refreshes the rest.
     Copy,
-    /// Some of what the pocket has.
+    /// Some of what the cache has.
     Past,
-    /// The updates that the pocket lacks, which are below its floor.
+    /// The updates that the cache lacks, which are below its floor.
     Updates,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Query {
-    /// Only bring my pocket up to date.
+    /// Only bring my cache up to date.
     Nothing,
     /// Say if you have all this, which a client of mine saw. Another query follows.
     Vouch(Seen),
-    /// Add this record to my pocket.
+    /// Add this record to my cache.
     Keep(RecordId),
     Read {
         record: RecordId,
-        /// If my pocket has the record exactly: the bodies that it has.
+        /// If my cache has the record exactly: the bodies that it has.
         kept_with: Option<Vec<UpdateId>>,
         /// Bodies that I still have from your earlier answers.
         gathered: Vec<UpdateId>,
@@ -455,7 +455,7 @@ pub(crate) enum Query {
     Custody {
         record: RecordId,
         writer: DeviceId,
-        known: Heads,
+        known: HighWaterMarks,
     },
 }
 
@@ -518,7 +518,7 @@ pub(crate) struct Answered {
 
 impl Answered {
     /// The copies that the hub keeps up to date from now on, until they are returned.
-    pub fn loans(&self) -> Vec<(RecordId, &Record)> {
+    pub fn leases(&self) -> Vec<(RecordId, &Record)> {
         let whole = self.answer.copies().into_iter().filter(|&(.., whole)| whole);
         let subjects = self.subjects.iter().map(|(id, subject)| (*id, subject));
         whole.map(|(id, record, _)| (id, record)).chain(subjects).collect()
@@ -530,22 +530,22 @@ pub(crate) enum ToMember {
     /// Whether you are one of the camp's keepers.
     Appoint(bool),
     /// Your writes that I have. If that is more than you remember, your disk is old.
-    Remember(Heads),
-    /// I have that write on disk: at this place, or waiting for what it needs.
-    Taken(UpdateId, Option<Place>),
+    Remember(HighWaterMarks),
+    /// I have that write on disk: at this position, or waiting for what it needs.
+    Taken(UpdateId, Option<Position>),
     /// Hand these in again: I had no room, or I know of nobody who holds them.
     Resend(Vec<UpdateId>),
     Evidence(Evidence),
-    /// The fingerprint of your subscription, as I have it. Refreshes for any other would corrupt your pocket.
+    /// The fingerprint of your subscription, as I have it. Refreshes for any other would corrupt your cache.
     Subscribed([u8; 8]),
     Refresh(Refresh),
     /// It follows the refresh that makes it safe to show.
     Answer(Answered),
-    /// A contact has begun, and I cannot refresh your pocket, or lack a copy that you need.
+    /// A contact has begun, and I cannot refresh your cache, or lack a copy that you need.
     Unserved(Lack),
-    /// I have given up on these places in your pocket, and you may have shown something in them.
-    Forsaken(Vec<Span>),
-    /// The camp has too many loans. Keep only this many of yours.
+    /// I have given up on these positions in your cache, and you may have shown something in them.
+    LostSpans(Vec<Span>),
+    /// The camp has too many leases. Keep only this many of yours.
     Recall(usize),
     /// I had no update to that new record of yours, and will send you each as it comes.
     Confirmed(RecordId),
@@ -558,7 +558,7 @@ pub(crate) enum ToMember {
     /// I now have bodies of these records that I lacked when you asked for them.
     BodiesCame(Vec<RecordId>),
     /// Writes of mine that the next refresh rests on, and that no other log has. Keep them if you can.
-    LastCopies(Vec<(Handed, Place)>),
+    LastCopies(Vec<(Handed, Position)>),
     /// Somebody has asked for these bodies, which you wrote and I lack.
     WantBodies(Vec<UpdateId>),
 }
@@ -581,7 +581,7 @@ pub(crate) struct WrittenPage {
     /// Each with about the room that a copy takes.
     pub records: Vec<(RecordId, u64)>,
     /// The member's writes that the listing has now passed.
-    pub through: Heads,
+    pub through: HighWaterMarks,
     /// Some of those are below the hub's floor, so it cannot tell which records they were to.
     pub has_gap: bool,
 }
@@ -589,7 +589,7 @@ pub(crate) struct WrittenPage {
 impl WrittenPage {
     /// More records from a gap, which a shelter has named since. It answers no request, and passes no writes.
     pub fn supplement(records: Vec<(RecordId, u64)>) -> Self {
-        Self { records, through: Heads::default(), has_gap: true }
+        Self { records, through: HighWaterMarks::default(), has_gap: true }
     }
 
     pub fn is_supplement(&self) -> bool {
@@ -600,25 +600,25 @@ impl WrittenPage {
 /// Signed proof of who holds these writes.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Evidence {
-    pub writes: Vec<(UpdateId, Place)>,
+    pub writes: Vec<(UpdateId, Position)>,
     pub receipts: Vec<Receipt>,
     pub notices: Vec<Arc<Notice>>,
 }
 
-/// Brings a pocket from one vector to a later one.
+/// Brings a cache from one vector to a later one.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Refresh {
     /// The entries that have grown, each with the time that its stream was last written to.
     pub grown: Vec<(Stream, u32, Timestamp)>,
-    pub frontier: Vector,
+    pub frontier: VersionVector,
     /// The devices that have all that on disk.
     pub witnesses: Vec<DeviceId>,
-    /// The pocket's vector has places that the hub lacks, and `grown` takes its place.
+    /// The cache's vector has positions that the hub lacks, and `grown` takes its place.
     pub afresh: bool,
-    /// Loans that this hub cannot bring up to date.
+    /// Leases that this hub cannot bring up to date.
     pub lapsed: Vec<RecordId>,
     /// The entries for the member's own writes that have grown.
-    pub heads: Heads,
+    pub heads: HighWaterMarks,
     pub updates: Vec<Arc<Update>>,
     /// Every edit in the places that it brings, if they are few and fewer than three disks have them.
     pub edits: Option<Edits>,
@@ -626,8 +626,8 @@ pub(crate) struct Refresh {
     pub copies: Vec<(RecordId, Record)>,
 }
 
-impl From<Trade> for Message {
-    fn from(message: Trade) -> Self {
+impl From<SyncMessage> for Message {
+    fn from(message: SyncMessage) -> Self {
         Self::Exchange(message)
     }
 }

@@ -21,7 +21,7 @@ pub use self::channel::WIRE_VERSION;
 use self::channel::{Channel, Event};
 pub(crate) use self::greeting::Shared;
 pub(crate) use self::liveness::PONG_WITHIN;
-use self::message::{Bond, Hello, Message, Trade};
+use self::message::{Bond, Hello, Message, SyncMessage};
 pub(crate) use self::table::Links;
 pub(crate) use self::tunnel::Tunnels;
 use self::tunnel::{Tunnel, Window};
@@ -120,8 +120,8 @@ pub(crate) struct Peer {
     /// `None` for a border carrier, and in a fleet of one district.
     pub district: Option<DistrictId>,
     pub reach: Reach,
-    /// The versions of the notices about the roll that it has, once known.
-    pub roll_versions: Option<Versions>,
+    /// The versions of the notices about the membership that it has, once known.
+    pub membership_versions: Option<Versions>,
 }
 
 /// What has come on a link, and has yet to be acted on.
@@ -276,7 +276,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Acts on what is in the inbox, as far as the next slice that takes a while, or the next bytes of a tunnel, which
+    /// Acts on what is in the inbox, as far as the next segment that takes a while, or the next bytes of a tunnel, which
     /// fill an inbox of their own. Returns whether anything is left.
     pub(crate) fn read_inbox(&mut self, inbox: &mut Inbox) -> Result<bool, Fault> {
         let (id, others) = (inbox.link, self.inboxes.len());
@@ -302,11 +302,11 @@ impl Replica {
             Message::Hello(hello) => self.greet(id, hello),
             Message::TurnedAway => self.take_refusal(id),
             _ if id != LOCAL && !self.links.get(&id).is_some_and(|link| link.greeted) => Err(Fault::OutOfTurn),
-            Message::RollVersions(versions) => {
-                self.compare_rolls(id, versions);
+            Message::MembershipVersions(versions) => {
+                self.compare_memberships(id, versions);
                 Ok(())
             }
-            Message::Notice(notice) if is_handover && !notice.pin.0.is_about_the_roll() => Err(Fault::OutOfTurn),
+            Message::Notice(notice) if is_handover && !notice.pin.0.is_about_the_membership() => Err(Fault::OutOfTurn),
             Message::Notice(notice) => self.take_notice(id, notice),
             Message::Handover(message) if is_handover => self.take_handover(id, message),
             Message::Handover(_) => Err(Fault::OutOfTurn),
@@ -323,8 +323,11 @@ impl Replica {
             }
             Message::Pong => Ok(()),
             Message::Encounters(gossip) => {
-                let around =
-                    Surroundings { roll: &self.roll, districts: &self.districts, traffic: &self.tally.contact };
+                let around = Surroundings {
+                    membership: &self.membership,
+                    districts: &self.districts,
+                    traffic: &self.tally.contact,
+                };
                 self.encounters.take(&mut self.cx, &mut self.links, around, id, gossip);
                 Ok(())
             }
@@ -335,7 +338,7 @@ impl Replica {
             }
             Message::District(theirs) => {
                 let link = self.links.get_mut(&id).ok_or(Fault::OutOfTurn)?;
-                self.districts.take_announcement(&mut self.cx, &self.roll, link, theirs);
+                self.districts.take_announcement(&mut self.cx, &self.membership, link, theirs);
                 Ok(())
             }
             Message::Tunnel(message) => self.take_tunnelled(id, message),
@@ -352,7 +355,7 @@ impl Replica {
     }
 
     fn charge(&mut self, id: LinkId, message: &Message, bytes: u64) {
-        if let Message::Exchange(Trade::Piece(_)) = message {
+        if let Message::Exchange(SyncMessage::Piece(_)) = message {
             // What a load was worth is known only when it is whole.
             return self.exchanges.get_mut(&id).map_or((), |exchange| exchange.uncharged += bytes);
         }
@@ -366,21 +369,27 @@ impl Replica {
                 traffic.scores += scores;
                 traffic.handshakes += bytes - scores;
             }
-            Message::Exchange(Trade::Push(crate::bodies::push::PushMessage::Delays(_))) => traffic.scores += bytes,
-            Message::Exchange(Trade::Push(_)) => traffic.pushed += bytes,
+            Message::Exchange(SyncMessage::Push(crate::bodies::push::PushMessage::Delays(_))) => {
+                traffic.scores += bytes
+            }
+            Message::Exchange(SyncMessage::Push(_)) => traffic.pushed += bytes,
             Message::Notice(_) => traffic.receipts += bytes,
             Message::Encounters(_) => traffic.encounters += bytes,
             Message::Exchange(
-                Trade::Entry(_) | Trade::Waiting(_) | Trade::Stuck(_) | Trade::Carried(_) | Trade::Overtaking(_),
+                SyncMessage::Entry(_)
+                | SyncMessage::Waiting(_)
+                | SyncMessage::Stuck(_)
+                | SyncMessage::Carried(_)
+                | SyncMessage::Overtaking(_),
             ) => traffic.bodies += bytes,
             Message::Ping | Message::Pong | Message::Received(_) | Message::TurnedAway => traffic.bookkeeping += bytes,
-            Message::Handover(_) | Message::Copying(Copying::Hold { .. }) => traffic.bodies += bytes,
+            Message::Handover(_) | Message::Copying(Copying::BodyStore { .. }) => traffic.bodies += bytes,
             Message::Copying(_) => traffic.lookups += bytes,
             Message::District(_) => traffic.handshakes += bytes,
             Message::Routes(_) => traffic.scores += bytes,
             // Its bytes are counted on the link that they make.
             Message::Tunnel(_) => {}
-            Message::Exchange(_) | Message::RollVersions(_) | Message::Packed(_) => traffic.bookkeeping += bytes,
+            Message::Exchange(_) | Message::MembershipVersions(_) | Message::Packed(_) => traffic.bookkeeping += bytes,
             Message::ToHub(_) | Message::ToMember(_) => traffic.lookups += bytes,
         }
     }
@@ -414,7 +423,7 @@ impl Replica {
         }
         if let Some(peer) = self.links.peer(id) {
             let is_drained = self.exchanges.get(&id).is_some_and(|exchange| exchange.is_drained());
-            self.encounters.part(self.cx.now, &self.roll, peer, is_drained);
+            self.encounters.part(self.cx.now, &self.membership, peer, is_drained);
         }
         let finished = self.end_exchange(id);
         self.hub.dismiss_member(&mut self.cx, id);
@@ -425,7 +434,8 @@ impl Replica {
         self.end_tunnels(id, &link);
         if let Some(peer) = link.peer.as_ref().filter(|peer| peer.bond != Bond::Camp) {
             let (lasted_s, bytes) = ((self.cx.now - link.opened).as_seconds(), link.received + link.sent);
-            let contact = Contact { name: self.roll.name(peer.device), ended_s_ago: 0, lasted_s, bytes, finished };
+            let contact =
+                Contact { name: self.membership.name(peer.device), ended_s_ago: 0, lasted_s, bytes, finished };
             self.tally.contacts.truncate(MAX_RECENT_CONTACTS - 1);
             self.tally.contacts.push_front((self.cx.now, contact));
         }

@@ -10,7 +10,7 @@ use super::message::Message;
 use crate::context::Context;
 use crate::link::Links;
 use crate::link::fault::Fault;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::membership::rulings::Ruling;
 use crate::storage::rows::Rows;
 use crate::timers::Timer;
@@ -34,12 +34,12 @@ pub(super) fn note_accepted(disk: &mut dyn Disk, links: &Links, id: LinkId) {
 }
 
 /// If the device is still refused after this ruling, the next peer that knows so will say it again.
-pub(crate) fn review_refusal(disk: &mut dyn Disk, me: DeviceId, roll: &Roll, ruling: Ruling) {
+pub(crate) fn review_refusal(disk: &mut dyn Disk, me: DeviceId, membership: &Membership, ruling: Ruling) {
     let Some(by) = turned_away_by(disk) else { return };
     let may_end_it = match ruling {
         Ruling::Readmitted(device, _) => device == me,
         Ruling::Annulled(_) => true,
-        _ => roll.is_revoked(by),
+        _ => membership.is_revoked(by),
     };
     if may_end_it {
         disk.delete(Table::State, KEY);

@@ -58,8 +58,8 @@ impl Links {
     }
 
     /// Whether the peer has been sent every certificate that it lacked. Nothing that others have signed goes before.
-    pub fn has_compared_rolls(&self, link: LinkId) -> bool {
-        self.peer(link).is_some_and(|peer| peer.roll_versions.is_some())
+    pub fn has_compared_memberships(&self, link: LinkId) -> bool {
+        self.peer(link).is_some_and(|peer| peer.membership_versions.is_some())
     }
 
     pub fn is_to_another_camp(&self, id: LinkId) -> bool {

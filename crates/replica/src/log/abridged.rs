@@ -9,11 +9,11 @@
 use floodline_record::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Log, Position};
+use super::{Log, Offset};
 use crate::storage::rows::fingerprint;
-use crate::version::{Place, Stream, Vector};
+use crate::version::{Position, Stream, VersionVector};
 
-/// Several times the longest usual gap between passes, so that a stream's last slice has reached the neighbours too.
+/// Several times the longest usual gap between passes, so that a stream's last segment has reached the neighbours too.
 const QUIET_FOR_S: i64 = 3 * 24 * 3600;
 /// Fewer entries than this take about half a kilobyte, which is not worth the risk of a round trip.
 const MIN_OMITTED: usize = 64;
@@ -27,13 +27,14 @@ pub(crate) struct Omitted {
 
 impl Log {
     /// Takes the quiet streams out of `vector`, which is this log's, if there are enough of them.
-    pub fn abridge(&self, vector: &mut Vector, now: Timestamp) -> Option<Omitted> {
+    pub fn abridge(&self, vector: &mut VersionVector, now: Timestamp) -> Option<Omitted> {
         if vector.len() < MIN_OMITTED {
             return None;
         }
         let first_recent = self.items.iter().find(|(_, item)| item.written.0 >= now.0.saturating_sub(QUIET_FOR_S));
-        let first_recent = first_recent.map_or(self.next, |(&position, _)| position);
-        let quiet: Vector = vector.iter().filter(|&(stream, _)| self.last_grew(stream) < Some(first_recent)).collect();
+        let first_recent = first_recent.map_or(self.next, |(&offset, _)| offset);
+        let quiet: VersionVector =
+            vector.iter().filter(|&(stream, _)| self.last_grew(stream) < Some(first_recent)).collect();
         if quiet.len() < MIN_OMITTED {
             return None;
         }
@@ -43,10 +44,10 @@ impl Log {
 
     /// Puts back what a peer left out of its vector. Returns false, and changes nothing, if this log cannot tell.
     #[must_use]
-    pub fn restore(&self, listed: &mut Vector, omitted: Omitted) -> bool {
+    pub fn restore(&self, listed: &mut VersionVector, omitted: Omitted) -> bool {
         let mut unlisted: Vec<_> = self.vector.iter().filter(|&(stream, _)| listed.get(stream) == 0).collect();
         unlisted.sort_by_cached_key(|&(stream, _)| self.last_grew(stream));
-        let guess: Vector = unlisted.into_iter().take(omitted.count as usize).collect();
+        let guess: VersionVector = unlisted.into_iter().take(omitted.count as usize).collect();
         let is_right = fingerprint(&guess) == omitted.fingerprint;
         if is_right {
             listed.merge(&guess);
@@ -54,10 +55,10 @@ impl Log {
         is_right
     }
 
-    /// The position of the item that ends the stream. Nothing, which sorts first, if that is below the floor.
-    fn last_grew(&self, stream: Stream) -> Option<Position> {
-        let position = self.by_end.get(&Place { stream, n: self.vector.get(stream) }).copied();
-        position.filter(|position| !self.items[position].is_put_back())
+    /// The offset of the item that ends the stream. Nothing, which sorts first, if that is below the floor.
+    fn last_grew(&self, stream: Stream) -> Option<Offset> {
+        let offset = self.by_end.get(&Position { stream, n: self.vector.get(stream) }).copied();
+        offset.filter(|offset| !self.items[offset].is_put_back())
     }
 }
 
@@ -65,29 +66,29 @@ impl Log {
 mod tests {
     use floodline_record::{DeviceId, Writer};
 
-    use super::super::{Item, Shelved};
+    use super::super::{Item, ItemRow};
     use super::*;
     use crate::storage::rows::encode;
 
     const DAY_S: i64 = 24 * 3600;
 
-    /// Gives the log one more place of that run's stream, written on that day.
+    /// Gives the log one more position of that run's stream, written on that day.
     fn grow(log: &mut Log, run: u32, day: u32) {
         let stream = Stream(Writer { device: DeviceId(run % 40), incarnation: run.wrapping_mul(0x9e37_79b9) });
-        let place = Place { stream, n: log.vector.get(stream) + 1 };
+        let position = Position { stream, n: log.vector.get(stream) + 1 };
         let item = Item {
-            span: place.into(),
-            needs: Vector::default(),
+            span: position.into(),
+            needs: VersionVector::default(),
             sealed: true,
             bytes: 0,
-            new_from: place.n,
+            new_from: position.n,
             repeats: Vec::new(),
             written: Timestamp(i64::from(day) * DAY_S),
             own: false,
         };
         log.remember(
             log.next,
-            Shelved { item, heads: Default::default(), early: Vec::new(), overlap: Default::default() },
+            ItemRow { item, heads: Default::default(), early: Vec::new(), overlap: Default::default() },
         );
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId, Update, UpdateId};
 
-use super::{Log, Position, Shelved};
+use super::{ItemRow, Log, Offset};
 use crate::storage::rows::{decode, number_in};
 
 /// The records that could only guess at one of these updates, since a log that has forgotten its original's writer could
@@ -59,11 +59,11 @@ impl Log {
 
     /// Visits each of these updates where the log first had it, if that summary is still on the disk.
     pub fn visit_originals(&self, disk: &dyn Disk, mut ids: BTreeSet<UpdateId>, mut visit: impl FnMut(&Update)) {
-        let mut found: BTreeMap<Position, BTreeSet<UpdateId>> = BTreeMap::new();
+        let mut found: BTreeMap<Offset, BTreeSet<UpdateId>> = BTreeMap::new();
         if !ids.is_empty() {
             // A writer's updates enter a log in order, so the first item that reaches one has it.
-            disk.scan(Table::Shelf, &[], &mut |key, row| {
-                for last in decode::<Shelved>(row).iter().flat_map(|shelved| shelved.heads.lasts()) {
+            disk.scan(Table::Items, &[], &mut |key, row| {
+                for last in decode::<ItemRow>(row).iter().flat_map(|item_row| item_row.heads.lasts()) {
                     for id in ids.extract_if(UpdateId { seq: 0, ..last }..=last, |_| true) {
                         found.entry(number_in(key)).or_default().insert(id);
                     }
@@ -71,11 +71,11 @@ impl Log {
                 !ids.is_empty()
             });
         }
-        for (position, ids) in found {
-            let Some(slice) = self.contents(disk, position) else { continue };
-            slice.updates.iter().filter(|it| ids.contains(&it.id)).for_each(|it| visit(it));
+        for (offset, ids) in found {
+            let Some(segment) = self.contents(disk, offset) else { continue };
+            segment.updates.iter().filter(|it| ids.contains(&it.id)).for_each(|it| visit(it));
         }
-        self.close_slice();
+        self.close_segment();
     }
 }
 
@@ -88,7 +88,7 @@ mod tests {
 
     use super::*;
     use crate::link::message::Answer;
-    use crate::log::Tie;
+    use crate::log::PreviousHash;
     use crate::testbed::Testbed;
 
     const RULER: usize = 0;
@@ -99,7 +99,8 @@ mod tests {
     /// A hand-out of 10, in a new run of the device.
     fn hand_out(bed: &mut Testbed, record: RecordId) -> UpdateId {
         let device = &mut bed.devices[WRITER];
-        (device.writer.incarnation, device.outbox.chain) = (device.writer.incarnation.wrapping_add(1), Tie::default());
+        (device.writer.incarnation, device.outbox.chain) =
+            (device.writer.incarnation.wrapping_add(1), PreviousHash::default());
         bed.edit(WRITER, record, json!({"add": {"quantity": -10}})).update
     }
 
@@ -147,8 +148,8 @@ mod tests {
         bed.meet(WRITER, READER);
         assert_eq!(bed.read(READER, rice).unwrap().version.updates, 10);
         let crate::Replica { log, cx, .. } = &mut bed.devices[READER];
-        let positions: Vec<_> = log.items_from(0).map(|(position, _)| position).collect();
-        log.drop_slices(cx, &positions);
+        let offsets: Vec<_> = log.items_from(0).map(|(offset, _)| offset).collect();
+        log.drop_segments(cx, &offsets);
         assert!(log.writers.is_unsure_of(lost));
 
         let amounts = vec![("quantity".into(), -10)];

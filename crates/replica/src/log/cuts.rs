@@ -1,4 +1,4 @@
-//! What a log knows through its editions: which places of camp streams they cover.
+//! What a log knows through its editions: which positions of camp streams they cover.
 //!
 //! This is kept apart from the log's version vector, so that the vector names only the streams that the log holds.
 
@@ -7,16 +7,16 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Log;
-use crate::version::{Place, Span, Stream, Vector};
+use crate::version::{Position, Span, Stream, VersionVector};
 
 /// How many streams that it does not hold a handheld remembers below its floor, at about 20 bytes each. That is two weeks
-/// of daily restarts in 2,000 camps. A slice that needs an older one holds the handheld up until it skips ahead.
+/// of daily restarts in 2,000 camps. A segment that needs an older one holds the handheld up until it skips ahead.
 const MAX_REMEMBERED: usize = 1 << 15;
 
 /// The first edition that covered some prefix of a camp stream.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Cover {
-    edition: Place,
+    edition: Position,
     /// How many updates the log's editions had by then. It orders covers by age.
     serial: u64,
 }
@@ -24,13 +24,13 @@ struct Cover {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Cuts {
     /// By the end of each covered prefix of a camp stream.
-    ends: BTreeMap<Place, Cover>,
+    ends: BTreeMap<Position, Cover>,
     /// The streams of editions.
-    editions: Vector,
+    editions: VersionVector,
     /// The entries of `editions` that no edition depends on. They imply the rest.
-    frontier: Vector,
-    /// The camp places that editions depend on. They date from before the fleet was divided, and go everywhere as slices.
-    common: Vector,
+    frontier: VersionVector,
+    /// The camp positions that editions depend on. They date from before the fleet was divided, and go everywhere as segments.
+    common: VersionVector,
 }
 
 impl Cuts {
@@ -42,36 +42,37 @@ impl Cuts {
         self.editions.get(stream) > 0
     }
 
-    pub fn frontier(&self) -> &Vector {
+    pub fn frontier(&self) -> &VersionVector {
         &self.frontier
     }
 
-    pub fn common(&self) -> &Vector {
+    pub fn common(&self) -> &VersionVector {
         &self.common
     }
 
-    /// The last place of a camp stream that editions cover.
+    /// The last position of a camp stream that editions cover.
     pub fn covered(&self, stream: Stream) -> u32 {
-        self.ends_from(Place { stream, n: 0 }).next_back().map_or(0, |(end, _)| end.n)
+        self.ends_from(Position { stream, n: 0 }).next_back().map_or(0, |(end, _)| end.n)
     }
 
-    /// The last place of a camp stream that needs no further edition.
+    /// The last position of a camp stream that needs no further edition.
     pub fn published(&self, stream: Stream) -> u32 {
         self.covered(stream).max(self.common.get(stream))
     }
 
-    fn ends_from(&self, place: Place) -> impl DoubleEndedIterator<Item = (&Place, &Cover)> {
-        self.ends.range(place..=Place { n: u32::MAX, ..place })
+    fn ends_from(&self, position: Position) -> impl DoubleEndedIterator<Item = (&Position, &Cover)> {
+        self.ends.range(position..=Position { n: u32::MAX, ..position })
     }
 
-    /// Whether a log with that vector certainly has the place, as a slice or through one of these editions.
-    pub fn is_within(&self, vector: &Vector, place: Place) -> bool {
-        vector.has(place.into()) || self.ends_from(place).next().is_some_and(|(_, it)| vector.has(it.edition.into()))
+    /// Whether a log with that vector certainly has the position, as a segment or through one of these editions.
+    pub fn is_within(&self, vector: &VersionVector, position: Position) -> bool {
+        vector.has(position.into())
+            || self.ends_from(position).next().is_some_and(|(_, it)| vector.has(it.edition.into()))
     }
 
     /// Adds an edition. Only the latest end of a stream is kept, unless `is_followed` says that `is_within` will be asked
-    /// about its earlier places.
-    pub fn add(&mut self, edition: Span, needs: &Vector, cut: &[Span], is_followed: impl Fn(Stream) -> bool) {
+    /// about its earlier positions.
+    pub fn add(&mut self, edition: Span, needs: &VersionVector, cut: &[Span], is_followed: impl Fn(Stream) -> bool) {
         if self.editions.has(edition) {
             return;
         }
@@ -89,11 +90,11 @@ impl Cuts {
         }
     }
 
-    fn cover(&mut self, end: Place, cover: Cover, keeps_earlier: bool) {
+    fn cover(&mut self, end: Position, cover: Cover, keeps_earlier: bool) {
         let covered = self.covered(end.stream);
         if end.n > covered {
             if !keeps_earlier {
-                self.ends.remove(&Place { n: covered, ..end });
+                self.ends.remove(&Position { n: covered, ..end });
             }
             self.ends.insert(end, cover);
         }
@@ -112,7 +113,7 @@ impl Cuts {
     }
 
     /// Forgets the longest-quiet streams that are not `held`, in this floor and in `whole`, which includes it.
-    pub fn forget_old(&mut self, whole: &mut Self, held: &Vector) {
+    pub fn forget_old(&mut self, whole: &mut Self, held: &VersionVector) {
         if self.ends.len() <= MAX_REMEMBERED {
             return;
         }
@@ -136,29 +137,29 @@ impl Log {
         &self.cuts
     }
 
-    /// The last place of a stream whose update the log has had, from a slice or from an edition.
+    /// The last position of a stream whose update the log has had, from a segment or from an edition.
     pub fn known(&self, stream: Stream) -> u32 {
         self.vector.get(stream).max(self.cuts.covered(stream))
     }
 
-    /// Whether the log has had the updates at all these places, from slices or from editions.
-    pub fn meets(&self, needs: &Vector) -> bool {
+    /// Whether the log has had the updates at all these positions, from segments or from editions.
+    pub fn meets(&self, needs: &VersionVector) -> bool {
         needs.iter().all(|(stream, n)| self.vector.get(stream) >= n || self.cuts.covered(stream) >= n)
     }
 
     /// Whether `span`, which depends on `needs`, could be added next.
-    pub fn admits(&self, span: Span, needs: &Vector) -> bool {
+    pub fn admits(&self, span: Span, needs: &VersionVector) -> bool {
         self.known(span.stream) >= span.first.saturating_sub(1) && self.meets(needs)
     }
 
     /// Whether another log, which has the vector `theirs`, certainly meets `needs`.
-    pub fn peer_meets(&self, theirs: &Vector, needs: &Vector) -> bool {
-        needs.iter().all(|(stream, n)| self.cuts.is_within(theirs, Place { stream, n }))
+    pub fn peer_meets(&self, theirs: &VersionVector, needs: &VersionVector) -> bool {
+        needs.iter().all(|(stream, n)| self.cuts.is_within(theirs, Position { stream, n }))
     }
 
     /// Whether another log, which has the vector `theirs`, certainly admits `span`.
-    pub fn peer_admits(&self, theirs: &Vector, span: Span, needs: &Vector) -> bool {
-        let previous = Place { stream: span.stream, n: span.first.saturating_sub(1) };
+    pub fn peer_admits(&self, theirs: &VersionVector, span: Span, needs: &VersionVector) -> bool {
+        let previous = Position { stream: span.stream, n: span.first.saturating_sub(1) };
         self.cuts.is_within(theirs, previous) && self.peer_meets(theirs, needs)
     }
 }
@@ -173,7 +174,7 @@ mod tests {
         Span { stream: Stream(Writer { device: DeviceId(device), incarnation: 0 }), first, last }
     }
 
-    fn ends(spans: &[Span]) -> Vector {
+    fn ends(spans: &[Span]) -> VersionVector {
         spans.iter().map(|span| (span.stream, span.last)).collect()
     }
 
@@ -182,8 +183,8 @@ mod tests {
         let (first, second, camp) = (span(1, 1, 10), span(1, 11, 15), span(7, 1, 10));
         for is_followed in [true, false] {
             let mut cuts = Cuts::default();
-            cuts.add(first, &Vector::default(), &[camp], |_| is_followed);
-            cuts.add(second, &Vector::default(), &[span(7, 11, 15)], |_| is_followed);
+            cuts.add(first, &VersionVector::default(), &[camp], |_| is_followed);
+            cuts.add(second, &VersionVector::default(), &[span(7, 11, 15)], |_| is_followed);
             assert_eq!(cuts.covered(camp.stream), 15);
             assert_eq!(cuts.ends.len(), if is_followed { 2 } else { 1 });
             assert_eq!(cuts.is_within(&ends(&[first]), camp.end()), is_followed);
@@ -195,7 +196,7 @@ mod tests {
     #[test]
     fn a_floor_forgets_only_the_oldest_streams_of_other_districts() {
         let (mut floor, count) = (Cuts::default(), MAX_REMEMBERED as u32 + 3);
-        (1..=count).for_each(|n| floor.add(span(0, n, n), &Vector::default(), &[span(n, 1, 1)], |_| false));
+        (1..=count).for_each(|n| floor.add(span(0, n, n), &VersionVector::default(), &[span(n, 1, 1)], |_| false));
         let mut whole = floor.clone();
         floor.forget_old(&mut whole, &ends(&[span(1, 1, 1)]));
         assert_eq!([1, 2, 3, 4, count].map(|n| whole.covered(span(n, 1, 1).stream)), [1, 0, 0, 1, 1]);

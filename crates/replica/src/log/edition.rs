@@ -1,8 +1,8 @@
-//! An edition: the summaries of many of one district's slices, packed together for the other districts.
+//! An edition: the summaries of many of one district's segments, packed together for the other districts.
 //!
-//! It is sealed, stored and sent like a slice, in a stream of its own. It has no writers' signatures. Its publisher and a
-//! witness sign it instead, each having built it from the slices on its own disk. Its packed bytes are a function of its
-//! cut, so a device that has those slices needs only the header. See journal/editions.md.
+//! It is sealed, stored and sent like a segment, in a stream of its own. It has no writers' signatures. Its publisher and a
+//! witness sign it instead, each having built it from the segments on its own disk. Its packed bytes are a function of its
+//! cut, so a device that has those segments needs only the header. See journal/editions.md.
 
 use std::sync::Arc;
 
@@ -11,18 +11,18 @@ use floodline_fleet::{DistrictId, SecretKey, Signature};
 use floodline_record::{Coder, DeviceId, Digests, MAX_PACKED, MAX_PACKED_WEIGHT, Update, unpack};
 use serde::{Deserialize, Serialize};
 
-use super::{Chain, Log, Proof, Sealed, Slice};
+use super::{Chain, Log, Proof, Sealed, Segment};
 use crate::link::fault::Fault;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::{decode, encode};
 use crate::storage::trailing::Trailing;
-use crate::version::{Place, Span, Vector};
+use crate::version::{Position, Span, VersionVector};
 
 const WITNESS: &str = "edition witness";
 /// Keeps a header to about 20 KB, so that it is one message.
 pub(crate) const MAX_CUT_SPANS: usize = 2048;
 
-/// What an edition has beyond the fields of a slice.
+/// What an edition has beyond the fields of a segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Imprint {
     pub district: DistrictId,
@@ -36,8 +36,8 @@ pub(crate) struct Imprint {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Draft {
     pub span: Span,
-    /// The editions that come before it, and any slices from before the fleet was divided. It never needs its own cut.
-    pub needs: Vector,
+    /// The editions that come before it, and any segments from before the fleet was divided. It never needs its own cut.
+    pub needs: VersionVector,
     /// The hash of the previous edition in its stream.
     pub before: Chain,
     pub district: DistrictId,
@@ -48,8 +48,8 @@ pub(crate) struct Draft {
 pub(crate) type EditionHash = [u8; 32];
 
 /// A shelter can enrol devices of its own, so only one that the fleet's key certified counts as a second device.
-pub(crate) fn may_witness(roll: &Roll, witness: DeviceId, publisher: DeviceId) -> bool {
-    witness != publisher && roll.certificate(witness).is_some_and(|it| it.sponsor().is_none())
+pub(crate) fn may_witness(membership: &Membership, witness: DeviceId, publisher: DeviceId) -> bool {
+    witness != publisher && membership.certificate(witness).is_some_and(|it| it.sponsor().is_none())
 }
 
 fn length(span: Span) -> Option<usize> {
@@ -68,8 +68,8 @@ impl Draft {
             && self.cut.iter().map(|&span| length(span)).sum::<Option<usize>>() == count
     }
 
-    pub fn is_certified(&self, roll: &Roll) -> bool {
-        roll.map.as_ref().is_some_and(|map| map.is_certified(self.publisher(), self.district))
+    pub fn is_certified(&self, membership: &Membership) -> bool {
+        membership.map.as_ref().is_some_and(|map| map.is_certified(self.publisher(), self.district))
     }
 
     pub fn hash(&self, packed: &[u8]) -> EditionHash {
@@ -80,8 +80,14 @@ impl Draft {
         secret.sign(WITNESS, &self.hash(packed))
     }
 
-    pub fn is_countersigned(&self, roll: &Roll, packed: &[u8], witness: DeviceId, signature: &Signature) -> bool {
-        roll.verify(witness, WITNESS, &self.hash(packed), signature).is_ok()
+    pub fn is_countersigned(
+        &self,
+        membership: &Membership,
+        packed: &[u8],
+        witness: DeviceId,
+        signature: &Signature,
+    ) -> bool {
+        membership.verify(witness, WITNESS, &self.hash(packed), signature).is_ok()
     }
 
     /// Returns the sealed edition and the hash that the next one goes on from. The publisher signs last, so a witness
@@ -91,7 +97,7 @@ impl Draft {
         let head = Chain::of(&(self.hash(&packed), witness));
         let Self { span, needs, before, district, cut } = self;
         let imprint = Trailing(Some(Imprint { district, cut, witness, countersignature }));
-        let proof = Proof::of_places(secret, before, span.end(), head);
+        let proof = Proof::of_positions(secret, before, span.end(), head);
         (encode(&Sealed { span, needs, proof, runs: Vec::new(), packed, imprint }), head)
     }
 }
@@ -103,48 +109,48 @@ impl Sealed {
         (draft.is_well_formed() && self.runs.is_empty()).then_some(draft)
     }
 
-    fn verify_signers(&self, roll: &Roll) -> Result<(), Fault> {
+    fn verify_signers(&self, membership: &Membership) -> Result<(), Fault> {
         let (draft, imprint) = self.draft().zip(self.imprint.0.as_ref()).ok_or(Fault::Garbled)?;
         let hash = draft.hash(&self.packed);
-        self.proof.verify_places(roll, self.span.end(), Chain::of(&(hash, imprint.witness)))?;
-        roll.verify(imprint.witness, WITNESS, &hash, &imprint.countersignature)?;
-        if !may_witness(roll, imprint.witness, draft.publisher()) {
+        self.proof.verify_positions(membership, self.span.end(), Chain::of(&(hash, imprint.witness)))?;
+        membership.verify(imprint.witness, WITNESS, &hash, &imprint.countersignature)?;
+        if !may_witness(membership, imprint.witness, draft.publisher()) {
             return Err(Fault::Forged);
         }
         // The map that certifies it may still be on its way.
-        if draft.is_certified(roll) { Ok(()) } else { Err(Fault::UnknownSigner) }
+        if draft.is_certified(membership) { Ok(()) } else { Err(Fault::UnknownSigner) }
     }
 
     /// Opens an edition from a peer. Nothing is decoded until both signatures have passed.
-    pub(super) fn verify_edition(self, roll: &Roll) -> Result<Slice, Fault> {
-        self.verify_signers(roll)?;
+    pub(super) fn verify_edition(self, membership: &Membership) -> Result<Segment, Fault> {
+        self.verify_signers(membership)?;
         self.open_edition().ok_or(Fault::Garbled)
     }
 
-    /// The only place where an edition is decoded.
-    pub(super) fn open_edition(self) -> Option<Slice> {
+    /// The only position where an edition is decoded.
+    pub(super) fn open_edition(self) -> Option<Segment> {
         let updates = unpack(&self.packed).ok().filter(|updates| Some(updates.len()) == length(self.span))?;
-        Some(Slice { cut: self.imprint.0?.cut, ..Slice::new(self.span, self.needs, &[], updates) })
+        Some(Segment { cut: self.imprint.0?.cut, ..Segment::new(self.span, self.needs, &[], updates) })
     }
 }
 
-/// The edition without its packed updates, if a peer with that vector has had all its slices.
-pub(crate) fn header_for(edition: &[u8], theirs: &Vector) -> Option<Vec<u8>> {
+/// The edition without its packed updates, if a peer with that vector has had all its segments.
+pub(crate) fn header_for(edition: &[u8], theirs: &VersionVector) -> Option<Vec<u8>> {
     let sealed: Sealed = decode(edition)?;
     let has_cut = sealed.imprint.0.as_ref()?.cut.iter().all(|&span| theirs.has(span));
     has_cut.then(|| encode(&Sealed { packed: Vec::new(), ..sealed }))
 }
 
-impl Slice {
-    /// The place that each update has in its camp's stream.
-    pub fn camp_places(&self) -> impl Iterator<Item = Place> {
+impl Segment {
+    /// The position that each update has in its camp's stream.
+    pub fn camp_positions(&self) -> impl Iterator<Item = Position> {
         let spans = if self.cut.is_empty() { std::slice::from_ref(&self.span) } else { &self.cut };
-        spans.iter().flat_map(|span| (span.first..=span.last).map(|n| Place { stream: span.stream, n }))
+        spans.iter().flat_map(|span| (span.first..=span.last).map(|n| Position { stream: span.stream, n }))
     }
 }
 
 impl Log {
-    /// The packed updates of a draft, if the log retains its slices and they fit in one edition. This is the only place
+    /// The packed updates of a draft, if the log retains its segments and they fit in one edition. This is the only position
     /// where an edition is encoded.
     pub fn pack_edition(&self, disk: &dyn Disk, draft: &Draft) -> Option<Vec<u8>> {
         if !draft.is_well_formed() {
@@ -160,7 +166,7 @@ impl Log {
                 return None;
             }
         }
-        self.close_slice();
+        self.close_segment();
         Some(Coder::default().encode(&updates, Digests::Omitted))
     }
 
@@ -168,13 +174,13 @@ impl Log {
         decode(header).map(|Sealed { span, needs, .. }| self.admits(span, &needs)).ok_or(Fault::Garbled)
     }
 
-    /// Makes a whole edition from its header and the slices in this log, if they give the bytes that were signed.
-    pub fn rebuild_edition(&self, disk: &dyn Disk, roll: &Roll, header: &[u8]) -> Option<Arc<Vec<u8>>> {
+    /// Makes a whole edition from its header and the segments in this log, if they give the bytes that were signed.
+    pub fn rebuild_edition(&self, disk: &dyn Disk, membership: &Membership, header: &[u8]) -> Option<Arc<Vec<u8>>> {
         let sealed: Sealed = decode(header)?;
         let draft = sealed.draft().filter(|draft| draft.cut.iter().all(|&span| self.retains(span)))?;
         let rebuild = || {
             let whole = Sealed { packed: self.pack_edition(disk, &draft).ok_or(Fault::Garbled)?, ..sealed };
-            whole.verify_signers(roll).map(|()| encode(&whole))
+            whole.verify_signers(membership).map(|()| encode(&whole))
         };
         self.checks.once(&[b"edition header", header], rebuild).ok()
     }
@@ -197,7 +203,7 @@ impl Log {
             let is_next = !self.cuts.is_of_editions(span.stream)
                 && has((span.stream, span.first.saturating_sub(1)))
                 && self.retains(span)
-                && self.overlapping(span).all(|(position, _)| self.items[&position].needs.iter().all(is_met));
+                && self.overlapping(span).all(|(offset, _)| self.items[&offset].needs.iter().all(is_met));
             before.raise(span.stream, span.last);
             is_next
         })

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::Seen;
 use crate::link::fault::Fault;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::encode;
-use crate::version::{Place, Vector};
+use crate::version::{Position, VersionVector};
 
 const WRITE: &str = "write";
 const PLACE: &str = "place";
@@ -20,10 +20,10 @@ const PLACE: &str = "place";
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Chain([u8; 16]);
 
-/// What a writer's next update is chained to. A slice has one for each writer in it, so it is no longer than a body's
+/// What a writer's next update is chained to. A segment has one for each writer in it, so it is no longer than a body's
 /// digest. A writer that could make two of them collide would gain nothing, since its hub signs every head whole.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Tie([u8; 12]);
+pub(crate) struct PreviousHash([u8; 12]);
 
 impl Chain {
     pub(super) fn of(contents: &impl Serialize) -> Self {
@@ -31,17 +31,17 @@ impl Chain {
         Self(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
-    pub fn tie(self) -> Tie {
-        Tie(std::array::from_fn(|at| self.0[at]))
+    pub fn as_previous(self) -> PreviousHash {
+        PreviousHash(std::array::from_fn(|at| self.0[at]))
     }
 
     /// A stream's chain, one entry further.
-    pub fn placed(self, needs: &Vector, writers_chain: Chain) -> Self {
+    pub fn placed(self, needs: &VersionVector, writers_chain: Chain) -> Self {
         Self::of(&(self, needs, writers_chain))
     }
 }
 
-impl Tie {
+impl PreviousHash {
     pub fn is_start(self) -> bool {
         self == Self::default()
     }
@@ -54,33 +54,33 @@ impl Tie {
 
 /// A signature on a run of a writer's chain or a stream's, with the hash that the run starts from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Proof<Start = Tie> {
+pub(crate) struct Proof<Start = PreviousHash> {
     pub before: Start,
     pub signature: Signature,
 }
 
 impl Proof {
-    pub fn of_writes(secret: &SecretKey, before: Tie, last: UpdateId, head: Chain) -> Self {
+    pub fn of_writes(secret: &SecretKey, before: PreviousHash, last: UpdateId, head: Chain) -> Self {
         Self { before, signature: secret.sign(WRITE, &encode(&(last, head))) }
     }
 
-    /// As `verify_writes`, for a writer that is not on the roll.
+    /// As `verify_writes`, for a writer that is not on the membership.
     pub fn is_on_writes(&self, key: PublicKey, last: UpdateId, head: Chain) -> bool {
         key.verifies(WRITE, &encode(&(last, head)), &self.signature)
     }
 
-    pub fn verify_writes(&self, roll: &Roll, last: UpdateId, head: Chain) -> Result<(), Fault> {
-        roll.verify(last.writer.device, WRITE, &encode(&(last, head)), &self.signature)
+    pub fn verify_writes(&self, membership: &Membership, last: UpdateId, head: Chain) -> Result<(), Fault> {
+        membership.verify(last.writer.device, WRITE, &encode(&(last, head)), &self.signature)
     }
 }
 
 impl Proof<Chain> {
-    pub fn of_places(secret: &SecretKey, before: Chain, last: Place, head: Chain) -> Self {
+    pub fn of_positions(secret: &SecretKey, before: Chain, last: Position, head: Chain) -> Self {
         Self { before, signature: secret.sign(PLACE, &encode(&(last, head))) }
     }
 
-    pub fn verify_places(&self, roll: &Roll, last: Place, head: Chain) -> Result<(), Fault> {
-        roll.verify(last.stream.0.device, PLACE, &encode(&(last, head)), &self.signature)
+    pub fn verify_positions(&self, membership: &Membership, last: Position, head: Chain) -> Result<(), Fault> {
+        membership.verify(last.stream.0.device, PLACE, &encode(&(last, head)), &self.signature)
     }
 }
 
@@ -93,7 +93,7 @@ pub(crate) struct Write {
 }
 
 impl Write {
-    pub fn sign(secret: &SecretKey, before: Tie, update: Update, body: Option<Body>) -> Self {
+    pub fn sign(secret: &SecretKey, before: PreviousHash, update: Update, body: Option<Body>) -> Self {
         Self { proof: Proof::of_writes(secret, before, update.id, before.written(&update)), update, body }
     }
 
@@ -114,20 +114,20 @@ impl Write {
         (self.update.weight() + self.body.as_ref().map_or(0, Body::bytes)) as u64
     }
 
-    pub fn verify(&self, roll: &Roll) -> Result<(), Fault> {
+    pub fn verify(&self, membership: &Membership) -> Result<(), Fault> {
         let fits = self.body.as_ref().is_none_or(|body| body.bytes() + body.0.len() <= 2 * MAX_WRITE_BYTES);
         if !fits {
             return Err(Fault::Garbled);
         }
-        self.verify_summary(roll)?;
+        self.verify_summary(membership)?;
         if self.update.matches(self.body.as_ref()) { Ok(()) } else { Err(Fault::Forged) }
     }
 
-    pub fn verify_summary(&self, roll: &Roll) -> Result<(), Fault> {
+    pub fn verify_summary(&self, membership: &Membership) -> Result<(), Fault> {
         if !self.update.is_well_formed() {
             return Err(Fault::Garbled);
         }
-        self.proof.verify_writes(roll, self.update.id, self.head())
+        self.proof.verify_writes(membership, self.update.id, self.head())
     }
 }
 
@@ -136,7 +136,7 @@ impl Write {
 pub(crate) struct Handed {
     pub write: Write,
     /// Implies everything that the writer had been shown.
-    pub needs: Vector,
+    pub needs: VersionVector,
     /// The devices that had all that on disk then.
     pub witnesses: Vec<DeviceId>,
     /// Just what it had been shown since its previous write, which will do in place of `needs`.
@@ -145,32 +145,32 @@ pub(crate) struct Handed {
     pub after: Option<UpdateId>,
 }
 
-/// A write at its place in a stream.
+/// A write at its position in a stream.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub write: Write,
-    pub place: Place,
+    pub position: Position,
     /// With the entries before it, implies everything that the hub had. Empty unless news came since the last entry.
-    pub needs: Vector,
+    pub needs: VersionVector,
     pub proof: Proof<Chain>,
-    /// Just what the write depends on, in case the places before it are lost. A slice leaves this out.
+    /// Just what the write depends on, in case the positions before it are lost. A segment leaves this out.
     pub past: Seen,
 }
 
 impl Entry {
-    pub fn sign(secret: &SecretKey, before: Chain, place: Place, needs: Vector, handed: Handed) -> Self {
+    pub fn sign(secret: &SecretKey, before: Chain, position: Position, needs: VersionVector, handed: Handed) -> Self {
         let Handed { write, seen: mut past, after, .. } = handed;
         after.into_iter().for_each(|id| past.updates.add(id));
-        let proof = Proof::of_places(secret, before, place, before.placed(&needs, write.head()));
-        Self { write, place, needs, proof, past }
+        let proof = Proof::of_positions(secret, before, position, before.placed(&needs, write.head()));
+        Self { write, position, needs, proof, past }
     }
 
     pub fn head(&self) -> Chain {
         self.proof.before.placed(&self.needs, self.write.head())
     }
 
-    pub fn verify(&self, roll: &Roll) -> Result<(), Fault> {
-        self.write.verify(roll)?;
-        self.proof.verify_places(roll, self.place, self.head())
+    pub fn verify(&self, membership: &Membership) -> Result<(), Fault> {
+        self.write.verify(membership)?;
+        self.proof.verify_positions(membership, self.position, self.head())
     }
 }

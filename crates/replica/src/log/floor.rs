@@ -6,17 +6,17 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
-use super::{Cuts, Item, Log, Position, Shelved, Slice, Writers, needing_advice};
+use super::{Cuts, Item, ItemRow, Log, Offset, Segment, Writers, needing_advice};
 use crate::storage::rows::{Rows, number_in};
 use crate::storage::trailing::Trailing;
-use crate::version::{Place, Span, Vector};
+use crate::version::{Position, Span, VersionVector};
 
 pub(super) const KEY: &[u8] = b"floor";
 
 /// All that is remembered of a prefix of a log: enough to carry on from it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Base {
-    pub vector: Vector,
+    pub vector: VersionVector,
     pub writers: Writers,
     /// Records to which an edit came before the create.
     pub early: BTreeSet<RecordId>,
@@ -40,18 +40,18 @@ impl Base {
         Self { cuts: *cuts.0.unwrap_or_default(), ..base }
     }
 
-    fn add(&mut self, shelved: Shelved) {
-        if let Some(cut) = shelved.cut() {
-            self.cuts.add(shelved.item.span, &shelved.item.needs, cut, |_| false);
+    fn add(&mut self, item_row: ItemRow) {
+        if let Some(cut) = item_row.cut() {
+            self.cuts.add(item_row.item.span, &item_row.item.needs, cut, |_| false);
         }
-        self.vector.raise(shelved.item.span.stream, shelved.item.span.last);
-        self.writers.heads.merge(&shelved.heads);
-        self.early.extend(shelved.early);
+        self.vector.raise(item_row.item.span.stream, item_row.item.span.last);
+        self.writers.heads.merge(&item_row.heads);
+        self.early.extend(item_row.early);
     }
 }
 
 impl Log {
-    pub fn floor(&self) -> &Vector {
+    pub fn floor(&self) -> &VersionVector {
         &self.floor.vector
     }
 
@@ -88,7 +88,7 @@ impl Log {
     }
 
     /// The end of the longest prefix that `may_go` allows, and that leaves about `keep` bytes of items that `count`.
-    pub fn prefix(&self, keep: u64, count: impl Fn(&Item) -> bool, mut may_go: impl FnMut(&Item) -> bool) -> Position {
+    pub fn prefix(&self, keep: u64, count: impl Fn(&Item) -> bool, mut may_go: impl FnMut(&Item) -> bool) -> Offset {
         let weight = |item: &Item| if count(item) { u64::from(item.bytes) } else { 0 };
         let mut left: u64 = self.items.values().map(weight).sum();
         let stays = self.items.iter().find(|(_, item)| {
@@ -96,14 +96,14 @@ impl Log {
             left -= weight(item);
             stays
         });
-        stays.map_or(self.next, |(&position, _)| position)
+        stays.map_or(self.next, |(&offset, _)| offset)
     }
 
-    pub fn base_before(&self, disk: &dyn Disk, end: Position) -> Base {
+    pub fn base_before(&self, disk: &dyn Disk, end: Offset) -> Base {
         let mut base = self.floor.clone();
-        disk.each(Table::Shelf, &[], |key, shelved| {
+        disk.each(Table::Items, &[], |key, item_row| {
             if number_in(key) < end {
-                base.add(shelved);
+                base.add(item_row);
             }
         });
         base
@@ -123,26 +123,26 @@ impl Log {
         records
     }
 
-    /// Takes the slice that was added last out again, before it has reached the disk. The floor rises over
+    /// Takes the segment that was added last out again, before it has reached the disk. The floor rises over
     /// it, and over all that it depends on, though whatever of that is here stays here.
     pub fn pass_over_last(&mut self, disk: &mut dyn Disk) {
         let Some((&last, item)) = self.items.last_key_value() else { return };
-        let end = Place { stream: item.span.stream, n: item.span.last };
-        let mut needed: Vector = [(end.stream, end.n)].into_iter().collect();
+        let end = Position { stream: item.span.stream, n: item.span.last };
+        let mut needed: VersionVector = [(end.stream, end.n)].into_iter().collect();
         // Some of what it depends on may have come only in editions.
         needed.merge(self.cuts.frontier());
         let sinking = self.walk_past(&mut needed).filter(|(_, item)| !self.floor.vector.has(item.span));
-        for position in sinking.map(|(position, _)| position).collect::<Vec<_>>() {
-            disk.load(Table::Shelf, &position.to_be_bytes()).into_iter().for_each(|shelved| self.floor.add(shelved));
-            let updates = self.contents(disk, position);
-            self.floor.undercut.extend(updates.iter().flat_map(|slice| &slice.updates).map(|it| it.record()));
+        for offset in sinking.map(|(offset, _)| offset).collect::<Vec<_>>() {
+            disk.load(Table::Items, &offset.to_be_bytes()).into_iter().for_each(|item_row| self.floor.add(item_row));
+            let updates = self.contents(disk, offset);
+            self.floor.undercut.extend(updates.iter().flat_map(|segment| &segment.updates).map(|it| it.record()));
         }
         self.save_floor(disk);
-        disk.delete(Table::Shelf, &last.to_be_bytes());
-        disk.delete(Table::Slices, &last.to_be_bytes());
+        disk.delete(Table::Items, &last.to_be_bytes());
+        disk.delete(Table::Segments, &last.to_be_bytes());
         self.items.remove(&last);
         self.by_end.remove(&end);
-        self.close_slice();
+        self.close_segment();
     }
 
     /// The parts of a span, which the vector includes, whose summaries are still on the disk.
@@ -154,17 +154,17 @@ impl Log {
             .filter(|part| part.first <= part.last)
     }
 
-    /// An empty log in place of `old`, whose slices keep their rows.
+    /// An empty log in place of `old`, whose segments keep their rows.
     pub fn cleared(disk: &mut dyn Disk, old: &Log) -> Self {
-        disk.clear(Table::Shelf, &[]);
+        disk.clear(Table::Items, &[]);
         disk.delete(Table::State, KEY);
         let (handheld, checks) = (old.handheld, old.checks.clone());
         Self { next: old.next, version: old.version + 1, handheld, checks, ..Self::default() }
     }
 
-    /// Keeps a slice from below the floor, which stands for all that it brought. It comes after what needs it.
-    pub fn put_back(&mut self, disk: &mut dyn Disk, slice: &Slice, bytes: &[u8]) {
-        let (position, Slice { span, needs, .. }) = (self.next, slice);
+    /// Keeps a segment from below the floor, which stands for all that it brought. It comes after what needs it.
+    pub fn put_back(&mut self, disk: &mut dyn Disk, segment: &Segment, bytes: &[u8]) {
+        let (offset, Segment { span, needs, .. }) = (self.next, segment);
         let item = Item {
             span: *span,
             needs: needs.clone(),
@@ -175,23 +175,23 @@ impl Log {
             written: self.last_written(span.stream),
             own: false,
         };
-        let shelved = Shelved { item, heads: Default::default(), early: Vec::new(), overlap: Default::default() };
-        disk.save(Table::Shelf, &position.to_be_bytes(), &shelved);
-        disk.put(Table::Slices, &position.to_be_bytes(), bytes);
-        self.remember(position, shelved);
+        let item_row = ItemRow { item, heads: Default::default(), early: Vec::new(), overlap: Default::default() };
+        disk.save(Table::Items, &offset.to_be_bytes(), &item_row);
+        disk.put(Table::Segments, &offset.to_be_bytes(), bytes);
+        self.remember(offset, item_row);
     }
 
-    /// Lets go of these slices, which are in order. The floor rises over them, and over any that stay between them.
-    pub fn drop_slices(&mut self, disk: &mut dyn Disk, positions: &[Position]) {
-        let Some(last) = positions.last() else { return };
+    /// Lets go of these segments, which are in order. The floor rises over them, and over any that stay between them.
+    pub fn drop_segments(&mut self, disk: &mut dyn Disk, offsets: &[Offset]) {
+        let Some(last) = offsets.last() else { return };
         self.floor = self.base_before(disk, last + 1);
         self.save_floor(disk);
-        for (position, item) in positions.iter().filter_map(|position| self.items.remove_entry(position)) {
-            disk.delete(Table::Shelf, &position.to_be_bytes());
-            disk.delete(Table::Slices, &position.to_be_bytes());
-            self.by_end.remove(&Place { stream: item.span.stream, n: item.span.last });
-            self.touched.get_mut().remove(&position);
+        for (offset, item) in offsets.iter().filter_map(|offset| self.items.remove_entry(offset)) {
+            disk.delete(Table::Items, &offset.to_be_bytes());
+            disk.delete(Table::Segments, &offset.to_be_bytes());
+            self.by_end.remove(&Position { stream: item.span.stream, n: item.span.last });
+            self.touched.get_mut().remove(&offset);
         }
-        self.close_slice();
+        self.close_segment();
     }
 }

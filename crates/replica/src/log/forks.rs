@@ -1,4 +1,4 @@
-//! Noticing that a device has signed two histories: two updates under one id, or two entries for one place.
+//! Noticing that a device has signed two histories: two updates under one id, or two entries for one position.
 //!
 //! Only a modified program does that, and nothing here mends it. A shelter that comes to hold both signatures names the
 //! device in its status, so that people can revoke it and correct the records.
@@ -15,17 +15,17 @@ use crate::context::Context;
 use crate::link::fault::Fault;
 use crate::log::indexed::IndexedLog;
 use crate::log::{Chain, Sealed};
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::timers::Timer;
-use crate::version::{Place, Vector};
+use crate::version::{Position, VersionVector};
 
 /// Begins the key of each such device's row, which lists the records that are known to be affected.
 const FORKED: &[u8] = b"forked ";
 /// The row that says how far the repeats in each stream have been compared with their originals.
 pub(crate) const COMPARED: &[u8] = b"compared";
 const MAX_RECORDS: usize = 64;
-/// Each may have to be read from a slice of its own, and clients wait meanwhile.
+/// Each may have to be read from a segment of its own, and clients wait meanwhile.
 const REPEATS_A_STEP: usize = 256;
 const BETWEEN_STEPS: Millis = Millis::seconds(10);
 
@@ -44,16 +44,16 @@ pub(crate) fn compare_repeats(cx: &mut Context, role: Role, log: &IndexedLog) {
     if role != Role::Shelter {
         return;
     }
-    let mut compared: Vector = cx.disk.load(Table::State, COMPARED).unwrap_or_default();
-    let due = log.repeats().map(|(place, _)| place).filter(|place| place.n > compared.get(place.stream));
+    let mut compared: VersionVector = cx.disk.load(Table::State, COMPARED).unwrap_or_default();
+    let due = log.repeats().map(|(position, _)| position).filter(|position| position.n > compared.get(position.stream));
     let due: Vec<_> = due.take(REPEATS_A_STEP).collect();
     if due.is_empty() {
         return;
     }
     let mut repeats: BTreeMap<_, Vec<Update>> = BTreeMap::new();
-    for &place in &due {
-        log.visit(&*cx.disk, place.into(), |_, it| repeats.entry(it.id).or_default().push(it.clone()));
-        compared.raise(place.stream, place.n);
+    for &position in &due {
+        log.visit(&*cx.disk, position.into(), |_, it| repeats.entry(it.id).or_default().push(it.clone()));
+        compared.raise(position.stream, position.n);
     }
     let mut forks = Vec::new();
     log.visit_originals(&*cx.disk, repeats.keys().copied().collect(), |original| {
@@ -70,28 +70,34 @@ pub(crate) fn compare_repeats(cx: &mut Context, role: Role, log: &IndexedLog) {
     }
 }
 
-pub(crate) fn known(disk: &dyn Disk, roll: &Roll) -> Vec<Fork> {
+pub(crate) fn known(disk: &dyn Disk, membership: &Membership) -> Vec<Fork> {
     let mut forks = Vec::new();
     disk.each(Table::State, FORKED, |key, records| {
-        forks.extend(decode(key).map(|it: DeviceId| Fork { device: it.0, name: roll.name(it), records }));
+        forks.extend(decode(key).map(|it: DeviceId| Fork { device: it.0, name: membership.name(it), records }));
     });
     forks
 }
 
-/// Checks that a verified slice goes on from the entry that the log has at the place before it.
-pub(crate) fn check_continuity(disk: &mut dyn Disk, role: Role, log: &IndexedLog, roll: &Roll, slice: &[u8]) {
+/// Checks that a verified segment goes on from the entry that the log has at the position before it.
+pub(crate) fn check_continuity(
+    disk: &mut dyn Disk,
+    role: Role,
+    log: &IndexedLog,
+    membership: &Membership,
+    segment: &[u8],
+) {
     if role != Role::Shelter {
         return;
     }
-    let Some(Sealed { span, proof, .. }) = decode(slice) else { return };
+    let Some(Sealed { span, proof, .. }) = decode(segment) else { return };
     if proof.before == Chain::default() {
-        // It claims to follow nothing. Each slice of a starting state that the lab makes is like that.
+        // It claims to follow nothing. Each segment of a starting state that the lab makes is like that.
         return;
     }
-    let previous = Place { stream: span.stream, n: span.first - 1 };
-    // The hub's signature on that entry is over the hash that this slice must start from.
+    let previous = Position { stream: span.stream, n: span.first - 1 };
+    // The hub's signature on that entry is over the hash that this segment must start from.
     if let Some(earlier) = log.proof_at(disk, previous)
-        && earlier.verify_places(roll, previous, proof.before) == Err(Fault::Forged)
+        && earlier.verify_positions(membership, previous, proof.before) == Err(Fault::Forged)
     {
         note_fork(disk, span.stream.0.device, &[]);
     }
@@ -165,7 +171,7 @@ mod tests {
         assert!(forks(&mut bed, NORTH).is_empty() && forks(&mut bed, SOUTH).is_empty());
     }
 
-    /// As its own hub, the phone gives its first place to `first` for the north, and to `second` for the south.
+    /// As its own hub, the phone gives its first position to `first` for the north, and to `second` for the south.
     fn place_twice(first: &str, second: &str) -> (Testbed, RecordId) {
         let [mut bed, mut copy] = two_fleets();
         let ana = bed.create(PHONE, json!({"status": first}));

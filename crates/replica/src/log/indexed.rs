@@ -15,13 +15,13 @@ use crate::Checks;
 use crate::context::Context;
 use crate::index::{Index, MAX_ABOUT_DEPTH};
 use crate::link::fault::Fault;
-use crate::log::{Base, Deltas, Entry, Log, Position, Slice, needing_advice};
-use crate::membership::Roll;
+use crate::log::{Base, Deltas, Entry, Log, Offset, Segment, needing_advice};
+use crate::membership::Membership;
 use crate::port::Millis;
 use crate::timers::Timer;
-use crate::version::{Place, Span};
+use crate::version::{Position, Span};
 
-/// The rest between slices that are learnt again after a restart, in which clients and links are served.
+/// The rest between segments that are learnt again after a restart, in which clients and links are served.
 const RELEARN_EVERY: Millis = Millis(10);
 
 pub(crate) struct IndexedLog {
@@ -50,8 +50,8 @@ impl Deref for IndexedLog {
 }
 
 impl IndexedLog {
-    /// New items get positions from `first_free` on, or later ones.
-    pub fn open(disk: &dyn Disk, me: &Claims, checks: Checks, wall: Timestamp, first_free: Position) -> Self {
+    /// New items get offsets from `first_free` on, or later ones.
+    pub fn open(disk: &dyn Disk, me: &Claims, checks: Checks, wall: Timestamp, first_free: Offset) -> Self {
         let mut log = Log::open(disk);
         log.wall = Some(wall);
         log.handheld = (me.role == Role::Handheld).then_some(me.device);
@@ -70,17 +70,29 @@ impl IndexedLog {
     }
 
     /// Adds a verified entry that the vector admits. It is `own` if this device both wrote and placed it.
-    pub fn append(&mut self, cx: &mut Context, entry: &Entry, own: bool, roll: &Roll) -> Result<Growth, Fault> {
-        assert!(self.log.admits(entry.place.into(), &entry.needs), "an entry came before its dependencies");
-        let new = self.log.add_entry(&mut *cx.disk, entry, own, Some(roll))?;
+    pub fn append(
+        &mut self,
+        cx: &mut Context,
+        entry: &Entry,
+        own: bool,
+        membership: &Membership,
+    ) -> Result<Growth, Fault> {
+        assert!(self.log.admits(entry.position.into(), &entry.needs), "an entry came before its dependencies");
+        let new = self.log.add_entry(&mut *cx.disk, entry, own, Some(membership))?;
         Ok(self.merge(cx, Vec::from_iter(new)))
     }
 
-    /// Adds a verified slice that the vector admits.
-    pub fn add_slice(&mut self, cx: &mut Context, slice: &Slice, bytes: &[u8], roll: &Roll) -> Result<Growth, Fault> {
-        assert!(self.log.admits(slice.span, &slice.needs), "a slice came before its dependencies");
-        let new = self.log.add_slice(&mut *cx.disk, slice, bytes, Some(roll))?;
-        let edition_of = roll.first_district(slice.span.stream.0.device).filter(|_| !slice.cut.is_empty());
+    /// Adds a verified segment that the vector admits.
+    pub fn add_segment(
+        &mut self,
+        cx: &mut Context,
+        segment: &Segment,
+        bytes: &[u8],
+        membership: &Membership,
+    ) -> Result<Growth, Fault> {
+        assert!(self.log.admits(segment.span, &segment.needs), "a slice came before its dependencies");
+        let new = self.log.add_segment(&mut *cx.disk, segment, bytes, Some(membership))?;
+        let edition_of = membership.first_district(segment.span.stream.0.device).filter(|_| !segment.cut.is_empty());
         Ok(Growth { edition_of, ..self.merge(cx, new.into_iter().cloned().collect()) })
     }
 
@@ -106,7 +118,7 @@ impl IndexedLog {
 
     /// Rebuilds some more of the models that deltas need, which are lost in a restart.
     pub fn relearn_deltas(&mut self, cx: &mut Context) {
-        self.log.relearn_slice(&*cx.disk);
+        self.log.relearn_segment(&*cx.disk);
         self.relearn_deltas_soon(cx);
     }
 
@@ -117,7 +129,7 @@ impl IndexedLog {
     }
 
     /// See [`Log::seal`].
-    pub fn seal(&mut self, disk: &mut dyn Disk, through: Place) -> Vec<Vec<Entry>> {
+    pub fn seal(&mut self, disk: &mut dyn Disk, through: Position) -> Vec<Vec<Entry>> {
         self.log.seal(disk, through)
     }
 
@@ -128,28 +140,28 @@ impl IndexedLog {
         Growth { has_dropped_records: true, ..Growth::default() }
     }
 
-    /// Starts again with an empty log. The slices keep their rows.
+    /// Starts again with an empty log. The segments keep their rows.
     pub fn clear(&mut self, disk: &mut dyn Disk) {
         self.log = Log::cleared(disk, &self.log);
         self.index.start_over(disk, &self.log);
     }
 
-    /// Takes the slice that was added last out again, once the index has stored what it needs of it.
+    /// Takes the segment that was added last out again, once the index has stored what it needs of it.
     pub fn pass_over_last(&mut self, cx: &mut Context) {
         self.fold_all(cx);
         self.log.pass_over_last(&mut *cx.disk);
     }
 
-    /// Lets go of these slices, once the index has stored what it needs of them. See [`Log::drop_slices`].
-    pub fn drop_slices(&mut self, cx: &mut Context, positions: &[Position]) {
+    /// Lets go of these segments, once the index has stored what it needs of them. See [`Log::drop_segments`].
+    pub fn drop_segments(&mut self, cx: &mut Context, offsets: &[Offset]) {
         self.fold_all(cx);
-        self.log.drop_slices(&mut *cx.disk, positions);
+        self.log.drop_segments(&mut *cx.disk, offsets);
     }
 
-    /// Keeps a slice from below the floor. It brings no new update.
-    pub fn put_back(&mut self, disk: &mut dyn Disk, slice: &Slice, bytes: &[u8]) {
-        assert!(self.log.vector().has(slice.span), "a slice that is put back is already in the vector");
-        self.log.put_back(disk, slice, bytes);
+    /// Keeps a segment from below the floor. It brings no new update.
+    pub fn put_back(&mut self, disk: &mut dyn Disk, segment: &Segment, bytes: &[u8]) {
+        assert!(self.log.vector().has(segment.span), "a slice that is put back is already in the vector");
+        self.log.put_back(disk, segment, bytes);
     }
 
     /// Stores a few milliseconds' worth of the updates that the index has only in memory.

@@ -12,8 +12,8 @@ mod floor;
 pub(crate) mod forks;
 pub(crate) mod indexed;
 mod past;
+mod segment;
 mod since;
-mod slice;
 mod verifying;
 pub(crate) mod write_proofs;
 mod writer_proof;
@@ -32,22 +32,22 @@ pub(crate) use self::advice::needing_advice;
 pub(crate) use self::cuts::Cuts;
 pub(crate) use self::deltas::{Deltas, delta_header};
 pub(crate) use self::edition::{Draft, MAX_CUT_SPANS, header_for, may_witness};
-pub(crate) use self::entry::{Chain, Entry, Handed, Proof, Tie, Write};
+pub(crate) use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, Write};
 pub(crate) use self::floor::Base;
+pub(crate) use self::segment::{Sealed, Segment};
 use self::since::Touched;
-pub(crate) use self::slice::{Sealed, Slice};
 pub(crate) use self::verifying::{Verification, Verifying};
 pub(crate) use self::writer_proof::WriterProof;
 use self::writers::Writers;
 use crate::Checks;
 use crate::link::fault::Fault;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::{Rows, encode, number_in};
 use crate::storage::trailing::Trailing;
-use crate::version::{Heads, Place, Span, Stream, Vector};
+use crate::version::{HighWaterMarks, Position, Span, Stream, VersionVector};
 
-/// An item's position in this device's log.
-pub(crate) type Position = u64;
+/// An item's offset in this device's log.
+pub(crate) type Offset = u64;
 
 /// The basis keeps entries that only `own` items imply, up to this many.
 const MAX_BASIS_EXCESS: usize = 8;
@@ -62,14 +62,14 @@ pub(crate) fn is_in_the_future(at: Timestamp, now: Timestamp) -> bool {
     at.0 > now.0.saturating_add(CLOCK_SLACK_S)
 }
 
-/// A slice or a loose entry.
+/// A segment or a loose entry.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Item {
     pub span: Span,
-    pub needs: Vector,
+    pub needs: VersionVector,
     pub sealed: bool,
     pub bytes: u32,
-    /// The first place that no earlier item has. Slices overlap when a hub is lost and its keepers seal for it.
+    /// The first position that no earlier item has. Segments overlap when a hub is lost and its keepers seal for it.
     new_from: u32,
     /// Places whose update the log already had. A writer that is unsure hands an update in again.
     repeats: Vec<(u32, UpdateId)>,
@@ -80,7 +80,7 @@ pub(crate) struct Item {
 }
 
 impl Item {
-    /// Whether it is a slice from below the floor that was fetched again.
+    /// Whether it is a segment from below the floor that was fetched again.
     pub fn is_put_back(&self) -> bool {
         self.new_from > self.span.last
     }
@@ -93,26 +93,26 @@ enum Form {
 
 /// An item's row, with what is needed only to rebuild `heads` and `early`.
 #[derive(Serialize, Deserialize)]
-struct Shelved {
+struct ItemRow {
     item: Item,
-    heads: Heads,
+    heads: HighWaterMarks,
     early: Vec<RecordId>,
     overlap: Trailing<Overlap>,
 }
 
-/// How an item relates to the other form of its updates: an edition to slices, or a slice to editions.
+/// How an item relates to the other form of its updates: an edition to segments, or a segment to editions.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Overlap {
     /// Empty unless the item is an edition.
     cut: Vec<Span>,
-    /// The first and last of each run of its places that the log had had in the other form. They are not `repeats`.
+    /// The first and last of each run of its positions that the log had had in the other form. They are not `repeats`.
     known: Vec<(u32, u32)>,
 }
 
 impl Overlap {
-    fn at(disk: &dyn Disk, position: Position) -> Self {
-        let shelved = disk.load::<Shelved>(Table::Shelf, &position.to_be_bytes());
-        shelved.and_then(|shelved| shelved.overlap.0).unwrap_or_default()
+    fn at(disk: &dyn Disk, offset: Offset) -> Self {
+        let item_row = disk.load::<ItemRow>(Table::Items, &offset.to_be_bytes());
+        item_row.and_then(|item_row| item_row.overlap.0).unwrap_or_default()
     }
 
     fn note_known(&mut self, n: u32) {
@@ -127,7 +127,7 @@ impl Overlap {
     }
 }
 
-impl Shelved {
+impl ItemRow {
     fn cut(&self) -> Option<&[Span]> {
         self.overlap.0.as_ref().map(|overlap| &overlap.cut[..]).filter(|cut| !cut.is_empty())
     }
@@ -135,27 +135,27 @@ impl Shelved {
 
 #[derive(Default)]
 pub(crate) struct Log {
-    items: BTreeMap<Position, Item>,
-    next: Position,
-    /// Every item, by its last place.
-    by_end: BTreeMap<Place, Position>,
-    loose: BTreeMap<UpdateId, Place>,
+    items: BTreeMap<Offset, Item>,
+    next: Offset,
+    /// Every item, by its last position.
+    by_end: BTreeMap<Position, Offset>,
+    loose: BTreeMap<UpdateId, Position>,
     /// What has been let go, or skipped.
     floor: Base,
-    vector: Vector,
+    vector: VersionVector,
     cuts: Cuts,
-    /// The streams of which some item needs places that only an edition has brought.
+    /// The streams of which some item needs positions that only an edition has brought.
     needed_through_cuts: BTreeSet<Stream>,
     /// The few entries of `vector` that imply the rest.
-    frontier: Vector,
+    frontier: VersionVector,
     /// The same, for all but the `own` items. Those may be on no other disk, and can be placed again.
-    basis: Vector,
+    basis: VersionVector,
     writers: Writers,
     /// The device, if it is one that forgets old writers.
     pub handheld: Option<DeviceId>,
-    /// Another replica in the process may have opened the same slice.
+    /// Another replica in the process may have opened the same segment.
     pub checks: Checks,
-    /// The shorter forms in which its slices can cross a link.
+    /// The shorter forms in which its segments can cross a link.
     pub deltas: Deltas,
     /// Records that have had an update which may or may not have been a repeat, since `take_doubted`.
     doubted: BTreeSet<RecordId>,
@@ -167,32 +167,32 @@ pub(crate) struct Log {
     pub wall: Option<Timestamp>,
     /// Grows with every change, so that others can tell when to look again.
     version: u64,
-    /// The slice opened last, since its parcels tend to come together.
-    opened: RefCell<Option<(Position, Arc<Slice>)>>,
-    /// For the slices that have been looked through for some record's updates.
-    touched: RefCell<BTreeMap<Position, Touched>>,
+    /// The segment opened last, since its bundles tend to come together.
+    opened: RefCell<Option<(Offset, Arc<Segment>)>>,
+    /// For the segments that have been looked through for some record's updates.
+    touched: RefCell<BTreeMap<Offset, Touched>>,
 }
 
 impl Log {
     pub fn open(disk: &dyn Disk) -> Self {
         let mut log = Self::default();
         log.stand_on(disk.load(Table::State, floor::KEY).map(Base::with_cuts).unwrap_or_default());
-        disk.each(Table::Shelf, &[], |key, shelved: Shelved| log.remember(number_in(key), shelved));
-        disk.each(Table::Loose, &[], |_, entry: Entry| _ = log.loose.insert(entry.write.update.id, entry.place));
+        disk.each(Table::Items, &[], |key, item_row: ItemRow| log.remember(number_in(key), item_row));
+        disk.each(Table::Loose, &[], |_, entry: Entry| _ = log.loose.insert(entry.write.update.id, entry.position));
         log
     }
 
-    /// Leaves the positions before `position` unused.
-    pub fn keep_clear_of(&mut self, position: Position) {
-        self.next = self.next.max(position);
+    /// Leaves the offsets before `offset` unused.
+    pub fn keep_clear_of(&mut self, offset: Offset) {
+        self.next = self.next.max(offset);
     }
 
-    fn remember(&mut self, position: Position, shelved: Shelved) {
-        if let Some(cut) = shelved.cut() {
+    fn remember(&mut self, offset: Offset, item_row: ItemRow) {
+        if let Some(cut) = item_row.cut() {
             let is_followed = |stream| self.vector.get(stream) > 0 || self.needed_through_cuts.contains(&stream);
-            self.cuts.add(shelved.item.span, &shelved.item.needs, cut, is_followed);
+            self.cuts.add(item_row.item.span, &item_row.item.needs, cut, is_followed);
         }
-        let Shelved { item, heads, early, .. } = shelved;
+        let ItemRow { item, heads, early, .. } = item_row;
         self.needed_through_cuts.extend(item.needs.beyond(&self.vector).iter().map(|(stream, _)| stream));
         let Span { stream, last, .. } = item.span;
         self.frontier.retain(|stream, n| n > item.needs.get(stream));
@@ -208,32 +208,32 @@ impl Log {
         self.writers.heads.merge(&heads);
         self.early.extend(early);
         self.written.insert(stream, later_date(self.last_written(stream), item.written));
-        self.by_end.insert(Place { stream, n: last }, position);
-        self.items.insert(position, item);
-        self.next = self.next.max(position + 1);
+        self.by_end.insert(Position { stream, n: last }, offset);
+        self.items.insert(offset, item);
+        self.next = self.next.max(offset + 1);
         self.version += 1;
     }
 
-    pub fn vector(&self) -> &Vector {
+    pub fn vector(&self) -> &VersionVector {
         &self.vector
     }
 
-    /// The position that the next item will have.
-    pub fn end(&self) -> Position {
+    /// The offset that the next item will have.
+    pub fn end(&self) -> Offset {
         self.next
     }
 
-    pub fn frontier(&self) -> &Vector {
+    pub fn frontier(&self) -> &VersionVector {
         &self.frontier
     }
 
     /// With this device's last write, it implies the whole log.
-    pub fn basis(&self) -> &Vector {
+    pub fn basis(&self) -> &VersionVector {
         &self.basis
     }
 
     /// What the log has certainly had. On a handheld it may have had more.
-    pub fn heads(&self) -> &Heads {
+    pub fn heads(&self) -> &HighWaterMarks {
         &self.writers.heads
     }
 
@@ -265,46 +265,46 @@ impl Log {
         self.written.get(&stream).copied().unwrap_or_default()
     }
 
-    pub fn items_from(&self, position: Position) -> impl DoubleEndedIterator<Item = (Position, &Item)> {
-        self.items.range(position..).map(|(&position, item)| (position, item))
+    pub fn items_from(&self, offset: Offset) -> impl DoubleEndedIterator<Item = (Offset, &Item)> {
+        self.items.range(offset..).map(|(&offset, item)| (offset, item))
     }
 
-    /// The devices whose updates were new in the item at that position.
-    pub fn writers_at(disk: &dyn Disk, position: Position) -> BTreeSet<DeviceId> {
-        let shelved = disk.load::<Shelved>(Table::Shelf, &position.to_be_bytes());
-        shelved.iter().flat_map(|shelved| shelved.heads.iter()).map(|(writer, _)| writer.device).collect()
+    /// The devices whose updates were new in the item at that offset.
+    pub fn writers_at(disk: &dyn Disk, offset: Offset) -> BTreeSet<DeviceId> {
+        let item_row = disk.load::<ItemRow>(Table::Items, &offset.to_be_bytes());
+        item_row.iter().flat_map(|item_row| item_row.heads.iter()).map(|(writer, _)| writer.device).collect()
     }
 
-    /// The places that updates were given again.
-    pub fn repeats(&self) -> impl Iterator<Item = (Place, UpdateId)> {
+    /// The positions that updates were given again.
+    pub fn repeats(&self) -> impl Iterator<Item = (Position, UpdateId)> {
         let items = self.items.values();
-        items.flat_map(|item| item.repeats.iter().map(|&(n, id)| (Place { stream: item.span.stream, n }, id)))
+        items.flat_map(|item| item.repeats.iter().map(|&(n, id)| (Position { stream: item.span.stream, n }, id)))
     }
 
-    pub fn loose_place(&self, id: UpdateId) -> Option<Place> {
+    pub fn loose_position(&self, id: UpdateId) -> Option<Position> {
         self.loose.get(&id).copied()
     }
 
-    pub fn is_loose(&self, place: Place) -> bool {
-        self.by_end.get(&place).is_some_and(|position| !self.items[position].sealed)
+    pub fn is_loose(&self, position: Position) -> bool {
+        self.by_end.get(&position).is_some_and(|offset| !self.items[offset].sealed)
     }
 
     pub fn loose_spans(&self) -> impl Iterator<Item = Span> + '_ {
         self.items.values().filter(|item| !item.sealed).map(|item| item.span)
     }
 
-    /// Adds a verified slice that the vector admits. Returns the updates that are certainly new, in order.
-    /// The `roll` says which of them date the stream's news. Without one, all do.
-    pub fn add_slice<'a>(
+    /// Adds a verified segment that the vector admits. Returns the updates that are certainly new, in order.
+    /// The `membership` says which of them date the stream's news. Without one, all do.
+    pub fn add_segment<'a>(
         &mut self,
         disk: &mut dyn Disk,
-        slice: &'a Slice,
+        segment: &'a Segment,
         bytes: &[u8],
-        roll: Option<&Roll>,
+        membership: Option<&Membership>,
     ) -> Result<Vec<&'a Arc<Update>>, Fault> {
-        let (position, new) = self.shelve(disk, slice, Form::Sealed, bytes.len(), roll)?;
-        disk.put(Table::Slices, &position.to_be_bytes(), bytes);
-        self.deltas.note(&self.checks, slice.span, bytes);
+        let (offset, new) = self.store_item(disk, segment, Form::Sealed, bytes.len(), membership)?;
+        disk.put(Table::Segments, &offset.to_be_bytes(), bytes);
+        self.deltas.note(&self.checks, segment.span, bytes);
         Ok(new)
     }
 
@@ -314,31 +314,32 @@ impl Log {
         disk: &mut dyn Disk,
         entry: &Entry,
         own: bool,
-        roll: Option<&Roll>,
+        membership: Option<&Membership>,
     ) -> Result<Option<Arc<Update>>, Fault> {
-        let (bytes, slice) = (encode(entry), Slice::from(entry));
-        let (position, new) = self.shelve(disk, &slice, Form::Loose { own }, bytes.len(), roll)?;
-        disk.put(Table::Loose, &position.to_be_bytes(), &bytes);
-        self.loose.insert(entry.write.update.id, entry.place);
+        let (bytes, segment) = (encode(entry), Segment::from(entry));
+        let (offset, new) = self.store_item(disk, &segment, Form::Loose { own }, bytes.len(), membership)?;
+        disk.put(Table::Loose, &offset.to_be_bytes(), &bytes);
+        self.loose.insert(entry.write.update.id, entry.position);
         Ok(new.into_iter().next().cloned())
     }
 
-    fn shelve<'a>(
+    fn store_item<'a>(
         &mut self,
         disk: &mut dyn Disk,
-        slice @ &Slice { span, ref needs, ref updates, ref firsts, ref cut }: &'a Slice,
+        segment @ &Segment { span, ref needs, ref updates, ref firsts, ref cut }: &'a Segment,
         form: Form,
         bytes: usize,
-        roll: Option<&Roll>,
-    ) -> Result<(Position, Vec<&'a Arc<Update>>), Fault> {
+        membership: Option<&Membership>,
+    ) -> Result<(Offset, Vec<&'a Arc<Update>>), Fault> {
         let new_from = self.vector.get(span.stream) + 1;
-        let (mut heads, mut early, mut repeats, mut new) = (Heads::default(), Vec::new(), Vec::new(), Vec::new());
+        let (mut heads, mut early, mut repeats, mut new) =
+            (HighWaterMarks::default(), Vec::new(), Vec::new(), Vec::new());
         let (mut doubted, mut overlap) = (Vec::new(), Overlap { cut: cut.clone(), known: Vec::new() });
-        let entries = (span.first..=span.last).zip(slice.camp_places().zip(updates));
-        for (n, (place, update)) in entries.filter(|(n, _)| *n >= new_from) {
+        let entries = (span.first..=span.last).zip(segment.camp_positions().zip(updates));
+        for (n, (position, update)) in entries.filter(|(n, _)| *n >= new_from) {
             let may_have = |id| heads.has(id) || self.writers.may_have(id);
             let (id, record) = (update.id, update.record());
-            if place.n <= self.known(place.stream) && self.writers.may_have(id) {
+            if position.n <= self.known(position.stream) && self.writers.may_have(id) {
                 overlap.note_known(n);
             } else if heads.has(id) || self.heads().has(id) {
                 repeats.push((n, id));
@@ -351,18 +352,19 @@ impl Log {
             }
             heads.add(id);
         }
-        let dates_news =
-            |writer| !cut.is_empty() || roll.is_none_or(|roll| roll.dates_news(span.stream.0.device, writer));
+        let dates_news = |writer| {
+            !cut.is_empty() || membership.is_none_or(|membership| membership.dates_news(span.stream.0.device, writer))
+        };
         let written = typical_time(updates.iter().map(Arc::as_ref).filter(|it| dates_news(it.id.writer.device)));
         let written = if self.wall.is_some_and(|now| is_in_the_future(written, now)) { UNDATED } else { written };
         let (sealed, own) = (matches!(form, Form::Sealed), matches!(form, Form::Loose { own: true }));
         let item = Item { span, needs: needs.clone(), sealed, bytes: bytes as u32, new_from, repeats, written, own };
         let overlap = Trailing(Some(overlap).filter(|overlap| *overlap != Overlap::default()));
-        let (position, shelved) = (self.next, Shelved { item, heads, early, overlap });
-        disk.save(Table::Shelf, &position.to_be_bytes(), &shelved);
-        self.remember(position, shelved);
+        let (offset, item_row) = (self.next, ItemRow { item, heads, early, overlap });
+        disk.save(Table::Items, &offset.to_be_bytes(), &item_row);
+        self.remember(offset, item_row);
         self.doubted.extend(doubted);
-        Ok((position, new))
+        Ok((offset, new))
     }
 
     /// The streams that have loose entries.
@@ -370,104 +372,104 @@ impl Log {
         self.loose_spans().map(|span| span.stream).collect()
     }
 
-    /// Seals a stream's loose entries up to `through`. Returns each new slice's entries, whose bodies
-    /// the caller must put into parcels before the next commit.
-    pub fn seal(&mut self, disk: &mut dyn Disk, through: Place) -> Vec<Vec<Entry>> {
-        let candidates = self.by_end.range(Place { n: 0, ..through }..=through).map(|(_, &position)| position);
-        let positions: Vec<_> = candidates.filter(|position| !self.items[position].sealed).collect();
-        let load = |position: &Position| disk.load::<Entry>(Table::Loose, &position.to_be_bytes());
-        let Some(entries) = positions.iter().map(load).collect::<Option<Vec<_>>>() else { return Vec::new() };
+    /// Seals a stream's loose entries up to `through`. Returns each new segment's entries, whose bodies
+    /// the caller must put into bundles before the next commit.
+    pub fn seal(&mut self, disk: &mut dyn Disk, through: Position) -> Vec<Vec<Entry>> {
+        let candidates = self.by_end.range(Position { n: 0, ..through }..=through).map(|(_, &offset)| offset);
+        let offsets: Vec<_> = candidates.filter(|offset| !self.items[offset].sealed).collect();
+        let load = |offset: &Offset| disk.load::<Entry>(Table::Loose, &offset.to_be_bytes());
+        let Some(entries) = offsets.iter().map(load).collect::<Option<Vec<_>>>() else { return Vec::new() };
 
-        let (mut positions, mut entries, mut slices) = (&positions[..], entries, Vec::new());
+        let (mut offsets, mut entries, mut segments) = (&offsets[..], entries, Vec::new());
         while !entries.is_empty() {
-            let (count, bytes) = Slice::seal_next(&entries);
+            let (count, bytes) = Segment::seal_next(&entries);
             let rest = entries.split_off(count);
-            let taken = positions.split_off(..entries.len()).unwrap_or_default();
-            self.replace_with_slice(disk, taken, &entries, &bytes);
-            slices.push(std::mem::replace(&mut entries, rest));
+            let taken = offsets.split_off(..entries.len()).unwrap_or_default();
+            self.replace_with_segment(disk, taken, &entries, &bytes);
+            segments.push(std::mem::replace(&mut entries, rest));
         }
-        slices
+        segments
     }
 
-    /// The slice takes its first entry's position, which is after all that it needs and before all that needs it.
-    fn replace_with_slice(&mut self, disk: &mut dyn Disk, positions: &[Position], entries: &[Entry], bytes: &[u8]) {
-        let mut merged: Option<Shelved> = None;
-        for (position, entry) in positions.iter().zip(entries) {
-            let key = position.to_be_bytes();
-            let Some(shelved) = disk.load::<Shelved>(Table::Shelf, &key) else { return };
-            disk.delete(Table::Shelf, &key);
+    /// The segment takes its first entry's offset, which is after all that it needs and before all that needs it.
+    fn replace_with_segment(&mut self, disk: &mut dyn Disk, offsets: &[Offset], entries: &[Entry], bytes: &[u8]) {
+        let mut merged: Option<ItemRow> = None;
+        for (offset, entry) in offsets.iter().zip(entries) {
+            let key = offset.to_be_bytes();
+            let Some(item_row) = disk.load::<ItemRow>(Table::Items, &key) else { return };
+            disk.delete(Table::Items, &key);
             disk.delete(Table::Loose, &key);
-            self.items.remove(position);
-            self.by_end.remove(&entry.place);
-            if self.loose_place(entry.write.update.id) == Some(entry.place) {
+            self.items.remove(offset);
+            self.by_end.remove(&entry.position);
+            if self.loose_position(entry.write.update.id) == Some(entry.position) {
                 self.loose.remove(&entry.write.update.id);
             }
             match &mut merged {
-                None => merged = Some(shelved),
+                None => merged = Some(item_row),
                 Some(merged) => {
-                    merged.item.span.last = entry.place.n;
-                    merged.item.written = later_date(merged.item.written, shelved.item.written);
-                    merged.item.own &= shelved.item.own;
-                    merged.item.repeats.extend(shelved.item.repeats);
-                    merged.heads.merge(&shelved.heads);
-                    merged.early.extend(shelved.early);
-                    if shelved.overlap.0.is_some() {
-                        merged.overlap.0.get_or_insert_default().note_known(entry.place.n);
+                    merged.item.span.last = entry.position.n;
+                    merged.item.written = later_date(merged.item.written, item_row.item.written);
+                    merged.item.own &= item_row.item.own;
+                    merged.item.repeats.extend(item_row.item.repeats);
+                    merged.heads.merge(&item_row.heads);
+                    merged.early.extend(item_row.early);
+                    if item_row.overlap.0.is_some() {
+                        merged.overlap.0.get_or_insert_default().note_known(entry.position.n);
                     }
                 }
             }
         }
-        let Some(mut shelved) = merged else { return };
-        shelved.item = Item { sealed: true, bytes: bytes.len() as u32, ..shelved.item };
-        disk.put(Table::Slices, &positions[0].to_be_bytes(), bytes);
-        self.deltas.note(&self.checks, shelved.item.span, bytes);
-        disk.save(Table::Shelf, &positions[0].to_be_bytes(), &shelved);
-        self.by_end.insert(Place { stream: shelved.item.span.stream, n: shelved.item.span.last }, positions[0]);
-        self.items.insert(positions[0], shelved.item);
+        let Some(mut item_row) = merged else { return };
+        item_row.item = Item { sealed: true, bytes: bytes.len() as u32, ..item_row.item };
+        disk.put(Table::Segments, &offsets[0].to_be_bytes(), bytes);
+        self.deltas.note(&self.checks, item_row.item.span, bytes);
+        disk.save(Table::Items, &offsets[0].to_be_bytes(), &item_row);
+        self.by_end.insert(Position { stream: item_row.item.span.stream, n: item_row.item.span.last }, offsets[0]);
+        self.items.insert(offsets[0], item_row.item);
         self.version += 1;
     }
 
-    pub fn entry(&self, disk: &dyn Disk, place: Place) -> Option<Entry> {
-        disk.load(Table::Loose, &self.by_end.get(&place)?.to_be_bytes())
+    pub fn entry(&self, disk: &dyn Disk, position: Position) -> Option<Entry> {
+        disk.load(Table::Loose, &self.by_end.get(&position)?.to_be_bytes())
     }
 
-    /// The hub's signature on its stream up to that place, if an item ends there.
-    pub fn proof_at(&self, disk: &dyn Disk, place: Place) -> Option<Proof<Chain>> {
-        let position = self.by_end.get(&place)?;
-        match self.items[position].sealed {
-            true => disk.load::<Sealed>(Table::Slices, &position.to_be_bytes()).map(|slice| slice.proof),
-            false => self.entry(disk, place).map(|entry| entry.proof),
+    /// The hub's signature on its stream up to that position, if an item ends there.
+    pub fn proof_at(&self, disk: &dyn Disk, position: Position) -> Option<Proof<Chain>> {
+        let offset = self.by_end.get(&position)?;
+        match self.items[offset].sealed {
+            true => disk.load::<Sealed>(Table::Segments, &offset.to_be_bytes()).map(|segment| segment.proof),
+            false => self.entry(disk, position).map(|entry| entry.proof),
         }
     }
 
-    fn contents(&self, disk: &dyn Disk, position: Position) -> Option<Arc<Slice>> {
-        let key = position.to_be_bytes();
-        if !self.items.get(&position)?.sealed {
-            return Some(Arc::new(Slice::from(&disk.load::<Entry>(Table::Loose, &key)?)));
+    fn contents(&self, disk: &dyn Disk, offset: Offset) -> Option<Arc<Segment>> {
+        let key = offset.to_be_bytes();
+        if !self.items.get(&offset)?.sealed {
+            return Some(Arc::new(Segment::from(&disk.load::<Entry>(Table::Loose, &key)?)));
         }
         let mut opened = self.opened.borrow_mut();
-        if opened.as_ref().is_none_or(|(opened, _)| *opened != position) {
-            let bytes = disk.get(Table::Slices, &key)?;
-            let slice = Slice::recall(&bytes, &self.checks).or_else(|| Slice::reopen(&bytes).map(Arc::new))?;
-            *opened = Some((position, slice));
+        if opened.as_ref().is_none_or(|(opened, _)| *opened != offset) {
+            let bytes = disk.get(Table::Segments, &key)?;
+            let segment = Segment::recall(&bytes, &self.checks).or_else(|| Segment::reopen(&bytes).map(Arc::new))?;
+            *opened = Some((offset, segment));
         }
-        opened.as_ref().map(|(_, slice)| slice.clone())
+        opened.as_ref().map(|(_, segment)| segment.clone())
     }
 
     /// The items that have a part of `span`, in the order of their ends.
-    fn overlapping(&self, span: Span) -> impl Iterator<Item = (Position, Span)> + '_ {
-        let from_first = self.by_end.range(Place { stream: span.stream, n: span.first }..);
-        let items = from_first.map(|(_, &position)| (position, self.items[&position].span));
+    fn overlapping(&self, span: Span) -> impl Iterator<Item = (Offset, Span)> + '_ {
+        let from_first = self.by_end.range(Position { stream: span.stream, n: span.first }..);
+        let items = from_first.map(|(_, &offset)| (offset, self.items[&offset].span));
         items.take_while(move |(_, held)| held.stream == span.stream && held.first <= span.last)
     }
 
-    /// Reads the slices that have a part of `span` from the disk, which notices if they are damaged.
+    /// Reads the segments that have a part of `span` from the disk, which notices if they are damaged.
     pub fn read_rows(&self, disk: &dyn Disk, span: Span) {
-        self.overlapping(span).for_each(|(position, _)| _ = disk.get(Table::Slices, &position.to_be_bytes()));
+        self.overlapping(span).for_each(|(offset, _)| _ = disk.get(Table::Segments, &offset.to_be_bytes()));
     }
 
-    /// Frees the memory of the slice opened last.
-    pub fn close_slice(&self) {
+    /// Frees the memory of the segment opened last.
+    pub fn close_segment(&self) {
         self.opened.take();
     }
 
@@ -476,10 +478,10 @@ impl Log {
         self.first_missing(span).is_none()
     }
 
-    /// The first place in `span` whose summary is not on the disk.
-    pub fn first_missing(&self, span: Span) -> Option<Place> {
+    /// The first position in `span` whose summary is not on the disk.
+    pub fn first_missing(&self, span: Span) -> Option<Position> {
         // Some of what is below the floor may still be here, after a skip.
-        let mut next = Place { stream: span.stream, n: span.first };
+        let mut next = Position { stream: span.stream, n: span.first };
         for (_, held) in self.overlapping(span) {
             if held.first > next.n {
                 break;
@@ -496,16 +498,15 @@ impl Log {
     pub fn visit(&self, disk: &dyn Disk, span: Span, mut visit: impl FnMut(u32, &Update)) -> bool {
         let mut next = span.first;
         while next <= span.last {
-            let holder = self.by_end.range(Place { stream: span.stream, n: next }..).next();
-            let Some(slice) = holder.map(|(_, &position)| position).and_then(|position| self.contents(disk, position))
-            else {
+            let holder = self.by_end.range(Position { stream: span.stream, n: next }..).next();
+            let Some(segment) = holder.map(|(_, &offset)| offset).and_then(|offset| self.contents(disk, offset)) else {
                 return false;
             };
-            if slice.span.stream != span.stream || slice.span.first > next {
+            if segment.span.stream != span.stream || segment.span.first > next {
                 return false;
             }
-            slice.entries().filter(|(n, _)| (next..=span.last).contains(n)).for_each(|(n, update)| visit(n, update));
-            next = slice.span.last + 1;
+            segment.entries().filter(|(n, _)| (next..=span.last).contains(n)).for_each(|(n, update)| visit(n, update));
+            next = segment.span.last + 1;
         }
         true
     }

@@ -1,21 +1,21 @@
-//! Verifying a peer's slice. A large one takes longer than a client should wait, so it is done in steps.
+//! Verifying a peer's segment. A large one takes longer than a client should wait, so it is done in steps.
 
 use std::sync::Arc;
 
 use floodline_record::{Update, UpdateId, unpack};
 
 use super::entry::Chain;
-use super::slice::{Runs, Sealed, Slice};
+use super::segment::{Runs, Sealed, Segment};
 use crate::Checks;
 use crate::link::fault::Fault;
-use crate::membership::Roll;
-use crate::version::{Place, Vector};
+use crate::membership::Membership;
+use crate::version::{Position, VersionVector};
 
 /// Each is two or three milliseconds' work.
 const HASHES_A_STEP: usize = 1024;
 const SIGNATURES_A_STEP: usize = 48;
 
-/// A slice that is not to be believed yet.
+/// A segment that is not to be believed yet.
 pub(crate) struct Verifying {
     sealed: Sealed,
     updates: Vec<Update>,
@@ -30,35 +30,37 @@ pub(crate) struct Verifying {
 
 pub(crate) enum Verification {
     Unfinished(Box<Verifying>),
-    Passed(Arc<Slice>),
+    Passed(Arc<Segment>),
 }
 
-impl Slice {
-    /// The slice with these bytes, if `checks` remembers that it has passed.
+impl Segment {
+    /// The segment with these bytes, if `checks` remembers that it has passed.
     pub(super) fn recall(bytes: &[u8], checks: &Checks) -> Option<Arc<Self>> {
         checks.recall(&[b"slice", bytes])
     }
 
-    /// Opens a slice from a peer, all at once.
-    pub fn verify(bytes: &[u8], roll: &Roll) -> Result<Arc<Self>, Fault> {
-        let mut verification = Verifying::begin(bytes, roll)?;
+    /// Opens a segment from a peer, all at once.
+    pub fn verify(bytes: &[u8], membership: &Membership) -> Result<Arc<Self>, Fault> {
+        let mut verification = Verifying::begin(bytes, membership)?;
         loop {
             match verification {
-                Verification::Unfinished(verifying) => verification = verifying.step(bytes, roll)?,
-                Verification::Passed(slice) => return Ok(slice),
+                Verification::Unfinished(verifying) => verification = verifying.step(bytes, membership)?,
+                Verification::Passed(segment) => return Ok(segment),
             }
         }
     }
 }
 
 impl Verifying {
-    pub fn begin(bytes: &[u8], roll: &Roll) -> Result<Verification, Fault> {
-        if let Some(slice) = Slice::recall(bytes, &roll.checks) {
-            return Ok(Verification::Passed(slice));
+    pub fn begin(bytes: &[u8], membership: &Membership) -> Result<Verification, Fault> {
+        if let Some(segment) = Segment::recall(bytes, &membership.checks) {
+            return Ok(Verification::Passed(segment));
         }
         let Ok((sealed, [])) = postcard::take_from_bytes::<Sealed>(bytes) else { return Err(Fault::Garbled) };
         if sealed.imprint.0.is_some() {
-            return Ok(Verification::Passed(roll.checks.remember(&[b"slice", bytes], sealed.verify_edition(roll)?)));
+            return Ok(Verification::Passed(
+                membership.checks.remember(&[b"slice", bytes], sealed.verify_edition(membership)?),
+            ));
         }
         let (updates, span) = (unpack(&sealed.packed)?, sealed.span);
         if span.first == 0 || span.last.checked_sub(span.first).map(|gap| gap as usize + 1) != Some(updates.len()) {
@@ -70,37 +72,37 @@ impl Verifying {
     }
 
     /// `bytes` are those that it began with.
-    pub fn step(mut self: Box<Self>, bytes: &[u8], roll: &Roll) -> Result<Verification, Fault> {
+    pub fn step(mut self: Box<Self>, bytes: &[u8], membership: &Membership) -> Result<Verification, Fault> {
         if self.hashed < self.updates.len() {
-            self.hash_some(roll)?;
+            self.hash_some(membership)?;
         } else if self.signed < self.heads.len() {
             let runs = self.sealed.runs.iter().zip(&self.heads).skip(self.signed);
             runs.take(SIGNATURES_A_STEP).try_for_each(|(run, head)| {
                 let (last, head) = head.ok_or(Fault::Garbled)?;
-                run.verify_writes(roll, last, head)
+                run.verify_writes(membership, last, head)
             })?;
             self.signed += SIGNATURES_A_STEP;
         } else {
             let Sealed { span, needs, runs, .. } = self.sealed;
-            let slice = Slice::new(span, needs, &runs, self.updates);
-            return Ok(Verification::Passed(roll.checks.remember(&[b"slice", bytes], slice)));
+            let segment = Segment::new(span, needs, &runs, self.updates);
+            return Ok(Verification::Passed(membership.checks.remember(&[b"slice", bytes], segment)));
         }
         Ok(Verification::Unfinished(self))
     }
 
     /// After the last update, it checks the hub's signature.
-    fn hash_some(&mut self, roll: &Roll) -> Result<(), Fault> {
-        let (Sealed { span, needs, proof, runs, .. }, nothing) = (&self.sealed, Vector::default());
+    fn hash_some(&mut self, membership: &Membership) -> Result<(), Fault> {
+        let (Sealed { span, needs, proof, runs, .. }, nothing) = (&self.sealed, VersionVector::default());
         for update in self.updates[self.hashed..].iter().take(HASHES_A_STEP) {
             let run = self.numbers.of(update.id);
             let so_far = self.heads.get_mut(run).ok_or(Fault::Garbled)?;
-            let head = so_far.map_or(runs[run].before, |(_, head)| head.tie()).written(update);
+            let head = so_far.map_or(runs[run].before, |(_, head)| head.as_previous()).written(update);
             *so_far = Some((update.id, head));
             self.chain = self.chain.placed(if self.hashed == 0 { needs } else { &nothing }, head);
             self.hashed += 1;
         }
         if self.hashed == self.updates.len() {
-            proof.verify_places(roll, Place { stream: span.stream, n: span.last }, self.chain)?;
+            proof.verify_positions(membership, Position { stream: span.stream, n: span.last }, self.chain)?;
         }
         Ok(())
     }

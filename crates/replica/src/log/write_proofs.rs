@@ -1,9 +1,9 @@
-//! What a slice leaves out: each write's own signature, and just what it depends on.
+//! What a segment leaves out: each write's own signature, and just what it depends on.
 //!
-//! A slice can be taken only after every place before it. If one of those is lost everywhere, its writes need other
-//! places, and for that they must be as their writers handed them in. So the devices of the camp that sealed a slice
-//! keep the difference, in a small share of their disks, at least until the slice is safe elsewhere. It also goes
-//! to the first vehicle that takes the slice. If the slice was on under three disks, that vehicle hands it on.
+//! A segment can be taken only after every position before it. If one of those is lost everywhere, its writes need other
+//! places, and for that they must be as their writers handed them in. So the devices of the camp that sealed a segment
+//! keep the difference, in a small share of their disks, at least until the segment is safe elsewhere. It also goes
+//! to the first vehicle that takes the segment. If the segment was on under three disks, that vehicle hands it on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,15 +13,15 @@ use floodline_fleet::Role;
 use floodline_record::Update;
 use serde::{Deserialize, Serialize};
 
-use crate::bodies::Parcel;
+use crate::bodies::Bundle;
 use crate::client::Seen;
 use crate::custody::COPIES;
-use crate::custody::holdings::Lot;
+use crate::custody::holdings::BodyRange;
 use crate::custody::sheltered::Sheltered;
-use crate::gossip::state::Board;
+use crate::gossip::state::GossipState;
 use crate::link::fault::Fault;
-use crate::log::{Entry, Handed, Position, Proof, Slice, Write};
-use crate::membership::Roll;
+use crate::log::{Entry, Handed, Offset, Proof, Segment, Write};
+use crate::membership::Membership;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::version::Span;
@@ -33,14 +33,14 @@ const MAX_ROW_BYTES: u64 = 256 << 10;
 /// They take a fiftieth of the disk at most, and no more than this.
 const MAX_BYTES: u64 = 4 << 20;
 
-/// For each place of a span.
+/// For each position of a span.
 pub(crate) type Row = Vec<(Proof, Seen)>;
 
 /// When in a contact a row is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Need {
-    /// Two losses could block its slice.
-    AfterSlices,
+    /// Two losses could block its segment.
+    AfterSegments,
     /// It guards against further losses, so it takes only room that the contact has to spare.
     AfterBodies,
 }
@@ -58,10 +58,10 @@ impl Pasts {
         Self { spans, spare: BTreeSet::new() }
     }
 
-    /// The rows for one slice's entries.
+    /// The rows for one segment's entries.
     pub fn of(entries: &[Entry]) -> impl Iterator<Item = (Span, Row)> {
         entries.chunks(MAX_ROW_WRITES as usize).map(|run| {
-            let span = Span { last: run[run.len() - 1].place.n, ..run[0].place.into() };
+            let span = Span { last: run[run.len() - 1].position.n, ..run[0].position.into() };
             (span, run.iter().map(|entry| (entry.write.proof, entry.past.clone())).collect())
         })
     }
@@ -85,7 +85,7 @@ impl Pasts {
         self.spare.remove(&span);
     }
 
-    /// The rows that are wholly inside a slice's span.
+    /// The rows that are wholly inside a segment's span.
     pub fn within(&self, span: Span) -> impl Iterator<Item = Span> + '_ {
         let starting = self.spans.range(Span { last: 0, ..span }..=Span { first: span.last, ..span });
         starting.copied().filter(move |row| row.last <= span.last)
@@ -103,18 +103,18 @@ fn room_for_pasts(disk: &dyn Disk) -> u64 {
     (disk.capacity() / 50).min(MAX_BYTES)
 }
 
-/// The slice at that position, in the log or astray.
-pub(crate) fn slice_at(disk: &dyn Disk, position: Position) -> Option<Slice> {
-    Slice::reopen(&disk.get(Table::Slices, &position.to_be_bytes())?)
+/// The segment at that offset, in the log or astray.
+pub(crate) fn segment_at(disk: &dyn Disk, offset: Offset) -> Option<Segment> {
+    Segment::reopen(&disk.get(Table::Segments, &offset.to_be_bytes())?)
 }
 
 /// Whether three firm devices have these summaries, with all that comes before them.
-pub(crate) fn has_got_out(sheltered: &Sheltered, board: &Board, roll: &Roll, span: Span) -> bool {
-    sheltered.has(span) || board.is_safe_elsewhere(roll, span, Role::Handheld)
+pub(crate) fn has_got_out(sheltered: &Sheltered, gossip: &GossipState, membership: &Membership, span: Span) -> bool {
+    sheltered.has(span) || gossip.is_safe_elsewhere(membership, span, Role::Handheld)
 }
 
 impl Replica {
-    /// Whether a peer that is sent these places should have their pasts too, and how soon. The first to take a slice out
+    /// Whether a peer that is sent these positions should have their pasts too, and how soon. The first to take a segment out
     /// of a camp may be left with the only copy. Damage to its own disk could then block it.
     pub(crate) fn needs_pasts(&self, peer: LinkId, span: Span) -> Option<Need> {
         let keepers = self.hub.keepers.iter().filter_map(|keeper| self.exchanges.get(keeper));
@@ -125,17 +125,20 @@ impl Replica {
             let is_next = is_scarce || self.links.peer(peer).is_some_and(|peer| !peer.role.is_vehicle());
             (is_next && !self.pasts.spare.contains(&span)).then_some(Need::AfterBodies)
         } else if self.links.is_on_foot(self.me.role, peer) || is_scarce {
-            Some(Need::AfterSlices)
+            Some(Need::AfterSegments)
         } else {
-            (is_first && self.roll.camp_of(span.stream.0.device) == self.me.camp).then_some(Need::AfterBodies)
+            (is_first && self.membership.camp_of(span.stream.0.device) == self.me.camp).then_some(Need::AfterBodies)
         };
-        need.filter(|_| !self.exchanges.is_thin(peer) && !has_got_out(&self.sheltered, &self.board, &self.roll, span))
+        need.filter(|_| {
+            !self.exchanges.is_thin(peer) && !has_got_out(&self.sheltered, &self.gossip, &self.membership, span)
+        })
     }
 
-    /// They follow a slice.
+    /// They follow a segment.
     pub(crate) fn take_pasts(&mut self, from: LinkId, span: Span, row: &Row, need: Need) -> Result<(), Fault> {
-        let places = span.last.checked_sub(span.first).filter(|&gap| gap < MAX_ROW_WRITES).map(|gap| gap as usize + 1);
-        if places != Some(row.len()) {
+        let positions =
+            span.last.checked_sub(span.first).filter(|&gap| gap < MAX_ROW_WRITES).map(|gap| gap as usize + 1);
+        if positions != Some(row.len()) {
             return Err(Fault::Garbled);
         }
         if self.log.retains(span) && self.fits(Use::Pasts, encode(row).len() as u64) {
@@ -149,47 +152,52 @@ impl Replica {
         Ok(())
     }
 
-    /// Once half their room is taken, lets go of those whose slices have got out, or are no longer here.
+    /// Once half their room is taken, lets go of those whose segments have got out, or are no longer here.
     pub(crate) fn review_pasts(&mut self) {
         if self.cx.disk.bytes(Table::Pasts) > room_for_pasts(&*self.cx.disk) / 2 {
-            self.sheltered.find(&self.board, &self.roll, &self.log);
+            self.sheltered.find(&self.gossip, &self.membership, &self.log);
             let is_here = |span| self.log.retains(span) || !self.strays.is_empty();
-            let spare = self
-                .pasts
-                .spans
-                .iter()
-                .copied()
-                .filter(|&span| !is_here(span) || has_got_out(&self.sheltered, &self.board, &self.roll, span));
+            let spare =
+                self.pasts.spans.iter().copied().filter(|&span| {
+                    !is_here(span) || has_got_out(&self.sheltered, &self.gossip, &self.membership, span)
+                });
             spare.collect::<Vec<_>>().into_iter().for_each(|span| self.pasts.remove(&mut *self.cx.disk, span));
         }
     }
 
-    /// The writes of a slice, as if their writers had just handed them in. Some may lack their bodies.
-    pub(crate) fn unseal(&self, slice: Slice) -> Vec<Handed> {
-        self.unseal_only(slice, |_| true).collect()
+    /// The writes of a segment, as if their writers had just handed them in. Some may lack their bodies.
+    pub(crate) fn unseal(&self, segment: Segment) -> Vec<Handed> {
+        self.unseal_only(segment, |_| true).collect()
     }
 
     /// The same for some of them. Each signature is checked only when its write is taken from the iterator.
     pub(crate) fn unseal_only(
         &self,
-        Slice { span, mut needs, updates, .. }: Slice,
+        Segment { span, mut needs, updates, .. }: Segment,
         is_wanted: impl Fn(&Update) -> bool,
     ) -> impl Iterator<Item = Handed> {
         let rows = self.pasts.within(span).filter_map(|row| Some((row.first..).zip(Pasts::load(&*self.cx.disk, row)?)));
         let mut pasts: BTreeMap<_, _> = rows.flatten().collect();
-        let overlaps =
-            |lot: &&Lot| lot.span.stream == span.stream && lot.span.first <= span.last && lot.span.last >= span.first;
-        let lots = self.hold.parcels.keys().chain(self.strays.parcels()).filter(overlaps);
-        let parcels = lots.filter_map(|lot| self.cx.disk.load::<Parcel>(Table::Parcels, &encode(lot))?.open());
-        let mut bodies: BTreeMap<_, _> = parcels.flatten().collect();
+        let overlaps = |body_range: &&BodyRange| {
+            body_range.span.stream == span.stream
+                && body_range.span.first <= span.last
+                && body_range.span.last >= span.first
+        };
+        let body_ranges = self.body_store.bundles.keys().chain(self.strays.bundles()).filter(overlaps);
+        let bundles = body_ranges
+            .filter_map(|body_range| self.cx.disk.load::<Bundle>(Table::Bundles, &encode(body_range))?.open());
+        let mut bodies: BTreeMap<_, _> = bundles.flatten().collect();
         let wanted = (span.first..=span.last).zip(updates).filter(move |(_, update)| is_wanted(update));
         wanted.filter_map(move |(n, update)| {
             let ((proof, seen), body) = (pasts.remove(&n)?, bodies.remove(&update.id));
             let (write, witnesses) =
                 (Write { update: Arc::unwrap_or_clone(update), body, proof }, vec![span.stream.0.device]);
             needs.raise(span.stream, n - 1);
-            let verdict =
-                if write.body.is_some() { write.verify(&self.roll) } else { write.verify_summary(&self.roll) };
+            let verdict = if write.body.is_some() {
+                write.verify(&self.membership)
+            } else {
+                write.verify_summary(&self.membership)
+            };
             verdict.is_ok().then(|| Handed { write, needs: needs.clone(), witnesses, seen, after: None })
         })
     }

@@ -7,15 +7,15 @@ use floodline_fleet::Certificate;
 use floodline_record::{Update, pack_adaptive, unpack};
 use serde::{Deserialize, Serialize};
 
-use super::slice::Runs;
+use super::segment::Runs;
 use super::{Log, Proof, Sealed};
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::Rows;
-use crate::version::Place;
+use crate::version::Position;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WriterProof {
-    /// The update, and those after it in its writer's run. A slice keeps only the signature on a run's last update.
+    /// The update, and those after it in its writer's run. A segment keeps only the signature on a run's last update.
     #[serde(with = "serde_bytes")]
     packed: Vec<u8>,
     run: Proof,
@@ -25,43 +25,43 @@ pub(crate) struct WriterProof {
 
 impl WriterProof {
     /// The update, if its writer signed it.
-    pub fn verify(&self, roll: &Roll) -> Option<Update> {
+    pub fn verify(&self, membership: &Membership) -> Option<Update> {
         let updates = unpack(&self.packed).ok()?;
         let ((first, rest), last) = (updates.split_first()?, updates.last()?.id);
-        let head = rest.iter().fold(self.run.before.written(first), |head, update| head.tie().written(update));
-        let certified = self.certificate.as_ref().filter(|it| it.is_issued_by(&roll.fleet.root));
-        let is_signed = match certified.filter(|_| roll.get(last.writer.device).is_none()) {
+        let head = rest.iter().fold(self.run.before.written(first), |head, update| head.as_previous().written(update));
+        let certified = self.certificate.as_ref().filter(|it| it.is_issued_by(&membership.fleet.root));
+        let is_signed = match certified.filter(|_| membership.get(last.writer.device).is_none()) {
             Some(Certificate { claims, .. }) => {
                 claims.device == last.writer.device && self.run.is_on_writes(claims.signing_key, last, head)
             }
-            None => self.run.verify_writes(roll, last, head).is_ok(),
+            None => self.run.verify_writes(membership, last, head).is_ok(),
         };
         (is_signed && first.id.writer == last.writer).then(|| first.clone())
     }
 }
 
 impl Log {
-    /// The proof of the update at a place of a camp's stream, if the log retains it.
-    pub fn writer_proof(&self, disk: &dyn Disk, roll: &Roll, place: Place) -> Option<WriterProof> {
-        let (position, _) = self.overlapping(place.into()).next()?;
-        let slice = self.contents(disk, position)?;
-        let runs = match self.items[&position].sealed {
-            true => disk.load::<Sealed>(Table::Slices, &position.to_be_bytes())?.runs,
-            false => vec![self.entry(disk, place)?.write.proof],
+    /// The proof of the update at a position of a camp's stream, if the log retains it.
+    pub fn writer_proof(&self, disk: &dyn Disk, membership: &Membership, position: Position) -> Option<WriterProof> {
+        let (offset, _) = self.overlapping(position.into()).next()?;
+        let segment = self.contents(disk, offset)?;
+        let runs = match self.items[&offset].sealed {
+            true => disk.load::<Sealed>(Table::Segments, &offset.to_be_bytes())?.runs,
+            false => vec![self.entry(disk, position)?.write.proof],
         };
         let mut numbers = Runs::default();
-        let numbered: Vec<_> = slice.entries().map(|(n, update)| (numbers.of(update.id), n, update)).collect();
-        let &(number, _, update) = numbered.iter().find(|&&(_, n, _)| n == place.n)?;
+        let numbered: Vec<_> = segment.entries().map(|(n, update)| (numbers.of(update.id), n, update)).collect();
+        let &(number, _, update) = numbered.iter().find(|&&(_, n, _)| n == position.n)?;
         let (mut run, mut from_there) = (*runs.get(number)?, Vec::new());
         for &(_, n, update) in numbered.iter().filter(|&&(run, ..)| run == number) {
-            if n < place.n {
-                run.before = run.before.written(update).tie();
+            if n < position.n {
+                run.before = run.before.written(update).as_previous();
             } else {
                 from_there.push(update);
             }
         }
         let device = update.id.writer.device;
-        let certificate = roll.certificate(device).filter(|_| !roll.is_founder(device)).cloned();
+        let certificate = membership.certificate(device).filter(|_| !membership.is_founder(device)).cloned();
         Some(WriterProof { packed: pack_adaptive(from_there), run, certificate })
     }
 }
@@ -85,21 +85,21 @@ mod tests {
             }
             let [writer, other] = &bed.devices[..] else { unreachable!() };
             for (id, n) in ids.into_iter().zip(1..) {
-                let place = Place { stream: writer.stream, n };
-                let mut proof = writer.log.writer_proof(&*writer.cx.disk, &writer.roll, place).unwrap();
-                assert_eq!(proof.verify(&other.roll).map(|update| update.id), Some(id));
+                let position = Position { stream: writer.stream, n };
+                let mut proof = writer.log.writer_proof(&*writer.cx.disk, &writer.membership, position).unwrap();
+                assert_eq!(proof.verify(&other.membership).map(|update| update.id), Some(id));
 
                 let mut updates = unpack(&proof.packed).unwrap();
                 updates[0].changes[0].action = Action::Set(Json::new(&json!("Di")));
                 proof.packed = pack_adaptive(&updates);
-                assert_eq!(proof.verify(&other.roll), None);
+                assert_eq!(proof.verify(&other.membership), None);
 
                 // Another device goes on from the changed update, and signs that run as its own.
                 let own = Update { id: UpdateId { writer: other.writer, seq: 9 }, ..updates[0].clone() };
-                let head = proof.run.before.written(&updates[0]).tie().written(&own);
+                let head = proof.run.before.written(&updates[0]).as_previous().written(&own);
                 proof.run = Proof::of_writes(&other.enrolment.secret, proof.run.before, own.id, head);
                 proof.packed = pack_adaptive([&updates[0], &own]);
-                assert_eq!(proof.verify(&other.roll), None);
+                assert_eq!(proof.verify(&other.membership), None);
             }
         }
     }

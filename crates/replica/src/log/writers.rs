@@ -1,4 +1,4 @@
-//! Which updates a log has had, by writer, so that one with several places is applied once.
+//! Which updates a log has had, by writer, so that one with several positions is applied once.
 //!
 //! Every start of every device makes a writer, so a handheld forgets the old ones. Numbers go on counting from
 //! one writer of a device to the next, so one number for each device says which updates it can still be sure of.
@@ -7,7 +7,7 @@
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::version::{Heads, Prefixes};
+use crate::version::{HighWaterMarks, Prefixes};
 
 /// How many of each device's latest writers a handheld remembers below its floor.
 const REMEMBERED: usize = 8;
@@ -16,7 +16,7 @@ const REMEMBERED_IN_ALL: usize = 1 << 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Writers {
-    pub heads: Heads,
+    pub heads: HighWaterMarks,
     /// For each device, the highest number that a forgotten writer had reached.
     horizons: Prefixes<DeviceId>,
 }
@@ -50,7 +50,7 @@ impl Writers {
         lasts.sort_by_key(|last| (last.writer.device, std::cmp::Reverse(last.seq)));
         let devices = lasts.chunk_by(|one, next| one.writer.device == next.writer.device);
         let remembered = (REMEMBERED_IN_ALL / devices.clone().count().max(1)).clamp(2, REMEMBERED);
-        let old: Heads =
+        let old: HighWaterMarks =
             devices.flat_map(|lasts| lasts.iter().skip(remembered)).map(|id| (id.writer, id.seq)).collect();
         for writers in [self, whole] {
             old.iter().for_each(|(writer, seq)| writers.horizons.raise(writer.device, seq));

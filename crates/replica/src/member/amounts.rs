@@ -19,7 +19,7 @@ pub(crate) struct NotedEdit {
     pub amounts: Vec<(Box<str>, i64)>,
 }
 
-/// What a pocket's copy has, and another copy of the record lacks.
+/// What a cache's copy has, and another copy of the record lacks.
 #[derive(Default)]
 pub(crate) struct LostEdits {
     pub edits: Vec<NotedEdit>,
@@ -48,19 +48,19 @@ pub(super) fn noted(record: &Record, update: &Update) -> Option<NotedEdit> {
 
 pub(super) fn save(disk: &mut dyn Disk, id: RecordId, new: Vec<NotedEdit>) {
     if !new.is_empty() {
-        let mut edits: Vec<NotedEdit> = disk.load(Table::PocketBodies, &key(id)).unwrap_or_default();
+        let mut edits: Vec<NotedEdit> = disk.load(Table::CacheBodies, &key(id)).unwrap_or_default();
         edits.extend(new);
         // About 4 KB, on a disk of 64 MB.
         let most = (disk.capacity() >> 19).clamp(8, 128) as usize;
-        disk.save(Table::PocketBodies, &key(id), &edits[edits.len().saturating_sub(most)..]);
+        disk.save(Table::CacheBodies, &key(id), &edits[edits.len().saturating_sub(most)..]);
     }
 }
 
 impl LostEdits {
-    /// The pocket's journal must have been folded.
+    /// The cache's journal must have been folded.
     pub fn between(disk: &dyn Disk, id: RecordId, ours: &Record, theirs: &Record) -> Self {
         let (Some(lasts), Some(_)) = (ours.last_edits(), theirs.last_edits()) else { return Self::default() };
-        let noted: Vec<NotedEdit> = disk.load(Table::PocketBodies, &key(id)).unwrap_or_default();
+        let noted: Vec<NotedEdit> = disk.load(Table::CacheBodies, &key(id)).unwrap_or_default();
         let are_all = ours.horizons().all(|earliest| theirs.includes(id, earliest) != Some(false));
         let mut lost = Self { edits: Vec::new(), are_all };
         for &last in lasts {

@@ -1,6 +1,6 @@
 //! A device's own edits to a record of which it has no copy, one by one.
 //!
-//! It lists them with "unavailable here". The pocket keeps only their merged result, and the outbox lets go of each once
+//! It lists them with "unavailable here". The cache keeps only their merged result, and the outbox lets go of each once
 //! it is lasting. The rows are beside the record's bodies, and go with them.
 
 use floodline_disk::{Disk, Table};
@@ -20,28 +20,28 @@ fn summary_key(record: RecordId, edit: UpdateId) -> Vec<u8> {
 
 /// Each edit's id and time, in the order in which they were made.
 pub(crate) fn list(disk: &dyn Disk, record: RecordId) -> Vec<(UpdateId, Timestamp)> {
-    disk.load(Table::PocketBodies, &list_key(record)).unwrap_or_default()
+    disk.load(Table::CacheBodies, &list_key(record)).unwrap_or_default()
 }
 
 pub(crate) fn summary(disk: &dyn Disk, record: RecordId, edit: UpdateId) -> Option<Update> {
-    disk.load(Table::PocketBodies, &summary_key(record, edit))
+    disk.load(Table::CacheBodies, &summary_key(record, edit))
 }
 
 pub(crate) fn add(disk: &mut dyn Disk, edit: &Update) {
     assert!(!edit.is_create(), "a device has a copy of each record that it creates");
     let (record, mut edits) = (edit.record(), list(disk, edit.record()));
     edits.push((edit.id, edit.at));
-    disk.save(Table::PocketBodies, &list_key(record), &edits);
-    disk.save(Table::PocketBodies, &summary_key(record, edit.id), edit);
+    disk.save(Table::CacheBodies, &list_key(record), &edits);
+    disk.save(Table::CacheBodies, &summary_key(record, edit.id), edit);
 }
 
 /// A copy of the record has come.
 pub(super) fn forget(disk: &mut dyn Disk, record: RecordId) {
     // A body's key can begin as these do, so they cannot be cleared by their prefix.
     let edits = list(disk, record);
-    edits.iter().for_each(|&(edit, _)| disk.delete(Table::PocketBodies, &summary_key(record, edit)));
+    edits.iter().for_each(|&(edit, _)| disk.delete(Table::CacheBodies, &summary_key(record, edit)));
     if !edits.is_empty() {
-        disk.delete(Table::PocketBodies, &list_key(record));
+        disk.delete(Table::CacheBodies, &list_key(record));
     }
 }
 
@@ -67,6 +67,6 @@ mod tests {
         forget(&mut disk, rice);
         assert_eq!((list(&disk, rice).len(), list(&disk, soap).len()), (0, 1));
         forget(&mut disk, soap);
-        assert_eq!(disk.bytes(Table::PocketBodies), 0);
+        assert_eq!(disk.bytes(Table::CacheBodies), 0);
     }
 }

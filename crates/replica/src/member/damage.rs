@@ -1,4 +1,4 @@
-//! Going on with a pocket from which damage has taken some records.
+//! Going on with a cache from which damage has taken some records.
 //!
 //! Those that are left are still exact as of the cut, so the device goes on showing them. A lost record reads as
 //! unavailable until a hub has sent a copy, and so does any record that is about one.
@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId};
 
-use super::{Grip, Pocket};
+use super::{Cache, Pinning};
 use crate::Replica;
 use crate::storage::rows::Rows;
 
 const DAMAGED: &[u8] = b"pocket is damaged";
 
-impl Pocket {
+impl Cache {
     /// Has the next start find out which records are gone, and do without any rows of state that are.
     pub fn note_damage(disk: &mut dyn Disk, has_lost_state: bool) {
         let had_lost_state = disk.load(Table::State, DAMAGED) == Some(true);
@@ -23,44 +23,44 @@ impl Pocket {
 }
 
 impl Replica {
-    pub(crate) fn review_damaged_pocket(&mut self) {
+    pub(crate) fn review_damaged_cache(&mut self) {
         let Some(has_lost_state) = self.cx.disk.load(Table::State, DAMAGED) else { return };
         // The journal's updates to a lost record must not be applied again to the copy that replaces it.
-        let (included, device) = (self.pocket.cut.heads.clone(), self.me.device);
-        self.pocket.fold(&mut *self.cx.disk, |id| id.writer.device == device && !included.has(id));
+        let (included, device) = (self.cache.cut.heads.clone(), self.me.device);
+        self.cache.fold(&mut *self.cx.disk, |id| id.writer.device == device && !included.has(id));
 
         if has_lost_state {
             self.recorder().note_damage();
-            // A copy whose loan is lost would get no more refreshes.
-            let loans = BTreeSet::from_iter(self.pocket.loans.latest_first());
-            let orphans = self.pocket.with_loans().filter(|id| !self.pocket.owns(*id) && !loans.contains(id)).collect();
-            self.pocket.release(&mut *self.cx.disk, orphans);
+            // A copy whose lease is lost would get no more refreshes.
+            let leases = BTreeSet::from_iter(self.cache.leases.latest_first());
+            let orphans = self.cache.with_leases().filter(|id| !self.cache.owns(*id) && !leases.contains(id)).collect();
+            self.cache.release(&mut *self.cx.disk, orphans);
         }
 
-        let is_lost = |id: &RecordId| self.pocket.grip(*id).is_none();
-        let loans: Vec<_> = self.pocket.loans.latest_first().into_iter().filter(is_lost).collect();
+        let is_lost = |id: &RecordId| self.cache.pinning(*id).is_none();
+        let leases: Vec<_> = self.cache.leases.latest_first().into_iter().filter(is_lost).collect();
         let own: BTreeSet<_> = self.outbox.writes().map(|own| own.record).filter(is_lost).collect();
-        loans.iter().for_each(|&id| self.recorder().note_unkept(id));
-        self.return_loans(loans);
+        leases.iter().for_each(|&id| self.recorder().note_unkept(id));
+        self.return_leases(leases);
         // Only a hub can name the records whose writes have all left the outbox.
-        self.recovery.list_again(&mut *self.cx.disk, &self.outbox.pen.written);
+        self.recovery.list_again(&mut *self.cx.disk, &self.outbox.write_cursor.written);
 
         // A record that the cut does not include yet had nothing in its row.
         let creates = self.outbox.beyond().filter(|update| update.is_create());
         let new: BTreeMap<_, _> = creates.map(|update| (update.id, update.subject())).collect();
         for id in own {
-            self.pocket.keep(&mut *self.cx.disk, id, Grip::Unconfirmed, &Record::default());
+            self.cache.keep(&mut *self.cx.disk, id, Pinning::Unconfirmed, &Record::default());
             if !new.contains_key(&id) {
                 self.await_copy(id);
             }
         }
 
-        let mut subjects: BTreeMap<_, _> = (self.pocket.records())
-            .filter(|&id| self.pocket.keeps(id))
-            .filter_map(|id| Some((id, self.pocket.get(&*self.cx.disk, id)?.subject().or_else(|| *new.get(&id)?)?)))
+        let mut subjects: BTreeMap<_, _> = (self.cache.records())
+            .filter(|&id| self.cache.keeps(id))
+            .filter_map(|id| Some((id, self.cache.get(&*self.cx.disk, id)?.subject().or_else(|| *new.get(&id)?)?)))
             .collect();
         loop {
-            let is_hidden = |subject: RecordId| !self.pocket.grip(subject).is_some_and(Grip::follows);
+            let is_hidden = |subject: RecordId| !self.cache.pinning(subject).is_some_and(Pinning::follows);
             let hidden: Vec<_> = subjects.extract_if(.., |_, subject| is_hidden(*subject)).collect();
             if hidden.is_empty() {
                 break;
@@ -71,7 +71,7 @@ impl Replica {
     }
 
     fn await_copy(&mut self, id: RecordId) {
-        self.pocket.regrip(&mut *self.cx.disk, id, Grip::Blind);
+        self.cache.regrip(&mut *self.cx.disk, id, Pinning::Blind);
         self.recorder().note_unkept(id);
     }
 }
@@ -121,7 +121,7 @@ mod tests {
         bed.scatter();
         if !has_log {
             // Most phones have none, and with one it would serve itself the copies.
-            bed.repair(PHONE, |table, _| matches!(table, Table::Loose | Table::Slices | Table::Parcels));
+            bed.repair(PHONE, |table, _| matches!(table, Table::Loose | Table::Segments | Table::Bundles));
         }
         assert_eq!(bed.devices[PHONE].log.heads().has(theirs), has_log);
         bed.wait(Millis::minutes(1));
@@ -134,7 +134,7 @@ mod tests {
         let (sighting, new) = (about(&mut bed, theirs), bed.create(PHONE, json!({ "name": "Bo Chen" })));
         let all = [theirs, sighting, first, second, new];
         bed.repair(PHONE, |table, key| {
-            table == Table::Pocket && [theirs, first, new].iter().any(|it| it.to_key() == key)
+            table == Table::Cache && [theirs, first, new].iter().any(|it| it.to_key() == key)
         });
         assert_eq!(shown(&mut bed, PHONE, &all), [false, false, false, true, true]);
 
@@ -170,7 +170,7 @@ mod tests {
     #[test]
     fn a_lost_record_of_which_the_phone_has_no_trace_comes_back_unasked() {
         let (mut bed, [_, first, _]) = phone_that_has_left(false);
-        bed.repair(PHONE, |table, key| table == Table::Pocket && first.to_key() == key);
+        bed.repair(PHONE, |table, key| table == Table::Cache && first.to_key() == key);
         bed.gather();
         bed.wait(Millis::minutes(2));
         bed.scatter();
@@ -179,12 +179,12 @@ mod tests {
     }
 
     #[test]
-    fn a_phone_does_without_any_rows_of_its_state_but_its_cut_and_its_pen() {
+    fn a_phone_does_without_any_rows_of_its_state_but_its_cut_and_its_write_cursor() {
         does_without(|table, key| table == Table::State && key != b"pocket" && key != b"pen");
     }
 
     #[test]
-    fn a_phone_does_without_its_cut_and_its_pen_too_if_it_has_their_copies() {
+    fn a_phone_does_without_its_cut_and_its_write_cursor_too_if_it_has_their_copies() {
         does_without(|table, _| table == Table::State);
     }
 
@@ -196,7 +196,7 @@ mod tests {
 
         // It no longer knows that it has shown this record, and must still not show its own edit as the whole of it.
         bed.edit(PHONE, theirs, json!({ "set": { "status": "safe" } }));
-        assert!(bed.devices[PHONE].pocket.grip(theirs) == Some(Grip::Blind));
+        assert!(bed.devices[PHONE].cache.pinning(theirs) == Some(Pinning::Blind));
         assert!(bed.devices[PHONE].history.may_have_shown(&*bed.devices[PHONE].cx.disk, theirs));
 
         bed.gather();
@@ -207,10 +207,11 @@ mod tests {
         assert!(!bed.devices[PHONE].history.may_have_shown(&*bed.devices[PHONE].cx.disk, later));
     }
 
-    /// The phone has placed its last writes itself, so the damage takes their only places.
+    /// The phone has placed its last writes itself, so the damage takes their only positions.
     #[test]
     fn damage_to_a_phones_log_hides_nothing_and_its_writes_still_reach_a_shelter() {
-        for tables in [[Table::Loose, Table::Loose], [Table::Slices, Table::Parcels], [Table::Records, Table::Shelf]] {
+        for tables in [[Table::Loose, Table::Loose], [Table::Segments, Table::Bundles], [Table::Records, Table::Items]]
+        {
             let (mut bed, earlier) = phone_that_has_left(true);
             let sealed = bed.create(PHONE, json!({ "text": noise(3, 900) }));
             bed.wait(Millis::minutes(1));

@@ -2,12 +2,12 @@
 
 mod amounts;
 pub(crate) mod blind_edits;
+mod cache;
 mod damage;
-mod loans;
+mod leases;
 mod outbox;
 mod outdated;
 mod parity;
-mod pocket;
 pub(crate) mod recovery;
 pub(crate) mod refresh;
 mod releases;
@@ -21,10 +21,10 @@ use floodline_fleet::Role;
 use floodline_record::{Record, RecordId, UpdateId};
 
 pub(crate) use self::amounts::LostEdits;
-pub(crate) use self::loans::FIRM_LOANS;
+pub(crate) use self::cache::{Cache, Cut, Pinning, cache_bytes, list};
+pub(crate) use self::leases::FIRM_LEASES;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::outdated::Outdated;
-pub(crate) use self::pocket::{Cut, Grip, Pocket, list, pocket_bytes};
 pub(crate) use self::recovery::{BODIES_A_REQUEST, Recovery};
 pub(crate) use self::releases::PendingReleases;
 pub(crate) use self::rescue::{Rescue, with_subjects};
@@ -39,7 +39,7 @@ use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Query, ToHub, ToMember};
 use crate::storage::rows::fingerprint;
 use crate::timers::Timer;
-use crate::version::{Heads, Place, Vector};
+use crate::version::{HighWaterMarks, Position, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
@@ -52,32 +52,32 @@ const MAX_AWAITED: usize = 1 << 16;
 const AWAITED_A_MESSAGE: usize = 1 << 13;
 
 impl Replica {
-    /// A shelter's index has every record, so it needs no pocket.
-    pub(crate) fn has_pocket(&self) -> bool {
+    /// A shelter's index has every record, so it needs no cache.
+    pub(crate) fn has_cache(&self) -> bool {
         self.me.role != Role::Shelter
     }
 
     /// What this device's reads are as of.
-    pub(crate) fn view_vector(&self) -> &Vector {
-        if self.has_pocket() { &self.pocket.cut.vector } else { self.log.vector() }
+    pub(crate) fn view_vector(&self) -> &VersionVector {
+        if self.has_cache() { &self.cache.cut.vector } else { self.log.vector() }
     }
 
     /// With this device's last write, it implies the whole view.
-    pub(crate) fn view_frontier(&self) -> &Vector {
-        if self.has_pocket() { &self.pocket.cut.frontier } else { self.log.basis() }
+    pub(crate) fn view_frontier(&self) -> &VersionVector {
+        if self.has_cache() { &self.cache.cut.frontier } else { self.log.basis() }
     }
 
     /// At least this device's own writes that its view includes.
-    pub(crate) fn view_heads(&self) -> &Heads {
-        if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() }
+    pub(crate) fn view_heads(&self) -> &HighWaterMarks {
+        if self.has_cache() { &self.cache.cut.heads } else { self.log.heads() }
     }
 
     /// Lays this device's newest writes on a record that is as of its view.
     pub(crate) fn with_own_writes(&self, id: RecordId, mut record: Option<Record>) -> Option<Record> {
         let has_create = record.as_ref().is_some_and(|record| record.origin.is_some());
-        let grip = self.pocket.grip(id).filter(|_| !has_create).unwrap_or(Grip::Exact);
+        let pinning = self.cache.pinning(id).filter(|_| !has_create).unwrap_or(Pinning::Exact);
         for update in self.outbox.beyond().filter(|update| update.record() == id && !self.view_heads().has(update.id)) {
-            grip.apply(record.get_or_insert_default(), update);
+            pinning.apply(record.get_or_insert_default(), update);
         }
         record
     }
@@ -87,7 +87,7 @@ impl Replica {
         let disk = &*self.cx.disk;
         self.with_own_writes(
             id,
-            if self.has_pocket() { self.pocket.get(disk, id) } else { self.log.index().get(disk, id) },
+            if self.has_cache() { self.cache.get(disk, id) } else { self.log.index().get(disk, id) },
         )
     }
 
@@ -100,21 +100,21 @@ impl Replica {
         (self.incoming, self.outdated) = Default::default();
         self.recovery.change_hub();
         // Only the hub that remembered those writes can be counted on to bring them.
-        self.past.heads = Heads::default();
+        self.past.heads = HighWaterMarks::default();
         let mut placed = self.outbox.change_hub(self.cx.now);
         let Some(hub) = upstream else { return };
         if hub == LOCAL {
             self.hub.admit_self(&self.me);
         }
-        if self.has_pocket() {
-            self.pocket.loans.change_hub();
-            let mut subscription = self.pocket.subscription();
+        if self.has_cache() {
+            self.cache.leases.change_hub();
+            let mut subscription = self.cache.subscription();
             (subscription.past, self.subscribed_at) =
-                (Some(self.history.whole_past(&self.outbox, &self.pocket, &self.loss)), self.history.moment());
+                (Some(self.history.whole_past(&self.outbox, &self.cache, &self.loss)), self.history.moment());
             subscription.beyond = self.writes_beyond_cut();
-            let is_emptied = self.outbox.has_salvaged() && self.pocket.cut.vector.is_empty();
+            let is_emptied = self.outbox.has_salvaged() && self.cache.cut.vector.is_empty();
             if !self.subscribed || self.refused_refresh.is_some() || is_emptied {
-                // There was no room for the updates, or may be none for all that a repair took out of the pocket.
+                // There was no room for the updates, or may be none for all that a repair took out of the cache.
                 // Copies take only as much as the records have grown.
                 subscription.inexact.append(&mut subscription.exact);
             }
@@ -130,7 +130,7 @@ impl Replica {
         self.hand_in();
         self.take_back_postponed();
         self.recover();
-        // A hub answers only if its log has all that the pocket has, and so all that the device has shown.
+        // A hub answers only if its log has all that the cache has, and so all that the device has shown.
         if self.recorder().asks_after_damage(NO_REQUEST) {
             self.tell_hub(ToHub::Query(NO_REQUEST, Query::Known));
         }
@@ -207,17 +207,17 @@ impl Replica {
         self.cx.now - self.unplaced_since >= patience && self.outbox.unplaced().next().is_some()
     }
 
-    /// A write is about to need a place.
+    /// A write is about to need a position.
     pub(crate) fn start_waiting(&mut self) {
         if self.outbox.unplaced().next().is_none() {
             self.unplaced_since = self.cx.now;
         }
     }
 
-    pub(crate) fn note_placed_afar(&mut self, id: UpdateId, place: Place) {
-        self.outbox.note_taken(&mut *self.cx.disk, id, Some(place), self.cx.now);
-        self.waiting.note_placed(&mut *self.cx.disk, id, place);
-        let own = self.outbox.get(id).map(|own| Awaited { id, place, lane: own.lane, standing: own.standing() });
+    pub(crate) fn note_placed_afar(&mut self, id: UpdateId, position: Position) {
+        self.outbox.note_taken(&mut *self.cx.disk, id, Some(position), self.cx.now);
+        self.waiting.note_placed(&mut *self.cx.disk, id, position);
+        let own = self.outbox.get(id).map(|own| Awaited { id, position, lane: own.lane, standing: own.standing() });
         if let Some(write) = own.or_else(|| self.waiting.awaited().find(|write| write.id == id)) {
             self.tell_hub(ToHub::Await(vec![write]));
         }
@@ -227,9 +227,9 @@ impl Replica {
         match message {
             ToMember::Appoint(keeper) => self.take_appointment(keeper),
             ToMember::Remember(heads) => self.past.heads.merge(&heads.of(self.me.device)),
-            ToMember::Taken(id, place) => {
-                self.outbox.note_taken(&mut *self.cx.disk, id, place, self.cx.now);
-                place.into_iter().for_each(|place| self.waiting.note_placed(&mut *self.cx.disk, id, place));
+            ToMember::Taken(id, position) => {
+                self.outbox.note_taken(&mut *self.cx.disk, id, position, self.cx.now);
+                position.into_iter().for_each(|position| self.waiting.note_placed(&mut *self.cx.disk, id, position));
                 self.hand_in();
             }
             ToMember::Resend(writes) => {
@@ -249,11 +249,11 @@ impl Replica {
                 }
             }
             ToMember::Unserved(lack) => self.rescue.note_unserved(&mut self.cx, lack),
-            ToMember::Forsaken(places) => self.loss.places = places,
+            ToMember::LostSpans(positions) => self.loss.positions = positions,
             ToMember::Recall(count) => self.take_recall(count),
             ToMember::Confirmed(id) => {
-                if self.subscribed && self.pocket.grip(id) == Some(Grip::Unconfirmed) {
-                    self.pocket.regrip(&mut *self.cx.disk, id, Grip::Exact);
+                if self.subscribed && self.cache.pinning(id) == Some(Pinning::Unconfirmed) {
+                    self.cache.regrip(&mut *self.cx.disk, id, Pinning::Exact);
                 }
             }
             ToMember::WantReceipts(streams) => self.give_asked_receipts(streams),
@@ -264,7 +264,7 @@ impl Replica {
             ToMember::BodiesCame(records) => self.note_bodies_came(&records),
             ToMember::LastCopies(copies) => self.take_last_copies(copies)?,
             ToMember::Answer(answered) => {
-                self.borrow(answered.number, answered.loans());
+                self.borrow(answered.number, answered.leases());
                 self.clients.held_back_at_hub = answered.held_back;
                 self.take_reply(answered.number, answered.answer);
                 self.clients.held_back_at_hub = None;
@@ -285,7 +285,7 @@ impl Replica {
     pub(crate) fn review_keeping(&mut self) {
         self.upstream.into_iter().for_each(|hub| self.review_following(hub));
         if !self.keeper && self.log.loose_spans().next().is_some() {
-            // The hub may be about to think again, and sealing alone would make slices that overlap its own.
+            // The hub may be about to think again, and sealing alone would make segments that overlap its own.
             self.cx.timers.set(Timer::Seal, self.cx.now + Millis::minutes(1));
         }
     }

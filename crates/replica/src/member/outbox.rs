@@ -7,18 +7,18 @@ use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::parity::Parity;
-use super::{Settled, Spares, pocket_bytes};
+use super::{Settled, Spares, cache_bytes};
 use crate::Millis;
 use crate::client::Seen;
 use crate::custody::Standing;
 use crate::custody::copies::{Backlog, Wanted};
 use crate::custody::holdings::Lane;
 use crate::link::message::Awaited;
-use crate::log::{Handed, Tie, Write};
+use crate::log::{Handed, PreviousHash, Write};
 use crate::storage::rows::{Rows, number_in};
-use crate::version::{Heads, Place, Vector};
+use crate::version::{HighWaterMarks, Position, VersionVector};
 
-pub(super) const PEN: &[u8] = b"pen";
+pub(super) const WRITE_CURSOR: &[u8] = b"pen";
 const LEFT: &[u8] = b"left";
 const MARK: &[u8] = b"mark ";
 /// Writes handed to the hub and not yet answered. Whatever the device says next waits behind them for the radio.
@@ -29,8 +29,8 @@ const MAX_LEFT: usize = 48;
 
 /// What this device has ever written, as far as its disk remembers.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Pen {
-    pub written: Heads,
+pub(crate) struct WriteCursor {
+    pub written: HighWaterMarks,
     pub last: Option<UpdateId>,
     /// How many writes there have been. Rows are keyed by this count.
     count: u64,
@@ -42,7 +42,7 @@ pub(crate) struct Pen {
 /// Apart from the write, so that noting progress does not copy the body.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Mark {
-    place: Option<Place>,
+    position: Option<Position>,
     standing: Standing,
 }
 
@@ -53,7 +53,7 @@ pub(crate) struct Own {
     pub at: Timestamp,
     mark: Mark,
     seen: Seen,
-    /// When it was made, and when it got its place, if that was in this run.
+    /// When it was made, and when it got its position, if that was in this run.
     pub made: Option<Millis>,
     placed: Millis,
     has_body: bool,
@@ -67,7 +67,7 @@ impl Own {
 }
 
 struct Salvaged {
-    /// The room that it will take in the pocket.
+    /// The room that it will take in the cache.
     bytes: u64,
     /// The write that it must follow.
     after: Option<UpdateId>,
@@ -75,17 +75,17 @@ struct Salvaged {
 
 #[derive(Default)]
 pub(crate) struct Outbox {
-    pub pen: Pen,
+    pub write_cursor: WriteCursor,
     /// Where this run's chain of writes goes on.
-    pub chain: Tie,
+    pub chain: PreviousHash,
     pub parity: Parity,
     pub backlog: Backlog,
     writes: BTreeMap<UpdateId, Own>,
     /// Writes whose bodies may be on two disks only, but whose summaries are known to be on three with all their past.
-    pub anchored: Heads,
+    pub anchored: HighWaterMarks,
     /// Writes that this device's view of the valley does not include yet, in order. Reads lay them on top.
     beyond: VecDeque<Update>,
-    /// The room that those will take in the pocket.
+    /// The room that those will take in the cache.
     beyond_bytes: u64,
     /// Salvaged writes that the view does not include yet. They are not shown meanwhile.
     salvaged: BTreeMap<UpdateId, Salvaged>,
@@ -115,24 +115,24 @@ fn mark_key(number: u64) -> Vec<u8> {
 }
 
 impl Outbox {
-    pub fn open(disk: &dyn Disk, included: &Heads) -> Self {
-        let pen = disk.load(Table::State, PEN).unwrap_or_default();
+    pub fn open(disk: &dyn Disk, included: &HighWaterMarks) -> Self {
+        let write_cursor = disk.load(Table::State, WRITE_CURSOR).unwrap_or_default();
         let left = disk.load(Table::State, LEFT).unwrap_or_default();
-        let mut outbox = Self { pen, left, parity: Parity::open(disk), ..Self::default() };
+        let mut outbox = Self { write_cursor, left, parity: Parity::open(disk), ..Self::default() };
         let mut marks = BTreeMap::new();
         disk.each(Table::State, MARK, |key, mark: Mark| _ = marks.insert(number_in(key), mark));
         disk.each(Table::Outbox, &[], |key, Handed { write, after, seen, .. }| {
             let number = number_in(key);
             outbox.remember(number, &write, seen, marks.remove(&number).unwrap_or_default(), None);
-            let is_beyond = number >= outbox.pen.salvaged && !included.has(write.update.id);
+            let is_beyond = number >= outbox.write_cursor.salvaged && !included.has(write.update.id);
             if !is_beyond && !included.has(write.update.id) {
-                outbox.salvaged.insert(write.update.id, Salvaged { bytes: pocket_bytes(&write.update), after });
+                outbox.salvaged.insert(write.update.id, Salvaged { bytes: cache_bytes(&write.update), after });
             }
             let is_settled = outbox.get(write.update.id).is_some_and(|own| own.standing() == Standing::Settled);
             outbox.leaving.extend((is_settled && !is_beyond).then_some(write.update.id));
             outbox.beyond.extend(is_beyond.then_some(write.update));
         });
-        outbox.beyond_bytes = outbox.beyond().map(pocket_bytes).sum();
+        outbox.beyond_bytes = outbox.beyond().map(cache_bytes).sum();
         outbox
     }
 
@@ -143,36 +143,36 @@ impl Outbox {
         if mark.standing == Standing::Saved {
             self.backlog.add(number, id, bytes.into(), made);
         }
-        self.unplaced.extend((mark.place.is_none() && mark.standing == Standing::Saved).then_some(number));
+        self.unplaced.extend((mark.position.is_none() && mark.standing == Standing::Saved).then_some(number));
     }
 
     pub fn add(&mut self, disk: &mut dyn Disk, handed: Handed, now: Millis) {
-        let number = self.pen.count;
+        let number = self.write_cursor.count;
         self.remember(number, &handed.write, handed.seen.clone(), Mark::default(), Some(now));
-        self.pen.written.add(handed.write.update.id);
-        (self.pen.last, self.pen.count) = (Some(handed.write.update.id), number + 1);
+        self.write_cursor.written.add(handed.write.update.id);
+        (self.write_cursor.last, self.write_cursor.count) = (Some(handed.write.update.id), number + 1);
         disk.save(Table::Outbox, &number.to_be_bytes(), &handed);
         self.parity.cover(disk, number);
-        Spares::save_with_row(disk, PEN, &self.pen);
-        self.chain = handed.write.head().tie();
+        Spares::save_with_row(disk, WRITE_CURSOR, &self.write_cursor);
+        self.chain = handed.write.head().as_previous();
         self.unsent.insert(number, handed.write.update.id);
-        self.beyond_bytes += pocket_bytes(&handed.write.update);
+        self.beyond_bytes += cache_bytes(&handed.write.update);
         self.beyond.push_back(handed.write.update);
     }
 
     /// For a device whose first writes are settled already.
     pub fn start_after(disk: &mut dyn Disk, last: UpdateId) {
         let written = [(last.writer, last.seq)].into_iter().collect();
-        Spares::save_with_row(disk, PEN, &Pen { written, last: Some(last), ..Pen::default() });
+        Spares::save_with_row(disk, WRITE_CURSOR, &WriteCursor { written, last: Some(last), ..WriteCursor::default() });
         Settled::note(disk, 1, last);
     }
 
-    /// The device's last write, if any, unless the pen's row is absent.
+    /// The device's last write, if any, unless the write cursor's row is absent.
     pub fn last_written(disk: &dyn Disk) -> Option<Option<UpdateId>> {
-        disk.load(Table::State, PEN).map(|pen: Pen| pen.last)
+        disk.load(Table::State, WRITE_CURSOR).map(|write_cursor: WriteCursor| write_cursor.last)
     }
 
-    /// The writes that have no row, though the pen or the next write names them. They have settled, or are lost.
+    /// The writes that have no row, though the write cursor or the next write names them. They have settled, or are lost.
     pub fn named_and_absent(disk: &dyn Disk) -> Vec<UpdateId> {
         let (mut named, mut present) = (Vec::from_iter(Self::last_written(disk).flatten()), BTreeSet::new());
         disk.each(Table::Outbox, &[], |_, handed: Handed| {
@@ -184,7 +184,7 @@ impl Outbox {
     }
 
     /// Whether it has a row for each of its latest writes that are not `included`.
-    pub fn has_all_beyond(disk: &dyn Disk, included: &Heads) -> bool {
+    pub fn has_all_beyond(disk: &dyn Disk, included: &HighWaterMarks) -> bool {
         let mut earlier = BTreeMap::new();
         disk.each(Table::Outbox, &[], |_, Handed { write, after, .. }| _ = earlier.insert(write.update.id, after));
         let mut next = Self::last_written(disk).flatten();
@@ -199,22 +199,22 @@ impl Outbox {
         Parity::rebuild(disk);
     }
 
-    /// Starts a new pen after all the rows. Returns the records that they write to.
+    /// Starts a new write cursor after all the rows. Returns the records that they write to.
     pub fn salvage(disk: &mut dyn Disk) -> BTreeSet<RecordId> {
         let (mut count, mut records) = (0, BTreeSet::new());
         disk.each(Table::Outbox, &[], |key, Handed { write, .. }| {
             count = number_in(key) + 1;
             records.insert(write.update.record());
         });
-        Spares::save_with_row(disk, PEN, &Pen { count, salvaged: count, ..Pen::default() });
+        Spares::save_with_row(disk, WRITE_CURSOR, &WriteCursor { count, salvaged: count, ..WriteCursor::default() });
         records
     }
 
     /// The writes that are not `included` may wait for good, so they are no longer shown, and new ones do not follow them.
-    pub fn write_off(&mut self, disk: &mut dyn Disk, included: &Heads) {
-        if self.pen.last.is_some_and(|last| !included.has(last)) {
-            (self.pen.last, self.pen.salvaged) = (None, self.pen.count);
-            Spares::save_with_row(disk, PEN, &self.pen);
+    pub fn write_off(&mut self, disk: &mut dyn Disk, included: &HighWaterMarks) {
+        if self.write_cursor.last.is_some_and(|last| !included.has(last)) {
+            (self.write_cursor.last, self.write_cursor.salvaged) = (None, self.write_cursor.count);
+            Spares::save_with_row(disk, WRITE_CURSOR, &self.write_cursor);
         }
     }
 
@@ -258,23 +258,23 @@ impl Outbox {
         self.unplaced.contains(&number)
     }
 
-    /// A repair may have left writes with no parity, and no place that the device knows of.
+    /// A repair may have left writes with no parity, and no position that the device knows of.
     pub fn cover_unplaced(&mut self, disk: &mut dyn Disk) {
         self.unplaced.iter().for_each(|&number| self.parity.cover(disk, number));
     }
 
-    /// The writes that are not yet settled, oldest first, each with its place unless it needs another.
-    pub fn unsettled(&self) -> BTreeMap<u64, Option<(Place, Millis)>> {
+    /// The writes that are not yet settled, oldest first, each with its position unless it needs another.
+    pub fn unsettled(&self) -> BTreeMap<u64, Option<(Position, Millis)>> {
         let placed = self
             .writes()
             .filter(|own| own.standing() < Standing::Settled)
-            .map(|own| (own.number, own.mark.place.map(|place| (place, own.placed))));
+            .map(|own| (own.number, own.mark.position.map(|position| (position, own.placed))));
         placed.chain(self.unplaced().map(|number| (number, None))).collect()
     }
 
-    /// The numbers of the salvaged writes that have no place, and come after one that is neither here nor in the view.
-    /// Any others that have no place only wait their turn.
-    pub fn stranded(&self, included: &Heads) -> BTreeSet<u64> {
+    /// The numbers of the salvaged writes that have no position, and come after one that is neither here nor in the view.
+    /// Any others that have no position only wait their turn.
+    pub fn stranded(&self, included: &HighWaterMarks) -> BTreeSet<u64> {
         let unplaced = self.salvaged.iter().filter(|(id, _)| !included.has(**id)).filter_map(|(&id, write)| {
             Some((self.get(id).map(|own| own.number).filter(|number| self.unplaced.contains(number))?, write.after?))
         });
@@ -299,7 +299,7 @@ impl Outbox {
     /// Whether a salvaged write to this record is on its way back into the view. One that a hub has had to hold back
     /// may never come, and does not count. Nor does one that is stranded.
     /// `has_handed_in` is false if no hub can have been asked.
-    pub fn awaits_salvaged(&self, record: RecordId, included: &Heads, has_handed_in: bool) -> bool {
+    pub fn awaits_salvaged(&self, record: RecordId, included: &HighWaterMarks, has_handed_in: bool) -> bool {
         self.salvaged_to(record).filter_map(|id| Some((id, self.get(id)?))).any(|(id, own)| {
             let is_unasked =
                 !has_handed_in || self.unsent.contains_key(&own.number) || self.unanswered.contains_key(&id);
@@ -338,8 +338,8 @@ impl Outbox {
         self.restored.iter().any(|update| update.id == id)
     }
 
-    /// Shows the salvaged writes that wait only for a place in this log, which is the view.
-    pub fn restore(&mut self, disk: &dyn Disk, vector: &Vector, included: &Heads) {
+    /// Shows the salvaged writes that wait only for a position in this log, which is the view.
+    pub fn restore(&mut self, disk: &dyn Disk, vector: &VersionVector, included: &HighWaterMarks) {
         let mut shown: BTreeSet<_> = self.restored.iter().map(|update| update.id).collect();
         let hidden = self.salvaged.keys().filter(|&&id| !shown.contains(&id) && !included.has(id));
         let numbers: BTreeSet<_> = hidden.filter_map(|&id| Some(self.get(id)?.number)).collect();
@@ -358,7 +358,7 @@ impl Outbox {
         self.unanswered.clear();
         self.backlog.change_hub(now);
         let unplaced =
-            self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled && own.mark.place.is_none());
+            self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled && own.mark.position.is_none());
         self.unsent = unplaced.map(|(&id, own)| (own.number, id)).collect();
         self.awaited()
     }
@@ -367,7 +367,7 @@ impl Outbox {
         let unsettled = self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled);
         unsettled
             .filter_map(|(&id, own)| {
-                Some(Awaited { id, place: own.mark.place?, lane: own.lane, standing: own.standing() })
+                Some(Awaited { id, position: own.mark.position?, lane: own.lane, standing: own.standing() })
             })
             .collect()
     }
@@ -395,8 +395,8 @@ impl Outbox {
 
     /// What a hub needs to know of a write in order to count its copies.
     pub fn wanted(&self, id: UpdateId) -> Option<Wanted> {
-        let &Own { lane, mark: Mark { place, .. }, has_body, bytes, .. } = self.get(id)?;
-        Some(Wanted { id, place, lane, has_body, bytes })
+        let &Own { lane, mark: Mark { position, .. }, has_body, bytes, .. } = self.get(id)?;
+        Some(Wanted { id, position, lane, has_body, bytes })
     }
 
     pub fn resend(&mut self, id: UpdateId) {
@@ -405,38 +405,44 @@ impl Outbox {
         self.unplaced.extend(self.writes.get(&id).map(|own| own.number));
     }
 
-    pub fn note_taken(&mut self, disk: &mut dyn Disk, id: UpdateId, place: Option<Place>, now: Millis) {
+    pub fn note_taken(&mut self, disk: &mut dyn Disk, id: UpdateId, position: Option<Position>, now: Millis) {
         self.unanswered.remove(&id);
-        if let Some(own) = self.writes.get(&id).filter(|_| place.is_some()) {
+        if let Some(own) = self.writes.get(&id).filter(|_| position.is_some()) {
             self.unplaced.remove(&own.number);
             self.parity.uncover(disk, own.number);
         }
-        if let Some(own) = self.writes.get_mut(&id).filter(|own| place.is_some() && own.mark.place != place) {
-            (own.mark.place, own.placed) = (place, now);
+        if let Some(own) = self.writes.get_mut(&id).filter(|own| position.is_some() && own.mark.position != position) {
+            (own.mark.position, own.placed) = (position, now);
             disk.save(Table::State, &mark_key(own.number), &own.mark);
         }
     }
 
     /// Returns whether the write has reached a further stage.
-    pub fn advance(&mut self, disk: &mut dyn Disk, id: UpdateId, standing: Standing, included: &Heads) -> bool {
+    pub fn advance(
+        &mut self,
+        disk: &mut dyn Disk,
+        id: UpdateId,
+        standing: Standing,
+        included: &HighWaterMarks,
+    ) -> bool {
         let Some(own) = self.writes.get_mut(&id).filter(|own| own.standing() < standing) else { return false };
         self.unplaced.remove(&own.number);
         self.parity.uncover(disk, own.number);
         self.backlog.remove(own.number);
         let further = std::mem::replace(&mut own.mark.standing, standing).stage() < standing.stage();
         disk.save(Table::State, &mark_key(own.number), &own.mark);
-        if standing == Standing::Settled && (included.has(id) || own.number < self.pen.salvaged) {
+        if standing == Standing::Settled && (included.has(id) || own.number < self.write_cursor.salvaged) {
             self.leaving.push(id);
         }
         further
     }
 
     /// The device's view has moved on to include these writes.
-    pub fn note_included(&mut self, included: &Heads) {
+    pub fn note_included(&mut self, included: &HighWaterMarks) {
         self.salvaged.retain(|&id, _| !included.has(id));
         self.restored.retain(|update| !included.has(update.id));
         while let Some(update) = self.beyond.pop_front_if(|update| included.has(update.id)) {
-            self.beyond_bytes -= pocket_bytes(&update);
+            self.beyond_bytes -= cache_bytes(&update);
             self.leaving
                 .extend(self.get(update.id).filter(|own| own.standing() == Standing::Settled).map(|_| update.id));
         }
@@ -449,7 +455,7 @@ impl Outbox {
 
     /// A log has all of the view, whose frontier is therefore a shorter name for all that its writes depended on.
     /// Ids outlive places, so it keeps them while they are few.
-    pub fn shorten_left(&mut self, disk: &mut dyn Disk, frontier: &Vector) {
+    pub fn shorten_left(&mut self, disk: &mut dyn Disk, frontier: &VersionVector) {
         if self.left.seen.updates.len() + self.left.seen.base.len() > MAX_LEFT + frontier.len() {
             self.left.seen = Seen::everything_in(frontier);
             disk.save(Table::State, LEFT, &self.left);
@@ -457,7 +463,7 @@ impl Outbox {
     }
 
     pub fn give_up_pasts(&mut self, disk: &mut dyn Disk) {
-        self.left = Left { seen: Seen::default(), from: self.pen.count };
+        self.left = Left { seen: Seen::default(), from: self.write_cursor.count };
         disk.save(Table::State, LEFT, &self.left);
     }
 
@@ -466,7 +472,7 @@ impl Outbox {
     }
 
     /// Takes out the next write that is no longer needed here.
-    pub fn take_settled(&mut self, disk: &mut dyn Disk) -> Option<(Write, Option<Place>)> {
+    pub fn take_settled(&mut self, disk: &mut dyn Disk) -> Option<(Write, Option<Position>)> {
         while let Some(id) = self.leaving.pop() {
             if let Some(number) = self.get(id).filter(|own| own.standing() == Standing::Settled).map(|own| own.number) {
                 let handed = Self::row(disk, number);
@@ -478,7 +484,7 @@ impl Outbox {
                     self.left.seen.merge(&own.seen);
                     disk.save(Table::State, LEFT, &self.left);
                 }
-                return Some((write, own.mark.place));
+                return Some((write, own.mark.position));
             }
         }
         None
@@ -494,22 +500,22 @@ mod tests {
 
     #[test]
     fn new_writes_do_not_follow_a_lost_one_that_settled_out_of_turn() {
-        let (mut disk, mut outbox, nothing) = (MemoryDisk::new(1 << 20), Outbox::default(), Heads::default());
+        let (mut disk, mut outbox, nothing) = (MemoryDisk::new(1 << 20), Outbox::default(), HighWaterMarks::default());
         for seq in 1..=2 {
             let (id, target) = (UpdateId { seq, ..UpdateId::default() }, Target::Edit(RecordId::default()));
             let update = Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None };
             let write = Write::sign(&[0; 32].into(), outbox.chain, update, None);
             let (needs, witnesses, seen) = Default::default();
-            outbox.add(&mut disk, Handed { write, needs, witnesses, seen, after: outbox.pen.last }, Millis(0));
+            outbox.add(&mut disk, Handed { write, needs, witnesses, seen, after: outbox.write_cursor.last }, Millis(0));
         }
-        let second = outbox.pen.last.unwrap();
-        outbox.write_off(&mut disk, &outbox.pen.written.clone());
-        assert_eq!(outbox.pen.last, Some(second), "the log has both");
+        let second = outbox.write_cursor.last.unwrap();
+        outbox.write_off(&mut disk, &outbox.write_cursor.written.clone());
+        assert_eq!(outbox.write_cursor.last, Some(second), "the log has both");
 
-        let written = outbox.pen.written.clone();
+        let written = outbox.write_cursor.written.clone();
         outbox.advance(&mut disk, second, Standing::Settled, &written);
         outbox.take_settled(&mut disk).unwrap();
         outbox.write_off(&mut disk, &nothing);
-        assert_eq!(outbox.pen.last, None);
+        assert_eq!(outbox.write_cursor.last, None);
     }
 }

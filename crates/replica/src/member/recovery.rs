@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_disk::{Disk, Table};
 use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
 
-use super::{Grip, Outbox, Pocket, refresh};
+use super::{Cache, Outbox, Pinning, refresh};
 use crate::client::NO_REQUEST;
 use crate::context::Context;
 use crate::link::message::{Query, Refresh, ToHub, WrittenPage};
 use crate::storage::eviction::Use;
 use crate::storage::rows::Rows;
 use crate::timers::Timer;
-use crate::version::Heads;
+use crate::version::HighWaterMarks;
 use crate::{Millis, Replica};
 
 const LISTED: &[u8] = b"recovered";
@@ -39,11 +39,11 @@ const WAIT_FOR: Millis = Millis::hours(24);
 #[derive(Default)]
 pub(crate) struct Recovery {
     /// The forgotten writes whose records have been listed.
-    listed: Heads,
-    /// Writes that the disk remembers, but whose records damage may have taken from the pocket.
-    unlisted: Heads,
+    listed: HighWaterMarks,
+    /// Writes that the disk remembers, but whose records damage may have taken from the cache.
+    unlisted: HighWaterMarks,
     /// How far the present hub's listing has got. It is ahead of `listed` if that hub has gaps.
-    passed: Heads,
+    passed: HighWaterMarks,
     /// The listed records that lack a copy, or a body that this device wrote.
     incomplete: BTreeSet<RecordId>,
     /// Those of them that are still to be looked at in this round.
@@ -73,7 +73,7 @@ impl Recovery {
         disk.each(Table::State, POSTPONED, |key, bytes| {
             postponed.extend(RecordId::from_key(key).map(|id| (id, bytes)))
         });
-        let [listed, unlisted]: [Heads; 2] =
+        let [listed, unlisted]: [HighWaterMarks; 2] =
             [LISTED, UNLISTED].map(|key| disk.load(Table::State, key).unwrap_or_default());
         Self {
             passed: listed.clone(),
@@ -98,8 +98,8 @@ impl Recovery {
         disk.save(Table::State, DEADLINE, &deadline);
     }
 
-    /// The pocket may lack the record of any write that this disk has `written`, or that was listed before.
-    pub(super) fn list_again(&mut self, disk: &mut dyn Disk, written: &Heads) {
+    /// The cache may lack the record of any write that this disk has `written`, or that was listed before.
+    pub(super) fn list_again(&mut self, disk: &mut dyn Disk, written: &HighWaterMarks) {
         self.unlisted.merge(written);
         self.unlisted.merge(&std::mem::take(&mut self.listed));
         disk.save(Table::State, UNLISTED, &self.unlisted);
@@ -124,7 +124,7 @@ impl Recovery {
         }
     }
 
-    /// The pocket has been sent a copy of this record, which says what bodies it needs.
+    /// The cache has been sent a copy of this record, which says what bodies it needs.
     pub(super) fn note_copy(&mut self, id: RecordId) {
         self.due.extend(self.incomplete.get(&id));
     }
@@ -158,10 +158,10 @@ impl Recovery {
         }
     }
 
-    fn accounted_for(&self, outbox: &Outbox) -> Heads {
+    fn accounted_for(&self, outbox: &Outbox) -> HighWaterMarks {
         let mut heads = self.passed.clone();
         if heads.covers(&self.unlisted) {
-            heads.merge(&outbox.pen.written);
+            heads.merge(&outbox.write_cursor.written);
         }
         heads
     }
@@ -185,15 +185,15 @@ pub(crate) fn hurry_recovery(cx: &mut Context) {
 }
 
 /// The copy comes later, and is declined then if it has grown too large.
-fn room_to_take_back(pocket: &Pocket, id: RecordId, bytes: u64) -> u64 {
-    if pocket.grip(id).is_some() { 0 } else { bytes }
+fn room_to_take_back(cache: &Cache, id: RecordId, bytes: u64) -> u64 {
+    if cache.pinning(id).is_some() { 0 } else { bytes }
 }
 
 impl Replica {
     /// Whether its hub has yet to say which records some of its forgotten writes were to.
     pub(crate) fn is_listing_own_records(&self) -> bool {
         // A shelter shows every record whether it is listed or not, and a read-only one can fetch no bodies.
-        let can_do_without = self.is_read_only && !self.has_pocket();
+        let can_do_without = self.is_read_only && !self.has_cache();
         !can_do_without && !self.recovery.accounted_for(&self.outbox).covers(&self.view_heads().of(self.me.device))
     }
 
@@ -206,7 +206,7 @@ impl Replica {
             return self.recover_bodies();
         }
         let accounted_for = self.recovery.accounted_for(&self.outbox);
-        if self.has_pocket() {
+        if self.has_cache() {
             self.recovery.awaits_hub = true;
             self.tell_hub(ToHub::ListWritten(accounted_for));
         } else {
@@ -221,8 +221,8 @@ impl Replica {
         let mut room = 0_u64;
         records.sort_by_key(|&(id, _)| std::cmp::Reverse(id.seq));
         for (id, bytes) in records {
-            let needed = room.saturating_add(room_to_take_back(&self.pocket, id, bytes));
-            if !self.has_pocket() || self.make_room_for(Use::OwnWrite, needed) {
+            let needed = room.saturating_add(room_to_take_back(&self.cache, id, bytes));
+            if !self.has_cache() || self.make_room_for(Use::OwnWrite, needed) {
                 room = needed;
                 self.take_back_record(id);
             } else if self.can_postpone(id) {
@@ -232,7 +232,7 @@ impl Replica {
                 has_gap = true;
             }
         }
-        if room > 0 && self.has_pocket() {
+        if room > 0 && self.has_cache() {
             self.tell_hub(ToHub::Query(NO_REQUEST, Query::Nothing));
         }
         self.cx.timers.set(Timer::Recover, self.cx.now + Millis(1));
@@ -261,13 +261,13 @@ impl Replica {
     /// Takes back as many of the postponed records as fit now, and still leave room for new writes.
     pub(super) fn take_back_postponed(&mut self) {
         let awaits_copies =
-            || self.recovery.is_under_way(self.cx.now) && self.pocket.blind().any(|id| self.recovery.awaits(id));
+            || self.recovery.is_under_way(self.cx.now) && self.cache.blind().any(|id| self.recovery.awaits(id));
         if self.recovery.postponed.is_empty() || !self.subscribed || awaits_copies() {
             return;
         }
         let mut room = 0_u64;
         for (id, bytes) in self.recovery.postponed.clone() {
-            let needed = room.saturating_add(room_to_take_back(&self.pocket, id, bytes));
+            let needed = room.saturating_add(room_to_take_back(&self.cache, id, bytes));
             if self.fits(Use::Notice, needed) {
                 room = needed;
                 self.take_back_record(id);
@@ -282,10 +282,10 @@ impl Replica {
         self.recovery.end_postponement(&mut *self.cx.disk, id);
         self.recovery.add(&mut *self.cx.disk, id);
         self.recovery.wait_until(&mut *self.cx.disk, self.cx.now + WAIT_FOR);
-        if self.pocket.grip(id).is_some() {
-            self.keep_loan(id);
-        } else if self.has_pocket() {
-            self.pocket.keep(&mut *self.cx.disk, id, Grip::Blind, &Record::default());
+        if self.cache.pinning(id).is_some() {
+            self.keep_lease(id);
+        } else if self.has_cache() {
+            self.cache.keep(&mut *self.cx.disk, id, Pinning::Blind, &Record::default());
             if self.recovery.unlisted.lasts().next().is_some() {
                 self.recorder().note_unkept(id);
             }
@@ -296,21 +296,21 @@ impl Replica {
 
     /// A hub with gaps cannot list all of this device's records, but a client's asking for one names it.
     pub(crate) fn take_back_if_own(&mut self, id: RecordId) {
-        let is_remembered = self.outbox.pen.written.has(id) && !self.recovery.unlisted.has(id);
+        let is_remembered = self.outbox.write_cursor.written.has(id) && !self.recovery.unlisted.has(id);
         let is_unlisted = !is_remembered && !self.recovery.listed.has(id);
-        let is_forgotten = self.has_pocket() && self.pocket.cut.heads.has(id) && is_unlisted;
-        if is_forgotten && !self.pocket.owns(id) && self.has_room_to_spare() {
+        let is_forgotten = self.has_cache() && self.cache.cut.heads.has(id) && is_unlisted;
+        if is_forgotten && !self.cache.owns(id) && self.has_room_to_spare() {
             self.take_back_record(id);
             self.cx.timers.set(Timer::Recover, self.cx.now + Millis(1));
         }
     }
 
     /// A hub cannot always tell how large the records are that it lists, and the disk may have filled since. Those that
-    /// turn out not to fit are postponed, or none of the others would be taken back, and the pocket would stop for them.
+    /// turn out not to fit are postponed, or none of the others would be taken back, and the cache would stop for them.
     pub(super) fn decline_own_records_without_room(&mut self, refresh: &mut Refresh) {
         let is_optional = |id: RecordId| {
             let is_unwritten = || self.own_copy(id).is_some_and(|copy| copy.version.updates == 0);
-            self.recovery.awaits(id) && self.pocket.grip(id) == Some(Grip::Blind) && is_unwritten()
+            self.recovery.awaits(id) && self.cache.pinning(id) == Some(Pinning::Blind) && is_unwritten()
         };
         let mut optional: BTreeSet<_> =
             refresh.copies.iter().map(|&(id, _)| id).filter(|&id| is_optional(id)).collect();
@@ -328,13 +328,13 @@ impl Replica {
         refresh.copies.retain(|(id, copy)| {
             let stays = !optional.contains(id) || self.fits(Use::Notice, bytes);
             if !stays {
-                let growth = Pocket::growth(&*self.cx.disk, *id, copy);
+                let growth = Cache::growth(&*self.cx.disk, *id, copy);
                 bytes -= growth;
                 declined.push((*id, growth));
             }
             stays
         });
-        self.pocket.release(&mut *self.cx.disk, declined.iter().map(|&(id, _)| id).collect());
+        self.cache.release(&mut *self.cx.disk, declined.iter().map(|&(id, _)| id).collect());
         for (id, growth) in declined {
             self.recovery.remove(&mut *self.cx.disk, id);
             self.recovery.postpone(&mut *self.cx.disk, id, growth);
@@ -346,7 +346,7 @@ impl Replica {
         for _ in 0..RECORDS_A_STEP {
             let may_ask = wanted.len() < BODIES_A_REQUEST && self.recovery.sent_for < MAX_SENT_FOR;
             let Some(id) = may_ask.then(|| self.recovery.due.pop_first()).flatten() else { break };
-            if self.pocket.grip(id).is_some_and(|grip| !grip.follows()) {
+            if self.cache.pinning(id).is_some_and(|pinning| !pinning.follows()) {
                 continue;
             }
             let lacking = self.own_bodies_lacking(id);
@@ -376,11 +376,11 @@ impl Replica {
     /// The bodies of a record that this device wrote, and does not keep for good. A released record needs none.
     fn own_bodies_lacking(&self, id: RecordId) -> Vec<(UpdateId, Digest)> {
         let disk = &*self.cx.disk;
-        let copy = self.own_copy(id).filter(|_| !self.has_pocket() || self.pocket.owns(id));
+        let copy = self.own_copy(id).filter(|_| !self.has_cache() || self.cache.owns(id));
         let is_kept = |by: UpdateId| {
             self.outbox.get(by).is_some()
-                || Pocket::body(disk, id, by).is_some()
-                || (!self.has_pocket() && self.hold.body(disk, &self.log, by).is_some())
+                || Cache::body(disk, id, by).is_some()
+                || (!self.has_cache() && self.body_store.body(disk, &self.log, by).is_some())
         };
         let bodies = copy.into_iter().flat_map(|copy| copy.bodies());
         bodies.filter(|&(by, _)| by.writer.device == self.me.device && !is_kept(by)).collect()
@@ -398,7 +398,7 @@ impl Replica {
             let is_lacking =
                 self.own_bodies_lacking(id).iter().any(|&(it, digest)| it == by && digest.allows(by, &body));
             if is_lacking && self.make_room_for(Use::OwnWrite, body.bytes() as u64) {
-                Pocket::put_body(&mut *self.cx.disk, id, by, &body);
+                Cache::put_body(&mut *self.cx.disk, id, by, &body);
                 self.recovery.sent_for = self.recovery.sent_for.saturating_sub(1);
                 self.recovery.note_copy(id);
             }

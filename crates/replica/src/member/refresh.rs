@@ -1,4 +1,4 @@
-//! Taking a hub's refreshes into the pocket, and subscribing again after one that it could not take.
+//! Taking a hub's refreshes into the cache, and subscribing again after one that it could not take.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodline_disk::Disk;
 use floodline_record::{RecordId, Update, UpdateId};
 
-use super::{Grip, Outbox, Pocket, pocket_bytes};
+use super::{Cache, Outbox, Pinning, cache_bytes};
 use crate::client::NO_REQUEST;
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
@@ -16,20 +16,20 @@ use crate::storage::eviction::Use;
 use crate::storage::migrations::remerge;
 use crate::storage::rows::decode;
 use crate::timers::Timer;
-use crate::version::Heads;
+use crate::version::HighWaterMarks;
 use crate::{Millis, Replica};
 
-/// A pocket that had no room for a refresh looks this often for room. In the end it asks anyway: copies may take less.
+/// A cache that had no room for a refresh looks this often for room. In the end it asks anyway: copies may take less.
 const LOOK_FOR_ROOM: Millis = Millis::seconds(15);
 const TRY_COPIES_AFTER: Millis = Millis::minutes(10);
 /// However small its disk is, a member takes a message of this length, since it need not keep all that is in it.
 const LONG_MESSAGE_BYTES: u64 = 8 << 20;
 
 /// Takes out of a refresh the copies of records that the device edited blind, and of their subjects, and says whether
-/// there were any. A pocket that stopped for want of room for those could show nothing of its hub's, not even them.
-fn decline_first_copies(refresh: &mut Refresh, pocket: &Pocket, outbox: &Outbox) -> bool {
+/// there were any. A cache that stopped for want of room for those could show nothing of its hub's, not even them.
+fn decline_first_copies(refresh: &mut Refresh, cache: &Cache, outbox: &Outbox) -> bool {
     let subjects: BTreeMap<_, _> = refresh.copies.iter().map(|(id, copy)| (*id, copy.subject())).collect();
-    let followed = subjects.keys().copied().filter(|&id| pocket.grip(id).is_some_and(Grip::follows));
+    let followed = subjects.keys().copied().filter(|&id| cache.pinning(id).is_some_and(Pinning::follows));
     let mut wanted: Vec<_> = followed.chain(refresh.updates.iter().filter_map(|update| update.subject())).collect();
     let mut needed = BTreeSet::new();
     while let Some(id) = wanted.pop() {
@@ -43,12 +43,12 @@ fn decline_first_copies(refresh: &mut Refresh, pocket: &Pocket, outbox: &Outbox)
     !declined.is_empty()
 }
 
-impl Pocket {
+impl Cache {
     /// Turns edits into the copies that they lead to. Many edits to one count then take no more room than one.
     fn condense(&self, disk: &dyn Disk, refresh: &mut Refresh) {
         let mut copies = BTreeMap::new();
         for id in refresh.updates.iter().map(|update| update.record()).collect::<BTreeSet<_>>() {
-            let is_exact = matches!(self.grip(id), Some(Grip::Exact | Grip::Lent));
+            let is_exact = matches!(self.pinning(id), Some(Pinning::Exact | Pinning::Lent));
             let copy = self.get(disk, id).filter(|copy| is_exact && copy.has_create());
             copies.extend(copy.map(|copy| (id, copy)));
         }
@@ -58,15 +58,15 @@ impl Pocket {
 }
 
 pub(crate) fn room_for(disk: &dyn Disk, refresh: &Refresh) -> u64 {
-    let copies = refresh.copies.iter().map(|(id, copy)| Pocket::growth(disk, *id, copy));
-    refresh.updates.iter().map(|update| pocket_bytes(update)).chain(copies).sum()
+    let copies = refresh.copies.iter().map(|(id, copy)| Cache::growth(disk, *id, copy));
+    refresh.updates.iter().map(|update| cache_bytes(update)).chain(copies).sum()
 }
 
-fn brings_only_own_writes(pocket: &Pocket, outbox: &Outbox, refresh: &Refresh) -> bool {
-    let cut = &pocket.cut;
-    let places = refresh.grown.iter().map(|&(stream, n, _)| u64::from(n.saturating_sub(cut.vector.get(stream))));
+fn brings_only_own_writes(cache: &Cache, outbox: &Outbox, refresh: &Refresh) -> bool {
+    let cut = &cache.cut;
+    let positions = refresh.grown.iter().map(|&(stream, n, _)| u64::from(n.saturating_sub(cut.vector.get(stream))));
     let own = outbox.beyond().take_while(|update| refresh.heads.has(update.id));
-    !refresh.afresh && places.sum::<u64>() == own.count() as u64
+    !refresh.afresh && positions.sum::<u64>() == own.count() as u64
 }
 
 impl Replica {
@@ -75,48 +75,48 @@ impl Replica {
             Some((signed, _)) => signed.is_well_formed(),
             None => update.is_well_formed(),
         };
-        if !self.has_pocket() || !refresh.updates.iter().all(is_well_formed) {
+        if !self.has_cache() || !refresh.updates.iter().all(is_well_formed) {
             return Err(Fault::Garbled);
         }
         let goes_back = refresh.afresh && self.loss.is_accepted();
         let parting = goes_back.then(|| self.prepare_to_part(&refresh)).flatten();
-        // It may have shown more of its pocket meanwhile than the hub has.
+        // It may have shown more of its cache meanwhile than the hub has.
         if (refresh.afresh && self.subscribed_at != self.history.moment()) || (goes_back && parting.is_none()) {
             self.subscribed = false;
             self.cx.timers.set(Timer::Resubscribe, self.cx.now);
             return Ok(());
         }
-        // A loan may have been edited since the hub was told that it could lapse.
-        let is_complete = !refresh.lapsed.iter().any(|&id| self.pocket.owns(id)) && !self.is_overtaken(&refresh);
+        // A lease may have been edited since the hub was told that it could lapse.
+        let is_complete = !refresh.lapsed.iter().any(|&id| self.cache.owns(id)) && !self.is_overtaken(&refresh);
         let is_complete = is_complete && self.can_apply_exactly(&refresh);
-        // A pocket that cannot follow stays as it is, and the device shows nothing newer than it.
+        // A cache that cannot follow stays as it is, and the device shows nothing newer than it.
         if self.subscribed && is_complete {
             self.decline_own_records_without_room(&mut refresh);
         }
         let mut copied: Vec<_> = refresh.copies.iter().map(|&(id, _)| id).collect();
         if self.subscribed {
             self.subscribed = is_complete
-                && (self.can_take(&mut refresh) || (self.return_all_loans() && self.can_take(&mut refresh)));
-            if is_complete && !self.subscribed && decline_first_copies(&mut refresh, &self.pocket, &self.outbox) {
+                && (self.can_take(&mut refresh) || (self.return_all_leases() && self.can_take(&mut refresh)));
+            if is_complete && !self.subscribed && decline_first_copies(&mut refresh, &self.cache, &self.outbox) {
                 copied.retain(|id| refresh.copies.iter().any(|(kept, _)| kept == id));
                 self.subscribed = self.can_take(&mut refresh);
             }
         }
         if self.subscribed {
-            if brings_only_own_writes(&self.pocket, &self.outbox, &refresh) {
+            if brings_only_own_writes(&self.cache, &self.outbox, &refresh) {
                 // Its last write implies them, wherever they may have to be placed again.
-                refresh.frontier = self.pocket.cut.frontier.clone();
+                refresh.frontier = self.cache.cut.frontier.clone();
             }
-            self.return_loans(std::mem::take(&mut refresh.lapsed));
-            if !self.outbox.pen.written.covers(&refresh.heads.beyond(&self.pocket.cut.heads)) {
+            self.return_leases(std::mem::take(&mut refresh.lapsed));
+            if !self.outbox.write_cursor.written.covers(&refresh.heads.beyond(&self.cache.cut.heads)) {
                 self.note_forgotten_records(NO_REQUEST);
             }
             self.put_off_creates_without_subjects(&refresh);
             let created = refresh.updates.iter().filter(|it| it.origin().is_some()).map(|it| it.record());
             let begun: Vec<_> = created.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
             let touched = self.touching_own_bodies(&refresh);
-            remerge::note_mended_copies(&mut *self.cx.disk, &self.pocket, &copied);
-            self.pocket.refresh(&mut *self.cx.disk, refresh);
+            remerge::note_mended_copies(&mut *self.cx.disk, &self.cache, &copied);
+            self.cache.refresh(&mut *self.cx.disk, refresh);
             for (id, before) in touched {
                 if !self.own_bodies(id).is_superset(&before) {
                     self.recorder().pin(id);
@@ -126,28 +126,29 @@ impl Replica {
                 self.keep_subjects(id);
                 self.recovery.note_copy(id);
             }
-            self.return_overdue_loans();
+            self.return_overdue_leases();
             self.note_view_moved();
             // The hub has brought all that it remembers now, which may be less than it did.
-            self.past.heads = Heads::default();
-            let included = self.pocket.cut.heads.clone();
+            self.past.heads = HighWaterMarks::default();
+            let included = self.cache.cut.heads.clone();
             let device = self.me.device;
-            self.pocket.tidy(&mut *self.cx.disk, |id| id.writer.device == device && !included.has(id));
+            self.cache.tidy(&mut *self.cx.disk, |id| id.writer.device == device && !included.has(id));
             parting.into_iter().for_each(|parting| self.part_with_lost(parting));
         } else {
-            self.outdated.note(&self.pocket, &*self.cx.disk, &refresh);
+            self.outdated.note(&self.cache, &*self.cx.disk, &refresh);
             self.cx.timers.set(Timer::Resubscribe, self.cx.now + LOOK_FOR_ROOM);
         }
         Ok(())
     }
 
-    /// Whether the pocket can apply a refresh without guessing at a stand-in. If not, it asks for copies next time.
+    /// Whether the cache can apply a refresh without guessing at a stand-in. If not, it asks for copies next time.
     fn can_apply_exactly(&mut self, refresh: &Refresh) -> bool {
-        let followed = refresh.updates.iter().filter(|it| self.pocket.grip(it.record()).is_some_and(Grip::follows));
-        let guessed = needing_advice(followed.map(Arc::as_ref), |id| self.pocket.get(&*self.cx.disk, id));
-        let (own, lent): (Vec<_>, Vec<_>) = guessed.into_iter().partition(|&id| self.pocket.owns(id));
+        let followed =
+            refresh.updates.iter().filter(|it| self.cache.pinning(it.record()).is_some_and(Pinning::follows));
+        let guessed = needing_advice(followed.map(Arc::as_ref), |id| self.cache.get(&*self.cx.disk, id));
+        let (own, lent): (Vec<_>, Vec<_>) = guessed.into_iter().partition(|&id| self.cache.owns(id));
         if !lent.is_empty() {
-            self.return_loans(lent);
+            self.return_leases(lent);
         }
         if !own.is_empty() {
             self.refused_refresh = Some((self.cx.now, 0));
@@ -168,7 +169,7 @@ impl Replica {
         }
         let updated = refresh.updates.iter().map(|update| update.record());
         let brought: BTreeSet<_> = updated.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
-        counted.any(|own| is_recent(own.id) && self.pocket.owns(own.record()) && !brought.contains(&own.record()))
+        counted.any(|own| is_recent(own.id) && self.cache.owns(own.record()) && !brought.contains(&own.record()))
     }
 
     /// Puts together a long refresh or answer, unless it is longer than this device could keep or wait for.
@@ -184,7 +185,7 @@ impl Replica {
         if !wants_the_rest {
             self.incoming = Vec::new();
             if is_refresh {
-                self.outdated.note_unread(changed.into_iter().filter(|&id| self.pocket.grip(id).is_some()));
+                self.outdated.note_unread(changed.into_iter().filter(|&id| self.cache.pinning(id).is_some()));
                 (self.subscribed, self.refused_refresh) = (false, Some((self.cx.now, total)));
                 self.cx.timers.set(Timer::Resubscribe, self.cx.now + LOOK_FOR_ROOM);
             }
@@ -204,21 +205,21 @@ impl Replica {
     /// A record that was kept before its create came stays as it is, until a copy comes with what it is about.
     /// So does one of this device's own that an earlier disk wrote, since the subject went with that disk.
     fn put_off_creates_without_subjects(&mut self, refresh: &Refresh) {
-        let unshown = refresh.updates.iter().filter(|update| !self.outbox.pen.written.has(update.id));
+        let unshown = refresh.updates.iter().filter(|update| !self.outbox.write_cursor.written.has(update.id));
         for (id, subject) in unshown.filter_map(|update| Some((update.record(), update.subject()?))).collect::<Vec<_>>()
         {
             let is_here = || {
                 refresh.copies.iter().any(|&(copy, _)| copy == subject)
-                    || self.pocket.with_subjects(&*self.cx.disk, subject).1
+                    || self.cache.with_subjects(&*self.cx.disk, subject).1
             };
-            if self.pocket.keeps(id) && !is_here() {
-                self.pocket.regrip(&mut *self.cx.disk, id, Grip::Blind);
+            if self.cache.keeps(id) && !is_here() {
+                self.cache.regrip(&mut *self.cx.disk, id, Pinning::Blind);
                 self.tell_hub(ToHub::Watch(id));
             }
         }
     }
 
-    /// This device's bodies that a record in the pocket still shows.
+    /// This device's bodies that a record in the cache still shows.
     fn own_bodies(&self, id: RecordId) -> BTreeSet<UpdateId> {
         let bodies = self.own_copy(id).into_iter().flat_map(|copy| copy.bodies().into_keys());
         bodies.filter(|body| body.writer.device == self.me.device).collect()
@@ -232,11 +233,11 @@ impl Replica {
         records.map(|id| (id, self.own_bodies(id))).collect()
     }
 
-    /// Takes out of a refresh what the pocket does not need, and says whether there is room for the rest.
+    /// Takes out of a refresh what the cache does not need, and says whether there is room for the rest.
     fn can_take(&mut self, refresh: &mut Refresh) -> bool {
-        refresh.updates.retain(|update| self.pocket.grip(update.record()).is_some());
+        refresh.updates.retain(|update| self.cache.pinning(update.record()).is_some());
         if !self.fits(Use::Refresh, room_for(&*self.cx.disk, refresh)) {
-            self.pocket.condense(&*self.cx.disk, refresh);
+            self.cache.condense(&*self.cx.disk, refresh);
         }
         let bytes = room_for(&*self.cx.disk, refresh);
         if !self.make_room_for(Use::Refresh, bytes) {

@@ -87,7 +87,7 @@ mod tests {
     fn a_record_is_released_as_soon_as_it_is_custodied() {
         let (mut bed, record) = camp_with_a_custodied_write();
         assert_eq!(bed.try_to_ask(PHONE, Request::Release(record)), Ok(Reply::Done));
-        assert!(!bed.devices[PHONE].pocket.owns(record));
+        assert!(!bed.devices[PHONE].cache.owns(record));
     }
 
     #[test]
@@ -96,7 +96,7 @@ mod tests {
         release_out_of_range(&mut bed, record);
         bed.restart(PHONE, false);
         return_to_camp(&mut bed);
-        assert!(!bed.devices[PHONE].pocket.owns(record));
+        assert!(!bed.devices[PHONE].cache.owns(record));
     }
 
     #[test]
@@ -109,7 +109,7 @@ mod tests {
         let edit = serde_json::from_value(json!({ "set": { "status": "seen" } })).unwrap();
         phone.edit(record, edit, &Default::default()).unwrap();
         return_to_camp(&mut bed);
-        assert!(bed.devices[PHONE].pocket.owns(record));
+        assert!(bed.devices[PHONE].cache.owns(record));
         assert!(bed.devices[PHONE].releases.0.is_empty());
     }
 }

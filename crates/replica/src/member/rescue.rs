@@ -1,7 +1,7 @@
-//! Rescuing a pocket that its hub cannot bring up to date.
+//! Rescuing a cache that its hub cannot bring up to date.
 //!
 //! A handheld hub has only the recent log and some of the records, and may have no room for a shelter's copies.
-//! And any hub may lack places that the pocket has, for good. A vehicle has the log, and does what it can in one pass.
+//! And any hub may lack positions that the cache has, for good. A vehicle has the log, and does what it can in one pass.
 //! A vehicle that has no room for more of the log asks a shelter or another vehicle in the same way, and one that
 //! lacks a record which its crew has edited asks a shelter.
 
@@ -18,20 +18,20 @@ use crate::context::Context;
 use crate::hub::subscription;
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::fault::Fault;
-use crate::link::message::{Contents, Lack, Plea, Refresh, Subscribe, Trade};
+use crate::link::message::{Contents, Lack, Refresh, RefreshRequest, Subscribe, SyncMessage};
 use crate::log::Base;
 use crate::log::indexed::IndexedLog;
 use crate::storage::log_holes::Holes;
 use crate::storage::rows::{encode, fingerprint};
 use crate::sync::Exchange;
-use crate::version::Vector;
+use crate::version::VersionVector;
 use crate::{LinkId, Millis, Replica};
 
-/// A hub is given this long to catch up with a pocket, or to send for a record that was edited blind.
+/// A hub is given this long to catch up with a cache, or to send for a record that was edited blind.
 const HUB_FIRST: Millis = Millis::hours(12);
 /// A vehicle that stays in a camp asks this often at most.
 const VEHICLE_ASKS_EVERY: Millis = Millis::minutes(1);
-/// The most of its log that a device reads through for one pocket, and the most that it sends.
+/// The most of its log that a device reads through for one cache, and the most that it sends.
 const MAX_READ_BYTES: u64 = 24 << 20;
 const MAX_SENT_BYTES: usize = 2 << 20;
 
@@ -45,16 +45,16 @@ pub(crate) struct Rescue {
     asked: Option<(LinkId, [u8; 8])>,
 }
 
-/// The part of the log that is too far back to read through for one pocket.
+/// The part of the log that is too far back to read through for one cache.
 pub(crate) fn recent_base(disk: &dyn Disk, log: &IndexedLog) -> Base {
     log.base_before(disk, log.prefix(MAX_READ_BYTES, |_| true, |_| true))
 }
 
-/// Whether a pocket may have one of these updates from a place that the log lacks, and so would apply it twice.
+/// Whether a cache may have one of these updates from a position that the log lacks, and so would apply it twice.
 fn may_repeat(disk: &dyn Disk, log: &IndexedLog, updates: &[Update], contents: &Contents, recent: &Base) -> bool {
     let mut due = BTreeMap::<_, u32>::new();
     updates.iter().for_each(|update| *due.entry(update.record()).or_default() += 1);
-    // A copy that would end with as many updates as the log has can have none from those places.
+    // A copy that would end with as many updates as the log has can have none from those positions.
     let unnamed = contents.unnamed.iter().filter_map(|&(id, had)| Some((id, had.saturating_add(*due.get(&id)?))));
     let unnamed: BTreeMap<_, _> = unnamed.collect();
     let remade = log.remake(disk, unnamed.keys().copied().collect(), recent);
@@ -62,26 +62,26 @@ fn may_repeat(disk: &dyn Disk, log: &IndexedLog, updates: &[Update], contents: &
         || updates.iter().any(|it| !it.is_create() && it.id.seq <= contents.horizons.get(it.id.writer.device))
 }
 
-/// The copies that a pocket needs, and that would be the same if the log had the places that it lacks.
+/// The copies that a cache needs, and that would be the same if the log had the positions that it lacks.
 fn copies_alongside(
     disk: &dyn Disk,
     log: &IndexedLog,
-    Plea { pocket, tail, .. }: &Plea,
+    RefreshRequest { cache, tail, .. }: &RefreshRequest,
     recent: &Base,
 ) -> BTreeMap<RecordId, Record> {
     let Some(tail) = tail else { return BTreeMap::new() };
-    let found = log.remake(disk, pocket.inexact.iter().copied().collect(), recent);
+    let found = log.remake(disk, cache.inexact.iter().copied().collect(), recent);
     let is_exact = |(id, copy): &(_, Record)| copy.has_create() && tail.adds_nothing_to(*id, log);
-    let groups = pocket.inexact.iter().filter_map(|&id| {
+    let groups = cache.inexact.iter().filter_map(|&id| {
         let mut group = with_subjects(&found, id)?;
-        group.retain(|(id, _)| !pocket.exact.contains(id) && !pocket.lent.contains(id));
+        group.retain(|(id, _)| !cache.exact.contains(id) && !cache.lent.contains(id));
         group.iter().all(is_exact).then_some(group)
     });
     groups.flatten().collect()
 }
 
 impl Rescue {
-    /// A pocket that gets nothing from its hub goes on asking at every pass. One that only lacks a copy waits again.
+    /// A cache that gets nothing from its hub goes on asking at every pass. One that only lacks a copy waits again.
     pub(super) fn note_unserved(&mut self, cx: &mut Context, lack: Lack) {
         let since = self.unserved_since.unwrap_or(cx.now);
         self.is_wanted |= lack == Lack::Updates || cx.now - since >= HUB_FIRST;
@@ -90,30 +90,30 @@ impl Rescue {
     }
 }
 
-/// What leaves a pocket's vector the same as the log's.
-fn refresh_to_log(log: &IndexedLog, hollow: &Holes, me: DeviceId, device: DeviceId, pocket: &Subscribe) -> Refresh {
-    let afresh = !log.vector().covers(&pocket.vector);
-    let from = if afresh { &Vector::default() } else { &pocket.vector };
-    Refresh { afresh, ..subscription::refresh_from(log, hollow, me, from, log.heads().of(device)) }
+/// What leaves a cache's vector the same as the log's.
+fn refresh_to_log(log: &IndexedLog, log_holes: &Holes, me: DeviceId, device: DeviceId, cache: &Subscribe) -> Refresh {
+    let afresh = !log.vector().covers(&cache.vector);
+    let from = if afresh { &VersionVector::default() } else { &cache.vector };
+    Refresh { afresh, ..subscription::refresh_from(log, log_holes, me, from, log.heads().of(device)) }
 }
 
 impl Replica {
     pub(super) fn note_served(&mut self) {
         if self.subscribed && !self.is_between_hubs() {
             self.loss = Loss::default();
-            self.outbox.shorten_left(&mut *self.cx.disk, &self.pocket.cut.frontier);
+            self.outbox.shorten_left(&mut *self.cx.disk, &self.cache.cut.frontier);
         }
-        if self.subscribed && self.pocket.blind().next().is_none() {
+        if self.subscribed && self.cache.blind().next().is_none() {
             (self.rescue.is_wanted, self.rescue.unserved_since) = (false, None);
         }
     }
 
     /// Whether this is a vehicle with no room for a peer's news. It is its own hub, so its crew's records would go stale.
     fn cannot_follow(&self, id: LinkId) -> bool {
-        let has_news = |peer: &Exchange| peer.is_paused() && !self.pocket.cut.vector.covers(&peer.confirmed);
+        let has_news = |peer: &Exchange| peer.is_paused() && !self.cache.cut.vector.covers(&peer.confirmed);
         self.me.role.is_vehicle()
             && self.cx.now >= self.rescue.not_before
-            && self.pocket.records().next().is_some()
+            && self.cache.records().next().is_some()
             && self.exchanges.get(&id).is_some_and(has_news)
     }
 
@@ -126,7 +126,7 @@ impl Replica {
         self.me.role.is_vehicle()
             && self.cx.now >= self.rescue.not_before
             && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter)
-            && self.pocket.blind().next().is_some()
+            && self.cache.blind().next().is_some()
             && self.exchanges.get(&id).is_some_and(is_level)
     }
 
@@ -145,37 +145,40 @@ impl Replica {
         if exchange.pleaded_at.as_ref() == Some(&exchange.confirmed) {
             return;
         }
-        let is_ahead = !exchange.confirmed.covers(&self.pocket.cut.frontier);
+        let is_ahead = !exchange.confirmed.covers(&self.cache.cut.frontier);
         // A vehicle says what it has once the hub has had its turn.
         if !is_ahead || !exchange.confirmed.is_empty() {
             let confirmed = exchange.confirmed.clone();
             self.lighten_for_rescue(is_ahead);
-            let contents = is_ahead.then(|| self.pocket.contents(&*self.cx.disk)).flatten();
-            let pocket = self.pocket_to_rescue();
-            (self.rescue.is_wanted, self.rescue.asked) = (false, Some((id, fingerprint(&pocket))));
+            let contents = is_ahead.then(|| self.cache.contents(&*self.cx.disk)).flatten();
+            let cache = self.cache_to_rescue();
+            (self.rescue.is_wanted, self.rescue.asked) = (false, Some((id, fingerprint(&cache))));
             self.rescue.not_before = self.cx.now + VEHICLE_ASKS_EVERY;
             self.exchanges.entry(id).and_modify(|exchange| exchange.pleaded_at = Some(confirmed));
-            self.send(id, Trade::Stale(Box::new(Plea { pocket, contents, tail: self.pocket.cut.tail.clone() })));
+            self.send(
+                id,
+                SyncMessage::Stale(Box::new(RefreshRequest { cache, contents, tail: self.cache.cut.tail.clone() })),
+            );
         }
     }
 
     /// Copies are dear, so it asks for them only where updates will not do.
-    fn pocket_to_rescue(&self) -> Subscribe {
-        let blind: BTreeSet<_> = self.pocket.blind().collect();
+    fn cache_to_rescue(&self) -> Subscribe {
+        let blind: BTreeSet<_> = self.cache.blind().collect();
         let (inexact, exact) =
-            self.pocket.records().partition(|id| blind.contains(id) || self.refused_refresh.is_some());
+            self.cache.records().partition(|id| blind.contains(id) || self.refused_refresh.is_some());
         Subscribe {
             exact,
             inexact,
-            past: Some(self.history.whole_past(&self.outbox, &self.pocket, &self.loss)),
+            past: Some(self.history.whole_past(&self.outbox, &self.cache, &self.loss)),
             beyond: self.writes_beyond_cut(),
-            ..self.pocket.subscription()
+            ..self.cache.subscription()
         }
     }
 
     pub(crate) fn take_rescue(&mut self, from: LinkId, refresh: Refresh) -> Result<(), Fault> {
-        // If the pocket has changed meanwhile, or more has been shown, the next contact will do.
-        if self.rescue.asked.take() == Some((from, fingerprint(&self.pocket_to_rescue()))) && self.subscribed {
+        // If the cache has changed meanwhile, or more has been shown, the next contact will do.
+        if self.rescue.asked.take() == Some((from, fingerprint(&self.cache_to_rescue()))) && self.subscribed {
             self.subscribed_at = self.history.moment();
             self.take_refresh(refresh)?;
             if self.subscribed {
@@ -189,78 +192,83 @@ impl Replica {
     }
 
     /// The vehicle's part. It says nothing if it cannot help.
-    pub(crate) fn rescue(&mut self, id: LinkId, plea: &Plea) {
-        // It would put the pocket ahead of its hub, which could then neither answer that member nor place its writes.
+    pub(crate) fn rescue(&mut self, id: LinkId, refresh_request: &RefreshRequest) {
+        // It would put the cache ahead of its hub, which could then neither answer that member nor place its writes.
         if self.exchanges.is_busy_with_a_hub(self.cx.now, &self.links) {
             return;
         }
-        let is_sure = !plea.pocket.beyond.iter().any(|&write| self.log.writers().is_unsure_of(write));
+        let is_sure = !refresh_request.cache.beyond.iter().any(|&write| self.log.writers().is_unsure_of(write));
         let Some(device) = self.links.peer(id).map(|peer| peer.device).filter(|_| is_sure) else { return };
         let recent = recent_base(&*self.cx.disk, &self.log);
-        let refresh = (self.catch_up(device, &plea.pocket, &recent))
-            .or_else(|| self.start_afresh(device, &plea.pocket, &recent))
-            .or_else(|| self.go_on_alongside(device, plea, &recent));
+        let refresh = (self.catch_up(device, &refresh_request.cache, &recent))
+            .or_else(|| self.start_afresh(device, &refresh_request.cache, &recent))
+            .or_else(|| self.go_on_alongside(device, refresh_request, &recent));
         if let Some(refresh) = refresh.filter(|refresh| encode(refresh).len() <= MAX_SENT_BYTES) {
-            self.send(id, Trade::Refresh(Box::new(refresh)));
+            self.send(id, SyncMessage::Refresh(Box::new(refresh)));
         }
     }
 
-    /// The log has all that the pocket has, and sends the updates since.
-    fn catch_up(&mut self, device: DeviceId, pocket: &Subscribe, recent: &Base) -> Option<Refresh> {
-        let mut updates = subscription::includes(&self.log, pocket)
-            .then(|| subscription::missed(&*self.cx.disk, &self.log, pocket, &pocket.own, &recent.vector))??;
-        let found = self.log.remake(&*self.cx.disk, pocket.inexact.iter().copied().collect(), recent);
+    /// The log has all that the cache has, and sends the updates since.
+    fn catch_up(&mut self, device: DeviceId, cache: &Subscribe, recent: &Base) -> Option<Refresh> {
+        let mut updates = subscription::includes(&self.log, cache)
+            .then(|| subscription::missed(&*self.cx.disk, &self.log, cache, &cache.own, &recent.vector))??;
+        let found = self.log.remake(&*self.cx.disk, cache.inexact.iter().copied().collect(), recent);
         let copies: BTreeMap<_, _> =
-            pocket.inexact.iter().filter_map(|&id| with_subjects(&found, id)).flatten().collect();
+            cache.inexact.iter().filter_map(|&id| with_subjects(&found, id)).flatten().collect();
         updates.retain(|update| !copies.contains_key(&update.record()));
         let (updates, copies) = (updates.into_iter().map(Arc::new).collect(), copies.into_iter().collect());
-        Some(Refresh { updates, copies, ..refresh_to_log(&self.log, &self.hollow, self.me.device, device, pocket) })
+        Some(Refresh { updates, copies, ..refresh_to_log(&self.log, &self.log_holes, self.me.device, device, cache) })
     }
 
     /// The log has at least all that the device has shown, and sends a copy of every record.
-    fn start_afresh(&mut self, device: DeviceId, pocket: &Subscribe, recent: &Base) -> Option<Refresh> {
-        if !subscription::includes(&self.log, pocket) && !pocket.past.as_ref()?.is_in(&self.log) {
+    fn start_afresh(&mut self, device: DeviceId, cache: &Subscribe, recent: &Base) -> Option<Refresh> {
+        if !subscription::includes(&self.log, cache) && !cache.past.as_ref()?.is_in(&self.log) {
             return None;
         }
         let mut found =
-            self.log.remake(&*self.cx.disk, pocket.records().chain(pocket.lent.iter().copied()).collect(), recent);
-        let groups: Option<Vec<_>> = pocket.records().map(|id| with_subjects(&found, id)).collect();
+            self.log.remake(&*self.cx.disk, cache.records().chain(cache.lent.iter().copied()).collect(), recent);
+        let groups: Option<Vec<_>> = cache.records().map(|id| with_subjects(&found, id)).collect();
         let mut copies: BTreeMap<_, _> = groups?.into_iter().flatten().collect();
-        copies.extend(pocket.lent.iter().filter_map(|id| found.remove_entry(id)));
-        let lapsed = pocket.lent.iter().copied().filter(|id| !copies.contains_key(id)).collect();
+        copies.extend(cache.lent.iter().filter_map(|id| found.remove_entry(id)));
+        let lapsed = cache.lent.iter().copied().filter(|id| !copies.contains_key(id)).collect();
         Some(Refresh {
             lapsed,
             copies: copies.into_iter().collect(),
-            ..refresh_to_log(&self.log, &self.hollow, self.me.device, device, pocket)
+            ..refresh_to_log(&self.log, &self.log_holes, self.me.device, device, cache)
         })
     }
 
-    /// The device has shown what the log lacks, and may never have. The pocket keeps that, and gets all that the log
+    /// The device has shown what the log lacks, and may never have. The cache keeps that, and gets all that the log
     /// has besides.
-    fn go_on_alongside(&mut self, device: DeviceId, plea: &Plea, recent: &Base) -> Option<Refresh> {
-        let (pocket, contents) = (&plea.pocket, plea.contents.as_ref()?);
+    fn go_on_alongside(
+        &mut self,
+        device: DeviceId,
+        refresh_request: &RefreshRequest,
+        recent: &Base,
+    ) -> Option<Refresh> {
+        let (cache, contents) = (&refresh_request.cache, refresh_request.contents.as_ref()?);
         let mut has = contents.heads.clone();
-        has.merge(&pocket.own);
-        let in_tail = plea.tail.as_ref().and_then(|tail| tail.edits_beyond(&self.log));
+        has.merge(&cache.own);
+        let in_tail = refresh_request.tail.as_ref().and_then(|tail| tail.edits_beyond(&self.log));
         let is_tail_known = in_tail.map(|edits| edits.for_each(|edit| has.add(edit))).is_some();
-        let copies = copies_alongside(&*self.cx.disk, &self.log, plea, recent);
-        let is_news = !pocket.vector.covers(self.log.vector()) || !copies.is_empty();
+        let copies = copies_alongside(&*self.cx.disk, &self.log, refresh_request, recent);
+        let is_news = !cache.vector.covers(self.log.vector()) || !copies.is_empty();
         let mut updates =
-            is_news.then(|| subscription::missed(&*self.cx.disk, &self.log, pocket, &has, &recent.vector))??;
+            is_news.then(|| subscription::missed(&*self.cx.disk, &self.log, cache, &has, &recent.vector))??;
         updates.retain(|update| !copies.contains_key(&update.record()));
         if !is_tail_known && may_repeat(&*self.cx.disk, &self.log, &updates, contents, recent) {
             return None;
         }
         let mut refresh = subscription::refresh_from(
             &self.log,
-            &self.hollow,
+            &self.log_holes,
             self.me.device,
-            &pocket.vector,
+            &cache.vector,
             self.log.heads().of(device),
         );
-        refresh.frontier.merge(&pocket.frontier);
+        refresh.frontier.merge(&cache.frontier);
         // Only they can bring what the log lacks.
-        refresh.witnesses.clone_from(&pocket.witnesses);
+        refresh.witnesses.clone_from(&cache.witnesses);
         let (updates, copies) = (updates.into_iter().map(Arc::new).collect(), copies.into_iter().collect());
         Some(Refresh { updates, copies, ..refresh })
     }
@@ -279,7 +287,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::member::{Grip, Tail};
+    use crate::member::{Pinning, Tail};
     use crate::testbed::Testbed;
     use crate::version::Stream;
 
@@ -287,7 +295,7 @@ mod tests {
     const PHONE: usize = 1;
     const TRUCK: usize = 2;
 
-    /// The phone has shown a lost place, and its count names no editors. Returns how many updates a truck that has one
+    /// The phone has shown a lost position, and its count names no editors. Returns how many updates a truck that has one
     /// more hand-out sends it, if it can help.
     fn rescued(lost_edits: u32, knows_its_tail: bool) -> Option<usize> {
         let mut bed = Testbed::new(&[Shelter, Handheld, Truck]);
@@ -299,16 +307,16 @@ mod tests {
         let phone = &mut bed.devices[PHONE];
         let mut copy = Record { editors: None, ..phone.own_copy(rice).unwrap() };
         copy.version.updates += lost_edits;
-        phone.pocket.replace(&mut *phone.cx.disk, rice, Grip::Exact, &copy);
-        let (mut pocket, device) = (phone.pocket_to_rescue(), phone.me.device);
+        phone.cache.replace(&mut *phone.cx.disk, rice, Pinning::Exact, &copy);
+        let (mut cache, device) = (phone.cache_to_rescue(), phone.me.device);
         let listing = Refresh { edits: knows_its_tail.then(Vec::new), ..Refresh::default() };
-        let tail = Tail::after(None, &pocket.vector, &listing);
-        pocket.vector.raise(Stream(Writer::default()), 1);
-        let plea = Plea { pocket, contents: phone.pocket.contents(&*phone.cx.disk), tail };
+        let tail = Tail::after(None, &cache.vector, &listing);
+        cache.vector.raise(Stream(Writer::default()), 1);
+        let refresh_request = RefreshRequest { cache, contents: phone.cache.contents(&*phone.cx.disk), tail };
 
         let truck = &mut bed.devices[TRUCK];
         let recent = recent_base(&*truck.cx.disk, &truck.log);
-        truck.go_on_alongside(device, &plea, &recent).map(|refresh| refresh.updates.len())
+        truck.go_on_alongside(device, &refresh_request, &recent).map(|refresh| refresh.updates.len())
     }
 
     #[test]

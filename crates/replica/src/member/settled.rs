@@ -1,6 +1,6 @@
 //! Which of this device's writes have left the outbox.
 //!
-//! After a repair, a write that is not in the outbox may have been lost from it. So this is kept apart from the pen,
+//! After a repair, a write that is not in the outbox may have been lost from it. So this is kept apart from the write cursor,
 //! in rows that a repair keeps. Writes settle nearly in order, so a writer's are a few ranges.
 
 use floodline_disk::{Disk, Table};
@@ -8,7 +8,7 @@ use floodline_record::{UpdateId, Writer};
 
 use crate::custody::holdings::Ranges;
 use crate::storage::rows::{Rows, decode, encode};
-use crate::version::Heads;
+use crate::version::HighWaterMarks;
 
 pub(crate) struct Settled;
 
@@ -26,8 +26,8 @@ impl Settled {
     }
 
     /// The last of each writer's.
-    pub fn lasts(disk: &dyn Disk) -> Heads {
-        let mut lasts = Heads::default();
+    pub fn lasts(disk: &dyn Disk) -> HighWaterMarks {
+        let mut lasts = HighWaterMarks::default();
         disk.each(Table::Retries, b"s", |writer, settled: Ranges| {
             decode(writer).zip(settled.last()).into_iter().for_each(|(writer, seq)| lasts.raise(writer, seq));
         });

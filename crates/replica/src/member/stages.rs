@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
-use super::{Outbox, Pocket};
+use super::{Cache, Outbox};
 use crate::context::Context;
 use crate::custody::anchor::Anchors;
-use crate::custody::holdings::Lot;
+use crate::custody::holdings::BodyRange;
 use crate::custody::{COPIES, Holders, Standing};
 use crate::gossip::state::Content;
 use crate::link::fault::Fault;
@@ -31,40 +31,43 @@ impl Replica {
     pub(super) fn weigh(&mut self, mut evidence: Evidence) -> Result<(), Fault> {
         let (mut pledges, mut anchors) = (Vec::new(), Anchors::new());
         for receipt in evidence.receipts {
-            receipt.verify(&self.roll)?;
+            receipt.verify(&self.membership)?;
             pledges.push((receipt.holder, receipt.holdings));
         }
         for notice in evidence.notices {
-            match notice.verify(&self.roll)? {
+            match notice.verify(&self.membership)? {
                 Content::Holdings(holdings) => pledges.push((notice.pin.1, holdings)),
                 Content::Anchor(anchor) if notice.pin.1 != self.me.device => _ = anchors.insert(notice.pin.1, anchor),
                 _ => {}
             }
         }
         let own = self.stream;
-        let false_places = placed::false_places(
+        let false_positions = placed::false_positions(
             &*self.cx.disk,
             &self.log,
-            evidence.writes.iter().copied().filter(|(_, place)| place.stream != own),
+            evidence.writes.iter().copied().filter(|(_, position)| position.stream != own),
         );
         // One write's mark may rest on the one before.
         evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
-        for (id, place) in evidence.writes {
-            let Some(lot) = self.outbox.get(id).map(|own| Lot { lane: own.lane, span: place.into() }) else { continue };
-            if false_places.contains(&(id, place)) {
-                // Whoever named that place lied, so the write may have none.
+        for (id, position) in evidence.writes {
+            let Some(body_range) = self.outbox.get(id).map(|own| BodyRange { lane: own.lane, span: position.into() })
+            else {
+                continue;
+            };
+            if false_positions.contains(&(id, position)) {
+                // Whoever named that position lied, so the write may have none.
                 self.heed(ToMember::Resend(vec![id]))?;
                 continue;
             }
             // A pledge of its own may be from before it lost its disk.
-            let stands = |holder: &DeviceId| *holder != self.me.device || self.hold.held().covers(lot);
-            let holders = pledges.iter().filter(|(_, holdings)| holdings.covers(lot)).map(|&(holder, _)| holder);
+            let stands = |holder: &DeviceId| *holder != self.me.device || self.body_store.held().covers(body_range);
+            let holders = pledges.iter().filter(|(_, holdings)| holdings.covers(body_range)).map(|&(holder, _)| holder);
             let holders = Vec::from_iter(holders.filter(stands).collect::<BTreeSet<_>>());
-            let mut standing = Holders::new(&self.roll, holders.iter().copied()).standing();
+            let mut standing = Holders::new(&self.membership, holders.iter().copied()).standing();
             if standing == Standing::Saved && holders.len() == COPIES - 1 {
-                standing = self.anchored_standing(id, lot, &holders, &mut anchors);
+                standing = self.anchored_standing(id, body_range, &holders, &mut anchors);
             }
-            let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
+            let included = if self.has_cache() { &self.cache.cut.heads } else { self.log.heads() };
             if self.outbox.advance(&mut *self.cx.disk, id, standing, included) {
                 anchors.entry(self.me.device).and_modify(|own| own.marked.add(id));
                 self.cx.actions.push(Action::Staged { update: id, stage: standing.stage() });
@@ -76,7 +79,7 @@ impl Replica {
     }
 
     pub(crate) fn note_view_moved(&mut self) {
-        let included = if self.has_pocket() { &self.pocket.cut.heads } else { self.log.heads() };
+        let included = if self.has_cache() { &self.cache.cut.heads } else { self.log.heads() };
         self.outbox.note_included(included);
         for (record, last_write) in self.releases.take_due(&mut *self.cx.disk, |write| included.has(write)) {
             // A later write to the record cancels its release.
@@ -96,24 +99,24 @@ impl Replica {
     pub(crate) fn clear_outbox(&mut self) {
         let mut moved = 0;
         while moved < self.budget().movable_bytes()
-            && let Some((write, place)) = self.outbox.take_settled(&mut *self.cx.disk)
+            && let Some((write, position)) = self.outbox.take_settled(&mut *self.cx.disk)
         {
             moved += write.bytes();
             let Write { update, body, .. } = write;
             let record = update.record();
             // Its own receipt may be among those that settled it, so it reads that copy: damage stops the commit.
             let is_firm = self.me.role != Role::Handheld;
-            place
+            position
                 .filter(|_| is_firm)
                 .into_iter()
                 .for_each(|it| _ = self.log.visit(&*self.cx.disk, it.into(), |_, _| {}));
-            let is_held = is_firm && self.hold.body(&*self.cx.disk, &self.log, update.id).is_some();
+            let is_held = is_firm && self.body_store.body(&*self.cx.disk, &self.log, update.id).is_some();
             let needed = || self.own_copy(record).is_some_and(|copy| copy.bodies().contains_key(&update.id));
-            if let Some(body) = body.filter(|_| (self.has_pocket() || !is_held) && needed()) {
-                Pocket::put_body(&mut *self.cx.disk, record, update.id, &body);
+            if let Some(body) = body.filter(|_| (self.has_cache() || !is_held) && needed()) {
+                Cache::put_body(&mut *self.cx.disk, record, update.id, &body);
             }
         }
-        if !self.has_pocket() {
+        if !self.has_cache() {
             self.outbox.shorten_left(&mut *self.cx.disk, self.log.basis());
         }
         if self.is_full() {

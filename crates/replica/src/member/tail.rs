@@ -1,4 +1,4 @@
-//! The tail of a pocket: its newest places, while fewer than three disks have them.
+//! The tail of a cache: its newest positions, while fewer than three disks have them.
 //!
 //! They may be lost, and what the device shows may depend on any update in them. A copy of a record from a log that
 //! lacks them is still good if they hold no edit to it, so a hub lists the edits that it could not get onto three disks.
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::custody::COPIES;
 use crate::link::message::Refresh;
 use crate::log::Log;
-use crate::version::Vector;
+use crate::version::VersionVector;
 
 /// A tail starts again when it has more than this.
 const MAX_EDITS: usize = 64;
@@ -21,14 +21,14 @@ pub(crate) type Edits = Vec<(UpdateId, RecordId)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Tail {
-    base: Vector,
-    /// Every edit that the pocket's vector includes and `base` does not, to any record.
+    base: VersionVector,
+    /// Every edit that the cache's vector includes and `base` does not, to any record.
     edits: Edits,
 }
 
 impl Tail {
-    /// The tail that a pocket at `vector` will have once it has taken `refresh`.
-    pub fn after(tail: Option<Self>, vector: &Vector, refresh: &Refresh) -> Option<Self> {
+    /// The tail that a cache at `vector` will have once it has taken `refresh`.
+    pub fn after(tail: Option<Self>, vector: &VersionVector, refresh: &Refresh) -> Option<Self> {
         let mut tail = tail.filter(|_| !refresh.afresh && refresh.witnesses.len() < COPIES);
         let Some(edits) = &refresh.edits else {
             for &(stream, n, _) in &refresh.grown {
@@ -42,12 +42,12 @@ impl Tail {
         Some(tail)
     }
 
-    /// Every edit that the pocket may have from places that a log lacks. Nothing if the tail does not reach back so far.
+    /// Every edit that the cache may have from places that a log lacks. Nothing if the tail does not reach back so far.
     pub fn edits_beyond(&self, log: &Log) -> Option<impl Iterator<Item = UpdateId>> {
         log.meets(&self.base).then(|| self.edits.iter().map(|&(id, _)| id))
     }
 
-    /// Whether a log has every edit to a record that the pocket's vector includes.
+    /// Whether a log has every edit to a record that the cache's vector includes.
     pub fn adds_nothing_to(&self, record: RecordId, log: &Log) -> bool {
         log.meets(&self.base) && self.edits.iter().all(|&(id, to)| to != record || log.heads().has(id))
     }
@@ -58,12 +58,12 @@ impl Tail {
 pub(crate) struct RecentEdits {
     last: VecDeque<(UpdateId, RecordId)>,
     pub count: u64,
-    /// The log's vector and the count at two moments, for a pocket that subscribes from a little behind.
-    marks: VecDeque<(Vector, u64)>,
+    /// The log's vector and the count at two moments, for a cache that subscribes from a little behind.
+    marks: VecDeque<(VersionVector, u64)>,
 }
 
 impl RecentEdits {
-    pub fn note(&mut self, updates: &[&Arc<Update>], log: &Vector) {
+    pub fn note(&mut self, updates: &[&Arc<Update>], log: &VersionVector) {
         for edit in updates.iter().filter(|update| !update.is_create()) {
             if self.last.len() == MAX_EDITS {
                 self.last.pop_front();
@@ -78,7 +78,7 @@ impl RecentEdits {
     }
 
     /// A count since which are all the edits that `vector` lacks.
-    pub fn count_before(&self, vector: &Vector) -> Option<u64> {
+    pub fn count_before(&self, vector: &VersionVector) -> Option<u64> {
         self.marks.iter().rfind(|(mark, _)| vector.covers(mark)).map(|&(_, count)| count)
     }
 

@@ -31,10 +31,10 @@ impl Site {
     }
 }
 
-pub(crate) struct Roll {
+pub(crate) struct Membership {
     pub fleet: Arc<Fleet>,
     pub checks: Checks,
-    /// The latest district map on the board.
+    /// The latest district map on the gossip state.
     pub map: Option<Arc<SignedMap>>,
     /// The camps of the devices in `fleet`.
     camps: BTreeSet<CampId>,
@@ -62,9 +62,9 @@ pub(crate) struct Roll {
     centres: BTreeMap<CampId, Option<DeviceId>>,
 }
 
-impl Roll {
+impl Membership {
     pub fn new(enrolment: &Enrolment, checks: Checks) -> Self {
-        let mut roll = Self {
+        let mut membership = Self {
             fleet: enrolment.fleet.clone(),
             checks,
             map: None,
@@ -81,9 +81,9 @@ impl Roll {
             shelter_sites: BTreeSet::new(),
             centres: BTreeMap::new(),
         };
-        roll.admit(&enrolment.certificate);
-        roll.count_sites();
-        roll
+        membership.admit(&enrolment.certificate);
+        membership.count_sites();
+        membership
     }
 
     pub fn get(&self, device: DeviceId) -> Option<&Claims> {
@@ -356,13 +356,13 @@ mod tests {
             [("Ana", "Isle"), ("Bo", "Isle"), ("Che", "Ford")].map(|(name, camp)| (name, Role::Handheld, camp));
         let later = authority.enrol(phones.map(applicant)).into_iter().map(|it| it.certificate);
 
-        let mut roll = Roll::new(&desk, Checks::default());
+        let mut membership = Membership::new(&desk, Checks::default());
         for certificate in volunteers.iter().cloned().chain(later) {
-            assert!(roll.admit(&certificate));
-            let centres = roll.centres.clone();
-            roll.count_sites();
-            assert_eq!(centres, roll.centres);
+            assert!(membership.admit(&certificate));
+            let centres = membership.centres.clone();
+            membership.count_sites();
+            assert_eq!(centres, membership.centres);
         }
-        assert_eq!(roll.namesakes, [1, 2].map(|number| delegation.number(number)).into());
+        assert_eq!(membership.namesakes, [1, 2].map(|number| delegation.number(number)).into());
     }
 }

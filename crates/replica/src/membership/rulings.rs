@@ -11,7 +11,7 @@ use rand_chacha::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
-use crate::gossip::state::{Pin, Topic};
+use crate::gossip::state::{NoticeKey, Topic};
 use crate::storage::rows::{decode, encode, fingerprint};
 
 const ANNULMENT: &str = "annulment";
@@ -49,7 +49,7 @@ pub(crate) struct Stamp(Timestamp, u32);
 
 /// Whether a row of `Table::Notices` is a ruling or an annulment.
 pub fn is_key_of_a_ruling(key: &[u8]) -> bool {
-    matches!(decode::<Pin>(key), Some((Topic::Ruling(_), _)))
+    matches!(decode::<NoticeKey>(key), Some((Topic::Ruling(_), _)))
 }
 
 pub(crate) type KeyPrint = [u8; 8];
@@ -218,10 +218,10 @@ pub struct Readers {
 impl Replica {
     /// Every device that this one knows of.
     pub fn devices(&self) -> Vec<Enrolled> {
-        let certificates = self.roll.certificates();
+        let certificates = self.membership.certificates();
         let devices = certificates.flat_map(|certificate| {
             let known = self.standing_of(certificate);
-            self.roll.all_numbered(known.device).map(move |it| Enrolled {
+            self.membership.all_numbered(known.device).map(move |it| Enrolled {
                 name: it.name.clone(),
                 role: it.role,
                 ..known.clone()
@@ -232,28 +232,31 @@ impl Replica {
 
     /// The link key of each device that this one knows of and does not refuse, and the numbers of those that it refuses.
     pub fn readers(&self) -> Readers {
-        let known = self.roll.certificates().map(|certificate| certificate.claims.device);
-        let (refused, accepted): (Vec<_>, Vec<_>) = known.partition(|&device| self.roll.is_revoked(device));
-        let keys = accepted.into_iter().flat_map(|device| self.roll.all_numbered(device)).map(|it| it.link_key);
-        Readers { keys: keys.collect(), refused: self.roll.verdicts.revoked.iter().copied().chain(refused).collect() }
+        let known = self.membership.certificates().map(|certificate| certificate.claims.device);
+        let (refused, accepted): (Vec<_>, Vec<_>) = known.partition(|&device| self.membership.is_revoked(device));
+        let keys = accepted.into_iter().flat_map(|device| self.membership.all_numbered(device)).map(|it| it.link_key);
+        Readers {
+            keys: keys.collect(),
+            refused: self.membership.verdicts.revoked.iter().copied().chain(refused).collect(),
+        }
     }
 
     /// What is known of the holder of a genuine certificate, whether or not it has been met.
     pub fn standing_of(&self, certificate: &Certificate) -> Enrolled {
         let Claims { device, role, .. } = certificate.claims;
         let (name, sponsor) = (certificate.claims.name.clone(), certificate.sponsor());
-        let revoked = self.roll.verdicts.is_revoked(device) || self.roll.is_cut_off(certificate);
-        let vouched_by = self.roll.verdicts.vouchers(certificate).collect();
-        Enrolled { device, name, role, sponsor, vouched_by, lost: revoked || self.roll.is_lost(device), revoked }
+        let revoked = self.membership.verdicts.is_revoked(device) || self.membership.is_cut_off(certificate);
+        let vouched_by = self.membership.verdicts.vouchers(certificate).collect();
+        Enrolled { device, name, role, sponsor, vouched_by, lost: revoked || self.membership.is_lost(device), revoked }
     }
 
     /// Those that have not been annulled.
     pub fn rulings(&self) -> Vec<Ruled> {
-        self.roll.verdicts.standing.iter().copied().collect()
+        self.membership.verdicts.standing.iter().copied().collect()
     }
 
     pub fn annulled_rulings(&self) -> BTreeSet<Ruled> {
-        self.roll.verdicts.annulled.clone()
+        self.membership.verdicts.annulled.clone()
     }
 
     /// The device need not be known here: one that was enrolled later may be stolen before it has met anybody.
@@ -266,12 +269,12 @@ impl Replica {
         }
         // An annulment names a ruling by its form, and this disk may not know of one: it may have been restored, or not
         // have heard yet. So the ruling is also made in forms that are drawn at random, and stands while any of them does.
-        let is_unused = |&ruling: &Ruling| !self.roll.verdicts.knows(Ruled { ruling, by: self.me.device });
+        let is_unused = |&ruling: &Ruling| !self.membership.verdicts.knows(Ruled { ruling, by: self.me.device });
         let first = if revoked { Ruling::Revoked(device) } else { Ruling::Lost(device) };
         let mut forms = Vec::from_iter(Some(first).filter(is_unused));
         let rounds = (0..=u8::MAX).map(|round| Ruling::Renewed { device, revoked, round });
         let is_standing =
-            |&ruling: &Ruling| self.roll.verdicts.standing.contains(&Ruled { ruling, by: self.me.device });
+            |&ruling: &Ruling| self.membership.verdicts.standing.contains(&Ruled { ruling, by: self.me.device });
         let standing = rounds.clone().filter(is_standing).count();
         let mut unused: Vec<_> = rounds.filter(is_unused).collect();
         // One annulment voids every round that stands, so repeats must leave rounds for the rulings after it.
@@ -293,13 +296,13 @@ impl Replica {
         if self.me.role != Role::Shelter {
             return Err(Refusal::NotAShelter);
         }
-        if certificate.sponsor().is_none() || !self.admit(certificate) || self.roll.verdicts.is_revoked(device) {
+        if certificate.sponsor().is_none() || !self.admit(certificate) || self.membership.verdicts.is_revoked(device) {
             return Err(Refusal::Invalid(format!("only the fleet's key can reinstate device {device}")));
         }
         // The ruling names only a number and a key. If the volunteer's own announcement has not arrived, nothing else
         // would put its certificate on this disk, or carry it to other devices.
-        if self.board.get((Topic::Enrolled, device)).is_none() {
-            self.publish(Topic::Enrolled, &self.board.certificates_with(self.me.device, vec![certificate.clone()]));
+        if self.gossip.get((Topic::Enrolled, device)).is_none() {
+            self.publish(Topic::Enrolled, &self.gossip.certificates_with(self.me.device, vec![certificate.clone()]));
         }
         self.publish(Topic::Ruling(Ruling::Readmitted(device, key_print(&certificate.claims))), &());
         Ok(())
@@ -308,11 +311,11 @@ impl Replica {
     /// As `readmit`, for a volunteer that is known here.
     pub fn readmit_known(&mut self, device: DeviceId) -> Result<(), Refusal> {
         let unknown = || Refusal::Invalid(format!("device {device} is not known here: have it join again with a code"));
-        self.readmit(&self.roll.certificate(device).cloned().ok_or_else(unknown)?)
+        self.readmit(&self.membership.certificate(device).cloned().ok_or_else(unknown)?)
     }
 
     pub fn annul(&mut self, annulment: &Annulment) -> Result<(), Refusal> {
-        if !annulment.is_genuine(&self.roll.fleet.root) {
+        if !annulment.is_genuine(&self.membership.fleet.root) {
             return Err(Refusal::Invalid("that is not this fleet's key".into()));
         }
         self.publish(Topic::Ruling(Ruling::Annulled(fingerprint(annulment))), annulment);
@@ -337,9 +340,9 @@ mod tests {
         let authority = Authority::found("valley", Timestamp(0), [255; 32]);
         for _ in 0..10 {
             (0..200).for_each(|_| assert_eq!(desk.declare(phone, true), Ok(Reply::Done)));
-            assert!(desk.roll.is_revoked(phone));
+            assert!(desk.membership.is_revoked(phone));
             desk.annul(&Annulment::sign(&authority, &desk.rulings())).unwrap();
-            assert!(!desk.roll.is_revoked(phone));
+            assert!(!desk.membership.is_revoked(phone));
         }
     }
 
@@ -363,11 +366,11 @@ mod tests {
         bed.wait(Millis::seconds(30));
         bed.meet(NORTH, SOUTH);
         let phone = bed.devices[PHONE].me.device;
-        let is_revoked = bed.devices[NORTH].roll.is_revoked(phone);
-        assert_eq!(bed.devices[SOUTH].roll.is_revoked(phone), is_revoked);
+        let is_revoked = bed.devices[NORTH].membership.is_revoked(phone);
+        assert_eq!(bed.devices[SOUTH].membership.is_revoked(phone), is_revoked);
         for shelter in [NORTH, SOUTH] {
             bed.restart(shelter, false);
-            assert_eq!(bed.devices[shelter].roll.is_revoked(phone), is_revoked);
+            assert_eq!(bed.devices[shelter].membership.is_revoked(phone), is_revoked);
         }
         is_revoked
     }
@@ -418,7 +421,7 @@ mod tests {
         let mut bed = Testbed::new(&[Role::Shelter; 3]);
         let (north, south) = (bed.devices[NORTH].me.device, bed.devices[SOUTH].me.device);
         let mut authority = Authority::found("valley", Timestamp(0), [255; 32]);
-        authority.catch_up(&bed.devices[NORTH].roll.fleet);
+        authority.catch_up(&bed.devices[NORTH].membership.fleet);
         let (delegation, key) = (authority.delegate(north).unwrap(), SecretKey::from([9; 32]));
         let ana = Volunteer { name: "Ana".into(), signing_key: key.signing_key(), link_key: key.link_key() };
         let certificate = delegation.enrol(ana, delegation.number(7), &bed.devices[NORTH].enrolment.secret);

@@ -1,7 +1,7 @@
 //! What neighbours remember of this device, by which it can tell an old or empty disk from a restart.
 //!
 //! A shelter's own receipts come back to it from its neighbours, and it answers nothing until its log has what they
-//! name. A receipt travels ahead of the log, so it may name positions that were on the lost disk alone. The shelter
+//! name. A receipt travels ahead of the log, so it may name offsets that were on the lost disk alone. The shelter
 //! therefore waits only for the part that can still be fetched: what its camp has, and what a vehicle has shown that it
 //! has. Session tokens go on protecting the clients that saw more.
 
@@ -10,7 +10,7 @@ use floodline_record::DeviceId;
 
 use crate::Millis;
 use crate::storage::rows::Rows;
-use crate::version::{Heads, Vector};
+use crate::version::{HighWaterMarks, VersionVector};
 
 /// `CatchUp::pledged`, in `Table::Retries`, which outlives a repair. The receipt that it came from is replaced at once.
 const PLEDGED: &[u8] = b"once pledged";
@@ -24,7 +24,7 @@ const CAMP_GATHERS_WITHIN: Millis = Millis::seconds(5);
 #[derive(Default)]
 pub(crate) struct CampLogs {
     /// All that any of them has.
-    pub union: Vector,
+    pub union: VersionVector,
     /// One of them has sent all that it can.
     pub is_any_drained: bool,
 }
@@ -32,20 +32,20 @@ pub(crate) struct CampLogs {
 pub(crate) struct CatchUp {
     started: Millis,
     /// What a shelter's log once had, by a receipt of its own that its disk has forgotten.
-    pledged: Vector,
+    pledged: VersionVector,
     /// What its camp said that it has just after the start. That is worth a short wait, but is no reason to refuse.
-    suspected: Vector,
+    suspected: VersionVector,
     /// The part of `suspected` that some neighbour had from another device. The rest may only be what lone phones
     /// numbered for themselves, and a shelter can be their hub while it fetches that.
-    shared: Vector,
+    shared: VersionVector,
     /// When it last began to lack what it had pledged, or what its camp has shared.
     behind_since: Millis,
     /// When a neighbour in its camp first said what it has, in this run.
     camp_first_heard: Option<Millis>,
     /// What peers from outside the camp have had beyond this log, in this run. It exists, so a vehicle can bring it.
-    elsewhere: Vector,
+    elsewhere: VersionVector,
     /// The writes that the device must have made, as its hub remembers them.
-    pub heads: Heads,
+    pub heads: HighWaterMarks,
 }
 
 impl CatchUp {
@@ -53,12 +53,12 @@ impl CatchUp {
         Self {
             started: now,
             pledged: disk.load(Table::Retries, PLEDGED).unwrap_or_default(),
-            suspected: Vector::default(),
-            shared: Vector::default(),
+            suspected: VersionVector::default(),
+            shared: VersionVector::default(),
             behind_since: now,
             camp_first_heard: None,
-            elsewhere: Vector::default(),
-            heads: Heads::default(),
+            elsewhere: VersionVector::default(),
+            heads: HighWaterMarks::default(),
         }
     }
 
@@ -67,20 +67,20 @@ impl CatchUp {
         !self.pledged.is_empty() || !self.suspected.is_empty()
     }
 
-    pub fn is_behind(&self, log: &Vector) -> bool {
+    pub fn is_behind(&self, log: &VersionVector) -> bool {
         !log.covers(&self.pledged)
     }
 
-    pub fn is_suspect(&self, log: &Vector, now: Millis) -> bool {
+    pub fn is_suspect(&self, log: &VersionVector, now: Millis) -> bool {
         now - self.started < SUSPECT_AFTER_START && !log.covers(&self.suspected)
     }
 
-    fn lacks_its_camps_past(&self, log: &Vector, now: Millis) -> bool {
+    fn lacks_its_camps_past(&self, log: &VersionVector, now: Millis) -> bool {
         self.is_behind(log) || (self.is_suspect(log, now) && !log.covers(&self.shared))
     }
 
     /// Whether it has been behind for long enough that another device should be the hub.
-    pub fn is_lagging(&self, log: &Vector, now: Millis) -> bool {
+    pub fn is_lagging(&self, log: &VersionVector, now: Millis) -> bool {
         self.lacks_its_camps_past(log, now) && now - self.behind_since >= CAMP_GATHERS_WITHIN
     }
 
@@ -92,14 +92,21 @@ impl CatchUp {
         [gathered, lagging, trusted].into_iter().flatten().filter(|&at| at > now).min()
     }
 
-    fn fall_behind(&mut self, log: &Vector, now: Millis) {
+    fn fall_behind(&mut self, log: &VersionVector, now: Millis) {
         if !self.lacks_its_camps_past(log, now) {
             self.behind_since = now;
         }
     }
 
     /// A neighbour in the camp has said what its log has. Only a shelter suspects its own disk because of that.
-    pub fn note_camp_log(&mut self, peer: DeviceId, theirs: &Vector, log: &Vector, is_shelter: bool, now: Millis) {
+    pub fn note_camp_log(
+        &mut self,
+        peer: DeviceId,
+        theirs: &VersionVector,
+        log: &VersionVector,
+        is_shelter: bool,
+        now: Millis,
+    ) {
         self.camp_first_heard.get_or_insert(now);
         if is_shelter && now - self.started < SUSPECT_AFTER_START && !log.covers(theirs) {
             self.fall_behind(log, now);
@@ -111,13 +118,13 @@ impl CatchUp {
     }
 
     /// A vehicle, or another camp's hub, has said what its log has.
-    pub fn note_far_log(&mut self, theirs: &Vector, log: &Vector) {
+    pub fn note_far_log(&mut self, theirs: &VersionVector, log: &VersionVector) {
         self.elsewhere.merge(theirs);
         self.elsewhere = self.elsewhere.beyond(log);
     }
 
-    /// A neighbour has a receipt of this shelter's, up to these positions, that its disk does not remember.
-    pub fn note_receipt(&mut self, disk: &mut dyn Disk, ends: &Vector, log: &Vector, now: Millis) {
+    /// A neighbour has a receipt of this shelter's, up to these offsets, that its disk does not remember.
+    pub fn note_receipt(&mut self, disk: &mut dyn Disk, ends: &VersionVector, log: &VersionVector, now: Millis) {
         self.fall_behind(log, now);
         self.pledged.merge(ends);
         if self.is_behind(log) {
@@ -126,7 +133,7 @@ impl CatchUp {
     }
 
     /// All that the device knows it can still fetch. Nothing until its camp has had time to say.
-    fn fetchable(&self, camp: &CampLogs, now: Millis) -> Option<Vector> {
+    fn fetchable(&self, camp: &CampLogs, now: Millis) -> Option<VersionVector> {
         let has_gathered = self.camp_first_heard.is_some_and(|heard| now - heard >= CAMP_GATHERS_WITHIN);
         (has_gathered && camp.is_any_drained).then(|| {
             let mut fetchable = camp.union.clone();
@@ -135,9 +142,9 @@ impl CatchUp {
         })
     }
 
-    /// Ends the wait if the log has every pledged position that can still be fetched.
-    pub fn review(&mut self, disk: &mut dyn Disk, log: &Vector, camp: &CampLogs, now: Millis) {
-        let has_what_is_left = |fetchable: Vector| {
+    /// Ends the wait if the log has every pledged offset that can still be fetched.
+    pub fn review(&mut self, disk: &mut dyn Disk, log: &VersionVector, camp: &CampLogs, now: Millis) {
+        let has_what_is_left = |fetchable: VersionVector| {
             self.pledged.iter().all(|(stream, last)| log.get(stream) >= last.min(fetchable.get(stream)))
         };
         if !self.is_behind(log) || self.fetchable(camp, now).is_some_and(has_what_is_left) {
@@ -166,13 +173,13 @@ mod tests {
 
     const GATHERED: Millis = CAMP_GATHERS_WITHIN;
 
-    fn up_to(last: u32) -> Vector {
-        let mut vector = Vector::default();
+    fn up_to(last: u32) -> VersionVector {
+        let mut vector = VersionVector::default();
         vector.raise(Stream(Writer { device: DeviceId(1), incarnation: 7 }), last);
         vector
     }
 
-    /// An empty shelter that has heard from a keeper with 80 positions that it once had 100.
+    /// An empty shelter that has heard from a keeper with 80 offsets that it once had 100.
     fn wiped() -> (CatchUp, MemoryDisk) {
         let mut disk = MemoryDisk::new(1 << 20);
         let mut shelter = CatchUp::open(&disk, Millis(0));

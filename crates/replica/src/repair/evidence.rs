@@ -11,9 +11,9 @@ use super::unshared::{AloneSince, last_recoverable};
 use crate::client::{History, Seen};
 use crate::gossip::state::{Content, Notice};
 use crate::log::{Entry, Handed, Sealed};
-use crate::member::{Outbox, Pocket, Settled};
+use crate::member::{Cache, Outbox, Settled};
 use crate::storage::rows::{Rows, decode};
-use crate::version::{Heads, Vector};
+use crate::version::{HighWaterMarks, VersionVector};
 
 pub(super) struct Evidence {
     pub past: Seen,
@@ -50,37 +50,36 @@ fn has_trace_of_others(disk: &dyn Disk, me: DeviceId) -> bool {
     let has_anothers = |seen: &Seen| {
         seen.updates.lasts().any(is_anothers) || seen.base.iter().any(|(stream, _)| stream.0.device != me)
     };
-    let pocket = Pocket::open(disk, me);
+    let cache = Cache::open(disk, me);
     let has_anothers_edit = |copy: Record| copy.last_edits().is_none_or(|edits| edits.iter().copied().any(is_anothers));
-    has_anothers(&Seen::everything_in(&pocket.cut.vector))
+    has_anothers(&Seen::everything_in(&cache.cut.vector))
         || has_anothers(History::open(disk, None).seen())
         || Settled::lasts(disk).lasts().next().is_some()
         || any_row(disk, Table::Notices, |notice: Notice| notice.pin.1 != me)
-        || any_row(disk, Table::Slices, |slice: Sealed| slice.span.stream.0.device != me)
-        || any_row(disk, Table::Loose, |it: Entry| it.place.stream.0.device != me || is_anothers(it.write.update.id))
+        || any_row(disk, Table::Segments, |segment: Sealed| segment.span.stream.0.device != me)
+        || any_row(disk, Table::Loose, |it: Entry| it.position.stream.0.device != me || is_anothers(it.write.update.id))
         || any_row(disk, Table::Outbox, |Handed { needs, seen, .. }| {
             has_anothers(&seen) || has_anothers(&Seen::everything_in(&needs))
         })
-        || pocket
-            .with_loans()
-            .filter_map(|id| Some((id, pocket.get(disk, id)?)))
+        || cache
+            .with_leases()
+            .filter_map(|id| Some((id, cache.get(disk, id)?)))
             .any(|(id, copy)| (is_anothers(id) && copy.has_create()) || has_anothers_edit(copy))
 }
 
 /// At least all that the device has shown, if the intact rows can tell.
 fn past_shown(disk: &dyn Disk, me: &Claims, damage: &Damage, damaged: &BTreeSet<Table>) -> Option<Seen> {
-    let (cut, is_spared) = (Pocket::open(disk, me.device).cut, |table| !damaged.contains(&table));
+    let (cut, is_spared) = (Cache::open(disk, me.device).cut, |table| !damaged.contains(&table));
     let mut past = Seen::default();
     if is_spared(Table::State) {
         past = noted_as_shown(disk, &cut.heads);
     } else if me.role == Role::Shelter {
-        (is_spared(Table::Slices) && is_spared(Table::Loose)).then_some(())?;
+        (is_spared(Table::Segments) && is_spared(Table::Loose)).then_some(())?;
         past.base = ends_of_log(disk);
     } else {
         // Each page of the journal has the whole frontier.
-        let has_frontier =
-            disk.bytes(Table::PocketJournal) > 0 || (Pocket::has_cut(disk) && !damage.may_leave_old_rows);
-        (is_spared(Table::PocketJournal) && has_frontier).then_some(())?;
+        let has_frontier = disk.bytes(Table::CacheJournal) > 0 || (Cache::has_cut(disk) && !damage.may_leave_old_rows);
+        (is_spared(Table::CacheJournal) && has_frontier).then_some(())?;
         past.base = cut.frontier;
     }
     if !is_spared(Table::Outbox) && !is_spared(Table::State) {
@@ -93,7 +92,7 @@ fn past_shown(disk: &dyn Disk, me: &Claims, damage: &Damage, damaged: &BTreeSet<
 
 /// What the intact rows name, if they cannot tell all that the device has shown.
 fn part_of_past_shown(disk: &dyn Disk, me: &Claims) -> Seen {
-    let mut past = noted_as_shown(disk, &Pocket::open(disk, me.device).cut.heads);
+    let mut past = noted_as_shown(disk, &Cache::open(disk, me.device).cut.heads);
     past.updates.merge(&absent_own_writes(disk));
     if me.role == Role::Shelter {
         // It may have shown all that is left of its log, and all that it had given receipts for.
@@ -105,7 +104,7 @@ fn part_of_past_shown(disk: &dyn Disk, me: &Claims) -> Seen {
                 logged.merge(&holdings.ends());
             }
         });
-        // No other device has the places that it gave while it was alone.
+        // No other device has the positions that it gave while it was alone.
         let was_alone = AloneSince::open(disk).is_some();
         logged.retain(|stream, _| stream.0.device != me.device || !was_alone);
         past.base.merge(&logged);
@@ -113,23 +112,23 @@ fn part_of_past_shown(disk: &dyn Disk, me: &Claims) -> Seen {
     past
 }
 
-/// `included` has the device's own writes that its pocket includes.
-fn noted_as_shown(disk: &dyn Disk, included: &Heads) -> Seen {
+/// `included` has the device's own writes that its cache includes.
+fn noted_as_shown(disk: &dyn Disk, included: &HighWaterMarks) -> Seen {
     let (mut past, outbox) = (History::open(disk, None).seen().clone(), Outbox::open(disk, included));
     outbox.pasts().for_each(|more| past.merge(more));
-    past.updates.merge(&included.beyond(&outbox.pen.written));
+    past.updates.merge(&included.beyond(&outbox.write_cursor.written));
     past
 }
 
-fn ends_of_log(disk: &dyn Disk) -> Vector {
-    let mut ends = Vector::default();
-    disk.each(Table::Slices, &[], |_, Sealed { span, .. }| ends.raise(span.stream, span.last));
-    disk.each(Table::Loose, &[], |_, Entry { place, .. }| ends.raise(place.stream, place.n));
+fn ends_of_log(disk: &dyn Disk) -> VersionVector {
+    let mut ends = VersionVector::default();
+    disk.each(Table::Segments, &[], |_, Sealed { span, .. }| ends.raise(span.stream, span.last));
+    disk.each(Table::Loose, &[], |_, Entry { position, .. }| ends.raise(position.stream, position.n));
     ends
 }
 
 /// The device's writes that have left the outbox, or have been lost from it.
-fn absent_own_writes(disk: &dyn Disk) -> Heads {
+fn absent_own_writes(disk: &dyn Disk) -> HighWaterMarks {
     let mut writes = Settled::lasts(disk);
     Outbox::named_and_absent(disk)
         .into_iter()

@@ -34,8 +34,8 @@ fn assert_shows_nothing_older(bed: &mut Testbed, ana: RecordId) {
 #[should_panic(expected = "an older version is shown")]
 fn known_bug_a_new_session_is_shown_nothing_older_though_damage_took_every_trace_of_an_update() {
     let (mut bed, ana) = after_showing_an_edit(Shelter, Shelter);
-    let edit = bed.devices[LAPTOP].cx.disk.keys(Table::Slices, &[]).pop().unwrap();
-    bed.repair(LAPTOP, |table, key| table != Table::Slices || key == edit);
+    let edit = bed.devices[LAPTOP].cx.disk.keys(Table::Segments, &[]).pop().unwrap();
+    bed.repair(LAPTOP, |table, key| table != Table::Segments || key == edit);
     assert_shows_nothing_older(&mut bed, ana);
 }
 
@@ -52,8 +52,8 @@ fn known_bug_a_wiped_laptop_waits_for_what_only_an_absent_vehicle_has() {
 #[should_panic(expected = "it is shown without its past")]
 fn known_bug_a_repaired_shelters_write_depends_on_what_the_damage_took() {
     let (mut bed, _) = after_showing_an_edit(Shelter, Shelter);
-    let edit = bed.devices[LAPTOP].cx.disk.keys(Table::Slices, &[]).pop().unwrap();
-    bed.repair(LAPTOP, |table, key| table == Table::Slices && key == edit);
+    let edit = bed.devices[LAPTOP].cx.disk.keys(Table::Segments, &[]).pop().unwrap();
+    bed.repair(LAPTOP, |table, key| table == Table::Segments && key == edit);
     bed.wait(Millis::minutes(1));
     let sighting = bed.create(LAPTOP, json!({ "name": "Bo Chen" }));
     bed.meet(LAPTOP, BEHIND);

@@ -27,7 +27,7 @@ impl LostWrites {
         disk.load(Table::Retries, KEY).unwrap_or_default()
     }
 
-    /// Each write names the one before it, and the pen names the last. The outbox must have been rebuilt from its parity.
+    /// Each write names the one before it, and the write cursor names the last. The outbox must have been rebuilt from its parity.
     pub fn note(disk: &mut dyn Disk, damage: &Damage) {
         let (mut lost, last) = (Self::open(disk), Outbox::last_written(disk));
         if !damage.has_spared(disk, Table::Outbox) {

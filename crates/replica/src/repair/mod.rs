@@ -1,6 +1,6 @@
 //! Starting again from the intact rows of a damaged disk.
 //!
-//! Nothing intact is thrown away. Slices and parcels become *strays*, and each is taken back as soon as
+//! Nothing intact is thrown away. Segments and bundles become *strays*, and each is taken back as soon as
 //! the log has all that it needs: at once up to the first gap, and the rest when others have refilled it.
 //! Nobody else may have the camp's latest writes, so those are handed in again if the gap stays.
 
@@ -26,29 +26,29 @@ use serde::de::DeserializeOwned;
 
 use self::evidence::Evidence;
 pub(crate) use self::unshared::AloneSince;
-pub(crate) use self::wait::{Awaited, RepairWait, View, awaits_lost_positions, name_lost_positions};
-use crate::bodies::{Hold, Parcel, Provenance};
+pub(crate) use self::wait::{Awaited, RepairWait, View, awaits_lost_positions, name_lost_offsets};
+use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::client::{History, raise_doubt};
 use crate::custody::Standing;
-use crate::custody::holdings::{Holdings, Lot};
-use crate::gossip::state::{Board, Notice};
+use crate::custody::holdings::{BodyRange, Holdings};
+use crate::gossip::state::{GossipState, Notice};
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::log::write_proofs;
 use crate::log::write_proofs::Pasts;
-use crate::log::{Entry, Handed, Position, Sealed, Slice};
-use crate::member::{Grip, Outbox, Pocket, Recovery, Spares};
-use crate::membership::Roll;
+use crate::log::{Entry, Handed, Offset, Sealed, Segment};
+use crate::member::{Cache, Outbox, Pinning, Recovery, Spares};
+use crate::membership::Membership;
 use crate::repair::lost_writes::LostWrites;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, decode, encode, number_in};
 use crate::timers::Timer;
-use crate::version::{Span, Stream, Vector};
+use crate::version::{Span, Stream, VersionVector};
 use crate::{Checks, Millis, Replica};
 
-const STRAY_SLICE: &[u8] = b"stray slice ";
-const STRAY_PARCEL: &[u8] = b"stray parcel ";
-/// For a slice whose entries were loose when the disk was damaged.
+const STRAY_SEGMENT: &[u8] = b"stray slice ";
+const STRAY_BUNDLE: &[u8] = b"stray parcel ";
+/// For a segment whose entries were loose when the disk was damaged.
 const STRAY_FRESH: &[u8] = b"stray fresh ";
 /// About this much is taken back in one poll, so that clients are served meanwhile.
 const BATCH_BYTES: usize = 256 << 10;
@@ -56,9 +56,9 @@ const BATCH_BYTES: usize = 256 << 10;
 /// The log, and the tables that must agree with it.
 const LOG: [Table; 10] = [
     Table::Loose,
-    Table::Slices,
-    Table::Shelf,
-    Table::Parcels,
+    Table::Segments,
+    Table::Items,
+    Table::Bundles,
     Table::Manifest,
     Table::BodyIndex,
     Table::Waiting,
@@ -100,15 +100,15 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
         clear_derived_tables(disk);
     }
     crate::storage::migrations::run(disk, me);
-    let pocket = Pocket::open(disk, DeviceId::default());
-    // A shelter's view is its log, and a vehicle's pocket follows its own log only. A handheld's outbox can make up for
+    let cache = Cache::open(disk, DeviceId::default());
+    // A shelter's view is its log, and a vehicle's cache follows its own log only. A handheld's outbox can make up for
     // its log, or its log for its outbox, but a write that both have lost must not stay in the view. Without its state,
-    // it can name what it has shown only by places, which must then be intact.
-    let keeps_view = !has_lost(&[Table::PocketJournal])
+    // it can name what it has shown only by positions, which must then be intact.
+    let keeps_view = !has_lost(&[Table::CacheJournal])
         && (!has_lost(&[Table::State])
-            || (!has_lost(&LOG) && Pocket::has_cut(disk) && Outbox::last_written(disk).is_some()))
-        && (!has_lost(&[Table::State, Table::Pocket]) || !damage.may_leave_old_rows)
-        && (!has_lost(&[Table::Outbox]) || (!has_lost(&LOG) && Outbox::has_all_beyond(disk, &pocket.cut.heads)))
+            || (!has_lost(&LOG) && Cache::has_cut(disk) && Outbox::last_written(disk).is_some()))
+        && (!has_lost(&[Table::State, Table::Cache]) || !damage.may_leave_old_rows)
+        && (!has_lost(&[Table::Outbox]) || (!has_lost(&LOG) && Outbox::has_all_beyond(disk, &cache.cut.heads)))
         && (!has_lost_log || me.role == Role::Handheld);
 
     if !keeps_view {
@@ -120,24 +120,24 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
         let prefixes: &[&[u8]] = if keeps_view { &LOG_ROWS } else { &[&[]] };
         prefixes.iter().for_each(|prefix| disk.clear(Table::State, prefix));
         clear_derived_tables(disk);
-        Board::salvage(disk);
+        GossipState::salvage(disk);
         seal_loose(disk);
         Strays::set_aside(disk);
         raise_doubt(disk, Doubt::Repaired);
     } else if has_lost(&[Table::Notices]) {
-        Board::salvage(disk);
+        GossipState::salvage(disk);
     }
     disk.clear(Table::State, KEYLESS);
 
     if !keeps_view {
-        return empty_pocket(disk, pocket.records().collect());
+        return empty_cache(disk, cache.records().collect());
     }
-    if has_lost(&[Table::State, Table::Pocket]) {
-        Pocket::note_damage(disk, has_lost(&[Table::State]));
+    if has_lost(&[Table::State, Table::Cache]) {
+        Cache::note_damage(disk, has_lost(&[Table::State]));
         raise_doubt(disk, Doubt::Repaired);
     }
-    if has_lost(&[Table::State, Table::Outbox, Table::PocketBodies]) {
-        pocket.records().for_each(|record| Recovery::default().add(disk, record));
+    if has_lost(&[Table::State, Table::Outbox, Table::CacheBodies]) {
+        cache.records().for_each(|record| Recovery::default().add(disk, record));
     }
 }
 
@@ -145,55 +145,56 @@ fn clear_derived_tables(disk: &mut dyn Disk) {
     Table::ALL.into_iter().filter(|table| !table.outlives_a_repair()).for_each(|table| disk.clear(table, &[]));
 }
 
-/// Nothing says what the pocket's records are as of, or what the device has shown and written since.
-fn empty_pocket(disk: &mut dyn Disk, mut own_records: BTreeSet<RecordId>) {
-    [Table::Pocket, Table::PocketJournal, Table::PocketBodies].into_iter().for_each(|table| disk.clear(table, &[]));
+/// Nothing says what the cache's records are as of, or what the device has shown and written since.
+fn empty_cache(disk: &mut dyn Disk, mut own_records: BTreeSet<RecordId>) {
+    [Table::Cache, Table::CacheJournal, Table::CacheBodies].into_iter().for_each(|table| disk.clear(table, &[]));
     History::void(disk);
 
     // The next hub is asked for copies of these.
     own_records.extend(Outbox::salvage(disk));
     Spares::renew(disk);
-    let mut pocket = Pocket::open(disk, DeviceId::default());
+    let mut cache = Cache::open(disk, DeviceId::default());
     for record in own_records {
-        pocket.keep(disk, record, Grip::Blind, &Record::default());
+        cache.keep(disk, record, Pinning::Blind, &Record::default());
     }
 }
 
-/// Entries, slices and parcels say what they are, so they can do without their keys. As strays, they need no position
+/// Entries, segments and bundles say what they are, so they can do without their keys. As strays, they need no offset
 /// in particular.
 fn place_keyless(disk: &mut dyn Disk) {
     fn exactly<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
         decode(bytes).filter(|value| encode(value) == bytes)
     }
     let keys = disk.keys(Table::State, KEYLESS);
-    let used = [Table::Slices, Table::Loose].map(|table| disk.keys(table, &[]).last().map_or(0, |key| number_in(key)));
-    for (key, position) in keys.iter().zip(used[0].max(used[1]) + 1..) {
+    let used =
+        [Table::Segments, Table::Loose].map(|table| disk.keys(table, &[]).last().map_or(0, |key| number_in(key)));
+    for (key, offset) in keys.iter().zip(used[0].max(used[1]) + 1..) {
         let value = disk.get(Table::State, key).unwrap_or_default();
         if exactly::<Entry>(&value).is_some() {
-            disk.put(Table::Loose, &position.to_be_bytes(), &value);
-        } else if exactly::<Sealed>(&value).is_some() && Slice::reopen(&value).is_some() {
-            disk.put(Table::Slices, &position.to_be_bytes(), &value);
-        } else if let Some(parcel) = exactly::<Parcel>(&value).filter(|parcel| parcel.open().is_some())
-            && disk.get(Table::Parcels, &encode(&parcel.lot)).is_none()
+            disk.put(Table::Loose, &offset.to_be_bytes(), &value);
+        } else if exactly::<Sealed>(&value).is_some() && Segment::reopen(&value).is_some() {
+            disk.put(Table::Segments, &offset.to_be_bytes(), &value);
+        } else if let Some(bundle) = exactly::<Bundle>(&value).filter(|bundle| bundle.open().is_some())
+            && disk.get(Table::Bundles, &encode(&bundle.body_range)).is_none()
         {
-            disk.put(Table::Parcels, &encode(&parcel.lot), &value);
+            disk.put(Table::Bundles, &encode(&bundle.body_range), &value);
         }
     }
 }
 
 /// Whether a disk has a write or a notice that shows it to be another device's, or another fleet's.
 pub fn is_another_devices(disk: &dyn Disk, enrolment: &Enrolment) -> bool {
-    let (roll, me) = (Roll::new(enrolment, Checks::default()), enrolment.certificate.claims.device);
+    let (membership, me) = (Membership::new(enrolment, Checks::default()), enrolment.certificate.claims.device);
     let mut is_foreign = false;
     disk.scan(Table::Outbox, &[], &mut |_, row| {
         is_foreign = decode(row).is_some_and(|Handed { write, .. }| {
             write.update.id.writer.device != me
-                || write.proof.verify_writes(&roll, write.update.id, write.head()).is_err()
+                || write.proof.verify_writes(&membership, write.update.id, write.head()).is_err()
         });
         false
     });
     disk.each(Table::Notices, &[], |_, notice: Notice| {
-        is_foreign |= notice.pin.1 == me && matches!(notice.verify(&roll), Err(Fault::Forged));
+        is_foreign |= notice.pin.1 == me && matches!(notice.verify(&membership), Err(Fault::Forged));
     });
     is_foreign
 }
@@ -201,19 +202,21 @@ pub fn is_another_devices(disk: &dyn Disk, enrolment: &Enrolment) -> bool {
 fn seal_loose(disk: &mut dyn Disk) {
     let mut streams = BTreeMap::<Stream, BTreeMap<u32, (Vec<u8>, Entry)>>::new();
     disk.each(Table::Loose, &[], |key, entry: Entry| {
-        streams.entry(entry.place.stream).or_default().insert(entry.place.n, (key.to_vec(), entry));
+        streams.entry(entry.position.stream).or_default().insert(entry.position.n, (key.to_vec(), entry));
     });
     let mut pasts = Pasts::open(disk);
     for stream in streams.into_values() {
         let (keys, entries): (Vec<_>, Vec<_>) = stream.into_values().unzip();
         let mut from = 0;
         while from < entries.len() {
-            let (count, slice) = Slice::seal_next(&entries[from..]);
+            let (count, segment) = Segment::seal_next(&entries[from..]);
             let run = &entries[from..][..count];
-            disk.put(Table::Slices, &keys[from], &slice);
+            disk.put(Table::Segments, &keys[from], &segment);
             disk.put(Table::State, &[STRAY_FRESH, &keys[from]].concat(), &[0]);
             Pasts::of(run).for_each(|(span, row)| pasts.put(disk, span, &row, u64::MAX));
-            Parcel::wrap_entries(run).iter().for_each(|parcel| disk.save(Table::Parcels, &encode(&parcel.lot), parcel));
+            Bundle::wrap_entries(run)
+                .iter()
+                .for_each(|bundle| disk.save(Table::Bundles, &encode(&bundle.body_range), bundle));
             from += run.len();
         }
     }
@@ -223,65 +226,65 @@ fn seal_loose(disk: &mut dyn Disk) {
 /// Rows that are on the disk, but not yet in the log or the hold.
 #[derive(Default)]
 pub(crate) struct Strays {
-    slices: BTreeMap<Position, (Span, Vector)>,
-    parcels: BTreeSet<Lot>,
+    segments: BTreeMap<Offset, (Span, VersionVector)>,
+    bundles: BTreeSet<BodyRange>,
     /// Bodies that have been looked for in those, in vain.
     pub lacked: BTreeSet<UpdateId>,
 }
 
 impl Strays {
-    /// Makes strays of all the slices and parcels on a disk.
+    /// Makes strays of all the segments and bundles on a disk.
     pub fn set_aside(disk: &mut dyn Disk) {
         let mut rows = Vec::new();
-        disk.each(Table::Slices, &[], |key, Sealed { span, needs, .. }| {
-            rows.push(([STRAY_SLICE, key].concat(), encode(&(span, needs))));
+        disk.each(Table::Segments, &[], |key, Sealed { span, needs, .. }| {
+            rows.push(([STRAY_SEGMENT, key].concat(), encode(&(span, needs))));
         });
-        rows.extend(disk.keys(Table::Parcels, &[]).iter().map(|key| ([STRAY_PARCEL, key].concat(), vec![0])));
+        rows.extend(disk.keys(Table::Bundles, &[]).iter().map(|key| ([STRAY_BUNDLE, key].concat(), vec![0])));
         rows.iter().for_each(|(key, value)| disk.put(Table::State, key, value));
     }
 
     pub fn open(disk: &dyn Disk) -> Self {
         let mut strays = Self::default();
-        disk.each(Table::State, STRAY_SLICE, |key, slice| _ = strays.slices.insert(number_in(key), slice));
-        disk.each(Table::State, STRAY_PARCEL, |key, ()| strays.parcels.extend(decode::<Lot>(key)));
+        disk.each(Table::State, STRAY_SEGMENT, |key, segment| _ = strays.segments.insert(number_in(key), segment));
+        disk.each(Table::State, STRAY_BUNDLE, |key, ()| strays.bundles.extend(decode::<BodyRange>(key)));
         strays
     }
 
     pub fn is_empty(&self) -> bool {
-        self.slices.is_empty() && self.parcels.is_empty()
+        self.segments.is_empty() && self.bundles.is_empty()
     }
 
     fn count(&self) -> usize {
-        self.slices.len() + self.parcels.len()
+        self.segments.len() + self.bundles.len()
     }
 
     pub fn spans(&self) -> impl Iterator<Item = Span> + '_ {
-        self.slices.values().map(|&(span, _)| span)
+        self.segments.values().map(|&(span, _)| span)
     }
 
-    pub fn slices(&self) -> impl Iterator<Item = (Position, Span)> + '_ {
-        self.slices.iter().map(|(&position, &(span, _))| (position, span))
+    pub fn segments(&self) -> impl Iterator<Item = (Offset, Span)> + '_ {
+        self.segments.iter().map(|(&offset, &(span, _))| (offset, span))
     }
 
-    pub fn parcels(&self) -> impl Iterator<Item = &Lot> {
-        self.parcels.iter()
+    pub fn bundles(&self) -> impl Iterator<Item = &BodyRange> {
+        self.bundles.iter()
     }
 
-    /// The places that must be in a log before all these slices can be.
-    pub fn needs(&self) -> Vector {
-        let mut all = Vector::default();
-        for (span, needs) in self.slices.values() {
+    /// The positions that must be in a log before all these segments can be.
+    pub fn needs(&self) -> VersionVector {
+        let mut all = VersionVector::default();
+        for (span, needs) in self.segments.values() {
             all.merge(needs);
             all.raise(span.stream, span.first - 1);
         }
         all
     }
 
-    /// How far a log gets from `vector` by taking back the slices that fit in.
-    fn reach_from(&self, vector: &Vector) -> Vector {
+    /// How far a log gets from `vector` by taking back the segments that fit in.
+    fn reach_from(&self, vector: &VersionVector) -> VersionVector {
         let (mut reach, mut before) = (vector.clone(), None);
         while before.replace(reach.total()) != Some(reach.total()) {
-            for (span, needs) in self.slices.values() {
+            for (span, needs) in self.segments.values() {
                 if reach.admits(*span, needs) {
                     reach.raise(span.stream, span.last);
                 }
@@ -290,30 +293,30 @@ impl Strays {
         reach
     }
 
-    /// The parcels whose summaries are here too.
-    pub fn whole(&self) -> impl Iterator<Item = Lot> + '_ {
-        let summaries: Holdings = self.spans().flat_map(Lot::both).collect();
-        self.parcels.iter().copied().filter(move |&lot| summaries.covers(lot))
+    /// The bundles whose summaries are here too.
+    pub fn whole(&self) -> impl Iterator<Item = BodyRange> + '_ {
+        let summaries: Holdings = self.spans().flat_map(BodyRange::both).collect();
+        self.bundles.iter().copied().filter(move |&body_range| summaries.covers(body_range))
     }
 
-    /// The log must keep clear of the positions before this.
-    pub fn end(&self) -> Position {
-        self.slices.last_key_value().map_or(0, |(position, _)| position + 1)
+    /// The log must keep clear of the offsets before this.
+    pub fn end(&self) -> Offset {
+        self.segments.last_key_value().map_or(0, |(offset, _)| offset + 1)
     }
 
-    fn forget_slice(&mut self, disk: &mut dyn Disk, position: Position) {
-        let key = position.to_be_bytes();
-        disk.delete(Table::Slices, &key);
-        disk.delete(Table::State, &[STRAY_SLICE, &key].concat());
+    fn forget_segment(&mut self, disk: &mut dyn Disk, offset: Offset) {
+        let key = offset.to_be_bytes();
+        disk.delete(Table::Segments, &key);
+        disk.delete(Table::State, &[STRAY_SEGMENT, &key].concat());
         disk.delete(Table::State, &[STRAY_FRESH, &key].concat());
-        self.slices.remove(&position);
+        self.segments.remove(&offset);
     }
 }
 
 impl Replica {
     /// A full shelter has no room to place its salvaged writes. It showed them before the damage, and does so again.
     pub(crate) fn restore_own_writes(&mut self) {
-        if !self.has_pocket() {
+        if !self.has_cache() {
             self.outbox.restore(&*self.cx.disk, self.log.vector(), self.log.heads());
         }
     }
@@ -334,7 +337,7 @@ impl Replica {
     pub(crate) fn review_strays(&mut self) {
         if !self.strays.is_empty() {
             self.cx.timers.set(Timer::Reclaim, self.cx.now + Millis(1));
-        } else if !self.has_pocket() {
+        } else if !self.has_cache() {
             self.repair_wait.note_log_rebuilt(&mut *self.cx.disk, &self.log, self.cx.wall);
         }
     }
@@ -342,15 +345,15 @@ impl Replica {
     /// Takes back the strays that fit in now, and lets go of those that are no longer needed.
     pub(crate) fn reclaim_strays(&mut self) {
         let mut bytes = 0;
-        for position in self.strays.slices.keys().copied().collect::<Vec<_>>() {
-            bytes += if bytes < BATCH_BYTES { self.reclaim_slice(position).unwrap_or(0) } else { 0 };
+        for offset in self.strays.segments.keys().copied().collect::<Vec<_>>() {
+            bytes += if bytes < BATCH_BYTES { self.reclaim_segment(offset).unwrap_or(0) } else { 0 };
         }
-        if bytes == 0 && !self.has_pocket() {
+        if bytes == 0 && !self.has_cache() {
             self.repair_wait.note_log_rebuilt(&mut *self.cx.disk, &self.log, self.cx.wall);
         }
-        let strays = self.strays.parcels.clone();
-        for &lot in &strays {
-            bytes += if bytes < BATCH_BYTES { self.reclaim_parcel(lot).unwrap_or(0) } else { 0 };
+        let strays = self.strays.bundles.clone();
+        for &body_range in &strays {
+            bytes += if bytes < BATCH_BYTES { self.reclaim_bundle(body_range).unwrap_or(0) } else { 0 };
         }
         if bytes > 0 {
             self.exchanges.cargo_changed();
@@ -362,24 +365,24 @@ impl Replica {
         }
     }
 
-    /// A write behind a gap may depend on nothing in it, or only on updates that have been given other places.
+    /// A write behind a gap may depend on nothing in it, or only on updates that have been given other positions.
     /// Others may have what was sealed, and the gap will likely be refilled, so that waits until it plainly will not.
     pub(crate) fn hand_in_strays(&mut self) {
-        for (position, span) in self.strays.slices().collect::<Vec<_>>() {
+        for (offset, span) in self.strays.segments().collect::<Vec<_>>() {
             let rows: Vec<_> = self.pasts.within(span).collect();
-            let is_fresh =
-                || self.cx.disk.get(Table::State, &[STRAY_FRESH, &position.to_be_bytes()].concat()).is_some();
-            if rows.is_empty() || !(self.foundering.is_blocked(self.cx.now) || is_fresh()) {
+            let is_fresh = || self.cx.disk.get(Table::State, &[STRAY_FRESH, &offset.to_be_bytes()].concat()).is_some();
+            if rows.is_empty() || !(self.log_reset.is_blocked(self.cx.now) || is_fresh()) {
                 continue;
             }
-            let mut writes =
-                write_proofs::slice_at(&*self.cx.disk, position).map(|slice| self.unseal(slice)).unwrap_or_default();
+            let mut writes = write_proofs::segment_at(&*self.cx.disk, offset)
+                .map(|segment| self.unseal(segment))
+                .unwrap_or_default();
             writes.retain(|handed| !self.log.heads().has(handed.write.update.id));
             let mut is_done = true;
             for handed in writes {
                 let id = handed.write.update.id;
                 if handed.write.lacks_its_body() {
-                    let is_due = self.foundering.is_long_blocked(self.cx.now) && self.me.role >= Role::Truck;
+                    let is_due = self.log_reset.is_long_blocked(self.cx.now) && self.me.role >= Role::Truck;
                     is_done &= is_due && self.place_bare(handed).is_ok() && self.log.heads().has(id);
                 } else if !self.take_handed(LOCAL, handed).is_ok_and(|had_room| had_room) {
                     return;
@@ -390,17 +393,17 @@ impl Replica {
     }
 
     /// Lets go of the strays that hold nothing but this handheld's own lasting writes. Its outbox has those too, and
-    /// until the pocket has found room for them as well, the log takes nothing, and no stray is ever reclaimed.
+    /// until the cache has found room for them as well, the log takes nothing, and no stray is ever reclaimed.
     pub(crate) fn drop_lasting_strays(&mut self) {
         if self.me.role != Role::Handheld {
             return;
         }
-        for (position, _) in self.strays.slices().collect::<Vec<_>>() {
+        for (offset, _) in self.strays.segments().collect::<Vec<_>>() {
             let is_lasting = |id| self.outbox.get(id).is_some_and(|own| own.standing() == Standing::Lasting);
-            let slice =
-                self.cx.disk.get(Table::Slices, &position.to_be_bytes()).and_then(|bytes| Slice::reopen(&bytes));
-            if slice.is_some_and(|slice| slice.updates.iter().all(|update| is_lasting(update.id))) {
-                self.strays.forget_slice(&mut *self.cx.disk, position);
+            let segment =
+                self.cx.disk.get(Table::Segments, &offset.to_be_bytes()).and_then(|bytes| Segment::reopen(&bytes));
+            if segment.is_some_and(|segment| segment.updates.iter().all(|update| is_lasting(update.id))) {
+                self.strays.forget_segment(&mut *self.cx.disk, offset);
             }
         }
     }
@@ -409,49 +412,50 @@ impl Replica {
     fn has_passed(&self, span: Span) -> bool {
         self.me.role != Role::Shelter
             && self.log.floor().get(span.stream) >= span.first
-            && self.board.is_safe_elsewhere(&self.roll, span, self.me.role)
+            && self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role)
     }
 
     /// Returns its size, if it is a stray no longer.
-    fn reclaim_slice(&mut self, position: Position) -> Option<usize> {
-        let (span, needs) = self.strays.slices.get(&position)?;
-        let (span, key) = (*span, position.to_be_bytes());
+    fn reclaim_segment(&mut self, offset: Offset) -> Option<usize> {
+        let (span, needs) = self.strays.segments.get(&offset)?;
+        let (span, key) = (*span, offset.to_be_bytes());
         let (is_skipped, is_needed) = (self.log.vector().has(span), !self.log.retains(span) && !self.has_passed(span));
         if is_needed && !is_skipped && !self.log.admits(span, needs) {
             return None;
         }
-        let bytes = self.cx.disk.get(Table::Slices, &key)?;
+        let bytes = self.cx.disk.get(Table::Segments, &key)?;
         if is_needed {
             // It is on the disk already, and takes more room only while it moves.
-            let slice = Slice::reopen(&bytes).filter(|_| self.make_room_for(Use::Refresh, bytes.len() as u64))?;
+            let segment = Segment::reopen(&bytes).filter(|_| self.make_room_for(Use::Refresh, bytes.len() as u64))?;
             if is_skipped {
-                self.log.put_back(&mut *self.cx.disk, &slice, &bytes);
+                self.log.put_back(&mut *self.cx.disk, &segment, &bytes);
             } else {
-                let growth = self.log.add_slice(&mut self.cx, &slice, &bytes, &self.roll).ok()?;
+                let growth = self.log.add_segment(&mut self.cx, &segment, &bytes, &self.membership).ok()?;
                 self.log_grew(growth);
             }
         }
-        self.strays.forget_slice(&mut *self.cx.disk, position);
+        self.strays.forget_segment(&mut *self.cx.disk, offset);
         Some(bytes.len())
     }
 
-    fn reclaim_parcel(&mut self, lot: Lot) -> Option<usize> {
-        if !self.log.retains(lot.span) && !self.has_passed(lot.span) {
+    fn reclaim_bundle(&mut self, body_range: BodyRange) -> Option<usize> {
+        if !self.log.retains(body_range.span) && !self.has_passed(body_range.span) {
             return None;
         }
-        // If the same parcel has come again, its row is the hold's.
-        let key = encode(&lot);
-        let bytes = self.cx.disk.get(Table::Parcels, &key).filter(|_| !self.hold.parcels.contains_key(&lot));
+        // If the same bundle has come again, its row is the hold's.
+        let key = encode(&body_range);
+        let bytes =
+            self.cx.disk.get(Table::Bundles, &key).filter(|_| !self.body_store.bundles.contains_key(&body_range));
         match &bytes {
-            Some(bytes) if self.log.retains(lot.span) => {
-                let bodies = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, bytes).ok()?;
-                self.hold.stow(&mut *self.cx.disk, lot, bytes, &bodies, Provenance::Native, self.cx.now);
+            Some(bytes) if self.log.retains(body_range.span) => {
+                let bodies = BodyStore::verify(&*self.cx.disk, &self.log, &self.membership, body_range, bytes).ok()?;
+                self.body_store.stow(&mut *self.cx.disk, body_range, bytes, &bodies, Provenance::Native, self.cx.now);
             }
-            Some(_) => self.cx.disk.delete(Table::Parcels, &key),
+            Some(_) => self.cx.disk.delete(Table::Bundles, &key),
             None => {}
         }
-        self.cx.disk.delete(Table::State, &[STRAY_PARCEL, &key].concat());
-        self.strays.parcels.remove(&lot);
+        self.cx.disk.delete(Table::State, &[STRAY_BUNDLE, &key].concat());
+        self.strays.bundles.remove(&body_range);
         Some(bytes.map_or(0, |bytes| bytes.len()))
     }
 }

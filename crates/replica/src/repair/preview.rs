@@ -9,19 +9,19 @@ use std::collections::BTreeSet;
 use floodline_record::RecordId;
 
 use crate::client::Seen;
-use crate::log::{Log, Slice};
-use crate::version::{Heads, Vector};
+use crate::log::{Log, Segment};
+use crate::version::{HighWaterMarks, VersionVector};
 
 /// It stops asking once it has noted this many, which take a few megabytes.
 const MAX_RECORDS: usize = 100_000;
 
-/// The log as it would be with the slices that have been looked at.
+/// The log as it would be with the segments that have been looked at.
 pub(super) struct Preview {
     /// All that the device may have shown.
     past: Seen,
-    vector: Vector,
-    heads: Heads,
-    /// The records that those slices would change.
+    vector: VersionVector,
+    heads: HighWaterMarks,
+    /// The records that those segments would change.
     records: BTreeSet<RecordId>,
 }
 
@@ -39,16 +39,16 @@ impl Preview {
         !self.records.contains(&record) && self.is_complete()
     }
 
-    /// The vector beyond which it needs to look at slices, if it does.
-    pub fn next(&self) -> Option<&Vector> {
+    /// The vector beyond which it needs to look at segments, if it does.
+    pub fn next(&self) -> Option<&VersionVector> {
         (!self.is_complete() && self.records.len() < MAX_RECORDS).then_some(&self.vector)
     }
 
-    /// A slice counts only after all that it depends on, and only while there is something left to look for.
-    pub fn look_at(&mut self, slice: &Slice, log: &Log) {
-        if self.next().is_some_and(|vector| vector.admits(slice.span, &slice.needs)) {
-            self.vector.raise(slice.span.stream, slice.span.last);
-            for update in slice.updates.iter().filter(|update| !log.heads().has(update.id)) {
+    /// A segment counts only after all that it depends on, and only while there is something left to look for.
+    pub fn look_at(&mut self, segment: &Segment, log: &Log) {
+        if self.next().is_some_and(|vector| vector.admits(segment.span, &segment.needs)) {
+            self.vector.raise(segment.span.stream, segment.span.last);
+            for update in segment.updates.iter().filter(|update| !log.heads().has(update.id)) {
                 self.heads.add(update.id);
                 self.records.insert(update.record());
             }

@@ -97,8 +97,10 @@ fn a_repair_keeps_certificates_and_revocations() {
     shelter.replica.publish(Topic::Ruling(Ruling::Revoked(stolen)), &());
     shelter.write(sighting("Ana Ruiz"));
 
-    let roll = shelter.repaired(|table, _| table == Table::State).replica.roll;
-    assert!(roll.get(newcomer.claims.device).is_some() && roll.is_revoked(stolen) && !roll.is_revoked(me));
+    let membership = shelter.repaired(|table, _| table == Table::State).replica.membership;
+    assert!(
+        membership.get(newcomer.claims.device).is_some() && membership.is_revoked(stolen) && !membership.is_revoked(me)
+    );
 }
 
 #[test]
@@ -134,8 +136,8 @@ fn a_repair_that_loses_no_write_reports_none() {
 fn a_handheld_goes_on_keeping_its_records_whose_writes_have_left_its_outbox() {
     let (mut phone, _) = Device::new(Role::Handheld);
     let record = phone.write(sighting("Ana Ruiz")).record;
-    let phone = phone.repaired(|table, _| table != Table::Pocket);
-    assert!(phone.replica.pocket.owns(record));
+    let phone = phone.repaired(|table, _| table != Table::Cache);
+    assert!(phone.replica.cache.owns(record));
 }
 
 /// A phone that has placed two writes as its own hub, and the first one's record.
@@ -161,7 +163,7 @@ fn a_handheld_shows_its_records_at_once_if_the_damage_has_spared_them() {
 
 #[test]
 fn a_handheld_whose_cache_is_damaged_shows_its_intact_writes() {
-    shows_an_intact_write_after_losing(&[Table::Pocket]);
+    shows_an_intact_write_after_losing(&[Table::Cache]);
 }
 
 #[test]
@@ -196,7 +198,7 @@ fn phone_with_a_write_that_follows_anothers() -> (Device, Written) {
     // It has been shown another device's update, which its next write depends on.
     let writer = floodline_record::Writer { device: DeviceId(2), incarnation: 7 };
     phone.replica.recorder().note_updates(Some([UpdateId { writer, seq: 1 }]));
-    phone.replica.pocket.cut.frontier.raise(Stream(writer), 1);
+    phone.replica.cache.cut.frontier.raise(Stream(writer), 1);
     let written = phone.write(sighting("Ana Ruiz"));
     (phone, written)
 }
@@ -269,7 +271,7 @@ fn no_role_shows_an_older_version_after_damage_to_its_log_and_journal() {
         (0..30).for_each(|_| device.wait(1));
 
         let is_lost =
-            |table, row: &[u8]| table == Table::PocketJournal || (table == Table::Loose && has(row, "North school"));
+            |table, row: &[u8]| table == Table::CacheJournal || (table == Table::Loose && has(row, "North school"));
         let mut device = device.repaired(is_lost);
         let mut versions = Vec::new();
         for _ in 0..300 {
@@ -348,7 +350,7 @@ fn a_stranded_write_that_was_dealt_with_before_the_drive_filled_does_not_hide_it
 }
 
 #[test]
-fn entries_slices_and_parcels_are_taken_back_without_their_keys() {
+fn entries_segments_and_bundles_are_taken_back_without_their_keys() {
     let (mut shelter, _) = Device::new(Role::Shelter);
     let mut records = Vec::new();
     for number in 0..6 {
@@ -364,7 +366,7 @@ fn entries_slices_and_parcels_are_taken_back_without_their_keys() {
         }
     }
     shelter.wait(0);
-    for table in [Table::Loose, Table::Slices, Table::Parcels] {
+    for table in [Table::Loose, Table::Segments, Table::Bundles] {
         let key = shelter.disk.keys(table, &[]).swap_remove(1);
         let value = shelter.disk.get(table, &key).unwrap();
         shelter.disk.delete(table, &key);
@@ -417,8 +419,8 @@ fn writes_after_a_full_drive_depend_on_the_cached_updates_and_not_on_their_place
     let target = floodline_record::Target::Create { kind: Kind::Sighting, about: None };
     let at = Default::default();
     copy.apply(&floodline_record::Update { id, at, target, changes: vec![], replaces: vec![], body: None });
-    phone.replica.pocket.keep(&mut phone.disk, id, Grip::Lent, &copy);
-    phone.replica.pocket.cut.frontier.raise(Stream(writer), 5);
+    phone.replica.cache.keep(&mut phone.disk, id, Pinning::Lent, &copy);
+    phone.replica.cache.cut.frontier.raise(Stream(writer), 5);
     phone.replica.resume_writing(false);
     let written = phone.write(sighting("Bo Chen")).update;
     let seen = phone.replica.outbox.handed(&phone.disk, written).unwrap().seen;
@@ -429,17 +431,17 @@ fn writes_after_a_full_drive_depend_on_the_cached_updates_and_not_on_their_place
 fn a_session_that_read_from_a_full_drive_is_not_taken_for_one_of_a_lost_disk() {
     let (mut phone, _) = Device::new(Role::Handheld);
     let writer = floodline_record::Writer { device: DeviceId(2), incarnation: 7 };
-    let (loan, supply) = (UpdateId { writer, seq: 1 }, UpdateId { writer, seq: 2 });
-    phone.replica.pocket.keep(&mut phone.disk, loan, Grip::Lent, &Record::default());
+    let (lease, supply) = (UpdateId { writer, seq: 1 }, UpdateId { writer, seq: 2 });
+    phone.replica.cache.keep(&mut phone.disk, lease, Pinning::Lent, &Record::default());
     phone.wait(0);
     let mut full = phone.read_only();
-    full.recorder().note_unkept(loan);
+    full.recorder().note_unkept(lease);
     full.recorder().take_for_write();
     let session = respond(&mut full, Request::Status, None).session;
 
     let mut phone = Device::on(phone.enrolment, phone.disk, 4);
     phone.replica.resume_writing(false);
-    // No log can answer for it, as when its pocket is ahead of its own.
+    // No log can answer for it, as when its cache is ahead of its own.
     phone.replica.attach(None);
     let hand_out = Edit { add: [("blankets".into(), -3)].into(), ..Edit::default() };
     respond(&mut phone.replica, Request::Edit(supply, hand_out), Some(&session)).result.unwrap();
@@ -450,13 +452,13 @@ fn a_session_that_read_from_a_full_drive_is_not_taken_for_one_of_a_lost_disk() {
 fn a_write_depends_on_the_whole_view_once_that_is_assumed_to_have_been_shown() {
     let (mut phone, _) = Device::new(Role::Handheld);
     let anothers = Stream(floodline_record::Writer { device: DeviceId(2), incarnation: 7 });
-    phone.replica.pocket.cut.frontier.raise(anothers, 5);
+    phone.replica.cache.cut.frontier.raise(anothers, 5);
     let depends_on = |phone: &mut Device, name| {
         let id = phone.write(sighting(name)).update;
         phone.replica.outbox.handed(&phone.disk, id).unwrap().seen.base.get(anothers)
     };
     assert_eq!(depends_on(&mut phone, "Ana Ruiz"), 0);
-    phone.replica.pocket.cut.frontier.raise(anothers, 5);
+    phone.replica.cache.cut.frontier.raise(anothers, 5);
     phone.replica.recorder().assume_all_was_shown();
     assert_eq!(depends_on(&mut phone, "Bo Chen"), 5);
 }

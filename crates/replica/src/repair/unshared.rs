@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::member::Outbox;
 use crate::storage::rows::Rows;
-use crate::version::Heads;
+use crate::version::HighWaterMarks;
 
 /// In `Table::Retries`, from a write that the device makes with no neighbour until it has one or fills a drive.
 const ALONE: &[u8] = b"alone since";
@@ -41,7 +41,7 @@ impl AloneSince {
     }
 
     /// Takes out of `past` the device's writes that were on its disk alone.
-    pub(super) fn leave_out_unshared(self, past: &mut Heads, me: DeviceId) {
+    pub(super) fn leave_out_unshared(self, past: &mut HighWaterMarks, me: DeviceId) {
         let before = past.len();
         past.retain(|writer, seq| writer.device != me || !self.is_unshared(UpdateId { writer, seq }));
         if let Some(last_shared) = self.0.filter(|_| past.len() < before) {

@@ -15,10 +15,10 @@ use super::evidence::Evidence;
 use super::preview::Preview;
 use super::unshared::AloneSince;
 use crate::client::Seen;
-use crate::log::{Log, Slice, is_in_the_future};
-use crate::member::{Outbox, Pocket, Settled};
+use crate::log::{Log, Segment, is_in_the_future};
+use crate::member::{Cache, Outbox, Settled};
 use crate::storage::rows::Rows;
-use crate::version::{Heads, Stream, Vector};
+use crate::version::{HighWaterMarks, Stream, VersionVector};
 
 /// In `Table::Retries`, which outlives the next repair too.
 const KEY: &[u8] = b"repair wait";
@@ -30,18 +30,18 @@ const WATERMARK: &[u8] = b"view rebuilt";
 pub(crate) struct View<'a> {
     log: &'a Log,
     /// A shelter has none, and reads from its log's index.
-    pocket: Option<&'a Pocket>,
+    cache: Option<&'a Cache>,
 }
 
 impl<'a> View<'a> {
-    pub fn new(log: &'a Log, pocket: &'a Pocket, has_pocket: bool) -> Self {
-        Self { log, pocket: has_pocket.then_some(pocket) }
+    pub fn new(log: &'a Log, cache: &'a Cache, has_cache: bool) -> Self {
+        Self { log, cache: has_cache.then_some(cache) }
     }
 
-    /// A pocket cannot name other devices' updates, but one that is as new as the log has all of the log's.
+    /// A cache cannot name other devices' updates, but one that is as new as the log has all of the log's.
     fn has(self, past: &Seen) -> bool {
         let is_in_log = || past.is_within(self.log.heads(), |base| self.log.meets(base));
-        let Some(Pocket { cut, .. }) = self.pocket else { return is_in_log() };
+        let Some(Cache { cut, .. }) = self.cache else { return is_in_log() };
         past.is_within(&cut.heads, |base| cut.vector.covers(base))
             || (is_in_log() && cut.vector.covers(self.log.vector()))
     }
@@ -69,7 +69,7 @@ impl Awaited {
 #[derive(Serialize, Deserialize)]
 struct Watermark {
     /// The updates that were left in its log, and those that it is known to have shown.
-    known: Heads,
+    known: HighWaterMarks,
     at: Timestamp,
 }
 
@@ -140,8 +140,8 @@ impl RepairWait {
         let Some(mut awaited) = self.awaited.clone() else { return };
         let is_first_carrier = is_carrier && !awaited.has_met_carrier;
         if is_first_carrier {
-            // Its own positions were most likely on its disk alone, unless it is a shelter.
-            awaited.past.base.retain(|stream, _| stream.0.device != me || view.pocket.is_none());
+            // Its own offsets were most likely on its disk alone, unless it is a shelter.
+            awaited.past.base.retain(|stream, _| stream.0.device != me || view.cache.is_none());
             if let Some(alone_since) = awaited.alone_since {
                 alone_since.leave_out_unshared(&mut awaited.past.updates, me);
             }
@@ -178,8 +178,8 @@ impl RepairWait {
     }
 
     /// A device whose disk takes no writes has met a neighbour whose log has `theirs`.
-    pub fn begin_preview(&mut self, view: View, theirs: &Vector) {
-        let can_preview = view.pocket.is_none() && self.preview.is_none() && self.is_behind(view);
+    pub fn begin_preview(&mut self, view: View, theirs: &VersionVector) {
+        let can_preview = view.cache.is_none() && self.preview.is_none() && self.is_behind(view);
         if let Some(awaited) = self.awaited.as_ref().filter(|_| can_preview) {
             let mut past = awaited.past.clone();
             if awaited.needs_neighbour {
@@ -189,14 +189,14 @@ impl RepairWait {
         }
     }
 
-    /// The vector beyond which it needs to look at a neighbour's slices, if it does.
-    pub fn preview_from(&self) -> Option<Vector> {
+    /// The vector beyond which it needs to look at a neighbour's segments, if it does.
+    pub fn preview_from(&self) -> Option<VersionVector> {
         self.preview.as_ref()?.next().cloned()
     }
 
-    pub fn look_at(&mut self, slice: &Slice, log: &Log) {
+    pub fn look_at(&mut self, segment: &Segment, log: &Log) {
         if let Some(preview) = &mut self.preview {
-            preview.look_at(slice, log);
+            preview.look_at(segment, log);
         }
     }
 
@@ -206,17 +206,17 @@ impl RepairWait {
     }
 }
 
-/// A hub places a write once its log has either the positions that the write `needs` or the updates that it has `seen`.
-/// A view that is behind no longer has the positions of what was seen. So this adds one that no log has, as if they had
+/// A hub places a write once its log has either the offsets that the write `needs` or the updates that it has `seen`.
+/// A view that is behind no longer has the offsets of what was seen. So this adds one that no log has, as if they had
 /// been lost with a hub's disk, and every hub then goes by the updates.
-pub(crate) fn name_lost_positions(needs: &mut Vector, seen: &Seen, Stream(own): Stream) {
+pub(crate) fn name_lost_offsets(needs: &mut VersionVector, seen: &Seen, Stream(own): Stream) {
     if seen.updates.lasts().any(|update| update.writer.device != own.device) {
         needs.raise(Stream(Writer { incarnation: !own.incarnation, ..own }), 1);
     }
 }
 
-/// Whether a write that has no place yet names such a position. Its other positions were all in the `view`.
-pub(crate) fn awaits_lost_positions(disk: &dyn Disk, outbox: &Outbox, view: &Vector) -> bool {
+/// Whether a write that has no position yet names such an offset. Its other offsets were all in the `view`.
+pub(crate) fn awaits_lost_positions(disk: &dyn Disk, outbox: &Outbox, view: &VersionVector) -> bool {
     let numbers = outbox.beyond().filter_map(|update| Some(outbox.get(update.id)?.number));
     let mut unplaced =
         numbers.filter(|&number| outbox.is_unplaced(number)).filter_map(|number| Outbox::row(disk, number));

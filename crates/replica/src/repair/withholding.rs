@@ -14,7 +14,7 @@ use crate::{LinkId, Replica};
 impl Replica {
     /// Whether the view may lack an update that the device showed before a repair.
     pub(crate) fn is_rolled_back(&self) -> bool {
-        self.repair_wait.is_behind(View::new(&self.log, &self.pocket, self.has_pocket()))
+        self.repair_wait.is_behind(View::new(&self.log, &self.cache, self.has_cache()))
     }
 
     /// Whether `Request::CarryOn` would end a wait that a repair or a restore began. Even a read-only replica can do that.
@@ -24,7 +24,7 @@ impl Replica {
 
     /// A hub that is a handheld may never have all that the device had shown.
     pub(crate) fn awaits_a_vehicle_after_repair(&self) -> bool {
-        self.has_pocket() && self.repair_wait.needs_carrier() && self.withholds_after_repair()
+        self.has_cache() && self.repair_wait.needs_carrier() && self.withholds_after_repair()
     }
 
     /// Whether some records are not shown because of a repair.
@@ -44,7 +44,7 @@ impl Replica {
         let wait = &self.repair_wait;
         let is_newer = || match id.writer.device == self.me.device {
             // A repair starts the list of the device's writes afresh.
-            true => self.outbox.pen.written.has(id),
+            true => self.outbox.write_cursor.written.has(id),
             false => wait.is_newer(id, || Some(self.own_copy(id)?.origin?.at), self.cx.wall),
         };
         if wait.past().is_none() || is_newer() {
@@ -64,7 +64,7 @@ impl Replica {
             return Ok(found);
         };
         let has_better = found.hits.iter().any(|hit| hit.score > best_older);
-        if has_better && !self.has_pocket() && self.is_rolled_back() { Ok(found) } else { Err(Refusal::CatchingUp) }
+        if has_better && !self.has_cache() && self.is_rolled_back() { Ok(found) } else { Err(Refusal::CatchingUp) }
     }
 
     /// A stocktake takes the place of the amounts in the device's copy, so one that the copy has lost would be taken off
@@ -76,7 +76,7 @@ impl Replica {
             && draft.set.keys().all(|field| original_in(field).is_none())
     }
 
-    /// The pocket has taken a refresh from this link: its hub's, or a passing vehicle's.
+    /// The cache has taken a refresh from this link: its hub's, or a passing vehicle's.
     pub(crate) fn note_refreshed_after_repair(&mut self, from: LinkId) {
         if from != LOCAL {
             self.note_neighbour_after_repair(from, Seen::default());
@@ -89,7 +89,7 @@ impl Replica {
     /// The log has all that this peer's has.
     pub(crate) fn note_caught_up_after_repair(&mut self, peer: LinkId) {
         if self.repair_wait.past().is_some() {
-            // Slices that were behind a gap may still be on their way back into the log.
+            // Segments that were behind a gap may still be on their way back into the log.
             let within_reach = Seen::everything_in(&self.strays.reach_from(self.log.vector()));
             self.note_neighbour_after_repair(peer, within_reach);
         }
@@ -97,7 +97,7 @@ impl Replica {
 
     fn note_neighbour_after_repair(&mut self, neighbour: LinkId, within_reach: Seen) {
         let is_carrier = self.links.peer(neighbour).is_some_and(|peer| peer.role != Role::Handheld);
-        let view = View::new(&self.log, &self.pocket, self.has_pocket());
+        let view = View::new(&self.log, &self.cache, self.has_cache());
         self.repair_wait.note_neighbour(&mut *self.cx.disk, within_reach, is_carrier, self.me.device, view);
         self.review_rollback();
     }
@@ -123,7 +123,7 @@ impl Replica {
     /// view has them again, because the damage may have taken their last copies. Positions are left out, since they are
     /// lost more easily than updates. A shelter's writes follow its whole log anyway.
     pub(crate) fn resume_past(&mut self, is_restored: bool) {
-        let Some(past) = self.repair_wait.past().filter(|_| self.has_pocket()) else { return };
+        let Some(past) = self.repair_wait.past().filter(|_| self.has_cache()) else { return };
         let updates = past.updates.lasts().filter(|id| is_restored || id.writer.device != self.me.device);
         let updates: Vec<_> = updates.collect();
         if !updates.is_empty() {

@@ -17,10 +17,10 @@ pub(crate) enum Use {
     FreshCopy,
     Summaries,
     Notice,
-    /// What slices leave out. It has a small share of its own.
+    /// What segments leave out. It has a small share of its own.
     Pasts,
     OwnWrite,
-    /// Bringing the pocket up to date, without which own writes cannot leave the outbox.
+    /// Bringing the cache up to date, without which own writes cannot leave the outbox.
     Refresh,
 }
 
@@ -54,21 +54,21 @@ const LOW: u64 = 32;
 const FULL_BELOW: u64 = 27;
 /// It stays full until it has this much again, so that its camp does not change keepers with every write.
 const FULL_UNTIL: u64 = 30;
-/// Bodies leave room for a small device's slices to grow to this percentage. A hub that has no room for summaries cannot
+/// Bodies leave room for a small device's segments to grow to this percentage. A hub that has no room for summaries cannot
 /// keep its camp up to date, or pass on what the camp has written since.
 const LOG_SHARE: u64 = 22;
-/// The most of the room that is set aside for the pocket and the log that also counts against the thresholds above. With
+/// The most of the room that is set aside for the cache and the log that also counts against the thresholds above. With
 /// no more than this, a device whose files take half of its capacity is not full. The store keeps an eighth of that capacity.
 const MOST_WITHHELD: u64 = 10;
-/// The most that own writes may be waiting to take in the pocket, unless that room can be lent. With more, a device that
+/// The most that own writes may be waiting to take in the cache, unless that room can be lent. With more, a device that
 /// is only half full would have no room for a neighbour's third copy.
 const MOST_PROMISED: u64 = 38;
-/// The percentages that slices and notices may have however full the disk is, or a device that is full of its own writes
+/// The percentages that segments and notices may have however full the disk is, or a device that is full of its own writes
 /// would never hear of anything.
-const LEAST_SLICES: u64 = 4;
+const LEAST_SEGMENTS: u64 = 4;
 const LEAST_NOTICES: u64 = 2;
 /// The percentage that even own writes leave for copies in transit, and the most that those may take of what is unused.
-/// The first is enough for the largest parcel on a disk of 8 MB.
+/// The first is enough for the largest bundle on a disk of 8 MB.
 const TRANSIT: (u64, u64) = (3, 25);
 /// The row of a report or a sighting is within this. A few bulky rows would use up the room that is left for those.
 const SMALL_ROW_BYTES: u64 = 1024;
@@ -86,21 +86,21 @@ pub(crate) struct TransitRoom {
 pub(crate) struct Budget {
     capacity: u64,
     free: u64,
-    /// What own writes will take in the pocket, once they are in this device's view.
+    /// What own writes will take in the cache, once they are in this device's view.
     promised: u64,
     /// Others' writes may borrow that room.
     is_lending: bool,
     is_handheld: bool,
-    /// The part of [`LOG_SHARE`] that slices have yet to take.
+    /// The part of [`LOG_SHARE`] that segments have yet to take.
     for_the_log: u64,
     /// What the index has in memory, and has yet to store.
     owed: u64,
     /// Copies in transit that may not be dropped.
     pinned: u64,
     outbox: u64,
-    pocket: u64,
+    cache: u64,
     parity: u64,
-    slices: u64,
+    segments: u64,
     notices: u64,
 }
 
@@ -116,19 +116,19 @@ impl Budget {
             owed: 0,
             pinned: 0,
             outbox: disk.bytes(Table::Outbox),
-            pocket: disk.bytes(Table::Pocket),
+            cache: disk.bytes(Table::Cache),
             parity: disk.bytes(Table::Parity),
-            slices: disk.bytes(Table::Slices),
+            segments: disk.bytes(Table::Segments),
             notices: disk.bytes(Table::Notices),
         }
     }
 
-    /// Sets aside the room that the pocket and the index are going to need.
-    pub fn owing(self, pocket: u64, index: u64) -> Self {
-        Self { promised: pocket, owed: index, ..self }
+    /// Sets aside the room that the cache and the index are going to need.
+    pub fn owing(self, cache: u64, index: u64) -> Self {
+        Self { promised: cache, owed: index, ..self }
     }
 
-    /// Lends the pocket's room to other devices' writes, if `will_get_it_back`. That is asked only when it matters.
+    /// Lends the cache's room to other devices' writes, if `will_get_it_back`. That is asked only when it matters.
     pub fn lending_if(self, will_get_it_back: impl FnOnce() -> bool) -> Self {
         Self { is_lending: self.promised > self.share(MOST_WITHHELD) && will_get_it_back(), ..self }
     }
@@ -150,10 +150,10 @@ impl Budget {
 
     /// Sets aside the log's share.
     pub fn on_a_handheld(self) -> Self {
-        Self { is_handheld: true, for_the_log: self.share(LOG_SHARE).saturating_sub(self.slices), ..self }
+        Self { is_handheld: true, for_the_log: self.share(LOG_SHARE).saturating_sub(self.segments), ..self }
     }
 
-    /// For deciding how many slices to drop, since dropping them only to set their room aside would gain nothing.
+    /// For deciding how many segments to drop, since dropping them only to set their room aside would gain nothing.
     pub fn without_log_share(self) -> Self {
         Self { for_the_log: 0, ..self }
     }
@@ -170,8 +170,8 @@ impl Budget {
 
     /// What other devices' writes must leave free, for a threshold of `percent`.
     fn left_by_others(&self, percent: u64) -> u64 {
-        let for_the_pocket = self.share(Use::OwnWrite.leaves()) + if self.is_lending { 0 } else { self.promised };
-        for_the_pocket.max(self.share(percent) + self.promised.min(self.share(MOST_WITHHELD)))
+        let for_the_cache = self.share(Use::OwnWrite.leaves()) + if self.is_lending { 0 } else { self.promised };
+        for_the_cache.max(self.share(percent) + self.promised.min(self.share(MOST_WITHHELD)))
     }
 
     /// The same for other devices' bodies, which also leave the log its share.
@@ -189,8 +189,8 @@ impl Budget {
             Use::Spare => (self.free, self.share(what.leaves()) + self.promised),
             Use::Carry | Use::FreshCopy => (self.free, self.left_by_bodies(what.leaves())),
             // Most of what summaries leave is for own writes, and some of those may be here already.
-            Use::Summaries if least(self.slices, LEAST_SLICES) => {
-                (self.free, last_of_the_room.max(self.share(what.leaves()).saturating_sub(self.outbox + self.pocket)))
+            Use::Summaries if least(self.segments, LEAST_SEGMENTS) => {
+                (self.free, last_of_the_room.max(self.share(what.leaves()).saturating_sub(self.outbox + self.cache)))
             }
             Use::Summaries => {
                 let for_own_writes = self.share(what.leaves()).saturating_sub(self.outbox);
@@ -234,13 +234,13 @@ impl Budget {
         wanted.saturating_add(self.set_aside()).saturating_sub(self.free)
     }
 
-    /// Whether `bytes` more would leave the pocket its room, with the parity that there is.
+    /// Whether `bytes` more would leave the cache its room, with the parity that there is.
     pub fn has_room_beside_parity(&self, bytes: u64) -> bool {
         self.free >= bytes.saturating_add(self.share(Use::Refresh.leaves()) + self.promised)
     }
 
     /// Whether a small device's index may store a record or a link of that size. A small one may take the disk a
-    /// little below the threshold of summaries, so that a person in a slice that only just fitted can still be shown.
+    /// little below the threshold of summaries, so that a person in a segment that only just fitted can still be shown.
     pub fn has_room_to_index(&self, bytes: u64) -> bool {
         let percent = if bytes <= SMALL_ROW_BYTES { Use::Summaries.leaves() - 1 } else { Use::Carry.leaves() };
         self.free >= self.share(percent) + bytes
@@ -267,7 +267,7 @@ mod tests {
         Budget {
             capacity: CAPACITY,
             free: percent * PERCENT,
-            slices: 10 * PERCENT,
+            segments: 10 * PERCENT,
             notices: 2 * PERCENT,
             ..Budget::default()
         }
@@ -295,9 +295,9 @@ mod tests {
     }
 
     #[test]
-    fn no_other_devices_write_takes_the_pockets_room_unless_that_is_lent() {
+    fn no_other_devices_write_takes_the_caches_room_unless_that_is_lent() {
         for (free, promised) in (0..=100).flat_map(|free| (0..=MOST_PROMISED).map(move |promised| (free, promised))) {
-            let budget = Budget { slices: 0, ..with_free(free) }.owing(promised * PERCENT, 0);
+            let budget = Budget { segments: 0, ..with_free(free) }.owing(promised * PERCENT, 0);
             let is_taken = [Use::Spare, Use::Carry, Use::Summaries, Use::Notice, Use::Pasts]
                 .into_iter()
                 .any(|what| budget.fits(what, PERCENT));
@@ -307,10 +307,10 @@ mod tests {
     }
 
     #[test]
-    fn bodies_leave_the_log_its_share_until_slices_have_taken_it() {
-        let young = Budget { slices: (LOG_SHARE - 6) * PERCENT, ..with_free(29) }.on_a_handheld();
+    fn bodies_leave_the_log_its_share_until_segments_have_taken_it() {
+        let young = Budget { segments: (LOG_SHARE - 6) * PERCENT, ..with_free(29) }.on_a_handheld();
         assert!(!young.fits(Use::Carry, 1) && young.fits(Use::Summaries, 6 * PERCENT));
-        assert!(Budget { slices: LOG_SHARE * PERCENT, ..young }.on_a_handheld().fits(Use::Carry, PERCENT));
+        assert!(Budget { segments: LOG_SHARE * PERCENT, ..young }.on_a_handheld().fits(Use::Carry, PERCENT));
     }
 
     #[test]
@@ -334,8 +334,8 @@ mod tests {
     #[test]
     fn a_device_that_is_full_of_its_own_writes_still_takes_a_few_summaries() {
         let full = Budget { outbox: 90 * PERCENT, ..with_free(6) };
-        assert!(Budget { slices: PERCENT, ..full }.fits(Use::Summaries, PERCENT));
-        assert!(!Budget { slices: LEAST_SLICES * PERCENT, ..full }.fits(Use::Summaries, PERCENT));
+        assert!(Budget { segments: PERCENT, ..full }.fits(Use::Summaries, PERCENT));
+        assert!(!Budget { segments: LEAST_SEGMENTS * PERCENT, ..full }.fits(Use::Summaries, PERCENT));
     }
 
     #[test]

@@ -4,26 +4,26 @@ use floodline_disk::Table;
 use floodline_fleet::{Claims, Role};
 
 use crate::camp::election;
-use crate::custody::holdings::Lot;
+use crate::custody::holdings::BodyRange;
 use crate::custody::{COPIES, Holders};
-use crate::gossip::state::Board;
+use crate::gossip::state::GossipState;
 use crate::link::message::{Load, Offer, ToHub, Urgency};
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::budget::Budget;
 pub(crate) use crate::storage::budget::{Room, Use};
 use crate::timers::Timer;
 use crate::version::Span;
 use crate::{Millis, Replica};
 
-const EMPTY_PARCEL_BYTES: u64 = 32;
-/// The most of a handheld's disk that parcels on their way from one vehicle to another can claim.
+const EMPTY_BUNDLE_BYTES: u64 = 32;
+/// The most of a handheld's disk that bundles on their way from one vehicle to another can claim.
 const PASSING_THROUGH: u64 = 5;
 /// What a small device could get again, in the order in which it is given up: the most of the disk that each
-/// may take, and the least that it is squeezed to. Slices go last, because a vehicle that lacks one which this
+/// may take, and the least that it is squeezed to. Segments go last, because a vehicle that lacks one which this
 /// device has dropped can be given nothing that came after it, not even the camp's own news.
 /// Names keep room for all that one full pass can bring, or some would be forgotten before anyone could search.
-const SHARES: [(Table, u64, u64); 3] = [(Table::Records, 14, 3), (Table::Names, 16, 10), (Table::Slices, 38, 0)];
-/// Looking for something to let go takes a walk through every parcel and slice. A device that has just looked in vain
+const SHARES: [(Table, u64, u64); 3] = [(Table::Records, 14, 3), (Table::Names, 16, 10), (Table::Segments, 38, 0)];
+/// Looking for something to let go takes a walk through every bundle and segment. A device that has just looked in vain
 /// does not look again for each of the loads that it refuses in this long, unless it has stored something meanwhile.
 const LOOK_EVERY: Millis = Millis::seconds(1);
 
@@ -37,23 +37,23 @@ pub(crate) struct Eviction {
     free: u64,
 }
 
-impl Board {
+impl GossipState {
     /// Whether a device of that role could let go of the whole of this span.
-    pub(crate) fn is_safe_elsewhere(&self, roll: &Roll, span: Span, role: Role) -> bool {
-        Lot::both(span).into_iter().all(|lot| self.holders_of(roll, lot).relieve(role))
+    pub(crate) fn is_safe_elsewhere(&self, membership: &Membership, span: Span, role: Role) -> bool {
+        BodyRange::both(span).into_iter().all(|body_range| self.holders_of(membership, body_range).relieve(role))
     }
 }
 
 impl Replica {
     pub(crate) fn budget(&self) -> Budget {
-        let promised = if self.has_pocket() { self.outbox.beyond_bytes() } else { 0 };
+        let promised = if self.has_cache() { self.outbox.beyond_bytes() } else { 0 };
         let budget = Budget::of(&*self.cx.disk)
             .with_transit(self.transit.droppable_bytes(), self.transit.pinned_bytes())
             .owing(promised, self.log.index().owed_bytes());
-        // Own writes that have no place cannot enter the pocket yet, and trucks will take the borrowed copies on.
+        // Own writes that have no position cannot enter the cache yet, and trucks will take the borrowed copies on.
         let budget = budget.lending_if(|| {
-            let is_firm = |it: &&Claims| it.role > self.me.role.max(Role::Drone) && !self.roll.is_lost(it.device);
-            let mut firm = self.roll.certificates().map(|it| &it.claims).filter(is_firm);
+            let is_firm = |it: &&Claims| it.role > self.me.role.max(Role::Drone) && !self.membership.is_lost(it.device);
+            let mut firm = self.membership.certificates().map(|it| &it.claims).filter(is_firm);
             self.outbox.unplaced().next().is_some() && firm.nth(COPIES - 1).is_some()
         });
         if self.me.role == Role::Handheld { budget.on_a_handheld() } else { budget }
@@ -64,14 +64,14 @@ impl Replica {
         self.budget().fits(what, bytes)
     }
 
-    /// Gives up parity until `bytes` more would leave the pocket its room.
+    /// Gives up parity until `bytes` more would leave the cache its room.
     pub(crate) fn trim_parity(&mut self, bytes: u64) {
         while !self.budget().has_room_beside_parity(bytes) && self.outbox.parity.give_up_a_stripe(&mut *self.cx.disk) {}
     }
 
     /// Evicts what it may, if `bytes` would not fit otherwise. Returns whether they fit then.
     ///
-    /// That can drop parcels, raise the log's floor and refresh members, so whatever the caller had found out about
+    /// That can drop bundles, raise the log's floor and refresh members, so whatever the caller had found out about
     /// those must be checked again.
     pub(crate) fn make_room_for(&mut self, what: Use, bytes: u64) -> bool {
         if what != Use::Spare && !self.fits(what, bytes) && self.log.index().owed_bytes() > 0 {
@@ -112,8 +112,8 @@ impl Replica {
             _ if matches!(offer.load, Load::Report(asker, _) if asker == self.me.device) => {
                 self.make_room_for(Use::Refresh, bytes)
             }
-            // Without a lot's empty parcel, no receipt can be given for its updates that have no body.
-            _ if bytes <= EMPTY_PARCEL_BYTES => self.make_room_for(Use::Notice, bytes),
+            // Without a lot's empty bundle, no receipt can be given for its updates that have no body.
+            _ if bytes <= EMPTY_BUNDLE_BYTES => self.make_room_for(Use::Notice, bytes),
             Urgency::Spread if self.can_pass_through(bytes + expected) => true,
             Urgency::Spare | Urgency::Spread => self.fits(Use::Spare, bytes + expected),
             _ => self.make_room_for(Use::Carry, bytes + expected),
@@ -122,7 +122,7 @@ impl Replica {
 
     /// A busy handheld hub never has room for spare copies, and may be the only way from one route to another.
     fn can_pass_through(&self, bytes: u64) -> bool {
-        let passing = self.hold.parcels.values().filter(|manifest| manifest.is_passing_through(self.cx.now));
+        let passing = self.body_store.bundles.values().filter(|manifest| manifest.is_passing_through(self.cx.now));
         let budget = self.budget();
         self.me.role == Role::Handheld
             && budget.stays_below_full(bytes)
@@ -170,10 +170,10 @@ impl Replica {
     fn evict(&mut self, low: bool, load: u64) {
         self.drop_answers(low);
         if self.me.role != Role::Shelter {
-            self.evict_parcels(low);
+            self.evict_bundles(low);
             for (table, most, least) in SHARES {
                 let (used, budget) = (self.cx.disk.bytes(table), self.budget());
-                let budget = if table == Table::Slices { budget.without_log_share() } else { budget };
+                let budget = if table == Table::Segments { budget.without_log_share() } else { budget };
                 let squeezed = match budget.shortfall(load) {
                     0 => u64::MAX,
                     short => budget.share(least).max(used.saturating_sub(short.saturating_add(budget.share(1)))),
@@ -196,16 +196,16 @@ impl Replica {
         let role = self.me.role;
         match table {
             Table::Records => {
-                let local = |id: floodline_record::RecordId| self.roll.camp_of(id.writer.device) == self.me.camp;
+                let local = |id: floodline_record::RecordId| self.membership.camp_of(id.writer.device) == self.me.camp;
                 return self.log.trim_records(&mut self.cx, bytes, local);
             }
             Table::Names => self.log.trim_names(&mut *self.cx.disk, bytes),
             _ if role == Role::Truck && !low => {}
             _ => {
-                // Members whose pockets are behind would have to be sent copies of everything once the floor passed them.
+                // Members whose caches are behind would have to be sent copies of everything once the floor passed them.
                 self.refresh_members(true);
-                let spare = self.spare_slices(bytes);
-                self.log.drop_slices(&mut self.cx, &spare);
+                let spare = self.spare_segments(bytes);
+                self.log.drop_segments(&mut self.cx, &spare);
             }
         }
         true
@@ -213,19 +213,20 @@ impl Replica {
 
     /// A keeper holds on to its camp's bodies while it has room and their summaries, so that the camp can read them.
     /// A vehicle holds on to those that it spreads.
-    fn evict_parcels(&mut self, low: bool) {
+    fn evict_bundles(&mut self, low: bool) {
         let role = self.me.role;
-        let mut census = self.board.census();
-        let unneeded = |lot: &Lot| {
-            let is_read = self.keeper && !self.log.floor().has(lot.span);
-            let useful = if role.is_vehicle() { self.hold.parcels[lot].spreads(*lot) } else { is_read };
-            let must_stay = self.hold.parcels[lot].is_passing_through(self.cx.now) && !self.is_full();
+        let mut census = self.gossip.census();
+        let unneeded = |body_range: &BodyRange| {
+            let is_read = self.keeper && !self.log.floor().has(body_range.span);
+            let useful =
+                if role.is_vehicle() { self.body_store.bundles[body_range].spreads(*body_range) } else { is_read };
+            let must_stay = self.body_store.bundles[body_range].is_passing_through(self.cx.now) && !self.is_full();
             !must_stay && (low || !useful) && {
-                let holders = Holders::new(&self.roll, census.holders(*lot));
+                let holders = Holders::new(&self.membership, census.holders(*body_range));
                 holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))
             }
         };
-        let lots: Vec<_> = self.hold.parcels.keys().copied().filter(unneeded).collect();
-        self.hold.evict(&mut *self.cx.disk, &self.log, &lots);
+        let body_ranges: Vec<_> = self.body_store.bundles.keys().copied().filter(unneeded).collect();
+        self.body_store.evict(&mut *self.cx.disk, &self.log, &body_ranges);
     }
 }

@@ -1,4 +1,4 @@
-//! The holes in a log: slices that a device read, and had no room to keep.
+//! The holes in a log: segments that a device read, and had no room to keep.
 //!
 //! A receipt says that an update could be shown from this disk if two others were lost. That is not so of
 //! anything that comes after a hole, until what fell through it is on three other disks, or is fetched again.
@@ -11,28 +11,28 @@ use serde::{Deserialize, Serialize};
 
 use crate::Replica;
 use crate::custody::COPIES;
-use crate::custody::holdings::{Holdings, Lot};
-use crate::gossip::state::{Board, Content, Topic};
-use crate::log::Slice;
+use crate::custody::holdings::{BodyRange, Holdings};
+use crate::gossip::state::{Content, GossipState, Topic};
+use crate::log::Segment;
 use crate::log::indexed::IndexedLog;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::eviction::{Room, Use};
 use crate::storage::rows::Rows;
-use crate::version::{Heads, Place, Span, Vector};
+use crate::version::{HighWaterMarks, Position, Span, VersionVector};
 
 pub(crate) const KEY: &[u8] = b"hollow";
 
 #[derive(Serialize, Deserialize)]
-struct Hollow {
+struct LogHoles {
     /// As much of the log as is known to depend on no hole.
-    sound: Vector,
-    heads: Heads,
+    sound: VersionVector,
+    heads: HighWaterMarks,
     holes: BTreeSet<Span>,
 }
 
 /// A log that has no holes has no row.
 #[derive(Default)]
-pub(crate) struct Holes(Option<Hollow>);
+pub(crate) struct Holes(Option<LogHoles>);
 
 impl Holes {
     pub fn open(disk: &dyn Disk) -> Self {
@@ -44,16 +44,16 @@ impl Holes {
     }
 
     pub(crate) fn spans(&self) -> impl Iterator<Item = Span> + '_ {
-        self.0.iter().flat_map(|hollow| hollow.holes.iter().copied())
+        self.0.iter().flat_map(|log_holes| log_holes.holes.iter().copied())
     }
 
     /// As much of the log as is on this disk, or safe elsewhere.
-    pub(crate) fn sound_vector<'a>(&'a self, log: &'a IndexedLog) -> &'a Vector {
-        self.0.as_ref().map_or(log.vector(), |hollow| &hollow.sound)
+    pub(crate) fn sound_vector<'a>(&'a self, log: &'a IndexedLog) -> &'a VersionVector {
+        self.0.as_ref().map_or(log.vector(), |log_holes| &log_holes.sound)
     }
 
-    pub(crate) fn sound_heads<'a>(&'a self, log: &'a IndexedLog) -> &'a Heads {
-        self.0.as_ref().map_or(log.heads(), |hollow| &hollow.heads)
+    pub(crate) fn sound_heads<'a>(&'a self, log: &'a IndexedLog) -> &'a HighWaterMarks {
+        self.0.as_ref().map_or(log.heads(), |log_holes| &log_holes.heads)
     }
 
     /// The part of `held` that a receipt may speak of: the summaries are here too, and so is their past.
@@ -61,28 +61,35 @@ impl Holes {
         let sound = self.sound_vector(log);
         let cut = |span: Span| Span { last: span.last.min(sound.get(span.stream)), ..span };
         whole(log, held)
-            .lots()
-            .map(|lot| Lot { span: cut(lot.span), ..lot })
-            .filter(|lot| lot.span.first <= lot.span.last)
+            .body_ranges()
+            .map(|body_range| BodyRange { span: cut(body_range.span), ..body_range })
+            .filter(|body_range| body_range.span.first <= body_range.span.last)
             .collect()
     }
 }
 
-/// A small device may keep a parcel after it has let go of the slice.
+/// A small device may keep a bundle after it has let go of the segment.
 pub(crate) fn whole(log: &IndexedLog, held: &Holdings) -> Holdings {
-    held.lots().flat_map(|lot| log.retained(lot.span).map(move |span| Lot { span, ..lot })).collect()
+    held.body_ranges()
+        .flat_map(|body_range| log.retained(body_range.span).map(move |span| BodyRange { span, ..body_range }))
+        .collect()
 }
 
-/// The summaries that three others have, with all their past. A receipt for a place says that much of the stream
+/// The summaries that three others have, with all their past. A receipt for a position says that much of the stream
 /// up to it, and so does an anchor. None of the three lets go until firmer holders have taken over.
-fn on_three_other_disks(board: &Board, me: DeviceId, roll: &Roll, log: &IndexedLog) -> Vector {
-    let mut logs: BTreeMap<_, _> = board.holdings().iter().map(|(&holder, it)| (holder, it.ends())).collect();
-    for notice in board.on(Topic::Anchor) {
+fn on_three_other_disks(
+    gossip: &GossipState,
+    me: DeviceId,
+    membership: &Membership,
+    log: &IndexedLog,
+) -> VersionVector {
+    let mut logs: BTreeMap<_, _> = gossip.holdings().iter().map(|(&holder, it)| (holder, it.ends())).collect();
+    for notice in gossip.on(Topic::Anchor) {
         if let Some(Content::Anchor(anchor)) = notice.read() {
             logs.entry(notice.pin.1).or_default().merge(&anchor.vector);
         }
     }
-    logs.retain(|&holder, _| holder != me && !roll.is_lost(holder));
+    logs.retain(|&holder, _| holder != me && !membership.is_lost(holder));
     log.vector().reached_by(COPIES, &logs.into_values().collect::<Vec<_>>())
 }
 
@@ -91,50 +98,51 @@ impl Replica {
     pub(crate) fn note_hole(&mut self, span: Span) {
         if !self.may_forget(span) {
             let (sound, heads) = (self.log.vector(), self.log.heads());
-            let hollow = self.hollow.0.get_or_insert_with(|| Hollow {
+            let log_holes = self.log_holes.0.get_or_insert_with(|| LogHoles {
                 sound: sound.clone(),
                 heads: heads.clone(),
                 holes: BTreeSet::new(),
             });
-            hollow.holes.insert(span);
-            self.cx.disk.save(Table::State, KEY, hollow);
+            log_holes.holes.insert(span);
+            self.cx.disk.save(Table::State, KEY, log_holes);
         }
     }
 
     fn may_forget(&self, span: Span) -> bool {
-        self.sheltered.has(span) || self.board.is_safe_elsewhere(&self.roll, span, self.me.role)
+        self.sheltered.has(span) || self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role)
     }
 
     pub(crate) fn review_holes(&mut self) {
-        let Some(mut hollow) = self.hollow.0.take() else { return };
-        let (holes, sound) = (hollow.holes.len(), hollow.sound.total());
-        self.sheltered.find(&self.board, &self.roll, &self.log);
-        let elsewhere = on_three_other_disks(&self.board, self.me.device, &self.roll, &self.log);
-        hollow.holes.retain(|&span| !self.log.retains(span) && !elsewhere.has(span) && !self.may_forget(span));
-        let now_sound = self.log.without(hollow.holes.iter().copied());
-        if hollow.holes.is_empty() {
+        let Some(mut log_holes) = self.log_holes.0.take() else { return };
+        let (holes, sound) = (log_holes.holes.len(), log_holes.sound.total());
+        self.sheltered.find(&self.gossip, &self.membership, &self.log);
+        let elsewhere = on_three_other_disks(&self.gossip, self.me.device, &self.membership, &self.log);
+        log_holes.holes.retain(|&span| !self.log.retains(span) && !elsewhere.has(span) && !self.may_forget(span));
+        let now_sound = self.log.without(log_holes.holes.iter().copied());
+        if log_holes.holes.is_empty() {
             self.cx.disk.delete(Table::State, KEY);
         } else {
-            hollow.heads.merge(&self.log.heads_within(&*self.cx.disk, &now_sound, &hollow.sound));
-            hollow.sound.merge(&now_sound.beyond(&hollow.sound));
-            let is_same = hollow.holes.len() == holes && hollow.sound.total() == sound;
-            let hollow = self.hollow.0.insert(hollow);
+            log_holes.heads.merge(&self.log.heads_within(&*self.cx.disk, &now_sound, &log_holes.sound));
+            log_holes.sound.merge(&now_sound.beyond(&log_holes.sound));
+            let is_same = log_holes.holes.len() == holes && log_holes.sound.total() == sound;
+            let log_holes = self.log_holes.0.insert(log_holes);
             if is_same {
                 return;
             }
-            self.cx.disk.save(Table::State, KEY, hollow);
+            self.cx.disk.save(Table::State, KEY, log_holes);
         }
         self.give_latest_receipts();
         self.review_all_awaited();
         self.publish_holdings();
     }
 
-    /// The first place in each stream whose slice it wants again.
-    pub(crate) fn wanted_again(&self) -> Vec<Place> {
+    /// The first position in each stream whose segment it wants again.
+    pub(crate) fn wanted_again(&self) -> Vec<Position> {
         let gaps = self.gaps().filter_map(|gap| self.log.first_missing(gap)).map(Span::from);
-        let wanted: BTreeSet<_> = self.hollow.spans().chain(gaps).filter(|&span| self.wants_again(span)).collect();
-        let mut firsts: Vec<_> = wanted.into_iter().map(|span| Place { stream: span.stream, n: span.first }).collect();
-        firsts.dedup_by_key(|place| place.stream);
+        let wanted: BTreeSet<_> = self.log_holes.spans().chain(gaps).filter(|&span| self.wants_again(span)).collect();
+        let mut firsts: Vec<_> =
+            wanted.into_iter().map(|span| Position { stream: span.stream, n: span.first }).collect();
+        firsts.dedup_by_key(|position| position.stream);
         firsts
     }
 
@@ -143,18 +151,18 @@ impl Replica {
     pub(crate) fn wants_again(&self, span: Span) -> bool {
         let is_short = || {
             self.room == Room::Ample
-                && self.roll.has_few_shelters()
-                && !self.board.is_safe_elsewhere(&self.roll, span, self.me.role)
+                && self.membership.has_few_shelters()
+                && !self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role)
         };
         self.log.vector().has(span) && !self.log.retains(span) && is_short()
     }
 
     /// Returns whether there was room.
-    pub(crate) fn keep_again(&mut self, slice: &Slice, bytes: &[u8]) -> bool {
+    pub(crate) fn keep_again(&mut self, segment: &Segment, bytes: &[u8]) -> bool {
         let length = bytes.len() as u64;
         let fits = self.make_room_for(Use::Summaries, length);
         if fits {
-            self.log.put_back(&mut *self.cx.disk, slice, bytes);
+            self.log.put_back(&mut *self.cx.disk, segment, bytes);
             self.review_holes();
         }
         fits

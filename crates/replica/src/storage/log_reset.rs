@@ -1,7 +1,7 @@
 //! Starting a small device's log again, when its floor has given way.
 //!
-//! A floor stands for places that others keep. If those others are lost, all that the device places afterwards
-//! needs what no log has, and nobody can take it. So it sets its slices aside as strays, begins a new stream,
+//! A floor stands for positions that others keep. If those others are lost, all that the device places afterwards
+//! needs what no log has, and nobody can take it. So it sets its segments aside as strays, begins a new stream,
 //! and is filled again like a new keeper. Its camp's writers hand in whatever then has no holder.
 
 use floodline_disk::Table;
@@ -9,15 +9,15 @@ use floodline_fleet::Role;
 use floodline_record::Writer;
 use rand_chacha::rand_core::RngCore;
 
-use crate::bodies::Hold;
-use crate::gossip::state::Board;
+use crate::bodies::BodyStore;
+use crate::gossip::state::GossipState;
 use crate::link::LOCAL;
 use crate::log::indexed::IndexedLog;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::repair::Strays;
 use crate::storage::log_holes::Holes;
 use crate::storage::rows::Rows;
-use crate::version::{Place, Span, Stream, Vector};
+use crate::version::{Position, Span, Stream, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 /// Carriers may only be out of date, and starting again costs some passes.
@@ -27,17 +27,17 @@ const LEAST_CONTACTS: u32 = 4;
 /// Places that every carrier has lacked since some time, and how many carriers that was.
 #[derive(Default)]
 struct Doubt {
-    places: Vector,
+    positions: VersionVector,
     since: Millis,
     contacts: u32,
 }
 
 impl Doubt {
-    /// After another carrier, which `lacks` some of any places. If it has all these, the doubt is about `next`.
-    fn sounded(&self, now: Millis, next: &Vector, lacks: impl Fn(&Vector) -> Vector) -> Self {
-        match lacks(&self.places) {
-            still if still.is_empty() => Self { places: lacks(next), since: now, contacts: 1 },
-            still => Self { places: still, contacts: self.contacts + 1, ..*self },
+    /// After another carrier, which `lacks` some of any positions. If it has all these, the doubt is about `next`.
+    fn sounded(&self, now: Millis, next: &VersionVector, lacks: impl Fn(&VersionVector) -> VersionVector) -> Self {
+        match lacks(&self.positions) {
+            still if still.is_empty() => Self { positions: lacks(next), since: now, contacts: 1 },
+            still => Self { positions: still, contacts: self.contacts + 1, ..*self },
         }
     }
 
@@ -47,43 +47,43 @@ impl Doubt {
 }
 
 #[derive(Default)]
-pub(crate) struct Foundering {
+pub(crate) struct LogReset {
     /// Of the floor, where no shelter's receipt speaks for it.
     floor: Doubt,
-    /// Of all that its slices need and it lacks. The shelter that a receipt names may be gone with nobody knowing.
+    /// Of all that its segments need and it lacks. The shelter that a receipt names may be gone with nobody knowing.
     blockage: Doubt,
     has_foundered: bool,
 }
 
-impl Foundering {
+impl LogReset {
     pub fn has_happened(&self) -> bool {
         self.has_foundered
     }
 
-    /// Whether some of its slices come after a place that no shelter or truck seems to have.
+    /// Whether some of its segments come after a position that no shelter or truck seems to have.
     pub(crate) fn is_blocked(&self, now: Millis) -> bool {
         self.blockage.is_settled(now)
     }
 
-    /// Whether any other device that has those slices' writes whole has had time to hand them over.
+    /// Whether any other device that has those segments' writes whole has had time to hand them over.
     pub(crate) fn is_long_blocked(&self, now: Millis) -> bool {
         self.blockage.is_settled(now - PATIENCE)
     }
 }
 
-/// Those of `places` that a peer with `theirs` lacks, and cannot get from this log.
-fn out_of_reach(log: &IndexedLog, places: &Vector, theirs: &Vector) -> Vector {
-    let mut lacked = places.beyond(theirs);
-    lacked.retain(|stream, n| !log.cuts().is_within(theirs, Place { stream, n }));
+/// Those of `positions` that a peer with `theirs` lacks, and cannot get from this log.
+fn out_of_reach(log: &IndexedLog, positions: &VersionVector, theirs: &VersionVector) -> VersionVector {
+    let mut lacked = positions.beyond(theirs);
+    lacked.retain(|stream, n| !log.cuts().is_within(theirs, Position { stream, n }));
     lacked.retain(|stream, n| !log.retains(Span { stream, first: theirs.get(stream) + 1, last: n }));
     lacked
 }
 
 /// The ends of `floor` that no shelter is known to have.
-pub(crate) fn unsupported(roll: &Roll, board: &Board, floor: &Vector) -> Vector {
-    let is_shelter = |device| roll.get(device).is_some_and(|it| it.role == Role::Shelter);
-    let mut pledged = Vector::default();
-    for (_, holdings) in board.holdings().iter().filter(|&(&it, _)| is_shelter(it) && !roll.is_lost(it)) {
+pub(crate) fn unsupported(membership: &Membership, gossip: &GossipState, floor: &VersionVector) -> VersionVector {
+    let is_shelter = |device| membership.get(device).is_some_and(|it| it.role == Role::Shelter);
+    let mut pledged = VersionVector::default();
+    for (_, holdings) in gossip.holdings().iter().filter(|&(&it, _)| is_shelter(it) && !membership.is_lost(it)) {
         pledged.merge(&holdings.ends());
     }
     floor.beyond(&pledged)
@@ -91,10 +91,10 @@ pub(crate) fn unsupported(roll: &Roll, board: &Board, floor: &Vector) -> Vector 
 
 impl Replica {
     /// A carrier has given all that it had, and has `theirs`.
-    pub(crate) fn sound_floor(&mut self, theirs: &Vector) {
-        self.foundering.floor = self.foundering.floor.sounded(self.cx.now, self.log.floor(), |floor| {
+    pub(crate) fn sound_floor(&mut self, theirs: &VersionVector) {
+        self.log_reset.floor = self.log_reset.floor.sounded(self.cx.now, self.log.floor(), |floor| {
             let lacked = out_of_reach(&self.log, floor, theirs);
-            if lacked.is_empty() { lacked } else { unsupported(&self.roll, &self.board, &lacked) }
+            if lacked.is_empty() { lacked } else { unsupported(&self.membership, &self.gossip, &lacked) }
         });
     }
 
@@ -105,18 +105,18 @@ impl Replica {
         }) {
             let mut needed = self.strays.needs();
             needed.merge(self.log.floor());
-            let lacks = |places: &Vector| out_of_reach(&self.log, places, &exchange.confirmed);
-            self.foundering.blockage = self.foundering.blockage.sounded(self.cx.now, &needed, lacks);
+            let lacks = |positions: &VersionVector| out_of_reach(&self.log, positions, &exchange.confirmed);
+            self.log_reset.blockage = self.log_reset.blockage.sounded(self.cx.now, &needed, lacks);
         }
     }
 
     pub(crate) fn review_floor(&mut self) {
         self.upstream.into_iter().for_each(|hub| self.sound_blockage(hub));
-        if !self.duty.is_sequencing() || !self.foundering.floor.is_settled(self.cx.now) {
+        if !self.duty.is_sequencing() || !self.log_reset.floor.is_settled(self.cx.now) {
             return;
         }
         tracing::warn!("started the log again, since what it had let go of is no longer safe elsewhere");
-        (self.foundering.floor, self.foundering.has_foundered) = (Doubt::default(), true);
+        (self.log_reset.floor, self.log_reset.has_foundered) = (Doubt::default(), true);
         self.seal_all();
         self.hang_up_all();
         self.log.fold_all(&mut self.cx);
@@ -124,9 +124,9 @@ impl Replica {
         Strays::set_aside(disk);
         [Table::Manifest, Table::BodyIndex].into_iter().for_each(|table| disk.clear(table, &[]));
         disk.delete(Table::State, crate::storage::log_holes::KEY);
-        (self.strays, self.hollow) = (Strays::open(disk), Holes::default());
+        (self.strays, self.log_holes) = (Strays::open(disk), Holes::default());
         self.log.clear(disk);
-        self.hold = Hold::open(disk, &self.log);
+        self.body_store = BodyStore::open(disk, &self.log);
         self.stream = Stream(Writer { incarnation: self.cx.rng.next_u32(), ..self.writer });
         self.hub = Default::default();
         self.attach(Some(LOCAL));

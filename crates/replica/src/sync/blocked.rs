@@ -1,4 +1,4 @@
-//! Handing over the writes of slices that no shelter or truck can take, because a place before them is lost.
+//! Handing over the writes of segments that no shelter or truck can take, because a position before them is lost.
 //!
 //! The peer places each like any other write, once it has just what that one depends on. A small device may have no
 //! room to place them itself, and nobody could take its stream if it did.
@@ -10,9 +10,9 @@ use floodline_record::UpdateId;
 
 use crate::hub::Hub;
 use crate::link::Links;
-use crate::link::message::Trade;
+use crate::link::message::SyncMessage;
 use crate::log::write_proofs;
-use crate::log::{Handed, Position};
+use crate::log::{Handed, Offset};
 use crate::sync::Exchanges;
 use crate::{LinkId, Replica};
 
@@ -21,9 +21,9 @@ const MAX_LISTED: usize = 1 << 15;
 
 #[derive(Default)]
 pub(super) struct Unblocking {
-    /// The writes that the peer has been told of, each with its slice.
-    listed: Option<BTreeMap<UpdateId, Position>>,
-    wanted: BTreeMap<Position, BTreeSet<UpdateId>>,
+    /// The writes that the peer has been told of, each with its segment.
+    listed: Option<BTreeMap<UpdateId, Offset>>,
+    wanted: BTreeMap<Offset, BTreeSet<UpdateId>>,
     unsealed: VecDeque<Handed>,
 }
 
@@ -34,8 +34,8 @@ impl Unblocking {
 
     pub fn take_want(&mut self, writes: Vec<UpdateId>) {
         for id in writes {
-            if let Some(position) = self.listed.as_mut().and_then(|listed| listed.remove(&id)) {
-                self.wanted.entry(position).or_default().insert(id);
+            if let Some(offset) = self.listed.as_mut().and_then(|listed| listed.remove(&id)) {
+                self.wanted.entry(offset).or_default().insert(id);
             }
         }
     }
@@ -48,7 +48,7 @@ impl Exchanges {
         idle.for_each(|exchange| exchange.unblocking.listed = None);
     }
 
-    /// Whether the peer is a shelter or a truck that gives writes their places, and follows this log.
+    /// Whether the peer is a shelter or a truck that gives writes their positions, and follows this log.
     pub(crate) fn feeds_a_firm_hub(&self, hub: &Hub, links: &Links, id: LinkId) -> bool {
         self.follows_lean(id).is_some()
             && !hub.has_member(id)
@@ -60,29 +60,29 @@ impl Replica {
     /// The peer has been sent all of the log that it can take.
     pub(super) fn list_blocked(&mut self, id: LinkId) {
         let is_due = self.me.role < Role::Truck
-            && self.foundering.is_blocked(self.cx.now)
+            && self.log_reset.is_blocked(self.cx.now)
             && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id);
         if !is_due || self.exchanges[&id].scope.is_foreign() || self.exchanges[&id].unblocking.listed.is_some() {
             return;
         }
         let Some(sent) = self.exchanges[&id].feeding.as_ref().map(|feeding| feeding.sent().clone()) else { return };
         self.seal(&self.log.vector().beyond(&sent));
-        self.sheltered.find(&self.board, &self.roll, &self.log);
-        let slices = self.strays.slices().chain(self.log.items_from(0).map(|(position, item)| (position, item.span)));
-        let blocked = slices.filter(|&(_, span)| {
+        self.sheltered.find(&self.gossip, &self.membership, &self.log);
+        let segments = self.strays.segments().chain(self.log.items_from(0).map(|(offset, item)| (offset, item.span)));
+        let blocked = segments.filter(|&(_, span)| {
             !sent.has(span)
                 && self.pasts.within(span).next().is_some()
-                && !write_proofs::has_got_out(&self.sheltered, &self.board, &self.roll, span)
+                && !write_proofs::has_got_out(&self.sheltered, &self.gossip, &self.membership, span)
         });
-        let writes = blocked.flat_map(|(position, _)| {
-            write_proofs::slice_at(&*self.cx.disk, position)
+        let writes = blocked.flat_map(|(offset, _)| {
+            write_proofs::segment_at(&*self.cx.disk, offset)
                 .into_iter()
-                .flat_map(|slice| slice.updates)
-                .map(move |update| (update.id, position))
+                .flat_map(|segment| segment.updates)
+                .map(move |update| (update.id, offset))
         });
         let listed: BTreeMap<_, _> = writes.take(MAX_LISTED).collect();
         if !listed.is_empty() {
-            self.send(id, Trade::Blocked(listed.keys().copied().collect()));
+            self.send(id, SyncMessage::Blocked(listed.keys().copied().collect()));
         }
         self.exchanges.entry(id).and_modify(|exchange| exchange.unblocking.listed = Some(listed));
     }
@@ -90,7 +90,7 @@ impl Replica {
     pub(super) fn answer_blocked(&mut self, id: LinkId, mut writes: Vec<UpdateId>) {
         writes.retain(|&write| !self.log.heads().has(write) && !self.waiting.has_unplaced(write));
         if !writes.is_empty() {
-            self.send(id, Trade::Lacking(writes));
+            self.send(id, SyncMessage::Lacking(writes));
         }
     }
 
@@ -100,10 +100,11 @@ impl Replica {
             if let Some(handed) = unblocking.unsealed.pop_front() {
                 return Some(handed);
             }
-            let (position, wanted) = unblocking.wanted.pop_first()?;
-            let mut writes =
-                write_proofs::slice_at(&*self.cx.disk, position).map(|slice| self.unseal(slice)).unwrap_or_default();
-            let is_last_chance = self.foundering.is_long_blocked(self.cx.now);
+            let (offset, wanted) = unblocking.wanted.pop_first()?;
+            let mut writes = write_proofs::segment_at(&*self.cx.disk, offset)
+                .map(|segment| self.unseal(segment))
+                .unwrap_or_default();
+            let is_last_chance = self.log_reset.is_long_blocked(self.cx.now);
             writes.retain(|Handed { write, .. }| {
                 wanted.contains(&write.update.id) && (is_last_chance || !write.lacks_its_body())
             });

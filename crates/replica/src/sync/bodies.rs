@@ -11,12 +11,12 @@ use super::pieces::Outgoing;
 use super::turns::LOOK_AGAIN;
 use super::{Exchange, Exchanges};
 use crate::bodies::push::{Phase, PushLink, Pushes, parts};
-use crate::bodies::{Hold, OfferQueue, Provenance, answers, remains};
+use crate::bodies::{BodyStore, OfferQueue, Provenance, answers, remains};
 use crate::context::Context;
-use crate::custody::holdings::{Lane, Lot};
+use crate::custody::holdings::{BodyRange, Lane};
 use crate::link::Links;
 use crate::link::fault::Fault;
-use crate::link::message::{Bond, Load, Message, Offer, Trade, Urgency};
+use crate::link::message::{Bond, Load, Message, Offer, SyncMessage, Urgency};
 use crate::storage::eviction::Use;
 use crate::storage::rows::{encode, fingerprint};
 use crate::timers::Timer;
@@ -28,7 +28,7 @@ const OFFER_BYTES: u64 = 2 << 20;
 /// What may go ahead of summaries: in any contact, and once bodies have waited several contacts for them.
 const EARLY_BYTES: u64 = 96 << 10;
 const OVERDUE_BYTES: u64 = 512 << 10;
-/// A parcel that is at no shelter after this many hours goes ahead of summaries too.
+/// A bundle that is at no shelter after this many hours goes ahead of summaries too.
 const CUSTODY_OVERDUE_HOURS: u8 = 12;
 const CUSTODY_OVERDUE_BYTES: u64 = 1536 << 10;
 const OFFER_EVERY: Millis = Millis::seconds(2);
@@ -131,7 +131,7 @@ impl Loading {
         !self.has_answered
     }
 
-    /// Whether a parcel is coming that no shelter or vehicle has.
+    /// Whether a bundle is coming that no shelter or vehicle has.
     pub fn expects_custody(&self) -> bool {
         self.expected.values().any(|offer| offer.urgency == Urgency::Custody)
     }
@@ -141,7 +141,7 @@ impl Loading {
     }
 
     pub fn next_wanted(&self) -> Option<Offer> {
-        // Pushed bodies are ranked against parcels, so they wait until the peer has said which of those it wants.
+        // Pushed bodies are ranked against bundles, so they wait until the peer has said which of those it wants.
         let pushed = self.pushing.next_batch().filter(|_| self.is_early() || self.unanswered.is_none());
         let offer = self.wanted.front().map(|&(offer, _)| offer).into_iter().chain(pushed).min_by_key(Offer::rank)?;
         let mut coming = self.expected.values().copied().chain(self.pushing.expected());
@@ -163,8 +163,8 @@ impl Loading {
 }
 
 /// Whether a vehicle has brought something that it placed itself. It has no keepers, so this device finds it some.
-fn is_from_crew(links: &Links, id: LinkId, lot: Lot) -> bool {
-    links.peer(id).is_some_and(|peer| peer.device == lot.span.stream.0.device)
+fn is_from_crew(links: &Links, id: LinkId, body_range: BodyRange) -> bool {
+    links.peer(id).is_some_and(|peer| peer.device == body_range.span.stream.0.device)
 }
 
 impl Exchanges {
@@ -192,7 +192,7 @@ impl Exchanges {
         live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied())
     }
 
-    /// The peer has taken a parcel that was passing through, and may have had another refused for want of its place.
+    /// The peer has taken a bundle that was passing through, and may have had another refused for want of its position.
     pub(crate) fn invite_swap(&mut self, cx: &mut Context, id: LinkId) {
         if let Some(Exchange { loading, .. }) = self.get_mut(&id).filter(|it| it.loading.refused_with.is_some()) {
             // A peer that still has loads to send does not start its offers again, so the invitation waits for those.
@@ -219,7 +219,11 @@ impl Replica {
     pub(crate) fn recount_copies(&mut self) {
         let members =
             self.exchanges.iter().filter(|&(&id, exchange)| exchange.bond == Bond::Camp && self.upstream != Some(id));
-        members.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.send(id, Trade::OfferAfresh));
+        members
+            .map(|(&id, _)| id)
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|id| self.send(id, SyncMessage::OfferAfresh));
         self.exchanges.offer_afresh();
         self.cx.timers.set(Timer::Roundup, self.cx.now);
     }
@@ -236,7 +240,7 @@ impl Replica {
             let parts = parts!(self);
             let (Some(exchange), Some(peer)) = (self.exchanges.get_mut(&id), self.links.peer(id)) else { return };
             for message in self.pushes.advance(parts, &mut exchange.loading.pushing, peer, phase) {
-                self.send(id, Trade::Push(message));
+                self.send(id, SyncMessage::Push(message));
             }
         }
         let exchange = &self.exchanges[&id];
@@ -253,9 +257,9 @@ impl Replica {
             _ => {}
         }
         // An offer would overtake the asks or summaries that are still to go, and be declined for want of them.
-        let sending_slice = exchange.outgoing.as_ref().is_some_and(Outgoing::is_slice);
+        let sending_segment = exchange.outgoing.as_ref().is_some_and(Outgoing::is_segment);
         if self.has_asks_due(id)
-            || (!early && (sending_slice || self.exchanges.has_slices_due(&self.log, &self.transit, id)))
+            || (!early && (sending_segment || self.exchanges.has_segments_due(&self.log, &self.transit, id)))
         {
             return self.cx.timers.set(Timer::Offer, self.cx.now + OFFER_AGAIN);
         }
@@ -267,7 +271,7 @@ impl Replica {
         if (!early && !std::mem::replace(&mut loading.has_offered, true)) || !offers.is_empty() {
             loading.offered.extend(offers.iter().map(|offer| offer.load));
             loading.unanswered = Some(offers.clone());
-            self.send(id, Trade::Offer { offers, early });
+            self.send(id, SyncMessage::Offer { offers, early });
         }
     }
 
@@ -286,7 +290,7 @@ impl Replica {
                 Urgency::Asked => EARLY_BYTES,
                 _ => return false,
             };
-            let possible = !matches!(offer.load, Load::Parcel(lot) if !confirmed.has(lot.span));
+            let possible = !matches!(offer.load, Load::Bundle(body_range) if !confirmed.has(body_range.span));
             let fits = possible && !loading.offered.contains(&offer.load) && bytes + u64::from(offer.bytes) <= allowed;
             bytes += if fits { u64::from(offer.bytes) } else { 0 };
             fits
@@ -332,9 +336,9 @@ impl Replica {
         let Some((offers, early)) = their_offer else { return };
         let (mut wanted, mut expected) = (Vec::new(), Vec::new());
         for (index, offer) in offers.into_iter().enumerate() {
-            let is_spread = in_camp && matches!(offer.load, Load::Parcel(lot) if self.leaves_to_members(lot, offer));
-            let relays =
-                matches!(offer.load, Load::Parcel(lot) if self.worth_in_transit(id, lot, offer, promised).is_some());
+            let is_spread =
+                in_camp && matches!(offer.load, Load::Bundle(body_range) if self.leaves_to_members(body_range, offer));
+            let relays = matches!(offer.load, Load::Bundle(body_range) if self.worth_in_transit(id, body_range, offer, promised).is_some());
             if is_spread || !(relays || self.lacks(offer.load)) {
                 continue;
             }
@@ -355,7 +359,7 @@ impl Replica {
                 expected.push((offer.load, offer));
                 continue;
             }
-            // What is on its way may turn out to need less room, if two peers have cut the same writes into different parcels.
+            // What is on its way may turn out to need less room, if two peers have cut the same writes into different bundles.
             let is_put_off = may_put_off && !(coming.is_empty() && expected.is_empty());
             if is_put_off && (in_camp || offer.urgency == Urgency::Custody) {
                 self.exchanges.entry(id).and_modify(|exchange| exchange.loading.put_off());
@@ -369,7 +373,7 @@ impl Replica {
             exchange.loading.expected.extend(expected);
             exchange.loading.has_answered |= !early;
         }
-        self.send(id, Trade::Want(wanted));
+        self.send(id, SyncMessage::Want(wanted));
     }
 
     /// The peer that was sending a load may have left, stalled or withdrawn it, and this one offers nothing twice.
@@ -400,13 +404,13 @@ impl Replica {
             self.cx.timers.set(Timer::Offer, self.cx.now + LOOK_AGAIN);
         } else if loading.is_deferred {
             self.exchanges.entry(id).and_modify(|exchange| exchange.loading.is_deferred = false);
-            self.send(id, Trade::OfferAfresh);
+            self.send(id, SyncMessage::OfferAfresh);
         }
         if self.exchanges[&id].loading.has_put_off && self.exchanges.coming(self.cx.now, &self.links).next().is_none() {
             self.exchanges.entry(id).and_modify(|Exchange { loading, .. }| {
                 (loading.has_put_off, loading.invited) = (false, Some(self.cx.now));
             });
-            self.send(id, Trade::OfferAfresh);
+            self.send(id, SyncMessage::OfferAfresh);
         }
     }
 
@@ -415,7 +419,7 @@ impl Replica {
         // A hub between two routes gets room for this once the vehicle has taken what was waiting for it.
         let may_swap = offer.urgency == Urgency::Spread
             && self.exchanges[&id].bond == Bond::Far
-            && self.hold.parcels.values().any(|manifest| manifest.is_passing_through(self.cx.now));
+            && self.body_store.bundles.values().any(|manifest| manifest.is_passing_through(self.cx.now));
         if offer.urgency < Urgency::Spare || may_swap {
             let room = self.cx.disk.room();
             self.exchanges.entry(id).and_modify(|exchange| exchange.loading.refused_with = Some(room));
@@ -425,12 +429,12 @@ impl Replica {
             self.refuse_carry();
         }
         // In a small fleet, this device's log may be the only third copy that those updates can get.
-        if let Load::Parcel(lot) = offer.load
-            && lot.lane != Lane::Remains
-            && self.roll.has_few_shelters()
-            && !self.board.holders_of(&self.roll, lot).is_custodied()
+        if let Load::Bundle(body_range) = offer.load
+            && body_range.lane != Lane::Remains
+            && self.membership.has_few_shelters()
+            && !self.gossip.holders_of(&self.membership, body_range).is_custodied()
             && self.fits(Use::Notice, 0)
-            && self.hold.stow_bodiless(&mut *self.cx.disk, &self.log, lot, self.cx.now)
+            && self.body_store.stow_bodiless(&mut *self.cx.disk, &self.log, body_range, self.cx.now)
         {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
@@ -445,16 +449,16 @@ impl Replica {
                 .get_mut(&id)
                 .is_some_and(|exchange| exchange.loading.refused_with.take_if(|then| *then < room).is_some())
             {
-                self.send(id, Trade::OfferAfresh);
+                self.send(id, SyncMessage::OfferAfresh);
             }
         }
     }
 
     fn lacks(&self, load: Load) -> bool {
         match load {
-            Load::Parcel(lot) => self.log.retains(lot.span) && !self.hold.held().covers(lot),
+            Load::Bundle(body_range) => self.log.retains(body_range.span) && !self.body_store.held().covers(body_range),
             Load::Body(_) | Load::Report(..) => self.lacks_answer(load),
-            Load::Slice(_) | Load::Relayed(_) | Load::Delta(_) | Load::Pushed(_) => false,
+            Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Pushed(_) => false,
         }
     }
 
@@ -466,20 +470,22 @@ impl Replica {
         }
         let (Offer { load, bytes: length, .. }, offset) = loading.wanted.pop_front()?;
         let bytes = match load {
-            Load::Parcel(lot) if self.transit.has_parcel(lot) => self.transit.send_parcel(&*self.cx.disk, lot),
-            Load::Parcel(lot) => self.cx.disk.get(Table::Parcels, &encode(&lot)),
-            _ => answers::answer_bytes(&*self.cx.disk, &self.hold, &self.log, &self.roll, load),
+            Load::Bundle(body_range) if self.transit.has_bundle(body_range) => {
+                self.transit.send_bundle(&*self.cx.disk, body_range)
+            }
+            Load::Bundle(body_range) => self.cx.disk.get(Table::Bundles, &encode(&body_range)),
+            _ => answers::answer_bytes(&*self.cx.disk, &self.body_store, &self.log, &self.membership, load),
         };
         match bytes {
-            // Two shelters' reports on one inquiry differ, as do their remains of one parcel, so those cannot be resumed.
+            // Two shelters' reports on one inquiry differ, as do their remains of one bundle, so those cannot be resumed.
             Some(bytes)
                 if bytes.len() == length as usize
-                    && !matches!(load, Load::Report(..) | Load::Parcel(Lot { lane: Lane::Remains, .. })) =>
+                    && !matches!(load, Load::Report(..) | Load::Bundle(BodyRange { lane: Lane::Remains, .. })) =>
             {
                 self.exchanges.start_load(id, load, bytes, offset)
             }
             Some(bytes) => self.exchanges.start_load(id, load, bytes, 0),
-            None => Some(Trade::Withdrawn(load).into()),
+            None => Some(SyncMessage::Withdrawn(load).into()),
         }
     }
 
@@ -489,8 +495,8 @@ impl Replica {
             let parts = parts!(self);
             let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
             self.pushes.unpack(parts, &mut exchange.loading.pushing, batch, bytes)?;
-            self.send(id, Trade::Got(load));
-            self.wishes.review_soon(&mut self.cx);
+            self.send(id, SyncMessage::Got(load));
+            self.fetch_requests.review_soon(&mut self.cx);
             return Ok(true);
         }
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
@@ -504,43 +510,45 @@ impl Replica {
         }
         // Making room may have let go of its summaries.
         if has_no_room || !self.lacks(load) {
-            let (Load::Parcel(lot), Some(source)) = (load, self.links.peer(id).map(|peer| peer.device)) else {
+            let (Load::Bundle(body_range), Some(source)) = (load, self.links.peer(id).map(|peer| peer.device)) else {
                 return Ok(false);
             };
-            let Some((worth, retention)) = self.worth_in_transit(id, lot, offer, 0) else { return Ok(false) };
-            self.transit.put_parcel(&mut self.cx, lot, bytes, (source, worth), retention);
+            let Some((worth, retention)) = self.worth_in_transit(id, body_range, offer, 0) else { return Ok(false) };
+            self.transit.put_bundle(&mut self.cx, body_range, bytes, (source, worth), retention);
             return Ok(true);
         }
-        if let Load::Parcel(lot) = load {
-            let bodies = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, bytes)?;
+        if let Load::Bundle(body_range) = load {
+            let bodies = BodyStore::verify(&*self.cx.disk, &self.log, &self.membership, body_range, bytes)?;
             let provenance = match offer.urgency {
                 // It may have been written on the way in.
-                Urgency::Custody if self.links.is_on_foot(self.me.role, id) || is_from_crew(&self.links, id, lot) => {
+                Urgency::Custody
+                    if self.links.is_on_foot(self.me.role, id) || is_from_crew(&self.links, id, body_range) =>
+                {
                     Provenance::Native
                 }
                 Urgency::Race | Urgency::Spare | Urgency::Spread => Provenance::Spare,
                 _ => Provenance::Charge,
             };
-            self.hold.stow(&mut *self.cx.disk, lot, bytes, &bodies, provenance, self.cx.now);
-            for &(_, record) in bodies.iter().filter(|_| lot.lane == Lane::Creates) {
-                self.pushes.note_body(&mut self.cx, &self.roll, self.me.device, record);
+            self.body_store.stow(&mut *self.cx.disk, body_range, bytes, &bodies, provenance, self.cx.now);
+            for &(_, record) in bodies.iter().filter(|_| body_range.lane == Lane::Creates) {
+                self.pushes.note_body(&mut self.cx, &self.membership, self.me.device, record);
             }
-            self.hold.note_age(&mut *self.cx.disk, lot, offer.age);
+            self.body_store.note_age(&mut *self.cx.disk, body_range, offer.age);
             if offer.urgency == Urgency::Spread && self.me.role == Role::Handheld {
-                self.hold.parcels.entry(lot).and_modify(|manifest| manifest.awaits_a_carrier = true);
+                self.body_store.bundles.entry(body_range).and_modify(|manifest| manifest.awaits_a_carrier = true);
             }
             // A writer may be waiting for this receipt, and the carrier may leave at any moment.
             let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now + delay);
-            self.send(id, Trade::Got(load));
-            if lot.lane == Lane::Edits {
+            self.send(id, SyncMessage::Got(load));
+            if body_range.lane == Lane::Edits {
                 remains::review_remains_soon(&mut self.cx, self.me.role);
             }
         } else {
             self.take_answer(load, bytes)?;
         }
         self.exchanges.cargo_changed();
-        self.wishes.review_soon(&mut self.cx);
+        self.fetch_requests.review_soon(&mut self.cx);
         self.cx
             .timers
             .set(Timer::MakeRoom, self.cx.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 5 }));
@@ -553,9 +561,9 @@ impl Replica {
             if let Some((exchange, peer)) = self.exchanges.get_mut(&id).zip(self.links.peer(id)) {
                 self.pushes.note_got(parts, &mut exchange.loading.pushing, peer, batch);
             }
-        } else if let Load::Parcel(lot) = load {
-            self.note_handed(id, lot);
-            self.transit.note_delivered(lot);
+        } else if let Load::Bundle(body_range) = load {
+            self.note_handed(id, body_range);
+            self.transit.note_delivered(body_range);
             self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
         }
     }

@@ -1,8 +1,8 @@
 //! Carrying writes that cannot be placed yet out of their camp.
 //!
-//! Such a write is in no slice, so it would stay in the camp, and be lost with it, until its dependencies came. It goes
+//! Such a write is in no segment, so it would stay in the camp, and be lost with it, until its dependencies came. It goes
 //! whole instead: to every vehicle, and from a vehicle to a few shelters. Each holder places it once it can, and every
-//! further place costs the valley a summary and a body, so it spreads to all shelters only after a long wait.
+//! further position costs the valley a summary and a body, so it spreads to all shelters only after a long wait.
 
 use floodline_disk::Disk;
 use floodline_fleet::Role;
@@ -10,7 +10,7 @@ use floodline_record::UpdateId;
 
 use crate::hub::Waiting;
 use crate::link::fault::Fault;
-use crate::link::message::{Bond, Message, Trade};
+use crate::link::message::{Bond, Message, SyncMessage};
 use crate::log::Handed;
 use crate::sync::Exchanges;
 use crate::{LinkId, Millis, Replica};
@@ -36,7 +36,7 @@ impl Exchanges {
         let mut unplaced = std::iter::from_fn(|| due.pop_first()).filter(|&write| waiting.has_unplaced(write));
         let handed = unplaced.find_map(|write| waiting.load(disk, write))?;
         waiting.note_delivered(handed.write.update.id);
-        Some(Message::from(Trade::Carried(Box::new(handed))).packed())
+        Some(Message::from(SyncMessage::Carried(Box::new(handed))).packed())
     }
 }
 
@@ -53,14 +53,14 @@ impl Replica {
             self.waiting.to_be_carried(listed, delivers, self.districts.is_divided(), self.cx.now).collect();
         self.exchanges.entry(id).and_modify(|exchange| exchange.unplaced_listed = count);
         for part in writes.chunks(MAX_LISTED) {
-            self.send(id, Trade::Unplaced(part.to_vec()));
+            self.send(id, SyncMessage::Unplaced(part.to_vec()));
         }
     }
 
     pub(super) fn answer_unplaced(&mut self, id: LinkId, mut writes: Vec<UpdateId>) {
         writes.retain(|&write| !self.log.heads().has(write) && !self.waiting.has_unplaced(write));
         if !writes.is_empty() && !self.is_full() {
-            self.send(id, Trade::WillCarry(writes));
+            self.send(id, SyncMessage::WillCarry(writes));
         }
     }
 

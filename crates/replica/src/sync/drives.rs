@@ -11,11 +11,11 @@ use floodline_fleet::{PublicKey, Role};
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::bodies::{Hold, Parcel, Provenance};
+use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::client::{doubt_drive, review_drive_doubts};
-use crate::custody::holdings::Lot;
+use crate::custody::holdings::BodyRange;
 use crate::editions::Surroundings;
-use crate::gossip::state::{Board, Content, Notice, Topic};
+use crate::gossip::state::{Content, GossipState, Notice, Topic};
 use crate::hub::Waiting;
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
@@ -23,13 +23,13 @@ use crate::link::message::{Load, Offer, Urgency};
 use crate::log::forks;
 use crate::log::indexed::IndexedLog;
 use crate::log::write_proofs;
-use crate::log::{Entry, Handed, Position, Slice};
-use crate::membership::Roll;
+use crate::log::{Entry, Handed, Offset, Segment};
+use crate::membership::Membership;
 use crate::membership::rulings::{Ruled, Ruling};
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::timers::Timer;
-use crate::version::{Span, Vector};
+use crate::version::{Span, VersionVector};
 use crate::{Millis, Replica};
 
 /// About how much one call loads.
@@ -44,8 +44,8 @@ impl Freight {
         Piece::Write(Box::new(handed)).into()
     }
 
-    pub(crate) fn of_slice(span: Span, sealed: Vec<u8>) -> Self {
-        Piece::Slice(span, sealed).into()
+    pub(crate) fn of_segment(span: Span, sealed: Vec<u8>) -> Self {
+        Piece::Segment(span, sealed).into()
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -53,8 +53,8 @@ impl Freight {
     }
 
     /// Whether it has certificates or a ruling.
-    pub fn is_about_the_roll(&self) -> bool {
-        matches!(decode(&self.0), Some(Piece::Notice(notice)) if notice.pin.0.is_about_the_roll())
+    pub fn is_about_the_membership(&self) -> bool {
+        matches!(decode(&self.0), Some(Piece::Notice(notice)) if notice.pin.0.is_about_the_membership())
     }
 
     /// The revocation that it claims to be. That is checked only when it is taken in.
@@ -76,7 +76,7 @@ impl Freight {
 
     /// Whether it has any part of a write, or says who is in the fleet. Other pieces are soon out of date.
     pub fn is_durable(&self) -> bool {
-        !matches!(decode(&self.0), Some(Piece::Notice(notice)) if !notice.pin.0.is_about_the_roll())
+        !matches!(decode(&self.0), Some(Piece::Notice(notice)) if !notice.pin.0.is_about_the_membership())
     }
 }
 
@@ -84,8 +84,8 @@ impl Freight {
 #[derive(Serialize, Deserialize)]
 enum Piece {
     Notice(Arc<Notice>),
-    Slice(Span, #[serde(with = "serde_bytes")] Vec<u8>),
-    Parcel(Lot, #[serde(with = "serde_bytes")] Vec<u8>),
+    Segment(Span, #[serde(with = "serde_bytes")] Vec<u8>),
+    Bundle(BodyRange, #[serde(with = "serde_bytes")] Vec<u8>),
     /// A whole write that the log may lack.
     Write(Box<Handed>),
     /// A body that was fetched on its own.
@@ -97,7 +97,7 @@ impl Piece {
     fn signer(&self) -> Option<DeviceId> {
         match self {
             Self::Notice(notice) => Some(notice.pin.1),
-            Self::Slice(span, _) | Self::Parcel(Lot { span, .. }, _) => Some(span.stream.0.device),
+            Self::Segment(span, _) | Self::Bundle(BodyRange { span, .. }, _) => Some(span.stream.0.device),
             Self::Write(handed) => Some(handed.write.update.id.writer.device),
             Self::Body(..) => None,
         }
@@ -123,11 +123,11 @@ enum Next {
     /// From this key on.
     Outbox(Vec<u8>),
     Waiting(Vec<u8>),
-    StraySliceFrom(Position),
-    StrayParcelAfter(Option<Lot>),
-    SliceFrom(Position),
-    /// Only the parcels whose summaries have been loaded, which are those within the vector.
-    ParcelAfter(Option<Lot>, Vector),
+    StraySegmentFrom(Offset),
+    StrayBundleAfter(Option<BodyRange>),
+    SegmentFrom(Offset),
+    /// Only the bundles whose summaries have been loaded, which are those within the vector.
+    BundleAfter(Option<BodyRange>, VersionVector),
     Bodies(Vec<u8>),
     Receipts,
 }
@@ -151,9 +151,9 @@ pub type BoxId = [u8; 16];
 pub struct Consignment {
     pub freight: Vec<Freight>,
     pub source: Source,
-    /// Whether the drive's slices have all been tried. Until then, a write that one of them may have counts as early,
+    /// Whether the drive's segments have all been tried. Until then, a write that one of them may have counts as early,
     /// so that it is not placed a second time.
-    pub after_slices: bool,
+    pub after_segments: bool,
     /// Boxes are never changed or removed, so a drive that has this one has all that this drive has now.
     pub last_box: BoxId,
 }
@@ -204,52 +204,59 @@ fn row_from(disk: &dyn Disk, table: Table, from: &[u8]) -> Option<(Vec<u8>, Vec<
     row
 }
 
-fn has_logged(disk: &dyn Disk, log: &IndexedLog, hold: &Hold, handed: &Handed) -> bool {
+fn has_logged(disk: &dyn Disk, log: &IndexedLog, body_store: &BodyStore, handed: &Handed) -> bool {
     let update = &handed.write.update;
-    log.heads().has(update.id) && (update.body.is_none() || hold.has_body(disk, update.id))
+    log.heads().has(update.id) && (update.body.is_none() || body_store.has_body(disk, update.id))
 }
 
-/// A device whose disk is full cannot seal its log, so each loose entry goes as a slice of its own.
-pub(crate) fn load_loose(disk: &dyn Disk, position: Position) -> Vec<Freight> {
-    let Some(entry) = disk.load::<Entry>(Table::Loose, &position.to_be_bytes()) else { return Vec::new() };
-    let (span, entries) = (entry.place.into(), [entry]);
-    let parcels = Parcel::wrap_entries(&entries).into_iter().map(|parcel| Piece::Parcel(parcel.lot, encode(&parcel)));
-    [Piece::Slice(span, Slice::seal_next(&entries).1)].into_iter().chain(parcels).map(Freight::from).collect()
+/// A device whose disk is full cannot seal its log, so each loose entry goes as a segment of its own.
+pub(crate) fn load_loose(disk: &dyn Disk, offset: Offset) -> Vec<Freight> {
+    let Some(entry) = disk.load::<Entry>(Table::Loose, &offset.to_be_bytes()) else { return Vec::new() };
+    let (span, entries) = (entry.position.into(), [entry]);
+    let bundles =
+        Bundle::wrap_entries(&entries).into_iter().map(|bundle| Piece::Bundle(bundle.body_range, encode(&bundle)));
+    [Piece::Segment(span, Segment::seal_next(&entries).1)].into_iter().chain(bundles).map(Freight::from).collect()
 }
 
-pub(crate) fn load_slice(disk: &dyn Disk, position: Position, span: Span) -> Option<Freight> {
-    disk.get(Table::Slices, &position.to_be_bytes()).map(|bytes| Piece::Slice(span, bytes).into())
+pub(crate) fn load_segment(disk: &dyn Disk, offset: Offset, span: Span) -> Option<Freight> {
+    disk.get(Table::Segments, &offset.to_be_bytes()).map(|bytes| Piece::Segment(span, bytes).into())
 }
 
-pub(crate) fn load_parcel(disk: &dyn Disk, lot: Lot) -> Option<Freight> {
-    disk.get(Table::Parcels, &encode(&lot)).map(|bytes| Piece::Parcel(lot, bytes).into())
+pub(crate) fn load_bundle(disk: &dyn Disk, body_range: BodyRange) -> Option<Freight> {
+    disk.get(Table::Bundles, &encode(&body_range)).map(|bytes| Piece::Bundle(body_range, bytes).into())
 }
 
-/// Nothing, if its slice and its parcel will be loaded. Only a shelter is sure to keep both until then, with
-/// every slice that they depend on.
-fn load_write(disk: &dyn Disk, role: Role, log: &IndexedLog, hold: &Hold, handed: Handed) -> Option<Freight> {
-    let is_logged = role == Role::Shelter && has_logged(disk, log, hold, &handed);
+/// Nothing, if its segment and its bundle will be loaded. Only a shelter is sure to keep both until then, with
+/// every segment that they depend on.
+fn load_write(
+    disk: &dyn Disk,
+    role: Role,
+    log: &IndexedLog,
+    body_store: &BodyStore,
+    handed: Handed,
+) -> Option<Freight> {
+    let is_logged = role == Role::Shelter && has_logged(disk, log, body_store, &handed);
     (!is_logged).then(|| Freight::of_write(handed))
 }
 
-fn notices(board: &Board, about_the_roll: bool) -> impl Iterator<Item = Freight> {
-    let pins = board.versions(about_the_roll).into_keys();
-    pins.filter_map(|pin| Some(Piece::Notice(board.get(pin)?.clone()).into()))
+fn notices(gossip: &GossipState, about_the_membership: bool) -> impl Iterator<Item = Freight> {
+    let pins = gossip.versions(about_the_membership).into_keys();
+    pins.filter_map(|pin| Some(Piece::Notice(gossip.get(pin)?.clone()).into()))
 }
 
-/// Nothing if the piece is no slice, or cannot be verified.
-pub(crate) fn slice_in(roll: &Roll, piece: &Freight) -> Option<Arc<Slice>> {
-    let Piece::Slice(_, bytes) = decode(&piece.0)? else { return None };
-    Slice::verify(&bytes, roll).ok()
+/// Nothing if the piece is no segment, or cannot be verified.
+pub(crate) fn segment_in(membership: &Membership, piece: &Freight) -> Option<Arc<Segment>> {
+    let Piece::Segment(_, bytes) = decode(&piece.0)? else { return None };
+    Segment::verify(&bytes, membership).ok()
 }
 
-fn is_from_revoked(log: &IndexedLog, roll: &Roll, piece: &Piece) -> bool {
+fn is_from_revoked(log: &IndexedLog, membership: &Membership, piece: &Piece) -> bool {
     match piece {
         // Summaries that have been accepted vouch for their bodies.
-        Piece::Parcel(lot, _) if log.vector().has(lot.span) => false,
+        Piece::Bundle(body_range, _) if log.vector().has(body_range.span) => false,
         // It has the coordinator's own signature.
         Piece::Notice(notice) if matches!(notice.pin.0, Topic::Ruling(Ruling::Annulled(_))) => false,
-        _ => piece.signer().is_some_and(|signer| roll.is_revoked(signer)),
+        _ => piece.signer().is_some_and(|signer| membership.is_revoked(signer)),
     }
 }
 
@@ -269,10 +276,10 @@ impl Replica {
     }
 
     fn load_next(&mut self, at: Next, freight: &mut Vec<Freight>) -> Option<Next> {
-        let after = |last: Option<Lot>| (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let after = |last: Option<BodyRange>| (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         Some(match at {
             Next::Start => {
-                freight.extend(notices(&self.board, true));
+                freight.extend(notices(&self.gossip, true));
                 Next::Outbox(Vec::new())
             }
             Next::Outbox(from) => {
@@ -280,62 +287,66 @@ impl Replica {
                     return Some(Next::Waiting(Vec::new()));
                 };
                 freight.extend(
-                    decode(&row)
-                        .and_then(|handed| load_write(&*self.cx.disk, self.me.role, &self.log, &self.hold, handed)),
+                    decode(&row).and_then(|handed| {
+                        load_write(&*self.cx.disk, self.me.role, &self.log, &self.body_store, handed)
+                    }),
                 );
                 Next::Outbox(successor(key))
             }
             Next::Waiting(from) => {
                 let Some((key, row)) = row_from(&*self.cx.disk, Table::Waiting, &from) else {
-                    return Some(Next::StraySliceFrom(0));
+                    return Some(Next::StraySegmentFrom(0));
                 };
                 freight.extend(
-                    Waiting::decode(&row)
-                        .and_then(|handed| load_write(&*self.cx.disk, self.me.role, &self.log, &self.hold, handed)),
+                    Waiting::decode(&row).and_then(|handed| {
+                        load_write(&*self.cx.disk, self.me.role, &self.log, &self.body_store, handed)
+                    }),
                 );
                 Next::Waiting(successor(key))
             }
-            Next::StraySliceFrom(from) => {
-                let Some((position, span)) = self.strays.slices().find(|&(position, _)| position >= from) else {
-                    return Some(Next::StrayParcelAfter(None));
+            Next::StraySegmentFrom(from) => {
+                let Some((offset, span)) = self.strays.segments().find(|&(offset, _)| offset >= from) else {
+                    return Some(Next::StrayBundleAfter(None));
                 };
-                freight.extend(load_slice(&*self.cx.disk, position, span));
-                // The gap before the slice may never be filled.
-                let writes = write_proofs::slice_at(&*self.cx.disk, position)
-                    .map(|slice| self.unseal(slice))
+                freight.extend(load_segment(&*self.cx.disk, offset, span));
+                // The gap before the segment may never be filled.
+                let writes = write_proofs::segment_at(&*self.cx.disk, offset)
+                    .map(|segment| self.unseal(segment))
                     .unwrap_or_default();
                 let whole = writes.into_iter().filter(|handed| !handed.write.lacks_its_body());
-                freight.extend(
-                    whole.filter_map(|handed| load_write(&*self.cx.disk, self.me.role, &self.log, &self.hold, handed)),
-                );
-                Next::StraySliceFrom(position + 1)
+                freight.extend(whole.filter_map(|handed| {
+                    load_write(&*self.cx.disk, self.me.role, &self.log, &self.body_store, handed)
+                }));
+                Next::StraySegmentFrom(offset + 1)
             }
-            Next::StrayParcelAfter(last) => {
-                let Some(&lot) = self.strays.parcels().find(|&&lot| Some(lot) > last) else {
-                    return Some(Next::SliceFrom(0));
+            Next::StrayBundleAfter(last) => {
+                let Some(&body_range) = self.strays.bundles().find(|&&body_range| Some(body_range) > last) else {
+                    return Some(Next::SegmentFrom(0));
                 };
-                freight.extend(load_parcel(&*self.cx.disk, lot));
-                Next::StrayParcelAfter(Some(lot))
+                freight.extend(load_bundle(&*self.cx.disk, body_range));
+                Next::StrayBundleAfter(Some(body_range))
             }
-            Next::SliceFrom(from) => {
+            Next::SegmentFrom(from) => {
                 if !self.is_read_only && self.log.items_from(from).next().is_some_and(|(_, item)| !item.sealed) {
                     self.seal_all();
                 }
-                let Some((position, item)) = self.log.items_from(from).next() else {
-                    return Some(Next::ParcelAfter(None, self.log.vector().clone()));
+                let Some((offset, item)) = self.log.items_from(from).next() else {
+                    return Some(Next::BundleAfter(None, self.log.vector().clone()));
                 };
                 if item.sealed {
-                    freight.extend(load_slice(&*self.cx.disk, position, item.span));
+                    freight.extend(load_segment(&*self.cx.disk, offset, item.span));
                 } else {
-                    freight.extend(load_loose(&*self.cx.disk, position));
+                    freight.extend(load_loose(&*self.cx.disk, offset));
                 }
-                Next::SliceFrom(position + 1)
+                Next::SegmentFrom(offset + 1)
             }
-            Next::ParcelAfter(last, loaded) => {
-                let mut lots = self.hold.parcels.range(after(last)).map(|(&lot, _)| lot);
-                let Some(lot) = lots.find(|lot| loaded.has(lot.span)) else { return Some(Next::Bodies(Vec::new())) };
-                freight.extend(load_parcel(&*self.cx.disk, lot));
-                Next::ParcelAfter(Some(lot), loaded)
+            Next::BundleAfter(last, loaded) => {
+                let mut body_ranges = self.body_store.bundles.range(after(last)).map(|(&body_range, _)| body_range);
+                let Some(body_range) = body_ranges.find(|body_range| loaded.has(body_range.span)) else {
+                    return Some(Next::Bodies(Vec::new()));
+                };
+                freight.extend(load_bundle(&*self.cx.disk, body_range));
+                Next::BundleAfter(Some(body_range), loaded)
             }
             Next::Bodies(from) => {
                 let Some((key, row)) = row_from(&*self.cx.disk, Table::Answers, &from) else {
@@ -351,7 +362,7 @@ impl Replica {
                     self.publish_holdings();
                 }
                 // Devices may have joined since the start, and signed some of what has been loaded.
-                freight.extend(notices(&self.board, true).chain(notices(&self.board, false)));
+                freight.extend(notices(&self.gossip, true).chain(notices(&self.gossip, false)));
                 return None;
             }
         })
@@ -370,13 +381,13 @@ impl Replica {
             }
             let outcome = match piece {
                 Some(piece) if self.has_piece(&piece) => Ok(Outcome::Had),
-                Some(piece) if source == Source::Unknown && is_from_revoked(&self.log, &self.roll, &piece) => {
+                Some(piece) if source == Source::Unknown && is_from_revoked(&self.log, &self.membership, &piece) => {
                     Err(Fault::Revoked)
                 }
                 Some(Piece::Notice(notice)) => self.unload_notice(notice),
-                Some(Piece::Slice(span, bytes)) => self.unload_slice(span, &bytes, source),
-                Some(Piece::Parcel(lot, bytes)) => self.unload_parcel(lot, &bytes, source),
-                Some(Piece::Write(_)) if !consignment.after_slices => Ok(Outcome::Early),
+                Some(Piece::Segment(span, bytes)) => self.unload_segment(span, &bytes, source),
+                Some(Piece::Bundle(body_range, bytes)) => self.unload_bundle(body_range, &bytes, source),
+                Some(Piece::Write(_)) if !consignment.after_segments => Ok(Outcome::Early),
                 Some(Piece::Write(handed)) => self.unload_write(*handed),
                 Some(Piece::Body(id, bytes)) => self.unload_body(id, &bytes, source),
                 None => Err(Fault::Garbled),
@@ -401,8 +412,8 @@ impl Replica {
     pub(crate) fn unload_handed_over(&mut self, piece: &Freight) {
         let outcome = match decode::<Piece>(&piece.0) {
             Some(piece) if self.has_piece(&piece) => Ok(Outcome::Had),
-            Some(Piece::Slice(span, bytes)) => self.unload_slice(span, &bytes, Source::Trusted),
-            Some(Piece::Parcel(lot, bytes)) => self.unload_parcel(lot, &bytes, Source::Trusted),
+            Some(Piece::Segment(span, bytes)) => self.unload_segment(span, &bytes, Source::Trusted),
+            Some(Piece::Bundle(body_range, bytes)) => self.unload_bundle(body_range, &bytes, Source::Trusted),
             Some(Piece::Write(handed)) => self.unload_write(*handed),
             _ => Err(Fault::Garbled),
         };
@@ -415,7 +426,7 @@ impl Replica {
 
     fn note_unloaded(&mut self) {
         self.exchanges.cargo_changed();
-        self.wishes.review_soon(&mut self.cx);
+        self.fetch_requests.review_soon(&mut self.cx);
         self.cx.timers.set(Timer::PublishHoldings, self.cx.now + Millis::seconds(1));
     }
 
@@ -430,19 +441,21 @@ impl Replica {
             Piece::Notice(notice) => {
                 let (topic, author) = notice.pin;
                 // A receipt of its own would have the device wait for what the drive lacks, with nobody to bring it.
-                let is_void = !topic.is_about_the_roll() && (author == self.me.device || self.roll.is_revoked(author));
-                is_void || notice.version <= self.board.version(notice.pin)
+                let is_void = !topic.is_about_the_membership()
+                    && (author == self.me.device || self.membership.is_revoked(author));
+                is_void || notice.version <= self.gossip.version(notice.pin)
             }
-            Piece::Slice(span, _) => self.log.vector().has(*span),
-            &Piece::Parcel(lot, _) => {
-                self.log.vector().has(lot.span) && (!self.log.retains(lot.span) || self.hold.held().covers(lot))
+            Piece::Segment(span, _) => self.log.vector().has(*span),
+            &Piece::Bundle(body_range, _) => {
+                self.log.vector().has(body_range.span)
+                    && (!self.log.retains(body_range.span) || self.body_store.held().covers(body_range))
             }
             Piece::Write(handed) => {
-                has_logged(&*self.cx.disk, &self.log, &self.hold, handed)
+                has_logged(&*self.cx.disk, &self.log, &self.body_store, handed)
                     || self.waiting.has_unplaced(handed.write.update.id)
             }
             &Piece::Body(id, _) => {
-                self.hold.has_body(&*self.cx.disk, id)
+                self.body_store.has_body(&*self.cx.disk, id)
                     || self.cx.disk.get(Table::Answers, &encode(&Load::Body(id))).is_some()
             }
         }
@@ -451,55 +464,57 @@ impl Replica {
     fn unload_notice(&mut self, notice: Arc<Notice>) -> Result<Outcome, Fault> {
         let (pin, version) = (notice.pin, notice.version);
         self.take_notice(LOCAL, notice)?;
-        Ok(match self.roll.get(pin.1) {
-            _ if self.board.version(pin) >= version => Outcome::New,
+        Ok(match self.membership.get(pin.1) {
+            _ if self.gossip.version(pin) >= version => Outcome::New,
             None => Outcome::Early,
             Some(_) => Outcome::Had,
         })
     }
 
-    fn unload_slice(&mut self, span: Span, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
-        let slice = Slice::verify(bytes, &self.roll)?;
-        if slice.span != span {
+    fn unload_segment(&mut self, span: Span, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
+        let segment = Segment::verify(bytes, &self.membership)?;
+        if segment.span != span {
             return Err(Fault::Garbled);
         }
-        if !self.log.admits(span, &slice.needs) {
+        if !self.log.admits(span, &segment.needs) {
             return Ok(Outcome::Early);
         }
         if !self
-            .make_room_for(source.allows(Use::Summaries), slice.bytes_on_disk(bytes, self.log.index().is_complete()))
+            .make_room_for(source.allows(Use::Summaries), segment.bytes_on_disk(bytes, self.log.index().is_complete()))
         {
             return Ok(Outcome::NoRoom);
         }
-        forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.roll, bytes);
-        let growth = self.log.add_slice(&mut self.cx, &slice, bytes, &self.roll)?;
-        let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
+        forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.membership, bytes);
+        let growth = self.log.add_segment(&mut self.cx, &segment, bytes, &self.membership)?;
+        let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
         self.editions.note_unloaded(&mut *self.cx.disk, around);
-        self.last_slice = self.cx.now;
+        self.last_segment = self.cx.now;
         self.log_grew(growth);
         Ok(Outcome::New)
     }
 
-    fn unload_parcel(&mut self, lot: Lot, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
-        if !self.log.vector().has(lot.span) {
+    fn unload_bundle(&mut self, body_range: BodyRange, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
+        if !self.log.vector().has(body_range.span) {
             return Ok(Outcome::Early);
         }
         let has_room = match source {
             Source::Own => self.make_room_for(source.allows(Use::Carry), bytes.len() as u64),
-            _ => self.make_room_for_offer(Offer::new(Urgency::Delivery, Load::Parcel(lot), bytes.len() as u32), 0),
+            _ => {
+                self.make_room_for_offer(Offer::new(Urgency::Delivery, Load::Bundle(body_range), bytes.len() as u32), 0)
+            }
         };
         // Making room may have let go of its summaries.
-        if !has_room || !self.log.retains(lot.span) {
+        if !has_room || !self.log.retains(body_range.span) {
             return Ok(Outcome::NoRoom);
         }
-        let bodies = Hold::verify(&*self.cx.disk, &self.log, &self.roll, lot, bytes)?;
+        let bodies = BodyStore::verify(&*self.cx.disk, &self.log, &self.membership, body_range, bytes)?;
         // Every other holder may be gone, so this device sees to its copies as if it had been written here.
-        self.hold.stow(&mut *self.cx.disk, lot, bytes, &bodies, Provenance::Native, self.cx.now);
+        self.body_store.stow(&mut *self.cx.disk, body_range, bytes, &bodies, Provenance::Native, self.cx.now);
         Ok(Outcome::New)
     }
 
     fn unload_write(&mut self, handed: Handed) -> Result<Outcome, Fault> {
-        handed.write.verify(&self.roll)?;
+        handed.write.verify(&self.membership)?;
         Ok(if self.take_handed(LOCAL, handed)? { Outcome::New } else { Outcome::NoRoom })
     }
 
@@ -538,7 +553,7 @@ mod tests {
         let mut bed = Testbed::new(&[Role::Shelter, Role::Shelter]);
         bed.create(0, json!({ "name": "Ana Ruiz" }));
         let (freight, last_box) = (bed.devices[0].load(Bookmark::default()).freight, [2; 16]);
-        bed.devices[1].unload(&Consignment { freight, source: Source::Trusted, after_slices: true, last_box });
+        bed.devices[1].unload(&Consignment { freight, source: Source::Trusted, after_segments: true, last_box });
         bed.restart(1, false);
         let mut doubt_after = |whole: Option<&[BoxId]>| {
             bed.devices[1].finish_unloading(whole);

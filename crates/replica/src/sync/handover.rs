@@ -2,7 +2,7 @@
 //!
 //! Such a device can pledge nothing and take nothing in, so it is no member, hub or carrier. But it may have the only
 //! copy of a write. So it dials every hub and vehicle that it hears, and gives each what that one lacks, in the pieces
-//! that a drive would carry. The receiver sees to the further copies. Nothing comes back but news of the roll, so the
+//! that a drive would carry. The receiver sees to the further copies. Nothing comes back but news of the membership, so the
 //! writer learns how far its writes have got only once it has room again.
 //!
 //! | from | what |
@@ -13,7 +13,7 @@
 //! | the giver | The first of those, and the next offer. It hangs up when there is nothing left |
 //!
 //! A shelter that a repair has set back sends its own vector before it hangs up. The receiver answers with some of the
-//! slices beyond that and an empty offer, so that the shelter can tell which of its records it may show.
+//! segments beyond that and an empty offer, so that the shelter can tell which of its records it may show.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
@@ -24,17 +24,17 @@ use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::custody::Standing;
-use crate::custody::holdings::Lot;
+use crate::custody::holdings::BodyRange;
 use crate::hub::Waiting;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Message};
-use crate::log::{Handed, Position};
+use crate::log::{Handed, Offset};
 use crate::member::Outbox;
 use crate::repair::View;
 use crate::sync::drives;
 use crate::sync::drives::Freight;
 use crate::timers::Timer;
-use crate::version::{Span, Vector};
+use crate::version::{Span, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 const MAX_OFFERED: usize = 256;
@@ -47,8 +47,8 @@ const GIVE_UP_AFTER: Millis = Millis::seconds(60);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Handover {
-    Vector(Vector),
-    /// The items are of one kind, since whether a write is lacking depends on the slices and parcels that came first.
+    VersionVector(VersionVector),
+    /// The items are of one kind, since whether a write is lacking depends on the segments and bundles that came first.
     Offer(Vec<Item>),
     /// For each item of the last offer, whether to send it.
     Want(Vec<bool>),
@@ -57,9 +57,9 @@ pub(crate) enum Handover {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Item {
-    /// A slice or a loose entry, with its position in the giver's log.
-    Summaries(Span, Position),
-    Parcel(Lot),
+    /// A segment or a loose entry, with its offset in the giver's log.
+    Summaries(Span, Offset),
+    Bundle(BodyRange),
     Write {
         id: UpdateId,
         has_body: bool,
@@ -82,9 +82,9 @@ fn first_offer(queue: &VecDeque<Item>) -> Vec<Item> {
 
 fn pieces_of(disk: &dyn Disk, outbox: &Outbox, waiting: &Waiting, item: Item) -> Vec<Freight> {
     match item {
-        Item::Summaries(span, position) => drives::load_slice(disk, position, span)
-            .map_or_else(|| drives::load_loose(disk, position), |slice| vec![slice]),
-        Item::Parcel(lot) => drives::load_parcel(disk, lot).into_iter().collect(),
+        Item::Summaries(span, offset) => drives::load_segment(disk, offset, span)
+            .map_or_else(|| drives::load_loose(disk, offset), |segment| vec![segment]),
+        Item::Bundle(body_range) => drives::load_bundle(disk, body_range).into_iter().collect(),
         Item::Write { id, .. } => {
             let handed = outbox.handed(disk, id).or_else(|| waiting.load(disk, id));
             handed.map(Freight::of_write).into_iter().collect()
@@ -102,7 +102,7 @@ impl Replica {
 
         let mut served: BTreeSet<_> =
             self.links.values().filter_map(|link| self.hearing.expected_peer(self.cx.now, link)).collect();
-        let ways = self.hearing.audible(&self.roll).filter(|&(address, _)| !self.links.is_dialling(address)).map(
+        let ways = self.hearing.audible(&self.membership).filter(|&(address, _)| !self.links.is_dialling(address)).map(
             |(address, heard)| {
                 let again = self.handovers.finished.get(&heard.beacon.device).map(|&when| when + AGAIN_AFTER);
                 let due = heard.next_try.max(again.unwrap_or_default()).max(self.cx.now);
@@ -123,14 +123,14 @@ impl Replica {
 
     /// The receiver has welcomed a giver.
     pub(crate) fn invite_handover(&mut self, id: LinkId) {
-        self.send(id, Message::Handover(Handover::Vector(self.log.vector().clone())));
+        self.send(id, Message::Handover(Handover::VersionVector(self.log.vector().clone())));
     }
 
     pub(crate) fn take_handover(&mut self, id: LinkId, message: Handover) -> Result<(), Fault> {
         let receiver = self.links.peer(id).map(|peer| peer.role).ok_or(Fault::OutOfTurn)?;
         match (message, self.is_read_only) {
-            (Handover::Vector(theirs), true) => {
-                self.repair_wait.begin_preview(View::new(&self.log, &self.pocket, self.has_pocket()), &theirs);
+            (Handover::VersionVector(theirs), true) => {
+                self.repair_wait.begin_preview(View::new(&self.log, &self.cache, self.has_cache()), &theirs);
                 self.offer_next(id, self.items_for(receiver, theirs));
             }
             (Handover::Want(wanted), true) => self.give(id, &wanted)?,
@@ -139,11 +139,11 @@ impl Replica {
                 self.send(id, Message::Handover(Handover::Want(wanted)));
             }
             (Handover::Piece(piece), false) => self.unload_handed_over(&piece),
-            (Handover::Vector(theirs), false) => self.give_preview(id, theirs),
+            (Handover::VersionVector(theirs), false) => self.give_preview(id, theirs),
             (Handover::Piece(piece), true) => {
-                drives::slice_in(&self.roll, &piece)
+                drives::segment_in(&self.membership, &piece)
                     .iter()
-                    .for_each(|slice| self.repair_wait.look_at(slice, &self.log));
+                    .for_each(|segment| self.repair_wait.look_at(segment, &self.log));
             }
             (Handover::Offer(items), true) if items.is_empty() => self.hang_up(id),
             _ => return Err(Fault::OutOfTurn),
@@ -151,18 +151,19 @@ impl Replica {
         Ok(())
     }
 
-    /// All that a receiver with that vector may need. Writes that have no place have the fewest copies, so they go
-    /// ahead of the parcels. Those that have one go whole only if their slices and parcels have not done.
-    fn items_for(&self, receiver: Role, mut theirs: Vector) -> VecDeque<Item> {
+    /// All that a receiver with that vector may need. Writes that have no position have the fewest copies, so they go
+    /// ahead of the bundles. Those that have one go whole only if their segments and bundles have not done.
+    fn items_for(&self, receiver: Role, mut theirs: VersionVector) -> VecDeque<Item> {
         let mut items = VecDeque::new();
-        for (position, item) in self.log.items_from(0) {
+        for (offset, item) in self.log.items_from(0) {
             let is_next = !theirs.has(item.span) && self.log.peer_admits(&theirs, item.span, &item.needs);
             // A handheld has no room for the valley's history.
             if is_next
-                && (receiver > Role::Handheld || !self.board.is_safe_elsewhere(&self.roll, item.span, Role::Handheld))
+                && (receiver > Role::Handheld
+                    || !self.gossip.is_safe_elsewhere(&self.membership, item.span, Role::Handheld))
             {
                 theirs.raise(item.span.stream, item.span.last);
-                items.push_back(Item::Summaries(item.span, position));
+                items.push_back(Item::Summaries(item.span, offset));
             }
         }
 
@@ -179,11 +180,13 @@ impl Replica {
             self.waiting.to_be_carried(0, false, false, self.cx.now).chain(self.waiting.placed().map(|(id, _)| id));
 
         items.extend(own_items(unplaced));
-        let parcels = self.hold.parcels.keys().filter(|lot| theirs.has(lot.span));
+        let bundles = self.body_store.bundles.keys().filter(|body_range| theirs.has(body_range.span));
         items.extend(
-            parcels
-                .filter(|&&lot| self.board.holders_of(&self.roll, lot).standing() < Standing::Lasting)
-                .map(|&lot| Item::Parcel(lot)),
+            bundles
+                .filter(|&&body_range| {
+                    self.gossip.holders_of(&self.membership, body_range).standing() < Standing::Lasting
+                })
+                .map(|&body_range| Item::Bundle(body_range)),
         );
         items.extend(own_items(placed));
         items.extend(waiting.filter_map(|id| self.waiting.load(&*self.cx.disk, id)).map(item));
@@ -204,7 +207,7 @@ impl Replica {
             // The answer to an empty offer shows that all the pieces before it have arrived.
             self.handovers.finished.extend(self.links.peer(id).map(|peer| (peer.device, self.cx.now)));
             match self.repair_wait.preview_from() {
-                Some(vector) => self.send(id, Message::Handover(Handover::Vector(vector))),
+                Some(vector) => self.send(id, Message::Handover(Handover::VersionVector(vector))),
                 None => self.hang_up(id),
             }
             return Ok(());
@@ -223,18 +226,18 @@ impl Replica {
         Ok(())
     }
 
-    fn give_preview(&mut self, id: LinkId, mut theirs: Vector) {
+    fn give_preview(&mut self, id: LinkId, mut theirs: VersionVector) {
         let (mut pieces, mut bytes) = (Vec::new(), 0);
-        for (position, item) in self.log.items_from(0) {
+        for (offset, item) in self.log.items_from(0) {
             if bytes < ROUND_BYTES && !theirs.has(item.span) && self.log.peer_admits(&theirs, item.span, &item.needs) {
                 theirs.raise(item.span.stream, item.span.last);
-                // A loose entry's slice comes ahead of its parcel, which is not needed.
-                let slice =
-                    pieces_of(&*self.cx.disk, &self.outbox, &self.waiting, Item::Summaries(item.span, position))
+                // A loose entry's segment comes ahead of its bundle, which is not needed.
+                let segment =
+                    pieces_of(&*self.cx.disk, &self.outbox, &self.waiting, Item::Summaries(item.span, offset))
                         .into_iter()
                         .next();
-                bytes += slice.as_ref().map_or(0, |slice| slice.bytes().len());
-                pieces.extend(slice);
+                bytes += segment.as_ref().map_or(0, |segment| segment.bytes().len());
+                pieces.extend(segment);
             }
         }
         pieces.into_iter().for_each(|piece| self.send_packed(id, Message::Handover(Handover::Piece(piece))));
@@ -244,13 +247,13 @@ impl Replica {
     fn lacks_item(&self, item: Item) -> bool {
         match item {
             Item::Summaries(span, _) => !self.is_full() && !self.log.vector().has(span),
-            Item::Parcel(lot) => {
-                let is_needed = !self.hold.held().covers(lot)
-                    && self.board.holders_of(&self.roll, lot).standing() < Standing::Lasting;
-                !self.is_full() && self.log.retains(lot.span) && is_needed
+            Item::Bundle(body_range) => {
+                let is_needed = !self.body_store.held().covers(body_range)
+                    && self.gossip.holders_of(&self.membership, body_range).standing() < Standing::Lasting;
+                !self.is_full() && self.log.retains(body_range.span) && is_needed
             }
             Item::Write { id, has_body } => {
-                let is_logged = self.log.heads().has(id) && (!has_body || self.hold.has_body(&*self.cx.disk, id));
+                let is_logged = self.log.heads().has(id) && (!has_body || self.body_store.has_body(&*self.cx.disk, id));
                 !is_logged && !self.waiting.has_unplaced(id)
             }
         }
@@ -273,7 +276,7 @@ mod tests {
     }
 
     fn holds(device: &Replica, records: &[RecordId]) -> bool {
-        records.iter().all(|&id| device.log.heads().has(id) && device.hold.has_body(&*device.cx.disk, id))
+        records.iter().all(|&id| device.log.heads().has(id) && device.body_store.has_body(&*device.cx.disk, id))
     }
 
     /// The writes are sealed, loose and unplaced, and take several rounds.
@@ -308,11 +311,11 @@ mod tests {
             bed.restart(0, true);
             let news = sightings(&mut bed, 2, 1);
             bed.restart(1, true);
-            let notices = bed.devices[1].board.versions(false);
+            let notices = bed.devices[1].gossip.versions(false);
             bed.gather();
             bed.wait(Millis::seconds(20));
             assert!(holds(&bed.devices[2], &records), "{roles:?}");
-            assert!(!bed.devices[1].log.heads().has(news[0]) && bed.devices[1].board.versions(false) == notices);
+            assert!(!bed.devices[1].log.heads().has(news[0]) && bed.devices[1].gossip.versions(false) == notices);
         }
     }
 

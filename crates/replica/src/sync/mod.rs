@@ -31,18 +31,18 @@ pub(crate) use self::table::Exchanges;
 use crate::bodies::is_due_somewhere;
 use crate::camp::election;
 use crate::editions::{self, Scope, Surroundings};
-use crate::gossip::state::{Pin, Topic, Versions};
+use crate::gossip::state::{NoticeKey, Topic, Versions};
 use crate::hub::Waiting;
 use crate::link::fault::Fault;
-use crate::link::message::{Bond, Load, Message, Trade, Urgency};
+use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
 use crate::link::{Links, Shared};
 use crate::log::write_proofs::{Need, Pasts};
-use crate::log::{Base, Handed, Log, Slice, Verifying};
+use crate::log::{Base, Handed, Log, Segment, Verifying};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::storage::eviction::Use;
 use crate::sync::transit::{Elsewhere, Relaying, Transit};
 use crate::timers::Timer;
-use crate::version::{Place, Span, Stream, Vector};
+use crate::version::{Position, Span, Stream, VersionVector};
 use crate::{LinkClass, LinkId, Millis, Replica, districts};
 
 /// After this many contacts in a row have ended before their summaries did, the next lets notices and
@@ -71,7 +71,7 @@ const BATCH_BYTES: u64 = 24 << 10;
 const SEAL_BATCHES_AFTER: Millis = Millis::seconds(3);
 
 /// A writer hands over this many stuck writes even to a peer that cannot place them yet. Every peer that is given such a
-/// write keeps it and places it in the end, so a longer backlog waits for one that can.
+/// write keeps it and positions it in the end, so a longer backlog waits for one that can.
 const FEW_WRITES: usize = 16;
 
 /// So that the list of the waiting writes that a peer keeps already is one message.
@@ -81,7 +81,7 @@ const MAX_KEPT_LISTED: usize = 1 << 14;
 enum Stuck {
     /// By its number in the outbox.
     Own(u64),
-    /// The same, for one that had no place. It may be given one before its turn comes.
+    /// The same, for one that had no position. It may be given one before its turn comes.
     Unplaced(u64),
     Waiting(UpdateId),
     InTransit(UpdateId),
@@ -101,13 +101,13 @@ pub(crate) struct Exchange {
     /// This device has opened its side. Until then the peer sends no bulk.
     joined: bool,
     /// What the peer has on its disk, as far as it has said.
-    pub confirmed: Vector,
+    pub confirmed: VersionVector,
     /// Some of that, the peer read and did not keep.
-    pub is_hollow: bool,
+    pub has_holes: bool,
     /// What a keeper has been told that this hub has sealed.
-    pub sealed: Vector,
-    /// What the peer had when it was last asked to rescue the pocket.
-    pub pleaded_at: Option<Vector>,
+    pub sealed: VersionVector,
+    /// What the peer had when it was last asked to rescue the cache.
+    pub pleaded_at: Option<VersionVector>,
     /// No bulk is sent until then.
     pub yields_until: Millis,
     /// While the peer follows this log.
@@ -122,14 +122,14 @@ pub(crate) struct Exchange {
     paused: Option<u64>,
     /// The peer's versions of notices, once it has joined.
     pub their_notices: Option<Versions>,
-    pub notices_due: BTreeSet<Pin>,
+    pub notices_due: BTreeSet<NoticeKey>,
     /// Receipts that the peer has asked for, though they are not meant for its district.
-    proofs_wanted: BTreeSet<Pin>,
+    proofs_wanted: BTreeSet<NoticeKey>,
     drained: bool,
     pub peer_drained: bool,
     overdue: bool,
     loading: Loading,
-    /// Writes that have no place, and that the peer should hold too.
+    /// Writes that have no position, and that the peer should hold too.
     pub waiting_due: VecDeque<UpdateId>,
     /// How many waiting writes had been taken in when the peer was last told of them, and those that it will carry.
     unplaced_listed: u64,
@@ -139,19 +139,19 @@ pub(crate) struct Exchange {
     pub receipts_wanted: BTreeSet<Stream>,
     /// Something that the peer sent could not be used.
     has_skipped: bool,
-    /// Slices travel from one camp to another by this link.
+    /// Segments travel from one camp to another by this link.
     is_on_route: bool,
-    /// A handheld or a drone that is behind skips ahead once it has had no slice for a while. A trickle of the old ones
+    /// A handheld or a drone that is behind skips ahead once it has had no segment for a while. A trickle of the old ones
     /// that were fetched for others would keep it from that, so it is given those only if this log has stalled.
     takes_from_transit: bool,
-    /// This device has asked the peer for slices to carry in transit, and the other way round.
+    /// This device has asked the peer for segments to carry in transit, and the other way round.
     has_asked_to_relay: bool,
     relaying: Option<Relaying>,
-    /// It has had no room for one of those slices. Any that follow may depend on that one.
+    /// It has had no room for one of those segments. Any that follow may depend on that one.
     has_refused_to_relay: bool,
     /// Known once the summaries are through.
     stuck: Option<VecDeque<Stuck>>,
-    /// The writes with no place that the peer has said it keeps, and whether this device has said the same.
+    /// The writes with no position that the peer has said it keeps, and whether this device has said the same.
     kept_by_peer: BTreeSet<UpdateId>,
     has_listed_kept: bool,
     /// When the peer last sent a batch with anything new in it.
@@ -161,7 +161,7 @@ pub(crate) struct Exchange {
     overtakers: VecDeque<Handed>,
     /// The bytes of notices that have gone ahead of summaries.
     early_notice_bytes: usize,
-    /// The rows of pasts for the slices that the peer has been sent.
+    /// The rows of pasts for the segments that the peer has been sent.
     pasts_due: VecDeque<Span>,
     /// Those that guard against a third loss. They wait until no body is left to cross.
     pasts_spare: VecDeque<Span>,
@@ -169,7 +169,7 @@ pub(crate) struct Exchange {
     /// How many pieces of loads the link has had room for.
     pub pieces_sent: u64,
     incoming: Option<Incoming>,
-    /// A slice that has all come.
+    /// A segment that has all come.
     verifying: Option<(Incoming, Box<Verifying>)>,
     /// Bytes of pieces that are not yet counted as useful or not.
     pub uncharged: u64,
@@ -180,16 +180,16 @@ impl Exchange {
         self.paused.is_some()
     }
 
-    /// The places that the peer has, or has no need of because they are another district's.
-    fn needless(&self, log: &Log) -> Vector {
-        let (mut places, cuts) = (self.confirmed.clone(), log.cuts());
+    /// The positions that the peer has, or has no need of because they are another district's.
+    fn needless(&self, log: &Log) -> VersionVector {
+        let (mut positions, cuts) = (self.confirmed.clone(), log.cuts());
         for (stream, n) in log.vector().beyond(&self.confirmed).iter() {
             let stays_home = !cuts.is_of_editions(stream) && self.confirmed.get(stream) >= cuts.common().get(stream);
-            if (stays_home && self.scope.is_foreign()) || cuts.is_within(&self.confirmed, Place { stream, n }) {
-                places.raise(stream, n);
+            if (stays_home && self.scope.is_foreign()) || cuts.is_within(&self.confirmed, Position { stream, n }) {
+                positions.raise(stream, n);
             }
         }
-        places
+        positions
     }
 
     fn knows_what_peer_has(&self) -> bool {
@@ -214,9 +214,9 @@ impl Exchange {
         self.peer_drained || self.overdue
     }
 
-    /// The next slice in transit that the peer's log can take.
+    /// The next segment in transit that the peer's log can take.
     fn next_in_transit(&self, transit: &Transit) -> Option<Span> {
-        transit.next_slice(self.feeding.as_ref().filter(|_| self.takes_from_transit)?.sent())
+        transit.next_segment(self.feeding.as_ref().filter(|_| self.takes_from_transit)?.sent())
     }
 
     fn has_pasts_due(&self) -> bool {
@@ -224,7 +224,7 @@ impl Exchange {
     }
 
     fn take_due_pasts(&mut self) -> Option<(Span, Need)> {
-        let due = self.pasts_due.pop_front().map(|span| (span, Need::AfterSlices));
+        let due = self.pasts_due.pop_front().map(|span| (span, Need::AfterSegments));
         due.or_else(|| Some((self.pasts_spare.pop_front_if(|_| self.loading.is_through())?, Need::AfterBodies)))
     }
 
@@ -236,7 +236,9 @@ impl Exchange {
             && !self.has_listed_kept
             && writes.iter().any(|handed| waiting.has_unplaced(handed.write.update.id));
         self.has_listed_kept |= is_due;
-        is_due.then(|| Message::from(Trade::Keeping(waiting.unplaced_ids().take(MAX_KEPT_LISTED).collect())).packed())
+        is_due.then(|| {
+            Message::from(SyncMessage::Keeping(waiting.unplaced_ids().take(MAX_KEPT_LISTED).collect())).packed()
+        })
     }
 
     fn has_leftovers_due(&self) -> bool {
@@ -254,14 +256,14 @@ impl Exchanges {
     fn next_pasts(&mut self, disk: &dyn Disk, id: LinkId) -> Option<Message> {
         let exchange = self.get_mut(&id)?;
         std::iter::from_fn(|| exchange.take_due_pasts())
-            .find_map(|(span, need)| Some(Trade::Pasts(span, Pasts::load(disk, span)?, need).into()))
+            .find_map(|(span, need)| Some(SyncMessage::Pasts(span, Pasts::load(disk, span)?, need).into()))
     }
 
     /// No poll need follow the last of a backlog, since a peer that has no room confirms nothing.
     fn say_drained(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.get_mut(&id).filter(|exchange| !exchange.drained && exchange.knows_what_peer_has())?;
         exchange.drained = true;
-        Some(Trade::Drained.into())
+        Some(SyncMessage::Drained.into())
     }
 }
 
@@ -284,7 +286,7 @@ impl Replica {
         let is_stop = self.me.role.is_vehicle() && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
         let is_on_route = is_stop || (bond == Bond::Far && !self.links.is_on_foot(self.me.role, id));
         let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
-        let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
+        let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
         let exchange = Exchange {
             bond,
             class: self.links.class(id),
@@ -293,9 +295,9 @@ impl Replica {
             scope: self.editions.scope(self.cx.now, around, &self.links, id),
             wanted_whole: None,
             joined: false,
-            confirmed: Vector::default(),
-            is_hollow: false,
-            sealed: Vector::default(),
+            confirmed: VersionVector::default(),
+            has_holes: false,
+            sealed: VersionVector::default(),
             pleaded_at: None,
             yields_until: Millis(0),
             feeding: None,
@@ -341,19 +343,19 @@ impl Replica {
             self.join_exchange(id);
         }
         self.pass_on_waiting();
-        self.muster_soon();
+        self.health_check_soon();
         self.cx.timers.set(Timer::Tidy, self.cx.now + crate::TIDY_EVERY);
     }
 
     fn join_exchange(&mut self, id: LinkId) {
-        let versions = self.districts.versions(&self.board, self.links.peer(id));
+        let versions = self.districts.versions(&self.gossip, self.links.peer(id));
         let Some(exchange) = self.exchanges.get_mut(&id) else { return };
-        let (bond, same_board) = (exchange.bond, exchange.shared.board.as_ref() == Some(&versions));
-        (exchange.joined, exchange.notices_due) = (true, self.board.versions(false).into_keys().collect());
+        let (bond, same_gossip) = (exchange.bond, exchange.shared.gossip.as_ref() == Some(&versions));
+        (exchange.joined, exchange.notices_due) = (true, self.gossip.versions(false).into_keys().collect());
         let mut follow = self.should_follow(id).then(|| self.follow(id));
         let omitted = follow.as_mut().and_then(|follow| self.log.abridge(follow.vector.as_mut()?, self.cx.wall));
         let answers = self.list_answers(id);
-        self.send(id, Trade::Join { follow, omitted, versions: (!same_board).then_some(versions), answers });
+        self.send(id, SyncMessage::Join { follow, omitted, versions: (!same_gossip).then_some(versions), answers });
         self.districts.review_scoping_soon(&mut self.cx);
         if bond == Bond::Aside {
             let opened = self.links.get(&id).map_or(self.cx.now, |link| link.opened);
@@ -392,10 +394,11 @@ impl Replica {
                 }
             }
             let elsewhere =
-                Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+                Elsewhere::new(self.me.device, &self.membership, &self.gossip, self.log_holes.sound_vector(&self.log));
             self.transit.review_custody(&elsewhere);
-            let (board, roll, waiting) = (&self.board, &self.roll, Vec::from_iter(self.transit.needs.peers()));
-            let has_arrived = |lot| !is_due_somewhere(lot, board, roll, &waiting);
+            let (gossip, membership, waiting) =
+                (&self.gossip, &self.membership, Vec::from_iter(self.transit.needs.peers()));
+            let has_arrived = |body_range| !is_due_somewhere(body_range, gossip, membership, &waiting);
             self.transit.review(&mut *self.cx.disk, &self.log, self.cx.now, has_arrived);
         }
         if exchange.bond == Bond::Far {
@@ -404,7 +407,7 @@ impl Replica {
                 self.hub.last_news = self.cx.now;
             }
             if exchange.peer_drained && exchange.paused.is_none() {
-                self.forsaken.note_contact(&mut *self.cx.disk);
+                self.lost_spans.note_contact(&mut *self.cx.disk);
             }
             let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
             if exchange.peer_drained && is_firm && !exchange.scope.is_foreign() {
@@ -418,73 +421,77 @@ impl Replica {
         exchange.is_drained() && exchange.loading.backlog_bytes() == 0
     }
 
-    pub(crate) fn trade(&mut self, id: LinkId, message: Trade) -> Result<(), Fault> {
-        if matches!(message, Trade::Join { .. }) && self.upstream == Some(id) {
+    pub(crate) fn trade(&mut self, id: LinkId, message: SyncMessage) -> Result<(), Fault> {
+        if matches!(message, SyncMessage::Join { .. }) && self.upstream == Some(id) {
             self.start_exchange(id, Shared::default());
         }
-        if matches!(message, Trade::Draft(_) | Trade::EditionHeader(..)) && self.exchanges.is_thin(id) {
-            // They speak of slices that may still be in the batch.
+        if matches!(message, SyncMessage::Draft(_) | SyncMessage::EditionHeader(..)) && self.exchanges.is_thin(id) {
+            // They speak of segments that may still be in the batch.
             self.seal_all();
         }
-        let shows_progress = matches!(message, Trade::Have(_) | Trade::Drained);
+        let shows_progress = matches!(message, SyncMessage::Have(_) | SyncMessage::Drained);
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         match message {
-            Trade::Join { mut follow, omitted, versions, answers } => {
+            SyncMessage::Join { mut follow, omitted, versions, answers } => {
                 if let Some((vector, omitted)) = follow.as_mut().and_then(|follow| follow.vector.as_mut()).zip(omitted)
                 {
                     exchange.awaits_vector = !self.log.restore(vector, omitted);
                 }
                 exchange.loading.compare_answers(answers);
                 exchange.their_notices =
-                    Some(versions.or_else(|| exchange.shared.board.take()).ok_or(Fault::OutOfTurn)?);
+                    Some(versions.or_else(|| exchange.shared.gossip.take()).ok_or(Fault::OutOfTurn)?);
                 self.remind_of_pledge(id);
                 match follow {
-                    Some(_) if self.exchanges[&id].awaits_vector => self.send(id, Trade::SendWholeVector),
+                    Some(_) if self.exchanges[&id].awaits_vector => self.send(id, SyncMessage::SendWholeVector),
                     Some(follow) => self.start_feeding(id, follow)?,
                     None => {}
                 }
             }
-            Trade::Recall(versions) => {
+            SyncMessage::Recall(versions) => {
                 exchange.their_notices = Some(versions);
-                exchange.notices_due = self.board.versions(false).into_keys().collect();
+                exchange.notices_due = self.gossip.versions(false).into_keys().collect();
             }
-            Trade::Unsettled(lots, versions) => {
-                exchange.proofs_wanted = districts::proofs(&self.board, &self.roll, &lots);
-                exchange.proofs_wanted.retain(|&pin| versions.get(&pin) < Some(&self.board.version(pin)));
+            SyncMessage::Unsettled(body_ranges, versions) => {
+                exchange.proofs_wanted = districts::proofs(&self.gossip, &self.membership, &body_ranges);
+                exchange.proofs_wanted.retain(|&pin| versions.get(&pin) < Some(&self.gossip.version(pin)));
                 exchange.notices_due.extend(&exchange.proofs_wanted);
             }
-            Trade::Follow(follow) => {
+            SyncMessage::Follow(follow) => {
                 exchange.awaits_vector = false;
                 self.start_feeding(id, follow)?;
             }
-            Trade::Unfollow => (exchange.feeding, exchange.awaits_vector) = (None, false),
-            Trade::SendWholeVector if exchange.following.is_some() => {
+            SyncMessage::Unfollow => (exchange.feeding, exchange.awaits_vector) = (None, false),
+            SyncMessage::SendWholeVector if exchange.following.is_some() => {
                 let follow = self.follow(id);
-                self.send(id, Trade::Follow(follow));
+                self.send(id, SyncMessage::Follow(follow));
             }
-            Trade::SendWholeVector => {}
-            Trade::Have(grown) => {
+            SyncMessage::SendWholeVector => {}
+            SyncMessage::Have(grown) => {
                 self.exchanges.note_confirmed(&mut self.hub, id, &grown)?;
             }
-            Trade::Drained => {
+            SyncMessage::Drained => {
                 exchange.peer_drained = true;
                 exchange.loading.look_again();
                 // This device's own news has come first.
                 let is_on_route = exchange.is_on_route;
                 let source = self.links.peer(id).filter(|_| is_on_route).map(|peer| peer.device);
                 // The receipts that have just come may make room for more.
-                let elsewhere =
-                    Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+                let elsewhere = Elsewhere::new(
+                    self.me.device,
+                    &self.membership,
+                    &self.gossip,
+                    self.log_holes.sound_vector(&self.log),
+                );
                 self.transit.review_custody(&elsewhere);
                 let request =
                     source.and_then(|it| self.transit.request(it, &self.log, self.budget().for_transit().total));
                 if let Some(mut request) = request {
-                    request.partial = self.partials.slices(Load::Relayed);
+                    request.partial = self.partials.segments(Load::Relayed);
                     self.exchanges.entry(id).and_modify(|exchange| exchange.has_asked_to_relay = true);
-                    self.send(id, Trade::Relay(request));
+                    self.send(id, SyncMessage::Relay(request));
                 }
                 let unshown = self.log.heads().of(self.me.device).beyond(self.view_heads());
-                if !self.outbox.pen.written.covers(&unshown) {
+                if !self.outbox.write_cursor.written.covers(&unshown) {
                     // The records that it wrote on a lost disk get their room before the bodies that are offered next.
                     self.refresh_members(true);
                 }
@@ -495,50 +502,53 @@ impl Replica {
                 self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
                 election::reconsider(&mut self.cx);
             }
-            Trade::Base(base, holes, cuts) => self.take_base(id, Base::with_cuts((*base, cuts)), &holes)?,
-            Trade::Draft(draft) => {
+            SyncMessage::Base(base, holes, cuts) => self.take_base(id, Base::with_cuts((*base, cuts)), &holes)?,
+            SyncMessage::Draft(draft) => {
                 let (publisher, secret) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, &self.enrolment.secret);
-                let signature = editions::countersign(&*self.cx.disk, &self.log, &self.roll, secret, publisher, &draft);
-                self.send(id, Trade::Countersigned(signature));
+                let signature =
+                    editions::countersign(&*self.cx.disk, &self.log, &self.membership, secret, publisher, &draft);
+                self.send(id, SyncMessage::Countersigned(signature));
             }
-            Trade::Countersigned(signature) => {
-                let around = Surroundings { log: &self.log, roll: &self.roll, districts: &self.districts };
+            SyncMessage::Countersigned(signature) => {
+                let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
                 let (witness, secret) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, &self.enrolment.secret);
                 if let Some(bytes) =
                     self.editions.take_countersignature(&self.cx, around, secret, (id, witness), signature)
                 {
-                    let edition = Slice::verify(&bytes, &self.roll)?;
+                    let edition = Segment::verify(&bytes, &self.membership)?;
                     if self.make_room_for(Use::Summaries, bytes.len() as u64) {
-                        let growth = self.log.add_slice(&mut self.cx, &edition, &bytes, &self.roll)?;
+                        let growth = self.log.add_segment(&mut self.cx, &edition, &bytes, &self.membership)?;
                         self.log_grew(growth);
                     } else {
                         self.editions.give_up_round();
                     }
                 }
             }
-            Trade::EditionHeader(span, _) if exchange.following.is_none() || self.log.vector().has(span) => {
+            SyncMessage::EditionHeader(span, _) if exchange.following.is_none() || self.log.vector().has(span) => {
                 self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
             }
             // What was on its way when this device followed again will be sent again.
-            Trade::EditionHeader(_, header) if !self.log.admits_header(&header)? => {}
-            Trade::EditionHeader(span, header) => match self.log.rebuild_edition(&*self.cx.disk, &self.roll, &header) {
-                Some(bytes) => _ = self.take_slice(id, &*Slice::verify(&bytes, &self.roll)?, &bytes)?,
-                None => {
-                    self.send(id, Trade::WantWhole(span));
-                    let follow = self.follow(id);
-                    self.send(id, Trade::Follow(follow));
+            SyncMessage::EditionHeader(_, header) if !self.log.admits_header(&header)? => {}
+            SyncMessage::EditionHeader(span, header) => {
+                match self.log.rebuild_edition(&*self.cx.disk, &self.membership, &header) {
+                    Some(bytes) => _ = self.take_segment(id, &*Segment::verify(&bytes, &self.membership)?, &bytes)?,
+                    None => {
+                        self.send(id, SyncMessage::WantWhole(span));
+                        let follow = self.follow(id);
+                        self.send(id, SyncMessage::Follow(follow));
+                    }
                 }
-            },
-            Trade::WantWhole(span) => exchange.wanted_whole = Some(span),
-            Trade::Entry(mut entry) => self.take_entry(id, &mut entry)?,
-            Trade::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
-            Trade::Sealed(_) => return Err(Fault::OutOfTurn),
-            Trade::Waiting(handed) => {
+            }
+            SyncMessage::WantWhole(span) => exchange.wanted_whole = Some(span),
+            SyncMessage::Entry(mut entry) => self.take_entry(id, &mut entry)?,
+            SyncMessage::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
+            SyncMessage::Sealed(_) => return Err(Fault::OutOfTurn),
+            SyncMessage::Waiting(handed) => {
                 let keeping = exchange.answer_repeats(std::slice::from_ref(&*handed), &self.waiting);
                 keeping.into_iter().for_each(|keeping| self.send(id, keeping));
                 self.take_waiting(id, *handed)?;
             }
-            Trade::Stuck(writes) => {
+            SyncMessage::Stuck(writes) => {
                 // A member that only repeats what is kept here does not hold on to its turn.
                 if !writes.iter().all(|handed| self.waiting.has_unplaced(handed.write.update.id)) {
                     exchange.last_batch = Some(self.cx.now);
@@ -553,22 +563,24 @@ impl Replica {
                 }
                 self.cx.timers.set(Timer::Seal, self.cx.now + SEAL_BATCHES_AFTER);
             }
-            Trade::Keeping(writes) => {
+            SyncMessage::Keeping(writes) => {
                 exchange.kept_by_peer = writes.into_iter().collect();
                 exchange.waiting_due.retain(|write| !exchange.kept_by_peer.contains(write));
             }
-            Trade::Relay(request) => exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone())?),
-            Trade::StopRelaying => exchange.relaying.iter_mut().for_each(Relaying::stop),
-            Trade::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
-            Trade::Blocked(writes) => self.answer_blocked(id, writes),
-            Trade::Lacking(writes) => exchange.unblocking.take_want(writes),
-            Trade::Bare(handed) => self.place_bare(*handed)?,
-            Trade::Placed(write, place) => self.take_placed(id, write, place)?,
-            Trade::Piece(piece) => self.take_piece(id, piece)?,
-            Trade::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
-            Trade::Push(message) => exchange.loading.pushing.receive(message)?,
-            Trade::Want(wanted) => exchange.loading.take_want(&wanted)?,
-            Trade::OfferAfresh => {
+            SyncMessage::Relay(request) => {
+                exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone())?)
+            }
+            SyncMessage::StopRelaying => exchange.relaying.iter_mut().for_each(Relaying::stop),
+            SyncMessage::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
+            SyncMessage::Blocked(writes) => self.answer_blocked(id, writes),
+            SyncMessage::Lacking(writes) => exchange.unblocking.take_want(writes),
+            SyncMessage::Bare(handed) => self.place_bare(*handed)?,
+            SyncMessage::Placed(write, position) => self.take_placed(id, write, position)?,
+            SyncMessage::Piece(piece) => self.take_piece(id, piece)?,
+            SyncMessage::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
+            SyncMessage::Push(message) => exchange.loading.pushing.receive(message)?,
+            SyncMessage::Want(wanted) => exchange.loading.take_want(&wanted)?,
+            SyncMessage::OfferAfresh => {
                 exchange.loading.start_afresh();
                 // A vehicle does not say how full it is, but asks for offers afresh when it has made room.
                 if let Some(device) = self.links.peer(id).filter(|peer| peer.role.is_vehicle()).map(|peer| peer.device)
@@ -577,16 +589,16 @@ impl Replica {
                     self.hub.relay.review_soon(&mut self.cx);
                 }
             }
-            Trade::Got(load) => self.note_got(id, load),
-            Trade::Stale(plea) => self.rescue(id, &plea),
-            Trade::Refresh(refresh) => self.take_rescue(id, *refresh)?,
-            Trade::Unplaced(writes) => self.answer_unplaced(id, writes),
-            Trade::WillCarry(writes) => self.exchanges.queue_carried(&self.waiting, id, writes),
-            Trade::Carried(handed) => self.take_carried(id, *handed)?,
-            Trade::Overtaking(handed) => self.take_overtaker(id, *handed)?,
-            Trade::WantReceipts(streams) => self.share_receipts(id, streams)?,
-            Trade::Receipt(receipt) => self.take_far_receipt(id, receipt)?,
-            Trade::Withdrawn(load) => exchange.loading.stop_expecting(load),
+            SyncMessage::Got(load) => self.note_got(id, load),
+            SyncMessage::Stale(refresh_request) => self.rescue(id, &refresh_request),
+            SyncMessage::Refresh(refresh) => self.take_rescue(id, *refresh)?,
+            SyncMessage::Unplaced(writes) => self.answer_unplaced(id, writes),
+            SyncMessage::WillCarry(writes) => self.exchanges.queue_carried(&self.waiting, id, writes),
+            SyncMessage::Carried(handed) => self.take_carried(id, *handed)?,
+            SyncMessage::Overtaking(handed) => self.take_overtaker(id, *handed)?,
+            SyncMessage::WantReceipts(streams) => self.share_receipts(id, streams)?,
+            SyncMessage::Receipt(receipt) => self.take_far_receipt(id, receipt)?,
+            SyncMessage::Withdrawn(load) => exchange.loading.stop_expecting(load),
         }
         if let Some(exchange) = self.exchanges.get(&id).filter(|it| shows_progress && it.is_on_route && it.peer_drained)
             && let Some(peer) = self.links.peer(id).map(|peer| (peer.device, peer.role))
@@ -616,7 +628,7 @@ impl Replica {
             };
             if !exchange.drained && !more && exchange.outgoing.is_none() {
                 exchange.drained = true;
-                self.send(id, Trade::Drained);
+                self.send(id, SyncMessage::Drained);
             }
             if !more {
                 self.list_blocked(id);
@@ -646,7 +658,7 @@ impl Replica {
     /// The next bulk for a link that has room.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
         let exchange =
-            self.exchanges.get(&id).filter(|exchange| exchange.joined && self.links.has_compared_rolls(id))?;
+            self.exchanges.get(&id).filter(|exchange| exchange.joined && self.links.has_compared_memberships(id))?;
         if self.cx.now < exchange.yields_until {
             return None;
         }
@@ -687,7 +699,7 @@ impl Replica {
         let loading = &self.exchanges.get(&id)?.loading;
         let is_due = loading.next_wanted().is_some_and(|offer| offer.urgency == Urgency::Custody);
         let jumps_the_queue =
-            loading.is_early() || (is_due && !self.exchanges.has_slices_due(&self.log, &self.transit, id));
+            loading.is_early() || (is_due && !self.exchanges.has_segments_due(&self.log, &self.transit, id));
         let first = if jumps_the_queue { self.next_load(id) } else { None };
         let backlog = first.or_else(|| self.next_summaries(id)).or_else(|| self.next_notice(id));
         let backlog = backlog
@@ -701,7 +713,7 @@ impl Replica {
         backlog.or_else(|| self.next_leftover(id)).or_else(|| self.next_load(id))
     }
 
-    /// A write is stuck if it has no place, or one that a peer with room for it could not be brought up to.
+    /// A write is stuck if it has no position, or one that a peer with room for it could not be brought up to.
     fn find_stuck(&mut self, id: LinkId) {
         let exchange = &self.exchanges[&id];
         if exchange.stuck.is_some() || matches!(exchange.bond, Bond::Camp | Bond::Thin) || !exchange.is_drained() {
@@ -720,24 +732,26 @@ impl Replica {
             .map(Feeding::sent);
         let unsettled = self.outbox.unsettled();
         let last_placed = unsettled.values().map_while(|&placed| placed).last();
-        let is_on_another_carrier = |(place, when): (Place, Millis)| {
-            let has_it = exchange.confirmed.has(place.into())
-                || exchange.feeding.as_ref().is_none_or(|it| it.sent().has(place.into()));
+        let is_on_another_carrier = |(position, when): (Position, Millis)| {
+            let has_it = exchange.confirmed.has(position.into())
+                || exchange.feeding.as_ref().is_none_or(|it| it.sent().has(position.into()));
             !has_it && self.cx.now - when < STUCK_AFTER
         };
         let must_wait =
             last_placed.is_some_and(is_on_another_carrier) && self.outbox.unplaced().nth(FEW_WRITES).is_some();
-        let is_stuck = |placed: Option<(Place, Millis)>| match placed {
+        let is_stuck = |placed: Option<(Position, Millis)>| match placed {
             // One that another carrier has only just placed will come round.
-            Some((place, _)) if sent.is_none_or(|sent| sent.has(place.into())) || self.log.is_loose(place) => false,
-            Some((place, when)) => {
-                self.cx.now - when.max(self.started) >= STUCK_AFTER || !self.board.speaks_of(place, self.me.device)
+            Some((position, _)) if sent.is_none_or(|sent| sent.has(position.into())) || self.log.is_loose(position) => {
+                false
+            }
+            Some((position, when)) => {
+                self.cx.now - when.max(self.started) >= STUCK_AFTER || !self.gossip.speaks_of(position, self.me.device)
             }
             None => self.has_stuck_writes() && !must_wait,
         };
-        let stuck = unsettled.into_iter().filter(|&(_, place)| is_stuck(place));
+        let stuck = unsettled.into_iter().filter(|&(_, position)| is_stuck(position));
         let stuck = stuck
-            .map(|(number, place)| if place.is_some() { Stuck::Own(number) } else { Stuck::Unplaced(number) })
+            .map(|(number, position)| if position.is_some() { Stuck::Own(number) } else { Stuck::Unplaced(number) })
             .chain(self.waiting.stuck_waiting(self.cx.now, &self.duty, &self.hearing).map(Stuck::Waiting))
             .chain(self.transit.writes().filter(|_| role >= Role::Truck).map(Stuck::InTransit))
             .collect();
@@ -745,13 +759,13 @@ impl Replica {
             self.exchanges.pass_waiting_ahead(&self.waiting, id);
         }
         self.exchanges.entry(id).and_modify(|exchange| exchange.stuck = Some(stuck));
-        for (write, place) in self.transit.take_places(&mut *self.cx.disk, device) {
-            self.send(id, Trade::Placed(write, place));
+        for (write, position) in self.transit.take_positions(&mut *self.cx.disk, device) {
+            self.send(id, SyncMessage::Placed(write, position));
         }
     }
 
     /// Stuck and blocked writes go to whoever passes, to be placed there. Stuck ones may be on no other disk, so they go
-    /// ahead of parcels.
+    /// ahead of bundles.
     fn next_leftover(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.exchanges.get_mut(&id).filter(|exchange| exchange.has_leftovers_due())?;
         let (mut batch, mut bytes) = (Vec::new(), 0);
@@ -769,24 +783,26 @@ impl Replica {
             batch.extend(handed);
         }
         if !batch.is_empty() {
-            return Some(Message::from(Trade::Stuck(batch)).packed());
+            return Some(Message::from(SyncMessage::Stuck(batch)).packed());
         }
         let handed = Box::new(exchange.has_leftovers_due().then(|| self.next_blocked(id))??);
-        Some(if handed.write.lacks_its_body() { Trade::Bare(handed) } else { Trade::Waiting(handed) }.into())
+        Some(
+            if handed.write.lacks_its_body() { SyncMessage::Bare(handed) } else { SyncMessage::Waiting(handed) }.into(),
+        )
     }
 
-    fn due_notice(&mut self, id: LinkId) -> Option<Pin> {
+    fn due_notice(&mut self, id: LinkId) -> Option<NoticeKey> {
         // A handheld and a vehicle have everyone else's through the hub, which is in the same contact.
         let peer = self.links.peer(id)?;
         let only_own = peer.bond == Bond::Aside && peer.role != Role::Shelter && self.me.role != Role::Shelter;
         let exchange = self.exchanges.get_mut(&id)?;
         let theirs = exchange.their_notices.as_ref()?;
         while let Some(&pin) = exchange.notices_due.first() {
-            let is_news = self.board.get(pin).is_some_and(|notice| Some(&notice.version) > theirs.get(&pin));
+            let is_news = self.gossip.get(pin).is_some_and(|notice| Some(&notice.version) > theirs.get(&pin));
             let is_wanted = || {
                 theirs.contains_key(&pin)
                     || exchange.proofs_wanted.contains(&pin)
-                    || self.districts.forwards(&self.board, pin, peer)
+                    || self.districts.forwards(&self.gossip, pin, peer)
             };
             let suits_link = exchange.bond != Bond::Thin || matches!(pin.0, Topic::Asks | Topic::Found);
             if is_news && suits_link && (pin.1 == self.me.device || (!only_own && is_wanted())) {
@@ -803,7 +819,7 @@ impl Replica {
 
     fn next_notice(&mut self, id: LinkId) -> Option<Message> {
         let pin = self.due_notice(id)?;
-        let notice = self.board.get(pin)?.clone();
+        let notice = self.gossip.get(pin)?.clone();
         let exchange = self.exchanges.get_mut(&id)?;
         exchange.their_notices.as_mut()?.insert(pin, notice.version);
         exchange.askers_behind.extend((exchange.bond == Bond::Thin).then_some(pin.1));
@@ -813,16 +829,18 @@ impl Replica {
 
     /// Bytes that are known to be left to exchange on a link.
     pub(crate) fn backlog_bytes(&self, id: LinkId) -> u64 {
-        /// About what a summary takes in a slice.
+        /// About what a summary takes in a segment.
         const ENTRY_BYTES: u64 = 18;
         let Some(exchange) = self.exchanges.get(&id) else { return 0 };
-        let lead = |a: &Vector, b: &Vector| a.iter().map(|(s, n)| u64::from(n.saturating_sub(b.get(s)))).sum::<u64>();
+        let lead = |a: &VersionVector, b: &VersionVector| {
+            a.iter().map(|(s, n)| u64::from(n.saturating_sub(b.get(s)))).sum::<u64>()
+        };
         // A log may count entries that it no longer has, or that follow those. Staying longer will not bring them.
         let outbound = exchange.feeding.as_ref().map_or(0, |feeding| {
             let is_through = feeding.is_idle(self.log.version()) && self.log.loose_spans().next().is_none();
             lead(if is_through { feeding.sent() } else { self.log.vector() }, &exchange.confirmed)
         });
-        // In a divided fleet, a peer may have slices that it will never send here.
+        // In a divided fleet, a peer may have segments that it will never send here.
         let may_go_on = !self.districts.is_divided() && self.links.is_heard_lately(self.cx.now, id);
         let is_coming = !exchange.peer_drained || exchange.incoming.is_some() || may_go_on;
         let inbound =

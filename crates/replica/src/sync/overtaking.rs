@@ -10,39 +10,39 @@ use floodline_record::{DeviceId, Update};
 
 use crate::hub::intake;
 use crate::link::fault::Fault;
-use crate::link::message::{Bond, Message, Trade};
+use crate::link::message::{Bond, Message, SyncMessage};
 use crate::log::write_proofs;
-use crate::log::{Handed, Log, Position};
+use crate::log::{Handed, Log, Offset};
 use crate::sync::Exchanges;
-use crate::version::Vector;
+use crate::version::VersionVector;
 use crate::{LinkId, Replica};
 
 /// About a quarter of a pass. One device that has more summaries than this waiting for a peer is flooding it.
 const FLOOD_BYTES: u64 = 2 << 20;
-/// The most that overtakes in one contact, in all and for one device. It crosses again later, in its slice.
+/// The most that overtakes in one contact, in all and for one device. It crosses again later, in its segment.
 const MAX_BYTES: u64 = 512 << 10;
 const MAX_BYTES_A_DEVICE: u64 = 96 << 10;
-const MAX_SLICES_OPENED: usize = 64;
+const MAX_SEGMENTS_OPENED: usize = 64;
 
 impl Exchanges {
     pub(super) fn next_overtaker(&mut self, id: LinkId) -> Option<Message> {
         let handed = self.get_mut(&id)?.overtakers.pop_front()?;
-        Some(Message::from(Trade::Overtaking(Box::new(handed))).packed())
+        Some(Message::from(SyncMessage::Overtaking(Box::new(handed))).packed())
     }
 }
 
 impl Replica {
-    /// The writes that should go ahead of the slices, to a peer that has `theirs`.
-    pub(super) fn find_overtakers(&self, id: LinkId, theirs: &Vector) -> VecDeque<Handed> {
+    /// The writes that should go ahead of the segments, to a peer that has `theirs`.
+    pub(super) fn find_overtakers(&self, id: LinkId, theirs: &VersionVector) -> VecDeque<Handed> {
         let is_due = |at, span| !theirs.has(span) && self.exchanges[&id].scope.includes(self.log.cuts(), at, span);
         let lacked = || self.log.items_from(0).filter(|&(at, item)| item.sealed && is_due(at, item.span));
-        let places = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
-        if !places || lacked().map(|(_, item)| u64::from(item.bytes)).sum::<u64>() <= FLOOD_BYTES {
+        let positions = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
+        if !positions || lacked().map(|(_, item)| u64::from(item.bytes)).sum::<u64>() <= FLOOD_BYTES {
             return VecDeque::new();
         }
         let (mut shares, mut flooders, mut behind) = (BTreeMap::<DeviceId, u64>::new(), BTreeSet::new(), Vec::new());
-        for (position, item) in lacked() {
-            let writers = Log::writers_at(&*self.cx.disk, position);
+        for (offset, item) in lacked() {
+            let writers = Log::writers_at(&*self.cx.disk, offset);
             for &device in &writers {
                 let share = shares.entry(device).or_default();
                 *share += u64::from(item.bytes) / writers.len() as u64;
@@ -53,23 +53,23 @@ impl Replica {
             behind.extend(
                 (is_held_up
                     && can_unseal()
-                    && !write_proofs::has_got_out(&self.sheltered, &self.board, &self.roll, item.span))
-                .then_some(position),
+                    && !write_proofs::has_got_out(&self.sheltered, &self.gossip, &self.membership, item.span))
+                .then_some(offset),
             );
         }
         self.first_writes(&behind, &flooders)
     }
 
-    /// Each device's first few writes in these slices. Its later ones could not be placed without them.
-    fn first_writes(&self, slices: &[Position], flooders: &BTreeSet<DeviceId>) -> VecDeque<Handed> {
+    /// Each device's first few writes in these segments. Its later ones could not be placed without them.
+    fn first_writes(&self, segments: &[Offset], flooders: &BTreeSet<DeviceId>) -> VecDeque<Handed> {
         let (mut writes, mut bytes, mut shares) = (VecDeque::new(), 0, BTreeMap::<DeviceId, u64>::new());
-        for slice in slices
+        for segment in segments
             .iter()
-            .take(MAX_SLICES_OPENED)
-            .filter_map(|&position| write_proofs::slice_at(&*self.cx.disk, position))
+            .take(MAX_SEGMENTS_OPENED)
+            .filter_map(|&offset| write_proofs::segment_at(&*self.cx.disk, offset))
         {
             let is_wanted = |update: &Update| !flooders.contains(&update.id.writer.device);
-            for handed in self.unseal_only(slice, is_wanted).filter(|handed| !handed.write.lacks_its_body()) {
+            for handed in self.unseal_only(segment, is_wanted).filter(|handed| !handed.write.lacks_its_body()) {
                 let share = shares.entry(handed.write.update.id.writer.device).or_default();
                 *share += handed.write.bytes();
                 if *share <= MAX_BYTES_A_DEVICE {
@@ -84,7 +84,7 @@ impl Replica {
         writes
     }
 
-    /// One that cannot be placed yet is not kept, since it will come in its slice after all that it depends on.
+    /// One that cannot be placed yet is not kept, since it will come in its segment after all that it depends on.
     pub(super) fn take_overtaker(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
         if self.log.heads().has(handed.write.update.id) || !intake::can_place_now(&self.duty, &self.log, &handed) {
             return Ok(());

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use crate::link::FRAME_BYTES;
 use crate::link::fault::Fault;
-use crate::link::message::{Load, Message, Piece, Trade};
-use crate::log::{Slice, Verification, Verifying, delta_header};
+use crate::link::message::{Load, Message, Piece, SyncMessage};
+use crate::log::{Segment, Verification, Verifying, delta_header};
 use crate::sync::Exchanges;
 use crate::sync::transit::Elsewhere;
 use crate::version::Span;
@@ -29,8 +29,8 @@ impl Outgoing {
         self.bytes.len() - self.offset
     }
 
-    pub fn is_slice(&self) -> bool {
-        matches!(self.load, Load::Slice(_) | Load::Delta(_))
+    pub fn is_segment(&self) -> bool {
+        matches!(self.load, Load::Segment(_) | Load::Delta(_))
     }
 }
 
@@ -42,7 +42,7 @@ pub(super) struct Incoming {
     /// What the bytes so far took on links.
     cost: u64,
     /// It may fail its checks through no fault of this peer's: its first bytes came from another carrier, which may have
-    /// compressed it differently, or it is a delta against slices that this device lacks.
+    /// compressed it differently, or it is a delta against segments that this device lacks.
     may_differ: bool,
 }
 
@@ -51,15 +51,15 @@ pub(super) struct Incoming {
 pub(crate) struct Partials(VecDeque<Incoming>);
 
 impl Partials {
-    /// The slices that were coming in that form, and how much has come of each.
-    pub(super) fn slices(&self, form: fn(Span) -> Load) -> Vec<(Span, u32)> {
-        let slice = |partial: &Incoming| match partial.load {
-            Load::Slice(span) | Load::Relayed(span) | Load::Delta(span) if partial.load == form(span) => {
+    /// The segments that were coming in that form, and how much has come of each.
+    pub(super) fn segments(&self, form: fn(Span) -> Load) -> Vec<(Span, u32)> {
+        let segment = |partial: &Incoming| match partial.load {
+            Load::Segment(span) | Load::Relayed(span) | Load::Delta(span) if partial.load == form(span) => {
                 Some((span, partial.bytes.len() as u32))
             }
             _ => None,
         };
-        self.0.iter().filter_map(slice).collect()
+        self.0.iter().filter_map(segment).collect()
     }
 
     pub(super) fn offset(&self, load: Load, length: u32) -> u32 {
@@ -87,14 +87,14 @@ impl Exchanges {
         let offset = if offset as usize >= bytes.len() { 0 } else { offset };
         let start = Some((load, bytes.len() as u32, offset));
         self.get_mut(&id)?.outgoing = Some(Outgoing { load, bytes, offset: offset as usize });
-        Some(Trade::Piece(Piece { start, bytes: self.cut_piece(id)? }).into())
+        Some(SyncMessage::Piece(Piece { start, bytes: self.cut_piece(id)? }).into())
     }
 
     pub(super) fn next_piece(&mut self, id: LinkId) -> Option<Message> {
-        Some(Trade::Piece(Piece { start: None, bytes: self.cut_piece(id)? }).into())
+        Some(SyncMessage::Piece(Piece { start: None, bytes: self.cut_piece(id)? }).into())
     }
 
-    /// Whether the link's next message must wait for a slice.
+    /// Whether the link's next message must wait for a segment.
     pub(crate) fn is_verifying(&self, id: LinkId) -> bool {
         self.get(&id).is_some_and(|exchange| exchange.verifying.is_some())
     }
@@ -123,7 +123,7 @@ impl Replica {
             return Ok(());
         }
         let useful = match incoming.load {
-            Load::Slice(span) | Load::Delta(span) if self.has_no_use_for(span) => false,
+            Load::Segment(span) | Load::Delta(span) if self.has_no_use_for(span) => false,
             Load::Delta(span) => {
                 let Some((_, needs)) = delta_header(&incoming.bytes).filter(|header| header.0 == span) else {
                     return self.ask_again_if_blameless(id, &incoming, Fault::Garbled);
@@ -132,7 +132,7 @@ impl Replica {
                 // What was on its way when this device followed again will be sent again.
                 if self.exchanges[&id].expects_deltas(span.stream) && self.log.admits(span, &needs) {
                     if let Some(bytes) = self.log.restore_delta(span, &incoming.bytes) {
-                        let verification = Verifying::begin(&bytes, &self.roll);
+                        let verification = Verifying::begin(&bytes, &self.membership);
                         return self.take_if_verified(id, Incoming { bytes, ..incoming }, verification);
                     }
                     self.exchanges.entry(id).and_modify(|exchange| exchange.failed_deltas += 1);
@@ -140,26 +140,30 @@ impl Replica {
                 }
                 false
             }
-            Load::Slice(_) => {
-                let verification = Verifying::begin(&incoming.bytes, &self.roll);
+            Load::Segment(_) => {
+                let verification = Verifying::begin(&incoming.bytes, &self.membership);
                 return self.take_if_verified(id, incoming, verification);
             }
             Load::Relayed(span) => {
                 let is_asked_for = self.exchanges[&id].has_asked_to_relay;
-                match Slice::verify(&incoming.bytes, &self.roll) {
-                    Ok(slice) if slice.span != span || !is_asked_for => return Err(Fault::OutOfTurn),
+                match Segment::verify(&incoming.bytes, &self.membership) {
+                    Ok(segment) if segment.span != span || !is_asked_for => return Err(Fault::OutOfTurn),
                     Ok(_) => {}
                     Err(fault) => return self.ask_again_if_blameless(id, &incoming, fault),
                 }
                 let (source, room) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, self.budget().for_transit());
-                let elsewhere =
-                    Elsewhere::new(self.me.device, &self.roll, &self.board, self.hollow.sound_vector(&self.log));
+                let elsewhere = Elsewhere::new(
+                    self.me.device,
+                    &self.membership,
+                    &self.gossip,
+                    self.log_holes.sound_vector(&self.log),
+                );
                 if !self.exchanges[&id].has_refused_to_relay
-                    && !self.transit.put_slice(&mut self.cx, (span, &incoming.bytes), source, &elsewhere, room)
+                    && !self.transit.put_segment(&mut self.cx, (span, &incoming.bytes), source, &elsewhere, room)
                 {
                     self.exchanges.entry(id).and_modify(|exchange| exchange.has_refused_to_relay = true);
                     self.tally.refused_carries += 1;
-                    self.send(id, Trade::StopRelaying);
+                    self.send(id, SyncMessage::StopRelaying);
                 }
                 !self.exchanges[&id].has_refused_to_relay
             }
@@ -175,7 +179,7 @@ impl Replica {
     pub(crate) fn verify_some(&mut self, id: LinkId) -> Result<(), Fault> {
         let unfinished = self.exchanges.get_mut(&id).and_then(|exchange| exchange.verifying.take());
         let Some((incoming, verifying)) = unfinished else { return Ok(()) };
-        let verification = verifying.step(&incoming.bytes, &self.roll);
+        let verification = verifying.step(&incoming.bytes, &self.membership);
         self.take_if_verified(id, incoming, verification)
     }
 
@@ -190,8 +194,8 @@ impl Replica {
             Ok(Verification::Unfinished(verifying)) => {
                 self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, verifying));
             }
-            Ok(Verification::Passed(slice)) => {
-                let useful = self.take_slice(id, &slice, &incoming.bytes)?;
+            Ok(Verification::Passed(segment)) => {
+                let useful = self.take_segment(id, &segment, &incoming.bytes)?;
                 self.count_load(id, &incoming, useful);
             }
         }
@@ -205,11 +209,11 @@ impl Replica {
         }
         self.count_load(id, incoming, false);
         let Some(exchange) = self.exchanges.get_mut(&id) else { return Ok(()) };
-        // A slice's parcels may have been declined for want of it.
+        // A segment's bundles may have been declined for want of it.
         exchange.loading.put_off();
-        if matches!(incoming.load, Load::Slice(_) | Load::Delta(_)) && exchange.following.is_some() {
+        if matches!(incoming.load, Load::Segment(_) | Load::Delta(_)) && exchange.following.is_some() {
             let follow = self.follow(id);
-            self.send(id, Trade::Follow(follow));
+            self.send(id, SyncMessage::Follow(follow));
         }
         Ok(())
     }
@@ -218,7 +222,7 @@ impl Replica {
         let traffic = self.traffic(id);
         *match incoming.load {
             _ if !useful => &mut traffic.duplicates,
-            Load::Slice(_) | Load::Relayed(_) | Load::Delta(_) => &mut traffic.summaries,
+            Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) => &mut traffic.summaries,
             Load::Pushed(_) => &mut traffic.pushed,
             _ => &mut traffic.bodies,
         } += incoming.cost;
@@ -231,7 +235,7 @@ impl Replica {
         partials.0.push_front(incoming);
         let (mut count, mut bytes, mut wasted) = (0, 0, 0);
         partials.0.retain(|partial| {
-            let done = matches!(partial.load, Load::Slice(span) | Load::Delta(span) if self.has_no_use_for(span));
+            let done = matches!(partial.load, Load::Segment(span) | Load::Delta(span) if self.has_no_use_for(span));
             // No later contact will have the same batch of pushed bodies.
             let done = done || matches!(partial.load, Load::Pushed(_));
             let keep = !done && count < MAX_PARTIALS && bytes + partial.bytes.len() <= MAX_PARTIAL_BYTES;
@@ -246,8 +250,8 @@ impl Replica {
         self.traffic(id).cut += wasted;
     }
 
-    fn has_no_use_for(&self, slice: Span) -> bool {
-        self.log.vector().has(slice) && !self.wants_again(slice)
+    fn has_no_use_for(&self, segment: Span) -> bool {
+        self.log.vector().has(segment) && !self.wants_again(segment)
     }
 }
 
@@ -270,14 +274,14 @@ mod tests {
         });
         change(&mut bed.devices[1].partials.0[0]);
         bed.meet(1, 0);
-        assert!(bed.devices[1].hold.has_body(&*bed.devices[1].cx.disk, record));
+        assert!(bed.devices[1].body_store.has_body(&*bed.devices[1].cx.disk, record));
     }
 
     #[test]
     fn a_load_whose_start_was_compressed_otherwise_is_sent_again_in_the_same_contact() {
-        let (is_slice, is_parcel) = (|load| matches!(load, Load::Slice(_)), |load| matches!(load, Load::Parcel(_)));
-        resume_after(is_slice, |partial| partial.bytes[500..].fill(7));
-        resume_after(is_slice, |partial| partial.length += 1);
-        resume_after(is_parcel, |partial| partial.bytes[500..].fill(7));
+        let (is_segment, is_bundle) = (|load| matches!(load, Load::Segment(_)), |load| matches!(load, Load::Bundle(_)));
+        resume_after(is_segment, |partial| partial.bytes[500..].fill(7));
+        resume_after(is_segment, |partial| partial.length += 1);
+        resume_after(is_bundle, |partial| partial.bytes[500..].fill(7));
     }
 }

@@ -1,8 +1,8 @@
-//! A passing device's word that it has given a write a place.
+//! A passing device's word that it has given a write a position.
 //!
-//! Receipts speak of places, and nothing in them names the write. A writer that believed a false place would take the
+//! Receipts speak of positions, and nothing in them names the write. A writer that believed a false position would take the
 //! receipts for another write as its own, so the word is refused wherever this device can tell that it is false: when it
-//! comes, and again before each mark, since the log may have gained the place meanwhile.
+//! comes, and again before each mark, since the log may have gained the position meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,40 +12,45 @@ use floodline_record::UpdateId;
 use crate::link::fault::Fault;
 use crate::link::message::Bond;
 use crate::log::indexed::IndexedLog;
-use crate::version::{Place, Span};
+use crate::version::{Position, Span};
 use crate::{LinkId, Replica};
 
-/// Somebody's word that this write has this place.
-type Claim = (UpdateId, Place);
+/// Somebody's word that this write has this position.
+type Claim = (UpdateId, Position);
 
-/// Those of the claims at whose places the log has another write. It opens a slice once for each run of places.
-pub(crate) fn false_places(disk: &dyn Disk, log: &IndexedLog, claims: impl Iterator<Item = Claim>) -> BTreeSet<Claim> {
-    let mut claims: Vec<_> = claims.filter(|&(write, place)| log.loose_place(write) != Some(place)).collect();
-    claims.sort_by_key(|&(_, place)| place);
-    let mut false_places = BTreeSet::new();
+/// Those of the claims at whose positions the log has another write. It opens a segment once for each run of positions.
+pub(crate) fn false_positions(
+    disk: &dyn Disk,
+    log: &IndexedLog,
+    claims: impl Iterator<Item = Claim>,
+) -> BTreeSet<Claim> {
+    let mut claims: Vec<_> = claims.filter(|&(write, position)| log.loose_position(write) != Some(position)).collect();
+    claims.sort_by_key(|&(_, position)| position);
+    let mut false_positions = BTreeSet::new();
     for run in claims.chunk_by(|(_, a), (_, b)| a.stream == b.stream && b.n - a.n <= 1) {
         let span = Span { last: run[run.len() - 1].1.n, ..run[0].1.into() };
         let mut found = BTreeMap::new();
         for part in log.retained(span).collect::<Vec<_>>() {
             log.visit(disk, part, |n, update| _ = found.insert(n, update.id));
         }
-        false_places.extend(run.iter().filter(|(write, place)| found.get(&place.n).is_some_and(|it| it != write)));
+        false_positions
+            .extend(run.iter().filter(|(write, position)| found.get(&position.n).is_some_and(|it| it != write)));
     }
-    false_places
+    false_positions
 }
 
 impl Replica {
-    pub(super) fn take_placed(&mut self, link: LinkId, write: UpdateId, place: Place) -> Result<(), Fault> {
-        // Within a camp only the hub gives places, and it has its own message for that.
+    pub(super) fn take_placed(&mut self, link: LinkId, write: UpdateId, position: Position) -> Result<(), Fault> {
+        // Within a camp only the hub gives positions, and it has its own message for that.
         if self.exchanges[&link].bond == Bond::Camp {
             return Err(Fault::OutOfTurn);
         }
-        let is_unmade = place.stream == self.stream && !self.log.vector().has(place.into());
-        if is_unmade || !false_places(&*self.cx.disk, &self.log, [(write, place)].into_iter()).is_empty() {
+        let is_unmade = position.stream == self.stream && !self.log.vector().has(position.into());
+        if is_unmade || !false_positions(&*self.cx.disk, &self.log, [(write, position)].into_iter()).is_empty() {
             return Err(Fault::Forged);
         }
-        self.note_placed_afar(write, place);
-        self.transit.note_placed(&mut *self.cx.disk, write, place, self.cx.now);
+        self.note_placed_afar(write, position);
+        self.transit.note_placed(&mut *self.cx.disk, write, position, self.cx.now);
         if let Some(device) = self.links.peer(link).map(|peer| peer.device) {
             self.hub.relay.note_held(link, device, write, true);
             self.hub.relay.review_soon(&mut self.cx);
@@ -72,20 +77,20 @@ mod tests {
         stage
     }
 
-    /// A truck tells a lone phone that its report has the place of another write, which then gets its three copies.
-    fn stage_after_a_lie(has_the_place_come: bool) -> Stage {
+    /// A truck tells a lone phone that its report has the position of another write, which then gets its three copies.
+    fn stage_after_a_lie(has_the_position_come: bool) -> Stage {
         let (laptop, liar, honest, phone) = (0, 1, 2, 3);
         let mut bed = Testbed::new(&[Shelter, Truck, Truck, Handheld]);
         bed.create(laptop, json!({"status": "seen"}));
-        let place = Place { stream: bed.devices[laptop].stream, n: 1 };
+        let position = Position { stream: bed.devices[laptop].stream, n: 1 };
         let report = bed.create(phone, json!({"status": "missing"}));
-        if has_the_place_come {
+        if has_the_position_come {
             bed.meet(liar, laptop);
         }
 
         let contact = bed.connect(liar, phone);
         bed.run(contact, Millis::seconds(15), |_| false);
-        let _ = bed.devices[phone].take_placed(contact.0[1].1, report, place);
+        let _ = bed.devices[phone].take_placed(contact.0[1].1, report, position);
         bed.cut(contact);
 
         bed.meet(honest, laptop);
@@ -117,11 +122,11 @@ mod tests {
         let report = bed.create(0, json!({"status": "missing"}));
         let contact = bed.connect(0, 1);
         bed.run(contact, Millis::seconds(5), |_| false);
-        let place = Place { stream: bed.devices[0].stream, n: 2 };
-        assert_eq!(bed.devices[0].take_placed(contact.0[0].1, report, place), Err(Fault::Forged));
+        let position = Position { stream: bed.devices[0].stream, n: 2 };
+        assert_eq!(bed.devices[0].take_placed(contact.0[0].1, report, position), Err(Fault::Forged));
     }
 
-    /// A hub sends a member that keeps no log the true receipts for another write's place.
+    /// A hub sends a member that keeps no log the true receipts for another write's position.
     #[test]
     #[should_panic(expected = "the lie was believed")]
     fn known_bug_a_false_place_that_the_log_never_has_marks_nothing() {
@@ -129,11 +134,11 @@ mod tests {
         let mut bed = Testbed::new(&[Shelter, Truck, Truck, Handheld]);
         bed.create(laptop, json!({"status": "seen"}));
         [1, 2].into_iter().for_each(|truck| bed.meet(truck, laptop));
-        let place = Place { stream: bed.devices[laptop].stream, n: 1 };
+        let position = Position { stream: bed.devices[laptop].stream, n: 1 };
         let report = bed.create(phone, json!({"status": "missing"}));
-        let receipt = |it: &Replica| Receipt::sign(&it.enrolment.secret, it.me.device, it.hold.held().clone());
+        let receipt = |it: &Replica| Receipt::sign(&it.enrolment.secret, it.me.device, it.body_store.held().clone());
         let receipts = bed.devices[..phone].iter().map(receipt).collect();
-        let evidence = Evidence { writes: vec![(report, place)], receipts, ..Evidence::default() };
+        let evidence = Evidence { writes: vec![(report, position)], receipts, ..Evidence::default() };
         bed.devices[phone].heed(ToMember::Evidence(evidence)).unwrap();
         assert_eq!(stage(&mut bed, phone, report), Stage::Saved, "the lie was believed");
     }

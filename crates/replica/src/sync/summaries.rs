@@ -10,46 +10,46 @@ use crate::camp::sealing::LEAN_SEAL;
 use crate::editions::Scope;
 use crate::hub::Hub;
 use crate::link::fault::Fault;
-use crate::link::message::{Bond, DeltaTerms, Follow, Load, Message, Trade};
+use crate::link::message::{Bond, DeltaTerms, Follow, Load, Message, SyncMessage};
 use crate::log::forks;
 use crate::log::indexed::IndexedLog;
 use crate::log::write_proofs::Need;
-use crate::log::{Base, Deltas, Entry, Position, Slice, header_for};
+use crate::log::{Base, Deltas, Entry, Offset, Segment, header_for};
 use crate::storage::eviction::Use;
 use crate::storage::log_reset;
 use crate::sync::transit::Transit;
 use crate::sync::{Exchange, Exchanges};
 use crate::thin::Batch;
 use crate::timers::Timer;
-use crate::version::{Place, Span, Stream, Vector};
+use crate::version::{Position, Span, Stream, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 /// The most streams that a peer may claim to have. A vector of so many is about all that one pass can carry.
 const MAX_STREAMS: usize = 1 << 19;
-/// A small device that has had no slice for this long may skip what its carriers no longer have.
+/// A small device that has had no segment for this long may skip what its carriers no longer have.
 const SKIP_AFTER: Millis = Millis::hours(48);
-/// A full hub that has had no slice for this long stops waiting for room. News that frees it takes about a day to come.
+/// A full hub that has had no segment for this long stops waiting for room. News that frees it takes about a day to come.
 const PASS_OVER_AFTER: Millis = Millis::hours(24);
 /// A new keeper is sent about this much, which takes half a minute of the camp's radio.
 const NEW_KEEPER_BYTES: u64 = 8 << 20;
-/// In a contact, this much news goes ahead of the slices that the peer wants again.
+/// In a contact, this much news goes ahead of the segments that the peer wants again.
 const NEWS_FIRST_BYTES: u64 = 96 << 10;
-/// A delta that cannot be restored wastes all that is behind it on the link. After this many, slices are sent whole.
+/// A delta that cannot be restored wastes all that is behind it on the link. After this many, segments are sent whole.
 const MAX_FAILED_DELTAS: u8 = 3;
 /// A delta that saves fewer bytes than this is not worth the receiver's work of restoring it.
 const LEAST_SAVING: usize = 16;
 
 pub(super) struct Feeding {
     /// What the peer has, or has been sent.
-    sent: Vector,
-    /// The places from which the peer wants slices again, until `sent` is wound back to them.
-    again: Vec<Place>,
+    sent: VersionVector,
+    /// The positions from which the peer wants segments again, until `sent` is wound back to them.
+    again: Vec<Position>,
     /// How much more news may go before those.
     head_start: u64,
-    /// What `sent` was before it was wound back for slices that the peer wants again.
-    wound_back_from: Option<Vector>,
-    /// The peer lacks nothing before this position.
-    from: Position,
+    /// What `sent` was before it was wound back for segments that the peer wants again.
+    wound_back_from: Option<VersionVector>,
+    /// The peer lacks nothing before this offset.
+    from: Offset,
     /// The log's version when nothing was found to send.
     idle_at: Option<u64>,
     lean: bool,
@@ -58,7 +58,7 @@ pub(super) struct Feeding {
 }
 
 impl Feeding {
-    pub fn sent(&self) -> &Vector {
+    pub fn sent(&self) -> &VersionVector {
         &self.sent
     }
 
@@ -67,14 +67,14 @@ impl Feeding {
         self.idle_at == Some(log_version)
     }
 
-    /// How much of a slice the peer has from an earlier contact.
+    /// How much of a segment the peer has from an earlier contact.
     fn offset(&self, span: Span) -> u32 {
         offset_in(&self.partial, span)
     }
 
-    /// The form in which a slice of the log is sent, its bytes in that form, and how many of them the peer has.
+    /// The form in which a segment of the log is sent, its bytes in that form, and how many of them the peer has.
     fn cheapest_form(&self, deltas: &Deltas, span: Span, stored: Vec<u8>) -> (Load, Vec<u8>, u32) {
-        // A peer that wants an old slice again has taken its model past that one.
+        // A peer that wants an old segment again has taken its model past that one.
         if let Some(terms) = self.deltas.as_ref().filter(|_| self.wound_back_from.is_none())
             && !terms.except.contains(&span.stream)
             && self.offset(span) == 0
@@ -82,21 +82,21 @@ impl Feeding {
         {
             return (Load::Delta(span), delta.to_vec(), offset_in(&terms.partial, span));
         }
-        (Load::Slice(span), stored, self.offset(span))
+        (Load::Segment(span), stored, self.offset(span))
     }
 
-    /// Turns to the slices that the peer wants again. Returns whether there are any.
+    /// Turns to the segments that the peer wants again. Returns whether there are any.
     fn wind_back(&mut self) -> bool {
         if self.again.is_empty() {
             return false;
         }
         (self.wound_back_from, self.from, self.idle_at) = (Some(self.sent.clone()), 0, None);
-        self.again.drain(..).for_each(|place| self.sent.lower(place.stream, place.n.saturating_sub(1)));
+        self.again.drain(..).for_each(|position| self.sent.lower(position.stream, position.n.saturating_sub(1)));
         true
     }
 
-    /// A peer that has got further in a stream still wants the old slices of it that it asked for.
-    fn note_peer_has(&mut self, grown: &Vector) {
+    /// A peer that has got further in a stream still wants the old segments of it that it asked for.
+    fn note_peer_has(&mut self, grown: &VersionVector) {
         for (stream, n) in grown.iter() {
             match &mut self.wound_back_from {
                 Some(had) if had.get(stream) > self.sent.get(stream) => had.raise(stream, n),
@@ -113,10 +113,10 @@ fn offset_in(partial: &[(Span, u32)], span: Span) -> u32 {
 
 pub(super) struct Following {
     /// What the peer has been told that this device has, and the log's version then.
-    told: Vector,
+    told: VersionVector,
     version: u64,
     /// What the peer has that it did not get from this device. It waits to be told that this device has that too.
-    brought: Vector,
+    brought: VersionVector,
     may_skip: bool,
     lean: bool,
     /// The streams that the peer was asked to send whole, unless all were.
@@ -124,7 +124,7 @@ pub(super) struct Following {
 }
 
 impl Exchange {
-    /// The next slice that one thin link has brought, and that this one should take further.
+    /// The next segment that one thin link has brought, and that this one should take further.
     pub(super) fn next_in_batch<'a>(&self, log: &IndexedLog, batch: &'a Batch) -> Option<(Span, &'a [u8])> {
         let feeding = self.feeding.as_ref().filter(|_| self.bond == Bond::Thin && !self.scope.is_foreign())?;
         batch.next_for(log, &feeding.sent)
@@ -146,7 +146,7 @@ impl Exchanges {
         Ok(())
     }
 
-    pub(super) fn note_confirmed(&mut self, hub: &mut Hub, id: LinkId, grown: &Vector) -> Result<(), Fault> {
+    pub(super) fn note_confirmed(&mut self, hub: &mut Hub, id: LinkId, grown: &VersionVector) -> Result<(), Fault> {
         let exchange = self.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         exchange.confirmed.merge(grown);
         if let Some(following) = &mut exchange.following {
@@ -162,7 +162,7 @@ impl Exchanges {
         if exchange.confirmed.len() > MAX_STREAMS { Err(Fault::Overloaded) } else { Ok(()) }
     }
 
-    /// Whether the peer follows this log, and if so, whether it takes slices only.
+    /// Whether the peer follows this log, and if so, whether it takes segments only.
     pub(crate) fn follows_lean(&self, id: LinkId) -> Option<bool> {
         self.get(&id)?.feeding.as_ref().map(|feeding| feeding.lean)
     }
@@ -173,23 +173,23 @@ impl Exchanges {
     }
 
     /// The first item that the peer lacks and could take.
-    pub(super) fn next_item(&mut self, log: &IndexedLog, id: LinkId) -> Option<Position> {
+    pub(super) fn next_item(&mut self, log: &IndexedLog, id: LinkId) -> Option<Offset> {
         let exchange = self.get_mut(&id)?;
         let feeding = exchange.feeding.as_mut().filter(|feeding| feeding.idle_at != Some(log.version()))?;
         if feeding.head_start == 0 {
             feeding.wind_back();
         }
         let mut passed_over = false;
-        for (position, item) in log.items_from(feeding.from) {
+        for (offset, item) in log.items_from(feeding.from) {
             if !passed_over {
-                // Stay on a loose entry's position, which a longer slice may take.
-                feeding.from = position;
+                // Stay on a loose entry's offset, which a longer segment may take.
+                feeding.from = offset;
             }
-            if !feeding.sent.has(item.span) && exchange.scope.includes(log.cuts(), position, item.span) {
+            if !feeding.sent.has(item.span) && exchange.scope.includes(log.cuts(), offset, item.span) {
                 if (item.sealed || (exchange.bond == Bond::Camp && !feeding.lean))
                     && log.peer_admits(&feeding.sent, item.span, &item.needs)
                 {
-                    return Some(position);
+                    return Some(offset);
                 }
                 passed_over = true;
             }
@@ -206,8 +206,8 @@ impl Exchanges {
         None
     }
 
-    /// Whether the peer has yet to be sent anything but loose entries, which no parcel can have.
-    pub(super) fn has_slices_due(&mut self, log: &IndexedLog, transit: &Transit, id: LinkId) -> bool {
+    /// Whether the peer has yet to be sent anything but loose entries, which no bundle can have.
+    pub(super) fn has_segments_due(&mut self, log: &IndexedLog, transit: &Transit, id: LinkId) -> bool {
         let Some(next) = self.next_item(log, id) else {
             return self[&id].next_in_transit(transit).is_some();
         };
@@ -226,7 +226,7 @@ impl Exchanges {
         }
     }
 
-    /// Sealing moves entries to earlier positions, which a feed may have passed.
+    /// Sealing moves entries to earlier offsets, which a feed may have passed.
     pub(crate) fn rewind_feeds(&mut self) {
         self.values_mut().filter_map(|exchange| exchange.feeding.as_mut()).for_each(|feeding| feeding.from = 0);
     }
@@ -241,9 +241,9 @@ impl Replica {
             _ if self.upstream == Some(id) || self.log.vector().is_empty() => Some(
                 if self.me.role == Role::Drone { u64::MAX } else { NEW_KEEPER_BYTES }.min(self.cx.disk.capacity() / 5),
             ),
-            _ => (exchange.bond == Bond::Camp || self.cx.now - self.last_slice >= SKIP_AFTER).then_some(u64::MAX),
+            _ => (exchange.bond == Bond::Camp || self.cx.now - self.last_segment >= SKIP_AFTER).then_some(u64::MAX),
         };
-        // A delta is restored against the log, which lacks the slices that are in the batch.
+        // A delta is restored against the log, which lacks the segments that are in the batch.
         let takes_deltas = exchange.failed_deltas < MAX_FAILED_DELTAS && exchange.bond != Bond::Thin;
         let deltas_except = self.log.deltas.accepted_except().filter(|_| takes_deltas);
         exchange.following = Some(Following {
@@ -256,14 +256,14 @@ impl Replica {
         });
         exchange.paused = None;
         let vector = (exchange.shared.vector.as_ref() != Some(&vector)).then_some(vector);
-        let terms = |except| DeltaTerms { except, partial: self.partials.slices(Load::Delta) };
+        let terms = |except| DeltaTerms { except, partial: self.partials.segments(Load::Delta) };
         Follow {
             vector,
-            partial: self.partials.slices(Load::Slice),
+            partial: self.partials.segments(Load::Segment),
             at_most,
             lean: full,
             again,
-            hollow: self.hollow.has_any(),
+            log_holes: self.log_holes.has_any(),
             deltas: deltas_except.map(terms),
         }
     }
@@ -279,9 +279,9 @@ impl Replica {
         };
         if should && is_due {
             let follow = self.follow(id);
-            self.send(id, Trade::Follow(follow));
+            self.send(id, SyncMessage::Follow(follow));
         } else if !should && exchange.following.take().is_some() {
-            self.send(id, Trade::Unfollow);
+            self.send(id, SyncMessage::Unfollow);
         }
     }
 
@@ -292,11 +292,11 @@ impl Replica {
         });
         for id in skipped.collect::<Vec<_>>() {
             let follow = self.follow(id);
-            self.send(id, Trade::Follow(follow));
+            self.send(id, SyncMessage::Follow(follow));
         }
     }
 
-    /// A device can stay full for good, and yet find room for the slice that it refused.
+    /// A device can stay full for good, and yet find room for the segment that it refused.
     pub(crate) fn may_resume(&self, id: LinkId) -> bool {
         let refused = self.exchanges.get(&id).and_then(|exchange| exchange.paused);
         !self.is_full() || refused.is_some_and(|bytes| self.fits(Use::Summaries, bytes))
@@ -310,14 +310,14 @@ impl Replica {
         if self.me.role.is_vehicle() {
             self.transit.needs.note_stall(self.cx.now);
         }
-        self.send(id, Trade::Unfollow);
+        self.send(id, SyncMessage::Unfollow);
         self.refuse_carry();
     }
 
     pub(super) fn start_feeding(&mut self, id: LinkId, follow: Follow) -> Result<(), Fault> {
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         let mut sent = follow.vector.or_else(|| exchange.shared.vector.clone()).ok_or(Fault::OutOfTurn)?;
-        exchange.is_hollow = follow.hollow;
+        exchange.has_holes = follow.log_holes;
         if exchange.bond == Bond::Camp && exchange.feeding.is_none() {
             // While it was not following, it declined bodies for want of their summaries.
             exchange.loading.start_afresh();
@@ -328,10 +328,10 @@ impl Replica {
             self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
         }
         if let Some(bytes) = follow.at_most {
-            self.sheltered.find(&self.board, &self.roll, &self.log);
+            self.sheltered.find(&self.gossip, &self.membership, &self.log);
             // A peer in another district lacks nothing but editions.
             let (cuts, is_foreign) = (self.log.cuts(), self.exchanges[&id].scope.is_foreign());
-            let lacks = |end: Place| {
+            let lacks = |end: Position| {
                 let goes_everywhere = cuts.is_of_editions(end.stream) || cuts.common().has(end.into());
                 !cuts.is_within(&sent, end) && (goes_everywhere || !is_foreign)
             };
@@ -340,19 +340,19 @@ impl Replica {
                 |item| lacks(item.span.end()),
                 |item| {
                     // Where there is no laptop, a keeper may become the hub, and have to pass those bodies on.
-                    let is_needed = self.me.role == Role::Handheld && self.hold.has_any_of(item.span);
+                    let is_needed = self.me.role == Role::Handheld && self.body_store.has_any_of(item.span);
                     self.log.floor().has(item.span)
                         || (self.sheltered.has(item.span) && !is_needed)
-                        || self.board.is_safe_elsewhere(&self.roll, item.span, Role::Handheld)
+                        || self.gossip.is_safe_elsewhere(&self.membership, item.span, Role::Handheld)
                 },
             );
             // What is under the floor and still here sank with something else, and may be safe nowhere.
             let skipped = self.log.items_from(0).filter(|&(at, item)| at < end || self.log.floor().has(item.span));
             let skipped = skipped.map(|(_, item)| item.span).filter(|&span| lacks(span.end()));
             let (safe, mut holes): (Vec<_>, Vec<_>) = skipped.partition(|&span| {
-                self.sheltered.has(span) || self.board.is_safe_elsewhere(&self.roll, span, Role::Handheld)
+                self.sheltered.has(span) || self.gossip.is_safe_elsewhere(&self.membership, span, Role::Handheld)
             });
-            holes.extend(self.hollow.spans().filter(|&hole| !sent.has(hole)));
+            holes.extend(self.log_holes.spans().filter(|&hole| !sent.has(hole)));
             let is_gone = |(stream, last)| {
                 let span = Span { stream, first: sent.get(stream) + 1, last };
                 lacks(span.end()) && !self.log.retains(span)
@@ -365,9 +365,9 @@ impl Replica {
             if is_due {
                 let base = self.log.base_before(&*self.cx.disk, end);
                 sent.merge(&base.vector);
-                self.exchanges.entry(id).and_modify(|exchange| exchange.is_hollow |= !holes.is_empty());
+                self.exchanges.entry(id).and_modify(|exchange| exchange.has_holes |= !holes.is_empty());
                 let cuts = base.trailing_cuts();
-                self.send(id, Trade::Base(Box::new(base), holes, cuts));
+                self.send(id, SyncMessage::Base(Box::new(base), holes, cuts));
             }
         }
         let is_first = self.exchanges[&id].feeding.is_none();
@@ -401,18 +401,18 @@ impl Replica {
             let mut grown = self.log.vector().beyond(&following.told);
             if exchange.bond == Bond::Thin {
                 // A message for each of the camp's writes would cost more than their summaries.
-                grown.retain(|stream, n| !self.log.is_loose(Place { stream, n }));
+                grown.retain(|stream, n| !self.log.is_loose(Position { stream, n }));
             }
             following.told.merge(&grown);
             following.version = self.log.version();
             if !grown.is_empty() {
-                self.send(id, Trade::Have(grown));
+                self.send(id, SyncMessage::Have(grown));
             }
         }
     }
 
     pub(super) fn next_summaries(&mut self, id: LinkId) -> Option<Message> {
-        let Some(position) = self.exchanges.next_item(&self.log, id) else {
+        let Some(offset) = self.exchanges.next_item(&self.log, id) else {
             let exchange = self.exchanges.get_mut(&id)?;
             let batched = exchange.next_in_batch(&self.log, &self.batch);
             let span = batched.map(|(span, _)| span).or_else(|| exchange.next_in_transit(&self.transit))?;
@@ -422,11 +422,11 @@ impl Replica {
             feeding.idle_at = None;
             let offset = feeding.offset(span);
             let bytes =
-                batched.map(|(_, bytes)| bytes.to_vec()).or_else(|| self.transit.slice(&*self.cx.disk, span))?;
-            return self.exchanges.start_load(id, Load::Slice(span), bytes, offset);
+                batched.map(|(_, bytes)| bytes.to_vec()).or_else(|| self.transit.segment(&*self.cx.disk, span))?;
+            return self.exchanges.start_load(id, Load::Segment(span), bytes, offset);
         };
-        let (_, item) = self.log.items_from(position).next()?;
-        let (span, key) = (item.span, position.to_be_bytes());
+        let (_, item) = self.log.items_from(offset).next()?;
+        let (span, key) = (item.span, offset.to_be_bytes());
         let feeding = self.exchanges.get_mut(&id)?.feeding.as_mut()?;
         feeding.sent.raise(span.stream, span.last);
         feeding.head_start = feeding.head_start.saturating_sub(item.bytes.into());
@@ -435,20 +435,20 @@ impl Replica {
             if self.hub.take_relayed(id, entry.write.update.id) || self.hub.is_in_outbox_of(id, &entry) {
                 entry.write.body = None;
             }
-            return Some(Trade::Entry(entry).into());
+            return Some(SyncMessage::Entry(entry).into());
         }
         let rows: Vec<_> = self.pasts.within(span).filter_map(|row| Some((row, self.needs_pasts(id, row)?))).collect();
         let exchange = self.exchanges.get_mut(&id)?;
         for (row, need) in rows {
             match need {
-                Need::AfterSlices => exchange.pasts_due.push_back(row),
+                Need::AfterSegments => exchange.pasts_due.push_back(row),
                 Need::AfterBodies => exchange.pasts_spare.push_back(row),
             }
         }
-        let bytes = self.cx.disk.get(Table::Slices, &key)?;
+        let bytes = self.cx.disk.get(Table::Segments, &key)?;
         let may_rebuild = self.log.cuts().is_of_editions(span.stream) && exchange.wanted_whole != Some(span);
         if may_rebuild && let Some(header) = header_for(&bytes, exchange.feeding.as_ref()?.sent()) {
-            return Some(Trade::EditionHeader(span, header).into());
+            return Some(SyncMessage::EditionHeader(span, header).into());
         }
         let (load, bytes, offset) = exchange.feeding.as_ref()?.cheapest_form(&self.log.deltas, span, bytes);
         self.exchanges.start_load(id, load, bytes, offset)
@@ -459,7 +459,7 @@ impl Replica {
         &mut self,
         id: LinkId,
         span: Span,
-        needs: &Vector,
+        needs: &VersionVector,
         bytes: Option<u64>,
         whole: bool,
     ) -> Result<bool, Fault> {
@@ -490,49 +490,51 @@ impl Replica {
             let (disk, write) = (&*self.cx.disk, entry.write.update.id);
             entry.write.body = self.outbox.body(disk, write).or_else(|| self.waiting.load(disk, write)?.write.body);
         }
-        entry.verify(&self.roll)?;
-        if self.wants_item(id, entry.place.into(), &entry.needs, Some(entry.write.bytes()), true)? {
+        entry.verify(&self.membership)?;
+        if self.wants_item(id, entry.position.into(), &entry.needs, Some(entry.write.bytes()), true)? {
             self.append(entry)?;
         }
         Ok(())
     }
 
     /// Returns whether it brought anything.
-    pub(super) fn take_slice(&mut self, id: LinkId, slice: &Slice, bytes: &[u8]) -> Result<bool, Fault> {
-        if self.log.vector().has(slice.span) {
-            return Ok(self.wants_again(slice.span) && self.keep_again(slice, bytes));
+    pub(super) fn take_segment(&mut self, id: LinkId, segment: &Segment, bytes: &[u8]) -> Result<bool, Fault> {
+        if self.log.vector().has(segment.span) {
+            return Ok(self.wants_again(segment.span) && self.keep_again(segment, bytes));
         }
-        if let Some(interval) = self.exchanges.thin_seal_interval(&self.roll).filter(|_| self.exchanges.is_thin(id)) {
-            let Slice { span, needs, .. } = slice;
+        if let Some(interval) =
+            self.exchanges.thin_seal_interval(&self.membership).filter(|_| self.exchanges.is_thin(id))
+        {
+            let Segment { span, needs, .. } = segment;
             self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
-            // With no loose entry there is no slice to cut short. A full disk must refuse the slice while the peer listens.
-            let may_wait = self.log.loose_spans().next().is_some() && slice.cut.is_empty() && !self.is_full();
+            // With no loose entry there is no segment to cut short. A full disk must refuse the segment while the peer listens.
+            let may_wait = self.log.loose_spans().next().is_some() && segment.cut.is_empty() && !self.is_full();
             if may_wait {
                 self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval));
                 return Ok(self.batch.add(&self.log, *span, needs, bytes));
             }
             self.seal_all();
         }
-        let on_disk = slice.bytes_on_disk(bytes, self.log.index().is_complete());
+        let on_disk = segment.bytes_on_disk(bytes, self.log.index().is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
-        let is_useless = self.hollow.has_any() && self.is_full();
+        let is_useless = self.log_holes.has_any() && self.is_full();
         let passing =
-            self.may_pass_over(id, slice.span) && (is_useless || !self.make_room_for(Use::Summaries, on_disk));
-        // While the pocket is ahead of the log, it would miss what is passed over. That can come at a later contact.
-        let cut = &self.pocket.cut.vector;
-        if passing && !self.log.meets(cut) && cut.get(slice.span.stream) < slice.span.first {
+            self.may_pass_over(id, segment.span) && (is_useless || !self.make_room_for(Use::Summaries, on_disk));
+        // While the cache is ahead of the log, it would miss what is passed over. That can come at a later contact.
+        let cut = &self.cache.cut.vector;
+        if passing && !self.log.meets(cut) && cut.get(segment.span.stream) < segment.span.first {
             return Ok(false);
         }
-        if !self.wants_item(id, slice.span, &slice.needs, (!passing).then_some(on_disk), false)? {
+        if !self.wants_item(id, segment.span, &segment.needs, (!passing).then_some(on_disk), false)? {
             return Ok(false);
         }
         if passing {
-            self.note_hole(slice.span);
+            self.note_hole(segment.span);
         }
-        forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.roll, bytes);
-        let growth = self.log.add_slice(&mut self.cx, slice, bytes, &self.roll)?;
+        forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.membership, bytes);
+        let growth = self.log.add_segment(&mut self.cx, segment, bytes, &self.membership)?;
         self.traffic(id).updates += growth.updates.len() as u64;
-        self.last_slice = self.cx.now;
+        self.last_segment = self.cx.now;
         self.log_grew(growth);
         if passing {
             self.retry_parked(false);
@@ -540,19 +542,19 @@ impl Replica {
             self.refresh_members(true);
             self.refuse_carry();
         }
-        self.wishes.review_soon(&mut self.cx);
+        self.fetch_requests.review_soon(&mut self.cx);
         Ok(true)
     }
 
-    /// A handheld hub with no room for a slice would leave its camp's pockets stale for good. It may read the slice
-    /// without keeping it, if a firmer device has it. Unless the slice is safe elsewhere, that leaves a hole, and nothing
+    /// A handheld hub with no room for a segment would leave its camp's caches stale for good. It may read the segment
+    /// without keeping it, if a firmer device has it. Unless the segment is safe elsewhere, that leaves a hole, and nothing
     /// after a hole can be pledged or passed on. So the hub first waits for room, if shelters will bring it any.
     fn may_pass_over(&self, id: LinkId, span: Span) -> bool {
         let firmer = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
-        let is_stuck = self.roll.has_few_shelters() || self.cx.now - self.last_slice >= PASS_OVER_AFTER;
+        let is_stuck = self.membership.has_few_shelters() || self.cx.now - self.last_segment >= PASS_OVER_AFTER;
         self.me.role == Role::Handheld
             && firmer
-            && (is_stuck || self.board.is_safe_elsewhere(&self.roll, span, self.me.role))
+            && (is_stuck || self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role))
     }
 
     pub(super) fn take_base(&mut self, id: LinkId, base: Base, holes: &[Span]) -> Result<(), Fault> {
@@ -560,8 +562,8 @@ impl Replica {
         let may_skip = following.is_some_and(|following| following.may_skip);
         let lacked = base.vector.beyond(self.log.vector());
         // The rest of its camp may still stand on the floor that gave way.
-        let is_rotten =
-            self.foundering.has_happened() && !log_reset::unsupported(&self.roll, &self.board, &lacked).is_empty();
+        let is_rotten = self.log_reset.has_happened()
+            && !log_reset::unsupported(&self.membership, &self.gossip, &lacked).is_empty();
         if may_skip && !lacked.is_empty() && !is_rotten {
             self.exchanges.note_confirmed(&mut self.hub, id, &base.vector)?;
             holes.iter().for_each(|&hole| self.note_hole(hole));
@@ -587,7 +589,7 @@ mod tests {
         bed.run(contact, Millis::seconds(1), |_| false);
         let streams =
             (0..200_000).map(|n| (Stream(Writer { device: DeviceId(n % 4000), incarnation: u32::MAX - n }), 1));
-        bed.devices[1].send(contact.0[0].1, Trade::Have(streams.collect()));
+        bed.devices[1].send(contact.0[0].1, SyncMessage::Have(streams.collect()));
         let has_come = |devices: &[Replica]| devices[0].exchanges.values().any(|it| it.confirmed.len() == 200_000);
         bed.run(contact, Millis::seconds(30), has_come);
         assert!(has_come(&bed.devices));

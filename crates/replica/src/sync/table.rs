@@ -7,7 +7,7 @@ use std::ops::{Deref, DerefMut};
 
 use super::Exchange;
 use crate::link::message::Bond;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::{LinkId, Millis};
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl Exchanges {
     }
 
     /// How often the slowest of the thin links, if there are any, can afford a seal.
-    pub fn thin_seal_interval(&self, roll: &Roll) -> Option<Millis> {
-        self.values().filter_map(|it| it.class).map(|class| class.seal_every(roll.shelter_sites().len())).max()
+    pub fn thin_seal_interval(&self, membership: &Membership) -> Option<Millis> {
+        self.values().filter_map(|it| it.class).map(|class| class.seal_every(membership.shelter_sites().len())).max()
     }
 }

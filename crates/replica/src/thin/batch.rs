@@ -1,13 +1,13 @@
-//! The slices that thin links have brought since the last seal, and when the next seal is due.
+//! The segments that thin links have brought since the last seal, and when the next seal is due.
 //!
-//! A camp's slice ends wherever its hub's log gained another camp's slice. If slices entered the log as they trickled in,
+//! A camp's segment ends wherever its hub's log gained another camp's segment. If segments entered the log as they trickled in,
 //! each camp's would be cut into fragments, and every fragment would cut the others' again. So they are passed on at
 //! once, but enter the log together, when it is sealed anyway. They are only in memory until then, and the sender has not
 //! been told that they are on disk.
 
 use crate::Millis;
 use crate::log::Log;
-use crate::version::{Span, Vector};
+use crate::version::{Span, VersionVector};
 
 /// A shelter that has been quiet may seal this many times in a row, so that an occasional sighting leaves at once.
 const BURST_SEALS: u64 = 4;
@@ -16,43 +16,43 @@ const MAX_BYTES: usize = 1 << 20;
 
 struct Arrived {
     span: Span,
-    needs: Vector,
+    needs: VersionVector,
     bytes: Vec<u8>,
 }
 
 #[derive(Default)]
 pub(crate) struct Batch {
     /// Verified, and in an order in which the log admits them.
-    slices: Vec<Arrived>,
-    ends: Vector,
+    segments: Vec<Arrived>,
+    ends: VersionVector,
     bytes: usize,
     /// When the seals so far will have been paid for, at one for each interval.
     seals_paid_at: Millis,
 }
 
 impl Batch {
-    /// Returns whether the slice is new, and follows from the log and the batch.
-    pub fn add(&mut self, log: &Log, span: Span, needs: &Vector, bytes: &[u8]) -> bool {
+    /// Returns whether the segment is new, and follows from the log and the batch.
+    pub fn add(&mut self, log: &Log, span: Span, needs: &VersionVector, bytes: &[u8]) -> bool {
         let mut known = log.vector().clone();
         known.merge(&self.ends);
         let is_next = !known.has(span) && log.peer_admits(&known, span, needs);
         if is_next {
             self.ends.raise(span.stream, span.last);
             self.bytes += bytes.len();
-            self.slices.push(Arrived { span, needs: needs.clone(), bytes: bytes.to_vec() });
+            self.segments.push(Arrived { span, needs: needs.clone(), bytes: bytes.to_vec() });
         }
         is_next
     }
 
-    /// The first slice that a peer with this vector lacks and can take.
-    pub fn next_for(&self, log: &Log, theirs: &Vector) -> Option<(Span, &[u8])> {
-        let next = self.slices.iter().find(|it| !theirs.has(it.span) && log.peer_admits(theirs, it.span, &it.needs));
+    /// The first segment that a peer with this vector lacks and can take.
+    pub fn next_for(&self, log: &Log, theirs: &VersionVector) -> Option<(Span, &[u8])> {
+        let next = self.segments.iter().find(|it| !theirs.has(it.span) && log.peer_admits(theirs, it.span, &it.needs));
         next.map(|it| (it.span, &it.bytes[..]))
     }
 
     pub fn take(&mut self) -> Vec<Vec<u8>> {
         (self.ends, self.bytes) = Default::default();
-        self.slices.drain(..).map(|it| it.bytes).collect()
+        self.segments.drain(..).map(|it| it.bytes).collect()
     }
 
     pub fn note_seal(&mut self, now: Millis, interval: Millis) {

@@ -22,10 +22,10 @@ const GREETING_BYTES: u64 = 32 << 10;
 const FRAME_SECONDS: u64 = 8;
 /// A frame costs about 22 bytes, so smaller ones than this would waste over a tenth of the link.
 const LEAST_FRAME_BYTES: u64 = 256;
-/// Every shelter's slices cross every link of a chain, and a slice has up to 2 KB of signatures. If the link can carry
+/// Every shelter's segments cross every link of a chain, and a segment has up to 2 KB of signatures. If the link can carry
 /// this much for each shelter between two seals, signatures take at most an eighth of it.
 const BYTES_PER_SEAL: u64 = 16 << 10;
-/// Vehicles carry the same slices, so even a fast link must not make them tiny. A vehicle comes every few hours and
+/// Vehicles carry the same segments, so even a fast link must not make them tiny. A vehicle comes every few hours and
 /// causes a seal, so a longer interval would save nothing.
 const SEAL_EVERY: (Millis, Millis) = (Millis::minutes(60), Millis::hours(5));
 

@@ -41,13 +41,13 @@ fn a_summary_crosses_a_chain_and_its_body_follows_only_when_asked_for() {
         |bed: &mut Testbed| json!(bed.read(2, record)).to_string().contains(noise(1, 3000).as_str().unwrap());
     assert!(!has_notes(&mut bed));
     let far = &mut bed.devices[2];
-    far.wishes.wish_for(&mut far.cx, record);
+    far.fetch_requests.request_fetch(&mut far.cx, record);
     bed.wait(Millis::minutes(5));
     assert!(has_notes(&mut bed));
 }
 
 #[test]
-fn a_busy_shelter_passes_slices_on_at_once_and_adds_them_when_it_seals() {
+fn a_busy_shelter_passes_segments_on_at_once_and_adds_them_when_it_seals() {
     let mut bed = chain(SLOW);
     for seed in 0..6 {
         log_sighting(&mut bed, 1, seed);
@@ -59,10 +59,10 @@ fn a_busy_shelter_passes_slices_on_at_once_and_adds_them_when_it_seals() {
         records
     });
     assert!(records.iter().all(|&[passing, own]| has_summary(&bed, 2, passing) && !has_summary(&bed, 2, own)));
-    let slices = bed.devices[2].log.items_from(0).count();
+    let segments = bed.devices[2].log.items_from(0).count();
     bed.wait(SLOW.seal_every(3));
     assert!(records.iter().all(|&[passing, own]| has_summary(&bed, 1, passing) && has_summary(&bed, 2, own)));
-    assert_eq!(bed.devices[2].log.items_from(0).count(), slices + 1);
+    assert_eq!(bed.devices[2].log.items_from(0).count(), segments + 1);
 }
 
 #[test]

@@ -11,12 +11,12 @@ pub(crate) struct Stream(pub Writer);
 
 /// Counts from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Place {
+pub(crate) struct Position {
     pub stream: Stream,
     pub n: u32,
 }
 
-/// Consecutive places, both ends included.
+/// Consecutive positions, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub stream: Stream,
@@ -25,14 +25,14 @@ pub(crate) struct Span {
 }
 
 impl Span {
-    pub fn end(self) -> Place {
-        Place { stream: self.stream, n: self.last }
+    pub fn end(self) -> Position {
+        Position { stream: self.stream, n: self.last }
     }
 }
 
-impl From<Place> for Span {
-    fn from(place: Place) -> Self {
-        Self { stream: place.stream, first: place.n, last: place.n }
+impl From<Position> for Span {
+    fn from(position: Position) -> Self {
+        Self { stream: position.stream, first: position.n, last: position.n }
     }
 }
 
@@ -41,9 +41,9 @@ impl From<Place> for Span {
 pub(crate) struct Prefixes<K: Ord>(BTreeMap<K, u32>);
 
 /// A prefix of each stream. A device's own is always closed under dependency.
-pub(crate) type Vector = Prefixes<Stream>;
+pub(crate) type VersionVector = Prefixes<Stream>;
 /// A prefix of each writer's updates.
-pub(crate) type Heads = Prefixes<Writer>;
+pub(crate) type HighWaterMarks = Prefixes<Writer>;
 
 impl<K: Ord> Default for Prefixes<K> {
     fn default() -> Self {
@@ -106,9 +106,9 @@ impl<K: Ord> FromIterator<(K, u32)> for Prefixes<K> {
     }
 }
 
-impl Vector {
+impl VersionVector {
     /// Whether `span`, which depends on `needs`, could be added next.
-    pub fn admits(&self, span: Span, needs: &Vector) -> bool {
+    pub fn admits(&self, span: Span, needs: &VersionVector) -> bool {
         self.get(span.stream) >= span.first.saturating_sub(1) && self.covers(needs)
     }
 
@@ -117,7 +117,7 @@ impl Vector {
     }
 
     /// For each of its streams, how far at least `count` of `logs` have got.
-    pub fn reached_by(&self, count: usize, logs: &[Vector]) -> Vector {
+    pub fn reached_by(&self, count: usize, logs: &[VersionVector]) -> VersionVector {
         let reached = |(stream, _)| {
             let mut ends: Vec<_> = logs.iter().map(|log| log.get(stream)).collect();
             ends.sort_unstable();
@@ -127,7 +127,7 @@ impl Vector {
     }
 }
 
-impl Heads {
+impl HighWaterMarks {
     pub fn has(&self, id: UpdateId) -> bool {
         self.get(id.writer) >= id.seq
     }

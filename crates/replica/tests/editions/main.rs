@@ -56,7 +56,7 @@ impl World {
         self.hubs.iter().map(Hub::progress).sum()
     }
 
-    /// Slices become overdue only when nothing else can happen.
+    /// Segments become overdue only when nothing else can happen.
     fn settle(&mut self, chain: &[usize]) -> Verdict {
         let home = |phone: &Phone| self.hubs.iter().position(|hub| hub.district == phone.district).unwrap_or(0);
         let homes: Vec<_> = self.phones.iter().map(home).collect();

@@ -87,13 +87,13 @@ pub struct Update {
     enrolled_in: District,
 }
 
-/// A camp's slice, or an edition.
+/// A camp's segment, or an edition.
 pub struct Batch {
     stream: Stream,
     position: u32,
     needs: VersionVector,
     updates: Vec<Rc<Update>>,
-    /// The slices that an edition stands for. A slice has none.
+    /// The segments that an edition stands for. A segment has none.
     cut: VersionVector,
     made_in: District,
 }
@@ -114,7 +114,7 @@ pub struct Hub {
     vector: VersionVector,
     /// The merged cuts of its editions.
     cuts: VersionVector,
-    /// The editions that it held when it last admitted a slice by a cut.
+    /// The editions that it held when it last admitted a segment by a cut.
     skipped_at: VersionVector,
     pub shown: BTreeSet<UpdateId>,
     /// The updates that it need not publish.
@@ -136,7 +136,7 @@ impl Hub {
         self.log.len() + self.log.iter().filter(|held| held.is_overdue).count()
     }
 
-    /// Every position that it has, as a slice or through an edition.
+    /// Every position that it has, as a segment or through an edition.
     pub fn known(&self) -> VersionVector {
         let mut known = self.vector.clone();
         known.merge(&self.cuts);
@@ -189,7 +189,7 @@ impl Hub {
         self.make(stream, needs, vec![update.clone()], VersionVector::default())
     }
 
-    /// Publishes all that its editions lack, in editions of that many slices.
+    /// Publishes all that its editions lack, in editions of that many segments.
     pub fn publish(&mut self, slices_in_each: usize) -> Verdict {
         let (rules, slices) = (self.rules, Vec::from_iter(self.uncovered().cloned()));
         let run = if rules.has(Rule::EachRunHasANewStream) { self.run } else { 0 };

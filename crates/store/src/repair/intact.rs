@@ -166,7 +166,7 @@ impl Disk for IntactRows {
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
-        // A replica writes each parcel again as it takes it back, which must not bring them all into memory.
+        // A replica writes each bundle again as it takes it back, which must not bring them all into memory.
         if self.get(table, key).as_deref() != Some(value) {
             lock(&self.contents).set(table, key, Some(Value::InMemory(value.to_vec())));
         }

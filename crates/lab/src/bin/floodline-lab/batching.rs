@@ -1,4 +1,4 @@
-//! `batches`: turns a scenario's writes into updates, batched as editions or camp slices, for measuring codecs.
+//! `batches`: turns a scenario's writes into updates, batched as editions or camp segments, for measuring codecs.
 //!
 //! It runs no devices, so a province takes seconds. Each write is made by the product's own `Draft` against the record
 //! with every earlier write merged in, so it has fewer concurrent edits than a simulated run.
@@ -17,7 +17,7 @@ pub struct Arguments {
     scenario: PathBuf,
     /// The file to write, which the `batch_bytes` example reads.
     out: PathBuf,
-    /// Make each camp's slices, instead of each district's editions.
+    /// Make each camp's segments, instead of each district's editions.
     #[arg(long)]
     slices: bool,
     /// The time between a district's editions.

@@ -1,4 +1,4 @@
-# No edition will ever cover these slices, so they cross the border themselves.
+# No edition will ever cover these segments, so they cross the border themselves.
 camp a1 h0 h1 h2
 camp b1 s0 h3 h4
 alone t0

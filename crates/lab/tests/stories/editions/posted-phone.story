@@ -1,7 +1,7 @@
 # A phone outruns its district's edition. Its next write waits for that edition.
 camp a1 s0 h4 h1 h0  # The last is no keeper, so it has no slices to hand over.
 camp b1 s1 h2 h3
-# With fewer than three shelters, a district would send its slices abroad too.
+# With fewer than three shelters, a district would send its segments abroad too.
 camp a2 s2
 camp a3 s3
 alone t0 t1

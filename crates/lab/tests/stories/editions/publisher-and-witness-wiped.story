@@ -1,7 +1,7 @@
 # Both signers forget an edition that has already left. Their next one must not be taken for it.
 camp a1 s0 h0
 camp b1 s1 h1 h2
-# With fewer than three shelters, a district would send its slices abroad too.
+# With fewer than three shelters, a district would send its segments abroad too.
 camp a2 s2
 camp a3 s3
 alone t0 t1

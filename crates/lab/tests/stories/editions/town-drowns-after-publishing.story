@@ -1,4 +1,4 @@
-# The last slice drowns with the town, so the rest of its district must accept the edition without having that slice.
+# The last segment drowns with the town, so the rest of its district must accept the edition without having that segment.
 camp a1 s0 h0
 camp a2 s1 h1 h2
 camp b1 s2 h3 h4

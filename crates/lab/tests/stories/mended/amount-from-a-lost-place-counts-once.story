@@ -1,4 +1,4 @@
-# Written by hand. A pocket has an amount from a place that is lost, and the amount is placed again. It counts once.
+# Written by hand. A cache has an amount from a place that is lost, and the amount is placed again. It counts once.
 camp north s0 h0
 camp south s1 h1 h2 h3 h4
 alone t0

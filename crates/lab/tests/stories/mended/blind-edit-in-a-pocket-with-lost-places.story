@@ -1,4 +1,4 @@
-# A full handheld's pocket has places that only the laptop had. The laptop is wiped, and the handheld edits a record that it never saw.
+# A full handheld's cache has places that only the laptop had. The laptop is wiped, and the handheld edits a record that it never saw.
 camp c0 s0
 camp c0 h0
 camp c0 h1

@@ -1,4 +1,4 @@
-# A lone laptop's slice reaches another camp by truck, and is blocked there once both laptops and the truck have lost it.
+# A lone laptop's segment reaches another camp by truck, and is blocked there once both laptops and the truck have lost it.
 seed 90082943
 camp c0 s0
 camp c0 h0

@@ -1,4 +1,4 @@
-# Someone walks in, places a write after a place that a truck has lost, gives the slice to the camp's hub, and is wiped.
+# Someone walks in, places a write after a place that a truck has lost, gives the segment to the camp's hub, and is wiped.
 camp c0 s0
 camp c0 h4
 camp c0 h5

@@ -1,4 +1,4 @@
-# The same, with keepers that are full, and that were sent slices only.
+# The same, with keepers that are full, and that were sent segments only.
 camp c0 s0
 camp c0 h0
 camp c0 h1

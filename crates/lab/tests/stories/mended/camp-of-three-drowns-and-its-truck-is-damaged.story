@@ -1,4 +1,4 @@
-# A camp of three drowns, and damage takes a slice before some of its writes on the one truck that has them.
+# A camp of three drowns, and damage takes a segment before some of its writes on the one truck that has them.
 seed 33
 camp c0 s0 h0 h1
 camp c1 s1 h2 h3

@@ -1,4 +1,4 @@
-# A damaged parcel is found without a client asking for it.
+# A damaged bundle is found without a client asking for it.
 camp c0 s0
 camp c0 h0
 camp c0 h1

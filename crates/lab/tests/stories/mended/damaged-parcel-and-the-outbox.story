@@ -1,4 +1,4 @@
-# A shelter reads its own parcel before it counts on that, and lets the outbox's copy go.
+# A shelter reads its own bundle before it counts on that, and lets the outbox's copy go.
 camp c0 s0
 camp c0 h0
 camp c0 h1

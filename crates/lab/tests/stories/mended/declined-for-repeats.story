@@ -1,4 +1,4 @@
-# A drone declined the only third copy, to keep room for parcels that turned out to be repeats, and never asked again.
+# A drone declined the only third copy, to keep room for bundles that turned out to be repeats, and never asked again.
 camp c0 s0
 camp c0 h0
 camp c0 h1

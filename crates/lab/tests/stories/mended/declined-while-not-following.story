@@ -1,4 +1,4 @@
-# A full keeper declines a parcel for want of its summaries. Once it follows again, it must be offered that afresh.
+# A full keeper declines a bundle for want of its summaries. Once it follows again, it must be offered that afresh.
 camp c0 s0
 camp c1 s1
 camp c1 h2

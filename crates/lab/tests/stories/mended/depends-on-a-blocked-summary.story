@@ -1,4 +1,4 @@
-# A write depends on one whose body has gone, and whose summary is in a slice that nobody can take.
+# A write depends on one whose body has gone, and whose summary is in a segment that nobody can take.
 radio 30KB
 camp c0 s0
 camp c0 h0

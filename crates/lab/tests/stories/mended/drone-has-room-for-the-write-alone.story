@@ -1,4 +1,4 @@
-# A parked drone had a write's summary, but no room for its whole parcel. So it was never asked to be the third.
+# A parked drone had a write's summary, but no room for its whole bundle. So it was never asked to be the third.
 latency 173625us
 camp c0 s0
 camp c0 h0

@@ -1,4 +1,4 @@
-# A handheld that read slices without keeping them was counted as a holder of later writes, which two losses then stranded.
+# A handheld that read segments without keeping them was counted as a holder of later writes, which two losses then stranded.
 seed 1090  # Passing
 careful
 latency 393us

@@ -1,4 +1,4 @@
-# The hub of the middle camp has news in the very streams whose old slices it asks for.
+# The hub of the middle camp has news in the very streams whose old segments it asks for.
 camp a0 s0
 camp a1 s1
 camp a2 s2

@@ -1,4 +1,4 @@
-# The two routes meet only in a camp whose phones are full of their own text, so they fetch no old slices for t1.
+# The two routes meet only in a camp whose phones are full of their own text, so they fetch no old segments for t1.
 camp a0 s0
 camp a1 s1
 camp a2 s2

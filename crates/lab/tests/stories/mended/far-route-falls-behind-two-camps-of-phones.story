@@ -1,4 +1,4 @@
-# Two camps of phones lie between the routes. The first has fetched later slices again when the request for earlier ones reaches it.
+# Two camps of phones lie between the routes. The first has fetched later segments again when the request for earlier ones reaches it.
 camp a0 s0
 camp a1 s1
 camp a2 s2

@@ -1,4 +1,4 @@
-# A full hub reads past a drone's slice, and the drone is revoked. Nobody can take the hub's stream after that.
+# A full hub reads past a drone's segment, and the drone is revoked. Nobody can take the hub's stream after that.
 camp c0 s0
 camp c0 h0
 camp c0 h1

@@ -1,4 +1,4 @@
-# A full camp drains. Its members' unplaced writes must not crowd its summaries and parcels out of every pass.
+# A full camp drains. Its members' unplaced writes must not crowd its summaries and bundles out of every pass.
 camp hill h0 h1 h2 h3 h4 h5 h6 h7 h8 h9 h10 h11 h12 h13 h14 h15 h16 h17 h18 h19
 capacity 8MB h0 h1 h2 h3 h4 h5 h6 h7 h8 h9 h10 h11 h12 h13 h14 h15 h16 h17 h18 h19
 camp north s0 h20

@@ -1,4 +1,4 @@
-# From hostile world 128013024. A drone is too full to take the slice with an edit to its crew's record.
+# From hostile world 128013024. A drone is too full to take the segment with an edit to its crew's record.
 camp c0 s0
 alone t0
 alone d0

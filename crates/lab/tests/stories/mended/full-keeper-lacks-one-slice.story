@@ -1,4 +1,4 @@
-# A repaired keeper is full of stray parcels, one of them the last copy, and lacks the small slice that they need.
+# A repaired keeper is full of stray bundles, one of them the last copy, and lacks the small segment that they need.
 camp c0 s0
 camp c0 h0
 camp c0 h1

@@ -1,4 +1,4 @@
-# The third shelter is wiped, so its small truck may let go of no more news, and fills. It must still fetch the old slices.
+# The third shelter is wiped, so its small truck may let go of no more news, and fills. It must still fetch the old segments.
 camp a0 s0
 camp a1 s1
 camp b0 s2

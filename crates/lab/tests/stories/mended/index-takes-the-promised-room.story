@@ -1,4 +1,4 @@
-# A handheld's index and slices have the room that its own writes will need in its pocket.
+# A handheld's index and segments have the room that its own writes will need in its cache.
 camp c0 s0
 camp c0 h0
 camp c0 h1

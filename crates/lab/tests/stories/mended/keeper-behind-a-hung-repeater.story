@@ -1,4 +1,4 @@
-# From hostile world 120061152. A new keeper's repeater hangs while a parcel is crossing it.
+# From hostile world 120061152. A new keeper's repeater hangs while a bundle is crossing it.
 camp c0 s0
 camp c0 h0
 camp c0 h1

@@ -1,4 +1,4 @@
-# After a burst on a radio that was nearly full already, keepers that were busy with a parcel were taken for stalled.
+# After a burst on a radio that was nearly full already, keepers that were busy with a bundle were taken for stalled.
 # Their successors needed the whole backlog, and the camp's writes went unmarked long after.
 seed 2
 latency 180ms

@@ -1,4 +1,4 @@
-# A keeper's loose entry reaches its wiped hub as a slice, and the body must follow.
+# A keeper's loose entry reaches its wiped hub as a segment, and the body must follow.
 latency 1504us
 radio 30KB
 camp c0 s0

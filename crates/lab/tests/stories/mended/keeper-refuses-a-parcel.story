@@ -1,4 +1,4 @@
-# A keeper that is not yet full has no room for a parcel. The hub must turn to another.
+# A keeper that is not yet full has no room for a bundle. The hub must turn to another.
 camp c1 h6
 camp c1 h7
 camp c1 h8

@@ -1,4 +1,4 @@
-# All that had a keeper's floor are wiped, and so is a writer. Its slices are on the keeper, and nobody can take them.
+# All that had a keeper's floor are wiped, and so is a writer. Its segments are on the keeper, and nobody can take them.
 camp c0 s0
 camp c0 h0
 camp c0 h1

@@ -1,4 +1,4 @@
-# The keepers skipped the place of a write, and so cannot take its parcel. They can still hold it whole.
+# The keepers skipped the place of a write, and so cannot take its bundle. They can still hold it whole.
 camp c0 s0
 camp c0 h0
 camp c0 h1

@@ -1,4 +1,4 @@
-# The laptop loses power with the only copy of a parcel, which it has given a receipt for.
+# The laptop loses power with the only copy of a bundle, which it has given a receipt for.
 latency 29848us
 camp c1 s1
 camp c1 h2

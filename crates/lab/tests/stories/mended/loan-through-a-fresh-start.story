@@ -1,4 +1,4 @@
-# A lone handheld's pocket starts afresh from its own log. What it has just read must stay readable.
+# A lone handheld's cache starts afresh from its own log. What it has just read must stay readable.
 latency 34837us
 camp c0 s0
 camp c0 h0

@@ -1,4 +1,4 @@
-# Many edits to one count are no reason to end the loans of other records.
+# Many edits to one count are no reason to end the leases of other records.
 camp north s0 h0 h1 h2 h3
 wait 1m
 create s0 water supply quantity=10000

@@ -1,4 +1,4 @@
-# A lone laptop drowns, and damage takes a slice before one of its writes on the one truck that has both.
+# A lone laptop drowns, and damage takes a segment before one of its writes on the one truck that has both.
 seed 545
 camp c0 s0
 camp c1 s1

@@ -1,4 +1,4 @@
-# A writer that was too full to keep its parcels has room again. Its laptop drowns, and damage takes the truck's copies.
+# A writer that was too full to keep its bundles has room again. Its laptop drowns, and damage takes the truck's copies.
 camp c0 s0
 camp c0 h1
 camp c1 s1

@@ -1,4 +1,4 @@
-# The third holder of a write with no body has no room for the empty parcel that it would pledge.
+# The third holder of a write with no body has no room for the empty bundle that it would pledge.
 camp c0 s0
 camp c0 h0
 camp c0 h1

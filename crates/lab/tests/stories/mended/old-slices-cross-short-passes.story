@@ -1,4 +1,4 @@
-# The middle camp fetches old slices for t1, on passes that are shorter than one of them. Each is resumed at the next.
+# The middle camp fetches old segments for t1, on passes that are shorter than one of them. Each is resumed at the next.
 camp a0 s0
 camp a1 s1
 camp a2 s2

@@ -1,4 +1,4 @@
-# A small truck fetches old slices for a wiped shelter. Its crew must still have the room that it is promised.
+# A small truck fetches old segments for a wiped shelter. Its crew must still have the room that it is promised.
 camp a0 s0
 camp a1 s1
 camp b0 s2

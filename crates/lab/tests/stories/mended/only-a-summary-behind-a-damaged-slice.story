@@ -1,4 +1,4 @@
-# A truck's write survives only as a summary, on a lone handheld, behind a damaged slice.
+# A truck's write survives only as a summary, on a lone handheld, behind a damaged segment.
 seed 70
 camp c0 h0
 camp c1 s1 h1

@@ -1,4 +1,4 @@
-# A hub does not skip a guest's own slices, which sank under its floor with one that it passed over.
+# A hub does not skip a guest's own segments, which sank under its floor with one that it passed over.
 camp c0 s0
 camp c0 h1
 camp c0 h3

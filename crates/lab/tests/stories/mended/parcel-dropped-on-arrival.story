@@ -1,4 +1,4 @@
-# A hub asks for a parcel, and has no room by the time that it comes. Its camp must find another hub.
+# A hub asks for a bundle, and has no room by the time that it comes. Its camp must find another hub.
 seed 14016
 radio 30KB
 camp c0 s0

@@ -1,4 +1,4 @@
-# A keeper's slice is damaged while it is off. It must not pledge a body whose summary was in that.
+# A keeper's segment is damaged while it is off. It must not pledge a body whose summary was in that.
 seed 8000425  # ManyLosses
 camp c0 s0
 camp c0 h0

@@ -1,4 +1,4 @@
-# A parcel moves on from a shelter that did not write it.
+# A bundle moves on from a shelter that did not write it.
 seed 52  # TwoLosses
 latency 20474us
 camp c0 s0

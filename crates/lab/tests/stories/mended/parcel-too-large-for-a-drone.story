@@ -1,4 +1,4 @@
-# A wiped drone is half empty, and the first parcel that needs a third copy does not fit.
+# A wiped drone is half empty, and the first bundle that needs a third copy does not fit.
 ragged
 latency 23115us
 camp c0 s0

@@ -1,4 +1,4 @@
-# A drone that has let go of a slice must not go on pledging its parcel.
+# A drone that has let go of a segment must not go on pledging its bundle.
 seed 77508
 latency 39625us
 camp c0 s0

@@ -1,4 +1,4 @@
-# An edit replaced a handheld's own body, which pinned its pocket. The place was lost, and the edit was not.
+# An edit replaced a handheld's own body, which pinned its cache. The place was lost, and the edit was not.
 camp c0 s0
 camp c0 h0
 camp c0 h1

@@ -1,4 +1,4 @@
-# A wiped shelter had placed a handheld's last writes. They are placed again, and the pocket must go on from there.
+# A wiped shelter had placed a handheld's last writes. They are placed again, and the cache must go on from there.
 camp c0 s0
 camp c0 h0
 camp c0 h1

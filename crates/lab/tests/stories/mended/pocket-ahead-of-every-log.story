@@ -1,4 +1,4 @@
-# A pocket has places that are lost for good, but it showed none of them.
+# A cache has places that are lost for good, but it showed none of them.
 camp c0 s0
 camp c0 h1
 camp c1 s1

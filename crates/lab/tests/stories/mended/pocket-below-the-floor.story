@@ -1,4 +1,4 @@
-# A lone handheld's log has moved on past its pocket, and it has no room for copies of all its records.
+# A lone handheld's log has moved on past its cache, and it has no room for copies of all its records.
 camp c0 s0
 camp c0 h1
 camp c1 s2

@@ -1,4 +1,4 @@
-# A repair empties the pocket of a handheld that its own writes nearly fill. It must not pass for full meanwhile.
+# A repair empties the cache of a handheld that its own writes nearly fill. It must not pass for full meanwhile.
 camp c0 s0
 camp c0 h0
 camp c0 h1

@@ -1,4 +1,4 @@
-# A small handheld took three empty parcels, let go of them to make room for a large one, and took them again, without end.
+# A small handheld took three empty bundles, let go of them to make room for a large one, and took them again, without end.
 seed 1002224  # Passing
 camp c0 s0
 camp c0 h0

@@ -1,5 +1,5 @@
-# A pass is too short for the hub to get all that the truck has. Were the truck to bring a member's pocket up to
-# date all the same, the hub could not answer that member, nor place its writes, even once it had what the pocket came with.
+# A pass is too short for the hub to get all that the truck has. Were the truck to bring a member's cache up to
+# date all the same, the hub could not answer that member, nor place its writes, even once it had what the cache came with.
 camp north h0 h1 h2
 camp south s0 h3 h4 h5 h6
 camp east s1 h7 h8

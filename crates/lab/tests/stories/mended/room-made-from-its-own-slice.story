@@ -1,4 +1,4 @@
-# Making room for a parcel lets go of the slice that it belongs to.
+# Making room for a bundle lets go of the segment that it belongs to.
 camp c0 s0
 camp c0 h0
 camp c0 h1

@@ -1,4 +1,4 @@
-# The pocket needs room for salvaged writes too.
+# The cache needs room for salvaged writes too.
 camp c0 s0
 camp c0 h0
 alone t0

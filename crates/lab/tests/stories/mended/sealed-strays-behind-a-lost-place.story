@@ -1,4 +1,4 @@
-# A shelter has the last copy of a sealed write. Damage takes the last copy of a slice before it, which it does not depend on.
+# A shelter has the last copy of a sealed write. Damage takes the last copy of a segment before it, which it does not depend on.
 seed 477
 camp c0 s0 h0
 camp c1 s1

@@ -1,4 +1,4 @@
-# A half-empty handheld holds the start of a parcel that is too large for it, and has room for more of it.
+# A half-empty handheld holds the start of a bundle that is too large for it, and has room for more of it.
 seed 7600252  # ManyLosses
 latency 6862us
 radio 250KB

@@ -1,4 +1,4 @@
-# A shelter keeps the bodies that it wrote, whoever holds their parcel.
+# A shelter keeps the bodies that it wrote, whoever holds their bundle.
 camp c0 s0
 camp c0 h1
 camp c0 h2

@@ -1,4 +1,4 @@
-# A shelter is behind its truck's floor, and passes are little larger than a tour's news. The old slices must go first.
+# A shelter is behind its truck's floor, and passes are little larger than a tour's news. The old segments must go first.
 camp a0 s0
 camp a1 s1
 camp a2 s2

@@ -1,4 +1,4 @@
-# A handheld with no hub shows a loan again just before its day is over. That begins another day, which a restart does not undo.
+# A handheld with no hub shows a lease again just before its day is over. That begins another day, which a restart does not undo.
 camp north s0 h0 h1 h2 h3 h4
 alone t0
 wait 1m

@@ -1,4 +1,4 @@
-# A camp of two drowns, and damage takes a slice before its laptop's last write on the one truck that has both.
+# A camp of two drowns, and damage takes a segment before its laptop's last write on the one truck that has both.
 seed 9200253  # ManyLosses
 camp c0 s0
 camp c0 h0

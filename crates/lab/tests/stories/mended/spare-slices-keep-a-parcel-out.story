@@ -1,4 +1,4 @@
-# A handheld is not full, but has room for a parcel only if it lets go of slices that are safe elsewhere.
+# A handheld is not full, but has room for a bundle only if it lets go of segments that are safe elsewhere.
 camp c0 s0
 camp c0 h0
 camp c0 h1

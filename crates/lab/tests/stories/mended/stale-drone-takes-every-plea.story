@@ -1,4 +1,4 @@
-# A pocket needs a vehicle's help, and a full drone that is far behind is parked in its camp.
+# A cache needs a vehicle's help, and a full drone that is far behind is parked in its camp.
 latency 116905us
 radio 30KB
 camp c0 s0

@@ -1,4 +1,4 @@
-# Salvaged slices are taken back though there is no room for new ones.
+# Salvaged segments are taken back though there is no room for new ones.
 camp c0 s0
 camp c0 h2
 camp c0 h3

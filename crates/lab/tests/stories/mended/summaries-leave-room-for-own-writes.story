@@ -1,4 +1,4 @@
-# A keeper that is full of parcels must not give summaries the room that is kept for its own writes.
+# A keeper that is full of bundles must not give summaries the room that is kept for its own writes.
 camp c0 s0
 camp c0 h0
 camp c0 h1

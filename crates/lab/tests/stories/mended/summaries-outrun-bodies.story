@@ -1,5 +1,5 @@
 # Passes have room for summaries only, so no body becomes safe. A camp with no laptop must still be able to let
-# old slices go, or it fills with them and can pledge nothing of its own.
+# old segments go, or it fills with them and can pledge nothing of its own.
 camp c0 s0
 camp c1 s1
 camp c2 s2

@@ -1,4 +1,4 @@
-# A full handheld is repaired, and has no room to fetch the slice that its intact ones follow.
+# A full handheld is repaired, and has no room to fetch the segment that its intact ones follow.
 radio 30KB
 camp c0 s0
 camp c0 h0

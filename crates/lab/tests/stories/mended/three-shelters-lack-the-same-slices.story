@@ -1,4 +1,4 @@
-# Three shelters are behind one truck's floor. They lack the same slices, so it must fetch a whole fifth for them.
+# Three shelters are behind one truck's floor. They lack the same segments, so it must fetch a whole fifth for them.
 camp a0 s0
 camp a1 s1
 camp a2 s2

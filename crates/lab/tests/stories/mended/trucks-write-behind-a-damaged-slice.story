@@ -1,4 +1,4 @@
-# A truck gives its own write to a lone laptop and is wiped. Damage takes a slice before it, which no other disk has.
+# A truck gives its own write to a lone laptop and is wiped. Damage takes a segment before it, which no other disk has.
 seed 682
 camp c0 s0
 camp c1 s1

@@ -1,4 +1,4 @@
-# A full drone has the last copy of a write, which waits for slices that the drone has no room for.
+# A full drone has the last copy of a write, which waits for segments that the drone has no room for.
 camp c0 s0
 camp c0 h0
 camp c0 h1

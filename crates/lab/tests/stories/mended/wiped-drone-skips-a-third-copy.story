@@ -1,4 +1,4 @@
-# A wiped drone skips a slice that looked safe, and is the only device with room for its third copy.
+# A wiped drone skips a segment that looked safe, and is the only device with room for its third copy.
 camp c0 s0
 camp c0 h0
 camp c0 h1

@@ -1,5 +1,5 @@
 # fails: Broken (Remade)
-# A write that needs another district's shelters reaches only two. The others get its edition, and never its slice.
+# A write that needs another district's shelters reaches only two. The others get its edition, and never its segment.
 seed 1013  # None
 # [Publisher, WrongSide]
 latency 299us

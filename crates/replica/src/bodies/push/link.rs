@@ -1,7 +1,7 @@
 //! Pushing over one link. Each end tells the other its delays, and then offers its labels, the best first.
 //!
 //! The bodies that the peer wants from one offer cross as one load, since prose compresses far better in bulk. That load
-//! takes its turn among the parcels.
+//! takes its turn among the bundles.
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
@@ -42,7 +42,7 @@ const BATCHES_AHEAD: usize = 3;
 const MAX_OUTSTANDING: usize = 16;
 /// Over a link that stays up, delays are told again this often, so that they do not age at the other end.
 const ADVERTISE_EVERY: Millis = Millis::hours(6);
-/// A pressing batch ranks with the delivery of a parcel of this many hours' age, so a backlog of parcels overtakes it.
+/// A pressing batch ranks with the delivery of a bundle of this many hours' age, so a backlog of bundles overtakes it.
 const PRESSING_AS_OF_AGE: u8 = 12;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -389,7 +389,7 @@ impl Pushes {
                 break;
             }
             let has_just_come =
-                parts.answers.keep_pushed(&mut *parts.cx.disk, parts.log, parts.roll, id, &body, most)?;
+                parts.answers.keep_pushed(&mut *parts.cx.disk, parts.log, parts.membership, id, &body, most)?;
             for &offered in batch.labels.iter().filter(|it| it.id == id) {
                 self.take_label(parts, offered, has_just_come);
             }

@@ -24,14 +24,14 @@ pub(crate) use self::link::{Phase, PushLink, PushMessage};
 use self::matcher::{Arrival, Match, Matcher};
 pub use self::policy::PushPolicy;
 use self::store::{Label, Labels};
-use super::{Answers, Hold};
+use super::{Answers, BodyStore};
 use crate::Millis;
 use crate::context::Context;
 use crate::districts::Districts;
-use crate::gossip::state::Board;
+use crate::gossip::state::GossipState;
 use crate::link::Peer;
 use crate::log::indexed::IndexedLog;
-use crate::membership::{Roll, Site};
+use crate::membership::{Membership, Site};
 use crate::storage::budget::{Budget, Use};
 use crate::storage::rows::Rows;
 use crate::timers::Timer;
@@ -54,9 +54,9 @@ pub(crate) struct Pushes {
 pub(crate) struct Parts<'a> {
     pub cx: &'a mut Context,
     pub answers: &'a mut Answers,
-    pub hold: &'a Hold,
+    pub body_store: &'a BodyStore,
     pub log: &'a IndexedLog,
-    pub roll: &'a Roll,
+    pub membership: &'a Membership,
     pub districts: &'a Districts,
     pub me: &'a Claims,
     pub budget: Budget,
@@ -69,9 +69,9 @@ macro_rules! parts {
             budget: $replica.budget(),
             cx: &mut $replica.cx,
             answers: &mut $replica.answers,
-            hold: &$replica.hold,
+            body_store: &$replica.body_store,
             log: &$replica.log,
-            roll: &$replica.roll,
+            membership: &$replica.membership,
             districts: &$replica.districts,
             me: &$replica.me,
         }
@@ -80,23 +80,23 @@ macro_rules! parts {
 pub(crate) use parts;
 
 /// The camp in which a device is enrolled, by the one number that the whole fleet uses for it.
-fn camp_of(roll: &Roll, device: DeviceId) -> Option<CampId> {
-    match roll.site_of(roll.get(device)?) {
+fn camp_of(membership: &Membership, device: DeviceId) -> Option<CampId> {
+    match membership.site_of(membership.get(device)?) {
         Site::Camp(camp) => Some(camp),
         Site::Alone(_) => None,
     }
 }
 
 /// The same, if that camp has a shelter.
-fn sheltered_camp(roll: &Roll, device: DeviceId) -> Option<CampId> {
-    camp_of(roll, device).filter(|&camp| roll.shelter_sites().contains(&Site::Camp(camp)))
+fn sheltered_camp(membership: &Membership, device: DeviceId) -> Option<CampId> {
+    camp_of(membership, device).filter(|&camp| membership.shelter_sites().contains(&Site::Camp(camp)))
 }
 
 impl Parts<'_> {
     /// The camp for which this device takes delivery: a shelter's own, or a phone's if its camp has no shelter.
     fn camp_served_by(&self, device: DeviceId) -> Option<CampId> {
-        self.roll.get(device).filter(|it| !it.role.is_vehicle())?;
-        self.roll.camp_served_by(device)
+        self.membership.get(device).filter(|it| !it.role.is_vehicle())?;
+        self.membership.camp_served_by(device)
     }
 }
 
@@ -120,10 +120,10 @@ impl Pushes {
     }
 
     /// This device now holds the body that created a record.
-    pub fn note_body(&mut self, cx: &mut Context, roll: &Roll, me: DeviceId, record: UpdateId) {
+    pub fn note_body(&mut self, cx: &mut Context, membership: &Membership, me: DeviceId, record: UpdateId) {
         let Some(matcher) = &mut self.matcher else { return };
-        let written_in = sheltered_camp(roll, record.writer.device);
-        let is_first_shelter = written_in.is_none() || written_in == sheltered_camp(roll, me);
+        let written_in = sheltered_camp(membership, record.writer.device);
+        let is_first_shelter = written_in.is_none() || written_in == sheltered_camp(membership, me);
         matcher.note(Arrival::Body { record, is_first_shelter });
         cx.timers.set(Timer::Match, cx.now + Millis(1));
     }
@@ -152,7 +152,7 @@ impl Pushes {
         }
         let (own, own_camp) = (self.advert(parts), parts.camp_served_by(parts.me.device));
         for Match { sighting, report, probability } in matches {
-            let Some(camp) = camp_of(parts.roll, report.writer.device).filter(|&it| Some(it) != own_camp) else {
+            let Some(camp) = camp_of(parts.membership, report.writer.device).filter(|&it| Some(it) != own_camp) else {
                 continue;
             };
             let district = parts.districts.of_camp(camp);
@@ -178,7 +178,7 @@ impl Pushes {
     fn address(&mut self, parts: &mut Parts, id: UpdateId, label: Label, life: Millis, has_just_come: bool) -> bool {
         let disk = &mut *parts.cx.disk;
         let was_asked_for = parts.answers.has_body(id) && !has_just_come && self.labels.of(id).is_none();
-        let is_here = parts.answers.copy_from_hold(disk, parts.hold, parts.log, parts.roll, id);
+        let is_here = parts.answers.copy_from_hold(disk, parts.body_store, parts.log, parts.membership, id);
         if is_here {
             self.labels.add(disk, id, label, parts.cx.now + life, label.is_delivered || was_asked_for);
         }
@@ -207,10 +207,16 @@ impl Pushes {
 
     /// Whether the body is being pushed to the camp of everybody who asks for it, and `receiver` would only relay it.
     /// Such an answer still floods, in case the push fails, but with the room that is left.
-    pub fn serves_askers(&self, board: &Board, roll: &Roll, id: UpdateId, receiver: DeviceId) -> bool {
-        let is_served = |camp| self.labels.get(id, camp).is_some() && camp_of(roll, receiver) != Some(camp);
-        let mut askers = board.asks().iter().filter(|(_, asks)| asks.bodies.contains(&id));
-        self.labels.of(id).is_some() && askers.all(|(&asker, _)| camp_of(roll, asker).is_some_and(is_served))
+    pub fn serves_askers(
+        &self,
+        gossip: &GossipState,
+        membership: &Membership,
+        id: UpdateId,
+        receiver: DeviceId,
+    ) -> bool {
+        let is_served = |camp| self.labels.get(id, camp).is_some() && camp_of(membership, receiver) != Some(camp);
+        let mut askers = gossip.asks().iter().filter(|(_, asks)| asks.bodies.contains(&id));
+        self.labels.of(id).is_some() && askers.all(|(&asker, _)| camp_of(membership, asker).is_some_and(is_served))
     }
 
     /// Whether the body has yet to reach some camp, or is waiting here for its family.

@@ -72,8 +72,8 @@ const UNSCORED_PRESSING_HAND_OVERS: u8 = 4;
 const PRESSING: i16 = 4000;
 
 impl PushPolicy {
-    /// How much it is worth handing over, if it is to be offered at all. Anything above zero competes with parcels for
-    /// the pass, and the rest takes only what parcels leave.
+    /// How much it is worth handing over, if it is to be offered at all. Anything above zero competes with bundles for
+    /// the pass, and the rest takes only what bundles leave.
     pub(super) fn priority(self, choice: &Choice) -> Option<i16> {
         let Choice { label, own_delay, peer_delay, draw } = *choice;
         let (hand_overs, doubt) = (i16::from(label.hand_overs), i16::from(label.doubt) * HOURS_PER_TENFOLD_DOUBT);

@@ -36,17 +36,17 @@ fn drive(bed: &mut Testbed, stops: &[usize]) {
     stops.iter().for_each(|&stop| bed.meet(TRUCK, stop));
 }
 
-/// Parcels reach every shelter of so small a valley, so these tests look for the pushed copy itself.
+/// Bundles reach every shelter of so small a valley, so these tests look for the pushed copy itself.
 fn has_pushed_copy(bed: &Testbed, device: usize, id: RecordId) -> bool {
     bed.devices[device].answers.has_body(id)
 }
 
 /// Leaves pushing as the only way for the bodies to travel.
-fn drop_parcels(bed: &mut Testbed, device: usize) {
+fn drop_bundles(bed: &mut Testbed, device: usize) {
     let it = &mut bed.devices[device];
     it.seal_all();
-    let lots = Vec::from_iter(it.hold.parcels.keys().copied());
-    it.hold.evict(&mut *it.cx.disk, &it.log, &lots);
+    let body_ranges = Vec::from_iter(it.body_store.bundles.keys().copied());
+    it.body_store.evict(&mut *it.cx.disk, &it.log, &body_ranges);
 }
 
 fn is_whole(bed: &mut Testbed, device: usize, id: RecordId) -> bool {
@@ -59,7 +59,7 @@ fn a_misspelt_sighting_is_whole_when_it_reaches_the_waiting_camp_and_a_strangers
     report(&mut bed, "Catherine Mwangi");
     drive(&mut bed, &[WAITING, SEEN_AT]);
     let (sought, stranger) = (sight(&mut bed, "Catherine Mwangy"), sight(&mut bed, "Pedro Kolb"));
-    drop_parcels(&mut bed, SEEN_AT);
+    drop_bundles(&mut bed, SEEN_AT);
     drive(&mut bed, &[SEEN_AT]);
     bed.restart(TRUCK, false);
     bed.wait(Millis::minutes(2));
@@ -76,7 +76,7 @@ fn a_report_that_comes_later_is_matched_by_any_shelter_that_holds_the_body() {
     let mut bed = valley();
     let sought = sight(&mut bed, "Yusuf Demirci");
     drive(&mut bed, &[SEEN_AT, ELSEWHERE]);
-    drop_parcels(&mut bed, TRUCK);
+    drop_bundles(&mut bed, TRUCK);
     report(&mut bed, "Yusuf Demirci");
     drive(&mut bed, &[WAITING]);
     assert!(!is_whole(&mut bed, WAITING, sought));
@@ -103,7 +103,7 @@ fn a_false_body_is_not_kept_and_does_not_shut_out_the_true_one() {
     report(&mut bed, "Ana Ruiz");
     drive(&mut bed, &[WAITING, SEEN_AT]);
     let sought = sight(&mut bed, "Ana Ruiz");
-    drop_parcels(&mut bed, SEEN_AT);
+    drop_bundles(&mut bed, SEEN_AT);
     drive(&mut bed, &[SEEN_AT]);
     let forged = deflate(&encode(&Body(vec![Json::new(&noise(1, 2000))])));
     bed.devices[TRUCK].cx.disk.put(Table::Answers, &encode(&Load::Body(sought)), &forged);
@@ -149,7 +149,7 @@ fn an_answer_that_is_being_pushed_goes_first_only_to_the_askers_camp() {
 }
 
 #[test]
-fn a_body_crosses_two_borders_without_its_parcel() {
+fn a_body_crosses_two_borders_without_its_bundle() {
     let mut bed =
         Testbed::divided(&[(Shelter, Some(0)), (Shelter, Some(2)), (Shelter, Some(1)), (Truck, None), (Truck, None)]);
     let sought = sight(&mut bed, "Ana Ruiz");

@@ -20,7 +20,7 @@ const BURST_GAP: Millis = Millis::seconds(2);
 
 #[derive(Clone, Copy)]
 struct Uncopied {
-    /// Its position in the outbox.
+    /// Its offset in the outbox.
     number: u64,
     id: UpdateId,
     cost: u64,

@@ -5,7 +5,7 @@
 //!
 //! - The writer queues them until they are copied (`backlog`), and asks its hub for a window of them at a time.
 //! - The hub gives the log a few seconds, and then sends the write to just enough holders, ahead of all bulk on their
-//!   links (`relay`). Writers take turns. The holders keep it with the writes that wait for a place.
+//!   links (`relay`). Writers take turns. The holders keep it with the writes that wait for a position.
 //! - All links share one radio, so while late writes are being relayed, bulk pauses on the other links too.
 //!
 //! A write then crosses the radio twice, which is the least that three disks take.
@@ -21,7 +21,7 @@ pub(crate) use self::relay::{Candidate, Relay};
 use crate::Millis;
 use crate::custody::holdings::Lane;
 use crate::log::{Handed, Write};
-use crate::version::Place;
+use crate::version::Position;
 
 /// A write is due on three disks in this long. Until then, that matters more than sparing the radio.
 pub(crate) const FRESH_FOR: Millis = Millis::minutes(2);
@@ -50,9 +50,9 @@ pub(crate) enum Copying {
     /// In place of that: the write needs no more copies.
     Withdrawn(UpdateId),
     /// From a hub to a holder: keep this write until it is safe elsewhere.
-    Hold {
+    BodyStore {
         handed: Box<Handed>,
-        place: Option<Place>,
+        position: Option<Position>,
         is_urgent: bool,
     },
     /// Whether it is on the holder's disk.
@@ -65,16 +65,16 @@ pub(crate) enum Copying {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Wanted {
     pub id: UpdateId,
-    pub place: Option<Place>,
+    pub position: Option<Position>,
     pub lane: Lane,
     pub has_body: bool,
     pub bytes: u32,
 }
 
 impl Wanted {
-    pub fn of(write: &Write, place: Option<Place>) -> Self {
+    pub fn of(write: &Write, position: Option<Position>) -> Self {
         let (has_body, bytes) = (write.body.is_some(), write.bytes() as u32);
-        Self { id: write.update.id, place, lane: Lane::of(&write.update), has_body, bytes }
+        Self { id: write.update.id, position, lane: Lane::of(&write.update), has_body, bytes }
     }
 }
 

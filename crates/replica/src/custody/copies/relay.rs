@@ -12,7 +12,7 @@ use crate::custody::COPIES;
 use crate::link::LOCAL;
 use crate::log::Handed;
 use crate::timers::Timer;
-use crate::version::Place;
+use crate::version::Position;
 use crate::{LinkId, Millis};
 
 /// How long the log gets to copy an urgent write, and any other. A relayed write may cross the radio again with the log.
@@ -29,8 +29,8 @@ const RESUME_AFTER: Millis = Millis::seconds(10);
 const ANSWER_WITHIN: Millis = Millis::seconds(20);
 /// More than an honest writer's two windows can have.
 const MAX_REQUESTS_A_WRITER: usize = 2 * (WINDOW_BYTES / cost(0)) as usize + 2;
-/// Twice the writes that a writer hands in before it must hear of their places.
-const MAX_RECENT_PLACES: usize = 64;
+/// Twice the writes that a writer hands in before it must hear of their positions.
+const MAX_RECENT_POSITIONS: usize = 64;
 /// The writes that are kept in memory, for all writers. Any other is fetched from its writer when its turn comes.
 const MAX_KEPT_BYTES: u64 = 4 << 20;
 
@@ -41,7 +41,7 @@ pub(crate) struct Candidate {
     pub device: DeviceId,
     /// It is another camp's hub, and finds holders among its own members for this device's writes.
     pub can_relay: bool,
-    /// It has room only for a few urgent writes that have their places.
+    /// It has room only for a few urgent writes that have their positions.
     pub is_full: bool,
 }
 
@@ -117,8 +117,8 @@ pub(crate) struct Relay {
     /// What holders have been sent and have not answered for, with when, and its cost.
     unanswered: BTreeMap<(LinkId, UpdateId), (Millis, u64)>,
     kept_bytes: u64,
-    /// The places of each writer's last writes that came with no request. It may ask before it has heard of them.
-    recent_places: BTreeMap<LinkId, VecDeque<(UpdateId, Place)>>,
+    /// The positions of each writer's last writes that came with no request. It may ask before it has heard of them.
+    recent_positions: BTreeMap<LinkId, VecDeque<(UpdateId, Position)>>,
     /// The writers that have been told that some write could not get its copies, and the candidates at that time.
     turned_down: BTreeSet<LinkId>,
     known_candidates: BTreeSet<LinkId>,
@@ -148,8 +148,8 @@ impl Relay {
 
     /// Requests beyond the writer's windows are ignored, which harms only a writer that breaks the protocol.
     pub fn take_request(&mut self, from: LinkId, mut write: Wanted, due: Due, now: Millis) {
-        let mut recent = self.recent_places.get(&from).into_iter().flatten();
-        write.place = recent.find(|(id, _)| *id == write.id).map(|&(_, place)| place).or(write.place);
+        let mut recent = self.recent_positions.get(&from).into_iter().flatten();
+        write.position = recent.find(|(id, _)| *id == write.id).map(|&(_, position)| position).or(write.position);
         let requests = &mut self.writers.entry(from).or_default().requests;
         if requests.len() < MAX_REQUESTS_A_WRITER {
             requests.entry(write.id).or_insert(Request {
@@ -168,7 +168,7 @@ impl Relay {
     pub fn take_whole(&mut self, from: LinkId, handed: &Handed, now: Millis) {
         let request = self.writers.get_mut(&from).and_then(|writer| writer.requests.get_mut(&handed.write.update.id));
         let Some(request) = request.filter(|request| request.whole.is_none()) else { return };
-        (request.write, request.is_coming) = (Wanted::of(&handed.write, request.write.place), false);
+        (request.write, request.is_coming) = (Wanted::of(&handed.write, request.write.position), false);
         if self.kept_bytes < MAX_KEPT_BYTES {
             self.kept_bytes += u64::from(request.write.bytes);
             request.whole = Some(Box::new(handed.clone()));
@@ -182,14 +182,14 @@ impl Relay {
         self.writers.values_mut().find_map(|writer| writer.requests.get_mut(&id))
     }
 
-    pub fn note_placed(&mut self, writer: LinkId, id: UpdateId, place: Place) {
+    pub fn note_placed(&mut self, writer: LinkId, id: UpdateId, position: Position) {
         if let Some(request) = self.writers.get_mut(&writer).and_then(|writer| writer.requests.get_mut(&id)) {
-            request.write.place = Some(place);
+            request.write.position = Some(position);
             return;
         }
-        let recent = self.recent_places.entry(writer).or_default();
-        recent.truncate(MAX_RECENT_PLACES - 1);
-        recent.push_front((id, place));
+        let recent = self.recent_positions.entry(writer).or_default();
+        recent.truncate(MAX_RECENT_POSITIONS - 1);
+        recent.push_front((id, position));
     }
 
     /// A device has said whether it has a write. Returns whether the relay had sent it that write.
@@ -237,7 +237,7 @@ impl Relay {
         self.unanswered.retain(|&(to, _), _| to != link);
         self.turned_down.remove(&link);
         self.refusing.remove(&link);
-        self.recent_places.remove(&link);
+        self.recent_positions.remove(&link);
         let requests = self.writers.remove(&link).into_iter().flat_map(|writer| writer.requests.into_values());
         self.kept_bytes -= requests.filter(|it| it.whole.is_some()).map(|it| u64::from(it.write.bytes)).sum::<u64>();
     }
@@ -357,9 +357,9 @@ impl Relay {
                         self.unanswered.insert((to, id), (now, cost));
                         review.messages.push((
                             to,
-                            Copying::Hold {
+                            Copying::BodyStore {
                                 handed: whole.clone(),
-                                place: request.write.place,
+                                position: request.write.position,
                                 is_urgent: request.is_urgent,
                             },
                         ));
@@ -392,7 +392,7 @@ fn next_step(
 ) -> Step {
     let is_relay = |it: &&Candidate| is_own && it.can_relay;
     let is_new = |it: &&Candidate| !holders.contains(&it.device) && !request.answers.contains_key(&it.device);
-    let has_room = |it: &&Candidate| !it.is_full || (request.is_urgent && request.write.place.is_some());
+    let has_room = |it: &&Candidate| !it.is_full || (request.is_urgent && request.write.position.is_some());
     let others = || candidates.iter().filter(|it| !is_relay(it)).filter(is_new).filter(has_room);
     let missing = COPIES.saturating_sub(holders.len() + others().filter(|it| is_sent(it)).count());
     let unsent: Vec<_> = others().filter(|it| !is_sent(it)).take(missing).map(|it| it.link).collect();
@@ -451,7 +451,7 @@ mod tests {
 
     fn sent(review: &Review) -> Vec<UpdateId> {
         let id = |(_, message): &(_, Copying)| match message {
-            Copying::Hold { handed, .. } => Some(handed.write.update.id),
+            Copying::BodyStore { handed, .. } => Some(handed.write.update.id),
             _ => None,
         };
         review.messages.iter().filter_map(id).collect()

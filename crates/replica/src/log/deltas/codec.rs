@@ -1,4 +1,4 @@
-//! Turns a sealed slice into its delta and back, given what the slices before it in its stream have taught.
+//! Turns a sealed segment into its delta and back, given what the segments before it in its stream have taught.
 
 use std::collections::BTreeMap;
 
@@ -6,19 +6,19 @@ use floodline_fleet::Signature;
 use floodline_record::{Coder, Update, Writer, unpack};
 use serde::{Deserialize, Serialize};
 
-use crate::log::slice::Runs;
-use crate::log::{Proof, Sealed, Tie};
+use crate::log::segment::Runs;
+use crate::log::{PreviousHash, Proof, Sealed};
 use crate::storage::rows::{decode, encode, fingerprint};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Delta {
-    /// The fingerprint of the slice's stored bytes.
+    /// The fingerprint of the segment's stored bytes.
     restores: [u8; 8],
     /// The signature of each run.
     signatures: Vec<Signature>,
     /// The hash that a run starts from, by the run's number, unless that is where its writer's last run ended.
-    ties: BTreeMap<usize, Tie>,
-    /// The slice with no runs, and with its updates coded by the stream's model.
+    ties: BTreeMap<usize, PreviousHash>,
+    /// The segment with no runs, and with its updates coded by the stream's model.
     pub sealed: Sealed,
 }
 
@@ -26,7 +26,7 @@ pub(super) struct Delta {
 pub(super) struct Codec {
     coder: Coder,
     /// The head of each writer's hash chain.
-    ties: BTreeMap<Writer, Tie>,
+    ties: BTreeMap<Writer, PreviousHash>,
 }
 
 impl Codec {
@@ -35,9 +35,9 @@ impl Codec {
         self.coder.bytes() * 3 / 2 + 40 * self.ties.len()
     }
 
-    /// A slice that is packed as columns has an empty delta, which is never sent, and leaves the codec as it was.
-    pub fn compress(&mut self, slice: &[u8]) -> Option<Vec<u8>> {
-        let mut sealed: Sealed = decode(slice)?;
+    /// A segment that is packed as columns has an empty delta, which is never sent, and leaves the codec as it was.
+    pub fn compress(&mut self, segment: &[u8]) -> Option<Vec<u8>> {
+        let mut sealed: Sealed = decode(segment)?;
         let Some(digests) = Coder::digests_of(&sealed.packed) else { return Some(Vec::new()) };
         let (updates, runs) = (unpack(&sealed.packed).ok()?, std::mem::take(&mut sealed.runs));
         sealed.packed = self.coder.encode(&updates, digests);
@@ -49,17 +49,17 @@ impl Codec {
             runs[run].before
         })?;
         let signatures = runs.iter().map(|run| run.signature).collect();
-        Some(encode(&Delta { restores: fingerprint(slice), signatures, ties, sealed }))
+        Some(encode(&Delta { restores: fingerprint(segment), signatures, ties, sealed }))
     }
 
-    /// Returns the slice's stored bytes, which are not verified yet. After a failure the codec is of no further use.
+    /// Returns the segment's stored bytes, which are not verified yet. After a failure the codec is of no further use.
     pub fn restore(&mut self, delta: &[u8]) -> Option<Vec<u8>> {
         let (Delta { restores, mut sealed, .. }, updates) = self.learn(delta)?;
         sealed.packed = Coder::default().encode(&updates, Coder::digests_of(&sealed.packed)?);
-        Some(encode(&sealed)).filter(|slice| fingerprint(&slice[..]) == restores)
+        Some(encode(&sealed)).filter(|segment| fingerprint(&segment[..]) == restores)
     }
 
-    /// Decodes a delta, and puts back its slice's runs.
+    /// Decodes a delta, and puts back its segment's runs.
     pub fn learn(&mut self, delta: &[u8]) -> Option<(Delta, Vec<Update>)> {
         let mut delta: Delta = decode(delta)?;
         let updates = self.coder.decode(&delta.sealed.packed).ok()?;
@@ -73,15 +73,20 @@ impl Codec {
 
     /// Extends each writer's hash chain. `start` is given each run's number and expected start, and returns the true one.
     /// An edition has no runs.
-    fn follow_runs(&mut self, updates: &[Update], runs: usize, mut start: impl FnMut(usize, Tie) -> Tie) -> Option<()> {
+    fn follow_runs(
+        &mut self,
+        updates: &[Update],
+        runs: usize,
+        mut start: impl FnMut(usize, PreviousHash) -> PreviousHash,
+    ) -> Option<()> {
         let (mut numbers, mut begun) = (Runs::default(), 0);
         for update in updates.iter().filter(|_| runs > 0) {
-            let tie = self.ties.entry(update.id.writer).or_default();
+            let as_previous = self.ties.entry(update.id.writer).or_default();
             if numbers.of(update.id) == begun {
-                *tie = (begun < runs).then(|| start(begun, *tie))?;
+                *as_previous = (begun < runs).then(|| start(begun, *as_previous))?;
                 begun += 1;
             }
-            *tie = tie.written(update).tie();
+            *as_previous = as_previous.written(update).as_previous();
         }
         Some(())
     }

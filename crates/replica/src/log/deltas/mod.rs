@@ -1,7 +1,7 @@
-//! A *delta* is a slice or an edition that is coded against the earlier ones of its stream, in about a third fewer bytes.
+//! A *delta* is a segment or an edition that is coded against the earlier ones of its stream, in about a third fewer bytes.
 //!
 //! It exists only on a link. The receiver turns it back into the stored bytes, which decode alone, and verifies those as
-//! usual. Nothing here is stored or trusted, and a device that cannot restore a delta asks for the slice whole.
+//! usual. Nothing here is stored or trusted, and a device that cannot restore a delta asks for the segment whole.
 //! See journal/edition-coding.md.
 
 mod codec;
@@ -16,12 +16,12 @@ use floodline_fleet::Role;
 
 use self::codec::Delta;
 use self::window::{Form, Window};
-use super::{Log, Position};
+use super::{Log, Offset};
 use crate::Checks;
 use crate::storage::rows::decode;
-use crate::version::{Place, Span, Stream, Vector};
+use crate::version::{Position, Span, Stream, VersionVector};
 
-/// A stream's model starts afresh with the slice that holds each multiple of this many places. That is five days of a
+/// A stream's model starts afresh with the segment that holds each multiple of this many places. That is five days of a
 /// district of 100 camps, and the most of one stream that a restart must code again.
 const WINDOW_PLACES: u32 = 1 << 18;
 /// The most memory for models and deltas. Twenty districts of a hundred camps need about 300 MB.
@@ -36,27 +36,27 @@ pub(crate) struct Deltas {
     /// Zero on a device that uses no deltas.
     budget: usize,
     bytes: usize,
-    /// By the place at which the model starts, each with the value of `additions` when it last grew.
-    windows: BTreeMap<Place, (u64, Window)>,
+    /// By the position at which the model starts, each with the value of `additions` when it last grew.
+    windows: BTreeMap<Position, (u64, Window)>,
     additions: u64,
     /// The streams of which a delta could not be restored, the latest last.
     refused: VecDeque<Stream>,
-    /// The position from which the log is still to be learnt after a restart.
-    unlearnt: Option<Position>,
+    /// The offset from which the log is still to be learnt after a restart.
+    unlearnt: Option<Offset>,
 }
 
-/// The place at which the model of the slice that ends at `end` starts.
-fn window_of(end: Place) -> Place {
-    Place { n: end.n.saturating_sub(1) / WINDOW_PLACES * WINDOW_PLACES + 1, ..end }
+/// The position at which the model of the segment that ends at `end` starts.
+fn window_of(end: Position) -> Position {
+    Position { n: end.n.saturating_sub(1) / WINDOW_PLACES * WINDOW_PLACES + 1, ..end }
 }
 
 /// The span and dependencies that a delta claims.
-pub(crate) fn delta_header(delta: &[u8]) -> Option<(Span, Vector)> {
+pub(crate) fn delta_header(delta: &[u8]) -> Option<(Span, VersionVector)> {
     decode(delta).map(|Delta { sealed, .. }| (sealed.span, sealed.needs))
 }
 
 impl Deltas {
-    /// A handheld has no memory for the models, so it sends and takes whole slices.
+    /// A handheld has no memory for the models, so it sends and takes whole segments.
     pub fn new(role: Role, disk_capacity: u64, has_log: bool) -> Self {
         let budget = if role == Role::Handheld { 0 } else { MAX_BYTES.min(disk_capacity / 2) as usize };
         Self { budget, unlearnt: (budget > 0 && has_log).then_some(0), ..Self::default() }
@@ -79,10 +79,10 @@ impl Deltas {
         self.windows.get(&window_of(span.end()))?.1.delta(span)
     }
 
-    /// Learns from a slice that has entered the log.
-    pub fn note(&mut self, checks: &Checks, span: Span, slice: &[u8]) {
+    /// Learns from a segment that has entered the log.
+    pub fn note(&mut self, checks: &Checks, span: Span, segment: &[u8]) {
         if self.noted(span).is_none() {
-            self.add(checks, span, Form::Stored(slice));
+            self.add(checks, span, Form::Stored(segment));
         }
     }
 
@@ -91,17 +91,17 @@ impl Deltas {
         if self.refused.contains(&span.stream) {
             return None;
         }
-        let slice = self.add(checks, span, Form::Delta(delta));
-        if slice.is_none() {
+        let segment = self.add(checks, span, Form::Delta(delta));
+        if segment.is_none() {
             if self.refused.len() == MAX_REFUSED {
                 self.refused.pop_front();
             }
             self.refused.push_back(span.stream);
         }
-        slice
+        segment
     }
 
-    /// How many slices of its window come before `span`, if they are all here.
+    /// How many segments of its window come before `span`, if they are all here.
     fn steps_before(&self, span: Span) -> Option<usize> {
         let start = window_of(span.end());
         if self.budget == 0 || span.first == 0 || span.first > span.last {
@@ -117,8 +117,8 @@ impl Deltas {
         let (kept, start) = (self.steps_before(span)?, window_of(span.end()));
         let (_, mut window) = self.windows.remove(&start).unwrap_or_default();
         self.bytes -= window.bytes();
-        let slice = window.add(checks, kept, span, form);
-        if slice.is_some() {
+        let segment = window.add(checks, kept, span, form);
+        if segment.is_some() {
             self.refused.retain(|&stream| stream != span.stream);
         }
         if window.bytes() > 0 {
@@ -132,28 +132,28 @@ impl Deltas {
             self.bytes -= window.bytes();
             window.discard();
         }
-        slice
+        segment
     }
 }
 
 impl Log {
-    /// Learns one more of the slices that were in the log at the start.
-    pub fn relearn_slice(&mut self, disk: &dyn Disk) {
+    /// Learns one more of the segments that were in the log at the start.
+    pub fn relearn_segment(&mut self, disk: &dyn Disk) {
         let Some(from) = self.deltas.unlearnt else { return };
         let silent_since = self.wall.unwrap_or_default().0.saturating_sub(SILENT_FOR_S);
         let is_useful = |span: Span| {
-            let end = Place { stream: span.stream, n: self.vector.get(span.stream) };
+            let end = Position { stream: span.stream, n: self.vector.get(span.stream) };
             window_of(span.end()) == window_of(end)
                 && self.last_written(span.stream).0 >= silent_since
                 && self.deltas.steps_before(span).is_some()
         };
         let next = self.items_from(from).find(|(_, item)| item.sealed && is_useful(item.span));
-        let next = next.map(|(position, item)| (position, item.span));
-        self.deltas.unlearnt = next.map(|(position, _)| position + 1);
-        if let Some((position, span)) = next
-            && let Some(slice) = disk.get(Table::Slices, &position.to_be_bytes())
+        let next = next.map(|(offset, item)| (offset, item.span));
+        self.deltas.unlearnt = next.map(|(offset, _)| offset + 1);
+        if let Some((offset, span)) = next
+            && let Some(segment) = disk.get(Table::Segments, &offset.to_be_bytes())
         {
-            self.deltas.note(&self.checks, span, &slice);
+            self.deltas.note(&self.checks, span, &segment);
         }
     }
 }

@@ -13,8 +13,8 @@ fn write(bed: &mut Testbed, device: usize, values: usize) -> RecordId {
     bed.create(device, (0..300).map(|n| (format!("f/{n}"), noise(values + n % 200, 30))).collect())
 }
 
-/// Three consecutive slices of one stream.
-fn slices() -> Vec<(Span, Vec<u8>)> {
+/// Three consecutive segments of one stream.
+fn segments() -> Vec<(Span, Vec<u8>)> {
     let mut bed = Testbed::new(&[Shelter]);
     for _ in 0..3 {
         write(&mut bed, 0, 0);
@@ -22,13 +22,13 @@ fn slices() -> Vec<(Span, Vec<u8>)> {
         bed.devices[0].seal_all();
     }
     let device = &bed.devices[0];
-    let row = |position: Position| device.cx.disk.get(Table::Slices, &position.to_be_bytes()).unwrap();
-    device.log.items_from(0).map(|(position, item)| (item.span, row(position))).collect()
+    let row = |offset: Offset| device.cx.disk.get(Table::Segments, &offset.to_be_bytes()).unwrap();
+    device.log.items_from(0).map(|(offset, item)| (item.span, row(offset))).collect()
 }
 
-fn knowing(checks: &Checks, slices: &[(Span, Vec<u8>)]) -> Deltas {
+fn knowing(checks: &Checks, segments: &[(Span, Vec<u8>)]) -> Deltas {
     let mut deltas = Deltas::new(Shelter, 1 << 30, false);
-    slices.iter().for_each(|(span, slice)| deltas.note(checks, *span, slice));
+    segments.iter().for_each(|(span, segment)| deltas.note(checks, *span, segment));
     deltas
 }
 
@@ -44,15 +44,15 @@ fn cost_of_meeting(bed: &mut Testbed, device: usize, peer: usize) -> u64 {
 
 #[test]
 fn a_delta_restores_the_very_bytes_whether_or_not_the_work_is_shared() {
-    let slices = slices();
+    let segments = segments();
     let sizes = [Checks::default(), Checks::remembering()].map(|checks| {
-        let (sender, mut receiver) = (knowing(&checks, &slices), knowing(&checks, &slices[..1]));
-        for (span, slice) in &slices[1..] {
+        let (sender, mut receiver) = (knowing(&checks, &segments), knowing(&checks, &segments[..1]));
+        for (span, segment) in &segments[1..] {
             let delta = sender.get(*span).unwrap();
-            assert!(delta.len() < slice.len() / 3);
-            // The second time is as after a slice for which there was no room.
+            assert!(delta.len() < segment.len() / 3);
+            // The second time is as after a segment for which there was no room.
             for _ in 0..2 {
-                assert_eq!(receiver.restore(&checks, *span, delta).as_ref(), Some(slice));
+                assert_eq!(receiver.restore(&checks, *span, delta).as_ref(), Some(segment));
             }
             assert_eq!(receiver.get(*span), Some(delta));
         }
@@ -62,49 +62,49 @@ fn a_delta_restores_the_very_bytes_whether_or_not_the_work_is_shared() {
 }
 
 #[test]
-fn a_changed_delta_restores_nothing_else_and_a_whole_slice_mends_the_stream() {
-    let (slices, checks) = (slices(), Checks::default());
-    let (sender, (span, slice)) = (knowing(&checks, &slices), &slices[1]);
+fn a_changed_delta_restores_nothing_else_and_a_whole_segment_mends_the_stream() {
+    let (segments, checks) = (segments(), Checks::default());
+    let (sender, (span, segment)) = (knowing(&checks, &segments), &segments[1]);
     for at in (0..sender.get(*span).unwrap().len()).step_by(37) {
-        let (mut receiver, mut delta) = (knowing(&checks, &slices[..1]), sender.get(*span).unwrap().to_vec());
+        let (mut receiver, mut delta) = (knowing(&checks, &segments[..1]), sender.get(*span).unwrap().to_vec());
         delta[at] ^= 0x41;
         match receiver.restore(&checks, *span, &delta) {
-            Some(restored) => assert_eq!(&restored, slice),
+            Some(restored) => assert_eq!(&restored, segment),
             None => assert_eq!(receiver.accepted_except(), Some(vec![span.stream])),
         }
-        receiver.note(&checks, *span, slice);
-        let (span, slice) = &slices[2];
-        assert_eq!(receiver.restore(&checks, *span, sender.get(*span).unwrap()).as_ref(), Some(slice));
+        receiver.note(&checks, *span, segment);
+        let (span, segment) = &segments[2];
+        assert_eq!(receiver.restore(&checks, *span, sender.get(*span).unwrap()).as_ref(), Some(segment));
     }
 }
 
-/// A large import can make such a slice or edition.
+/// A large import can make such a segment or edition.
 #[test]
-fn a_slice_that_is_packed_as_columns_does_not_end_its_streams_deltas() {
-    let (mut slices, checks) = (slices(), Checks::default());
-    let mut sealed: Sealed = decode(&slices[1].1).unwrap();
+fn a_segment_that_is_packed_as_columns_does_not_end_its_streams_deltas() {
+    let (mut segments, checks) = (segments(), Checks::default());
+    let mut sealed: Sealed = decode(&segments[1].1).unwrap();
     sealed.packed = pack(unpack(&sealed.packed).unwrap().iter());
-    slices[1].1 = encode(&sealed);
-    let (sender, mut receiver) = (knowing(&checks, &slices), knowing(&checks, &slices[..2]));
-    assert_eq!(sender.get(slices[1].0), None);
-    let (span, slice) = &slices[2];
+    segments[1].1 = encode(&sealed);
+    let (sender, mut receiver) = (knowing(&checks, &segments), knowing(&checks, &segments[..2]));
+    assert_eq!(sender.get(segments[1].0), None);
+    let (span, segment) = &segments[2];
     for _ in 0..2 {
-        assert_eq!(receiver.restore(&checks, *span, sender.get(*span).unwrap()).as_ref(), Some(slice));
+        assert_eq!(receiver.restore(&checks, *span, sender.get(*span).unwrap()).as_ref(), Some(segment));
     }
 }
 
 #[test]
 fn models_that_exceed_the_budget_are_dropped() {
     let mut deltas = Deltas::new(Truck, 200_000, false);
-    for (span, slice) in slices() {
-        deltas.note(&Checks::default(), span, &slice);
+    for (span, segment) in segments() {
+        deltas.note(&Checks::default(), span, &segment);
         assert!(deltas.bytes <= 100_000);
     }
     assert!(deltas.windows.is_empty());
 }
 
 #[test]
-fn a_slice_that_holds_the_start_of_a_window_needs_none_before_it() {
+fn a_segment_that_holds_the_start_of_a_window_needs_none_before_it() {
     let deltas = Deltas::new(Truck, 1 << 30, false);
     let before = |first, last| deltas.steps_before(Span { stream: Stream::default(), first, last });
     assert_eq!(before(WINDOW_PLACES - 5, WINDOW_PLACES), None);
@@ -114,7 +114,7 @@ fn a_slice_that_holds_the_start_of_a_window_needs_none_before_it() {
 }
 
 #[test]
-fn trucks_and_shelters_pass_deltas_on_even_after_a_restart_and_handhelds_get_whole_slices() {
+fn trucks_and_shelters_pass_deltas_on_even_after_a_restart_and_handhelds_get_whole_segments() {
     let mut bed = Testbed::new(&[Shelter, Truck, Shelter, Handheld]);
     let mut costs = Vec::new();
     for _ in 0..2 {
@@ -129,7 +129,7 @@ fn trucks_and_shelters_pass_deltas_on_even_after_a_restart_and_handhelds_get_who
 }
 
 #[test]
-fn a_device_that_has_lost_a_model_gets_the_slices_whole_in_the_same_contact() {
+fn a_device_that_has_lost_a_model_gets_the_segments_whole_in_the_same_contact() {
     let mut bed = Testbed::new(&[Shelter, Truck]);
     write(&mut bed, 0, 0);
     bed.meet(1, 0);

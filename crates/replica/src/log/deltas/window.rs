@@ -1,4 +1,4 @@
-//! The deltas of consecutive slices of one stream, from a key frame on.
+//! The deltas of consecutive segments of one stream, from a key frame on.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -10,7 +10,7 @@ use crate::version::Span;
 /// A model takes at least 300 KB, and a window with fewer updates than this is decoded again in a few milliseconds.
 const FEW_UPDATES: u32 = 256;
 
-/// One slice's delta. Simulated devices that have had the same slices share it, through [`Checks`].
+/// One segment's delta. Simulated devices that have had the same segments share it, through [`Checks`].
 struct Step {
     /// A hash of the window's deltas up to this one.
     key: [u8; 32],
@@ -27,7 +27,7 @@ impl Step {
     }
 }
 
-/// A slice's stored bytes, and its step.
+/// A segment's stored bytes, and its step.
 type Converted = (Vec<u8>, Arc<Step>);
 
 #[derive(Clone, Copy)]
@@ -59,13 +59,13 @@ impl Window {
         (step.span == span).then_some(&step.delta)
     }
 
-    /// Adds a slice after the first `kept` steps, in place of any later ones. Returns its stored bytes.
+    /// Adds a segment after the first `kept` steps, in place of any later ones. Returns its stored bytes.
     pub fn add(&mut self, checks: &Checks, kept: usize, span: Span, form: Form) -> Option<Vec<u8>> {
-        let (slice, step) = Arc::unwrap_or_clone(convert(checks, &self.steps[..kept], span, form)?);
+        let (segment, step) = Arc::unwrap_or_clone(convert(checks, &self.steps[..kept], span, form)?);
         self.delta_bytes -= self.steps.drain(kept..).map(|step| step.delta.len()).sum::<usize>();
         self.delta_bytes += step.delta.len();
         self.steps.push(step);
-        Some(slice)
+        Some(segment)
     }
 
     /// Frees the model, which [`Checks`] would otherwise keep for a whole simulation.
@@ -81,7 +81,7 @@ fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Op
     // The lock is held to the end, so that simulated devices do not make the same step at once.
     let mut cached = earlier.last().map(|step| step.codec());
     let known = match form {
-        Form::Stored(slice) => checks.recall::<Arc<Converted>>(&[b"delta of", &key, slice]),
+        Form::Stored(segment) => checks.recall::<Arc<Converted>>(&[b"delta of", &key, segment]),
         Form::Delta(delta) => checks.recall(&[b"slice of", &key, delta]),
     };
     if let Some(converted) = known {
@@ -89,8 +89,8 @@ fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Op
     }
 
     let mut codec = cached.as_mut().and_then(|codec| codec.take()).or_else(|| replay(earlier))?;
-    let (slice, delta) = match form {
-        Form::Stored(slice) => (slice.to_vec(), codec.compress(slice)?),
+    let (segment, delta) = match form {
+        Form::Stored(segment) => (segment.to_vec(), codec.compress(segment)?),
         Form::Delta(delta) => (codec.restore(delta)?, delta.to_vec()),
     };
     let updates = span.last - earlier.first().map_or(span.first, |step| step.span.first);
@@ -102,11 +102,11 @@ fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Op
         codec_bytes: codec.as_ref().map_or(0, Codec::bytes),
         codec: Mutex::new(codec),
     };
-    let converted = Arc::new((slice, Arc::new(step)));
+    let converted = Arc::new((segment, Arc::new(step)));
     checks.remember(&[b"slice of", &key, &converted.1.delta], converted.clone());
-    // A peer's delta may restore the slice and yet not be the one that `compress` would make.
-    if let Form::Stored(slice) = form {
-        checks.remember(&[b"delta of", &key, slice], converted.clone());
+    // A peer's delta may restore the segment and yet not be the one that `compress` would make.
+    if let Form::Stored(segment) = form {
+        checks.remember(&[b"delta of", &key, segment], converted.clone());
     }
     Some(converted)
 }

@@ -21,8 +21,8 @@ use self::lineage::Lineage;
 use crate::Replica;
 use crate::client::authority::{is_by_revoked, is_by_shelter};
 use crate::link::message::Answer;
-use crate::log::Position;
-use crate::membership::Roll;
+use crate::log::Offset;
+use crate::membership::Membership;
 
 /// The items of the log, or the records, that one step deals with.
 const STEP: usize = 32;
@@ -34,7 +34,7 @@ pub struct Undoing {
     device: DeviceId,
     since: Timestamp,
     /// Where it is in the log, in the first pass and then in the second. A pass that is over has nothing.
-    passes: [Option<Position>; 2],
+    passes: [Option<Offset>; 2],
     suspect: BTreeSet<UpdateId>,
     /// The updates to each record that has a suspect edit, in causal order.
     histories: BTreeMap<RecordId, Vec<Update>>,
@@ -82,7 +82,7 @@ impl Undoing {
 }
 
 /// Gives a value that has been put back the standing of its first writer, in place of the shelter's.
-pub(crate) fn credit_first_writer(roll: &Roll, record: &Record, field: &str, value: &mut ValueView) {
+pub(crate) fn credit_first_writer(membership: &Membership, record: &Record, field: &str, value: &mut ValueView) {
     let Some(stamps) = record.fields.get(&*format!("{RESTORED}{field}")).filter(|_| value.by_shelter) else {
         return;
     };
@@ -91,24 +91,24 @@ pub(crate) fn credit_first_writer(roll: &Roll, record: &Record, field: &str, val
         _ => None,
     });
     if let Some(Stamp { by, .. }) = first {
-        value.by_shelter = is_by_shelter(roll, record, by);
-        value.revoked = is_by_revoked(roll, record, by);
+        value.by_shelter = is_by_shelter(membership, record, by);
+        value.revoked = is_by_revoked(membership, record, by);
     } else if ["age", "sex", "expires"].contains(&field) || field.starts_with(GUEST) || field.contains(SAME) {
         // A shelter's word in these can take protection away or hide a record, and a handheld may have overwritten the stamp.
-        value.by_shelter = stamps.values.iter().all(|stamp| is_by_shelter(roll, record, stamp.by));
+        value.by_shelter = stamps.values.iter().all(|stamp| is_by_shelter(membership, record, stamp.by));
     }
 }
 
 /// The first writing of a value that this update has put back. Any device can write a stamp, so only a shelter's
 /// is believed.
-fn stamp_in(roll: &Roll, record: &Record, update: &Update, field: &str) -> Option<Stamp> {
+fn stamp_in(membership: &Membership, record: &Record, update: &Update, field: &str) -> Option<Stamp> {
     let change = update.changes.iter().find(|change| change.field.strip_prefix(RESTORED) == Some(field))?;
     let Action::Set(stamp) = &change.action else { return None };
-    Stamp::deserialize(stamp.parse()).ok().filter(|_| is_by_shelter(roll, record, update.id))
+    Stamp::deserialize(stamp.parse()).ok().filter(|_| is_by_shelter(membership, record, update.id))
 }
 
 /// The record that a history leads to, and the lineage of each of its fields.
-fn replay(roll: &Roll, history: &[Update]) -> (Record, BTreeMap<Box<str>, Lineage>) {
+fn replay(membership: &Membership, history: &[Update]) -> (Record, BTreeMap<Box<str>, Lineage>) {
     let (mut record, mut lineages) = (Record::default(), BTreeMap::<_, Lineage>::new());
     for update in history {
         let fields = update.changes.iter().map(|change| &change.field).filter(|field| update.rewrites(field));
@@ -121,37 +121,39 @@ fn replay(roll: &Roll, history: &[Update]) -> (Record, BTreeMap<Box<str>, Lineag
             // It may name a value that a concurrent edit has replaced already, and replace a twin without naming it.
             replaced.retain(|&by| values.iter().all(|value| value.by != by));
             replaced.extend(&update.replaces);
-            let first = stamp_in(roll, &record, update, name).map(|stamp| stamp.by);
+            let first = stamp_in(membership, &record, update, name).map(|stamp| stamp.by);
             lineages.entry(name.clone()).or_default().add(value.clone(), first, replaced);
         }
     }
     (record, lineages)
 }
 
-fn first_writing(roll: &Roll, plan: &FieldPlan, value: &Value) -> JsonValue {
+fn first_writing(membership: &Membership, plan: &FieldPlan, value: &Value) -> JsonValue {
     let update = plan.history.iter().rfind(|update| update.id == value.by);
-    let earlier = update.and_then(|update| stamp_in(roll, plan.record, update, plan.name));
+    let earlier = update.and_then(|update| stamp_in(membership, plan.record, update, plan.name));
     serde_json::json!(earlier.unwrap_or(Stamp { at: value.at.0, by: value.by }))
 }
 
 /// For a field that had no value before the void ones.
-fn edit_emptying(roll: &Roll, plan: &FieldPlan) -> Edit {
+fn edit_emptying(membership: &Membership, plan: &FieldPlan) -> Edit {
     let FieldPlan { name, record, .. } = *plan;
     let mut edit = Edit { seen: Some(Vec::new()), ..Edit::default() };
     // A name travels in the summary, so it is not lost with the rest of a long value.
     let named = plan.void.iter().find_map(|&value| match &value.slot {
-        Slot::Long { name: Some(json), .. } if !is_by_revoked(roll, record, value.by) => Some((value, json.parse())),
+        Slot::Long { name: Some(json), .. } if !is_by_revoked(membership, record, value.by) => {
+            Some((value, json.parse()))
+        }
         _ => None,
     });
     if let Some((value, person)) = named {
         let json = if name.starts_with(GUEST) { serde_json::json!({ "name": person }) } else { person };
         edit.set.insert(name.into(), json);
-        let stamp = || (format!("{RESTORED}{name}"), first_writing(roll, plan, value));
+        let stamp = || (format!("{RESTORED}{name}"), first_writing(membership, plan, value));
         edit.set.extend((name.len() <= MAX_DATED_FIELD_BYTES).then(stamp));
     } else {
         edit.unset.push(name.into());
         // Honest amounts count though nothing was there to add them to.
-        let honest = plan.history.iter().filter(|update| !is_by_revoked(roll, record, update.id));
+        let honest = plan.history.iter().filter(|update| !is_by_revoked(membership, record, update.id));
         let amounts = honest.filter(|update| update.original() == update.id).flat_map(amounts_in);
         let sum = amounts.filter(|(field, _)| field == name).fold(0, |sum, (_, amount)| amount.wrapping_add(sum));
         add_to_count(&mut edit, name, sum);
@@ -162,8 +164,12 @@ fn edit_emptying(roll: &Roll, plan: &FieldPlan) -> Edit {
 /// Of the `suspect` updates, those that are a record's create or another device's edit, written again. Undoing one
 /// would undo its original too. One that differs from an original that is here is forged, and is left out.
 /// Each comes with whether its original is here.
-fn true_copies<'a>(roll: &Roll, history: &'a [Update], suspect: &BTreeSet<UpdateId>) -> Vec<(&'a Update, bool)> {
-    let is_revoked = |id: UpdateId| roll.is_revoked(id.writer.device);
+fn true_copies<'a>(
+    membership: &Membership,
+    history: &'a [Update],
+    suspect: &BTreeSet<UpdateId>,
+) -> Vec<(&'a Update, bool)> {
+    let is_revoked = |id: UpdateId| membership.is_revoked(id.writer.device);
     let stand_ins = history.iter().filter(|it| suspect.contains(&it.id) && it.original() != it.id);
     let copies = stand_ins.filter(|it| match it.origin() {
         Some(_) => is_revoked(it.id) || is_revoked(it.original()),
@@ -181,13 +187,18 @@ fn true_copies<'a>(roll: &Roll, history: &'a [Update], suspect: &BTreeSet<Update
 }
 
 /// The updates that put a suspect value back when another stolen device's edits were undone, and those edits.
-fn putting_back(roll: &Roll, record: &Record, history: &[Update], suspect: &BTreeSet<UpdateId>) -> BTreeSet<UpdateId> {
-    let is_revoked = |id: UpdateId| is_by_revoked(roll, record, id);
+fn putting_back(
+    membership: &Membership,
+    record: &Record,
+    history: &[Update],
+    suspect: &BTreeSet<UpdateId>,
+) -> BTreeSet<UpdateId> {
+    let is_revoked = |id: UpdateId| is_by_revoked(membership, record, id);
     // The revoked devices' updates so far, and those that put their values back.
     let (mut found, mut thieves) = (BTreeSet::new(), Vec::new());
     for update in history {
         let stamps = update.changes.iter().filter_map(|change| match &change.action {
-            Action::Set(stamp) if is_by_shelter(roll, record, update.id) => {
+            Action::Set(stamp) if is_by_shelter(membership, record, update.id) => {
                 Some((change.field.strip_prefix(RESTORED)?, Stamp::deserialize(stamp.parse()).ok()?.by))
             }
             _ => None,
@@ -217,15 +228,15 @@ impl Replica {
             self.log.items_from(from).take(STEP).map(|(position, item)| (position, item.span)).collect();
         search.passes[pass] = items.last().map(|(position, _)| position + 1);
         for (_, span) in items {
-            let roll = &self.roll;
-            let has_body = |id| self.hold.has_body(&*self.cx.disk, id);
+            let membership = &self.membership;
+            let has_body = |id| self.body_store.has_body(&*self.cx.disk, id);
             self.log.visit(&*self.cx.disk, span, |_, update| {
                 let writer = update.id.writer.device;
                 if pass == 0 {
-                    let is_unreadable = || roll.is_lost(writer) && update.body.is_some() && !has_body(update.id);
-                    let is_its = writer == search.device && (roll.is_revoked(writer) || is_unreadable());
+                    let is_unreadable = || membership.is_lost(writer) && update.body.is_some() && !has_body(update.id);
+                    let is_its = writer == search.device && (membership.is_revoked(writer) || is_unreadable());
                     let is_for_it = || update.stands_for().any(|original| original.writer.device == search.device);
-                    let is_its = is_its || (roll.is_revoked(search.device) && is_for_it());
+                    let is_its = is_its || (membership.is_revoked(search.device) && is_for_it());
                     if is_its && !update.is_create() && update.at >= search.since {
                         search.suspect.insert(update.id);
                         search.histories.entry(update.record()).or_default();
@@ -242,13 +253,13 @@ impl Replica {
 
     fn plan_undoing(&mut self, id: RecordId, arrived: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
         let history = &after_what_they_replace(arrived)[..];
-        let (mut record, lineages) = replay(&self.roll, history);
+        let (mut record, lineages) = replay(&self.membership, history);
         // Edits that claim to replace each other leave no value. One of them is taken to stand until there is another.
         let current = self.own_copy(id).filter(|_| history != arrived).unwrap_or_default();
         record.fields.extend(current.fields.into_iter().filter(|(_, field)| !field.values.is_empty()));
         let mut suspect: BTreeSet<_> =
             history.iter().map(|update| update.id).filter(|id| suspect.contains(id)).collect();
-        for (copy, is_checked) in true_copies(&self.roll, history, &suspect) {
+        for (copy, is_checked) in true_copies(&self.membership, history, &suspect) {
             suspect.remove(&copy.id);
             if !is_checked && copy.origin().is_none() {
                 // Only a person can tell whether it is what it claims to be.
@@ -258,13 +269,14 @@ impl Replica {
                 undone.counts.extend(amounts_in(copy).map(|(field, _)| (id, field)));
             }
         }
-        let put_back = putting_back(&self.roll, &record, history, &suspect);
+        let put_back = putting_back(&self.membership, &record, history, &suspect);
         let is_thiefs =
-            |by| put_back.contains(&by) || (suspect.contains(&by) && is_by_revoked(&self.roll, &record, by));
+            |by| put_back.contains(&by) || (suspect.contains(&by) && is_by_revoked(&self.membership, &record, by));
         let amounts = history.iter().filter(|update| is_thiefs(update.id)).flat_map(amounts_in);
         undone.counts.extend(BTreeSet::from_iter(amounts.map(|(field, _)| (id, field))));
 
-        let copied = self.copied_details(history, |by| suspect.contains(&by) && is_by_revoked(&self.roll, &record, by));
+        let copied =
+            self.copied_details(history, |by| suspect.contains(&by) && is_by_revoked(&self.membership, &record, by));
         for (name, lineage) in &lineages {
             // A mark may have been set in good faith, and only a person should lift it. A revoked device cannot have
             // lifted one, whereas anything that a shelter wrote in its place could.
@@ -279,7 +291,7 @@ impl Replica {
                 is_thiefs(lineage.first_writer(value.by)) || (suspect.contains(&value.by) && is_unreadable())
             };
             let mut earlier =
-                lineage.to_bring_back(&field.values, is_void, |by| !is_by_revoked(&self.roll, &record, by));
+                lineage.to_bring_back(&field.values, is_void, |by| !is_by_revoked(&self.membership, &record, by));
             let mut originals = BTreeSet::new();
             earlier.retain(|value| originals.insert(record.original(lineage.first_writer(value.by))));
             // A count that comes back leaves out the thief's amounts since.
@@ -331,7 +343,7 @@ impl Replica {
         let edits: Option<Vec<_>> = wanted.iter().map(|value| self.edit_putting_back(&plan, value)).collect();
         let Some(mut edits) = edits else { return undone.by_hand.push((id, name.into())) };
         if edits.is_empty() {
-            edits.push(edit_emptying(&self.roll, &plan));
+            edits.push(edit_emptying(&self.membership, &plan));
         }
         // Only the last replaces the void values, so a run that is cut short can be repeated.
         let seen = edits.last_mut().and_then(|last| last.seen.as_mut());
@@ -355,8 +367,8 @@ impl Replica {
             }
         }
         if name.len() <= MAX_DATED_FIELD_BYTES {
-            edit.set.insert(format!("{RESTORED}{name}"), first_writing(&self.roll, plan, value));
-        } else if value.slot != Slot::Removed && !is_by_shelter(&self.roll, record, value.by) {
+            edit.set.insert(format!("{RESTORED}{name}"), first_writing(&self.membership, plan, value));
+        } else if value.slot != Slot::Removed && !is_by_shelter(&self.membership, record, value.by) {
             return None;
         }
         Some(edit)
@@ -365,7 +377,7 @@ impl Replica {
     /// Makes an edit that was worked out when the amounts in `field` came to `sum`. The new count absorbs any that have
     /// come since, so they are added to it.
     pub fn put_back_count(&mut self, id: RecordId, mut edit: Edit, field: &str, sum: i64) -> Result<(), Refusal> {
-        if self.has_pocket() {
+        if self.has_cache() {
             return Err(Refusal::NotAShelter);
         }
         let added = self.own_copy(id).and_then(|record| Some(record.fields.get(field)?.added));
@@ -390,7 +402,7 @@ impl Replica {
             for (name, stood) in before {
                 let (Some(details), Some(field)) = (found.get_mut(name), record.fields.get(name)) else { continue };
                 let Some(value) = field.values.iter().find(|value| value.by == update.id) else { continue };
-                let first = stamp_in(&self.roll, &record, update, name).map(|stamp| stamp.by);
+                let first = stamp_in(&self.membership, &record, update, name).map(|stamp| stamp.by);
                 let has_details = |by: &&UpdateId| details.contains_key(*by);
                 // An update may be named for another field's sake, long after its value in this one was replaced.
                 let named = || update.replaces.iter().filter(has_details);
@@ -488,7 +500,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::log::{Handed, Tie, Write};
+    use crate::log::{Handed, PreviousHash, Write};
     use crate::testbed::Testbed;
 
     const DESK: usize = 0;
@@ -544,14 +556,14 @@ mod tests {
         let set = [("status".into(), json!("dead"))].into();
         let draft = Draft { set, seen: Some(Vec::new()), seen_elsewhere: replaces.into(), ..Draft::default() };
         let phone = &mut bed.devices[PHONE];
-        let (id, chain) = match phone.outbox.pen.last {
+        let (id, chain) = match phone.outbox.write_cursor.last {
             Some(last) => (UpdateId { seq: last.seq + 1, ..last }, phone.outbox.chain),
-            None => (UpdateId { writer: phone.writer, seq: 1 }, Tie::default()),
+            None => (UpdateId { writer: phone.writer, seq: 1 }, PreviousHash::default()),
         };
         let (update, body) = draft.into_update(id, phone.cx.wall, Target::Edit(record), &Record::default()).unwrap();
         let write = Write::sign(&phone.enrolment.secret, chain, update, body);
         let (needs, witnesses, seen) = (phone.view_frontier().clone(), Vec::new(), Default::default());
-        let handed = Handed { write, needs, witnesses, seen, after: phone.outbox.pen.last };
+        let handed = Handed { write, needs, witnesses, seen, after: phone.outbox.write_cursor.last };
         phone.outbox.add(&mut *phone.cx.disk, handed, phone.cx.now);
         phone.hand_in();
         id

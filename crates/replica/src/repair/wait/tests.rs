@@ -24,7 +24,7 @@ fn last_row(bed: &Testbed, table: Table) -> Vec<u8> {
     bed.devices[DAMAGED].cx.disk.keys(table, &[]).pop().unwrap()
 }
 
-/// A device that has shown a record's create and its edit, which are in two slices of its log, and is now alone.
+/// A device that has shown a record's create and its edit, which are in two segments of its log, and is now alone.
 fn after_showing_an_edit(role: Role) -> (Testbed, RecordId) {
     let mut bed = Testbed::new(&[role, Shelter, Handheld]);
     // A vehicle shows only its crew's records.
@@ -37,17 +37,17 @@ fn after_showing_an_edit(role: Role) -> (Testbed, RecordId) {
     (bed, ana)
 }
 
-fn lose_last_slice_and(bed: &mut Testbed, tables: &[Table]) {
-    let edit = last_row(bed, Table::Slices);
-    bed.repair(DAMAGED, |table, key| tables.contains(&table) || (table == Table::Slices && key == edit));
+fn lose_last_segment_and(bed: &mut Testbed, tables: &[Table]) {
+    let edit = last_row(bed, Table::Segments);
+    bed.repair(DAMAGED, |table, key| tables.contains(&table) || (table == Table::Segments && key == edit));
 }
 
 #[test]
 fn no_role_shows_what_is_left_of_a_record_until_a_neighbour_has_brought_the_rest() {
     for role in [Handheld, Shelter, Truck] {
-        for tables in [&[Table::State][..], &[Table::PocketJournal], &[Table::State, Table::PocketJournal]] {
+        for tables in [&[Table::State][..], &[Table::CacheJournal], &[Table::State, Table::CacheJournal]] {
             let (mut bed, ana) = after_showing_an_edit(role);
-            lose_last_slice_and(&mut bed, tables);
+            lose_last_segment_and(&mut bed, tables);
             assert_eq!(versions(&mut bed, ana), [].into(), "{role:?} without {tables:?}");
             let list = Request::List(List { kind: Kind::Sighting, after: None, limit: 10, window: None });
             assert_eq!(bed.try_to_ask(DAMAGED, list), Err(Refusal::CatchingUp));
@@ -57,7 +57,7 @@ fn no_role_shows_what_is_left_of_a_record_until_a_neighbour_has_brought_the_rest
             // Neither a restart nor a second repair makes it forget.
             bed.restart(DAMAGED, false);
             assert_eq!(versions(&mut bed, ana), [].into(), "{role:?} without {tables:?}");
-            bed.repair(DAMAGED, |table, _| table == Table::PocketJournal);
+            bed.repair(DAMAGED, |table, _| table == Table::CacheJournal);
             assert_eq!(versions(&mut bed, ana), [].into(), "{role:?} without {tables:?}");
 
             bed.meet(DAMAGED, DESK);
@@ -69,7 +69,7 @@ fn no_role_shows_what_is_left_of_a_record_until_a_neighbour_has_brought_the_rest
 
 #[test]
 fn a_device_whose_log_has_all_that_it_showed_needs_no_neighbour() {
-    for (role, lost) in [(Handheld, Table::PocketJournal), (Shelter, Table::State), (Truck, Table::State)] {
+    for (role, lost) in [(Handheld, Table::CacheJournal), (Shelter, Table::State), (Truck, Table::State)] {
         let (mut bed, ana) = after_showing_an_edit(role);
         bed.repair(DAMAGED, |table, _| table == lost);
         assert_eq!(versions(&mut bed, ana), [2].into(), "{role:?}");
@@ -79,7 +79,7 @@ fn a_device_whose_log_has_all_that_it_showed_needs_no_neighbour() {
 #[test]
 fn a_handheld_that_lacks_what_was_shown_does_not_end_the_wait() {
     let (mut bed, ana) = after_showing_an_edit(Handheld);
-    lose_last_slice_and(&mut bed, &[Table::PocketJournal]);
+    lose_last_segment_and(&mut bed, &[Table::CacheJournal]);
     bed.wait(Millis::minutes(1));
     bed.meet(DAMAGED, STRANGER);
     assert_eq!(versions(&mut bed, ana), [].into());
@@ -120,7 +120,7 @@ fn a_phone_that_has_come_to_a_shelter_which_lacks_what_it_showed_waits_until_tha
         bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
         bed.meet(DAMAGED, DESK);
         assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
-        bed.repair(DAMAGED, |table, _| matches!(table, Table::PocketJournal | Table::Slices | Table::Loose));
+        bed.repair(DAMAGED, |table, _| matches!(table, Table::CacheJournal | Table::Segments | Table::Loose));
 
         bed.meet(DAMAGED, FAR_DESK);
         assert_eq!(versions(&mut bed, ana), [].into());
@@ -151,7 +151,7 @@ fn known_bug_a_repaired_phone_shows_its_other_records_though_the_last_copy_of_on
     bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
     bed.meet(DAMAGED, DESK);
     assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
-    bed.repair(DAMAGED, |table, _| matches!(table, Table::PocketJournal | Table::Slices | Table::Loose));
+    bed.repair(DAMAGED, |table, _| matches!(table, Table::CacheJournal | Table::Segments | Table::Loose));
     bed.ask(FAR_DESK, Request::DeclareLost(bed.devices[DESK].me.device));
 
     bed.meet(DAMAGED, FAR_DESK);
@@ -171,7 +171,7 @@ fn no_camp_shows_a_write_made_after_a_repair_before_what_the_phone_had_shown() {
     bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
     bed.meet(DAMAGED, DESK);
     assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
-    lose_last_slice_and(&mut bed, &[Table::PocketJournal]);
+    lose_last_segment_and(&mut bed, &[Table::CacheJournal]);
     let sighting = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
     bed.wait(Millis::minutes(1));
     assert!(bed.read(DAMAGED, sighting).is_some());
@@ -191,7 +191,7 @@ fn a_repaired_phone_that_carries_on_has_its_held_back_and_later_writes_shown() {
     let ana = bed.create(DESK, json!({ "name": "Ana Ruiz" }));
     bed.meet(DAMAGED, DESK);
     bed.read(DAMAGED, ana).unwrap();
-    lose_last_slice_and(&mut bed, &[Table::PocketJournal]);
+    lose_last_segment_and(&mut bed, &[Table::CacheJournal]);
     let held_back = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
     bed.wait(Millis::minutes(1));
     bed.meet(DAMAGED, FAR_DESK);
@@ -212,7 +212,7 @@ fn a_repaired_phone_that_carries_on_has_its_held_back_and_later_writes_shown() {
 #[test]
 fn once_a_repaired_phone_has_caught_up_its_writes_depend_on_what_it_showed_before() {
     let (mut bed, ana) = after_showing_an_edit(Handheld);
-    lose_last_slice_and(&mut bed, &[Table::PocketJournal]);
+    lose_last_segment_and(&mut bed, &[Table::CacheJournal]);
     bed.wait(Millis::minutes(1));
     bed.meet(DAMAGED, DESK);
     let sighting = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
@@ -229,7 +229,7 @@ fn versions_after_an_empty_truck(lost: &[Table]) -> BTreeSet<u32> {
     bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
     bed.meet(DAMAGED, DESK);
     assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
-    lose_last_slice_and(&mut bed, lost);
+    lose_last_segment_and(&mut bed, lost);
     bed.wait(Millis::minutes(1));
     bed.meet(STRANGER, DAMAGED);
     versions(&mut bed, ana)
@@ -254,7 +254,7 @@ fn a_device_that_has_lost_part_of_its_state_waits_for_what_the_rest_says_was_sho
         bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
         bed.meet(DAMAGED, DESK);
         assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
-        let lost = [Table::Slices, Table::PocketJournal, Table::Notices];
+        let lost = [Table::Segments, Table::CacheJournal, Table::Notices];
         bed.repair(DAMAGED, |table, key| lost.contains(&table) || (table == Table::State && key != b"seen"));
         bed.repair(DAMAGED, |table, _| table == Table::State);
         bed.wait(Millis::minutes(1));
@@ -273,7 +273,7 @@ fn a_session_is_shown_nothing_older_by_a_shelter_that_cannot_tell_what_it_showed
     bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
     bed.meet(DAMAGED, DESK);
     let shown = bed.ask_in_session(DAMAGED, Request::Read(ana), None);
-    lose_last_slice_and(&mut bed, &[Table::State, Table::Notices]);
+    lose_last_segment_and(&mut bed, &[Table::State, Table::Notices]);
     bed.wait(Millis::minutes(1));
     bed.meet(STRANGER, DAMAGED);
     let read = |bed: &mut Testbed| bed.ask_in_session(DAMAGED, Request::Read(ana), Some(&shown.session)).result;
@@ -292,7 +292,7 @@ fn an_empty_truck_does_not_end_a_shelters_wait_for_its_own_edit_that_a_handheld_
     bed.edit(DAMAGED, ana, json!({ "set": { "status": "alive" } }));
     bed.meet(1, DAMAGED);
     assert_eq!([DAMAGED, 1].map(|device| bed.read(device, ana).unwrap().version.updates), [2; 2]);
-    lose_last_slice_and(&mut bed, &[Table::Outbox, Table::Parity]);
+    lose_last_segment_and(&mut bed, &[Table::Outbox, Table::Parity]);
     assert_eq!(versions(&mut bed, ana), [].into());
     bed.meet(STRANGER, DAMAGED);
     assert!(!versions(&mut bed, ana).contains(&1), "an older version is shown");
@@ -316,7 +316,7 @@ fn a_phone_at_another_camp_waits_for_its_own_edit_that_has_left_it_but_not_for_a
             bed.restart(DAMAGED, false);
             bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
         }
-        let lost = [Table::Outbox, Table::Parity, Table::Slices, Table::Loose, Table::PocketJournal];
+        let lost = [Table::Outbox, Table::Parity, Table::Segments, Table::Loose, Table::CacheJournal];
         bed.repair(DAMAGED, |table, _| lost.contains(&table));
         bed.wait(Millis::minutes(1));
         bed.meet(DAMAGED, FAR_DESK);
@@ -330,7 +330,7 @@ fn a_phone_at_another_camp_waits_for_its_own_edit_that_has_left_it_but_not_for_a
 #[test]
 fn a_search_gives_no_name_from_a_record_that_may_be_older() {
     let (mut bed, _) = after_showing_an_edit(Shelter);
-    lose_last_slice_and(&mut bed, &[]);
+    lose_last_segment_and(&mut bed, &[]);
     bed.wait(Millis::minutes(1));
     let search = Request::Search(serde_json::from_value(json!({ "name": "Ana Ruiz", "limit": 5 })).unwrap());
     assert_eq!(bed.try_to_ask(DAMAGED, search), Err(Refusal::CatchingUp));
@@ -339,7 +339,7 @@ fn a_search_gives_no_name_from_a_record_that_may_be_older() {
 #[test]
 fn a_search_finds_a_new_record_beside_an_earlier_one_with_a_like_name() {
     let (mut bed, _) = after_showing_an_edit(Shelter);
-    lose_last_slice_and(&mut bed, &[]);
+    lose_last_segment_and(&mut bed, &[]);
     bed.wait(Millis::minutes(1));
     let new = bed.create(DAMAGED, json!({ "name": "Ana Ruis" }));
     let search = |name| Request::Search(serde_json::from_value(json!({ "name": name, "limit": 5 })).unwrap());
@@ -357,7 +357,7 @@ fn a_stocktake_waits_for_a_hand_out_that_damage_has_taken() {
     bed.edit(DESK, rice, json!({ "add": { "quantity": -20 } }));
     bed.meet(DAMAGED, DESK);
     bed.read(DAMAGED, rice).unwrap();
-    lose_last_slice_and(&mut bed, &[]);
+    lose_last_segment_and(&mut bed, &[]);
     let stocktake = || Request::Edit(rice, serde_json::from_value(json!({ "set": { "quantity": 75 } })).unwrap());
     assert_eq!(bed.try_to_ask(DAMAGED, stocktake()), Err(Refusal::CatchingUp));
     bed.meet(DAMAGED, DESK);
@@ -479,7 +479,7 @@ fn an_earlier_record_does_not_pass_for_a_new_one_when_it_comes_back_or_its_write
         bed.edit(DESK, ana, json!({ "set": { "status": "alive" } }));
         bed.meet(DAMAGED, DESK);
         assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
-        lose_last_slice_and(&mut bed, if is_create_lost { &[Table::Slices] } else { &[] });
+        lose_last_segment_and(&mut bed, if is_create_lost { &[Table::Segments] } else { &[] });
         bed.wait(Millis::seconds(1));
         bed.meet(DAMAGED, STRANGER);
         assert!(bed.devices[DAMAGED].own_copy(ana).is_some());
@@ -500,7 +500,7 @@ fn a_shelter_on_a_full_drive_that_has_lost_its_state_too_catches_up_with_its_cam
 #[test]
 #[should_panic(expected = "its intact records are withheld")]
 fn known_bug_a_repaired_phone_on_a_full_drive_catches_up_with_its_camp() {
-    shows_an_untouched_record_on_a_full_drive(Handheld, &[Table::PocketJournal]);
+    shows_an_untouched_record_on_a_full_drive(Handheld, &[Table::CacheJournal]);
 }
 
 fn shows_an_untouched_record_on_a_full_drive(role: Role, lost: &[Table]) {
@@ -510,7 +510,7 @@ fn shows_an_untouched_record_on_a_full_drive(role: Role, lost: &[Table]) {
     let last = bed.create(DESK, json!({ "name": "Li Wei" }));
     bed.meet(DAMAGED, DESK);
     bed.read(DAMAGED, last).unwrap();
-    lose_last_slice_and(&mut bed, lost);
+    lose_last_segment_and(&mut bed, lost);
     bed.restart(DAMAGED, true);
     bed.devices[DAMAGED].reclaim_while(|| true).unwrap();
     bed.gather();
@@ -518,10 +518,10 @@ fn shows_an_untouched_record_on_a_full_drive(role: Role, lost: &[Table]) {
     assert_eq!(versions(&mut bed, untouched), [1].into(), "its intact records are withheld");
 }
 
-/// The lost slice is in the middle of the log. An intact one behind it has an edit that was shown too.
+/// The lost segment is in the middle of the log. An intact one behind it has an edit that was shown too.
 #[test]
 fn a_repaired_shelter_on_a_full_drive_shows_no_record_that_may_be_older() {
-    for has_the_lost_slice in [true, false] {
+    for has_the_lost_segment in [true, false] {
         let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
         let [ana, bo, li] = ["Ana Ruiz", "Bo Chen", "Li Wei"].map(|name| bed.create(DESK, json!({ "name": name })));
         let about_ana = json!({ "kind": "sighting", "about": ana, "fields": { "place": "Mill" } });
@@ -535,17 +535,17 @@ fn a_repaired_shelter_on_a_full_drive_shows_no_record_that_may_be_older() {
             bed.meet(DAMAGED, DESK);
             assert_eq!(bed.read(DAMAGED, record).unwrap().version.updates, 2);
         }
-        let lost = bed.devices[DAMAGED].cx.disk.keys(Table::Slices, &[]).into_iter().nth_back(1).unwrap();
-        bed.repair(DAMAGED, |table, key| table == Table::Slices && key == lost);
+        let lost = bed.devices[DAMAGED].cx.disk.keys(Table::Segments, &[]).into_iter().nth_back(1).unwrap();
+        bed.repair(DAMAGED, |table, key| table == Table::Segments && key == lost);
         bed.restart(DAMAGED, true);
         bed.devices[DAMAGED].reclaim_while(|| true).unwrap();
         let entries = bed.devices[DAMAGED].log.vector().total();
-        bed.devices.remove(if has_the_lost_slice { STRANGER } else { DESK });
+        bed.devices.remove(if has_the_lost_segment { STRANGER } else { DESK });
         bed.restart(1, false);
         bed.gather();
         bed.wait(Millis::minutes(1));
         let shown = [ana, sighting.record, bo, li].map(|id| bed.shown(DAMAGED, id).is_some());
-        assert_eq!(shown, [false, false, false, has_the_lost_slice]);
+        assert_eq!(shown, [false, false, false, has_the_lost_segment]);
         assert_eq!(bed.devices[DAMAGED].log.vector().total(), entries);
     }
 }
@@ -581,7 +581,7 @@ fn a_stranded_hand_out_is_not_taken_off_a_later_stocktake() {
         bed.wait(Millis::minutes(1));
         bed.ask(DAMAGED, Request::CarryOn);
         if repairs_again {
-            bed.repair(DAMAGED, |table, _| matches!(table, Table::State | Table::PocketJournal));
+            bed.repair(DAMAGED, |table, _| matches!(table, Table::State | Table::CacheJournal));
             bed.wait(Millis::minutes(1));
             bed.ask(DAMAGED, Request::CarryOn);
         }
@@ -621,7 +621,7 @@ fn a_shelter_doubts_its_marks_for_as_long_as_it_waits() {
     bed.edit(DESK, ana, json!({ "set": { "withheld": true } }));
     bed.meet(DAMAGED, DESK);
     bed.read(DAMAGED, ana).unwrap();
-    lose_last_slice_and(&mut bed, &[]);
+    lose_last_segment_and(&mut bed, &[]);
     bed.wait(Millis::minutes(1));
     bed.meet(STRANGER, DAMAGED);
     assert_eq!(bed.devices[DAMAGED].marks_in_index(None).doubt, Some(floodline_api::Doubt::Repaired));
@@ -634,7 +634,7 @@ fn a_shelter_doubts_its_marks_for_as_long_as_it_waits() {
 fn a_restart_does_not_end_a_restored_shelters_wait_and_a_person_can() {
     for carries_on in [true, false] {
         let (mut bed, ana) = after_showing_an_edit(Shelter);
-        let pledged = bed.devices[DAMAGED].hold.held().clone();
+        let pledged = bed.devices[DAMAGED].body_store.held().clone();
         bed.devices[DAMAGED].cx.disk = Box::new(floodline_disk::MemoryDisk::new(1 << 30));
         bed.restart(DAMAGED, false);
         bed.devices[DAMAGED].learn_of_past(&pledged);
@@ -667,7 +667,7 @@ fn a_repaired_device_sets_no_age_that_a_lost_amount_would_be_added_to() {
     bed.edit(DESK, ana, json!({ "add": { "age": 1 } }));
     bed.meet(DAMAGED, DESK);
     bed.read(DAMAGED, ana).unwrap();
-    lose_last_slice_and(&mut bed, &[]);
+    lose_last_segment_and(&mut bed, &[]);
     assert_eq!(bed.try_to_ask(DAMAGED, setting(ana, json!({ "age": 31 }))), Err(Refusal::CatchingUp));
 }
 
@@ -675,7 +675,7 @@ fn a_repaired_device_sets_no_age_that_a_lost_amount_would_be_added_to() {
 #[should_panic(expected = "an age is refused")]
 fn known_bug_a_repaired_device_takes_an_edit_that_sets_a_number_which_is_no_count() {
     let (mut bed, ana) = after_showing_an_edit(Shelter);
-    lose_last_slice_and(&mut bed, &[]);
+    lose_last_segment_and(&mut bed, &[]);
     assert!(bed.try_to_ask(DAMAGED, setting(ana, json!({ "status": "alive" }))).is_ok());
     assert!(bed.try_to_ask(DAMAGED, setting(ana, json!({ "age": 34 }))).is_ok(), "an age is refused");
 }
@@ -689,7 +689,7 @@ fn a_repaired_device_clears_text_but_no_field_that_may_be_a_count() {
     bed.edit(DESK, ana, json!({ "add": { "blankets": 1, "meals": 1, "age": 1 } }));
     bed.meet(DAMAGED, DESK);
     bed.read(DAMAGED, ana).unwrap();
-    lose_last_slice_and(&mut bed, &[]);
+    lose_last_segment_and(&mut bed, &[]);
     let clearing = |field| Request::Edit(ana, serde_json::from_value(json!({ "unset": [field] })).unwrap());
     for field in ["blankets", "meals", "age"] {
         assert_eq!(bed.try_to_ask(DAMAGED, clearing(field)), Err(Refusal::CatchingUp), "{field}");
@@ -701,7 +701,7 @@ fn a_repaired_device_clears_text_but_no_field_that_may_be_a_count() {
 #[test]
 fn a_person_can_have_a_lone_device_carry_on() {
     let (mut bed, ana) = after_showing_an_edit(Shelter);
-    lose_last_slice_and(&mut bed, &[]);
+    lose_last_segment_and(&mut bed, &[]);
     assert_eq!(versions(&mut bed, ana), [].into());
     bed.ask(DAMAGED, Request::CarryOn);
     bed.restart(DAMAGED, false);
@@ -733,7 +733,7 @@ fn a_shelter_that_has_lost_all_of_a_record_says_that_it_is_catching_up() {
     let bo = bed.create(DESK, json!({ "name": "Bo Chen" }));
     bed.meet(DAMAGED, DESK);
     assert!(bed.read(DAMAGED, bo).is_some());
-    lose_last_slice_and(&mut bed, &[Table::PocketJournal]);
+    lose_last_segment_and(&mut bed, &[Table::CacheJournal]);
     assert_eq!(bed.try_to_ask(DAMAGED, Request::Read(bo)), Err(Refusal::CatchingUp));
     bed.meet(DAMAGED, DESK);
     assert!(bed.read(DAMAGED, bo).is_some());

@@ -1,5 +1,5 @@
-//! Formats 7 to 9 remembered which peers had fallen behind the log's floor, and fetched their slices back into the log.
-//! Those slices are now carried in transit, and each peer's need is noted afresh at its next contact.
+//! Formats 7 to 9 remembered which peers had fallen behind the log's floor, and fetched their segments back into the log.
+//! Those segments are now carried in transit, and each peer's need is noted afresh at its next contact.
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Claims;

@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::log::Log;
-use crate::member::Grip;
+use crate::member::Pinning;
 use crate::storage::rows::Rows;
 
 /// For each record, the fields that need a note unless their amounts come to something.
@@ -26,8 +26,8 @@ pub(super) fn note_cancelled_amounts(disk: &mut dyn Disk, me: &Claims) {
         indexed = amounts_in_log(disk, &indexed.keys().copied().collect()).unwrap_or(indexed);
     }
     add_notes::<u32>(disk, Table::Records, indexed);
-    let cached = doubtful_numbers::<Grip>(disk, Table::Pocket);
-    add_notes::<Grip>(disk, Table::Pocket, cached);
+    let cached = doubtful_numbers::<Pinning>(disk, Table::Cache);
+    add_notes::<Pinning>(disk, Table::Cache, cached);
 }
 
 /// Each row of `table` is a `Header` and a record.
@@ -96,9 +96,9 @@ mod tests {
         for device in [DESK, PHONE] {
             let replica = &mut bed.devices[device];
             replica.log.fold_all(&mut replica.cx);
-            replica.pocket.fold(&mut *replica.cx.disk, |_| false);
+            replica.cache.fold(&mut *replica.cx.disk, |_| false);
             strip_notes::<u32>(&mut *replica.cx.disk, Table::Records, id);
-            strip_notes::<Grip>(&mut *replica.cx.disk, Table::Pocket, id);
+            strip_notes::<Pinning>(&mut *replica.cx.disk, Table::Cache, id);
             bed.restart(device, false);
             assert!(!bed.devices[device].own_copy(id).unwrap().has_amounts_in("blankets"), "device {device}");
             crate::storage::migrations::mark_outdated(&mut *bed.devices[device].cx.disk);

@@ -15,7 +15,7 @@
 mod backfill;
 mod cancelled_amounts;
 mod departed;
-mod early_grip;
+mod early_pinning;
 mod horizon;
 pub(crate) mod remerge;
 mod repair_wait;
@@ -32,7 +32,7 @@ type Step = fn(&mut dyn Disk, &Claims);
 
 /// In the order in which they run. Once a step has been released, it is never removed or moved.
 const STEPS: &[Step] = &[
-    early_grip::make_early_copies_blind,
+    early_pinning::make_early_copies_blind,
     unmarked_stand_ins::find_unmarked_stand_ins,
     remerge::remerge_records,
     horizon::drop_horizon,

@@ -1,7 +1,7 @@
 //! Merges again the records that a release of format 7 or 8 merged from a later release's drive.
 //!
 //! Those releases ignored two things: the removal that an amount names, and the origin in a stand-in for a create.
-//! The index is corrected from the log. The pocket has no log, so it asks its hub for new copies.
+//! The index is corrected from the log. The cache has no log, so it asks its hub for new copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,10 +13,10 @@ use crate::Replica;
 use crate::index::Index;
 use crate::link::message::ToHub;
 use crate::log::Log;
-use crate::member::Pocket;
+use crate::member::Cache;
 use crate::storage::rows::Rows;
 
-/// Lists the records of which the pocket still needs a new copy. Format 9 has this row once its index is correct.
+/// Lists the records of which the cache still needs a new copy. Format 9 has this row once its index is correct.
 const KEY: &[u8] = b"mended";
 
 fn has_missed_its_origin(id: RecordId, record: &Record) -> bool {
@@ -44,9 +44,9 @@ pub(super) fn remerge_records(disk: &mut dyn Disk, me: &Claims) {
         return;
     }
     remerge_index(disk, me);
-    let pocket = Pocket::open(disk, me.device);
-    let is_doubtful = |&id: &_| pocket.get(disk, id).is_some_and(|it| may_need_mending(id, &it));
-    let doubtful: BTreeSet<_> = pocket.with_loans().filter(is_doubtful).collect();
+    let cache = Cache::open(disk, me.device);
+    let is_doubtful = |&id: &_| cache.get(disk, id).is_some_and(|it| may_need_mending(id, &it));
+    let doubtful: BTreeSet<_> = cache.with_leases().filter(is_doubtful).collect();
     if !doubtful.is_empty() {
         disk.save(Table::State, KEY, &doubtful);
     }
@@ -98,23 +98,23 @@ fn awaiting_mended_copies(disk: &dyn Disk) -> BTreeSet<RecordId> {
     disk.load(Table::State, KEY).unwrap_or_default()
 }
 
-pub(crate) fn note_mended_copies(disk: &mut dyn Disk, pocket: &Pocket, copied: &[RecordId]) {
+pub(crate) fn note_mended_copies(disk: &mut dyn Disk, cache: &Cache, copied: &[RecordId]) {
     if copied.is_empty() {
         return;
     }
     let mut awaited = awaiting_mended_copies(disk);
     let before = awaited.len();
-    awaited.retain(|&id| pocket.grip(id).is_some() && !copied.contains(&id));
+    awaited.retain(|&id| cache.pinning(id).is_some() && !copied.contains(&id));
     if awaited.len() < before {
         disk.save(Table::State, KEY, &awaited);
     }
 }
 
 impl Replica {
-    /// Call it after subscribing. The pocket goes on showing its own copies meanwhile.
+    /// Call it after subscribing. The cache goes on showing its own copies meanwhile.
     pub(crate) fn ask_for_mended_copies(&mut self) {
         for id in awaiting_mended_copies(&*self.cx.disk) {
-            if self.pocket.grip(id).is_some() {
+            if self.cache.pinning(id).is_some() {
                 self.tell_hub(ToHub::Watch(id));
             }
         }
@@ -145,14 +145,14 @@ mod tests {
             values.filter(|value| value.slot == Slot::Restarted).for_each(|value| value.slot = Slot::Removed);
             record
         };
-        let Replica { pocket, log, cx, .. } = &mut bed.devices[device];
+        let Replica { cache, log, cx, .. } = &mut bed.devices[device];
         log.fold_all(cx);
         let disk = &mut cx.disk;
         if let Some(record) = log.index().get(&**disk, id) {
             disk.save(Table::Records, &id.to_key(), &(0_u32, as_before(record)));
         }
-        if let Some((grip, record)) = pocket.grip(id).zip(pocket.get(&**disk, id)) {
-            pocket.replace(&mut **disk, id, grip, &as_before(record));
+        if let Some((pinning, record)) = cache.pinning(id).zip(cache.get(&**disk, id)) {
+            cache.replace(&mut **disk, id, pinning, &as_before(record));
         }
         crate::storage::migrations::mark_outdated(&mut **disk);
         disk.commit().unwrap();
@@ -185,8 +185,8 @@ mod tests {
     fn a_phone_that_has_let_the_amounts_go_keeps_its_copy_until_a_shelter_sends_another() {
         let (mut bed, rice) = count_of_zero();
         let Replica { log, cx, .. } = &mut bed.devices[PHONE];
-        let positions: Vec<_> = log.items_from(0).map(|(position, _)| position).collect();
-        log.drop_slices(cx, &positions);
+        let offsets: Vec<_> = log.items_from(0).map(|(offset, _)| offset).collect();
+        log.drop_segments(cx, &offsets);
         upgrade(&mut bed, PHONE, rice);
         assert!(bed.read(PHONE, rice).is_some());
         bed.restart(PHONE, false);

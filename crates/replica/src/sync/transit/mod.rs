@@ -1,4 +1,4 @@
-//! Carrying slices, parcels and writes for others, without pledging them.
+//! Carrying segments, bundles and writes for others, without pledging them.
 //!
 //! What a device pledges it must keep until three firmer devices have it, which in a small fleet is never. And what it
 //! has let go of, it cannot give to a peer that has fallen behind. Either way, news would stop at a small vehicle, or at
@@ -7,7 +7,7 @@
 //!
 //! A copy is *pinned* until custody is confirmed elsewhere (`retention`). Pinned copies have a small allowance, beyond
 //! which the device refuses more. The others borrow idle room, and are dropped as soon as anything else needs it.
-//! A write with no place stays until a shelter or a truck has placed it.
+//! A write with no position stays until a shelter or a truck has placed it.
 
 #[cfg(test)]
 mod eviction_tests;
@@ -28,26 +28,26 @@ use self::retention::ShelterLogs;
 pub(crate) use self::retention::{Elsewhere, Retention};
 use crate::Millis;
 use crate::context::Context;
-use crate::custody::holdings::Lot;
+use crate::custody::holdings::BodyRange;
 use crate::log::{Handed, Log, Sealed};
 use crate::storage::budget::TransitRoom;
 use crate::storage::rows::{Rows, decode, encode};
-use crate::version::{Place, Span, Vector};
+use crate::version::{Position, Span, VersionVector};
 
 /// The rows share a table with other spare copies, whose keys never start with this byte.
 const PREFIX: &[u8] = &[0xff];
 /// A peer that has not been met for this long is taken to be off the route, and nothing more is fetched for it.
 const KEEP_FOR: Millis = Millis::hours(7 * 24);
-/// A parcel cannot be checked without its summaries, and a false one would end every contact in which it was sent.
+/// A bundle cannot be checked without its summaries, and a false one would end every contact in which it was sent.
 /// So one that has been sent this often and never confirmed is dropped if it may be, and otherwise goes after all others.
 const MAX_SENDS: u8 = 4;
-/// A slice is split above 64 KB, unless it is a single update.
-const LARGEST_SLICE_BYTES: u64 = (64 << 10) + MAX_WRITE_BYTES as u64;
+/// A segment is split above 64 KB, unless it is a single update.
+const LARGEST_SEGMENT_BYTES: u64 = (64 << 10) + MAX_WRITE_BYTES as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Key {
-    Slice(Span),
-    Parcel(Lot),
+    Segment(Span),
+    Bundle(BodyRange),
     Write(UpdateId),
     /// Where a write that was carried has been placed, until its writer has been told.
     Placed(UpdateId),
@@ -64,13 +64,13 @@ impl Key {
 struct Row {
     bytes: u64,
     retention: Retention,
-    /// For a slice, whether some peer could be given it at the last review.
+    /// For a segment, whether some peer could be given it at the last review.
     is_due: bool,
     /// When it came, or when the device started.
     since: Millis,
-    /// For a slice, the places that it depends on.
-    needs: Vector,
-    /// For a parcel, how well placed this device is to deliver it.
+    /// For a segment, the positions that it depends on.
+    needs: VersionVector,
+    /// For a bundle, how well placed this device is to deliver it.
     worth: f32,
     source: Option<DeviceId>,
     sends: u8,
@@ -85,18 +85,18 @@ impl Row {
 #[derive(Default)]
 pub(crate) struct Transit {
     rows: BTreeMap<Key, Row>,
-    slice_bytes: u64,
+    segment_bytes: u64,
     other_bytes: u64,
     write_bytes: u64,
-    /// Of slices and parcels.
+    /// Of segments and bundles.
     pinned_bytes: u64,
     shelters: ShelterLogs,
     pub needs: Needs,
 }
 
-/// A parcel in transit, as far as offering it goes.
-pub(crate) struct CarriedParcel {
-    pub lot: Lot,
+/// A bundle in transit, as far as offering it goes.
+pub(crate) struct CarriedBundle {
+    pub body_range: BodyRange,
     pub bytes: u32,
     /// The device that it came from, if that is remembered.
     pub source: Option<DeviceId>,
@@ -104,21 +104,21 @@ pub(crate) struct CarriedParcel {
     pub is_suspect: bool,
 }
 
-/// The table whose rows are laid out like this row of `Table::Answers`, if it is a slice or a parcel in transit.
+/// The table whose rows are laid out like this row of `Table::Answers`, if it is a segment or a bundle in transit.
 pub(crate) fn layout_of(key: &[u8]) -> Option<Table> {
     match decode(key.strip_prefix(PREFIX)?)? {
-        Key::Slice(_) => Some(Table::Slices),
-        Key::Parcel(_) => Some(Table::Parcels),
+        Key::Segment(_) => Some(Table::Segments),
+        Key::Bundle(_) => Some(Table::Bundles),
         _ => None,
     }
 }
 
-/// A slice of a log or in transit, as far as its order goes.
-type Link<'a> = (Span, &'a Vector);
+/// A segment of a log or in transit, as far as its order goes.
+type Link<'a> = (Span, &'a VersionVector);
 
-/// Raises `has` over every one of `slices` that it admits in the end, and returns those in that order.
-fn follow<'a>(has: &mut Vector, slices: impl Iterator<Item = Link<'a>>) -> Vec<Span> {
-    let (mut left, mut taken): (Vec<_>, _) = (slices.filter(|&(span, _)| !has.has(span)).collect(), Vec::new());
+/// Raises `has` over every one of `segments` that it admits in the end, and returns those in that order.
+fn follow<'a>(has: &mut VersionVector, segments: impl Iterator<Item = Link<'a>>) -> Vec<Span> {
+    let (mut left, mut taken): (Vec<_>, _) = (segments.filter(|&(span, _)| !has.has(span)).collect(), Vec::new());
     loop {
         let before = taken.len();
         left.retain(|&(span, needs)| {
@@ -152,7 +152,7 @@ impl Transit {
 
     /// Leaves out the writes, which have their own limit.
     fn bytes(&self) -> u64 {
-        self.slice_bytes + self.other_bytes
+        self.segment_bytes + self.other_bytes
     }
 
     pub fn pinned_bytes(&self) -> u64 {
@@ -165,18 +165,18 @@ impl Transit {
 
     fn total(&mut self, key: Key) -> &mut u64 {
         match key {
-            Key::Slice(_) => &mut self.slice_bytes,
+            Key::Segment(_) => &mut self.segment_bytes,
             Key::Write(_) => &mut self.write_bytes,
             _ => &mut self.other_bytes,
         }
     }
 
     fn remember(&mut self, key: Key, value: &[u8], since: Millis) -> &mut Row {
-        let sealed = matches!(key, Key::Slice(_)).then(|| decode::<Sealed>(value)).flatten();
-        let (bytes, needs) = (value.len() as u64, sealed.map(|slice| slice.needs).unwrap_or_default());
+        let sealed = matches!(key, Key::Segment(_)).then(|| decode::<Sealed>(value)).flatten();
+        let (bytes, needs) = (value.len() as u64, sealed.map(|segment| segment.needs).unwrap_or_default());
         *self.total(key) += bytes;
         let retention =
-            if matches!(key, Key::Slice(_) | Key::Parcel(_)) { Retention::Pinned } else { Retention::Spare };
+            if matches!(key, Key::Segment(_) | Key::Bundle(_)) { Retention::Pinned } else { Retention::Spare };
         self.pinned_bytes += if retention == Retention::Pinned { bytes } else { 0 };
         let row = Row { bytes, retention, is_due: true, since, needs, worth: 0.0, source: None, sends: 0 };
         self.rows.entry(key).insert_entry(row).into_mut()
@@ -213,37 +213,37 @@ impl Transit {
         self.rows.get(&key).and_then(|_| disk.get(Table::Answers, &key.bytes()))
     }
 
-    /// Slices and the rest are each sure of half of the `allowance`, and may use what the other leaves.
-    fn room_for_slices(&self, allowance: u64) -> u64 {
+    /// Segments and the rest are each sure of half of the `allowance`, and may use what the other leaves.
+    fn room_for_segments(&self, allowance: u64) -> u64 {
         allowance - self.other_bytes.min(allowance / 2)
     }
 
     fn room_for_others(&self, allowance: u64) -> u64 {
-        allowance - self.slice_bytes.min(allowance / 2)
+        allowance - self.segment_bytes.min(allowance / 2)
     }
 
-    fn slices(&self) -> impl Iterator<Item = Link<'_>> {
+    fn segments(&self) -> impl Iterator<Item = Link<'_>> {
         self.rows
             .iter()
-            .map_while(|(key, row)| if let Key::Slice(span) = key { Some((*span, &row.needs)) } else { None })
+            .map_while(|(key, row)| if let Key::Segment(span) = key { Some((*span, &row.needs)) } else { None })
     }
 
-    /// The slices in transit that a peer which `has` those places could be given, in order. `has` rises to all that it
+    /// The segments in transit that a peer which `has` those positions could be given, in order. `has` rises to all that it
     /// could be given, from the log too.
-    fn deliverable(&self, has: &mut Vector, log: &Log) -> Vec<(Span, u64)> {
+    fn deliverable(&self, has: &mut VersionVector, log: &Log) -> Vec<(Span, u64)> {
         let logged = log.items_from(0).filter(|(_, item)| item.sealed).map(|(_, item)| (item.span, &item.needs));
-        let spans = follow(has, logged.chain(self.slices())).into_iter();
-        spans.filter_map(|span| Some((span, self.rows.get(&Key::Slice(span))?.bytes))).collect()
+        let spans = follow(has, logged.chain(self.segments())).into_iter();
+        spans.filter_map(|span| Some((span, self.rows.get(&Key::Segment(span))?.bytes))).collect()
     }
 
     /// What to ask of `source` for the peers that this device's log cannot serve. Each is sure of an equal part of the
     /// room, so that one which stays away does not starve the others. A request for no bytes still tells the source of
     /// the need.
     pub fn request(&self, source: DeviceId, log: &Log, allowance: u64) -> Option<Request> {
-        let room = self.room_for_slices(allowance);
+        let room = self.room_for_segments(allowance);
         let is_kept = |row: &&Row| row.is_due || row.retention == Retention::Pinned;
         let kept: u64 =
-            self.slices().map(|(span, _)| &self.rows[&Key::Slice(span)]).filter(is_kept).map(|row| row.bytes).sum();
+            self.segments().map(|(span, _)| &self.rows[&Key::Segment(span)]).filter(is_kept).map(|row| row.bytes).sum();
         let (part, free) = (room / self.needs.active().count().max(1) as u64, room.saturating_sub(kept));
         let wants = self.needs.active().filter(|&(peer, _)| peer != source).map(|(_, need)| {
             let mut need = need.clone();
@@ -252,17 +252,17 @@ impl Transit {
         });
         let mut wants: Vec<_> = wants.collect();
         wants.sort_by_key(|&(used, _)| used);
-        // However many peers there are, each may have one slice.
-        let first = |used| if used == 0 { room.min(LARGEST_SLICE_BYTES) } else { 0 };
+        // However many peers there are, each may have one segment.
+        let first = |used| if used == 0 { room.min(LARGEST_SEGMENT_BYTES) } else { 0 };
         let wants = wants.into_iter().map(|(used, need)| (need, free.max(part.saturating_sub(used)).max(first(used))));
         Request::new(wants, log.floor())
     }
 
-    /// `bytes` must have been verified as the slice of that span. Returns whether there was room.
+    /// `bytes` must have been verified as the segment of that span. Returns whether there was room.
     ///
-    /// Pinned slices that are due take a quarter of the allowance, and parcels half. The rest is for earlier slices, which
+    /// Pinned segments that are due take a quarter of the allowance, and bundles half. The rest is for earlier segments, which
     /// a peer that has lost its disk needs before it can take the pinned ones.
-    pub fn put_slice(
+    pub fn put_segment(
         &mut self,
         cx: &mut Context,
         (span, bytes): (Span, &[u8]),
@@ -270,14 +270,14 @@ impl Transit {
         elsewhere: &Elsewhere,
         room: TransitRoom,
     ) -> bool {
-        if elsewhere.roll.get(source).is_some_and(|it| it.role == Role::Shelter) {
+        if elsewhere.membership.get(source).is_some_and(|it| it.role == Role::Shelter) {
             self.shelters.0.entry(source).or_default().raise(span.stream, span.last);
             cx.disk.save(Table::Answers, &Key::ShelterLogs.bytes(), &self.shelters);
         }
-        let (key, retention) = (Key::Slice(span), elsewhere.retention_of_slice(span, &self.shelters));
+        let (key, retention) = (Key::Segment(span), elsewhere.retention_of_segment(span, &self.shelters));
         let fits = retention != Retention::Pinned
             || self.rows.contains_key(&key)
-            || self.may_pin(bytes.len() as u64, room, 4, |key, row| matches!(key, Key::Slice(_)) && row.is_due);
+            || self.may_pin(bytes.len() as u64, room, 4, |key, row| matches!(key, Key::Segment(_)) && row.is_due);
         if fits {
             self.put(&mut *cx.disk, key, bytes, cx.now);
             self.set_retention(key, retention);
@@ -285,62 +285,62 @@ impl Transit {
         fits
     }
 
-    /// The next slice in transit for a peer that `has` those places.
-    pub fn next_slice(&self, has: &Vector) -> Option<Span> {
-        self.slices().find(|&(span, needs)| !has.has(span) && has.admits(span, needs)).map(|(span, _)| span)
+    /// The next segment in transit for a peer that `has` those positions.
+    pub fn next_segment(&self, has: &VersionVector) -> Option<Span> {
+        self.segments().find(|&(span, needs)| !has.has(span) && has.admits(span, needs)).map(|(span, _)| span)
     }
 
-    pub fn slice(&self, disk: &dyn Disk, span: Span) -> Option<Vec<u8>> {
-        self.get(disk, Key::Slice(span))
+    pub fn segment(&self, disk: &dyn Disk, span: Span) -> Option<Vec<u8>> {
+        self.get(disk, Key::Segment(span))
     }
 
-    /// Whether a parcel would fit, in place of any that are worth less and are not pinned.
-    pub fn has_room_for_parcel(&self, bytes: u64, worth: f32, retention: Retention, room: TransitRoom) -> bool {
-        let lesser = self.rows.iter().filter(|(key, row)| matches!(key, Key::Parcel(_)) && row.worth < worth);
+    /// Whether a bundle would fit, in place of any that are worth less and are not pinned.
+    pub fn has_room_for_bundle(&self, bytes: u64, worth: f32, retention: Retention, room: TransitRoom) -> bool {
+        let lesser = self.rows.iter().filter(|(key, row)| matches!(key, Key::Bundle(_)) && row.worth < worth);
         let yielded: u64 = lesser.map(|(_, row)| row.bytes - row.pinned_bytes()).sum();
         self.other_bytes + bytes <= self.room_for_others(room.total) + yielded
-            && (retention != Retention::Pinned || self.may_pin(bytes, room, 2, |key, _| matches!(key, Key::Parcel(_))))
+            && (retention != Retention::Pinned || self.may_pin(bytes, room, 2, |key, _| matches!(key, Key::Bundle(_))))
     }
 
-    pub fn put_parcel(
+    pub fn put_bundle(
         &mut self,
         cx: &mut Context,
-        lot: Lot,
+        body_range: BodyRange,
         bytes: &[u8],
         from: (DeviceId, f32),
         retention: Retention,
     ) {
-        let row = self.put(&mut *cx.disk, Key::Parcel(lot), bytes, cx.now);
+        let row = self.put(&mut *cx.disk, Key::Bundle(body_range), bytes, cx.now);
         (row.source, row.worth) = (Some(from.0), from.1);
-        self.set_retention(Key::Parcel(lot), retention);
+        self.set_retention(Key::Bundle(body_range), retention);
     }
 
-    pub fn has_parcel(&self, lot: Lot) -> bool {
-        self.rows.contains_key(&Key::Parcel(lot))
+    pub fn has_bundle(&self, body_range: BodyRange) -> bool {
+        self.rows.contains_key(&Key::Bundle(body_range))
     }
 
-    pub fn parcels(&self) -> impl Iterator<Item = CarriedParcel> {
-        let parcel = |(&key, row): (&Key, &Row)| match key {
-            Key::Parcel(lot) => Some(CarriedParcel {
-                lot,
+    pub fn bundles(&self) -> impl Iterator<Item = CarriedBundle> {
+        let bundle = |(&key, row): (&Key, &Row)| match key {
+            Key::Bundle(body_range) => Some(CarriedBundle {
+                body_range,
                 bytes: row.bytes as u32,
                 source: row.source,
                 is_suspect: row.sends >= MAX_SENDS,
             }),
             _ => None,
         };
-        self.rows.iter().filter_map(parcel)
+        self.rows.iter().filter_map(bundle)
     }
 
-    /// The bytes of a parcel that is about to be sent.
-    pub fn send_parcel(&mut self, disk: &dyn Disk, lot: Lot) -> Option<Vec<u8>> {
-        self.rows.entry(Key::Parcel(lot)).and_modify(|row| row.sends = row.sends.saturating_add(1));
-        self.get(disk, Key::Parcel(lot))
+    /// The bytes of a bundle that is about to be sent.
+    pub fn send_bundle(&mut self, disk: &dyn Disk, body_range: BodyRange) -> Option<Vec<u8>> {
+        self.rows.entry(Key::Bundle(body_range)).and_modify(|row| row.sends = row.sends.saturating_add(1));
+        self.get(disk, Key::Bundle(body_range))
     }
 
     /// A peer has confirmed a copy. Another shelter may want it too, so it stays, but it is the first to make room.
-    pub fn note_delivered(&mut self, lot: Lot) {
-        self.rows.entry(Key::Parcel(lot)).and_modify(|row| (row.worth, row.sends) = (-1.0, 0));
+    pub fn note_delivered(&mut self, body_range: BodyRange) {
+        self.rows.entry(Key::Bundle(body_range)).and_modify(|row| (row.worth, row.sends) = (-1.0, 0));
     }
 
     /// Keeps a verified write for the next shelter to place, unless writes would then take over half of the `allowance`.
@@ -361,40 +361,40 @@ impl Transit {
         decode(&self.get(disk, Key::Write(id))?)
     }
 
-    pub fn note_placed(&mut self, disk: &mut dyn Disk, id: UpdateId, place: Place, now: Millis) {
+    pub fn note_placed(&mut self, disk: &mut dyn Disk, id: UpdateId, position: Position, now: Millis) {
         if self.rows.contains_key(&Key::Write(id)) {
             self.remove(disk, Key::Write(id));
-            self.put(disk, Key::Placed(id), &encode(&place), now);
+            self.put(disk, Key::Placed(id), &encode(&position), now);
         }
     }
 
-    /// Takes out the places that have been given to that device's writes. Until it hears of them, it would hand in the
+    /// Takes out the positions that have been given to that device's writes. Until it hears of them, it would hand in the
     /// same writes at every pass, and never its later ones.
-    pub fn take_places(&mut self, disk: &mut dyn Disk, writer: DeviceId) -> Vec<(UpdateId, Place)> {
+    pub fn take_positions(&mut self, disk: &mut dyn Disk, writer: DeviceId) -> Vec<(UpdateId, Position)> {
         let its_own = self.rows.keys().filter_map(|key| match key {
             Key::Placed(id) if id.writer.device == writer => Some(*id),
             _ => None,
         });
         let ids: Vec<_> = its_own.collect();
         let take = |id| {
-            let place = self.get(disk, Key::Placed(id)).and_then(|row| decode(&row));
+            let position = self.get(disk, Key::Placed(id)).and_then(|row| decode(&row));
             self.remove(disk, Key::Placed(id));
-            Some((id, place?))
+            Some((id, position?))
         };
         ids.into_iter().filter_map(take).collect()
     }
 
     /// Saves what a peer needs during a contact, since a vehicle may be switched off before the link closes.
-    pub fn save_need(&mut self, cx: &mut Context, peer: (DeviceId, Role), has: &Vector, log: &Log) {
+    pub fn save_need(&mut self, cx: &mut Context, peer: (DeviceId, Role), has: &VersionVector, log: &Log) {
         if let Some(needs) = self.needs.if_cut_off(peer, has.clone(), log, cx.now) {
             cx.disk.save(Table::Answers, &Key::Needs.bytes(), &needs);
         }
     }
 
     /// Records what a shelter has at the end of a contact. That is less than before if it has lost its disk.
-    pub fn note_shelter(&mut self, disk: &mut dyn Disk, shelter: DeviceId, has: &Vector) {
+    pub fn note_shelter(&mut self, disk: &mut dyn Disk, shelter: DeviceId, has: &VersionVector) {
         let (before, streams) =
-            (self.shelters.clone(), BTreeSet::from_iter(self.slices().map(|(span, _)| span.stream)));
+            (self.shelters.clone(), BTreeSet::from_iter(self.segments().map(|(span, _)| span.stream)));
         self.shelters.0.insert(shelter, streams.iter().map(|&stream| (stream, has.get(stream))).collect());
         self.shelters.0.retain(|_, has| {
             has.retain(|stream, _| streams.contains(&stream));
@@ -409,15 +409,15 @@ impl Transit {
     pub fn review_custody(&mut self, elsewhere: &Elsewhere) {
         for key in Vec::from_iter(self.rows.keys().copied()) {
             match key {
-                Key::Slice(span) => self.set_retention(key, elsewhere.retention_of_slice(span, &self.shelters)),
-                Key::Parcel(lot) => self.set_retention(key, elsewhere.retention_of_parcel(lot)),
+                Key::Segment(span) => self.set_retention(key, elsewhere.retention_of_segment(span, &self.shelters)),
+                Key::Bundle(body_range) => self.set_retention(key, elsewhere.retention_of_bundle(body_range)),
                 _ => {}
             }
         }
     }
 
-    /// After a contact: saves the needs, and drops the spare copies that nobody is waiting for. `has_arrived` says that of a parcel.
-    pub fn review(&mut self, disk: &mut dyn Disk, log: &Log, now: Millis, has_arrived: impl Fn(Lot) -> bool) {
+    /// After a contact: saves the needs, and drops the spare copies that nobody is waiting for. `has_arrived` says that of a bundle.
+    pub fn review(&mut self, disk: &mut dyn Disk, log: &Log, now: Millis, has_arrived: impl Fn(BodyRange) -> bool) {
         self.needs.forget_before(now - KEEP_FOR);
         if self.needs.take_change() {
             disk.save(Table::Answers, &Key::Needs.bytes(), &self.needs);
@@ -428,12 +428,12 @@ impl Transit {
         let due = self.needs.active().flat_map(|(_, need)| self.deliverable(&mut need.has.clone(), log));
         let due: BTreeSet<_> = due.map(|(span, _)| span).collect();
         for (key, row) in &mut self.rows {
-            row.is_due = matches!(key, Key::Slice(span) if due.contains(span));
+            row.is_due = matches!(key, Key::Segment(span) if due.contains(span));
         }
         let is_done = |key: Key, row: &Row| match key {
             _ if row.retention != Retention::Spare => false,
-            Key::Slice(_) => !row.is_due,
-            Key::Parcel(lot) if row.sends >= MAX_SENDS || has_arrived(lot) => true,
+            Key::Segment(_) => !row.is_due,
+            Key::Bundle(body_range) if row.sends >= MAX_SENDS || has_arrived(body_range) => true,
             Key::Write(_) => false,
             _ => now - row.since >= KEEP_FOR,
         };
@@ -447,9 +447,9 @@ impl Transit {
         if before <= allowance {
             return false;
         }
-        if self.slice_bytes > self.room_for_slices(allowance) {
-            // A slice ranks by how many bytes come before it for the peer that needs it soonest.
-            let mut ranks: BTreeMap<_, _> = self.slices().map(|(span, _)| (span, u64::MAX)).collect();
+        if self.segment_bytes > self.room_for_segments(allowance) {
+            // A segment ranks by how many bytes come before it for the peer that needs it soonest.
+            let mut ranks: BTreeMap<_, _> = self.segments().map(|(span, _)| (span, u64::MAX)).collect();
             for (_, need) in self.needs.active() {
                 let mut before = 0;
                 for (span, bytes) in self.deliverable(&mut need.has.clone(), log) {
@@ -458,17 +458,17 @@ impl Transit {
                 }
             }
             let mut spans: Vec<_> = ranks.keys().copied().collect();
-            spans.retain(|&span| self.rows[&Key::Slice(span)].retention != Retention::Pinned);
-            spans.sort_by_key(|span| (ranks[span], std::cmp::Reverse(self.rows[&Key::Slice(*span)].since)));
-            while self.slice_bytes > self.room_for_slices(allowance)
+            spans.retain(|&span| self.rows[&Key::Segment(span)].retention != Retention::Pinned);
+            spans.sort_by_key(|span| (ranks[span], std::cmp::Reverse(self.rows[&Key::Segment(*span)].since)));
+            while self.segment_bytes > self.room_for_segments(allowance)
                 && let Some(span) = spans.pop()
             {
-                self.remove(disk, Key::Slice(span));
+                self.remove(disk, Key::Segment(span));
             }
         }
         if self.bytes() > allowance {
-            let worth = |key: &Key| if matches!(key, Key::Parcel(_)) { self.rows[key].worth } else { f32::MAX };
-            // Slices are within their half by now, and give up more only for the sake of pinned parcels.
+            let worth = |key: &Key| if matches!(key, Key::Bundle(_)) { self.rows[key].worth } else { f32::MAX };
+            // Segments are within their half by now, and give up more only for the sake of pinned bundles.
             let may_go = |key: &Key| !matches!(key, Key::Write(_)) && self.rows[key].retention != Retention::Pinned;
             let mut others: Vec<_> = self.rows.keys().copied().filter(may_go).collect();
             others.sort_by(|a, b| worth(b).total_cmp(&worth(a)));

@@ -1,6 +1,6 @@
-//! Which peers a device fetches slices for, and how it asks for them.
+//! Which peers a device fetches segments for, and how it asks for them.
 //!
-//! If the source has let go of those slices too, it records the request as a need of its own. So a request travels from
+//! If the source has let go of those segments too, it records the request as a need of its own. So a request travels from
 //! carrier to carrier until it reaches a shelter.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,35 +13,35 @@ use serde::{Deserialize, Serialize};
 use super::{KEEP_FOR, Transit};
 use crate::Millis;
 use crate::link::fault::Fault;
-use crate::log::{Log, Position};
-use crate::version::{Span, Vector};
+use crate::log::{Log, Offset};
+use crate::version::{Span, VersionVector};
 
 /// Each need has a whole vector, so a contact asks for only a few. Those with least in transit go first.
 const MAX_WANTS: usize = 4;
 /// A need is passed on through no more carriers than this, so that one which goes round a loop of routes dies out.
 const MAX_HOPS: u8 = 6;
 
-/// How far somebody has got who is waiting for slices.
+/// How far somebody has got who is waiting for segments.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Need {
-    pub has: Vector,
+    pub has: VersionVector,
     /// How many carriers it has come through.
     pub hops: u8,
 }
 
-/// Send me slices for these others, up to so many bytes for each.
+/// Send me segments for these others, up to so many bytes for each.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Request {
     wants: Vec<(Need, u64)>,
     /// I have what is between this and my log's vector.
-    floor: Vector,
-    /// Slices that an earlier contact cut short, and how much of each I have.
+    floor: VersionVector,
+    /// Segments that an earlier contact cut short, and how much of each I have.
     pub partial: Vec<(Span, u32)>,
 }
 
 impl Request {
     /// Nothing, if there is nothing to ask.
-    pub(super) fn new(wants: impl Iterator<Item = (Need, u64)>, floor: &Vector) -> Option<Self> {
+    pub(super) fn new(wants: impl Iterator<Item = (Need, u64)>, floor: &VersionVector) -> Option<Self> {
         let wants: Vec<_> = wants.filter(|(need, _)| need.hops < MAX_HOPS).take(MAX_WANTS).collect();
         (!wants.is_empty()).then(|| Self { wants, floor: floor.clone(), partial: Vec::new() })
     }
@@ -50,15 +50,15 @@ impl Request {
 /// A peer's request, while it is being answered.
 pub(crate) struct Relaying {
     request: Request,
-    /// A slice that several of the needs lack is sent once.
+    /// A segment that several of the needs lack is sent once.
     sent: BTreeSet<Span>,
     /// The peer's log.
-    logged: Vector,
+    logged: VersionVector,
     is_done: bool,
 }
 
 impl Relaying {
-    pub fn new(request: Request, logged: Vector) -> Result<Self, Fault> {
+    pub fn new(request: Request, logged: VersionVector) -> Result<Self, Fault> {
         let is_modest = request.wants.len() <= MAX_WANTS;
         is_modest.then_some(Self { request, sent: BTreeSet::new(), logged, is_done: false }).ok_or(Fault::Overloaded)
     }
@@ -72,22 +72,22 @@ impl Relaying {
         self.is_done = true;
     }
 
-    /// The next slice to send, from the log or from transit, and how much of it the peer has. The needs take turns.
+    /// The next segment to send, from the log or from transit, and how much of it the peer has. The needs take turns.
     pub fn next(&mut self, disk: &dyn Disk, log: &Log, transit: &Transit) -> Option<(Span, Vec<u8>, u32)> {
         let Request { wants, floor, partial } = &mut self.request;
         for _ in 0..if self.is_done { 0 } else { wants.len() } {
             wants.rotate_left(1);
             let (Need { has, .. }, room) = wants.last_mut()?;
-            let mut from: Position = 0;
+            let mut from: Offset = 0;
             while *room > 0 {
                 let mut items = log.items_from(from);
                 let logged = items.find(|(_, it)| it.sealed && !has.has(it.span) && has.admits(it.span, &it.needs));
-                let Some(span) = logged.map(|(_, it)| it.span).or_else(|| transit.next_slice(has)) else { break };
+                let Some(span) = logged.map(|(_, it)| it.span).or_else(|| transit.next_segment(has)) else { break };
                 let is_there = self.logged.has(span) && floor.get(span.stream) < span.first;
                 if !is_there && !self.sent.contains(&span) {
                     let bytes = match logged {
-                        Some((position, _)) => disk.get(Table::Slices, &position.to_be_bytes()),
-                        None => transit.slice(disk, span),
+                        Some((offset, _)) => disk.get(Table::Segments, &offset.to_be_bytes()),
+                        None => transit.segment(disk, span),
                     }?;
                     let left = room.checked_sub(bytes.len() as u64);
                     *room = left.unwrap_or(0);
@@ -99,7 +99,7 @@ impl Relaying {
                     }
                 } else {
                     has.raise(span.stream, span.last);
-                    from = logged.map_or(0, |(position, _)| position);
+                    from = logged.map_or(0, |(offset, _)| offset);
                 }
             }
         }
@@ -139,7 +139,7 @@ impl Needs {
         active.flat_map(|(&device, peer)| peer.needs.iter().map(move |need| (device, need)))
     }
 
-    /// The peers for which slices are being fetched.
+    /// The peers for which segments are being fetched.
     pub fn peers(&self) -> impl Iterator<Item = DeviceId> {
         self.active().map(|(device, _)| device)
     }
@@ -153,10 +153,17 @@ impl Needs {
         (self.stalled, self.has_changed) = (Some(now), true);
     }
 
-    /// A contact has ended, after which the peer `has` those places, and wants slices for the `others`.
-    pub fn note_contact(&mut self, peer: (DeviceId, Role), has: Vector, others: Vec<Need>, log: &Log, now: Millis) {
+    /// A contact has ended, after which the peer `has` those positions, and wants segments for the `others`.
+    pub fn note_contact(
+        &mut self,
+        peer: (DeviceId, Role),
+        has: VersionVector,
+        others: Vec<Need>,
+        log: &Log,
+        now: Millis,
+    ) {
         let ((device, role), is_stalled) = (peer, self.is_stalled(now));
-        let lacked = |has: &Vector| {
+        let lacked = |has: &VersionVector| {
             let mut ends = log.floor().beyond(has);
             ends.retain(|stream, last| !log.retains(Span { stream, first: has.get(stream) + 1, last }));
             ends.iter().map(|(stream, _)| (stream, has.get(stream))).collect::<BTreeSet<_>>()
@@ -166,7 +173,7 @@ impl Needs {
         let before = self.peers.remove(&device);
         // A peer that is being helped is helped until it has caught up, since the floor may pass it again meanwhile.
         let is_helped = before.as_ref().is_some_and(|before| before.is_active);
-        let is_behind = |has: &Vector| !lacked(has).is_empty() || (is_helped && !has.covers(log.vector()));
+        let is_behind = |has: &VersionVector| !lacked(has).is_empty() || (is_helped && !has.covers(log.vector()));
         let needs: Vec<_> = own.into_iter().chain(others).filter(|it| is_stalled || is_behind(&it.has)).collect();
         self.has_changed |= before.is_some() || !needs.is_empty();
         if !needs.is_empty() {
@@ -178,7 +185,13 @@ impl Needs {
     }
 
     /// The needs as they would be if the contact ended now, if that would change them.
-    pub(super) fn if_cut_off(&mut self, peer: (DeviceId, Role), has: Vector, log: &Log, now: Millis) -> Option<Self> {
+    pub(super) fn if_cut_off(
+        &mut self,
+        peer: (DeviceId, Role),
+        has: VersionVector,
+        log: &Log,
+        now: Millis,
+    ) -> Option<Self> {
         let before = self.peers.get(&peer.0).into_iter().flat_map(|before| &before.needs);
         let others = before.filter(|need| need.hops > 0).cloned().collect();
         let mut needs = self.clone();

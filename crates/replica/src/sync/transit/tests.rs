@@ -4,17 +4,17 @@ use floodline_record::{RecordId, Target, Timestamp, Update, Writer};
 
 use super::*;
 use crate::custody::holdings::Lane;
-use crate::log::{Tie, Write};
+use crate::log::{PreviousHash, Write};
 use crate::version::Stream;
 
 const NOW: Millis = Millis(0);
 
 fn span(stream: u32, n: u32) -> Span {
-    Place { stream: Stream(Writer { device: DeviceId(stream), incarnation: 0 }), n }.into()
+    Position { stream: Stream(Writer { device: DeviceId(stream), incarnation: 0 }), n }.into()
 }
 
-fn lot(n: u32) -> Lot {
-    Lot { lane: Lane::Creates, span: span(1, n) }
+fn body_range(n: u32) -> BodyRange {
+    BodyRange { lane: Lane::Creates, span: span(1, n) }
 }
 
 /// A copy of 100 bytes that is custodied elsewhere.
@@ -23,29 +23,29 @@ fn put_spare(transit: &mut Transit, disk: &mut dyn Disk, key: Key) {
     transit.set_retention(key, Retention::Spare);
 }
 
-/// A stalled vehicle with ten slices of 100 bytes in each of two streams. Each of two shelters lacks one stream.
+/// A stalled vehicle with ten segments of 100 bytes in each of two streams. Each of two shelters lacks one stream.
 fn with_two_needs(disk: &mut dyn Disk, log: &Log) -> Transit {
     let mut transit = Transit::default();
     transit.needs.note_stall(NOW);
     for (shelter, other) in [(1, 2), (2, 1)] {
         let has = [(span(other, 10).stream, 10)].into_iter().collect();
         transit.needs.note_contact((DeviceId(shelter), Role::Shelter), has, Vec::new(), log, NOW);
-        (1..=10).for_each(|n| put_spare(&mut transit, disk, Key::Slice(span(shelter, n))));
+        (1..=10).for_each(|n| put_spare(&mut transit, disk, Key::Segment(span(shelter, n))));
     }
     transit
 }
 
 #[test]
-fn peers_share_the_room_equally_and_keep_the_slices_that_they_need_first() {
+fn peers_share_the_room_equally_and_keep_the_segments_that_they_need_first() {
     let (mut disk, log) = (MemoryDisk::new(1 << 20), Log::default());
     let mut transit = with_two_needs(&mut disk, &log);
     transit.trim(&mut disk, &log, 600);
-    let kept: Vec<_> = transit.slices().map(|(span, _)| span).collect();
+    let kept: Vec<_> = transit.segments().map(|(span, _)| span).collect();
     assert_eq!(kept, [span(1, 1), span(1, 2), span(1, 3), span(2, 1), span(2, 2), span(2, 3)]);
 }
 
 #[test]
-fn slices_go_once_their_peer_has_them_or_has_left_the_route() {
+fn segments_go_once_their_peer_has_them_or_has_left_the_route() {
     let (mut disk, log) = (MemoryDisk::new(1 << 20), Log::default());
     let mut transit = with_two_needs(&mut disk, &log);
     let (later, has) = (Millis::hours(24), [1, 2].map(|stream| (span(stream, 1).stream, 10)).into_iter().collect());
@@ -58,27 +58,27 @@ fn slices_go_once_their_peer_has_them_or_has_left_the_route() {
 }
 
 #[test]
-fn a_parcel_takes_the_room_of_those_that_are_worth_less() {
+fn a_bundle_takes_the_room_of_those_that_are_worth_less() {
     let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
-    (1..=2).for_each(|n| put_spare(&mut transit, &mut disk, Key::Parcel(lot(n))));
+    (1..=2).for_each(|n| put_spare(&mut transit, &mut disk, Key::Bundle(body_range(n))));
     let room = TransitRoom { total: 200, pinned: 0 };
-    assert!(!transit.has_room_for_parcel(100, 0.5, Retention::Spare, room));
-    transit.note_delivered(lot(1));
-    assert!(transit.has_room_for_parcel(100, 0.5, Retention::Spare, room));
-    put_spare(&mut transit, &mut disk, Key::Parcel(lot(3)));
+    assert!(!transit.has_room_for_bundle(100, 0.5, Retention::Spare, room));
+    transit.note_delivered(body_range(1));
+    assert!(transit.has_room_for_bundle(100, 0.5, Retention::Spare, room));
+    put_spare(&mut transit, &mut disk, Key::Bundle(body_range(3)));
     transit.trim(&mut disk, &log, 200);
-    assert_eq!(transit.parcels().map(|it| it.lot).collect::<Vec<_>>(), [lot(2), lot(3)]);
+    assert_eq!(transit.bundles().map(|it| it.body_range).collect::<Vec<_>>(), [body_range(2), body_range(3)]);
 }
 
 #[test]
-fn a_spare_parcel_that_no_peer_confirms_is_dropped() {
+fn a_spare_bundle_that_no_peer_confirms_is_dropped() {
     let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
-    put_spare(&mut transit, &mut disk, Key::Parcel(lot(1)));
+    put_spare(&mut transit, &mut disk, Key::Bundle(body_range(1)));
     for _ in 0..MAX_SENDS {
-        assert!(transit.send_parcel(&disk, lot(1)).is_some());
+        assert!(transit.send_bundle(&disk, body_range(1)).is_some());
         transit.review(&mut disk, &log, NOW, |_| false);
     }
-    assert!(!transit.has_parcel(lot(1)));
+    assert!(!transit.has_bundle(body_range(1)));
 }
 
 #[test]
@@ -86,7 +86,7 @@ fn a_write_stays_until_it_has_a_place_however_old_it_is_and_however_short_the_ro
     let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
     let (id, target) = (UpdateId { seq: 1, ..UpdateId::default() }, Target::Edit(RecordId::default()));
     let update = Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None };
-    let write = Write::sign(&[0; 32].into(), Tie::default(), update, None);
+    let write = Write::sign(&[0; 32].into(), PreviousHash::default(), update, None);
     let (needs, witnesses, seen) = Default::default();
     let handed = Handed { write, needs, witnesses, seen, after: None };
     transit.put_write(&mut disk, &handed, 100, NOW);
@@ -97,8 +97,8 @@ fn a_write_stays_until_it_has_a_place_however_old_it_is_and_however_short_the_ro
     transit.trim(&mut disk, &log, 0);
     assert!(Transit::open(&disk, NOW).write(&disk, id).is_some());
 
-    let place = Place { stream: span(1, 1).stream, n: 1 };
-    transit.note_placed(&mut disk, id, place, NOW);
+    let position = Position { stream: span(1, 1).stream, n: 1 };
+    transit.note_placed(&mut disk, id, position, NOW);
     assert_eq!(transit.writes().count(), 0);
-    assert_eq!(transit.take_places(&mut disk, id.writer.device), [(id, place)]);
+    assert_eq!(transit.take_positions(&mut disk, id.writer.device), [(id, position)]);
 }

@@ -18,7 +18,7 @@ use crate::{Millis, Replica};
 const KEY: &[u8] = b"wishes";
 /// A body may be gone for good, with a writer lost before custody, so nothing is asked for for ever.
 pub(crate) const GIVE_UP_AFTER: Millis = Millis::hours(14 * 24);
-const MAX_WISHES: usize = 1024;
+const MAX_FETCH_REQUESTS: usize = 1024;
 const MAX_INQUIRIES: usize = 16;
 /// With this many out, the rest are kept for what somebody is waiting for.
 const MAX_UNHURRIED_INQUIRIES: usize = 4;
@@ -26,7 +26,7 @@ pub(super) const MAX_INQUIRY_RECORDS: usize = 256;
 pub(super) const MAX_INQUIRY_NAMES: usize = 32;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Wishes {
+pub(crate) struct FetchRequests {
     /// Records that are wanted whole, and since when.
     whole: BTreeMap<RecordId, Millis>,
     /// The bodies that those records lack.
@@ -44,7 +44,7 @@ pub(crate) struct Wishes {
     pub(super) shared: BTreeSet<Load>,
 }
 
-impl Wishes {
+impl FetchRequests {
     pub fn open(disk: &dyn Disk) -> Self {
         disk.load(Table::State, KEY).unwrap_or_default()
     }
@@ -60,7 +60,7 @@ impl Wishes {
 
     pub(super) fn note_answered(&mut self, name: &str, now: Millis) {
         self.answered.retain(|_, when| now - *when < OUTLASTS_NEWS_FOR);
-        if self.answered.len() < MAX_WISHES {
+        if self.answered.len() < MAX_FETCH_REQUESTS {
             self.answered.insert(name.into(), now);
         }
     }
@@ -78,7 +78,7 @@ impl Wishes {
 
     /// Whether a record that nobody is waiting for may be wished for, and still leave most of the room to people's wishes.
     pub fn has_few(&self) -> bool {
-        self.whole.len() < MAX_WISHES / 4
+        self.whole.len() < MAX_FETCH_REQUESTS / 4
     }
 
     pub fn inquire_after_record(&mut self, id: RecordId) {
@@ -88,8 +88,8 @@ impl Wishes {
         }
     }
 
-    pub(crate) fn wish_for(&mut self, cx: &mut Context, id: RecordId) {
-        if self.whole.len() >= MAX_WISHES {
+    pub(crate) fn request_fetch(&mut self, cx: &mut Context, id: RecordId) {
+        if self.whole.len() >= MAX_FETCH_REQUESTS {
             let oldest = self.whole.iter().min_by_key(|&(_, since)| since).map(|(&id, _)| id);
             self.whole.retain(|&id, _| Some(id) != oldest);
         }
@@ -135,7 +135,7 @@ impl Replica {
     /// A contact has begun, and takes the draft with it.
     pub(crate) fn close_inquiry(&mut self) {
         self.inquire_for_members();
-        if self.wishes.close_draft(&mut self.cx) {
+        if self.fetch_requests.close_draft(&mut self.cx) {
             self.publish_asks();
         }
     }
@@ -145,12 +145,12 @@ impl Replica {
         self.adopt_reports();
         self.announce_bodies();
         let (now, mut bodies, mut fulfilled) = (self.cx.now, BTreeMap::new(), BTreeSet::new());
-        self.wishes.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
-        self.wishes.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
-        for id in self.wishes.whole.keys().copied().collect::<Vec<_>>() {
+        self.fetch_requests.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
+        self.fetch_requests.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
+        for id in self.fetch_requests.whole.keys().copied().collect::<Vec<_>>() {
             let Some(record) = self.log.index().showable(&*self.cx.disk, id) else {
                 if !self.log.index().is_complete() && self.log.writers().may_have(id) {
-                    self.wishes.inquire_after_record(id);
+                    self.fetch_requests.inquire_after_record(id);
                 }
                 continue;
             };
@@ -159,22 +159,22 @@ impl Replica {
             fulfilled.extend((lacking.is_empty() && record.origin.is_some()).then_some(id));
             bodies.extend(lacking);
         }
-        self.wishes.whole.retain(|id, _| !fulfilled.contains(id));
-        let Wishes { bodies: wished, granted, .. } = &mut self.wishes;
+        self.fetch_requests.whole.retain(|id, _| !fulfilled.contains(id));
+        let FetchRequests { bodies: wished, granted, .. } = &mut self.fetch_requests;
         granted.retain(|&(id, when)| now - when < OUTLASTS_NEWS_FOR && self.answers.has_body(id));
         let come = wished.keys().filter(|&&id| !bodies.contains_key(&id) && self.answers.has_body(id));
         granted.extend(come.map(|&id| (id, now)));
         *wished = bodies;
 
-        if self.cx.disk.get(Table::State, KEY) != Some(crate::storage::rows::encode(&self.wishes)) {
-            self.cx.disk.save(Table::State, KEY, &self.wishes);
+        if self.cx.disk.get(Table::State, KEY) != Some(crate::storage::rows::encode(&self.fetch_requests)) {
+            self.cx.disk.save(Table::State, KEY, &self.fetch_requests);
         }
-        let asks = self.wishes.asks();
-        self.scoping.address_asks(&mut self.cx, &self.districts, &self.roll, &asks);
-        if asks != Asks::default() && self.roll.is_lost(self.me.device) {
+        let asks = self.fetch_requests.asks();
+        self.scoping.address_asks(&mut self.cx, &self.districts, &self.membership, &asks);
+        if asks != Asks::default() && self.membership.is_lost(self.me.device) {
             self.publish(Topic::Found, &());
         }
-        if asks != Asks::default() || self.board.version((Topic::Asks, self.me.device)) > 0 {
+        if asks != Asks::default() || self.gossip.version((Topic::Asks, self.me.device)) > 0 {
             self.publish(Topic::Asks, &asks);
         }
     }
@@ -182,9 +182,9 @@ impl Replica {
     pub(crate) fn body(&self, id: UpdateId, digest: Digest) -> Option<Body> {
         // A body in the hold was checked against its writer's own summary when it came.
         let disk = &*self.cx.disk;
-        match self.hold.body(disk, &self.log, id) {
+        match self.body_store.body(disk, &self.log, id) {
             Some(body) => digest.allows(id, &body).then_some(body),
-            None => self.answers.body(disk, id)?.verify(disk, &self.log, &self.roll, id, Some(digest)),
+            None => self.answers.body(disk, id)?.verify(disk, &self.log, &self.membership, id, Some(digest)),
         }
     }
 

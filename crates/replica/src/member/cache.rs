@@ -1,4 +1,4 @@
-//! The pocket: the records that this device wrote, and its loans, exactly as of one vector.
+//! The cache: the records that this device wrote, and its leases, exactly as of one vector.
 //!
 //! A refresh is one row in a journal, however many records it touches. They are folded in later.
 
@@ -11,21 +11,21 @@ use floodline_names::{Likeness, Mention, NameList};
 use floodline_record::{Action, Body, DeviceId, Record, RecordId, Timestamp, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use super::loans::Loans;
+use super::leases::Leases;
 use super::{Spares, Tail, amounts, blind_edits};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Contents, Refresh, Subscribe};
 use crate::storage::rows::{Rows, decode, encode, number_in};
-use crate::version::{Heads, Stream, Vector};
+use crate::version::{HighWaterMarks, Stream, VersionVector};
 
 pub(super) const CUT: &[u8] = b"pocket";
 /// The list of names is thrown away once it has doubled, and grown by this many, since most may be stale.
 const MAX_STALE_NAMES: usize = 1024;
 const MAX_JOURNAL_BYTES: u64 = 48 << 10;
 
-/// How much of a record's past the pocket's copy has.
+/// How much of a record's past the cache's copy has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Grip {
+pub(crate) enum Pinning {
     Exact,
     /// All that this device knows of, but a hub has yet to confirm that there is no more.
     Unconfirmed,
@@ -36,7 +36,7 @@ pub(crate) enum Grip {
     Lent,
 }
 
-impl Grip {
+impl Pinning {
     /// Whether others' edits are applied. They may depend on parts of the record that the copy lacks.
     pub fn follows(self) -> bool {
         self != Self::Blind
@@ -51,15 +51,15 @@ impl Grip {
     }
 }
 
-/// What the pocket is exact as of.
+/// What the cache is exact as of.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Cut {
-    pub vector: Vector,
-    pub frontier: Vector,
+    pub vector: VersionVector,
+    pub frontier: VersionVector,
     /// The devices that had all of it on disk.
     pub witnesses: Vec<DeviceId>,
     /// This device's own writes that the vector includes.
-    pub heads: Heads,
+    pub heads: HighWaterMarks,
     pub written: BTreeMap<Stream, Timestamp>,
     pub tail: Option<Tail>,
 }
@@ -71,11 +71,11 @@ struct Page {
     replaced: Vec<RecordId>,
 }
 
-pub(crate) struct Pocket {
+pub(crate) struct Cache {
     device: DeviceId,
     pub cut: Cut,
-    kept: BTreeMap<RecordId, Grip>,
-    pub(super) loans: Loans,
+    kept: BTreeMap<RecordId, Pinning>,
+    pub(super) leases: Leases,
     unfolded: BTreeMap<RecordId, Vec<Arc<Update>>>,
     /// Records whose bodies may include some that are no longer needed.
     unswept: BTreeSet<RecordId>,
@@ -91,12 +91,12 @@ struct Merged {
     id: RecordId,
     row: Vec<u8>,
     count: usize,
-    grip: Grip,
+    pinning: Pinning,
     record: Record,
 }
 
-/// About the most that an update adds to a pocket.
-pub(crate) fn pocket_bytes(update: &Update) -> u64 {
+/// About the most that an update adds to a cache.
+pub(crate) fn cache_bytes(update: &Update) -> u64 {
     (encode(update).len() + 16 * (update.changes.len() + update.replaces.len()) + 64) as u64
 }
 
@@ -108,26 +108,26 @@ pub(crate) fn list<'a>(list: &mut NameList, record: RecordId, names: impl Iterat
     names.for_each(|(field, name)| list.add(Mention { record, field: field.into(), name }));
 }
 
-impl Pocket {
+impl Cache {
     pub fn open(disk: &dyn Disk, device: DeviceId) -> Self {
         let cut = disk.load(Table::State, CUT).unwrap_or_default();
-        let mut pocket = Self {
+        let mut cache = Self {
             device,
             cut,
             kept: BTreeMap::new(),
-            loans: Loans::open(disk),
+            leases: Leases::open(disk),
             unfolded: BTreeMap::new(),
             unswept: BTreeSet::new(),
             pages: 0,
             names: None,
             last_read: Cell::new(None),
         };
-        disk.each(Table::Pocket, &[], |key, grip| pocket.kept.extend(RecordId::from_key(key).map(|id| (id, grip))));
-        disk.each(Table::PocketJournal, &[], |key, page| {
-            pocket.turn(page);
-            pocket.pages = number_in(key) + 1;
+        disk.each(Table::Cache, &[], |key, pinning| cache.kept.extend(RecordId::from_key(key).map(|id| (id, pinning))));
+        disk.each(Table::CacheJournal, &[], |key, page| {
+            cache.turn(page);
+            cache.pages = number_in(key) + 1;
         });
-        pocket
+        cache
     }
 
     pub fn has_cut(disk: &dyn Disk) -> bool {
@@ -144,7 +144,7 @@ impl Pocket {
     fn turn(&mut self, Page { refresh, replaced }: Page) {
         self.cut.tail = Tail::after(self.cut.tail.take(), &self.cut.vector, &refresh);
         if refresh.afresh {
-            self.cut.vector = Vector::default();
+            self.cut.vector = VersionVector::default();
         }
         for (stream, n, written) in refresh.grown {
             self.cut.vector.raise(stream, n);
@@ -168,12 +168,12 @@ impl Pocket {
     }
 
     fn write_page(&mut self, disk: &mut dyn Disk, page: Page) {
-        disk.save(Table::PocketJournal, &self.pages.to_be_bytes(), &page);
+        disk.save(Table::CacheJournal, &self.pages.to_be_bytes(), &page);
         self.pages += 1;
         self.turn(page);
     }
 
-    pub fn grip(&self, id: RecordId) -> Option<Grip> {
+    pub fn pinning(&self, id: RecordId) -> Option<Pinning> {
         self.kept.get(&id).copied()
     }
 
@@ -183,25 +183,25 @@ impl Pocket {
 
     /// Whether it is here for good: this device wrote to it, or about it.
     pub fn owns(&self, id: RecordId) -> bool {
-        self.grip(id).is_some_and(|grip| grip != Grip::Lent)
+        self.pinning(id).is_some_and(|pinning| pinning != Pinning::Lent)
     }
 
-    /// All but the loans.
+    /// All but the leases.
     pub fn records(&self) -> impl Iterator<Item = RecordId> + '_ {
-        self.held_with(|grip| grip != Grip::Lent)
+        self.held_with(|pinning| pinning != Pinning::Lent)
     }
 
-    pub fn with_loans(&self) -> impl Iterator<Item = RecordId> + '_ {
+    pub fn with_leases(&self) -> impl Iterator<Item = RecordId> + '_ {
         self.kept.keys().copied()
     }
 
-    fn held_with(&self, wanted: fn(Grip) -> bool) -> impl Iterator<Item = RecordId> + '_ {
-        self.kept.iter().filter(move |&(_, &grip)| wanted(grip)).map(|(&id, _)| id)
+    fn held_with(&self, wanted: fn(Pinning) -> bool) -> impl Iterator<Item = RecordId> + '_ {
+        self.kept.iter().filter(move |&(_, &pinning)| wanted(pinning)).map(|(&id, _)| id)
     }
 
     /// The records that only a copy can bring up to date.
     pub fn blind(&self) -> impl Iterator<Item = RecordId> + '_ {
-        self.held_with(|grip| !grip.follows())
+        self.held_with(|pinning| !pinning.follows())
     }
 
     pub fn subscription(&self) -> Subscribe {
@@ -213,16 +213,16 @@ impl Pocket {
             witnesses: self.cut.witnesses.clone(),
             past: None,
             beyond: Vec::new(),
-            exact: self.held_with(|grip| grip == Grip::Exact).collect(),
-            inexact: self.held_with(|grip| grip == Grip::Unconfirmed || !grip.follows()).collect(),
-            lent: self.loans.latest_first(),
+            exact: self.held_with(|pinning| pinning == Pinning::Exact).collect(),
+            inexact: self.held_with(|pinning| pinning == Pinning::Unconfirmed || !pinning.follows()).collect(),
+            lent: self.leases.latest_first(),
         }
     }
 
     /// Which updates are in the records that are exact. Nothing if one of them cannot be read.
     pub fn contents(&self, disk: &dyn Disk) -> Option<Contents> {
         let mut contents = Contents::default();
-        for id in self.held_with(Grip::follows) {
+        for id in self.held_with(Pinning::follows) {
             let record = self.get(disk, id)?;
             contents.unnamed.extend(record.last_edits().is_none().then_some((id, record.version.updates)));
             let lasts =
@@ -239,44 +239,44 @@ impl Pocket {
         }
     }
 
-    fn save(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip, record: &Record) {
-        let row = encode(&(grip, record));
-        disk.put(Table::Pocket, &id.to_key(), &row);
-        let was_own = self.kept.insert(id, grip).is_some_and(|old| old != Grip::Lent);
-        if was_own && grip.follows() && record.origin.is_some() {
+    fn save(&mut self, disk: &mut dyn Disk, id: RecordId, pinning: Pinning, record: &Record) {
+        let row = encode(&(pinning, record));
+        disk.put(Table::Cache, &id.to_key(), &row);
+        let was_own = self.kept.insert(id, pinning).is_some_and(|old| old != Pinning::Lent);
+        if was_own && pinning.follows() && record.origin.is_some() {
             blind_edits::forget(disk, id);
         }
-        if grip == Grip::Lent {
-            self.loans.weigh(id, row.len());
-        } else if self.loans.end(id).is_some() {
-            self.loans.save(disk);
+        if pinning == Pinning::Lent {
+            self.leases.weigh(id, row.len());
+        } else if self.leases.end(id).is_some() {
+            self.leases.save(disk);
         }
     }
 
     /// Starts keeping a record that is not yet kept.
-    pub fn keep(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip, record: &Record) {
-        self.save(disk, id, grip, record);
+    pub fn keep(&mut self, disk: &mut dyn Disk, id: RecordId, pinning: Pinning, record: &Record) {
+        self.save(disk, id, pinning, record);
         self.list_names(id, record.names());
     }
 
     /// Puts in a copy that is exact as of the cut, in place of whatever was here.
-    pub fn replace(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip, record: &Record) {
+    pub fn replace(&mut self, disk: &mut dyn Disk, id: RecordId, pinning: Pinning, record: &Record) {
         if self.kept.contains_key(&id) {
             self.supersede(disk, vec![id]);
         }
-        self.keep(disk, id, grip, record);
+        self.keep(disk, id, pinning, record);
     }
 
-    pub fn regrip(&mut self, disk: &mut dyn Disk, id: RecordId, grip: Grip) {
+    pub fn regrip(&mut self, disk: &mut dyn Disk, id: RecordId, pinning: Pinning) {
         if let Some(record) = self.get(disk, id) {
-            self.replace(disk, id, grip, &record);
+            self.replace(disk, id, pinning, &record);
         }
     }
 
     pub fn release(&mut self, disk: &mut dyn Disk, records: Vec<RecordId>) {
         for &id in &records {
             self.kept.remove(&id);
-            disk.delete(Table::Pocket, &id.to_key());
+            disk.delete(Table::Cache, &id.to_key());
             Self::drop_bodies(disk, id);
         }
         self.supersede(disk, records);
@@ -295,7 +295,7 @@ impl Pocket {
     pub fn with_subjects(&self, disk: &dyn Disk, id: RecordId) -> (Vec<RecordId>, bool) {
         let (mut records, mut next) = (Vec::new(), Some(id));
         while let Some(id) = next.filter(|id| !records.contains(id)) {
-            let is_here = records.len() <= MAX_ABOUT_DEPTH && self.grip(id).is_some_and(Grip::follows);
+            let is_here = records.len() <= MAX_ABOUT_DEPTH && self.pinning(id).is_some_and(Pinning::follows);
             let Some(record) = self.get(disk, id).filter(|_| is_here) else {
                 return (records, false);
             };
@@ -308,7 +308,12 @@ impl Pocket {
     pub fn refresh(&mut self, disk: &mut dyn Disk, mut refresh: Refresh) {
         let mut replaced = Vec::new();
         for (id, record) in std::mem::take(&mut refresh.copies) {
-            self.keep(disk, id, if self.grip(id) == Some(Grip::Lent) { Grip::Lent } else { Grip::Exact }, &record);
+            self.keep(
+                disk,
+                id,
+                if self.pinning(id) == Some(Pinning::Lent) { Pinning::Lent } else { Pinning::Exact },
+                &record,
+            );
             replaced.push(id);
         }
         self.write_page(disk, Page { refresh, replaced });
@@ -317,25 +322,25 @@ impl Pocket {
     /// The record as of the cut, without own writes that are beyond it.
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
         self.kept.get(&id)?;
-        let row = disk.get(Table::Pocket, &id.to_key())?;
-        let Some(updates) = self.unfolded.get(&id) else { return decode(&row).map(|(_, record): (Grip, _)| record) };
-        let (count, (grip, mut record)) = match self.last_read.take() {
-            Some(merged) if merged.id == id && merged.row == row => (merged.count, (merged.grip, merged.record)),
+        let row = disk.get(Table::Cache, &id.to_key())?;
+        let Some(updates) = self.unfolded.get(&id) else { return decode(&row).map(|(_, record): (Pinning, _)| record) };
+        let (count, (pinning, mut record)) = match self.last_read.take() {
+            Some(merged) if merged.id == id && merged.row == row => (merged.count, (merged.pinning, merged.record)),
             _ => (0, decode(&row)?),
         };
-        for update in updates[count..].iter().filter(|update| grip.follows() || self.is_own(update.id)) {
-            grip.apply(&mut record, update);
+        for update in updates[count..].iter().filter(|update| pinning.follows() || self.is_own(update.id)) {
+            pinning.apply(&mut record, update);
         }
-        self.last_read.set(Some(Merged { id, row, count: updates.len(), grip, record: record.clone() }));
+        self.last_read.set(Some(Merged { id, row, count: updates.len(), pinning, record: record.clone() }));
         Some(record)
     }
 
-    /// Mentions in kept records, loans included. Some may have gone stale.
+    /// Mentions in kept records, leases included. Some may have gone stale.
     pub fn search(&mut self, disk: &dyn Disk, query: &str) -> Vec<(Mention, Likeness)> {
         self.names.take_if(|(names, built_with)| names.count() > 2 * *built_with + MAX_STALE_NAMES);
         let names = self.names.take().unwrap_or_else(|| {
             let mut names = NameList::default();
-            for (id, record) in self.with_loans().filter_map(|id| Some((id, self.get(disk, id)?))) {
+            for (id, record) in self.with_leases().filter_map(|id| Some((id, self.get(disk, id)?))) {
                 list(&mut names, id, record.names());
             }
             let count = names.count();
@@ -346,7 +351,7 @@ impl Pocket {
 
     /// Folds the journal in, if it has grown long. `is_beyond` tells own writes that the cut does not include yet.
     pub fn tidy(&mut self, disk: &mut dyn Disk, is_beyond: impl Fn(UpdateId) -> bool) {
-        if disk.bytes(Table::PocketJournal) >= MAX_JOURNAL_BYTES.min(disk.capacity() / 128) {
+        if disk.bytes(Table::CacheJournal) >= MAX_JOURNAL_BYTES.min(disk.capacity() / 128) {
             self.fold(disk, is_beyond);
         }
     }
@@ -355,22 +360,22 @@ impl Pocket {
         let touched: BTreeSet<_> = self.unfolded.keys().chain(&self.unswept).copied().collect();
         for id in touched {
             let updates = self.take_unfolded(id);
-            let (Some(mut record), Some(grip)) = (self.get(disk, id), self.grip(id)) else { continue };
+            let (Some(mut record), Some(pinning)) = (self.get(disk, id), self.pinning(id)) else { continue };
             let mut noted = Vec::new();
-            for update in updates.iter().filter(|update| grip.follows() || self.is_own(update.id)) {
-                noted.extend(amounts::noted(&record, update).filter(|_| grip != Grip::Lent));
-                grip.apply(&mut record, update);
+            for update in updates.iter().filter(|update| pinning.follows() || self.is_own(update.id)) {
+                noted.extend(amounts::noted(&record, update).filter(|_| pinning != Pinning::Lent));
+                pinning.apply(&mut record, update);
             }
             amounts::save(disk, id, noted);
             if !updates.is_empty() {
-                self.save(disk, id, grip, &record);
+                self.save(disk, id, pinning, &record);
             }
             if self.unswept.contains(&id) || updates.iter().any(|update| !update.replaces.is_empty()) {
                 let needed = record.bodies();
                 for body in
                     self.body_ids(disk, id).into_iter().filter(|&body| !needed.contains_key(&body) && !is_beyond(body))
                 {
-                    disk.delete(Table::PocketBodies, &body_key(id, body));
+                    disk.delete(Table::CacheBodies, &body_key(id, body));
                 }
             }
         }
@@ -378,25 +383,25 @@ impl Pocket {
         self.unfolded.clear();
         self.unswept.clear();
         Spares::save_with_row(disk, CUT, &self.cut);
-        (0..std::mem::take(&mut self.pages)).for_each(|page| disk.delete(Table::PocketJournal, &page.to_be_bytes()));
+        (0..std::mem::take(&mut self.pages)).for_each(|page| disk.delete(Table::CacheJournal, &page.to_be_bytes()));
     }
 
     pub fn drop_bodies(disk: &mut dyn Disk, record: RecordId) {
-        disk.clear(Table::PocketBodies, &record.to_key());
+        disk.clear(Table::CacheBodies, &record.to_key());
     }
 
-    /// How much more room the pocket would take with this copy of a record.
+    /// How much more room the cache would take with this copy of a record.
     pub fn growth(disk: &dyn Disk, id: RecordId, copy: &Record) -> u64 {
-        let old = disk.get(Table::Pocket, &id.to_key()).map_or(0, |row| row.len());
+        let old = disk.get(Table::Cache, &id.to_key()).map_or(0, |row| row.len());
         crate::storage::rows::encode(copy).len().saturating_sub(old) as u64
     }
 
     pub fn put_body(disk: &mut dyn Disk, record: RecordId, id: UpdateId, body: &Body) {
-        disk.save(Table::PocketBodies, &body_key(record, id), body);
+        disk.save(Table::CacheBodies, &body_key(record, id), body);
     }
 
     pub fn body(disk: &dyn Disk, record: RecordId, id: UpdateId) -> Option<Body> {
-        disk.load(Table::PocketBodies, &body_key(record, id))
+        disk.load(Table::CacheBodies, &body_key(record, id))
     }
 
     /// Those that it has of some bodies whose records are not known.
@@ -405,9 +410,9 @@ impl Pocket {
         let mut found: BTreeMap<_, _> = ids.iter().filter_map(|&id| Some((id, Self::body(disk, id, id)?))).collect();
         let others: Vec<_> = ids.iter().filter(|id| !found.contains_key(id)).map(|&id| (id, id.to_key())).collect();
         if !others.is_empty() {
-            for key in disk.keys(Table::PocketBodies, &[]) {
+            for key in disk.keys(Table::CacheBodies, &[]) {
                 let id = others.iter().find(|(_, suffix)| key.ends_with(suffix)).map(|&(id, _)| id);
-                found.extend(id.and_then(|id| Some((id, disk.load(Table::PocketBodies, &key)?))));
+                found.extend(id.and_then(|id| Some((id, disk.load(Table::CacheBodies, &key)?))));
             }
         }
         found
@@ -415,14 +420,14 @@ impl Pocket {
 
     pub fn body_ids(&self, disk: &dyn Disk, record: RecordId) -> Vec<UpdateId> {
         let prefix = record.to_key();
-        disk.keys(Table::PocketBodies, &prefix)
+        disk.keys(Table::CacheBodies, &prefix)
             .iter()
             .filter_map(|key| UpdateId::from_key(&key[prefix.len()..]))
             .collect()
     }
 
-    /// Whether the pocket's copy of a record is as good as a hub's.
+    /// Whether the cache's copy of a record is as good as a hub's.
     pub fn keeps(&self, id: RecordId) -> bool {
-        matches!(self.grip(id), Some(Grip::Exact | Grip::Unconfirmed))
+        matches!(self.pinning(id), Some(Pinning::Exact | Pinning::Unconfirmed))
     }
 }

@@ -1,6 +1,6 @@
 //! Telling a member that a part of the log which it has shown seems lost with every disk that had it.
 //!
-//! Its pocket would otherwise wait for ever for places that no log has. Nobody can prove that no carrier has them, so
+//! Its cache would otherwise wait for ever for positions that no log has. Nobody can prove that no carrier has them, so
 //! it takes the absence of all their witnesses, and a long wait. Even then nothing is shown out of order: the member
 //! only offers its person the choice of carrying on.
 
@@ -12,13 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use super::subscription::Subscription;
 use crate::custody::COPIES;
-use crate::gossip::state::Board;
+use crate::gossip::state::GossipState;
 use crate::hub::Hub;
 use crate::link::message::ToMember;
 use crate::log::indexed::IndexedLog;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::Rows;
-use crate::version::{Span, Stream, Vector};
+use crate::version::{Span, Stream, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 const KEY: &[u8] = b"forsaken";
@@ -36,13 +36,13 @@ struct Absence {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Forsaken {
+pub(crate) struct LostSpans {
     /// Streams of which something is awaited, and none of whose witnesses can bring it.
     absent: BTreeMap<Stream, Absence>,
-    vector: Vector,
+    vector: VersionVector,
 }
 
-impl Forsaken {
+impl LostSpans {
     pub fn open(disk: &dyn Disk) -> Self {
         disk.load(Table::State, KEY).unwrap_or_default()
     }
@@ -55,43 +55,44 @@ impl Forsaken {
     }
 
     /// Whether the log has all of `needs` that is still worth waiting for.
-    pub(super) fn meets(&self, log: &IndexedLog, needs: &Vector) -> bool {
+    pub(super) fn meets(&self, log: &IndexedLog, needs: &VersionVector) -> bool {
         needs.iter().all(|(stream, n)| n <= log.known(stream).max(self.vector.get(stream)))
     }
 }
 
 impl Hub {
     /// A witness that is here would have brought it by now.
-    fn may_yet_bring(&self, roll: &Roll, witness: DeviceId) -> bool {
-        !roll.is_lost(witness) && self.members.values().all(|member| member.device != witness)
+    fn may_yet_bring(&self, membership: &Membership, witness: DeviceId) -> bool {
+        !membership.is_lost(witness) && self.members.values().all(|member| member.device != witness)
     }
 }
 
 /// Whether some receipt speaks of more of a stream than the log has.
-fn is_on_its_way(board: &Board, hub: &Hub, roll: &Roll, log: &IndexedLog, stream: Stream) -> bool {
-    let mut pledges = board.holdings().iter().filter(|&(&holder, _)| hub.may_yet_bring(roll, holder));
-    pledges.any(|(_, holdings)| holdings.within(stream).lots().any(|lot| !log.vector().has(lot.span)))
+fn is_on_its_way(gossip: &GossipState, hub: &Hub, membership: &Membership, log: &IndexedLog, stream: Stream) -> bool {
+    let mut pledges = gossip.holdings().iter().filter(|&(&holder, _)| hub.may_yet_bring(membership, holder));
+    pledges
+        .any(|(_, holdings)| holdings.within(stream).body_ranges().any(|body_range| !log.vector().has(body_range.span)))
 }
 
 impl Replica {
-    /// A pocket is never taken back over what its device has shown. That is for a person to ask.
-    pub(super) fn tell_of_loss(&mut self, member: LinkId, pocket: &Vector) {
-        let ahead = pocket.iter().map(|(stream, last)| Span { stream, first: self.log.known(stream) + 1, last });
+    /// A cache is never taken back over what its device has shown. That is for a person to ask.
+    pub(super) fn tell_of_loss(&mut self, member: LinkId, cache: &VersionVector) {
+        let ahead = cache.iter().map(|(stream, last)| Span { stream, first: self.log.known(stream) + 1, last });
         let lost: Vec<_> = ahead.filter(|span| span.first <= span.last).collect();
-        if self.duty.is_sequencing() && !lost.is_empty() && self.forsaken.meets(&self.log, pocket) {
-            self.send(member, ToMember::Forsaken(lost));
+        if self.duty.is_sequencing() && !lost.is_empty() && self.lost_spans.meets(&self.log, cache) {
+            self.send(member, ToMember::LostSpans(lost));
         }
     }
 
-    pub(crate) fn review_forsaken(&mut self) {
+    pub(crate) fn review_lost_spans(&mut self) {
         let parked = self.hub.members.values().filter_map(|member| match &member.subscription {
             Subscription::Parked(parked) => Some((&parked.vector, &parked.witnesses[..])),
             _ => None,
         });
-        let (mut absent, mut lost) = (BTreeMap::new(), Vector::default());
+        let (mut absent, mut lost) = (BTreeMap::new(), VersionVector::default());
         for (needs, witnesses) in parked.filter(|_| self.duty.is_sequencing()) {
-            if self.forsaken.meets(&self.log, needs)
-                || witnesses.iter().any(|&witness| self.hub.may_yet_bring(&self.roll, witness))
+            if self.lost_spans.meets(&self.log, needs)
+                || witnesses.iter().any(|&witness| self.hub.may_yet_bring(&self.membership, witness))
             {
                 continue;
             }
@@ -99,20 +100,20 @@ impl Replica {
             for (stream, n) in needs
                 .beyond(self.log.vector())
                 .iter()
-                .filter(|&(stream, _)| !is_on_its_way(&self.board, &self.hub, &self.roll, &self.log, stream))
+                .filter(|&(stream, _)| !is_on_its_way(&self.gossip, &self.hub, &self.membership, &self.log, stream))
             {
                 let absence =
-                    *self.forsaken.absent.get(&stream).unwrap_or(&Absence { since: self.cx.now, contacts: 0 });
+                    *self.lost_spans.absent.get(&stream).unwrap_or(&Absence { since: self.cx.now, contacts: 0 });
                 absent.insert(stream, absence);
                 if self.cx.now - absence.since >= grace && absence.contacts >= LEAST_CONTACTS {
                     lost.raise(stream, n);
                 }
             }
         }
-        if absent != self.forsaken.absent || !lost.is_empty() {
-            self.forsaken.absent = absent;
-            self.forsaken.vector.merge(&lost);
-            self.cx.disk.save(Table::State, KEY, &self.forsaken);
+        if absent != self.lost_spans.absent || !lost.is_empty() {
+            self.lost_spans.absent = absent;
+            self.lost_spans.vector.merge(&lost);
+            self.cx.disk.save(Table::State, KEY, &self.lost_spans);
         }
         if !lost.is_empty() {
             tracing::warn!(streams = lost.len(), "updates that a member has shown seem lost with all their holders");

@@ -1,4 +1,4 @@
-//! A slice: the summaries of a span of one stream, sealed once and never changed.
+//! A segment: the summaries of a span of one stream, sealed once and never changed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,20 +11,20 @@ use super::entry::{Chain, Entry, Proof};
 use crate::index::index_bytes;
 use crate::storage::rows::{decode, encode};
 use crate::storage::trailing::Trailing;
-use crate::version::{Span, Vector};
+use crate::version::{Span, VersionVector};
 
 /// Ordinary summaries stay far below this. Bulky ones are split, so that a nearly full device can take some.
-const MAX_SLICE_BYTES: usize = 64 << 10;
+const MAX_SEGMENT_BYTES: usize = 64 << 10;
 /// Even an update that adds nothing to the index adds about this much to the shelf.
 const LEAST_BYTES: u64 = 48;
 
-/// A slice as it is stored and sent. It proves itself: no other slice is needed to verify it.
+/// A segment as it is stored and sent. It proves itself: no other segment is needed to verify it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sealed {
     pub span: Span,
-    /// What its first entry needs. A slice ends wherever a later entry needs more, so that no two
-    /// slices can wait for each other.
-    pub needs: Vector,
+    /// What its first entry needs. A segment ends wherever a later entry needs more, so that no two
+    /// segments can wait for each other.
+    pub needs: VersionVector,
     pub proof: Proof<Chain>,
     /// One for each run of consecutive updates by one writer, in the order in which the runs begin.
     pub runs: Vec<Proof>,
@@ -34,13 +34,13 @@ pub(crate) struct Sealed {
     pub imprint: Trailing<Imprint>,
 }
 
-pub(crate) struct Slice {
+pub(crate) struct Segment {
     pub span: Span,
-    pub needs: Vector,
+    pub needs: VersionVector,
     pub updates: Vec<Arc<Update>>,
     /// The updates that are their writers' first.
     pub firsts: BTreeSet<UpdateId>,
-    /// The spans of camp streams that an edition stands for. A camp's own slice has none.
+    /// The spans of camp streams that an edition stands for. A camp's own segment has none.
     pub cut: Vec<Span>,
 }
 
@@ -65,32 +65,32 @@ impl Runs {
     }
 }
 
-/// How many of `entries`, which are of one stream and in order, go in the next slice.
-fn next_slice(entries: &[Entry]) -> usize {
+/// How many of `entries`, which are of one stream and in order, go in the next segment.
+fn next_segment(entries: &[Entry]) -> usize {
     let mut weight = 0;
     let mut chains = BTreeMap::new();
     let mut chain = None;
     let fits = |(index, entry): &(usize, &Entry)| {
         let (write, id) = (&entry.write, entry.write.update.id);
         weight += write.update.weight();
-        // A device that signs two histories must not be able to spoil a slice for everyone in it.
-        let previous = chains.insert(id.writer, (id.seq, write.head().tie()));
+        // A device that signs two histories must not be able to spoil a segment for everyone in it.
+        let previous = chains.insert(id.writer, (id.seq, write.head().as_previous()));
         let forked = previous.is_some_and(|(seq, head)| seq.wrapping_add(1) == id.seq && head != write.proof.before)
             || chain.replace(entry.head()).is_some_and(|head| head != entry.proof.before);
-        let follows = entry.place.n - entries[0].place.n == *index as u32;
+        let follows = entry.position.n - entries[0].position.n == *index as u32;
         *index == 0 || (follows && entry.needs.is_empty() && weight <= MAX_PACKED_WEIGHT && !forked)
     };
     entries.iter().take(MAX_PACKED).enumerate().take_while(fits).count()
 }
 
-impl From<&Entry> for Slice {
-    fn from(Entry { write, place, needs, .. }: &Entry) -> Self {
-        Self::new((*place).into(), needs.clone(), &[write.proof], vec![write.update.clone()])
+impl From<&Entry> for Segment {
+    fn from(Entry { write, position, needs, .. }: &Entry) -> Self {
+        Self::new((*position).into(), needs.clone(), &[write.proof], vec![write.update.clone()])
     }
 }
 
-impl Slice {
-    pub fn new(span: Span, needs: Vector, runs: &[Proof], updates: Vec<Update>) -> Self {
+impl Segment {
+    pub fn new(span: Span, needs: VersionVector, runs: &[Proof], updates: Vec<Update>) -> Self {
         let (mut numbers, mut firsts) = (Runs::default(), BTreeSet::new());
         for id in updates.iter().map(|update| update.id) {
             let next = numbers.count;
@@ -103,13 +103,13 @@ impl Slice {
 
     /// Seals the first of `entries`, and says how many. Any device that holds them makes the same bytes.
     pub fn seal_next(entries: &[Entry]) -> (usize, Vec<u8>) {
-        let mut count = next_slice(entries);
+        let mut count = next_segment(entries);
         loop {
             let bytes = Self::seal(&entries[..count]);
-            if bytes.len() <= MAX_SLICE_BYTES || count == 1 {
+            if bytes.len() <= MAX_SEGMENT_BYTES || count == 1 {
                 return (count, bytes);
             }
-            count = (count * MAX_SLICE_BYTES / bytes.len() * 3 / 4).max(1);
+            count = (count * MAX_SEGMENT_BYTES / bytes.len() * 3 / 4).max(1);
         }
     }
 
@@ -123,7 +123,7 @@ impl Slice {
             }
         }
         encode(&Sealed {
-            span: Span { stream: first.place.stream, first: first.place.n, last: last.place.n },
+            span: Span { stream: first.position.stream, first: first.position.n, last: last.position.n },
             needs: first.needs.clone(),
             proof: Proof { before: first.proof.before, signature: last.proof.signature },
             runs,
@@ -132,7 +132,7 @@ impl Slice {
         })
     }
 
-    /// Opens a slice from this device's own disk, which was verified when it came.
+    /// Opens a segment from this device's own disk, which was verified when it came.
     pub fn reopen(bytes: &[u8]) -> Option<Self> {
         let sealed: Sealed = decode(bytes)?;
         if sealed.imprint.0.is_some() {
@@ -147,7 +147,7 @@ impl Slice {
         sealed.len() as u64 + self.updates.iter().map(|update| growth(update)).sum::<u64>()
     }
 
-    /// Each update with its place's number.
+    /// Each update with its position's number.
     pub fn entries(&self) -> impl Iterator<Item = (u32, &Update)> {
         (self.span.first..=self.span.last).zip(self.updates.iter().map(Arc::as_ref))
     }

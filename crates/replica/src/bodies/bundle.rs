@@ -1,4 +1,4 @@
-//! A parcel: the bodies of one lot, compressed together.
+//! A bundle: the bodies of one lot, compressed together.
 
 use std::collections::BTreeSet;
 
@@ -6,67 +6,67 @@ use floodline_fleet::{Role, SecretKey, Signature};
 use floodline_record::{Body, DeviceId, Digest, MAX_WRITE_BYTES, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
-use crate::custody::holdings::{Lane, Lot};
+use crate::custody::holdings::{BodyRange, Lane};
 use crate::link::fault::Fault;
 use crate::log::Entry;
-use crate::membership::Roll;
+use crate::membership::Membership;
 use crate::storage::rows::{decode, encode};
 use crate::version::Span;
 
-/// A parcel is closed at this size before compression. More compresses better, but is slower to read one body from.
+/// A bundle is closed at this size before compression. More compresses better, but is slower to read one body from.
 const FULL_BYTES: usize = 128 << 10;
 const MAX_BYTES: usize = 2 * FULL_BYTES + 4 * MAX_WRITE_BYTES;
 const REMAINS: &str = "remains";
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Parcel {
-    pub lot: Lot,
+pub(crate) struct Bundle {
+    pub body_range: BodyRange,
     /// On remains: the word of the shelter that made them, since no carrier can tell what may be left out.
     thinned_by: Option<(DeviceId, Signature)>,
     #[serde(with = "serde_bytes")]
     packed: Vec<u8>,
 }
 
-impl Parcel {
-    /// Parcels that between them cover `span` in both lanes. `bodies` are in order, each with its place's number.
+impl Bundle {
+    /// Bundles that between them cover `span` in both lanes. `bodies` are in order, each with its position's number.
     pub fn wrap(span: Span, bodies: &[(u32, Lane, UpdateId, &Body)]) -> Vec<Self> {
-        let mut parcels = Vec::new();
+        let mut bundles = Vec::new();
         for lane in Lane::BOTH {
             let (mut first, mut batch, mut bytes) = (span.first, Vec::new(), 0);
             for &(n, _, id, body) in bodies.iter().filter(|body| body.1 == lane) {
                 if bytes >= FULL_BYTES {
-                    parcels.push(Self::new(Lot { lane, span: Span { first, last: n - 1, ..span } }, &batch));
+                    bundles.push(Self::new(BodyRange { lane, span: Span { first, last: n - 1, ..span } }, &batch));
                     (first, batch, bytes) = (n, Vec::new(), 0);
                 }
                 bytes += body.bytes() + 3 * body.0.len() + 16;
                 batch.push((id, body));
             }
-            parcels.push(Self::new(Lot { lane, span: Span { first, ..span } }, &batch));
+            bundles.push(Self::new(BodyRange { lane, span: Span { first, ..span } }, &batch));
         }
-        parcels
+        bundles
     }
 
-    /// The same for one slice's entries.
+    /// The same for one segment's entries.
     pub fn wrap_entries(entries: &[Entry]) -> Vec<Self> {
-        let (first, last) = (entries[0].place, entries[entries.len() - 1].place);
-        let with_body = entries.iter().filter_map(|Entry { write, place, .. }| {
-            Some((place.n, Lane::of(&write.update), write.update.id, write.body.as_ref()?))
+        let (first, last) = (entries[0].position, entries[entries.len() - 1].position);
+        let with_body = entries.iter().filter_map(|Entry { write, position, .. }| {
+            Some((position.n, Lane::of(&write.update), write.update.id, write.body.as_ref()?))
         });
         Self::wrap(Span { stream: first.stream, first: first.n, last: last.n }, &with_body.collect::<Vec<_>>())
     }
 
-    pub fn new(lot: Lot, bodies: &[(UpdateId, &Body)]) -> Self {
+    pub fn new(body_range: BodyRange, bodies: &[(UpdateId, &Body)]) -> Self {
         let packed = match bodies {
             [] => Vec::new(),
             _ => deflate(&encode(bodies)),
         };
-        Self { lot, packed, thinned_by: None }
+        Self { body_range, packed, thinned_by: None }
     }
 
     pub fn remains(span: Span, bodies: &[(UpdateId, Body)], shelter: DeviceId, secret: &SecretKey) -> Self {
         let bodies: Vec<_> = bodies.iter().map(|(id, body)| (*id, body)).collect();
-        let parcel = Self::new(Lot { lane: Lane::Remains, span }, &bodies);
-        Self { thinned_by: Some((shelter, secret.sign(REMAINS, &encode(&parcel)))), ..parcel }
+        let bundle = Self::new(BodyRange { lane: Lane::Remains, span }, &bodies);
+        Self { thinned_by: Some((shelter, secret.sign(REMAINS, &encode(&bundle)))), ..bundle }
     }
 
     pub fn open(&self) -> Option<Vec<(UpdateId, Body)>> {
@@ -81,18 +81,18 @@ impl Parcel {
     }
 
     /// Checks that it has exactly the bodies that its lot's summaries announce, or some of them on a
-    /// shelter's word. Returns those that it has, with their places' numbers.
+    /// shelter's word. Returns those that it has, with their positions' numbers.
     pub fn verify(
         mut self,
-        roll: &Roll,
+        membership: &Membership,
         mut announced: Vec<(u32, UpdateId, Digest)>,
     ) -> Result<Vec<(u32, UpdateId, Body)>, Fault> {
         let bodies = self.open().ok_or(Fault::Forged)?;
-        match (self.lot.lane, self.thinned_by.take()) {
+        match (self.body_range.lane, self.thinned_by.take()) {
             (Lane::Creates | Lane::Edits, None) => {}
             (Lane::Remains, Some((shelter, signature))) => {
-                roll.verify(shelter, REMAINS, &encode(&self), &signature)?;
-                roll.get(shelter).filter(|author| author.role == Role::Shelter).ok_or(Fault::Forged)?;
+                membership.verify(shelter, REMAINS, &encode(&self), &signature)?;
+                membership.get(shelter).filter(|author| author.role == Role::Shelter).ok_or(Fault::Forged)?;
                 let kept: BTreeSet<_> = bodies.iter().map(|(id, _)| id).collect();
                 announced.retain(|(_, id, _)| kept.contains(id));
             }

@@ -1,0 +1,371 @@
+//! The hold: the bodies that this device has pledged to keep.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{Body, DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use super::bundle::Bundle;
+use super::unpacked::Unpacked;
+use crate::Millis;
+use crate::custody::holdings::{BodyRange, Holdings, Lane};
+use crate::link::fault::Fault;
+use crate::log::{Entry, Log};
+use crate::membership::Membership;
+use crate::storage::rows::{Rows, decode, encode};
+use crate::version::{Position, Span, Stream};
+
+const SETBACKS: &[u8] = b"setbacks";
+const CARRIER_COMES_WITHIN: Millis = Millis::hours(48);
+
+/// A reader that is further behind than this weighs every bundle again, which then costs little more than the changes would.
+const MAX_CHANGES: usize = 1 << 12;
+
+/// Counts the changes to the hold's bundles, and to what is known of their other holders.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Revision(usize);
+
+/// How a bundle came to be here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Provenance {
+    /// It was written in this device's camp.
+    Native,
+    /// This is the copy that is counted on to reach the three sites.
+    Charge,
+    /// Other copies are on their way too.
+    Spare,
+}
+
+/// What is known of a bundle without opening it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub bytes: u32,
+    pub provenance: Provenance,
+    /// The devices outside the camp that have confirmed a copy from this one.
+    pub handed_to: Vec<DeviceId>,
+    pub arrived: Millis,
+    /// Its age in hours then.
+    age: u8,
+    /// When it came, or was last handed on.
+    pub moved: Millis,
+    /// The best score among the carriers that it was handed to.
+    pub best_carrier: f32,
+    /// How many setbacks there had been when it last moved.
+    setbacks: u32,
+    /// It has been found to be lasting since the last setback, which saves finding that again.
+    #[serde(skip)]
+    pub is_lasting: bool,
+    /// A handheld hub took it in this run for shelters further on, and no vehicle has taken it from here yet.
+    #[serde(skip)]
+    pub awaits_a_carrier: bool,
+}
+
+impl Manifest {
+    /// Of a bundle that was written in this camp at time zero, and has not moved.
+    #[cfg(test)]
+    pub fn native() -> Self {
+        Self {
+            bytes: 1,
+            provenance: Provenance::Native,
+            handed_to: Vec::new(),
+            arrived: Millis(0),
+            age: 0,
+            moved: Millis(0),
+            best_carrier: 0.0,
+            setbacks: 0,
+            is_lasting: false,
+            awaits_a_carrier: false,
+        }
+    }
+
+    /// Whether it should stay for the next vehicle, even though it is safe elsewhere and room is short.
+    pub fn is_passing_through(&self, now: Millis) -> bool {
+        self.awaits_a_carrier && now - self.arrived < CARRIER_COMES_WITHIN
+    }
+
+    pub fn age(&self, now: Millis) -> u8 {
+        self.age.saturating_add(((now - self.arrived).0 / Millis::hours(1).0).try_into().unwrap_or(u8::MAX))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct BodyStore {
+    pub bundles: BTreeMap<BodyRange, Manifest>,
+    /// The bundles and the log's loose entries together.
+    held: Holdings,
+    /// Streams of which more is held than when `take_grown` was last called.
+    grown: BTreeSet<Stream>,
+    /// Heavy bundles of edits, whose remains are about to be made.
+    pub(super) rested: Vec<BodyRange>,
+    /// How often this disk has had word that what was lasting may be so no longer.
+    setbacks: u32,
+    unpacked: RefCell<Unpacked>,
+    revision: Revision,
+    /// The bundle of each of the latest revisions.
+    changes: VecDeque<BodyRange>,
+}
+
+impl BodyStore {
+    pub fn open(disk: &dyn Disk, log: &Log) -> Self {
+        let mut body_store = Self { setbacks: disk.load(Table::State, SETBACKS).unwrap_or(0), ..Self::default() };
+        disk.each(Table::Manifest, &[], |key, manifest| {
+            body_store.bundles.extend(decode(key).map(|body_range| (body_range, manifest)))
+        });
+        body_store.recount(log);
+        body_store
+    }
+
+    fn recount(&mut self, log: &Log) {
+        let loose = log.loose_spans().flat_map(BodyRange::both);
+        self.held = self.bundles.keys().copied().chain(loose).collect();
+    }
+
+    pub fn held(&self) -> &Holdings {
+        &self.held
+    }
+
+    pub(super) fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// In order. It is nothing if any bundle may have changed.
+    pub(super) fn changed_since(&self, then: Revision) -> Option<Vec<BodyRange>> {
+        let first = self.changes.len().checked_sub(self.revision.0 - then.0)?;
+        Some(Vec::from_iter(BTreeSet::from_iter(self.changes.range(first..).copied())))
+    }
+
+    fn note_change(&mut self, body_range: BodyRange) {
+        if self.changes.len() == MAX_CHANGES {
+            self.changes.pop_front();
+        }
+        self.changes.push_back(body_range);
+        self.revision.0 += 1;
+    }
+
+    /// Something has happened that may bear on every bundle.
+    pub fn note_all_changed(&mut self) {
+        self.changes.clear();
+        self.revision.0 += 1;
+    }
+
+    /// Another device's receipt has replaced an earlier one.
+    pub fn note_receipt(&mut self, before: &Holdings, after: &Holdings) {
+        for BodyRange { lane, span } in after.beyond(before).chain(before.beyond(after)) {
+            let earlier =
+                self.bundles.range(..=BodyRange { lane, span: Span { first: span.last, last: u32::MAX, ..span } });
+            // This can miss a bundle that has a shorter one within it, which then waits for the next queue.
+            let overlaps = |body_range: &BodyRange| {
+                body_range.lane == lane && body_range.span.stream == span.stream && body_range.span.last >= span.first
+            };
+            let body_ranges: Vec<_> = earlier.rev().map(|(&body_range, _)| body_range).take_while(overlaps).collect();
+            body_ranges.into_iter().for_each(|body_range| self.note_change(body_range));
+        }
+    }
+
+    pub fn has_any_of(&self, span: Span) -> bool {
+        BodyRange::both(span).into_iter().any(|body_range| self.held.touches(body_range))
+    }
+
+    /// Those outside the camp who have confirmed a copy of the bundle that has this position.
+    pub fn handed_to(&self, lane: Lane, position: Position) -> impl Iterator<Item = DeviceId> {
+        let nearest =
+            self.bundles.range(..=BodyRange { lane, span: Span { last: u32::MAX, ..position.into() } }).next_back();
+        let has_it = |body_range: &BodyRange| {
+            body_range.lane == lane && body_range.span.stream == position.stream && body_range.span.last >= position.n
+        };
+        nearest
+            .filter(|(body_range, _)| has_it(body_range))
+            .into_iter()
+            .flat_map(|(_, manifest)| manifest.handed_to.iter().copied())
+    }
+
+    pub fn take_grown(&mut self) -> BTreeSet<Stream> {
+        std::mem::take(&mut self.grown)
+    }
+
+    /// The log has gained a loose entry, with its body.
+    pub fn note_loose(&mut self, disk: &mut dyn Disk, entry: &Entry) {
+        let update = &entry.write.update;
+        if update.body.is_some() {
+            disk.save(Table::BodyIndex, &update.id.to_key(), &(Lane::of(update), entry.position));
+        }
+        BodyRange::both(entry.position).into_iter().for_each(|body_range| self.held.insert(body_range));
+        self.grown.insert(entry.position.stream);
+    }
+
+    /// Takes over the bodies of entries that the log has just sealed.
+    pub fn wrap(&mut self, disk: &mut dyn Disk, entries: &[Entry], now: Millis) {
+        for bundle in Bundle::wrap_entries(entries) {
+            self.stow(disk, bundle.body_range, &encode(&bundle), &[], Provenance::Native, now);
+        }
+    }
+
+    /// Checks a peer's bundle against the log's summaries. Returns the bodies in it, with their positions' numbers.
+    pub fn verify(
+        disk: &dyn Disk,
+        log: &Log,
+        membership: &Membership,
+        body_range: BodyRange,
+        bytes: &[u8],
+    ) -> Result<std::sync::Arc<Vec<(u32, UpdateId)>>, Fault> {
+        // Its receipt will speak for these summaries, so damage to them must show now, even if the check is shared.
+        log.read_rows(disk, body_range.span);
+        membership.checks.once(&[b"parcel", &encode(&body_range), bytes], || {
+            Ok(Self::unpack(disk, log, membership, body_range, bytes)?.into_iter().map(|(n, id, _)| (n, id)).collect())
+        })
+    }
+
+    /// The same check, for when the bodies themselves are wanted.
+    pub fn unpack(
+        disk: &dyn Disk,
+        log: &Log,
+        membership: &Membership,
+        body_range: BodyRange,
+        bytes: &[u8],
+    ) -> Result<Vec<(u32, UpdateId, Body)>, Fault> {
+        let bundle = decode::<Bundle>(bytes).filter(|bundle| bundle.body_range == body_range).ok_or(Fault::Garbled)?;
+        let mut announced = Vec::new();
+        let known = log.visit(disk, body_range.span, |n, update| {
+            announced
+                .extend(update.body.filter(|_| body_range.lane.carries(update)).map(|digest| (n, update.id, digest)));
+        });
+        if known { bundle.verify(membership, announced) } else { Err(Fault::Forged) }
+    }
+
+    /// `bodies` are those in it that are not yet indexed.
+    pub fn stow(
+        &mut self,
+        disk: &mut dyn Disk,
+        body_range: BodyRange,
+        bytes: &[u8],
+        bodies: &[(u32, UpdateId)],
+        provenance: Provenance,
+        now: Millis,
+    ) {
+        for &(n, id) in bodies {
+            disk.save(
+                Table::BodyIndex,
+                &id.to_key(),
+                &(body_range.lane, Position { stream: body_range.span.stream, n }),
+            );
+        }
+        let manifest = Manifest {
+            bytes: bytes.len() as u32,
+            provenance,
+            handed_to: Vec::new(),
+            arrived: now,
+            age: 0,
+            moved: now,
+            best_carrier: 0.0,
+            setbacks: self.setbacks,
+            is_lasting: false,
+            awaits_a_carrier: false,
+        };
+        disk.put(Table::Bundles, &encode(&body_range), bytes);
+        disk.save(Table::Manifest, &encode(&body_range), &manifest);
+        self.bundles.insert(body_range, manifest);
+        self.note_change(body_range);
+        self.held.insert(body_range);
+        self.grown.insert(body_range.span.stream);
+    }
+
+    pub fn note_setback(&mut self, disk: &mut dyn Disk) {
+        self.setbacks = self.setbacks.wrapping_add(1);
+        disk.save(Table::State, SETBACKS, &self.setbacks);
+        self.bundles.values_mut().for_each(|manifest| manifest.is_lasting = false);
+        self.note_all_changed();
+    }
+
+    /// Whether there has been a setback since the bundle last moved.
+    pub fn is_set_back(&self, manifest: &Manifest) -> bool {
+        manifest.setbacks != self.setbacks
+    }
+
+    pub fn note_age(&mut self, disk: &mut dyn Disk, body_range: BodyRange, age: u8) {
+        if let Some(manifest) = self.bundles.get_mut(&body_range).filter(|manifest| manifest.age != age) {
+            manifest.age = age;
+            disk.save(Table::Manifest, &encode(&body_range), manifest);
+        }
+    }
+
+    pub fn note_handed(&mut self, disk: &mut dyn Disk, body_range: BodyRange, to: DeviceId, score: f32, now: Millis) {
+        const MAX_REMEMBERED: usize = 16;
+        if let Some(manifest) = self.bundles.get_mut(&body_range) {
+            if manifest.handed_to.len() < MAX_REMEMBERED && !manifest.handed_to.contains(&to) {
+                manifest.handed_to.push(to);
+            }
+            manifest.best_carrier = manifest.best_carrier.max(score);
+            manifest.moved = now;
+            manifest.setbacks = self.setbacks;
+            disk.save(Table::Manifest, &encode(&body_range), manifest);
+            self.note_change(body_range);
+        }
+    }
+
+    /// Pledges the updates of a lot that have no body, and so are whole in the log. Returns whether there were any.
+    pub fn stow_bodiless(&mut self, disk: &mut dyn Disk, log: &Log, body_range: BodyRange, now: Millis) -> bool {
+        let (mut runs, mut is_open) = (Vec::<Span>::new(), false);
+        log.visit(disk, body_range.span, |n, update| {
+            match (Lane::of(update) == body_range.lane, &update.body, runs.last_mut()) {
+                (false, ..) => {}
+                (true, Some(_), _) => is_open = false,
+                (true, None, Some(run)) if is_open => run.last = n,
+                (true, None, _) => {
+                    runs.push(Span { first: n, last: n, ..body_range.span });
+                    is_open = true;
+                }
+            }
+        });
+        runs.retain(|&span| !self.held.covers(BodyRange { span, ..body_range }));
+        for &span in &runs {
+            let body_range = BodyRange { span, ..body_range };
+            self.stow(disk, body_range, &encode(&Bundle::new(body_range, &[])), &[], Provenance::Spare, now);
+        }
+        !runs.is_empty()
+    }
+
+    /// Lets go of bundles that are safe elsewhere.
+    pub fn evict(&mut self, disk: &mut dyn Disk, log: &Log, body_ranges: &[BodyRange]) {
+        let mut bodies = Vec::new();
+        for body_range in body_ranges {
+            let bundle = disk.load::<Bundle>(Table::Bundles, &encode(body_range));
+            bodies.extend(bundle.and_then(|bundle| bundle.open()).into_iter().flatten().map(|(id, _)| id));
+            disk.delete(Table::Bundles, &encode(body_range));
+            disk.delete(Table::Manifest, &encode(body_range));
+            self.bundles.remove(body_range);
+            self.note_change(*body_range);
+        }
+        if !body_ranges.is_empty() {
+            self.recount(log);
+            self.unpacked.take();
+        }
+        for id in bodies.into_iter().filter(|&id| !self.has_body(disk, id)).collect::<Vec<_>>() {
+            disk.delete(Table::BodyIndex, &id.to_key());
+        }
+    }
+
+    /// The position of an update whose body is or was here.
+    pub fn place_of(disk: &dyn Disk, id: UpdateId) -> Option<Position> {
+        disk.load::<(Lane, Position)>(Table::BodyIndex, &id.to_key()).map(|(_, position)| position)
+    }
+
+    pub fn has_body(&self, disk: &dyn Disk, id: UpdateId) -> bool {
+        let found = disk.load::<(Lane, Position)>(Table::BodyIndex, &id.to_key());
+        found.is_some_and(|(lane, position)| self.held.covers(BodyRange { lane, span: position.into() }))
+    }
+
+    pub fn body(&self, disk: &dyn Disk, log: &Log, id: UpdateId) -> Option<Body> {
+        let (lane, Position { stream, n }) = disk.load(Table::BodyIndex, &id.to_key())?;
+        if let Some(entry) = log.entry(disk, Position { stream, n }) {
+            return entry.write.body;
+        }
+        let starting_at = |first, last| BodyRange { lane, span: Span { stream, first, last } };
+        let mut before = self.bundles.range(starting_at(0, 0)..=starting_at(n, u32::MAX)).rev();
+        let (body_range, _) = before.find(|(body_range, _)| body_range.span.last >= n)?;
+        // The row is read in any case, since that is how damage to it shows.
+        let row = disk.get(Table::Bundles, &encode(body_range))?;
+        self.unpacked.borrow_mut().get_or(id, disk.capacity(), || decode::<Bundle>(&row)?.body(id))
+    }
+}

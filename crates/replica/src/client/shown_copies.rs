@@ -1,0 +1,106 @@
+//! What a device remembers of the neighbours' copies that it has just shown.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use floodline_api::Reply;
+use floodline_record::{Record, RecordId, UpdateId};
+
+use crate::Replica;
+use crate::link::message::Answer;
+use crate::member::Pinning;
+use crate::version::HighWaterMarks;
+
+/// The most fields in all glimpses together. The latest is kept whatever its size.
+const MAX_FIELDS: usize = 512;
+/// The most writers, and the most records, that are remembered to have been shown. Each takes about 200 KB.
+const MAX_REMEMBERED: usize = 8192;
+
+pub(super) struct ShownCopy {
+    id: RecordId,
+    pub record: Record,
+    /// No guests were left out of it.
+    pub is_whole: bool,
+}
+
+/// The copies shown last, the latest first. They say what an edit replaces, if the cache has no lease of its record.
+#[derive(Default)]
+pub(super) struct ShownCopies {
+    copies: VecDeque<ShownCopy>,
+    /// Each writer's last update that had a value in any copy, including the copies that are no longer kept.
+    writers: HighWaterMarks,
+    /// The records whose last copy had no amounts.
+    without_amounts: BTreeSet<RecordId>,
+}
+
+impl ShownCopies {
+    fn add(&mut self, shown_copy: ShownCopy) {
+        if self.writers.len() > MAX_REMEMBERED {
+            self.writers = HighWaterMarks::default();
+        }
+        if self.without_amounts.len() > MAX_REMEMBERED {
+            self.without_amounts.clear();
+        }
+        if shown_copy.record.fields.values().all(|field| field.added == 0) {
+            self.without_amounts.insert(shown_copy.id);
+        } else {
+            self.without_amounts.remove(&shown_copy.id);
+        }
+        shown_copy.record.fields.values().flat_map(|field| &field.values).for_each(|value| self.writers.add(value.by));
+        self.take(shown_copy.id);
+        self.copies.push_front(shown_copy);
+        let mut fields = 0;
+        self.copies.retain(|ShownCopy { record, .. }| {
+            let fits = fields < MAX_FIELDS;
+            fields += 1 + record.fields.len();
+            fits
+        });
+    }
+
+    pub fn take(&mut self, id: RecordId) -> Option<ShownCopy> {
+        self.copies.remove(self.copies.iter().position(|shown_copy| shown_copy.id == id)?)
+    }
+
+    pub fn may_have_shown_amounts(&self, id: RecordId) -> bool {
+        !self.without_amounts.contains(&id)
+    }
+
+    /// Whether that update is in the past of a copy that was shown.
+    pub fn have_shown(&self, update: UpdateId) -> bool {
+        self.writers.has(update)
+    }
+}
+
+impl Replica {
+    /// The copies in a hub's answer, of records that the cache does not keep.
+    pub(super) fn shown_copies_in(&self, answer: &Answer) -> Vec<ShownCopy> {
+        let unkept = answer.copies().into_iter().filter(|(id, ..)| self.has_cache() && !self.cache.keeps(*id));
+        unkept.map(|(id, record, is_whole)| ShownCopy { id, record: record.clone(), is_whole }).collect()
+    }
+
+    pub(super) fn note_shown(&mut self, mut shown_copies: Vec<ShownCopy>, reply: &Reply) {
+        let shown: BTreeSet<_> = match reply {
+            Reply::Reading(reading) => reading.view().map(|view| view.id).into_iter().collect(),
+            Reply::Found(found) => found.hits.iter().filter_map(|hit| Some(hit.summary.as_ref()?.id)).collect(),
+            Reply::Listing(listing) => listing.records.iter().map(|view| view.id).collect(),
+            _ => return,
+        };
+        shown_copies.retain(|shown_copy| shown.contains(&shown_copy.id));
+        for id in shown {
+            if self.cache.pinning(id) == Some(Pinning::Lent)
+                && shown_copies.iter().all(|shown_copy| shown_copy.id != id)
+            {
+                // It came from the lease, so no answer has renewed that.
+                self.cache.renew_lease(&mut self.cx, id);
+                shown_copies.extend(self.cache.get(&*self.cx.disk, id).map(|record| ShownCopy {
+                    id,
+                    record,
+                    is_whole: true,
+                }));
+            }
+        }
+        for shown_copy in shown_copies {
+            self.recorder().note_unkept(shown_copy.id);
+            self.clients.shown_copies.add(shown_copy);
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! Leases: copies of the records that a device has shown, which its hub keeps exact like the rest of the cache.
+//!
+//! A device may edit any of them with no hub in range, and must then be able to read it. An old copy could not be shown
+//! again, since whatever was shown meanwhile may depend on a later one. So a lease ends only for want of room.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{Record, RecordId};
+use serde::{Deserialize, Serialize};
+
+use super::{Cache, Pinning};
+use crate::context::Context;
+use crate::link::message::ToHub;
+use crate::storage::eviction::Use;
+use crate::storage::rows::Rows;
+use crate::{Millis, Replica};
+
+const KEY: &[u8] = b"loan ";
+/// The latest leases, which a device keeps even when it is full or its hub is crowded.
+pub(crate) const FIRM_LEASES: usize = 256;
+const FIRM: Allowance = Allowance { count: FIRM_LEASES, share: 64 };
+const USUAL: Allowance = Allowance { count: 8192, share: 16 };
+const JUST_SHOWN: Millis = Millis::seconds(30);
+/// This long after it was last shown, a lease is no longer shown by itself. It is kept in case a write comes to rest on it.
+const TERM: Millis = Millis::hours(24);
+/// A restart may shorten a term by this much, so that showing a lease over and over seldom writes to the disk.
+const SAVE_EVERY: Millis = Millis::hours(1);
+
+#[derive(Clone, Copy)]
+struct Allowance {
+    count: usize,
+    /// They take this part of the disk at most, but for those just shown, which the reader may be about to use.
+    share: u64,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Lease {
+    shown: Millis,
+    bytes: u32,
+    /// The present hub's last answer that had a copy.
+    #[serde(skip)]
+    answer: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Leases {
+    leases: BTreeMap<RecordId, Lease>,
+    /// It never stands still or goes back, so that it gives an order.
+    clock: Millis,
+    unsaved: BTreeSet<RecordId>,
+}
+
+impl Leases {
+    pub fn open(disk: &dyn Disk) -> Self {
+        let mut leases = BTreeMap::<_, Lease>::new();
+        disk.each(Table::State, KEY, |key, lease| leases.extend(RecordId::from_key(key).map(|id| (id, lease))));
+        let clock = leases.values().map(|lease| lease.shown).max().unwrap_or_default();
+        Self { leases, clock, unsaved: BTreeSet::new() }
+    }
+
+    pub fn save(&mut self, disk: &mut dyn Disk) {
+        for id in std::mem::take(&mut self.unsaved) {
+            let key = [KEY, &id.to_key()].concat();
+            match self.leases.get(&id) {
+                Some(lease) => disk.save(Table::State, &key, lease),
+                None => disk.delete(Table::State, &key),
+            }
+        }
+    }
+
+    pub fn weigh(&mut self, id: RecordId, bytes: usize) {
+        self.leases.entry(id).or_default().bytes = bytes as u32;
+        self.unsaved.insert(id);
+    }
+
+    /// Returns the answer that it came with.
+    pub fn end(&mut self, id: RecordId) -> Option<u64> {
+        let lease = self.leases.remove(&id)?;
+        self.unsaved.insert(id);
+        Some(lease.answer)
+    }
+
+    pub fn change_hub(&mut self) {
+        self.leases.values_mut().for_each(|lease| lease.answer = 0);
+    }
+
+    /// Says whether that is worth a write of its own.
+    fn renew(&mut self, id: RecordId, now: Millis) -> bool {
+        self.clock = now.max(self.clock + Millis(1));
+        let Some(lease) = self.leases.get_mut(&id) else { return false };
+        self.unsaved.insert(id);
+        std::mem::replace(&mut lease.shown, self.clock).0 / SAVE_EVERY.0 != self.clock.0 / SAVE_EVERY.0
+    }
+
+    pub fn latest_first(&self) -> Vec<RecordId> {
+        let mut leases: Vec<_> = self.leases.iter().map(|(&id, lease)| (Reverse(lease.shown), id)).collect();
+        leases.sort_unstable();
+        leases.into_iter().map(|(_, id)| id).collect()
+    }
+
+    fn overdue(&self, now: Millis, most: usize, most_bytes: u64, most_beyond: usize) -> Vec<RecordId> {
+        if self.leases.len() <= most
+            && self.leases.values().map(|lease| u64::from(lease.bytes)).sum::<u64>() <= most_bytes
+        {
+            return Vec::new();
+        }
+        let (mut overdue, mut count, mut bytes) = (self.latest_first(), 0, 0);
+        // A large one that does not fit leaves the room to older ones.
+        overdue.retain(|id| {
+            let lease = self.leases[id];
+            let fits = bytes + u64::from(lease.bytes) <= most_bytes;
+            let stays = count < most && (fits || (now - lease.shown < JUST_SHOWN && count < most_beyond));
+            count += usize::from(stays);
+            bytes += if stays && fits { u64::from(lease.bytes) } else { 0 };
+            !stays
+        });
+        overdue
+    }
+}
+
+impl Cache {
+    /// A lease may be shown by itself only for its term, and while its subjects can be.
+    pub(crate) fn has_lease_of(&self, cx: &Context, id: RecordId) -> bool {
+        self.leases.leases.get(&id).is_some_and(|lease| cx.now - lease.shown < TERM)
+            && self.with_subjects(&*cx.disk, id).1
+    }
+
+    /// Its subjects last longer than it does, since it may not be shown without them.
+    pub(crate) fn renew_lease(&mut self, cx: &mut Context, id: RecordId) {
+        for id in self.with_subjects(&*cx.disk, id).0 {
+            if self.leases.renew(id, cx.now) {
+                self.leases.save(&mut *cx.disk);
+            }
+        }
+    }
+}
+
+impl Replica {
+    /// Takes in the copies that came with an answer, the most wanted first. They are exact as of the cache's cut.
+    pub(crate) fn borrow(&mut self, answer: u64, copies: Vec<(RecordId, &Record)>) {
+        let (mut declined, mut changed, mut share) = (Vec::new(), false, self.cx.disk.capacity() / FIRM.share);
+        // A record that was edited blind comes last. Its copy is kept for good, and may not be shown without its subject.
+        let is_blind = |id| self.cache.pinning(id).is_some_and(|pinning| !pinning.follows());
+        let (blind, others): (Vec<_>, Vec<_>) = copies.iter().copied().partition(|&(id, _)| is_blind(id));
+        for (id, record) in others.into_iter().chain(blind.into_iter().rev()) {
+            let pinning = self.cache.pinning(id);
+            let lacks_subject = || record.subject().is_some_and(|it| !self.cache.with_subjects(&*self.cx.disk, it).1);
+            if matches!(pinning, Some(Pinning::Exact | Pinning::Lent))
+                || (pinning.is_some_and(|it| !it.follows()) && lacks_subject())
+            {
+                continue;
+            }
+            let growth = Cache::growth(&*self.cx.disk, id, record);
+            // A page of large records is not worth letting anything else go.
+            let is_modest = growth <= share || copies.len() <= 2;
+            if self.subscribed && self.make_room_for(if is_modest { Use::Refresh } else { Use::Spare }, growth) {
+                self.cache.replace(
+                    &mut *self.cx.disk,
+                    id,
+                    if pinning.is_some() { Pinning::Exact } else { Pinning::Lent },
+                    record,
+                );
+                (changed, share) = (true, share.checked_sub(growth).unwrap_or(share));
+            } else if pinning.is_none() {
+                declined.push((id, answer));
+            }
+        }
+        for &(id, _) in copies.iter().rev() {
+            self.cache.leases.leases.entry(id).and_modify(|lease| lease.answer = answer);
+            self.cache.renew_lease(&mut self.cx, id);
+            self.keep_subjects(id);
+        }
+        self.tell_of_returns(declined);
+        self.return_overdue_leases();
+        if changed {
+            self.cache.leases.save(&mut *self.cx.disk);
+        }
+    }
+
+    pub(crate) fn return_overdue_leases(&mut self) {
+        self.return_leases_beyond(if self.is_full() { FIRM } else { USUAL });
+    }
+
+    /// Its hub is feeding more leases than it has memory for.
+    pub(super) fn take_recall(&mut self, count: usize) {
+        self.return_leases_beyond(Allowance { count: count.max(FIRM_LEASES), ..USUAL });
+    }
+
+    /// A vehicle has one pass in which to do it. Alongside a log that is behind, it must be told which edits each record has.
+    pub(super) fn lighten_for_rescue(&mut self, is_ahead: bool) {
+        self.return_leases_beyond(FIRM);
+        let is_busy = |&id: &RecordId| self.cache.get(&*self.cx.disk, id).is_none_or(|it| it.last_edits().is_none());
+        self.return_leases(self.cache.leases.leases.keys().copied().filter(|id| is_ahead && is_busy(id)).collect());
+    }
+
+    fn return_leases_beyond(&mut self, Allowance { count, share }: Allowance) {
+        // However short the disk is, a record and its subject.
+        let most_beyond = if self.has_room_to_spare() { FIRM_LEASES } else { 2 };
+        self.return_leases(self.cache.leases.overdue(self.cx.now, count, self.cx.disk.capacity() / share, most_beyond));
+    }
+
+    /// Says whether there were any.
+    pub(super) fn return_all_leases(&mut self) -> bool {
+        let any = !self.cache.leases.leases.is_empty();
+        self.return_leases(self.cache.leases.leases.keys().copied().collect());
+        any
+    }
+
+    pub(super) fn return_leases(&mut self, records: Vec<RecordId>) {
+        let ended: Vec<_> = records.into_iter().filter_map(|id| Some((id, self.cache.leases.end(id)?))).collect();
+        if !ended.is_empty() {
+            self.cache.release(&mut *self.cx.disk, ended.iter().map(|&(id, _)| id).collect());
+            self.cache.leases.save(&mut *self.cx.disk);
+            self.tell_of_returns(ended);
+        }
+    }
+
+    fn tell_of_returns(&mut self, leases: Vec<(RecordId, u64)>) {
+        if !leases.is_empty() {
+            self.tell_hub(ToHub::Return(leases));
+        }
+    }
+
+    /// A write is about to rest on this record, so a lease of it, or of its subjects, is kept for good.
+    pub(crate) fn keep_lease(&mut self, id: RecordId) {
+        let (records, complete) = self.cache.with_subjects(&*self.cx.disk, id);
+        for id in records.into_iter().filter(|&id| self.cache.pinning(id) == Some(Pinning::Lent)).collect::<Vec<_>>() {
+            self.cache.regrip(&mut *self.cx.disk, id, if complete { Pinning::Exact } else { Pinning::Unconfirmed });
+            if !complete {
+                // A hub sends a record with its subjects.
+                self.tell_hub(ToHub::Watch(id));
+            }
+        }
+    }
+
+    /// A record that is released is like any other that was shown lately.
+    pub(crate) fn give_up(&mut self, id: RecordId) {
+        if self.cache.pinning(id) != Some(Pinning::Exact) {
+            return self.cache.release(&mut *self.cx.disk, vec![id]);
+        }
+        Cache::drop_bodies(&mut *self.cx.disk, id);
+        self.cache.regrip(&mut *self.cx.disk, id, Pinning::Lent);
+        self.cache.renew_lease(&mut self.cx, id);
+        self.cache.leases.save(&mut *self.cx.disk);
+        self.return_overdue_leases();
+    }
+
+    /// What a record of its own is about must stay visible for as long as that record is.
+    pub(super) fn keep_subjects(&mut self, id: RecordId) {
+        if self.cache.owns(id) {
+            self.keep_lease(id);
+        }
+    }
+}
