@@ -1,7 +1,6 @@
 //! One scenario split over several hosts, which here are processes on loopback.
 
 use std::fs;
-use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
@@ -25,8 +24,7 @@ fn succeeded(output: Output) {
 
 /// One for each seed.
 fn start_shares(verb: &str, folder: &Path, seeds: &[&str]) -> Vec<Child> {
-    let free: Vec<_> = seeds.iter().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
-    let hosts = free.into_iter().map(|port| port.local_addr().unwrap().to_string()).collect::<Vec<_>>().join(",");
+    let hosts = Vec::from_iter(seeds.iter().map(|_| crate::ports::unused_address())).join(",");
     let start = |(share, seed): (usize, &&str)| {
         let (share, mut lab) = (share.to_string(), lab(verb, folder));
         lab.args(["scenario", "--hosts", &hosts, "--share", &share, "--out", &share, "--seed", seed]).spawn().unwrap()

@@ -16,6 +16,8 @@ mod loans;
 mod measuring;
 mod overload;
 mod pass;
+#[path = "../desk/ports.rs"]
+mod ports;
 mod promises;
 mod province;
 mod radio;
