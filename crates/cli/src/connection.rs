@@ -1,18 +1,16 @@
 //! Finding the running device, and keeping this user's session with it from one command to the next.
 
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io::{ErrorKind, Write};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use floodline_api::{Reply, Request, Session};
 use floodline_client::Client;
 use floodline_node::Folder;
-use rustix::fs::Access;
 
-use crate::{Global, user_folder};
+use crate::Global;
 
 pub struct Connection {
     pub client: Client,
@@ -33,7 +31,7 @@ impl Connection {
             }
         };
         let device = blake3::hash(if token.is_empty() { &url } else { &token }.as_bytes());
-        let session_file = session_folder().join(format!("session-{:.16}", device.to_hex()));
+        let session_file = floodline_platform::state_folder().join(format!("session-{:.16}", device.to_hex()));
         let mut client = Client::new(&url, &token);
         client.session = match fs::read_to_string(&session_file) {
             _ if global.new_session => None,
@@ -89,20 +87,6 @@ impl Connection {
         file.sync_all()?;
         fs::rename(draft, &self.session_file)
     }
-}
-
-/// A service's user may have no home, and then gets a private folder in `/var/tmp`.
-fn session_folder() -> PathBuf {
-    let usual = user_folder("XDG_STATE_HOME", ".local/state");
-    if fs::create_dir_all(&usual).is_ok() && rustix::fs::access(&usual, Access::WRITE_OK).is_ok() {
-        return usual;
-    }
-    let user = rustix::process::geteuid().as_raw();
-    let spare = PathBuf::from(format!("/var/tmp/floodline-{user}"));
-    // If it exists already, all that matters is whose it is.
-    let _ = DirBuilder::new().mode(0o700).create(&spare);
-    let is_private = |it: fs::Metadata| it.is_dir() && it.uid() == user && it.mode() & 0o077 == 0;
-    if fs::symlink_metadata(&spare).is_ok_and(is_private) { spare } else { usual }
 }
 
 fn from_here(address: SocketAddr) -> SocketAddr {

@@ -107,8 +107,9 @@ fn broken(error: io::Error) -> anyhow::Error {
 
 fn save(body: impl io::Read, path: &Path) -> Result<()> {
     // Only its owner can read it, and half a file never takes the name of a whole one.
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let mut draft = tempfile::NamedTempFile::new_in(folder)
+    let folder = floodline_platform::parent_folder(path);
+    let mut draft = tempfile::Builder::new()
+        .make_in(folder, floodline_platform::create_private_file)
         .map_err(|error| anyhow!("cannot write {} ({error})", path.display()))?;
     let bar = bar(ProgressBar::new_spinner(), "{spinner} {decimal_bytes} written");
     bar.enable_steady_tick(Duration::from_millis(200));
@@ -117,6 +118,6 @@ fn save(body: impl io::Read, path: &Path) -> Result<()> {
     draft.as_file().sync_all().map_err(|error| anyhow!("cannot write {} ({error})", path.display()))?;
     draft.persist(path)?;
     // Some file systems cannot sync a folder, and by now the file is whole under either name.
-    let _ = std::fs::File::open(folder).and_then(|folder| folder.sync_all());
+    let _ = floodline_platform::sync_folder(folder);
     Ok(())
 }

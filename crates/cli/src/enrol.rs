@@ -266,7 +266,7 @@ impl<'a> Staging<'a> {
 
     fn sync(&self) -> Result<()> {
         for folder in [&self.path, self.out] {
-            fs::File::open(folder).and_then(|folder| folder.sync_all()).map_err(FileError::at(folder))?;
+            floodline_platform::sync_folder(folder).map_err(FileError::at(folder))?;
         }
         Ok(())
     }

@@ -1,8 +1,7 @@
 //! The coordinator's commands. None of them needs a network.
 
-use std::fs::{File, Metadata, OpenOptions};
+use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -11,6 +10,7 @@ use clap::{Args, Subcommand};
 use floodline_fleet::{Authority, Fleet, SignedMap, is_good_name};
 use floodline_node::stamped::{self, FileError};
 use floodline_node::{Folder, random, wall_clock};
+use floodline_platform::{create_private_file, file_id, open_folder_lock, sync_folder};
 use serde_json::json;
 
 use crate::districts::Divide;
@@ -70,14 +70,14 @@ pub struct KeyFile {
 /// A file's inode, and when it was made.
 type Identity = (u64, Option<SystemTime>);
 
-fn identity(file: &Metadata) -> Identity {
-    (file.ino(), file.created().ok())
+fn identity(path: &Path) -> std::io::Result<Identity> {
+    Ok((file_id(path)?.index, path.metadata()?.created().ok()))
 }
 
 impl KeyFile {
     /// Also keeps any other command from changing it until the lock is dropped.
     pub fn load(&self) -> Result<(Authority, File)> {
-        let folder = self.folder()?;
+        let folder = open_folder_lock(self.folder())?;
         folder.lock()?;
         Ok((self.read()?, folder))
     }
@@ -110,23 +110,23 @@ impl KeyFile {
 
     /// Writes a new fleet's key, followed by the identity of its own file, which no copy will have.
     fn create(&self, authority: &Authority) -> std::io::Result<()> {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&self.path)?;
-        let bytes = stamped::encode(FILE_KIND, &(authority, identity(&file.metadata()?)));
+        let mut file = create_private_file(&self.path)?;
+        let bytes = stamped::encode(FILE_KIND, &(authority, identity(&self.path)?));
         if let Err(error) = file.write_all(&bytes).and_then(|()| file.sync_all()) {
             return std::fs::remove_file(&self.path).and(Err(error));
         }
-        self.folder()?.sync_all()
+        sync_folder(self.folder())
     }
 
     /// Whether this is the very file that `fleet create` made, unchanged. If a copy of that has enrolled nobody, the
     /// original may have.
     pub fn is_original(&self) -> bool {
         let stamp = stamped::read::<(Authority, Identity)>(&self.path, FILE_KIND).map(|(_, stamp)| stamp);
-        matches!((stamp, self.path.metadata()), (Ok(stamp), Ok(file)) if stamp == identity(&file))
+        matches!((stamp, identity(&self.path)), (Ok(stamp), Ok(file)) if stamp == file)
     }
 
-    fn folder(&self) -> std::io::Result<File> {
-        File::open(self.path.parent().filter(|folder| folder.exists()).unwrap_or(Path::new(".")))
+    fn folder(&self) -> &Path {
+        self.path.parent().filter(|folder| folder.exists()).unwrap_or(Path::new("."))
     }
 }
 

@@ -52,7 +52,7 @@ struct Arguments {
 #[derive(Args)]
 #[command(next_help_heading = "Options for every command")]
 struct Global {
-    /// The device's data folder [default: ~/.local/share/floodline]
+    /// The device's data folder [default: ~/.local/share/floodline, or %LOCALAPPDATA%\floodline on Windows]
     #[arg(long, global = true, env = "FLOODLINE_DATA", value_name = "FOLDER")]
     data: Option<PathBuf>,
     /// The device's API, if its data folder is not at hand, as in http://127.0.0.1:7350
@@ -73,7 +73,7 @@ struct Global {
 
 impl Global {
     fn data(&self) -> PathBuf {
-        self.data.clone().unwrap_or_else(|| user_folder("XDG_DATA_HOME", ".local/share"))
+        self.data.clone().unwrap_or_else(floodline_platform::data_folder)
     }
 
     fn output(&self) -> Output {
@@ -84,11 +84,6 @@ impl Global {
 /// The `http://` may be left out, as it is in floodline.toml.
 fn url(text: &str) -> Result<String, Infallible> {
     Ok(if text.contains("://") { text.into() } else { format!("http://{text}") })
-}
-
-fn user_folder(variable: &str, in_home: &str) -> PathBuf {
-    let set = std::env::var_os(variable).filter(|folder| !folder.is_empty()).map(PathBuf::from);
-    set.unwrap_or_else(|| std::env::home_dir().unwrap_or_default().join(in_home)).join("floodline")
 }
 
 #[derive(Subcommand)]

@@ -2,7 +2,6 @@
 
 use std::io::IsTerminal;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Result, bail};
@@ -10,7 +9,7 @@ use clap::{Args, ValueEnum};
 use floodline_desk::Admission;
 use floodline_fleet::Role;
 use floodline_node::{Folder, Node, Setup};
-use tokio::signal::unix::{SignalKind, signal};
+use floodline_platform::{StopSignals, stdin_socket};
 use tracing::Level;
 
 use crate::logging::{Flusher, Log};
@@ -57,8 +56,7 @@ impl Serve {
         let admission = if self.driven.is_some() { Admission::Demonstration } else { Admission::Staff };
         setup = setup.with_pages(move |handle| floodline_desk::router(handle, admission));
         if let Some(policy) = self.driven {
-            let socket = std::io::stdin().as_fd().try_clone_to_owned()?;
-            setup = setup.driven(socket.into(), serde_json::from_value(policy.into())?);
+            setup = setup.driven(stdin_socket()?, serde_json::from_value(policy.into())?);
         }
         let node = setup.start()?;
         node.block_on(until_told_to_stop(&node))?;
@@ -90,7 +88,7 @@ fn give_memory_back() {
 }
 
 async fn until_told_to_stop(node: &Node) -> Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut stop = StopSignals::listen()?;
     let (claims, addresses) = (node.handle().claims(), node.addresses());
     tracing::info!(
         device = claims.device.0,
@@ -100,8 +98,7 @@ async fn until_told_to_stop(node: &Node) -> Result<()> {
         "started"
     );
     tokio::select! {
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        () = stop.received() => Ok(()),
         () = node.handle().stopped() => bail!("the device met a fault in floodline itself, and stopped: start it again"),
     }
 }

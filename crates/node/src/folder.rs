@@ -1,13 +1,13 @@
 //! A device's data folder: who it is, its settings, and its store.
 
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use floodline_fleet::{Certificate, Delegation, Enrolment, Fleet, SecretKey, SignedMap};
+use floodline_platform::{create_private_folder, make_private, sync_folder};
 use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
 use serde::{Deserialize, Serialize};
 
@@ -80,10 +80,10 @@ impl Folder {
         }
         let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
         let new: Vec<_> = path.ancestors().take_while(is_new).collect();
-        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(FileError::at(path))?;
+        create_private_folder(path).map_err(FileError::at(path))?;
         // A folder's name is kept in its parent.
         for parent in new.into_iter().map(|folder| folder.join("..")) {
-            fs::File::open(&parent).and_then(|parent| parent.sync_all()).map_err(FileError::at(&parent))?;
+            sync_folder(&parent).map_err(FileError::at(&parent))?;
         }
         Self(path.to_owned()).config()
     }
@@ -209,10 +209,9 @@ impl Folder {
 
     /// A folder that was copied here may have come open to everyone. Some file systems cannot close it.
     pub(crate) fn make_private(&self) {
-        let close = |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode));
         let secrets = [FLEET, KEY, SPARE_KEY, TOKEN].map(|name| self.0.join(name));
-        let files = secrets.iter().filter(|path| path.exists()).try_for_each(|path| close(path, 0o600));
-        if let Err(error) = files.and(close(&self.0, 0o700)) {
+        let files = secrets.iter().filter(|path| path.exists()).try_for_each(|path| make_private(path));
+        if let Err(error) = files.and(make_private(&self.0)) {
             tracing::warn!(%error, "other users of this computer may be able to read the device's key");
         }
     }

@@ -2,12 +2,12 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use axum::Router;
 use floodline_disk::DiskError;
+use floodline_platform::LocalSocket;
 use floodline_replica::{Options, Policy};
 use floodline_store::{OpenError, Settings, Syncing};
 use tokio::runtime::Runtime;
@@ -89,7 +89,7 @@ impl Setup {
     }
 
     /// For the lab alone: its clock and its links come over this socket, and a kill is as bad as a power cut.
-    pub fn driven(mut self, socket: UnixStream, policy: Policy) -> Self {
+    pub fn driven(mut self, socket: LocalSocket, policy: Policy) -> Self {
         self.config = Config { capacity: self.config.capacity, ..Config::on_loopback(None) };
         self.options.policy = policy;
         self.syncing = Syncing::Simulated;

@@ -1,8 +1,7 @@
 //! Small private files that say what they are: a line of text with a version, a value, and a checksum.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
@@ -63,11 +62,11 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
         // Whatever has the draft's name may be a link to another file, and must not be written through.
         fs::remove_file(&draft)
             .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+        let mut file = floodline_platform::create_private_file(&draft)?;
         file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
-        File::open(path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
+        floodline_platform::sync_parent_folder(path)
     };
     attempt().map_err(FileError::at(path))
 }

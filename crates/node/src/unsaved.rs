@@ -98,13 +98,13 @@ impl Unsaved {
             File::create(folder.join(FLAG))?;
             self.changes().is_complete = true;
         }
-        File::open(folder)?.sync_all()
+        floodline_platform::sync_folder(folder)
     }
 
     /// Even an empty file may not fit, and reads must go on then too.
     pub fn keep_notices(&self, folder: &Path) {
         for name in std::mem::take(&mut self.changes().notices_due) {
-            if let Err(error) = File::create(folder.join(name)).and_then(|_| File::open(folder)?.sync_all()) {
+            if let Err(error) = File::create(folder.join(name)).and_then(|_| floodline_platform::sync_folder(folder)) {
                 tracing::warn!(%error, "a ruling will have to be heard again after a restart");
             }
         }

@@ -60,7 +60,7 @@ impl Drop for Lock {
 
 /// Keeps other processes off the folder, as an open store does.
 pub fn lock(folder: &Path) -> Result<Lock, OpenError> {
-    let file = File::open(folder)?;
+    let file = floodline_platform::open_folder_lock(folder)?;
     match file.try_lock() {
         Ok(()) => Ok(Lock(file)),
         Err(TryLockError::WouldBlock) => Err(OpenError::InUse(folder.to_owned())),

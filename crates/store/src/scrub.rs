@@ -4,7 +4,6 @@
 //! slowly, once a day. It may catch a page halfway through being written, so it only reports suspicions.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::Duration;
 use std::{io, thread};
@@ -38,7 +37,8 @@ impl Scrub {
 fn scrub(database: &File, page_size: usize, report: &SyncSender<u64>, stopped: &Receiver<()>) {
     let (mut stride, mut offset, mut pause) = (vec![0; STRIDE_BYTES], 0, BETWEEN_STRIDES);
     while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-        let pages = database.read_at(&mut stride, offset).map(|length| stride[..length].chunks_exact(page_size));
+        let pages = floodline_platform::read_at(database, &mut stride, offset)
+            .map(|length| stride[..length].chunks_exact(page_size));
         let suspects: Vec<_> = match &pages {
             Ok(pages) => {
                 let placed = pages.clone().zip((offset..).step_by(page_size));

@@ -1,8 +1,7 @@
 //! Every call that the store makes on its files, so that the tests can fail each one in turn.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 #[cfg(test)]
@@ -25,8 +24,8 @@ impl SystemFile {
     pub fn open(path: &Path, opening: Opening) -> io::Result<Self> {
         #[cfg(test)]
         faults::before(if opening == Opening::Create { Call::Create(path) } else { Call::Look })?;
-        let mut options = OpenOptions::new();
-        options.read(true).write(opening != Opening::Read).create(opening == Opening::Create).mode(0o600);
+        let mut options = floodline_platform::private_file_options();
+        options.read(true).write(opening != Opening::Read).create(opening == Opening::Create);
         Ok(Self {
             file: options.open(path)?,
             #[cfg(test)]
@@ -43,13 +42,13 @@ impl SystemFile {
     pub fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         #[cfg(test)]
         faults::before(Call::Read(self.number, offset..offset + buffer.len() as u64))?;
-        self.file.read_exact_at(buffer, offset)
+        floodline_platform::read_exact_at(&self.file, buffer, offset)
     }
 
     pub fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         #[cfg(test)]
         faults::before(Call::Write(self.number, &self.file, bytes, offset))?;
-        self.file.write_all_at(bytes, offset)
+        floodline_platform::write_all_at(&self.file, bytes, offset)
     }
 
     pub fn set_length(&self, length: u64) -> io::Result<()> {
@@ -84,7 +83,7 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
     if faults::are_watching() {
         return faults::before(Call::SyncFolder);
     }
-    File::open(folder)?.sync_all()
+    floodline_platform::sync_folder(folder)
 }
 
 /// The bytes of all the files under `folder`, except those in it that are called `stem`, with any ending.

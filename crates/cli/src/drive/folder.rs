@@ -3,60 +3,44 @@
 //! All access goes through one handle on the folder, so nothing can land on the disk underneath a mount point. No link
 //! is followed, and no file is ever replaced.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use floodline_node::random;
-use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
-use rustix::io::Errno;
+use floodline_platform::{PinnedFolder, file_id};
 
 const NAME: &str = "floodline-drive";
 
 pub struct DriveFolder {
     pub path: PathBuf,
-    handle: File,
+    handle: PinnedFolder,
 }
 
 impl DriveFolder {
     pub fn open(drive: &Path, create: bool) -> io::Result<Self> {
-        let root = File::open(drive)?;
-        if create {
-            match rustix::fs::mkdirat(&root, NAME, Mode::from_raw_mode(0o777)) {
-                Ok(()) => root.sync_all()?,
-                Err(Errno::EXIST) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        Ok(Self { path: drive.join(NAME), handle: rustix::fs::openat(&root, NAME, flags, Mode::empty())?.into() })
+        Ok(Self { path: drive.join(NAME), handle: PinnedFolder::open(drive, NAME, create)? })
     }
 
     /// The names for which `parse` gives something.
     pub fn list<T>(&self, parse: impl Fn(&str) -> Option<T>) -> io::Result<Vec<T>> {
         let mut found = Vec::new();
-        for entry in Dir::read_from(&self.handle)? {
-            found.extend(entry?.file_name().to_str().ok().and_then(&parse));
+        for name in self.handle.names()? {
+            found.extend(parse(&name?));
         }
         Ok(found)
     }
 
     /// Nothing, unless it is a plain file of at most `limit` bytes.
     pub fn read(&self, name: &str, limit: u64) -> io::Result<Option<Vec<u8>>> {
-        let stat = match rustix::fs::statat(&self.handle, name, AtFlags::SYMLINK_NOFOLLOW) {
-            Err(Errno::NOENT) => return Ok(None),
-            stat => stat?,
+        let length = match self.handle.file_length(name) {
+            Ok(Some(length)) if length <= limit => length,
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => return Ok(None),
         };
-        if FileType::from_raw_mode(stat.st_mode) != FileType::RegularFile || stat.st_size as u64 > limit {
-            return Ok(None);
-        }
-        // These flags and the limit still hold if the file is swapped for another meanwhile.
-        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let mut bytes = Vec::with_capacity(stat.st_size as usize);
-        File::from(rustix::fs::openat(&self.handle, name, flags, Mode::empty())?)
-            .take(limit)
-            .read_to_end(&mut bytes)?;
+        // The limit still holds if the file is swapped for another meanwhile.
+        let mut bytes = Vec::with_capacity(length as usize);
+        self.handle.open_file(name)?.take(limit).read_to_end(&mut bytes)?;
         Ok(Some(bytes))
     }
 
@@ -66,11 +50,11 @@ impl DriveFolder {
     /// stays empty until the first is whole and in place.
     pub fn add(&self, names: impl Iterator<Item = [String; 2]>, [first, second]: [&[u8]; 2]) -> io::Result<usize> {
         let draft = format!("{:016x}.draft", u64::from_le_bytes(random()));
-        let mut file = self.create(&draft)?;
+        let mut file = self.handle.create_file(&draft)?;
         let placed = file.write_all(first).and_then(|()| file.sync_all()).and_then(|()| self.publish(&draft, names));
         if placed.is_err() {
             // If this fails too, the draft only takes up room.
-            let _ = rustix::fs::unlinkat(&self.handle, &draft, AtFlags::empty());
+            let _ = self.handle.remove_file(&draft);
         }
         let (position, mut claim) = placed?;
         claim.write_all(second).and_then(|()| claim.sync_all()).map(|()| position)
@@ -78,35 +62,28 @@ impl DriveFolder {
 
     fn publish(&self, draft: &str, names: impl Iterator<Item = [String; 2]>) -> io::Result<(usize, File)> {
         for (position, [name, claim]) in names.enumerate() {
-            match rustix::fs::statat(&self.handle, &name, AtFlags::SYMLINK_NOFOLLOW) {
+            match self.handle.file_length(&name) {
                 Ok(_) => continue,
-                Err(Errno::NOENT) => {}
-                Err(error) => return Err(error.into()),
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
             }
-            let claim = match self.create(&claim) {
+            let claim = match self.handle.create_file(&claim) {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => continue,
                 claim => claim?,
             };
-            rustix::fs::renameat(&self.handle, draft, &self.handle, &name)?;
-            return self.handle.sync_all().map(|()| (position, claim));
+            self.handle.rename(draft, &name)?;
+            return self.handle.sync().map(|()| (position, claim));
         }
         Err(ErrorKind::AlreadyExists.into())
     }
 
-    fn create(&self, name: &str) -> io::Result<File> {
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        Ok(rustix::fs::openat(&self.handle, name, flags, Mode::from_raw_mode(0o644))?.into())
-    }
-
     /// Fails if the folder is no longer where it was opened.
     pub fn check_in_place(&self) -> io::Result<()> {
-        self.handle.sync_all()?;
-        let (opened, there) = (self.handle.metadata()?, fs::symlink_metadata(&self.path)?);
-        let is_same = (opened.dev(), opened.ino()) == (there.dev(), there.ino());
-        if is_same { Ok(()) } else { Err(io::Error::other("the drive has been unplugged")) }
+        self.handle.sync()?;
+        if self.handle.is_in_place()? { Ok(()) } else { Err(io::Error::other("the drive has been unplugged")) }
     }
 
     pub fn shares_a_disk_with(&self, other: &Path) -> bool {
-        matches!((self.handle.metadata(), fs::metadata(other)), (Ok(one), Ok(other)) if one.dev() == other.dev())
+        matches!((self.handle.id(), file_id(other)), (Ok(one), Ok(other)) if one.volume == other.volume)
     }
 }

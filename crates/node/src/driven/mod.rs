@@ -7,10 +7,10 @@
 mod switchboard;
 
 use std::io::{self, BufReader, Read, Write};
-use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use floodline_disk::DiskError;
+use floodline_platform::LocalSocket;
 use floodline_replica::{Action, Millis, Now, Replica};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -41,10 +41,10 @@ pub enum Report {
 }
 
 /// One end of the socket between the lab and a device.
-pub struct Tether(BufReader<UnixStream>);
+pub struct Tether(BufReader<LocalSocket>);
 
 impl Tether {
-    pub fn new(socket: UnixStream) -> Self {
+    pub fn new(socket: LocalSocket) -> Self {
         Self(BufReader::with_capacity(2 * SEND_BUFFER_BYTES, socket))
     }
 
@@ -75,7 +75,7 @@ pub struct Driven {
 
 impl Driven {
     /// The process ends when the socket closes, so that none outlives its lab.
-    pub fn new(socket: UnixStream) -> Self {
+    pub fn new(socket: LocalSocket) -> Self {
         let (switchboard, calls, answered, owes_report) = Default::default();
         Self { tether: Tether::new(socket), switchboard, calls, answered, owes_report, clock_ahead: 0 }
     }

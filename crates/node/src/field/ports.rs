@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
+use floodline_platform::{allow_quick_restart, share_udp_port};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, UdpSocket};
 
@@ -41,7 +42,7 @@ impl Ports {
 }
 
 fn pair(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
-    let socket = bind(address, Type::STREAM, |socket| socket.set_reuse_address(true))?;
+    let socket = bind(address, Type::STREAM, allow_quick_restart)?;
     socket.listen(256)?;
     let listener = TcpListener::from_std(socket.into())?;
     let own = udp(listener.local_addr()?, false)?;
@@ -49,7 +50,8 @@ fn pair(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
 }
 
 pub fn udp(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
-    let prepare = |socket: &Socket| socket.set_broadcast(true).and(socket.set_reuse_port(shared));
+    let prepare =
+        |socket: &Socket| socket.set_broadcast(true).and(if shared { share_udp_port(socket) } else { Ok(()) });
     UdpSocket::from_std(bind(address, Type::DGRAM, prepare)?.into())
 }
 

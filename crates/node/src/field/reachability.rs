@@ -85,7 +85,8 @@ impl Reachability {
             };
             Some(FailedLink { peer: Some(name.clone()), cause, detail })
         });
-        let has_no_interface = !state.interfaces.is_empty() && broadcast::everyone(&state.interfaces, 0).is_empty();
+        let has_no_interface =
+            !state.interfaces.is_empty() && broadcast::networks(&state.interfaces).unwrap_or_default().is_empty();
         let no_interface = has_no_interface.then(|| FailedLink {
             peer: Some(state.interfaces.join(", ")),
             cause: LinkFailure::NoInterface,
