@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
-use floodline_desk::Admission;
+use floodline_desk::{Admission, Host};
 use floodline_fleet::Role;
 use floodline_node::{Folder, Node, Setup};
 use floodline_platform::{StopSignals, stdin_socket};
@@ -49,12 +49,13 @@ impl Serve {
         let _flusher = self.start_logging()?;
         // A hub has a socket for each device of its camp, and the usual allowance would leave little for anything else.
         let _ = rlimit::increase_nofile_limit(MAX_OPEN_FILES);
-        let mut setup = Setup::new(folder)?;
+        let mut setup = Setup::new(folder.clone())?;
         setup.config.api = self.api.unwrap_or(setup.config.api);
         setup.config.links = self.links.unwrap_or(setup.config.links);
         crate::desk::load_wording(data)?;
         let admission = if self.driven.is_some() { Admission::Demonstration } else { Admission::Staff };
-        setup = setup.with_pages(move |handle| floodline_desk::router(handle, admission));
+        let host = Host { folder, config: setup.config.clone() };
+        setup = setup.with_pages(move |handle| floodline_desk::router(handle, admission, host));
         if let Some(policy) = self.driven {
             setup = setup.driven(stdin_socket()?, serde_json::from_value(policy.into())?);
         }

@@ -110,7 +110,8 @@ pub async fn admit(
         // Or else the Back button would show a kiosk's next visitor what the staff had been reading.
         (header::CACHE_CONTROL, "no-store"),
     ] {
-        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        // The visitors' page, which has nothing from any record, sets a policy and a lifetime of its own.
+        response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
     }
     response
 }

@@ -15,6 +15,7 @@ mod entry;
 mod exchange;
 mod fields;
 mod guard;
+mod host;
 mod imported;
 mod matching;
 mod news;
@@ -29,6 +30,7 @@ mod seen;
 mod sent;
 mod staff;
 mod stash;
+mod tray;
 mod visit;
 mod watches;
 
@@ -40,6 +42,7 @@ use floodline_node::Handle;
 
 pub use entry::{check_in_note, settlement_notes};
 pub use exchange::{BadRow, Exported, Layout, Progress};
+pub use host::Host;
 pub use privacy::Caution;
 pub use seen::Seen;
 pub use words::{BadWording, ENGLISH, translate};
@@ -61,6 +64,7 @@ pub enum Admission {
 struct Desk {
     handle: Handle,
     admission: Admission,
+    host: Host,
     /// The standing searches.
     cards: Arc<watches::Cards>,
     inbox: cases::Inbox,
@@ -70,6 +74,8 @@ struct Desk {
     kiosk_stash: Stash,
     kiosk_searches: Ration,
     wrong_passwords: Ration,
+    /// What visitors send to the tray.
+    submissions: Ration,
     /// Held while a password is hashed, which takes much of a handheld's memory.
     hashing: tokio::sync::Mutex<()>,
     /// The import that is under way, or else the last one.
@@ -79,10 +85,11 @@ struct Desk {
 }
 
 /// The desk's routes, for `Setup::with_pages`. It also starts the task that runs the standing searches.
-pub fn router(handle: Handle, admission: Admission) -> Router {
+pub fn router(handle: Handle, admission: Admission, host: Host) -> Router {
     let desk = Arc::new(Desk {
         handle,
         admission,
+        host,
         cards: Default::default(),
         inbox: Default::default(),
         known_marks: Default::default(),
@@ -90,6 +97,7 @@ pub fn router(handle: Handle, admission: Admission) -> Router {
         kiosk_stash: Stash::new(),
         kiosk_searches: Ration::per_minute(60),
         wrong_passwords: Ration::per_minute(10),
+        submissions: Ration::per_minute(20),
         hashing: Default::default(),
         import: Default::default(),
         exports: Default::default(),

@@ -25,6 +25,16 @@ impl Rows<'_, '_> {
         rows
     }
 
+    /// The rest of each key under a prefix.
+    pub fn keys(&self, prefix: &str) -> Vec<String> {
+        let mut keys = Vec::new();
+        self.0.scan(prefix.as_bytes(), |key, _| {
+            keys.push(String::from_utf8_lossy(&key[prefix.len()..]).into_owned());
+            true
+        });
+        keys
+    }
+
     pub fn put(&mut self, key: &str, value: &impl Serialize) -> Outcome<()> {
         Ok(self.0.put(key.as_bytes(), &serde_json::to_vec(value).expect("the desk's rows are plain data"))?)
     }

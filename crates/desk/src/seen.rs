@@ -69,7 +69,12 @@ impl Seen {
     pub fn stored(text: &str) -> Option<String> {
         let Self { from, until } = Self::parse(text)?;
         let is_a_day = until - from > 59;
-        Some(if is_a_day { local(from).date().to_string() } else { local(from).strftime("%FT%T%:z").to_string() })
+        Some(if is_a_day { local(from).date().to_string() } else { Self::stored_time(from) })
+    }
+
+    /// The value for `SEEN_AT` for a time in seconds since 1970.
+    pub fn stored_time(seconds: i64) -> String {
+        local(seconds).strftime("%FT%T%:z").to_string()
     }
 
     /// Whether only the day is known.

@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
 use floodline_api::KeyPrefix;
+use floodline_fleet::Role;
 use percent_encoding::percent_decode_str;
 
 use crate::address::escaped;
@@ -75,8 +76,19 @@ impl Visit {
         response.headers_mut().append(header::SET_COOKIE, cookie.parse().expect("a cookie's name is plain text"));
     }
 
+    pub fn is_at_a_shelter(&self) -> bool {
+        self.desk.handle.claims().role == Role::Shelter
+    }
+
     pub fn is_demonstration(&self) -> bool {
         self.desk.admission == Admission::Demonstration && self.is_local
+    }
+}
+
+pub async fn shelters_only(Extension(visit): Visitor, request: Request, next: Next) -> Response {
+    match visit.is_at_a_shelter() {
+        true => next.run(request).await,
+        false => Problem::new(StatusCode::NOT_FOUND, say!("problem.not_a_shelter")).into_response(),
     }
 }
 

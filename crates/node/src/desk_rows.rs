@@ -7,7 +7,11 @@ const DAMAGED: &[u8] = b"\0damaged";
 /// The rows of [`Table::Desk`], which leave this device only in a [`crate::DeskBackup`].
 pub struct DeskRows<'a>(pub(crate) &'a mut dyn Disk);
 
-impl DeskRows<'_> {
+impl<'a> DeskRows<'a> {
+    pub fn on(disk: &'a mut dyn Disk) -> Self {
+        Self(disk)
+    }
+
     pub(crate) fn note_repair(&mut self, damage: &Damage) {
         if !damage.has_spared(self.0, Table::Desk) {
             self.0.put(Table::Desk, DAMAGED, &[]);
@@ -29,10 +33,18 @@ impl DeskRows<'_> {
     }
 
     /// The desk may have a sixteenth of the device, so that it never crowds out a write.
+    pub fn share(&self) -> u64 {
+        self.0.capacity() / 16
+    }
+
+    /// How many more bytes the desk can store.
+    pub fn room(&self) -> u64 {
+        self.share().saturating_sub(self.0.bytes(Table::Desk)).min(self.0.room())
+    }
+
     pub fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
         let growth = (key.len() + value.len()).saturating_sub(self.get(key).map_or(0, |old| key.len() + old.len()));
-        let allowed = (self.0.capacity() / 16).saturating_sub(self.0.bytes(Table::Desk)).min(self.0.room());
-        if growth as u64 > allowed {
+        if growth as u64 > self.room() {
             return Err(DiskError::Full);
         }
         self.0.put(Table::Desk, key, value);

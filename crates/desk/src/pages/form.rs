@@ -20,7 +20,7 @@ use crate::words::term;
 use crate::{fingerprint, random_text};
 
 /// A longer name or place would not travel with its summary.
-const MAX_LINE: usize = 120;
+pub const MAX_LINE: usize = 120;
 const MAX_AGE: usize = 24;
 const MAX_PROSE: usize = 8000;
 /// The name of the button that answers a `Question`.
@@ -132,8 +132,8 @@ pub struct Input {
     pub field: &'static str,
     /// Its wording, under `field` and `hint`.
     pub label: &'static str,
-    shape: Shape,
-    required: bool,
+    pub shape: Shape,
+    pub required: bool,
 }
 
 impl Input {
@@ -233,6 +233,8 @@ impl Input {
 pub const NAME: Input = Input::new("name", Shape::Line).required();
 pub const AGE: Input = Input::new("age", Shape::Age);
 pub const SEX: Input = Input::new("sex", Shape::Choice(&["f", "m", "x", ""]));
+pub const SEEN_AS: Input =
+    Input::new("status", Shape::Choice(&["alive", "injured", "dead"])).labelled("seen_as").required();
 pub const PLACE: Input = Input::new("place", Shape::Line);
 pub const CAMP: Input = Input::new(floodline_api::CAMP, Shape::Line);
 pub const CONTACT: Input = Input::new("contact", Shape::Line);

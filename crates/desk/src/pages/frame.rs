@@ -13,17 +13,19 @@ use super::parts::ticks;
 use crate::address::escaped;
 use crate::entry::EntryId;
 use crate::problem::{Outcome, Problem};
-use crate::sent;
 use crate::stash::TOKEN;
 use crate::visit::{LOCKED, Visit, Visitor};
 use crate::words::term;
+use crate::{sent, tray};
 
 /// Each is its page's address, icon and wording.
-const SECTIONS: [&str; 13] = [
-    "find", "waiting", "report", "sighting", "rosters", "supplies", "missing", "messages", "overview", "sent",
+const SECTIONS: [&str; 14] = [
+    "find", "waiting", "report", "sighting", "rosters", "supplies", "missing", "messages", "tray", "overview", "sent",
     "exchange", "status", "staff",
 ];
-/// How many of them fit along the bottom of a phone.
+/// The sections that other devices do not have.
+const AT_SHELTERS: [&str; 1] = ["tray"];
+/// How many sections fit along the bottom of a phone.
 const AT_HAND: usize = 4;
 
 pub struct Page {
@@ -98,7 +100,7 @@ impl Visit {
                         p.here { (self.whereabouts()) }
                         @if let Some(name) = &self.staff {
                             nav aria-label=(say!("frame.sections")) {
-                                @for (at, name) in SECTIONS.iter().enumerate() { (link(name, section, at < AT_HAND)) }
+                                @for (at, name) in self.sections().enumerate() { (link(name, section, at < AT_HAND)) }
                                 (link("more", if SECTIONS[..AT_HAND].contains(&section) { section } else { "more" }, true))
                             }
                             (sign_out(name))
@@ -146,6 +148,10 @@ impl Visit {
             .into_response()
     }
 
+    fn sections(&self) -> impl Iterator<Item = &'static str> {
+        SECTIONS.into_iter().filter(|section| self.is_at_a_shelter() || !AT_SHELTERS.contains(section))
+    }
+
     fn whereabouts(&self) -> Markup {
         let (claims, fleet) = (self.desk.handle.claims(), self.desk.handle.fleet());
         let camp = claims.camp.and_then(|camp| fleet.camp_name(camp));
@@ -160,6 +166,10 @@ impl Visit {
                 sent::recent(&self.device).await.unwrap_or_default().into_iter().find(|sent| sent.update == update);
             just_sent = noted.zip(self.device.stage(update).await.ok());
         }
+        let mut in_tray = 0;
+        if self.is_at_a_shelter() && section != "tray" {
+            in_tray = self.device.rows(|rows| Ok(tray::tickets(rows).len())).await.unwrap_or_default();
+        }
         html! {
             // An alert may name a protected person, so a page for paper has none.
             @if !self.uri.path().ends_with("/print") {
@@ -167,6 +177,7 @@ impl Visit {
                     @if section != "waiting" { (banner(&self.desk.cards)) }
                     @let unread = self.desk.inbox.count();
                     @if section != "messages" && unread > 0 { (notice("/messages", say!("case.alert", n = unread))) }
+                    @if in_tray > 0 { (notice(super::tray::ADDRESS, say!("tray.alert", n = in_tray))) }
                 }
             }
             div #just-sent data-live role="status" {
@@ -202,7 +213,7 @@ pub async fn news(Extension(visit): Visitor) -> Markup {
 pub async fn more(Extension(visit): Visitor) -> Markup {
     let body = html! {
         h1 { (say!("section.more")) }
-        div.tiles { @for section in &SECTIONS[AT_HAND..] { (link(section, "", false)) } }
+        div.tiles { @for section in visit.sections().skip(AT_HAND) { (link(section, "", false)) } }
         (sign_out(visit.staff.as_deref().unwrap_or_default()))
     };
     visit.show(Page::new("more", say!("section.more"), body)).await

@@ -12,6 +12,7 @@ pub fn icon(name: &str) -> Markup {
         "supplies" => "M4 7.5 12 3l8 4.5v9L12 21l-8-4.5zM4 7.5l8 4.5 8-4.5M12 12v9",
         "missing" => "M9 6h12M9 12h12M9 18h12M4 6v.1M4 12v.1M4 18v.1",
         "messages" => "M4 5h16v11H10l-4 4v-4H4z",
+        "tray" => "M3 13l3-8h12l3 8v6H3zM3 13h5l1.5 3h5l1.5-3h5",
         "history" => "M21 12a9 9 0 1 1-18 0 9 9 0 0 1 18 0M12 7v5l3 3",
         "overview" => "M3 6l6-2 6 2 6-2v14l-6 2-6-2-6 2zM9 4v14M15 6v14",
         "sent" => "m2 13 5 5L17 6M13 17l1 1 8-10",

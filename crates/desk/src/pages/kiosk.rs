@@ -61,6 +61,10 @@ pub async fn page(visit: &Visit) -> Outcome<Markup> {
                 aside { (coverage::show_to_the_public(covered, &visit.device)) }
             }
         }
+        // The visitors' page keeps drafts in the browser, so it is not for the screen that everybody shares.
+        @if visit.is_at_a_shelter() && !visit.is_local {
+            p.next-steps { a.button href=(super::visitors::ADDRESS) { (icon("tray")) (say!("kiosk.tell")) } }
+        }
         p.staff-door { a href="/sign-in" { (say!("staff.sign_in")) } }
     };
     Ok(visit.show(Page::new("", say!("kiosk.title"), body)).await)

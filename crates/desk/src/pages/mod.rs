@@ -21,6 +21,8 @@ pub mod overview;
 mod parts;
 mod person;
 mod photos;
+mod poster;
+mod qr;
 mod question;
 mod reasons;
 mod record;
@@ -30,6 +32,8 @@ mod sign_in;
 mod staff;
 mod status;
 mod supplies;
+mod tray;
+mod visitors;
 mod waiting;
 
 use axum::Router;
@@ -40,12 +44,19 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 
 use crate::problem::Problem;
-use crate::visit::staff_only;
+use crate::visit::{shelters_only, staff_only};
 
 /// The most that somebody who has not signed in can make the device hold, for each connection.
 const MAX_PUBLIC_FORM_BYTES: usize = 16 << 10;
 
 pub fn routes() -> Router {
+    let for_a_shelters_staff = Router::new()
+        .route(tray::ADDRESS, get(tray::page))
+        .route("/tray/poster", get(poster::page))
+        .route("/tray/{ticket}/accept", post(tray::accept))
+        .route("/tray/{ticket}/discard", post(tray::discard))
+        .route("/tray/{ticket}/discard-all", post(tray::discard_all))
+        .route_layer(from_fn(shelters_only));
     let for_staff = Router::new()
         .route("/news", get(frame::news))
         .route("/more", get(frame::more))
@@ -92,10 +103,12 @@ pub fn routes() -> Router {
         .route("/staff", get(staff::page).post(staff::add))
         .route("/staff/remove", post(staff::remove))
         .merge(overview::routes())
+        .merge(for_a_shelters_staff)
         .route_layer(from_fn(staff_only));
     Router::new()
         .route("/", get(driver::or_find).post(find::submit))
         .route("/sign-in", get(sign_in::form).post(sign_in::submit))
+        .route(visitors::ADDRESS, get(visitors::show).post(visitors::submit).route_layer(from_fn(shelters_only)))
         .layer(DefaultBodyLimit::max(MAX_PUBLIC_FORM_BYTES))
         .route("/sign-out", post(sign_in::sign_out))
         .merge(for_staff)

@@ -5,6 +5,7 @@ use maud::{Markup, html};
 use serde_json::Value;
 
 use super::icons::icon;
+use super::visitors::TOLD_BY;
 use crate::address::address;
 use crate::age::Age;
 use crate::entry::{DISPUTED, Entry, Source};
@@ -180,6 +181,7 @@ pub fn field_value(field: &str, value: &Value) -> Markup {
         @match value {
             Value::String(word) if field == "status" => (status(word)),
             Value::String(sex) if field == "sex" => (term("sex", sex)),
+            Value::String(teller) if field == TOLD_BY => (term(TOLD_BY, teller)),
             _ if [LOOKS, RELATIVES].contains(&field) => div.prose dir="auto" { (brief_text(value)) },
             Value::String(url) if url.starts_with("data:image/") => (say!("field.photo")),
             Value::Object(parts) => @for (name, part) in parts { div { (field_label(name)) ": " bdi { (text(part)) } } },

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Form};
-use floodline_api::{Kind, SEEN_AT};
+use floodline_api::{Kind, SEEN_AT, Written};
 use maud::{Markup, html};
 use serde_json::Value;
 
 use super::form::{
-    self, AGE, CAMP, CONTACT, DESCRIPTION, Input, LOOKS, NAME, NAME_IF_KNOWN, NOTES, PLACE, RELATIVES, SEX, Shape,
+    self, AGE, CAMP, CONTACT, DESCRIPTION, Input, LOOKS, NAME, NAME_IF_KNOWN, NOTES, PLACE, RELATIVES, SEEN_AS, SEX,
     Typed, UNACCOMPANIED, hidden,
 };
 use super::frame::Page;
@@ -23,9 +23,6 @@ use crate::news::Person;
 use crate::people::{self, Graph};
 use crate::problem::{Outcome, Problem};
 use crate::visit::{Visit, Visitor};
-
-const SEEN_AS: Input =
-    Input::new("status", Shape::Choice(&["alive", "injured", "dead"])).labelled("seen_as").required();
 
 const REPORT: &[Input] =
     &[NAME, AGE, SEX, PLACE.labelled("last_seen"), CAMP, LOOKS, RELATIVES, DESCRIPTION, CONTACT.labelled("family")];
@@ -104,13 +101,26 @@ pub async fn report_form(Extension(visit): Visitor) -> Markup {
     visit.show(report_page(&visit.query())).await
 }
 
+/// Writes a report, and starts its standing search.
+pub async fn file_report(visit: &Visit, fields: BTreeMap<String, Value>, key: String) -> Outcome<Written> {
+    let name = fields.get(NAME.field).map(crate::fields::text).unwrap_or_default();
+    let written = visit.device.create(Kind::Person, None, fields, key).await?;
+    let started = waiting::start_for_report(visit, written.record, &name).await;
+    started.map_err(|it| Problem::new(it.status, say!("report.filed_without_search", why = it.advice)))?;
+    Ok(written)
+}
+
+/// What to tell staff, and the page to go on to. No standing search can find somebody with no name, so the likely
+/// reports are offered at once.
+pub fn after_unnamed_sighting(entry: &EntryId) -> (String, String) {
+    (say!("sent.unnamed"), format!("/describe?{}={entry}", describe::LINK))
+}
+
 pub async fn report(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
     let file = async {
         let mut fields = new_fields(&typed, REPORT)?;
         fields.insert("status".into(), "missing".into());
-        let written = visit.device.create(Kind::Person, None, fields, typed.key()).await?;
-        let started = waiting::start_for_report(&visit, written.record, typed.get("name")).await;
-        started.map_err(|it| Problem::new(it.status, say!("report.filed_without_search", why = it.advice)))?;
+        let written = file_report(&visit, fields, typed.key()).await?;
         let entry = written.record.into();
         let next = address(&entry);
         Ok(visit.wrote(&written, entry, say!("sent.report", name = typed.get("name")), &next).await)
@@ -172,8 +182,7 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
         }
         let (what, next) = match name {
             Some(name) => (say!("sent.sighting", name = name), address(&entry)),
-            // No standing search can find somebody with no name, so the likely reports are offered at once.
-            None => (say!("sent.unnamed"), format!("/describe?{}={entry}", describe::LINK)),
+            None => after_unnamed_sighting(&entry),
         };
         Ok(visit.wrote(&written, entry, what, &next).await.into_response())
     };

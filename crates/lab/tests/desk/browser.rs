@@ -1,6 +1,7 @@
 //! Chromium, used as a person would: by the words on the screen.
 
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use fantoccini::{Client, ClientBuilder, Locator};
@@ -26,13 +27,24 @@ fn start_driver() -> Option<(Child, String)> {
     }
 }
 
+fn phone_screen() -> Value {
+    json!({ "deviceMetrics": { "width": 360, "height": 740, "touch": false } })
+}
+
 impl Browser {
     pub fn laptop() -> Self {
         Self::start(json!({}))
     }
 
     pub fn phone() -> Self {
-        Self::start(json!({ "mobileEmulation": { "deviceMetrics": { "width": 360, "height": 740, "touch": false } } }))
+        Self::start(json!({ "mobileEmulation": phone_screen() }))
+    }
+
+    /// Its cache and storage stay in that folder when it is closed.
+    pub fn phone_with_profile(folder: &Path) -> Self {
+        Self::start(
+            json!({ "mobileEmulation": phone_screen(), "args": [format!("--user-data-dir={}", folder.display())] }),
+        )
     }
 
     pub fn without_scripts() -> Self {
@@ -42,14 +54,16 @@ impl Browser {
     fn start(mut options: Value) -> Self {
         // It picks a port that is free for IPv6, and gives up if that one is taken for IPv4.
         let (driver, port) = (0..5).find_map(|_| start_driver()).expect("chromedriver did not start");
-        options["args"] = json!([
+        let usual = [
             "--headless",
             "--no-sandbox",
             "--disable-dev-shm-usage",
             "--no-proxy-server",
-            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+            "--host-resolver-rules=MAP shelter.lan 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
             "--window-size=1280,900",
-        ]);
+        ];
+        let further = options["args"].as_array().cloned().unwrap_or_default();
+        options["args"] = usual.into_iter().map(Value::from).chain(further).collect();
         let capabilities = json!({ "goog:chromeOptions": options }).as_object().unwrap().clone();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let address = format!("http://127.0.0.1:{port}");
@@ -117,9 +131,15 @@ impl Browser {
     /// Types into the inputs that have these labels.
     #[track_caller]
     pub fn fill(&self, inputs: &[(&str, &str)]) {
+        self.fill_within("", inputs);
+    }
+
+    #[track_caller]
+    pub fn fill_within(&self, within: &str, inputs: &[(&str, &str)]) {
         for (label, text) in inputs {
-            let path =
-                format!("//label[starts-with(., '{label}')]/*[@name] | //input[starts-with(@aria-label, '{label}')]");
+            let path = format!(
+                "{within}//label[starts-with(., '{label}')]/*[@name] | {within}//input[starts-with(@aria-label, '{label}')]"
+            );
             let fill = async || {
                 let input = self.client.find(Locator::XPath(&path)).await?;
                 input.clear().await?;

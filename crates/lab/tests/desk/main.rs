@@ -24,6 +24,7 @@ mod sheets;
 mod telling;
 mod twin_stock;
 mod valley;
+mod visitors;
 mod waiting;
 mod writing;
 

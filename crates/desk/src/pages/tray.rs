@@ -1,0 +1,137 @@
+//! The staff's side of the tray: reading what visitors have sent, and accepting or discarding it.
+
+use axum::Extension;
+use axum::response::Redirect;
+use floodline_api::{Kind, LOOKS, PLACE, RELATIVES, SEEN_AT};
+use maud::{Markup, html};
+
+use super::frame::Page;
+use super::icons::icon;
+use super::parts::{self, field_label, field_value};
+use super::visitors::{Language, TOLD_BY};
+use super::{form, person};
+use crate::address::Path;
+use crate::entry::WITHHELD;
+use crate::fields::text;
+use crate::problem::{Outcome, Problem};
+use crate::random_text;
+use crate::seen::Seen;
+use crate::tray::{self, Acceptance, Submission, Ticket};
+use crate::visit::Visitor;
+use crate::words::since;
+
+pub const ADDRESS: &str = "/tray";
+/// The oldest are shown, so that a new arrival does not move the buttons.
+const SHOWN: usize = 50;
+/// A phone that has more than this many waiting gets a button that discards them all.
+const MANY: usize = 5;
+/// The order of a card's fields. With its heading, they are all that a visitor can write.
+const FACTS: [&str; 8] = ["age", "sex", PLACE, LOOKS, RELATIVES, "description", "text", "contact"];
+
+pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
+    let read = visit.device.rows(|rows| {
+        let tickets = tray::tickets(rows);
+        let oldest = tickets.iter().take(SHOWN).filter_map(|ticket| Some((ticket.clone(), tray::get(rows, ticket)?)));
+        Ok((oldest.collect::<Vec<_>>(), tray::is_full(rows, tickets.len()), tickets))
+    });
+    let (oldest, is_full, tickets) = read.await?;
+    let body = html! {
+        div.heading {
+            h1 { (say!("tray.title")) }
+            a.button href="/tray/poster" { (icon("print")) (say!("tray.poster")) }
+        }
+        p.lead { (say!("tray.lead")) }
+        div #tray .screen-only data-live {
+            @if is_full { p.notice.warning { (icon("warning")) (say!("tray.full")) } }
+            @if tickets.is_empty() { p.empty { (say!("tray.none")) } }
+            @for (ticket, submission) in &oldest { (card(ticket, submission, &tickets, visit.device.now())) }
+            @if tickets.len() > SHOWN { p.aside { (say!("device.others", count = tickets.len() - SHOWN)) } }
+        }
+    };
+    Ok(visit.show(Page::new("tray", say!("tray.title"), body).live()).await)
+}
+
+fn card(ticket: &Ticket, submission: &Submission, all: &[Ticket], now: i64) -> Markup {
+    let field = |name: &str| submission.fields.get(name).map(text);
+    let from_sender: Vec<_> = all.iter().filter(|other| other.has_sender_of(ticket)).collect();
+    let action = |ticket: &Ticket, verb: &str, button| form::action(&format!("{ADDRESS}/{}/{verb}", ticket.0), button);
+    let language = Language::of(&submission.language).text("language-name");
+    html! {
+        article.card.watch {
+            // The script swaps the list only when its text changes, and two cards can have the same words.
+            span hidden { (ticket.0) }
+            div.who {
+                h2 { bdi { (field("name").unwrap_or_else(|| say!("person.name_unknown"))) } }
+                (parts::status(&field("status").unwrap_or_default()))
+                @if submission.fields.contains_key(WITHHELD) { (parts::withheld()) }
+            }
+            p.aside { (say!("tray.written", when = since(submission.written_at, now), language = language)) }
+            dl.facts {
+                @for name in FACTS.into_iter().chain([TOLD_BY]) {
+                    @if let Some(value) = submission.fields.get(name) { dt { (field_label(name)) } dd { (field_value(name, value)) } }
+                }
+                @if let Some((day, time)) = field(SEEN_AT).and_then(|at| Seen::parse(&at)).map(Seen::day_and_time) {
+                    dt { (field_label(SEEN_AT)) } dd { (day) " " (time) }
+                }
+            }
+            div.actions {
+                (action(ticket, "accept", html! { button.good { (icon("tick")) (say!("tray.accept")) } }))
+                (action(ticket, "discard", html! {
+                    button data-confirm=(say!("tray.discard_sure")) { (icon("cross")) (say!("tray.discard")) }
+                }))
+                @if let Some(last) = from_sender.last().filter(|_| from_sender.len() > MANY) {
+                    (action(last, "discard-all", html! {
+                        button.quiet data-confirm=(say!("tray.discard_all_sure", count = from_sender.len())) {
+                            (say!("tray.discard_all", count = from_sender.len()))
+                        }
+                    }))
+                }
+            }
+        }
+    }
+}
+
+/// The submission leaves the tray only once its record is on disk, so a crash in between loses nothing.
+pub async fn accept(Extension(mut visit): Visitor, Path(ticket): Path<Ticket>) -> Outcome<Redirect> {
+    let key = visit.desk.handle.key_prefix().await?.key(&random_text());
+    let (acceptance, begun) = (Acceptance { staff: visit.staff.clone(), key }, ticket.clone());
+    let begun = visit.device.rows(move |rows| tray::begin_accepting(rows, &begun, acceptance)).await?;
+    let (Submission { kind, fields, .. }, Acceptance { staff, key }) =
+        begun.ok_or_else(|| Problem::invalid(say!("tray.gone")))?;
+    let name = fields.get("name").map(text);
+    visit.device.author = staff;
+    let written = match kind {
+        Kind::Person => person::file_report(&visit, fields, key).await?,
+        _ => visit.device.create(kind, None, fields, key).await?,
+    };
+    let removal = visit.device.rows(move |rows| {
+        tray::remove(rows, &ticket);
+        Ok(())
+    });
+    removal.await?;
+    let entry = written.record.into();
+    let (what, next) = match name {
+        Some(name) if kind == Kind::Person => (say!("sent.report", name = name), ADDRESS.into()),
+        Some(name) => (say!("sent.sighting", name = name), ADDRESS.into()),
+        None => person::after_unnamed_sighting(&entry),
+    };
+    Ok(visit.wrote(&written, entry, what, &next).await)
+}
+
+pub async fn discard(Extension(visit): Visitor, Path(ticket): Path<Ticket>) -> Outcome<Redirect> {
+    let removal = visit.device.rows(move |rows| {
+        // Staff must not be left to think that they have stopped something which a colleague has accepted.
+        tray::get(rows, &ticket).ok_or_else(|| Problem::invalid(say!("tray.gone")))?;
+        tray::remove(rows, &ticket);
+        Ok(Redirect::to(ADDRESS))
+    });
+    removal.await
+}
+
+pub async fn discard_all(Extension(visit): Visitor, Path(last): Path<Ticket>) -> Outcome<Redirect> {
+    let removal = visit.device.rows(move |rows| {
+        tray::remove_up_to(rows, &last);
+        Ok(Redirect::to(ADDRESS))
+    });
+    removal.await
+}

@@ -1,0 +1,208 @@
+//! The visitors' page, its drafts, and the tray.
+
+use serde_json::Value;
+
+use crate::browser::Browser;
+use crate::laptop::Laptop;
+use crate::plain::{Values, agent};
+use crate::until;
+
+const DRAFT: &str = "Draft: not sent yet";
+const RECEIVED: &str = "Handed in to the shelter";
+
+/// Under a name that is not loopback's, a browser withholds all that needs HTTPS, as it does on a camp's Wi-Fi.
+fn visitors_page(shelter: &Laptop) -> String {
+    format!("{}/visit", shelter.url.replace("127.0.0.1", "shelter.lan"))
+}
+
+fn write(phone: &Browser, title: &str, inputs: Values) {
+    let form = format!("//details[contains(summary, '{title}')]");
+    phone.press(title);
+    phone.fill_within(&form, inputs);
+    phone.press_within(&form, "Send to the shelter");
+}
+
+/// Sends a draft as the page's script does, and gives the receipt.
+fn send(shelter: &Laptop, values: Values) -> String {
+    let request = agent().post(format!("{}/visit", shelter.url));
+    let request = request.header("origin", &shelter.url).header("accept", "application/json");
+    request.send_form(values.iter().copied()).unwrap().body_mut().read_to_string().unwrap()
+}
+
+fn in_tray(shelter: &Laptop) -> usize {
+    shelter.page("/tray").source.matches("/accept\"").count()
+}
+
+fn records(device: &Laptop, kind: &str) -> Vec<Value> {
+    let listing: Value = serde_json::from_str(&device.page(&format!("/v1/records?kind={kind}")).source).unwrap();
+    listing["records"].as_array().unwrap().clone()
+}
+
+#[test]
+fn a_draft_that_is_written_out_of_range_outlives_the_browser_and_is_accepted_once_and_found_at_another_shelter() {
+    let (mut north, mut south) = Laptop::two_camps();
+    let (profile, page) = (north.scratch.path().join("profile"), visitors_page(&north));
+    south.report(&[("name", "Mariam Haddad"), ("age", "34")]);
+    let phone = Browser::phone_with_profile(&profile);
+    phone.go(&page);
+    phone.sees("you can still write drafts");
+    assert_eq!(phone.run("return isSecureContext"), false);
+
+    north.kill();
+    write(&phone, "I am safe", &[("Your full name", "Maryam Hadad"), ("Where are you", "Hill farm"), ("Age", "34")]);
+    phone.sees(DRAFT);
+    assert!(!phone.text().to_lowercase().contains("saved"));
+    drop(phone);
+
+    let reopen = || {
+        let phone = Browser::phone_with_profile(&profile);
+        phone.go(&page);
+        phone.sees(&format!("{DRAFT} I am safe · Maryam Hadad"));
+        phone
+    };
+    // The first visit's failure to refresh the browser's copy must not cost it that copy.
+    drop(reopen());
+    let phone = reopen();
+    // The shelter's first two answers are lost on the way back.
+    phone.run(
+        "const real = fetch; window.answers = 0;
+         window.fetch = async (address, options) => {
+             const response = await real(address, options);
+             if (options.method == 'POST' && ++answers <= 2) throw new TypeError('lost');
+             return response;
+         };",
+    );
+    north.start_again();
+    phone.sees(RECEIVED);
+    assert!(phone.run("return answers").as_u64() >= Some(3));
+    phone.lacks("Maryam");
+
+    north.exchange_with(&south);
+    assert_eq!(in_tray(&north), 1, "the tray has survived a kill");
+    for shelter in [&north, &south] {
+        assert!(!shelter.kiosk("Maryam Hadad").contains("Hill farm"));
+        assert!(!shelter.page("/?q=Maryam Hadad").text().contains("Hill farm"));
+    }
+
+    let (desk, colleagues_page) = (north.sign_in(Browser::laptop()), north.page("/tray"));
+    desk.press("A visitor has sent something");
+    desk.press("Accept");
+    desk.sees("Logged a sighting of Maryam Hadad");
+    assert_eq!(colleagues_page.post("/accept", &[]).status(), 422);
+    assert_eq!(in_tray(&north), 0);
+
+    south.exchange_with(&north);
+    let hers = |record: &&Value| record["fields"]["name"][0]["value"] == "Maryam Hadad";
+    assert_eq!(records(&south, "sighting").iter().filter(hers).count(), 1);
+    assert!(south.kiosk("Mariam Haddad").contains("Hill farm (North)"));
+    until("the family's search has found her", || south.page("/waiting").text().contains("Hill farm"));
+}
+
+#[test]
+fn a_visitor_chooses_a_language_out_of_range_and_corrects_a_draft_that_the_shelter_refuses() {
+    let (mut shelter, phone) = (Laptop::start(), Browser::phone());
+    phone.go(&visitors_page(&shelter));
+    shelter.kill();
+    let name = "<b>فاطمة خليل</b>";
+    write(&phone, "Report somebody missing", &[("Their full name", name), ("Age", "٩٩٩"), ("How can staff", "Tent 4")]);
+    phone.sees(name);
+    for (language, words) in [("Español", "Borrador"), ("Français", "Brouillon"), ("العربية", "مسودة")] {
+        phone.press_within("//nav", language);
+        phone.sees(words);
+    }
+    shelter.start_again();
+    phone.go(&visitors_page(&shelter));
+    phone.sees("تعذّر على المركز قراءتها");
+    assert_eq!(phone.run("return document.dir"), "rtl");
+
+    phone.press_within("//nav", "English");
+    phone.sees("model-made");
+    phone.press("Change");
+    phone.fill_within("//*[@id='missing']", &[("Age", "٩")]);
+    phone.press_within("//*[@id='missing']", "Send");
+    phone.sees(RECEIVED);
+    assert!(!phone.text().contains(DRAFT));
+
+    let tray = shelter.page("/tray");
+    assert!(in_tray(&shelter) == 1 && tray.text().contains(name) && !tray.source.contains(name));
+    tray.send("/accept", &[]);
+    assert_eq!(records(&shelter, "person")[0]["fields"]["age"][0]["value"], 9);
+}
+
+#[test]
+fn an_accepted_report_is_a_standing_search_even_from_a_browser_without_scripts() {
+    let (shelter, phone) = (Laptop::start(), Browser::without_scripts());
+    phone.go(&visitors_page(&shelter));
+    let report = [("Their full name", "William Okafor"), ("Age", "400"), ("How can staff", "Ada, tent 9")];
+    write(&phone, "Report somebody missing", &report);
+    phone.sees("Please check this answer");
+    phone.fill_within("//*[@id='missing']", &[("Age", "40")]);
+    phone.press_within("//*[@id='missing']", "Send");
+    phone.sees(RECEIVED);
+    assert!(!shelter.lists_as_missing("William Okafor"));
+
+    shelter.page("/tray").send("/accept", &[]);
+    assert!(shelter.lists_as_missing("William Okafor"));
+    send(&shelter, &[("form", "sighting"), ("name", "Bill Okafor"), ("status", "injured"), ("place", "Clinic")]);
+    shelter.page("/tray").send("/accept", &[]);
+    until("the family is told", || {
+        let waiting = shelter.page("/waiting").text();
+        waiting.contains("Ada, tent 9") && waiting.contains("Bill Okafor")
+    });
+}
+
+#[test]
+fn a_browser_that_cannot_store_drafts_keeps_the_form_until_the_shelter_has_it() {
+    let (mut shelter, phone) = (Laptop::start(), Browser::phone());
+    phone.go(&visitors_page(&shelter));
+    phone.run("indexedDB.open = () => { throw new DOMException('denied', 'SecurityError') }");
+    shelter.kill();
+    write(&phone, "I am safe", &[("Your full name", "Ana Ruiz"), ("Where are you", "Gym")]);
+    phone.sees("cannot keep drafts");
+    shelter.start_again();
+    phone.press("Send to the shelter");
+    phone.sees(RECEIVED);
+    assert!(shelter.page("/tray").text().contains("Ana Ruiz"));
+}
+
+#[test]
+fn the_public_learns_nothing_and_can_write_only_what_the_forms_ask() {
+    let (shelter, handheld) = Laptop::with_phone();
+    let public = |path: &str| agent().get(format!("{}{path}", shelter.url)).call().unwrap();
+    let before = public("/visit").body_mut().read_to_string().unwrap();
+    let report = shelter.report(&[("name", "Ana Ruiz"), ("withheld", "yes")]).to_string();
+    let safe = |name| [("form", "safe"), ("key", "1"), ("name", name), ("place", "Gym"), ("waited", "259200")];
+    let link = format!("same/{report}");
+    let forged = [&safe("Ana Ruiz")[..], &[("status", "dead"), ("about", &report), (&link, "true")]].concat();
+    let receipt = send(&shelter, &forged);
+    assert_eq!(receipt, r#"{"receipt":"received"}"#);
+    assert_eq!(send(&shelter, &safe("Nobody Known")), receipt);
+    assert_eq!(public("/visit").body_mut().read_to_string().unwrap(), before);
+    assert_eq!(public("/tray").status(), 303);
+    assert_eq!(handheld.page("/visit").status, 404);
+
+    shelter.page("/tray").send("/accept", &[]);
+    shelter.page("/tray").send("/discard", &[]);
+    assert_eq!([send(&shelter, &forged), send(&shelter, &safe("Nobody Known"))], [&*receipt; 2]);
+    assert_eq!(in_tray(&shelter), 0);
+    let [sighting] = &records(&shelter, "sighting")[..] else { panic!("one was accepted") };
+    let fields = sighting["fields"].as_object().unwrap();
+    assert_eq!(Vec::from_iter(fields.keys()), ["history/0", "name", "place", "seen_at", "status", "told_by"]);
+    assert_eq!(fields["status"][0]["value"], "alive");
+    let seen: jiff::Timestamp = fields["seen_at"][0]["value"].as_str().unwrap().parse().unwrap();
+    let waited = fields["seen_at"][0]["at"].as_i64().unwrap() - seen.as_second();
+    assert_eq!(waited / 86_400, 3, "the sighting is as old as its draft");
+}
+
+#[test]
+fn a_phone_that_floods_the_tray_is_told_to_wait_and_staff_discard_it_all_at_once() {
+    let shelter = Laptop::start();
+    let spam = |n: &u32| send(&shelter, &[("form", "safe"), ("key", &n.to_string()), ("name", "X"), ("place", "Y")]);
+    let taken = (0..60).take_while(|n| spam(n).contains("received")).count();
+    // The flood may straddle the end of a minute.
+    assert!((20..=40).contains(&taken), "{taken}");
+    assert_eq!(in_tray(&shelter), taken);
+    shelter.page("/tray").send("/discard-all", &[]);
+    assert_eq!(in_tray(&shelter), 0);
+    assert!(shelter.page("/tray/poster").text().contains("Phones cannot reach this desk yet"));
+}
