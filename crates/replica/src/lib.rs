@@ -32,6 +32,7 @@ mod testbed;
 mod thin;
 mod timers;
 mod version;
+mod views;
 
 use std::collections::BTreeSet;
 
@@ -168,8 +169,6 @@ pub struct Replica {
     clients: Clients,
     sent_for: SentFor,
     past: CatchUp,
-    /// The link to its hub.
-    upstream: Option<LinkId>,
     /// The fingerprint of what it asked that hub for.
     subscription: [u8; 8],
     /// The cache has taken every refresh from that hub.
@@ -193,7 +192,6 @@ pub struct Replica {
     repeating: Repeating,
     hub: Hub,
     links: Links,
-    last_link: LinkId,
     tunnels: Tunnels,
     /// The last is read first: it came through a tunnel in the one before.
     inboxes: Vec<link::Inbox>,
@@ -267,7 +265,6 @@ impl Replica {
             clients: Clients::default(),
             sent_for: SentFor::open(&*disk),
             past: CatchUp::open(&*disk, started),
-            upstream: None,
             subscription: [0; 8],
             subscribed: true,
             subscribed_at: None,
@@ -283,7 +280,6 @@ impl Replica {
             join_queue: JoinQueue::default(),
             hub: Hub::default(),
             links: Links::default(),
-            last_link: LOCAL,
             tunnels: Tunnels::default(),
             inboxes: Vec::new(),
             repeating: Repeating::default(),

@@ -196,7 +196,7 @@ impl Replica {
     pub(crate) fn answers_for(&mut self, id: LinkId) -> Vec<Offer> {
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
         // A hub's keepers are on the way to nobody but themselves.
-        let relays = peer.bond == Bond::Far || self.upstream == Some(id) || self.hub.is_carrier(id);
+        let relays = peer.bond == Bond::Far || self.links.upstream == Some(id) || self.hub.is_carrier(id);
         let thin = self.exchanges.get(&id).filter(|exchange| exchange.bond == Bond::Thin);
         let is_beyond = |asker| asker == peer.device || thin.is_some_and(|it| !it.askers_behind.contains(&asker));
         let askers =
@@ -239,7 +239,7 @@ impl Replica {
         let asked = || inquiry.records.iter().take(MAX_INQUIRY_RECORDS).copied();
         // The asker has had as much of those records' writers, so a shelter that has not is in no offset to answer.
         let is_reached = |id: RecordId| self.log.heads().highest(id.writer.device) >= id.seq || self.log.is_early(id);
-        if self.is_catching_up() || !asked().all(is_reached) {
+        if self.past.is_behind(self.log.vector()) || !asked().all(is_reached) {
             return None;
         }
         // The id of an edit stands for the record that it is to.
@@ -299,7 +299,7 @@ impl Replica {
         match load {
             // Only the asker can tell a false body from a true one, so it does not trust what it has relayed.
             Load::Body(id) if self.fetch_requests.bodies.contains_key(&id) => {
-                self.body(id, self.fetch_requests.bodies[&id]).is_none()
+                self.bodies().get(id, self.fetch_requests.bodies[&id]).is_none()
             }
             Load::Body(id) if self.body_store.has_body(&*self.cx.disk, id) => false,
             _ => is_asked_for(&self.gossip, load) && !self.answers.0.contains_key(&load),

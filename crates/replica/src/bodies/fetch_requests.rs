@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Body, Digest, Record, RecordId, UpdateId};
+use floodline_record::{Digest, RecordId, UpdateId};
 use rand_chacha::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 
@@ -155,7 +155,7 @@ impl Replica {
                 continue;
             };
             let mut lacking = record.bodies();
-            lacking.retain(|&id, &mut digest| self.body(id, digest).is_none());
+            lacking.retain(|&id, &mut digest| self.bodies().get(id, digest).is_none());
             fulfilled.extend((lacking.is_empty() && record.origin.is_some()).then_some(id));
             bodies.extend(lacking);
         }
@@ -177,20 +177,5 @@ impl Replica {
         if asks != Asks::default() || self.gossip.version((Topic::Asks, self.me.device)) > 0 {
             self.publish(Topic::Asks, &asks);
         }
-    }
-
-    pub(crate) fn body(&self, id: UpdateId, digest: Digest) -> Option<Body> {
-        // A body in the hold was checked against its writer's own summary when it came.
-        let disk = &*self.cx.disk;
-        match self.body_store.body(disk, &self.log, id) {
-            Some(body) => digest.allows(id, &body).then_some(body),
-            None => self.answers.body(disk, id)?.verify(disk, &self.log, &self.membership, id, Some(digest)),
-        }
-    }
-
-    /// The record's bodies that are here, but for those in `except`.
-    pub(crate) fn bodies_of(&self, record: &Record, except: &[UpdateId]) -> BTreeMap<UpdateId, Body> {
-        let needed = record.bodies().into_iter().filter(|(id, _)| !except.contains(id));
-        needed.filter_map(|(id, digest)| Some((id, self.body(id, digest)?))).collect()
     }
 }

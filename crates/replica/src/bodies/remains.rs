@@ -59,7 +59,7 @@ fn thin_soon(cx: &mut Context, body_store: &BodyStore) {
 impl Replica {
     /// Lists the heavy bundles that have rested, and whose remains no other shelter has sent.
     pub(crate) fn review_remains(&mut self) {
-        if self.me.role != Role::Shelter || self.is_catching_up() {
+        if self.me.role != Role::Shelter || self.past.is_behind(self.log.vector()) {
             return;
         }
         let heavy = self

@@ -242,7 +242,7 @@ impl Replica {
         let only_reads = peer.bond == Bond::Camp
             && peer.role == Role::Handheld
             && !self.hub.is_keeper(id)
-            && self.upstream != Some(id);
+            && self.links.upstream != Some(id);
         let only_native = only_keeps && !self.membership.has_few_shelters();
         let is_open = |body_range, manifest: &Manifest| {
             let is_its_business = || {
@@ -266,7 +266,7 @@ impl Replica {
             duty: self.duty,
             own_reach: &own_reach,
             peer,
-            peer_is_own_hub: self.upstream == Some(id),
+            peer_is_own_hub: self.links.upstream == Some(id),
             peer_is_keeper: self.hub.is_keeper(id),
         };
         let mut census = self.gossip.census();
@@ -445,11 +445,16 @@ impl Replica {
         match self.me.role {
             // A handheld is its hub only while it is behind, and may have let go of what it lacks.
             Role::Shelter => {
-                self.is_catching_up()
-                    || self.upstream.and_then(|hub| self.links.peer(hub)).is_some_and(|hub| hub.role == Role::Handheld)
+                self.past.is_behind(self.log.vector())
+                    || self
+                        .links
+                        .upstream
+                        .and_then(|hub| self.links.peer(hub))
+                        .is_some_and(|hub| hub.role == Role::Handheld)
             }
             _ => {
-                let (hub, mut census) = (self.upstream.and_then(|hub| self.links.peer(hub)), self.gossip.census());
+                let (hub, mut census) =
+                    (self.links.upstream.and_then(|hub| self.links.peer(hub)), self.gossip.census());
                 let is_left = |(&body_range, manifest): (&BodyRange, &Manifest)| {
                     let holders = Holders::new(&self.membership, census.holders(body_range));
                     let has_waited =

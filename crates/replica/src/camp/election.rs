@@ -99,7 +99,7 @@ pub(crate) fn reconsider(cx: &mut Context) {
 impl Replica {
     fn beacon(&self) -> Beacon {
         let (device, role, camp) = (self.me.device, self.me.role, self.me.camp);
-        let fit = role.is_vehicle() || !(self.is_full() || self.is_lagging());
+        let fit = role.is_vehicle() || !(self.is_full() || self.past.is_lagging(self.log.vector(), self.cx.now));
         let is_centre =
             |link: &Link| link.address.is_none() && link.peer.as_ref().is_some_and(|peer| peer.role.is_vehicle());
         let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_members() };
@@ -368,7 +368,7 @@ impl Replica {
         };
         let aside = hears_a_vehicle && has_business();
         // The beacon proves nothing, but the greeting brings the signed ruling.
-        let hub = self.upstream.and_then(|hub| self.links.peer(hub)).map(|hub| hub.device);
+        let hub = self.links.upstream.and_then(|hub| self.links.peer(hub)).map(|hub| hub.device);
         let wanted = self.hearing.audible(&self.membership).filter(|&(address, Neighbour { beacon, .. })| {
             let has_word = || beacon.shuns == Some(self.me.device) && refusal::turned_away_by(&*self.cx.disk).is_none();
             ((beacon.role.is_vehicle() && aside) || (hub.is_some() && beacon.shuns == hub) || has_word())

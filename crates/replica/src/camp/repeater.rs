@@ -113,7 +113,7 @@ impl Replica {
     fn repeatable(&self) -> Option<&Beacon> {
         self.duty
             .hub_beacon(&self.hearing)
-            .filter(|hub| self.upstream.is_some_and(|link| link != LOCAL) && hub.hops < MAX_HOPS)
+            .filter(|hub| self.links.upstream.is_some_and(|link| link != LOCAL) && hub.hops < MAX_HOPS)
     }
 
     pub(crate) fn repeated_beacon(&self) -> Option<Beacon> {
@@ -154,7 +154,7 @@ impl Replica {
         if self.cx.now < self.repeating.until {
             self.cx.timers.set(Timer::Duty, self.repeating.until);
         }
-        if let Some(late) = self.upstream.and_then(|link| self.links.silent_from(link, HUB_ANSWERS_WITHIN))
+        if let Some(late) = self.links.upstream.and_then(|link| self.links.silent_from(link, HUB_ANSWERS_WITHIN))
             && self.cx.now < late
         {
             self.cx.timers.set(Timer::Duty, late);

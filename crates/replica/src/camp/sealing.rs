@@ -6,8 +6,7 @@ use crate::bodies::remains;
 use crate::custody::holdings::Lane;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, SyncMessage};
-use crate::log::forks;
-use crate::log::{Entry, Segment};
+use crate::log::{Entry, Segment, forks};
 use crate::storage::eviction::Use;
 use crate::timers::Timer;
 use crate::version::{Position, VersionVector};
@@ -100,7 +99,7 @@ impl Replica {
 
     /// A member seals what its hub is not going to, such as entries from another camp that the hub had no room for.
     pub(crate) fn seal_leftovers(&mut self) {
-        let Some(hub) = self.upstream.and_then(|hub| self.links.peer(hub)).map(|hub| hub.device) else { return };
+        let Some(hub) = self.links.upstream.and_then(|hub| self.links.peer(hub)).map(|hub| hub.device) else { return };
         let mut through = self.log.vector().clone();
         through.retain(|stream, _| stream.0.device != hub);
         self.seal(&through);

@@ -10,11 +10,9 @@ use floodline_api::{Edit, Refusal, Reply, Request};
 use floodline_record::{About, Body, Field, Origin, Original, Record, RecordId, Slot, UpdateId, Value, add_origin};
 use rand_chacha::rand_core::RngCore;
 
-use super::Seen;
-use super::values;
+use super::{Seen, values};
 use crate::Replica;
-use crate::link::message::Answer;
-use crate::link::message::Refresh;
+use crate::link::message::{Answer, Refresh};
 use crate::log::Handed;
 use crate::member::{LostEdits, Outbox, refresh};
 use crate::membership::Membership;
@@ -169,18 +167,18 @@ impl Replica {
         let may_part = self.has_cache() && !self.is_read_only && self.loss.positions.is_empty();
         if may_part
             && !self.repair_wait.needs_carrier()
-            && awaits_lost_positions(&*self.cx.disk, &self.outbox, self.view_vector())
+            && awaits_lost_positions(&*self.cx.disk, &self.outbox, self.local().vector())
         {
             self.repair_wait.end(&mut *self.cx.disk);
             self.part_with_lost(Parting { own: self.cache.cut.heads.clone(), last_copies: Vec::new() });
             return Ok(Reply::Done);
         }
         if self.waits_after_repair() && self.loss.positions.is_empty() {
-            if may_part && self.is_rolled_back() {
+            if may_part && self.withholding().is_rolled_back() {
                 self.recorder().rest_on_view();
             }
             self.repair_wait.end(&mut *self.cx.disk);
-            if self.is_catching_up() {
+            if self.past.is_behind(self.log.vector()) {
                 self.give_up_past();
             }
             return Ok(Reply::Done);
@@ -236,7 +234,7 @@ impl Replica {
         // A count absorbs every amount in the copy that it is written on, so amounts come first, and each edit is
         // worked out from the copy as it is by then.
         for last in &last_copies {
-            let edits = last.edits_restoring_amounts(&self.own_copy(last.id).unwrap_or_default());
+            let edits = last.edits_restoring_amounts(&self.local().own_copy(last.id).unwrap_or_default());
             edits.into_iter().for_each(|edit| self.restore(last.id, Some(edit)));
         }
         self.write_own_again();
@@ -249,15 +247,15 @@ impl Replica {
                         &self.membership,
                         last,
                         by,
-                        &self.own_copy(last.id).unwrap_or_default(),
+                        &self.local().own_copy(last.id).unwrap_or_default(),
                     ),
                 );
             }
             self.restore(
                 last.id,
-                edit_restoring_origin(&self.outbox, last, &self.own_copy(last.id).unwrap_or_default()),
+                edit_restoring_origin(&self.outbox, last, &self.local().own_copy(last.id).unwrap_or_default()),
             );
-            self.restore(last.id, last.edit_disputing_counts(&self.own_copy(last.id).unwrap_or_default()));
+            self.restore(last.id, last.edit_disputing_counts(&self.local().own_copy(last.id).unwrap_or_default()));
         }
         self.subscribe_afresh();
     }
@@ -277,7 +275,7 @@ impl Replica {
             if !self.make_room_for(Use::Notice, 2 * write.bytes()) {
                 return;
             }
-            let (original, stranded) = (write.update.id, self.describe(write));
+            let (original, stranded) = (write.update.id, self.stranded().describe(write));
             let written = match (stranded.written_again, stranded.into_request(&renamed)) {
                 (Some(stand_in), _) => Ok(stand_in),
                 (None, Request::Create(create)) => self.create(create, &Answer::Nothing).map(|written| written.update),
@@ -289,7 +287,7 @@ impl Replica {
     }
 
     fn last_copy(&self, id: RecordId, theirs: &Record) -> LastCopy {
-        let (record, placed) = (self.own_copy(id).unwrap_or_default(), self.cache.get(&*self.cx.disk, id));
+        let (record, placed) = (self.local().own_copy(id).unwrap_or_default(), self.cache.get(&*self.cx.disk, id));
         let mut lost = LostEdits::between(&*self.cx.disk, id, &placed.unwrap_or_default(), theirs);
         lost.edits.retain(|edit| self.outbox.get(edit.id).is_none());
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));

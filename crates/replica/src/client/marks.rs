@@ -10,6 +10,7 @@ use crate::hub::{StandIns, Waiting};
 use crate::index::Mentions;
 use crate::link::message::Answer;
 use crate::log::indexed::IndexedLog;
+use crate::member::LocalView;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::sync::drives::BoxId;
 
@@ -96,31 +97,8 @@ fn held_back_marks(
     Some(marked.into_iter().map(|(entry, names)| MarkedEntry { entry, names }).collect())
 }
 
-impl Replica {
-    /// Answers from this device's own index.
-    pub(crate) fn marks_in_index(&mut self, known: Option<u32>) -> Marks {
-        let unidentified: Vec<_> = self.log.index().unidentified_marks().take(MAX_SENT_FOR).collect();
-        unidentified.iter().for_each(|&record| self.fetch_requests.request_fetch(&mut self.cx, record));
-        let noted = self.cx.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
-        let held_back = held_back_marks(&*self.cx.disk, &self.waiting, &self.log, &self.stand_ins);
-        let doubt = if self.me.role.is_vehicle() || self.is_suspect() {
-            Some(Doubt::NoAnswer)
-        } else if self.log.index().lacks_marks() || !unidentified.is_empty() || held_back.is_none() {
-            Some(Doubt::Trimmed)
-        } else {
-            noted
-        };
-        let version = self.log.index().marks_version();
-        let entries = (known != Some(version)).then(|| self.log.index().marks());
-        Marks { version, entries, own: Vec::new(), held_back: held_back.unwrap_or_default(), doubt }
-    }
-
-    /// Whether the list of marks fits in an answer to a member.
-    pub(crate) fn can_send_marks(&self) -> bool {
-        self.log.index().marks_bytes() <= MAX_MARKS_SENT_BYTES
-    }
-
-    pub(super) fn links(&self, entries: &[EntryId], answer: Answer) -> Links {
+impl LocalView<'_> {
+    pub fn links(&self, entries: &[EntryId], answer: Answer) -> Links {
         let mut own: Vec<_> = self.outbox.beyond().map(Mentions::in_update).collect();
         let mut links = match answer {
             Answer::Links(links) => links,
@@ -139,7 +117,7 @@ impl Replica {
         links
     }
 
-    pub(super) fn marks(&self, answer: Answer) -> Marks {
+    pub fn marks(&self, answer: Answer) -> Marks {
         let mut marks = match answer {
             Answer::Marks(marks) => marks,
             _ => Marks { entries: Some(Vec::new()), doubt: Some(Doubt::NoAnswer), ..Marks::default() },
@@ -151,6 +129,31 @@ impl Replica {
             marks.own.push(MarkedEntry { entry, names });
         }
         marks
+    }
+}
+
+impl Replica {
+    /// Answers from this device's own index.
+    pub(crate) fn marks_in_index(&mut self, known: Option<u32>) -> Marks {
+        let unidentified: Vec<_> = self.log.index().unidentified_marks().take(MAX_SENT_FOR).collect();
+        unidentified.iter().for_each(|&record| self.fetch_requests.request_fetch(&mut self.cx, record));
+        let noted = self.cx.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
+        let held_back = held_back_marks(&*self.cx.disk, &self.waiting, &self.log, &self.stand_ins);
+        let doubt = if self.me.role.is_vehicle() || self.past.is_suspect(self.log.vector(), self.cx.now) {
+            Some(Doubt::NoAnswer)
+        } else if self.log.index().lacks_marks() || !unidentified.is_empty() || held_back.is_none() {
+            Some(Doubt::Trimmed)
+        } else {
+            noted
+        };
+        let version = self.log.index().marks_version();
+        let entries = (known != Some(version)).then(|| self.log.index().marks());
+        Marks { version, entries, own: Vec::new(), held_back: held_back.unwrap_or_default(), doubt }
+    }
+
+    /// Whether the list of marks fits in an answer to a member.
+    pub(crate) fn can_send_marks(&self) -> bool {
+        self.log.index().marks_bytes() <= MAX_MARKS_SENT_BYTES
     }
 
     /// A person has decided that the marks which this device has are all that it will get.

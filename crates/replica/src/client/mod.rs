@@ -38,11 +38,13 @@ use self::paging::Paging;
 pub use self::retries::key_prefix;
 pub(crate) use self::seen::Seen;
 pub(crate) use self::sent_for::SentFor;
+pub(crate) use self::session::Sessions;
 use self::session::Token;
 pub(crate) use self::shown::Known;
 use self::shown_copies::ShownCopies;
 pub(crate) use self::sights::Moment;
 pub(crate) use self::status::Tally;
+pub(crate) use self::stranded::StrandedWrites;
 use crate::custody::Standing;
 use crate::encounters::overview::Sources;
 use crate::encounters::positions::Positions;
@@ -90,7 +92,7 @@ impl Replica {
     /// For noting what the device shows, as of its present view.
     pub(crate) fn recorder(&mut self) -> Recorder<'_> {
         let from = Viewpoint {
-            frontier: self.view_frontier().clone(),
+            frontier: self.local().frontier().clone(),
             written: &self.outbox.write_cursor.written,
             cache: self.has_cache().then_some(&self.cache),
             run: (!self.is_read_only).then_some(self.writer),
@@ -110,7 +112,7 @@ impl Replica {
     pub(crate) fn note_forgotten_records(&mut self, request: u64) {
         if self.has_cache() {
             self.recorder().note_lost_disk(request);
-            self.tell_hub(ToHub::Query(request, Query::Known));
+            self.links.tell_hub(&mut self.cx, ToHub::Query(request, Query::Known));
         }
     }
 
@@ -141,7 +143,8 @@ impl Replica {
                 self.pursue(number);
             }
             Err(refusal) => {
-                let session = session.cloned().unwrap_or_else(|| self.token().session(&self.enrolment.secret));
+                let session =
+                    session.cloned().unwrap_or_else(|| self.sessions().token().session(&self.enrolment.secret));
                 self.cx.actions.push(Action::Respond {
                     ticket: Ticket(number),
                     response: Response { session, result: Err(refusal) },
@@ -154,15 +157,16 @@ impl Replica {
     /// Answers a request if that can be done now, and otherwise sets about it.
     fn pursue(&mut self, number: u64) {
         let Some(pending) = self.clients.pending.get(&number) else { return };
-        let (query, behind) = (self.query_for(&pending.request), self.is_behind(pending.token.as_ref()));
-        let (deadline, doubt) = (pending.deadline, pending.token.as_ref().and_then(|token| self.unproven(token)));
+        let (query, behind) = (self.query_for(&pending.request), self.sessions().is_behind(pending.token.as_ref()));
+        let (deadline, doubt) =
+            (pending.deadline, pending.token.as_ref().and_then(|token| self.sessions().unproven(token)));
         if !self.has_cache() {
             let first_word = self.started + FIRST_WORD;
             let is_local = matches!(
                 pending.request,
                 Request::Status | Request::Overview | Request::DeclareLost(_) | Request::Revoke(_)
             );
-            let doubt = behind || self.is_suspect();
+            let doubt = behind || self.past.is_suspect(self.log.vector(), self.cx.now);
             if !is_local && self.cx.now < deadline && (doubt || self.cx.now < first_word) {
                 return self.cx.timers.set(Timer::Requests, if doubt { deadline } else { first_word });
             }
@@ -172,8 +176,8 @@ impl Replica {
         let unsure =
             !matches!(pending.request, Request::Status | Request::Overview) && (behind || !self.clients.vouched_for);
         // A hub that has already been silent for as long as a request would wait is not waited for again.
-        let is_hub_silent = self.upstream.is_some_and(|hub| self.links.is_silent(self.cx.now, hub, PATIENCE));
-        match (query.or(unsure.then_some(Query::Nothing)), self.upstream) {
+        let is_hub_silent = self.links.upstream.is_some_and(|hub| self.links.is_silent(self.cx.now, hub, PATIENCE));
+        match (query.or(unsure.then_some(Query::Nothing)), self.links.upstream) {
             (Some(query), hub) if self.cx.now < deadline && self.subscribed && !is_hub_silent => {
                 let was_kept =
                     if let Query::Read { record, kept_with: Some(_), .. } = query { Some(record) } else { None };
@@ -209,7 +213,7 @@ impl Replica {
             Request::Search(search) => Some(Query::Search(read::for_the_hub(search))),
             Request::List(list) => Some(Query::List(list.clone())),
             Request::Links(entries) => Some(Query::Links(entries.clone())),
-            &Request::Release(record) if self.may_have_forgotten_writes_to(record) => {
+            &Request::Release(record) if self.local().may_have_forgotten_writes_to(record) => {
                 Some(Query::Custody { record, writer: self.me.device, known: self.outbox.write_cursor.written.clone() })
             }
             // Every answer follows a refresh, which lets the release take effect at once.
@@ -247,7 +251,7 @@ impl Replica {
         if let (NO_REQUEST, &Answer::Matches { search, scope, .. }) = (number, &answer) {
             return self.sent_for.take_reply_to_repeat(&mut self.cx, self.is_read_only, search, scope);
         }
-        self.clients.vouched_for |= self.upstream != Some(LOCAL);
+        self.clients.vouched_for |= self.links.upstream != Some(LOCAL);
         if let Answer::Known(known) = &answer {
             if self.history.has_asked(number) && self.make_room_for(Use::Notice, encode(known).len() as u64) {
                 self.recorder().take_known(known);
@@ -280,8 +284,8 @@ impl Replica {
         if self.clients.pending.is_empty() {
             self.cx.timers.cancel(Timer::Requests);
         }
-        let behind = self.is_behind(token.as_ref());
-        let recovering = token.as_ref().is_some_and(|token| self.awaits_recovery(token));
+        let behind = self.sessions().is_behind(token.as_ref());
+        let recovering = token.as_ref().is_some_and(|token| self.sessions().awaits_recovery(token));
         if recovering {
             recovery::hurry_recovery(&mut self.cx);
         }
@@ -290,12 +294,12 @@ impl Replica {
             _ => None,
         };
         let fetch = matches!(request, Request::Fetch(_));
-        let shown_copies = self.shown_copies_in(&answer);
+        let shown_copies = self.local().shown_copies_in(&answer);
         token.iter().filter(|_| !behind).for_each(|token| self.inherit(token, number));
         let result = match request {
-            Request::Status => {
-                Ok(Reply::Status(Box::new(self.status(behind || recovering || self.is_listing_own_records()))))
-            }
+            Request::Status => Ok(Reply::Status(Box::new(
+                self.status(behind || recovering || self.recovery.is_listing_own_records(self.local())),
+            ))),
             Request::Overview => {
                 let news =
                     news::News::new(&self.membership, self.cx.wall, &view::heard(&self.log, &self.cache)).by_camp();
@@ -310,27 +314,31 @@ impl Replica {
                 })
             }
             // A client that made those writes finds the device behind for good.
-            Request::Stranded { from } => Ok(Reply::Stranded(self.stranded(from))),
-            Request::HeldBack { from } => self.list_held_back(from).map(Reply::Stranded),
+            Request::Stranded { from } => Ok(Reply::Stranded(self.stranded().list(from))),
+            Request::HeldBack { from } => self.stranded().list_held_back(from).map(Reply::Stranded),
             // A ruling shows nothing and depends on nothing, and it is after a flood that one is needed.
             Request::DeclareLost(device) => self.declare(device, false),
             Request::Revoke(device) => self.declare(device, true),
-            Request::CarryOn if self.is_catching_up() => self.carry_on(),
+            Request::CarryOn if self.past.is_behind(self.log.vector()) => self.carry_on(),
             _ if behind => Err(Refusal::CatchingUp),
-            Request::Create(create) => {
-                self.check_markers_of_create(&create).and_then(|()| self.create(create, &answer)).map(Reply::Written)
-            }
-            Request::Edit(record, edit) => {
-                self.check_markers(record, &edit).and_then(|()| self.edit(record, edit, &answer)).map(Reply::Written)
-            }
+            Request::Create(create) => self
+                .stranded()
+                .check_markers_of_create(&create)
+                .and_then(|()| self.create(create, &answer))
+                .map(Reply::Written),
+            Request::Edit(record, edit) => self
+                .stranded()
+                .check_markers(record, &edit)
+                .and_then(|()| self.edit(record, edit, &answer))
+                .map(Reply::Written),
             Request::Read(record) | Request::Fetch(record) => self.read(record, answer, recovering).map(Reply::Reading),
             Request::Search(search) => {
                 let found = self.search(&search, answer);
-                self.without_older_hits(found).map(Reply::Found)
+                self.withholding().without_older_hits(found).map(Reply::Found)
             }
             Request::List(list) => self.list(&list, answer).map(Reply::Listing),
-            Request::Links(entries) => Ok(Reply::Links(self.links(&entries, answer))),
-            Request::Marks { .. } => Ok(Reply::Marks(self.marks(answer))),
+            Request::Links(entries) => Ok(Reply::Links(self.local().links(&entries, answer))),
+            Request::Marks { .. } => Ok(Reply::Marks(self.local().marks(answer))),
             Request::AcceptMarks => {
                 self.accept_marks();
                 Ok(Reply::Done)
@@ -345,7 +353,7 @@ impl Replica {
         }
         let token = match token {
             Some(token) if behind => token,
-            token => self.next_token(token, recovering),
+            token => self.sessions().next_token(token, recovering),
         };
         let session = token.session(&self.enrolment.secret);
         self.cx.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
@@ -355,7 +363,7 @@ impl Replica {
         match self.outbox.get(id) {
             Some(own) if own.standing() == Standing::Saved && self.outbox.has_salvaged() => {
                 // A write that this device has written again is as safe as its stand-in.
-                let stand_in = self.stand_in_for(id).filter(|&stand_in| stand_in != id);
+                let stand_in = self.stranded().stand_in_for(id).filter(|&stand_in| stand_in != id);
                 Ok(stand_in.and_then(|stand_in| self.stage(stand_in).ok()).unwrap_or(Stage::Saved))
             }
             Some(own) => Ok(own.standing().stage()),
@@ -364,16 +372,13 @@ impl Replica {
         }
     }
 
-    /// Whether a lost disk may have written to a record that is kept. Only a hub can tell the stage of such a write.
-    fn may_have_forgotten_writes_to(&self, record: RecordId) -> bool {
-        self.cache.owns(record) && !self.outbox.write_cursor.written.covers(&self.view_heads().of(self.me.device))
-    }
-
     pub(crate) fn release(&mut self, record: RecordId, answer: &Answer) -> Result<Reply, Refusal> {
-        if self.may_have_forgotten_writes_to(record) && !matches!(answer, Answer::Custodied) {
+        if self.local().may_have_forgotten_writes_to(record) && !matches!(answer, Answer::Custodied) {
             return Err(Refusal::NotCustodied);
         }
-        let rewritten = rewritten::numbers(&*self.cx.disk, &self.outbox, self.view_heads(), |id| self.stand_in_for(id));
+        let rewritten = rewritten::numbers(&*self.cx.disk, &self.outbox, self.local().heads(), |id| {
+            self.stranded().stand_in_for(id)
+        });
         let is_at_risk = |number, standing| standing < Standing::Custodied && !rewritten.contains(&number);
         if self.outbox.writes().any(|own| own.record == record && is_at_risk(own.number, own.standing())) {
             return Err(Refusal::NotCustodied);
@@ -383,14 +388,14 @@ impl Replica {
             self.releases.add(&mut *self.cx.disk, record, last_write.id);
             return Ok(Reply::Done);
         }
-        let is_about_it = |id| self.own_copy(id).is_some_and(|copy| copy.subject() == Some(record));
+        let is_about_it = |id| self.local().own_copy(id).is_some_and(|copy| copy.subject() == Some(record));
         if self.cache.records().any(is_about_it) {
             // Its summary must stay visible for as long as that record is.
             Cache::drop_bodies(&mut *self.cx.disk, record);
         } else if self.cache.owns(record) {
             self.recorder().note_unkept(record);
             self.give_up(record);
-        } else if self.own_copy(record).is_none() && !self.has_known(record) {
+        } else if self.local().own_copy(record).is_none() && !self.has_known(record) {
             return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));
         }
         self.recovery.note_released(&mut self.cx, record);

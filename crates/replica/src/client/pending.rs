@@ -148,8 +148,8 @@ mod tests {
         let mut is_whole_with = |device: usize, body: floodline_record::UpdateId| {
             bed.meet(device, DESK);
             let desk = &mut bed.devices[DESK];
-            let record = desk.own_copy(report).unwrap();
-            let bodies = [(body, desk.body(body, record.bodies()[&body]).unwrap())].into();
+            let record = desk.local().own_copy(report).unwrap();
+            let bodies = [(body, desk.bodies().get(body, record.bodies()[&body]).unwrap())].into();
             let is_pending =
                 !super::pending_values(&desk.membership, &desk.outdated, desk.me.device, report, &record, &bodies)
                     .is_empty();
@@ -174,9 +174,9 @@ mod tests {
         let ruling = bed.devices[DESK].edit(report, edit, &crate::link::message::Answer::Nothing).unwrap().update;
         [east, phone].into_iter().for_each(|device| bed.meet(device, DESK));
         let desk = &mut bed.devices[DESK];
-        let record = desk.own_copy(report).unwrap();
+        let record = desk.local().own_copy(report).unwrap();
         for here in [&[id, ruling][..], &[ruling], &[id]] {
-            let bodies = here.iter().map(|&id| (id, desk.body(id, record.bodies()[&id]).unwrap())).collect();
+            let bodies = here.iter().map(|&id| (id, desk.bodies().get(id, record.bodies()[&id]).unwrap())).collect();
             let view = desk.view(report, &record, &bodies, None);
             assert_eq!(texts(&view.fields["text"]), [noise(0, 100), json!("East")], "with the bodies of {here:?}");
         }

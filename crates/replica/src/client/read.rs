@@ -67,35 +67,34 @@ fn own_records(cache: &Cache, outbox: &Outbox, scope: Scope) -> BTreeSet<RecordI
 impl Replica {
     /// The neighbour whose answers this device shows.
     fn source(&self) -> Option<String> {
-        let hub = self.upstream.filter(|&hub| hub != LOCAL && self.has_cache())?;
+        let hub = self.links.upstream.filter(|&hub| hub != LOCAL && self.has_cache())?;
         self.links.peer(hub).map(|peer| self.membership.name(peer.device))
     }
 
     /// The record to show, given the hub's copy, and whose it is.
     fn choose(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
-        self.newest_copy(id, theirs).filter(|_| !self.lacks_salvaged_write(id) && !self.may_be_rolled_back(id))
+        self.newest_copy(id, theirs)
+            .filter(|_| !self.local().lacks_salvaged_write(id) && !self.withholding().may_be_rolled_back(id))
     }
 
     /// A handheld or a vehicle never shows its own edits alone as a version: its past may include the rest of the record.
     fn newest_copy(&self, id: RecordId, theirs: Option<Record>) -> Option<(Record, Option<String>)> {
         if !self.has_cache() {
             return Some((
-                theirs.map_or_else(|| self.own_copy(id), |theirs| self.with_own_writes(id, Some(theirs)))?,
+                theirs.map_or_else(
+                    || self.local().own_copy(id),
+                    |theirs| self.local().with_own_writes(id, Some(theirs)),
+                )?,
                 None,
             ));
         }
         let copy = match (theirs, self.cache.pinning(id)) {
-            (_, Some(Pinning::Exact | Pinning::Unconfirmed)) => (self.own_copy(id)?, None),
-            (Some(theirs), _) => (self.with_own_writes(id, Some(theirs))?, self.source()),
-            (None, Some(Pinning::Lent)) if self.cache.has_lease_of(&self.cx, id) => (self.own_copy(id)?, None),
+            (_, Some(Pinning::Exact | Pinning::Unconfirmed)) => (self.local().own_copy(id)?, None),
+            (Some(theirs), _) => (self.local().with_own_writes(id, Some(theirs))?, self.source()),
+            (None, Some(Pinning::Lent)) if self.cache.has_lease_of(&self.cx, id) => (self.local().own_copy(id)?, None),
             (None, _) => return None,
         };
         Some(copy).filter(|(record, _)| !has_only_edits_by(record, self.me.device))
-    }
-
-    /// Whether the record as it is would be older than the device showed it before a repair.
-    fn lacks_salvaged_write(&self, id: RecordId) -> bool {
-        self.outbox.awaits_salvaged(id, self.view_heads(), !self.is_read_only)
     }
 
     /// `recovering` is for a session that wrote on a lost disk, and must not be shown its own values as pending.
@@ -109,12 +108,12 @@ impl Replica {
         let copy = self.newest_copy(id, theirs);
         // A shelter lets go of nothing, so a record that it lacks after a repair may be one that it had shown.
         let may_have_shown = copy.is_some() || !self.has_cache();
-        if self.lacks_salvaged_write(id) || (may_have_shown && self.may_be_rolled_back(id)) {
+        if self.local().lacks_salvaged_write(id) || (may_have_shown && self.withholding().may_be_rolled_back(id)) {
             return Err(Refusal::CatchingUp);
         }
         let Some((record, copy_of)) = copy else {
             // As to a record that a lost disk wrote or may have shown, the device may still be behind its clients.
-            let has_edits = || self.own_copy(id).is_some_and(|copy| copy.version.updates > 0);
+            let has_edits = || self.local().own_copy(id).is_some_and(|copy| copy.version.updates > 0);
             let awaits_copy = self.history.awaits_copy(&*self.cx.disk, &self.cache, id, self.cx.now);
             return match awaits_copy && (self.recovery.awaits(id) || has_edits()) {
                 true => Err(Refusal::CatchingUp),
@@ -148,14 +147,14 @@ impl Replica {
     fn own_edits(&mut self, id: RecordId) -> Option<Edit> {
         let mut record = self.cache.get(&*self.cx.disk, id).filter(|_| self.cache.owns(id))?;
         // Salvaged writes are listed too, but later writes must not come to depend on them.
-        let salvaged = self.outbox.salvaged_to(id).filter(|&write| self.stand_in_for(write).is_none());
+        let salvaged = self.outbox.salvaged_to(id).filter(|&write| self.stranded().stand_in_for(write).is_none());
         for number in salvaged.filter_map(|write| Some(self.outbox.get(write)?.number)).collect::<BTreeSet<_>>() {
             Pinning::Blind.apply(&mut record, &Outbox::row(&*self.cx.disk, number)?.write.update);
         }
-        let record = own_part(self.me.device, self.with_own_writes(id, Some(record)))?;
+        let record = own_part(self.me.device, self.local().with_own_writes(id, Some(record)))?;
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
         let edits = values::as_edit(&self.membership, &record, &bodies.collect());
-        if let Some(shown) = own_part(self.me.device, self.own_copy(id)) {
+        if let Some(shown) = own_part(self.me.device, self.local().own_copy(id)) {
             self.recorder().note_version(id, &shown);
         }
         Some(edits)
@@ -184,13 +183,7 @@ impl Replica {
 
     pub(super) fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {
         let disk = &*self.cx.disk;
-        Cache::body(disk, record, by).or_else(|| self.body(by, digest)).or_else(|| self.outbox.body(disk, by))
-    }
-
-    /// Whether a copy that cannot be shown, such as a blind edit or an expired lease, has another name in that field.
-    fn contradicts(&self, id: RecordId, field: &str, name: &str) -> bool {
-        let copy = self.own_copy(id).filter(|copy| copy.fields.contains_key(field));
-        copy.is_some_and(|copy| copy.names_in(field).all(|held| held != name))
+        Cache::body(disk, record, by).or_else(|| self.bodies().get(by, digest)).or_else(|| self.outbox.body(disk, by))
     }
 
     pub(super) fn search(&mut self, search: &Search, answer: Answer) -> Found {
@@ -201,7 +194,7 @@ impl Replica {
             }
             // A hub that cannot yet answer its own cache can still send a search out.
             _ => {
-                let is_hub = self.upstream == Some(LOCAL);
+                let is_hub = self.links.upstream == Some(LOCAL);
                 (
                     Vec::new(),
                     Scope::OwnRecords,
@@ -236,7 +229,7 @@ impl Replica {
             let chosen = self.choose(record, copy);
             let is_current = match &chosen {
                 Some((copy, _)) => is_listed(copy, &field, &name, search.departed),
-                None => !self.contradicts(record, &field, &name),
+                None => !self.local().contradicts(record, &field, &name),
             };
             let hit = fingerprint(&(record, &field));
             let is_hit = is_current && !given.contains(&hit);
@@ -273,13 +266,14 @@ impl Replica {
             .filter(|&id| Some(id) > list.after && next.is_none_or(|next| id <= next));
         let page: BTreeMap<_, _> =
             own.map(|id| (id, None)).chain(theirs.into_iter().map(|(id, copy)| (id, Some(copy)))).collect();
-        let is_of_another_kind = |id| self.own_copy(id).and_then(|it| it.origin).is_some_and(|it| it.kind != list.kind);
+        let is_of_another_kind =
+            |id| self.local().own_copy(id).and_then(|it| it.origin).is_some_and(|it| it.kind != list.kind);
         let is_withheld = |id, theirs: &Option<Record>| {
-            self.lacks_salvaged_write(id)
-                || (self.may_be_rolled_back(id) && self.newest_copy(id, theirs.clone()).is_some())
+            self.local().lacks_salvaged_write(id)
+                || (self.withholding().may_be_rolled_back(id) && self.newest_copy(id, theirs.clone()).is_some())
         };
         if page.iter().any(|(&id, theirs)| is_withheld(id, theirs) && !is_of_another_kind(id))
-            || (scope == Scope::AllArrived && self.is_rolled_back())
+            || (scope == Scope::AllArrived && self.withholding().is_rolled_back())
         {
             // A list has no way to say that it has left a record out.
             return Err(Refusal::CatchingUp);

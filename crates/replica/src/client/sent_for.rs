@@ -89,7 +89,7 @@ impl Replica {
 
     /// The hub, unless this device is only serving itself while it looks for one.
     fn hub_that_meets_vehicles(&self) -> Option<LinkId> {
-        self.upstream.filter(|&hub| hub != LOCAL || self.duty.is_sequencing())
+        self.links.upstream.filter(|&hub| hub != LOCAL || self.duty.is_sequencing())
     }
 
     pub(super) fn fetch_again(&mut self) {

@@ -14,12 +14,12 @@ use super::{History, Moment, Seen};
 use crate::camp::election;
 use crate::custody::holdings::Holdings;
 use crate::link::message::Bond;
-use crate::member::Outbox;
-use crate::repair::catch_up::CampLogs;
+use crate::member::{LocalView, Outbox, Recovery};
+use crate::repair::catch_up::{CampLogs, CatchUp};
 use crate::storage::rows::{decode, encode};
 use crate::timers::Timer;
 use crate::version::VersionVector;
-use crate::{LinkId, Replica};
+use crate::{LinkId, Millis, Replica};
 
 const TOKEN: &str = "session token";
 /// Room for thousands of streams, where a token usually names a few. It still fits in a request's headers.
@@ -99,20 +99,30 @@ fn forgotten_write(
     token.last_write.filter(|&id| !outbox.write_cursor.written.has(id) && !has_lived_through(disk, me, history, token))
 }
 
-impl Replica {
+/// Issues tokens, and compares them with what the device has now.
+#[derive(Clone, Copy)]
+pub(crate) struct Sessions<'a> {
+    pub local: LocalView<'a>,
+    pub now: Millis,
+    pub history: &'a History,
+    pub recovery: &'a Recovery,
+    pub past: &'a CatchUp,
+}
+
+impl Sessions<'_> {
     pub(super) fn token(&self) -> Token {
-        let (seen, frontier) = (self.history.seen(), self.view_frontier());
+        let (seen, frontier) = (self.history.seen(), self.local.frontier());
         let is_exact = seen.updates.len() <= MAX_TOKEN_WRITERS
-            || (!self.has_cache() && encode(&(frontier, seen)).len() <= MAX_COOKIE_PAST_BYTES);
+            || (!self.local.has_cache() && encode(&(frontier, seen)).len() <= MAX_COOKIE_PAST_BYTES);
         Token {
-            device: self.me.device,
+            device: self.local.me.device,
             frontier: frontier.clone(),
             seen: if is_exact { seen.clone() } else { Seen::everything_in(frontier) },
             moment: self
                 .history
                 .moment()
-                .map(|(run, count)| (run, count | if self.is_read_only { AND_MORE } else { 0 })),
-            last_write: self.outbox.write_cursor.last,
+                .map(|(run, count)| (run, count | if self.local.is_read_only { AND_MORE } else { 0 })),
+            last_write: self.local.outbox.write_cursor.last,
             shown: self.history.records_shown(),
             is_authentic: true,
             awaits_recovery: false,
@@ -122,17 +132,46 @@ impl Replica {
     /// Whether the session's own writes may still lack their bodies here. A new session is shown such records as partial.
     pub(super) fn awaits_recovery(&self, token: &Token) -> bool {
         let has_lost_writes = token.awaits_recovery
-            || forgotten_write(&*self.cx.disk, &self.outbox, self.me.device, &self.history, token).is_some();
-        token.device == self.me.device && has_lost_writes && self.recovery.is_under_way(self.cx.now)
+            || forgotten_write(self.local.disk, self.local.outbox, self.local.me.device, self.history, token).is_some();
+        token.device == self.local.me.device && has_lost_writes && self.recovery.is_under_way(self.now)
     }
 
     /// The token for a reply. A session goes on naming a write from a lost disk, in case this disk is lost too.
     pub(super) fn next_token(&self, last: Option<Token>, awaits_recovery: bool) -> Token {
-        let (token, last) = (self.token(), last.filter(|last| last.is_authentic && last.device == self.me.device));
+        let (token, last) =
+            (self.token(), last.filter(|last| last.is_authentic && last.device == self.local.me.device));
         let writes = last.and_then(|last| last.last_write).into_iter().chain(token.last_write);
         Token { last_write: writes.max_by_key(|id| id.seq), awaits_recovery, ..token }
     }
 
+    /// What the client has seen, if the view is not known to include it.
+    pub(super) fn unproven(&self, token: &Token) -> Option<Seen> {
+        let is_proven = has_recorded(self.local.disk, self.local.me.device, self.history, token)
+            || token.seen == Seen::default()
+            || self.local.vector().covers(&token.frontier)
+            || (!self.local.has_cache() && (self.local.log.meets(&token.frontier) || token.seen.is_in(self.local.log)));
+        (!is_proven).then(|| token.seen.clone())
+    }
+
+    /// Whether a write from a lost disk is back in the view, and the device knows which records it wrote there.
+    fn has_recovered(&self, write: UpdateId) -> bool {
+        (self.local.heads().has(write) || self.local.outbox.is_restored(write))
+            && !self.recovery.is_listing_own_records(self.local)
+    }
+
+    /// Whether this device's view is behind what it is known to have had.
+    pub(super) fn is_behind(&self, token: Option<&Token>) -> bool {
+        let behind = |token: &Token| {
+            forgotten_write(self.local.disk, self.local.outbox, self.local.me.device, self.history, token)
+                .is_some_and(|id| !self.has_recovered(id))
+                || self.unproven(token).is_some()
+        };
+        let forgotten = self.past.heads.lasts().any(|write| !self.local.remembers(write));
+        forgotten || self.past.is_behind(self.local.log.vector()) || token.is_some_and(behind)
+    }
+}
+
+impl Replica {
     /// What a client saw before the device lost its disk, the device has shown too, and its next write depends on.
     pub(super) fn inherit(&mut self, token: &Token, request: u64) {
         if !token.is_authentic {
@@ -154,47 +193,6 @@ impl Replica {
             let updates = token.seen.updates.lasts();
             self.recorder().note_past(&token.seen.base, Some(updates.chain(token.last_write)));
         }
-    }
-
-    /// What the client has seen, if the view is not known to include it.
-    pub(super) fn unproven(&self, token: &Token) -> Option<Seen> {
-        let is_proven = has_recorded(&*self.cx.disk, self.me.device, &self.history, token)
-            || token.seen == Seen::default()
-            || self.view_vector().covers(&token.frontier)
-            || (!self.has_cache() && (self.log.meets(&token.frontier) || token.seen.is_in(&self.log)));
-        (!is_proven).then(|| token.seen.clone())
-    }
-
-    fn remembers(&self, write: UpdateId) -> bool {
-        self.outbox.write_cursor.written.has(write) || self.view_heads().has(write)
-    }
-
-    /// Whether a write from a lost disk is back in the view, and the device knows which records it wrote there.
-    fn has_recovered(&self, write: UpdateId) -> bool {
-        (self.view_heads().has(write) || self.outbox.is_restored(write)) && !self.is_listing_own_records()
-    }
-
-    /// Whether this device's view is behind what it is known to have had.
-    pub(super) fn is_behind(&self, token: Option<&Token>) -> bool {
-        let behind = |token: &Token| {
-            forgotten_write(&*self.cx.disk, &self.outbox, self.me.device, &self.history, token)
-                .is_some_and(|id| !self.has_recovered(id))
-                || self.unproven(token).is_some()
-        };
-        let forgotten = self.past.heads.lasts().any(|write| !self.remembers(write));
-        forgotten || self.is_catching_up() || token.is_some_and(behind)
-    }
-
-    pub(crate) fn is_catching_up(&self) -> bool {
-        self.past.is_behind(self.log.vector())
-    }
-
-    pub(super) fn is_suspect(&self) -> bool {
-        self.past.is_suspect(self.log.vector(), self.cx.now)
-    }
-
-    pub(crate) fn is_lagging(&self) -> bool {
-        self.past.is_lagging(self.log.vector(), self.cx.now)
     }
 
     /// A peer has said what it has.
@@ -233,11 +231,12 @@ impl Replica {
             if self.strays.spans().next().is_none() {
                 // The peer has made good what it could of any marks of "do not disclose" that were lost.
                 super::settle_doubt(&mut *self.cx.disk, Doubt::PartOfADrive);
-                if !self.is_rolled_back() {
+                if !self.withholding().is_rolled_back() {
                     super::settle_doubt(&mut *self.cx.disk, Doubt::Repaired);
                 }
             }
-            if self.is_catching_up() && self.links.peer(id).is_some_and(|peer| peer.bond != Bond::Camp) {
+            if self.past.is_behind(self.log.vector()) && self.links.peer(id).is_some_and(|peer| peer.bond != Bond::Camp)
+            {
                 self.give_up_past();
             }
         }

@@ -7,7 +7,7 @@ use floodline_record::{Record, RecordId, UpdateId};
 
 use crate::Replica;
 use crate::link::message::Answer;
-use crate::member::Pinning;
+use crate::member::{LocalView, Pinning};
 use crate::version::HighWaterMarks;
 
 /// The most fields in all glimpses together. The latest is kept whatever its size.
@@ -70,13 +70,15 @@ impl ShownCopies {
     }
 }
 
-impl Replica {
+impl LocalView<'_> {
     /// The copies in a hub's answer, of records that the cache does not keep.
     pub(super) fn shown_copies_in(&self, answer: &Answer) -> Vec<ShownCopy> {
         let unkept = answer.copies().into_iter().filter(|(id, ..)| self.has_cache() && !self.cache.keeps(*id));
         unkept.map(|(id, record, is_whole)| ShownCopy { id, record: record.clone(), is_whole }).collect()
     }
+}
 
+impl Replica {
     pub(super) fn note_shown(&mut self, mut shown_copies: Vec<ShownCopy>, reply: &Reply) {
         let shown: BTreeSet<_> = match reply {
             Reply::Reading(reading) => reading.view().map(|view| view.id).into_iter().collect(),

@@ -44,8 +44,8 @@ impl Replica {
         Table::ALL
             .into_iter()
             .for_each(|table| *disk.entry(purpose(table).into()).or_default() += self.cx.disk.bytes(table));
-        let stand_in_for = |id| self.stand_in_for(id);
-        let rewritten = &super::rewritten::numbers(&*self.cx.disk, &self.outbox, self.view_heads(), stand_in_for);
+        let stand_in_for = |id| self.stranded().stand_in_for(id);
+        let rewritten = &super::rewritten::numbers(&*self.cx.disk, &self.outbox, self.local().heads(), stand_in_for);
         let short_of = |standing| {
             self.outbox.writes().filter(move |own| own.standing() < standing && !rewritten.contains(&own.number))
         };
@@ -79,8 +79,8 @@ impl Replica {
             role: self.me.role.name().into(),
             camp: self.me.camp.map(|camp| self.membership.camp_name(camp)),
             duty: duty.into(),
-            catching_up: catching_up || self.is_rolled_back(),
-            rolled_back: self.withholds_after_repair() || self.is_catching_up(),
+            catching_up: catching_up || self.withholding().is_rolled_back(),
+            rolled_back: self.withholding().withholds_any() || self.past.is_behind(self.log.vector()),
             shared_numbers: self
                 .membership
                 .shared_numbers()
@@ -98,9 +98,9 @@ impl Replica {
             uncustodied: short_of(Standing::Custodied).count() as u64,
             oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| view::age_of(self.cx.wall, own.at)).max(),
             not_lasting: short_of(Standing::Lasting).count() as u64,
-            stranded: self.stranded_numbers().difference(rewritten).count() as u64,
+            stranded: self.stranded().numbers().difference(rewritten).count() as u64,
             held_back: self.waiting.held_back(&self.log, &self.stand_ins, &self.membership),
-            lost_writes: self.count_lost(&lost),
+            lost_writes: self.local().count_lost(&lost),
             may_have_lost_more: lost.are_uncounted,
             refused_writes: self.tally.refused_writes,
             refused_carries: self.tally.refused_carries,

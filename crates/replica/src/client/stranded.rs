@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Create, Edit, Refusal, Stranded, StrandedWrite};
 use floodline_record::{
-    BadWrite, Body, Draft, Original, Record, RecordId, Target, Update, UpdateId, add_origin, is_late_marker,
+    BadWrite, Body, Draft, Original, Record, RecordId, Target, Timestamp, Update, UpdateId, add_origin, is_late_marker,
     original_in,
 };
 
@@ -14,9 +14,10 @@ use super::authority::is_trusted_shelter;
 use super::retries::Retries;
 use super::rewritten::stand_in_within;
 use super::values;
-use crate::Replica;
+use crate::hub::{StandIns, Waiting};
 use crate::log::{Handed, Write};
-use crate::member::Outbox;
+use crate::member::{LocalView, Outbox};
+use crate::membership::Membership;
 
 /// A megabyte, if each is as large as a write may be.
 const PAGE: usize = 16;
@@ -43,46 +44,50 @@ fn check_stocktake(outbox: &Outbox, original: &Handed, current: &Record) -> Resu
     current.check_amounts_absorbed_by(update, |id| seen.updates.has(id) || is_own_and_earlier(id), may_have_had)
 }
 
-impl Replica {
+/// The writes here that follow something lost: the device's own, and at a shelter those that it holds back.
+#[derive(Clone, Copy)]
+pub(crate) struct StrandedWrites<'a> {
+    pub local: LocalView<'a>,
+    pub wall: Timestamp,
+    pub membership: &'a Membership,
+    pub stand_ins: &'a StandIns,
+    pub waiting: &'a Waiting,
+}
+
+impl StrandedWrites<'_> {
     /// Its own writes that follow one lost to damage, and those that carrying on had no room to write again.
-    pub(super) fn stranded_numbers(&self) -> BTreeSet<u64> {
-        let left_over = self.outbox.written_off().filter(|&(id, _)| self.stand_in_for(id).is_none());
-        left_over.map(|(_, number)| number).chain(self.outbox.stranded(self.view_heads())).collect()
+    pub fn numbers(&self) -> BTreeSet<u64> {
+        let left_over = self.local.outbox.written_off().filter(|&(id, _)| self.stand_in_for(id).is_none());
+        left_over.map(|(_, number)| number).chain(self.local.outbox.stranded(self.local.heads())).collect()
     }
 
-    pub(super) fn stranded(&self, from: u64) -> Stranded {
-        let mut numbers = self.stranded_numbers().split_off(&from).into_iter();
-        let rows = numbers.by_ref().take(PAGE).filter_map(|number| Outbox::row(&*self.cx.disk, number));
-        Stranded { writes: rows.map(|handed| self.describe(handed.write)).collect(), next: numbers.next() }
-    }
-
-    pub(super) fn list_held_back(&self, from: u64) -> Result<Stranded, Refusal> {
-        if self.has_cache() {
+    pub fn list_held_back(&self, from: u64) -> Result<Stranded, Refusal> {
+        if self.local.has_cache() {
             return Err(Refusal::NotAShelter);
         }
-        let ids = self.waiting.held_back_in_order(&self.log);
-        let page = ids.iter().skip(from as usize).take(PAGE).filter_map(|&id| self.waiting.load(&*self.cx.disk, id));
+        let ids = self.waiting.held_back_in_order(self.local.log);
+        let page = ids.iter().skip(from as usize).take(PAGE).filter_map(|&id| self.waiting.load(self.local.disk, id));
         let next = Some(from.saturating_add(PAGE as u64)).filter(|&next| next < ids.len() as u64);
         Ok(Stranded { writes: page.map(|handed| self.describe(handed.write)).collect(), next })
     }
 
-    pub(crate) fn stand_in_for(&self, original: UpdateId) -> Option<UpdateId> {
-        let own = Retries::earlier(&*self.cx.disk, &retry_key(original)).map(|written| written.update);
+    pub fn stand_in_for(&self, original: UpdateId) -> Option<UpdateId> {
+        let own = Retries::earlier(self.local.disk, &retry_key(original)).map(|written| written.update);
         own.or_else(|| self.stand_ins.get(original)).or_else(|| {
-            let copy = self.cache.get(&*self.cx.disk, self.outbox.get(original)?.record)?;
-            stand_in_within(&copy, original, |device| is_trusted_shelter(&self.membership, device))
+            let copy = self.local.cache.get(self.local.disk, self.local.outbox.get(original)?.record)?;
+            stand_in_within(&copy, original, |device| is_trusted_shelter(self.membership, device))
         })
     }
 
     /// A marker lets a write fall with another, so a client may set one only by sending the `again` of a write that is
     /// stranded or held back here.
-    pub(crate) fn check_markers(&self, record: RecordId, edit: &Edit) -> Result<(), Refusal> {
+    pub fn check_markers(&self, record: RecordId, edit: &Edit) -> Result<(), Refusal> {
         let fields = edit.set.keys().chain(edit.keep.keys()).chain(edit.add.keys()).chain(&edit.unset);
         self.check_is_copy(fields, edit.key.as_deref(), |original| self.is_copy_of(original, record, edit))
     }
 
     /// As `check_markers`, for a new record.
-    pub(super) fn check_markers_of_create(&self, create: &Create) -> Result<(), Refusal> {
+    pub fn check_markers_of_create(&self, create: &Create) -> Result<(), Refusal> {
         self.check_is_copy(create.fields.keys(), create.key.as_deref(), |original| {
             (original.kind, original.about) == (Some(create.kind), create.about) && original.again.set == create.fields
         })
@@ -97,14 +102,14 @@ impl Replica {
         let named: BTreeSet<_> = fields.filter_map(|name| original_in(name)).collect();
         let Some(first) = named.first() else { return Ok(()) };
         // The original may have been shown since the first try. A key that was used for another write is refused later.
-        let is_retry = key.is_some_and(|key| Retries::earlier(&*self.cx.disk, key).is_some());
+        let is_retry = key.is_some_and(|key| Retries::earlier(self.local.disk, key).is_some());
         if is_retry {
             return Ok(());
         }
         if named.iter().filter_map(|&id| self.stranded_or_held_back(id)).any(is_copy_of) {
             return named
                 .iter()
-                .try_for_each(|&id| crate::storage::migrations::check_not_written_again(&*self.cx.disk, id));
+                .try_for_each(|&id| crate::storage::migrations::check_not_written_again(self.local.disk, id));
         }
         Err(Refusal::Invalid(format!(
             "the field again/{first} is only for an unchanged copy of a write that is stranded or held back here: \
@@ -113,7 +118,7 @@ impl Replica {
     }
 
     /// If a new record is a copy of a stranded or held-back create, makes it an edit to the record that that names.
-    pub(super) fn retarget(&self, target: Target, draft: &mut Draft) -> Target {
+    pub fn retarget(&self, target: Target, draft: &mut Draft) -> Target {
         let Target::Create { kind, about } = target else { return target };
         let named: BTreeSet<_> = draft.set.keys().filter_map(|name| original_in(name)).collect();
         let mut originals = named.into_iter().filter_map(|id| self.stranded_or_held_back(id));
@@ -124,7 +129,7 @@ impl Replica {
     }
 
     /// As `Draft::into_update`. A copy of a stranded or held-back write treats amounts as its original did, or is refused.
-    pub(super) fn make_update(
+    pub fn make_update(
         &self,
         mut draft: Draft,
         id: UpdateId,
@@ -135,30 +140,31 @@ impl Replica {
         let named: BTreeSet<_> = markers.filter_map(|name| original_in(name)).collect();
         let originals: Vec<_> = named.into_iter().filter_map(|id| self.load_stranded_or_held_back(id)).collect();
         for original in &originals {
-            check_stocktake(&self.outbox, original, current)?;
+            check_stocktake(self.local.outbox, original, current)?;
             draft.add.extend(current.counts_restarted_by(&original.write.update).map(|field| (field.into(), 0)));
         }
-        let (mut update, body) = draft.into_update(id, self.cx.wall, target, current)?;
+        let (mut update, body) = draft.into_update(id, self.wall, target, current)?;
         originals.iter().for_each(|original| update.absorb_as(&original.write.update));
         Ok((update, body))
     }
 
     /// Refuses a stocktake while an earlier amount of this device's is stranded, since that would be added to the new
     /// count when it is written again or its past turns up. A write that cannot be written again must not block counts.
-    pub(super) fn check_no_stranded_amounts(&self, record: RecordId, draft: &Draft) -> Result<(), Refusal> {
+    pub fn check_no_stranded_amounts(&self, record: RecordId, draft: &Draft) -> Result<(), Refusal> {
         if draft.recounted().next().is_none() || draft.set.keys().any(|field| original_in(field).is_some()) {
             return Ok(());
         }
-        let stranded = self.stranded_numbers();
-        let is_stranded = |id| self.outbox.get(id).is_some_and(|own| stranded.contains(&own.number));
-        for id in self.outbox.salvaged_to(record).filter(|&id| is_stranded(id) && self.stand_in_for(id).is_none()) {
-            let Some(original) = self.outbox.handed(&*self.cx.disk, id) else { continue };
-            let (update, current) = (&original.write.update, self.own_copy(record).unwrap_or_default());
+        let stranded = self.numbers();
+        let is_stranded = |id| self.local.outbox.get(id).is_some_and(|own| stranded.contains(&own.number));
+        for id in self.local.outbox.salvaged_to(record).filter(|&id| is_stranded(id) && self.stand_in_for(id).is_none())
+        {
+            let Some(original) = self.local.outbox.handed(self.local.disk, id) else { continue };
+            let (update, current) = (&original.write.update, self.local.own_copy(record).unwrap_or_default());
             let amounts = Original::of(update).amounts.into_iter().map(|(field, _)| field.into_string());
             let mut fields = amounts.chain(update.amounts_written_again().map(|(field, _)| field));
             if let Some(field) = fields.find(|field| draft.recounted().any(|recounted| recounted == field))
                 && current.last_edits().is_some()
-                && check_stocktake(&self.outbox, &original, &current).is_ok()
+                && check_stocktake(self.local.outbox, &original, &current).is_ok()
             {
                 return Err(Refusal::Invalid(format!(
                     "an earlier amount for field {field:?} is stranded on this device, and would be added to the new \
@@ -171,7 +177,7 @@ impl Replica {
 
     /// The id under which a record is shown. Earlier releases gave a new one to a record that was written again.
     fn shown_as(&self, record: RecordId) -> RecordId {
-        let is_record = |&id: &UpdateId| self.own_copy(id).is_some_and(|copy| copy.origin.is_some());
+        let is_record = |&id: &UpdateId| self.local.own_copy(id).is_some_and(|copy| copy.origin.is_some());
         self.stand_in_for(record).filter(is_record).unwrap_or(record)
     }
 
@@ -180,20 +186,20 @@ impl Replica {
     }
 
     fn load_stranded_or_held_back(&self, id: UpdateId) -> Option<Handed> {
-        match self.outbox.get(id).filter(|own| self.stranded_numbers().contains(&own.number)) {
-            Some(own) => Outbox::row(&*self.cx.disk, own.number),
+        match self.local.outbox.get(id).filter(|own| self.numbers().contains(&own.number)) {
+            Some(own) => Outbox::row(self.local.disk, own.number),
             // Only a shelter rules on what it holds back.
-            None if self.has_cache() => None,
+            None if self.local.has_cache() => None,
             None => self
                 .waiting
-                .held_back_writes(&self.log)
+                .held_back_writes(self.local.log)
                 .find(|&held| held == id)
-                .and_then(|_| self.waiting.load(&*self.cx.disk, id)),
+                .and_then(|_| self.waiting.load(self.local.disk, id)),
         }
     }
 
     /// A copy may have a key of its own, and may name a stand-in wherever the original named a write that has one.
-    fn is_copy_of(&self, original: StrandedWrite, record: RecordId, edit: &Edit) -> bool {
+    pub fn is_copy_of(&self, original: StrandedWrite, record: RecordId, edit: &Edit) -> bool {
         let is_same = |old: UpdateId, new: UpdateId| old == new || self.stand_in_for(old) == Some(new);
         let (old, new) = (original.again.seen.as_deref().unwrap_or_default(), edit.seen.as_deref());
         original.kind.is_none()
@@ -202,14 +208,14 @@ impl Replica {
             && *edit == Edit { seen: edit.seen.clone(), key: edit.key.clone(), ..original.again }
     }
 
-    pub(super) fn describe(&self, Write { mut update, body, .. }: Write) -> StrandedWrite {
+    pub fn describe(&self, Write { mut update, body, .. }: Write) -> StrandedWrite {
         let markers = update.markers();
         // Taken alone, it has no earlier amounts to absorb.
         update.changes.iter_mut().for_each(|change| change.absorbed = 0);
         let mut alone = Record::default();
         alone.apply(&update);
         let mut changes =
-            values::as_edit(&self.membership, &alone, &body.map(|body| (update.id, body)).into_iter().collect());
+            values::as_edit(self.membership, &alone, &body.map(|body| (update.id, body)).into_iter().collect());
         // If it is a stand-in itself, its markers have counted, but it adds nothing of its own.
         changes.add.retain(|field, _| update.changes.iter().any(|change| *change.field == **field));
         let changes = Edit { seen: Some(update.replaces.clone()), key: Some(retry_key(update.id)), ..changes };
@@ -227,6 +233,12 @@ impl Replica {
             changes,
             again,
         }
+    }
+
+    pub fn list(&self, from: u64) -> Stranded {
+        let mut numbers = self.numbers().split_off(&from).into_iter();
+        let rows = numbers.by_ref().take(PAGE).filter_map(|number| Outbox::row(self.local.disk, number));
+        Stranded { writes: rows.map(|handed| self.describe(handed.write)).collect(), next: numbers.next() }
     }
 }
 
@@ -269,7 +281,7 @@ mod tests {
         settle(&mut bed);
 
         let phone = &mut bed.devices[PHONE];
-        let stranded = phone.stranded(0).writes;
+        let stranded = phone.stranded().list(0).writes;
         assert_eq!(stranded.len(), 3);
         // That release allowed a stocktake beside a stranded amount. This row gets past today's refusal, and is replaced below.
         phone.cx.disk.save(Table::Retries, &Retries::row(&retry_key(stranded[1].update)), &(rice, rice, vec![rice]));
@@ -313,7 +325,7 @@ mod tests {
         );
         rule_on_held_back(&mut bed);
         assert_eq!((quantity(&mut bed, rice), bed.read(DESK, ana), held_back), (json!(70), None, None));
-        assert_eq!(bed.devices[DESK].stand_in_for(ana), bed.devices[PHONE].stand_in_for(ana));
+        assert_eq!(bed.devices[DESK].stranded().stand_in_for(ana), bed.devices[PHONE].stranded().stand_in_for(ana));
 
         let last = bed.devices[PHONE].outbox.write_cursor.last;
         bed.restart(PHONE, false);

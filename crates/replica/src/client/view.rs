@@ -145,7 +145,8 @@ impl Replica {
             .held_back_at_hub
             .clone()
             .or_else(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.membership));
-        let scope = if scope == Scope::AllArrived && self.is_rolled_back() { Scope::Recent } else { scope };
+        let scope =
+            if scope == Scope::AllArrived && self.withholding().is_rolled_back() { Scope::Recent } else { scope };
         Coverage {
             scope,
             copy_of: source.filter(|_| scope != Scope::OwnRecords),
@@ -169,7 +170,7 @@ mod tests {
     fn a_revoked_devices_amount_is_flagged_among_over_a_thousand_editors() {
         let mut bed = Testbed::new(&[Shelter, Handheld]);
         let (rice, thief) = (bed.create(0, json!({"quantity": 5000})), bed.devices[1].me.device);
-        let mut record = bed.devices[0].own_copy(rice).unwrap();
+        let mut record = bed.devices[0].local().own_copy(rice).unwrap();
         for device in (1000..2024).map(DeviceId).chain([thief]) {
             let id = UpdateId { writer: Writer { device, incarnation: 7 }, seq: 1 };
             let draft = Draft { add: [("quantity".into(), -1)].into(), ..Draft::default() };

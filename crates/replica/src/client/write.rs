@@ -30,7 +30,7 @@ impl Replica {
         answer: &Answer,
     ) -> Result<Written, Refusal> {
         let about = about.map(|record| {
-            let has_it = self.own_copy(record).is_some_and(|copy| copy.origin.is_some());
+            let has_it = self.local().own_copy(record).is_some_and(|copy| copy.origin.is_some());
             About { record, seen: has_it || self.history.may_have_shown(&*self.cx.disk, record) }
         });
         self.write(Target::Create { kind, about }, Draft { set: fields, ..Draft::default() }, key, answer)
@@ -55,7 +55,8 @@ impl Replica {
     /// to have written. A writer's numbers have no gaps, so learning of writes that a lost disk had takes a new one.
     fn next_write(&mut self) -> (UpdateId, PreviousHash) {
         let (device, Outbox { write_cursor, chain, .. }) = (self.me.device, &self.outbox);
-        let highest = self.view_heads().highest(device).min(MAX_LEARNT_SEQ).max(write_cursor.written.highest(device));
+        let highest =
+            self.local().heads().highest(device).min(MAX_LEARNT_SEQ).max(write_cursor.written.highest(device));
         let (writer, chain) = match write_cursor.last.filter(|_| !chain.is_start()) {
             None => (self.writer, PreviousHash::default()),
             Some(last) if last.seq == highest => (last.writer, *chain),
@@ -64,19 +65,15 @@ impl Replica {
         (UpdateId { writer, seq: highest + 1 }, chain)
     }
 
-    fn has_no_copy(&self, id: RecordId) -> bool {
-        self.has_cache() && self.cache.pinning(id).is_none_or(|pinning| pinning == Pinning::Blind)
-    }
-
     /// A copy that is too old to show again is still what the writer means to change.
     /// Also returns those of `seen` whose values the copy may lack.
     fn copy_to_edit(&mut self, id: RecordId, seen: &[UpdateId]) -> (Record, Vec<UpdateId>) {
-        let has_no_copy = self.has_no_copy(id);
+        let has_no_copy = self.local().has_no_copy(id);
         if let Some(shown_copy) = self.clients.shown_copies.take(id).filter(|_| has_no_copy) {
             let lacking = if shown_copy.is_whole { Vec::new() } else { seen.to_vec() };
-            return (self.with_own_writes(id, Some(shown_copy.record)).unwrap_or_default(), lacking);
+            return (self.local().with_own_writes(id, Some(shown_copy.record)).unwrap_or_default(), lacking);
         }
-        let copy = self.own_copy(id).unwrap_or_default();
+        let copy = self.local().own_copy(id).unwrap_or_default();
         let lacking = seen.iter().copied().filter(|&by| has_no_copy && !copy.mentions(by)).collect();
         (copy, lacking)
     }
@@ -86,21 +83,6 @@ impl Replica {
     fn surely_shown(&self, seen: &[UpdateId]) -> Vec<UpdateId> {
         let past = self.history.whole_past(&self.outbox, &self.cache, &self.loss).updates;
         seen.iter().copied().filter(|&id| past.has(id) || self.clients.shown_copies.have_shown(id)).collect()
-    }
-
-    /// Whether an id is known to be that of an edit. Such an id looks like a record's, but never becomes one.
-    pub(crate) fn is_an_edit(&self, id: UpdateId) -> bool {
-        if let Some(own) = self.outbox.get(id) {
-            return own.record != id;
-        }
-        if self.own_copy(id).is_some_and(|copy| copy.origin.is_some()) {
-            return false;
-        }
-        if self.log.index().is_complete() {
-            return self.log.heads().has(id);
-        }
-        let is_edited_by_it = |record| self.own_copy(record).is_some_and(|copy| record != id && copy.mentions(id));
-        self.outbox.write_cursor.written.has(id) && self.cache.records().any(is_edited_by_it)
     }
 
     /// An edit depends on what it takes the place of, and not on the rest of a copy that may never have been shown.
@@ -127,7 +109,7 @@ impl Replica {
         let key = key.map(|key| (key, digest_of(target, &draft)));
         if let Some((key, digest)) = &key
             && let Some(earlier) = Retries::recall(&*self.cx.disk, key, *digest)?
-            && self.still_stands(earlier.update, &draft)?
+            && self.local().still_stands(earlier.update, &draft)?
         {
             return Ok(earlier);
         }
@@ -140,20 +122,20 @@ impl Replica {
             if record.writer == id.writer && record.seq >= id.seq {
                 return Err(Refusal::Invalid(format!("this device never made a record {record}: check the id")));
             }
-            if matches!(answer, Answer::IsAnEdit) || self.is_an_edit(record) {
+            if matches!(answer, Answer::IsAnEdit) || self.local().is_an_edit(record) {
                 return Err(Refusal::Invalid(format!("{record} is the id of an edit: give the id of its record")));
             }
         }
         if let Target::Edit(record) = target {
-            if self.may_recount_wrongly(record, &draft) {
+            if self.withholding().may_recount_wrongly(record, &draft) {
                 return Err(Refusal::CatchingUp);
             }
-            self.check_no_stranded_amounts(record, &draft)?;
+            self.stranded().check_no_stranded_amounts(record, &draft)?;
         }
         let current = match target {
             Target::Edit(record) => {
                 let (mut copy, lacking) = self.copy_to_edit(record, draft.seen.as_deref().unwrap_or_default());
-                let counts = Counts::recall(&*self.cx.disk, record).filter(|_| self.has_no_copy(record));
+                let counts = Counts::recall(&*self.cx.disk, record).filter(|_| self.local().has_no_copy(record));
                 copy.fields.extend(counts.clone().unwrap_or_default());
                 // A stocktake must say which amounts it takes the place of. If the device has forgotten, they would be
                 // taken off again, so the count that it names stays beside it for a person to settle.
@@ -166,7 +148,7 @@ impl Replica {
                 copy
             }
             Target::Create { about, .. } => {
-                let founder = |id| self.own_copy(id).and_then(|subject| subject.founder(id)).unwrap_or(id);
+                let founder = |id| self.local().own_copy(id).and_then(|subject| subject.founder(id)).unwrap_or(id);
                 let subject = about.filter(|it| it.seen).map(|it| founder(it.record));
                 self.recorder().note_updates(Some(subject));
                 Record::default()
@@ -181,8 +163,8 @@ impl Replica {
         if let Some(seen) = &mut draft.seen {
             add_twins(&current, seen);
         }
-        let target = self.retarget(target, &mut draft);
-        let (update, body) = self.make_update(draft, id, target, &current).map_err(|error| match error {
+        let target = self.stranded().retarget(target, &mut draft);
+        let (update, body) = self.stranded().make_update(draft, id, target, &current).map_err(|error| match error {
             BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
             _ => Refusal::Invalid(error.to_string()),
         })?;
@@ -195,7 +177,8 @@ impl Replica {
         // A hub's copy of a record that it has never heard of is exact, and is still no more than this device's edits.
         let is_blind = self.has_cache()
             && record != id
-            && (self.has_no_copy(record) || self.own_copy(record).is_none_or(|copy| copy.origin.is_none()));
+            && (self.local().has_no_copy(record)
+                || self.local().own_copy(record).is_none_or(|copy| copy.origin.is_none()));
         let listing = if is_blind { encode(&write.update).len() } else { 0 };
         let bytes = (encode(&write).len() + long_past + listing) as u64 + cache_bytes(&write.update) + 512;
         if !self.make_room_for(Use::OwnWrite, bytes) {
@@ -208,7 +191,8 @@ impl Replica {
         if self.has_cache() && self.cache.pinning(record).is_none() {
             let pinning = if record == id { Pinning::Unconfirmed } else { Pinning::Blind };
             self.cache.keep(&mut *self.cx.disk, record, pinning, &Record::default());
-            self.tell_hub(if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
+            self.links
+                .tell_hub(&mut self.cx, if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
         }
         self.recorder().note_kept(record);
         if is_blind {
@@ -222,10 +206,10 @@ impl Replica {
         }
         let witnesses = if self.has_cache() { self.cache.cut.witnesses.clone() } else { vec![self.me.device] };
         // It may have written things that only its view remembers.
-        let earlier = self.view_heads().of(self.me.device);
+        let earlier = self.local().heads().of(self.me.device);
         self.recorder().note_updates(Some(earlier.lasts()));
-        let (mut needs, seen) = (self.view_frontier().clone(), self.recorder().take_for_write());
-        if self.has_cache() && self.is_rolled_back() {
+        let (mut needs, seen) = (self.local().frontier().clone(), self.recorder().take_for_write());
+        if self.has_cache() && self.withholding().is_rolled_back() {
             name_lost_offsets(&mut needs, &seen, self.stream);
         }
         let handed = Handed { write, needs, witnesses, seen, after: self.outbox.write_cursor.last };

@@ -57,7 +57,7 @@ fn day(bed: &mut Testbed) {
 fn has_whole(bed: &Testbed, device: usize, record: RecordId) -> bool {
     let device = &bed.devices[device];
     let record = device.log.index().get(&*device.cx.disk, record);
-    record.is_some_and(|record| device.bodies_of(&record, &[]).len() == record.bodies().len())
+    record.is_some_and(|record| device.bodies().of_record(&record, &[]).len() == record.bodies().len())
 }
 
 fn has_notice(bed: &Testbed, device: usize, topic: Topic, author: usize) -> bool {

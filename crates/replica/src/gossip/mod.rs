@@ -268,7 +268,7 @@ impl Replica {
         let is_against = |pin: &NoticeKey| matches!(pin.0, Topic::Ruling(ruling) if ruling.against().is_some());
         let (against, others): (Vec<_>, Vec<_>) = ours.into_keys().partition(is_against);
         others.into_iter().chain(against).for_each(|pin| self.tell_of_membership(id, pin));
-        if lacks_a_ruling && self.upstream == Some(id) {
+        if lacks_a_ruling && self.links.upstream == Some(id) {
             // Until now the hub has counted on a lost device, and may think that it has proved more than it has.
             self.await_again();
         }

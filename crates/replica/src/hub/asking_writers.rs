@@ -60,7 +60,7 @@ impl Replica {
         let disk = &*self.cx.disk;
         let mut bodies = Cache::find_bodies(disk, wanted);
         bodies.extend(wanted.iter().filter_map(|&id| Some((id, self.outbox.body(disk, id)?))));
-        self.tell_hub(ToHub::Bodies(bodies));
+        self.links.tell_hub(&mut self.cx, ToHub::Bodies(bodies));
         Ok(())
     }
 

@@ -35,7 +35,7 @@ impl Replica {
         };
         let (device, bond) =
             peer.filter(|&(_, bond)| matches!(bond, Bond::Camp | Bond::Far | Bond::Aside)).ok_or(Fault::OutOfTurn)?;
-        let (is_from_hub, is_far) = (self.upstream == Some(from), bond == Bond::Far);
+        let (is_from_hub, is_far) = (self.links.upstream == Some(from), bond == Bond::Far);
         match message {
             Copying::Request(write, _) if write.id.writer.device != device => return Err(Fault::Forged),
             Copying::Request(write, due) if is_far || self.hub.has_member(from) => {

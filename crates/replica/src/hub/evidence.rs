@@ -206,7 +206,7 @@ impl Replica {
     /// A member's part: a receipt for each stream of which it now holds more.
     pub(crate) fn give_receipts(&mut self, streams: BTreeSet<Stream>) {
         self.pass_on_own_receipts(&streams);
-        if let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL) {
+        if let Some(hub) = self.links.upstream.filter(|&hub| hub != LOCAL) {
             for stream in streams {
                 self.send(hub, ToHub::Receipt(self.own_receipt(stream)));
             }
@@ -224,7 +224,7 @@ impl Replica {
                 streams.extend(held.get(&item.span.stream));
             }
             drop(latest_first);
-            self.tell_hub(ToHub::MoreReceipts);
+            self.links.tell_hub(&mut self.cx, ToHub::MoreReceipts);
         }
         self.give_receipts(streams);
     }

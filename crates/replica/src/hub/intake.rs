@@ -51,7 +51,7 @@ impl Replica {
 
     /// Its writer may have been revoked since, but what another device had accepted from it is kept.
     pub(crate) fn take_waiting(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
-        if self.upstream == Some(from) && self.outbox.get(handed.write.update.id).is_some() {
+        if self.links.upstream == Some(from) && self.outbox.get(handed.write.update.id).is_some() {
             // A second copy of its own write would only take room that another's third copy needs.
             return Ok(());
         }

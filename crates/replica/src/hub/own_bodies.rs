@@ -21,7 +21,7 @@ impl Replica {
         }
         let mut bodies = Vec::new();
         for &(record, by, digest) in wanted {
-            if let Some(body) = self.body(by, digest) {
+            if let Some(body) = self.bodies().get(by, digest) {
                 bodies.push((record, by, body));
                 continue;
             }
@@ -41,7 +41,7 @@ impl Replica {
             let awaited = self.hub.members[&id].awaited_bodies.iter();
             let (come, rest): (AwaitedBodies, _) = awaited
                 .map(|(&by, &wanted)| (by, wanted))
-                .partition(|&(by, (_, digest))| self.body(by, digest).is_some());
+                .partition(|&(by, (_, digest))| self.bodies().get(by, digest).is_some());
             self.hub.members.entry(id).and_modify(|member| member.awaited_bodies = rest);
             let records: BTreeSet<_> = come.into_values().map(|(record, _)| record).collect();
             if !records.is_empty() {

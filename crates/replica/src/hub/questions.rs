@@ -53,12 +53,12 @@ impl Replica {
         let held_back = matches!(query, Query::Search(_) | Query::List(_))
             .then(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.membership))
             .flatten();
-        if !live || self.is_catching_up() {
+        if !live || self.past.is_behind(self.log.vector()) {
             self.send(id, ToMember::Answer(Answered { number, held_back, ..Answered::default() }));
             return Ok(());
         }
         match query {
-            Query::Keep(record) if !self.is_an_edit(*record) => self.hub.watch(id, *record)?,
+            Query::Keep(record) if !self.local().is_an_edit(*record) => self.hub.watch(id, *record)?,
             Query::Vouch(seen) if !seen.is_in(&self.log) => return Ok(()),
             _ => {}
         }
@@ -104,14 +104,14 @@ impl Replica {
     pub(crate) fn answer(&mut self, query: &Query) -> Answer {
         let (disk, scope) = (&*self.cx.disk, self.log.index().scope());
         match query {
-            Query::Keep(record) if self.is_an_edit(*record) => Answer::IsAnEdit,
+            Query::Keep(record) if self.local().is_an_edit(*record) => Answer::IsAnEdit,
             Query::Nothing | Query::Keep(_) => Answer::Nothing,
             Query::Vouch(_) => Answer::Vouched,
             Query::Known => Answer::Known(Known::by(&self.log)),
             Query::Read { record: id, kept_with, gathered, fetch } => {
                 let record = self.log.index().showable(disk, *id);
                 let except = &[kept_with.as_deref().unwrap_or_default(), gathered].concat();
-                let bodies = record.as_ref().map(|record| self.bodies_of(record, except)).unwrap_or_default();
+                let bodies = record.as_ref().map(|record| self.bodies().of_record(record, except)).unwrap_or_default();
                 let lacks =
                     |record: &Record| record.bodies().keys().any(|id| !bodies.contains_key(id) && !except.contains(id));
                 if *fetch && record.as_ref().is_none_or(|record| record.origin.is_none() || lacks(record)) {

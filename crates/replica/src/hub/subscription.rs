@@ -186,7 +186,7 @@ impl Replica {
         let stays_behind = self.me.role.is_vehicle() && self.is_full();
         let is_due = (has_waited && !stays_behind && !self.log.vector().is_empty())
             || self.lost_spans.meets(&self.log, &subscribe.vector);
-        let is_ready = is_due && self.duty.is_sequencing() && !self.is_catching_up();
+        let is_ready = is_due && self.duty.is_sequencing() && !self.past.is_behind(self.log.vector());
         includes(&self.log, subscribe)
             || (is_ready && subscribe.past.as_ref().is_some_and(|past| past.is_in(&self.log)))
     }
@@ -327,7 +327,7 @@ impl Replica {
         self.hub.recent_edits.note_gap();
         let live = self.hub.neighbours().filter(|(_, member)| matches!(member.subscription, Subscription::Live(_)));
         live.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));
-        if self.upstream == Some(LOCAL) {
+        if self.links.upstream == Some(LOCAL) {
             self.attach(Some(LOCAL));
         }
     }

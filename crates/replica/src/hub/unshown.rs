@@ -181,7 +181,7 @@ mod tests {
             Some(vec!["shelter-0".into()])
         );
         bed.meet(NORTH, BASE);
-        let [south, base] = [SOUTH, BASE].map(|shelter| bed.devices[shelter].own_copy(ana).unwrap().fields);
+        let [south, base] = [SOUTH, BASE].map(|shelter| bed.devices[shelter].local().own_copy(ana).unwrap().fields);
         assert_eq!(base, south);
     }
 
@@ -209,7 +209,7 @@ mod tests {
         bed.devices[NORTH].take_waiting(LOCAL, first).unwrap();
         bed.devices[SOUTH].take_waiting(LOCAL, second).unwrap();
         bed.meet(NORTH, SOUTH);
-        let [north, south] = [NORTH, SOUTH].map(|shelter| bed.devices[shelter].own_copy(ana).unwrap().fields);
+        let [north, south] = [NORTH, SOUTH].map(|shelter| bed.devices[shelter].local().own_copy(ana).unwrap().fields);
         assert_eq!(north, south, "the shelters differ");
     }
 }

@@ -281,7 +281,7 @@ impl Replica {
     pub(super) fn would_hold(&self, link: LinkId) -> bool {
         self.hub.has_room_at(link)
             && !self.exchanges.is_thin(link)
-            && (self.hub.is_keeper(link) || self.upstream == Some(link) || self.is_short_of_keepers())
+            && (self.hub.is_keeper(link) || self.links.upstream == Some(link) || self.is_short_of_keepers())
     }
 
     /// Gives the waiting writes to each peer that should now hold them, and did not before.
@@ -300,7 +300,7 @@ impl Replica {
         for &id in &last_copies {
             self.waiting.note_placed(&mut *self.cx.disk, id, None);
         }
-        match self.upstream.filter(|hub| self.exchanges.contains_key(hub)) {
+        match self.links.upstream.filter(|hub| self.exchanges.contains_key(hub)) {
             Some(hub) => self.exchanges.pass_waiting_to(&self.waiting, hub, last_copies),
             None => self.place_waiting(),
         }

@@ -29,7 +29,7 @@ impl Links {
 impl Replica {
     /// Pings the hub, and leaves it unless it answers in time.
     pub(crate) fn check_on_hub(&mut self) {
-        let Some(hub) = self.upstream else { return };
+        let Some(hub) = self.links.upstream else { return };
         self.links.ping(&mut self.cx, hub);
         if let Some(deadline) = self.links.silent_from(hub, GIVE_UP_AFTER) {
             self.cx.timers.set(Timer::HubSilence, deadline);
@@ -38,14 +38,14 @@ impl Replica {
 
     /// A write has been handed in, so the hub should be heard from.
     pub(crate) fn expect_hub(&mut self) {
-        if self.upstream != Some(LOCAL) {
+        if self.links.upstream != Some(LOCAL) {
             self.last_handed = self.cx.now;
             self.cx.timers.set(Timer::HubSilence, self.cx.now + PONG_WITHIN);
         }
     }
 
     pub(crate) fn review_hub_silence(&mut self) {
-        let Some((id, link)) = self.upstream.and_then(|id| Some((id, self.links.get(&id)?))) else { return };
+        let Some((id, link)) = self.links.upstream.and_then(|id| Some((id, self.links.get(&id)?))) else { return };
         // A full hub leaves a write unanswered for as long as it is full, and is not pinged for all that time.
         let is_awaited = self.outbox.has_unanswered() && self.cx.now - self.last_handed < FRESH_FOR;
         if let Some((hub, _)) = link.certified.filter(|_| self.links.is_silent(self.cx.now, id, GIVE_UP_AFTER)) {
@@ -74,7 +74,7 @@ impl Replica {
     /// Members' links through repeaters are too many for that. One is pinged when another way to its hub is offered,
     /// as it is once the hub has started again, or is short of members.
     pub(crate) fn note_other_way_to(&mut self, device: DeviceId) {
-        let hub = self.upstream.and_then(|hub| self.links.get(&hub)).filter(|link| link.is_relayed());
+        let hub = self.links.upstream.and_then(|hub| self.links.get(&hub)).filter(|link| link.is_relayed());
         if let Some(link) = hub.filter(|link| link.peer.as_ref().is_some_and(|peer| peer.device == device)) {
             self.cx.timers.set(Timer::CheckOnHub, self.cx.now.max(link.last_heard + GIVE_UP_AFTER));
         }

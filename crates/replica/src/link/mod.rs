@@ -33,6 +33,7 @@ use crate::districts::Affiliation;
 use crate::encounters::Surroundings;
 use crate::gossip::state::Versions;
 use crate::link::fault::Fault;
+use crate::link::message::ToHub;
 use crate::storage::rows::encode;
 use crate::thin::Pacer;
 use crate::timers::Timer;
@@ -155,6 +156,13 @@ impl Links {
             }
         }
     }
+
+    /// While it has no hub, nothing is sent. `attach` tells the next one all that it needs.
+    pub(crate) fn tell_hub(&mut self, cx: &mut Context, message: ToHub) {
+        if let Some(hub) = self.upstream {
+            self.send(cx, hub, message);
+        }
+    }
 }
 
 impl Replica {
@@ -170,8 +178,7 @@ impl Replica {
     pub(crate) fn add_link(&mut self, dial: Option<(Address, Bond)>, tunnel: Option<(LinkId, LinkId)>) -> LinkId {
         let heard = dial.and_then(|(address, _)| self.hearing.neighbours.get(&address));
         let is_relayed = tunnel.is_some() || heard.is_some_and(|heard| heard.beacon.hops > 0);
-        self.last_link.0 += 1;
-        let (id, mut seed) = (self.last_link, [0; 32]);
+        let (id, mut seed) = (self.links.next_id(), [0; 32]);
         self.cx.rng.fill_bytes(&mut seed);
         let (introduction, shared) = self.introduction();
         let link = Link {
@@ -314,7 +321,7 @@ impl Replica {
             Message::Exchange(message) => self.trade(id, message).or_else(|fault| self.exchanges.skip_item(id, fault)),
             Message::Copying(message) => self.take_copying(id, message),
             Message::ToHub(message) => self.serve(id, message),
-            Message::ToMember(message) if self.upstream == Some(id) => self.heed(message),
+            Message::ToMember(message) if self.links.upstream == Some(id) => self.heed(message),
             Message::ToMember(_) => Err(Fault::OutOfTurn),
             Message::Packed(_) => Err(Fault::Garbled),
             Message::Ping => {
@@ -417,7 +424,7 @@ impl Replica {
     pub(crate) fn forget_link(&mut self, id: LinkId) {
         let Some(wasted) = self.links.get(&id).map(|link| link.channel.wasted() as u64) else { return };
         self.traffic(id).cut += wasted;
-        if self.upstream == Some(id) {
+        if self.links.upstream == Some(id) {
             // A long stay counts as one more encounter, as of its end.
             self.note_encounter(id);
         }

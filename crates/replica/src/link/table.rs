@@ -12,6 +12,10 @@ use crate::{Address, LinkClass, LinkId, Millis};
 #[derive(Default)]
 pub(crate) struct Links {
     pub(super) open: BTreeMap<LinkId, Link>,
+    /// How many links and pipes there have been in this run.
+    count: u64,
+    /// The link to this device's hub, which is [`LOCAL`](super::LOCAL) while it serves itself.
+    pub upstream: Option<LinkId>,
     /// Messages that this device has sent to itself. The next poll deals with them first.
     pub loopback: VecDeque<Message>,
     /// The links that have bytes to send, of which the next poll tells the host.
@@ -69,5 +73,10 @@ impl Links {
     /// Whether neither end of a link is a vehicle. Someone who has just walked into a camp may still be a hub.
     pub fn is_on_foot(&self, role: Role, id: LinkId) -> bool {
         !role.is_vehicle() && self.peer(id).is_some_and(|peer| !peer.role.is_vehicle())
+    }
+
+    pub(super) fn next_id(&mut self) -> LinkId {
+        self.count += 1;
+        LinkId(self.count)
     }
 }

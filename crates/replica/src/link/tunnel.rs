@@ -155,8 +155,7 @@ impl Replica {
     }
 
     fn open_pipe(&mut self, dialled: Option<Address>) -> LinkId {
-        self.last_link.0 += 1;
-        let id = self.last_link;
+        let id = self.links.next_id();
         self.tunnels.pipes.insert(id, Pipe { dialled, ..Pipe::default() });
         self.tell_hub_of_pipe(if dialled.is_some() { Tunnel::Dialled(id) } else { Tunnel::Accepted(id) });
         if self.tunnels.pipes.len() > MAX_PIPES {
@@ -167,7 +166,7 @@ impl Replica {
     }
 
     fn tell_hub_of_pipe(&mut self, message: Tunnel) {
-        if let Some(hub) = self.upstream.filter(|hub| self.links.contains_key(hub)) {
+        if let Some(hub) = self.links.upstream.filter(|hub| self.links.contains_key(hub)) {
             self.send(hub, Message::Tunnel(message));
         }
     }
@@ -176,7 +175,7 @@ impl Replica {
     pub(super) fn pipe_to_hub(&mut self, id: LinkId, bytes: &[u8]) -> bool {
         let Some(pipe) = self.tunnels.pipes.get_mut(&id) else { return false };
         pipe.to_hub.extend(bytes);
-        if let Some((hub, link)) = self.upstream.and_then(|hub| Some((hub, self.links.get_mut(&hub)?))) {
+        if let Some((hub, link)) = self.links.upstream.and_then(|hub| Some((hub, self.links.get_mut(&hub)?))) {
             link.note_ready(id);
             self.links.sendable.insert(hub);
         }
@@ -235,7 +234,7 @@ impl Replica {
 // The hub's part, and what both share.
 impl Replica {
     pub(super) fn take_tunnelled(&mut self, from: LinkId, message: Tunnel) -> Result<(), Fault> {
-        if self.upstream == Some(from) {
+        if self.links.upstream == Some(from) {
             return self.take_from_hub(message);
         } else if !self.hub.has_member(from) {
             return Err(Fault::OutOfTurn);

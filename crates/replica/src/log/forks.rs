@@ -162,7 +162,7 @@ mod tests {
         bed.wait(Millis::minutes(1));
         bed.edit(NORTH, ana, json!({"set": {"status": "missing"}}));
         bed.meet(NORTH, SOUTH);
-        assert_eq!(bed.devices[NORTH].own_copy(ana), bed.devices[SOUTH].own_copy(ana));
+        assert_eq!(bed.devices[NORTH].local().own_copy(ana), bed.devices[SOUTH].local().own_copy(ana));
     }
 
     #[test]
@@ -201,7 +201,7 @@ mod tests {
         let (mut bed, ana) = place_twice("dead", "alive");
         bed.meet(SOUTH, NORTH);
         bed.wait(TIDY_EVERY + Millis::minutes(1));
-        let agree = bed.devices[NORTH].own_copy(ana) == bed.devices[SOUTH].own_copy(ana);
+        let agree = bed.devices[NORTH].local().own_copy(ana) == bed.devices[SOUTH].local().own_copy(ana);
         let is_noticed = [NORTH, SOUTH].into_iter().any(|shelter| !forks(&mut bed, shelter).is_empty());
         assert!(agree || is_noticed, "the shelters differ, and neither says so");
     }

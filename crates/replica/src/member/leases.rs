@@ -219,7 +219,7 @@ impl Replica {
 
     fn tell_of_returns(&mut self, leases: Vec<(RecordId, u64)>) {
         if !leases.is_empty() {
-            self.tell_hub(ToHub::Return(leases));
+            self.links.tell_hub(&mut self.cx, ToHub::Return(leases));
         }
     }
 
@@ -230,7 +230,7 @@ impl Replica {
             self.cache.regrip(&mut *self.cx.disk, id, if complete { Pinning::Exact } else { Pinning::Unconfirmed });
             if !complete {
                 // A hub sends a record with its subjects.
-                self.tell_hub(ToHub::Watch(id));
+                self.links.tell_hub(&mut self.cx, ToHub::Watch(id));
             }
         }
     }

@@ -5,6 +5,7 @@ pub(crate) mod blind_edits;
 mod cache;
 mod damage;
 mod leases;
+mod local_view;
 mod outbox;
 mod outdated;
 mod parity;
@@ -17,12 +18,12 @@ mod spares;
 mod stages;
 mod tail;
 
-use floodline_fleet::Role;
-use floodline_record::{Record, RecordId, UpdateId};
+use floodline_record::UpdateId;
 
 pub(crate) use self::amounts::LostEdits;
 pub(crate) use self::cache::{Cache, Cut, Pinning, cache_bytes, list};
 pub(crate) use self::leases::FIRM_LEASES;
+pub(crate) use self::local_view::LocalView;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::outdated::Outdated;
 pub(crate) use self::recovery::{BODIES_A_REQUEST, Recovery};
@@ -39,7 +40,7 @@ use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Query, ToHub, ToMember};
 use crate::storage::rows::fingerprint;
 use crate::timers::Timer;
-use crate::version::{HighWaterMarks, Position, VersionVector};
+use crate::version::{HighWaterMarks, Position};
 use crate::{LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
@@ -52,50 +53,11 @@ const MAX_AWAITED: usize = 1 << 16;
 const AWAITED_A_MESSAGE: usize = 1 << 13;
 
 impl Replica {
-    /// A shelter's index has every record, so it needs no cache.
-    pub(crate) fn has_cache(&self) -> bool {
-        self.me.role != Role::Shelter
-    }
-
-    /// What this device's reads are as of.
-    pub(crate) fn view_vector(&self) -> &VersionVector {
-        if self.has_cache() { &self.cache.cut.vector } else { self.log.vector() }
-    }
-
-    /// With this device's last write, it implies the whole view.
-    pub(crate) fn view_frontier(&self) -> &VersionVector {
-        if self.has_cache() { &self.cache.cut.frontier } else { self.log.basis() }
-    }
-
-    /// At least this device's own writes that its view includes.
-    pub(crate) fn view_heads(&self) -> &HighWaterMarks {
-        if self.has_cache() { &self.cache.cut.heads } else { self.log.heads() }
-    }
-
-    /// Lays this device's newest writes on a record that is as of its view.
-    pub(crate) fn with_own_writes(&self, id: RecordId, mut record: Option<Record>) -> Option<Record> {
-        let has_create = record.as_ref().is_some_and(|record| record.origin.is_some());
-        let pinning = self.cache.pinning(id).filter(|_| !has_create).unwrap_or(Pinning::Exact);
-        for update in self.outbox.beyond().filter(|update| update.record() == id && !self.view_heads().has(update.id)) {
-            pinning.apply(record.get_or_insert_default(), update);
-        }
-        record
-    }
-
-    /// The record from this device's own disk, with all its own writes.
-    pub(crate) fn own_copy(&self, id: RecordId) -> Option<Record> {
-        let disk = &*self.cx.disk;
-        self.with_own_writes(
-            id,
-            if self.has_cache() { self.cache.get(disk, id) } else { self.log.index().get(disk, id) },
-        )
-    }
-
     /// Turns to another hub: a neighbour, this device itself, or none while a link is being made.
     pub(crate) fn attach(&mut self, upstream: Option<LinkId>) {
         self.hub.dismiss_member(&mut self.cx, LOCAL);
         self.links.loopback.clear();
-        self.upstream = upstream;
+        self.links.upstream = upstream;
         self.rescue.is_wanted = false;
         (self.incoming, self.outdated) = Default::default();
         self.recovery.change_hub();
@@ -132,14 +94,14 @@ impl Replica {
         self.recover();
         // A hub answers only if its log has all that the cache has, and so all that the device has shown.
         if self.recorder().asks_after_damage(NO_REQUEST) {
-            self.tell_hub(ToHub::Query(NO_REQUEST, Query::Known));
+            self.links.tell_hub(&mut self.cx, ToHub::Query(NO_REQUEST, Query::Known));
         }
         self.ask_again();
     }
 
     /// It then serves itself, which says nothing of what the next hub will send.
     fn is_between_hubs(&self) -> bool {
-        self.upstream == Some(LOCAL) && !self.duty.is_sequencing()
+        self.links.upstream == Some(LOCAL) && !self.duty.is_sequencing()
     }
 
     /// Its own writes of which a refresh must say whether it includes them. One that goes back may leave out any.
@@ -147,13 +109,6 @@ impl Replica {
         match self.loss.is_accepted() {
             true => self.outbox.ids_from(Standing::Saved).collect(),
             false => self.outbox.beyond().map(|update| update.id).collect(),
-        }
-    }
-
-    /// While it has no hub, nothing is sent. `attach` tells the next one all that it needs.
-    pub(crate) fn tell_hub(&mut self, message: ToHub) {
-        if let Some(hub) = self.upstream {
-            self.send(hub, message);
         }
     }
 
@@ -166,7 +121,9 @@ impl Replica {
     fn send_awaited(&mut self, mut writes: Vec<Awaited>) {
         writes.sort_by_key(|write| write.standing);
         writes.truncate(MAX_AWAITED);
-        writes.chunks(AWAITED_A_MESSAGE).for_each(|part| self.tell_hub(ToHub::Await(part.to_vec())));
+        writes
+            .chunks(AWAITED_A_MESSAGE)
+            .for_each(|part| self.links.tell_hub(&mut self.cx, ToHub::Await(part.to_vec())));
         self.has_long_outbox = writes.len() == MAX_AWAITED;
     }
 
@@ -177,7 +134,7 @@ impl Replica {
     }
 
     pub(crate) fn hand_in(&mut self) {
-        let Some(hub) = self.upstream.filter(|&hub| hub != LOCAL || self.duty.is_sequencing()) else { return };
+        let Some(hub) = self.links.upstream.filter(|&hub| hub != LOCAL || self.duty.is_sequencing()) else { return };
         let mut writes = Vec::new();
         while let Some((id, due)) = self.outbox.backlog.request_next(self.cx.now) {
             let Some(write) = self.outbox.wanted(id) else {
@@ -219,7 +176,7 @@ impl Replica {
         self.waiting.note_placed(&mut *self.cx.disk, id, position);
         let own = self.outbox.get(id).map(|own| Awaited { id, position, lane: own.lane, standing: own.standing() });
         if let Some(write) = own.or_else(|| self.waiting.awaited().find(|write| write.id == id)) {
-            self.tell_hub(ToHub::Await(vec![write]));
+            self.links.tell_hub(&mut self.cx, ToHub::Await(vec![write]));
         }
     }
 
@@ -244,7 +201,7 @@ impl Replica {
             ToMember::Refresh(refresh) => {
                 self.take_refresh(refresh)?;
                 self.note_served();
-                if let Some(hub) = self.upstream.filter(|_| self.subscribed) {
+                if let Some(hub) = self.links.upstream.filter(|_| self.subscribed) {
                     self.note_refreshed_after_repair(hub);
                 }
             }
@@ -283,7 +240,7 @@ impl Replica {
 
     /// Follows the hub's log or stops, as this member now has reason to.
     pub(crate) fn review_keeping(&mut self) {
-        self.upstream.into_iter().for_each(|hub| self.review_following(hub));
+        self.links.upstream.into_iter().for_each(|hub| self.review_following(hub));
         if !self.keeper && self.log.loose_spans().next().is_some() {
             // The hub may be about to think again, and sealing alone would make segments that overlap its own.
             self.cx.timers.set(Timer::Seal, self.cx.now + Millis::minutes(1));

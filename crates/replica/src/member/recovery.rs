@@ -12,6 +12,7 @@ use super::{Cache, Outbox, Pinning, refresh};
 use crate::client::NO_REQUEST;
 use crate::context::Context;
 use crate::link::message::{Query, Refresh, ToHub, WrittenPage};
+use crate::member::LocalView;
 use crate::storage::eviction::Use;
 use crate::storage::rows::Rows;
 use crate::timers::Timer;
@@ -178,6 +179,13 @@ impl Recovery {
             hurry_recovery(cx);
         }
     }
+
+    /// Whether its hub has yet to say which records some of its forgotten writes were to.
+    pub(crate) fn is_listing_own_records(&self, local: LocalView) -> bool {
+        // A shelter shows every record whether it is listed or not, and a read-only one can fetch no bodies.
+        let can_do_without = local.is_read_only && !local.has_cache();
+        !can_do_without && !self.accounted_for(local.outbox).covers(&local.heads().of(local.me.device))
+    }
 }
 
 pub(crate) fn hurry_recovery(cx: &mut Context) {
@@ -190,25 +198,18 @@ fn room_to_take_back(cache: &Cache, id: RecordId, bytes: u64) -> u64 {
 }
 
 impl Replica {
-    /// Whether its hub has yet to say which records some of its forgotten writes were to.
-    pub(crate) fn is_listing_own_records(&self) -> bool {
-        // A shelter shows every record whether it is listed or not, and a read-only one can fetch no bodies.
-        let can_do_without = self.is_read_only && !self.has_cache();
-        !can_do_without && !self.recovery.accounted_for(&self.outbox).covers(&self.view_heads().of(self.me.device))
-    }
-
     /// Takes the next step, unless the hub has yet to answer the last.
     pub(crate) fn recover(&mut self) {
-        if self.recovery.awaits_hub || self.upstream.is_none() {
+        if self.recovery.awaits_hub || self.links.upstream.is_none() {
             return;
         }
-        if !self.is_listing_own_records() {
+        if !self.recovery.is_listing_own_records(self.local()) {
             return self.recover_bodies();
         }
         let accounted_for = self.recovery.accounted_for(&self.outbox);
         if self.has_cache() {
             self.recovery.awaits_hub = true;
-            self.tell_hub(ToHub::ListWritten(accounted_for));
+            self.links.tell_hub(&mut self.cx, ToHub::ListWritten(accounted_for));
         } else {
             let page = self.hub.written_page(&*self.cx.disk, &self.log, self.me.device, &accounted_for);
             self.take_written(page);
@@ -233,7 +234,7 @@ impl Replica {
             }
         }
         if room > 0 && self.has_cache() {
-            self.tell_hub(ToHub::Query(NO_REQUEST, Query::Nothing));
+            self.links.tell_hub(&mut self.cx, ToHub::Query(NO_REQUEST, Query::Nothing));
         }
         self.cx.timers.set(Timer::Recover, self.cx.now + Millis(1));
         if is_supplement {
@@ -243,7 +244,7 @@ impl Replica {
         let is_exact = !has_gap && self.recovery.listed == self.recovery.passed;
         if before.covers(&through) {
             // This hub has no more, so the rest must wait for another.
-            through.merge(&self.view_heads().of(self.me.device));
+            through.merge(&self.local().heads().of(self.me.device));
         } else if is_exact {
             self.recovery.listed.merge(&through);
             self.cx.disk.save(Table::State, LISTED, &self.recovery.listed);
@@ -274,7 +275,7 @@ impl Replica {
             }
         }
         if room > 0 {
-            self.tell_hub(ToHub::Query(NO_REQUEST, Query::Nothing));
+            self.links.tell_hub(&mut self.cx, ToHub::Query(NO_REQUEST, Query::Nothing));
         }
     }
 
@@ -290,7 +291,7 @@ impl Replica {
                 self.recorder().note_unkept(id);
             }
             self.recorder().note_kept(id);
-            self.tell_hub(ToHub::Watch(id));
+            self.links.tell_hub(&mut self.cx, ToHub::Watch(id));
         }
     }
 
@@ -309,7 +310,7 @@ impl Replica {
     /// turn out not to fit are postponed, or none of the others would be taken back, and the cache would stop for them.
     pub(super) fn decline_own_records_without_room(&mut self, refresh: &mut Refresh) {
         let is_optional = |id: RecordId| {
-            let is_unwritten = || self.own_copy(id).is_some_and(|copy| copy.version.updates == 0);
+            let is_unwritten = || self.local().own_copy(id).is_some_and(|copy| copy.version.updates == 0);
             self.recovery.awaits(id) && self.cache.pinning(id) == Some(Pinning::Blind) && is_unwritten()
         };
         let mut optional: BTreeSet<_> =
@@ -358,7 +359,7 @@ impl Replica {
         wanted.truncate(BODIES_A_REQUEST);
         if !wanted.is_empty() {
             (self.recovery.awaits_hub, self.recovery.sent_for) = (true, self.recovery.sent_for + wanted.len());
-            self.tell_hub(ToHub::SendBodies(wanted));
+            self.links.tell_hub(&mut self.cx, ToHub::SendBodies(wanted));
         } else if !self.recovery.due.is_empty() && self.recovery.sent_for < MAX_SENT_FOR {
             self.cx.timers.set(Timer::Recover, self.cx.now + Millis(1));
         }
@@ -376,7 +377,7 @@ impl Replica {
     /// The bodies of a record that this device wrote, and does not keep for good. A released record needs none.
     fn own_bodies_lacking(&self, id: RecordId) -> Vec<(UpdateId, Digest)> {
         let disk = &*self.cx.disk;
-        let copy = self.own_copy(id).filter(|_| !self.has_cache() || self.cache.owns(id));
+        let copy = self.local().own_copy(id).filter(|_| !self.has_cache() || self.cache.owns(id));
         let is_kept = |by: UpdateId| {
             self.outbox.get(by).is_some()
                 || Cache::body(disk, id, by).is_some()

@@ -12,6 +12,7 @@ use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Part, Refresh, ToHub, ToMember};
 use crate::log::needing_advice;
+use crate::member::LocalView;
 use crate::storage::eviction::Use;
 use crate::storage::migrations::remerge;
 use crate::storage::rows::decode;
@@ -69,6 +70,22 @@ fn brings_only_own_writes(cache: &Cache, outbox: &Outbox, refresh: &Refresh) -> 
     !refresh.afresh && positions.sum::<u64>() == own.count() as u64
 }
 
+impl LocalView<'_> {
+    /// This device's bodies that a record in the cache still shows.
+    pub fn own_bodies(&self, id: RecordId) -> BTreeSet<UpdateId> {
+        let bodies = self.own_copy(id).into_iter().flat_map(|copy| copy.bodies().into_keys());
+        bodies.filter(|body| body.writer.device == self.me.device).collect()
+    }
+
+    /// Those, for each record in which another device's edit may be about to replace one.
+    pub fn touching_own_bodies(&self, refresh: &Refresh) -> BTreeMap<RecordId, BTreeSet<UpdateId>> {
+        let is_own = |id: &UpdateId| id.writer.device == self.me.device;
+        let edits = refresh.updates.iter().filter(|it| !is_own(&it.id) && it.replaces.iter().any(is_own));
+        let records = edits.map(|edit| edit.record()).chain(refresh.copies.iter().map(|&(id, _)| id));
+        records.map(|id| (id, self.own_bodies(id))).collect()
+    }
+}
+
 impl Replica {
     pub(super) fn take_refresh(&mut self, mut refresh: Refresh) -> Result<(), Fault> {
         let is_well_formed = |update: &Arc<Update>| match update.split_advice() {
@@ -114,11 +131,11 @@ impl Replica {
             self.put_off_creates_without_subjects(&refresh);
             let created = refresh.updates.iter().filter(|it| it.origin().is_some()).map(|it| it.record());
             let begun: Vec<_> = created.chain(refresh.copies.iter().map(|&(id, _)| id)).collect();
-            let touched = self.touching_own_bodies(&refresh);
+            let touched = self.local().touching_own_bodies(&refresh);
             remerge::note_mended_copies(&mut *self.cx.disk, &self.cache, &copied);
             self.cache.refresh(&mut *self.cx.disk, refresh);
             for (id, before) in touched {
-                if !self.own_bodies(id).is_superset(&before) {
+                if !self.local().own_bodies(id).is_superset(&before) {
                     self.recorder().pin(id);
                 }
             }
@@ -159,7 +176,7 @@ impl Replica {
     /// Whether a write has reached the hub by way of a vehicle, ahead of the request to watch its record. The refresh
     /// then counts the write and does not bring it, nor any other update to that record.
     fn is_overtaken(&self, refresh: &Refresh) -> bool {
-        let Some(joined) = self.upstream.and_then(|hub| self.links.get(&hub)).map(|link| link.opened) else {
+        let Some(joined) = self.links.upstream.and_then(|hub| self.links.get(&hub)).map(|link| link.opened) else {
             return false;
         };
         let is_recent = |id| self.outbox.get(id).and_then(|own| own.made).is_some_and(|made| made >= joined);
@@ -181,7 +198,7 @@ impl Replica {
         let is_too_late = !is_refresh && self.cx.now - self.incoming_since > crate::client::PATIENCE;
         let is_last = (self.incoming.len() + bytes.len()) as u64 >= total;
         let wants_the_rest = total <= self.cx.disk.capacity().max(LONG_MESSAGE_BYTES) && (is_last || !is_too_late);
-        self.tell_hub(ToHub::NextPart { wants_the_rest });
+        self.links.tell_hub(&mut self.cx, ToHub::NextPart { wants_the_rest });
         if !wants_the_rest {
             self.incoming = Vec::new();
             if is_refresh {
@@ -214,23 +231,9 @@ impl Replica {
             };
             if self.cache.keeps(id) && !is_here() {
                 self.cache.regrip(&mut *self.cx.disk, id, Pinning::Blind);
-                self.tell_hub(ToHub::Watch(id));
+                self.links.tell_hub(&mut self.cx, ToHub::Watch(id));
             }
         }
-    }
-
-    /// This device's bodies that a record in the cache still shows.
-    fn own_bodies(&self, id: RecordId) -> BTreeSet<UpdateId> {
-        let bodies = self.own_copy(id).into_iter().flat_map(|copy| copy.bodies().into_keys());
-        bodies.filter(|body| body.writer.device == self.me.device).collect()
-    }
-
-    /// Those, for each record in which another device's edit may be about to replace one.
-    fn touching_own_bodies(&self, refresh: &Refresh) -> BTreeMap<RecordId, BTreeSet<UpdateId>> {
-        let is_own = |id: &UpdateId| id.writer.device == self.me.device;
-        let edits = refresh.updates.iter().filter(|it| !is_own(&it.id) && it.replaces.iter().any(is_own));
-        let records = edits.map(|edit| edit.record()).chain(refresh.copies.iter().map(|&(id, _)| id));
-        records.map(|id| (id, self.own_bodies(id))).collect()
     }
 
     /// Takes out of a refresh what the cache does not need, and says whether there is room for the rest.
@@ -261,7 +264,7 @@ impl Replica {
 
     /// A hub takes one subscription on a link.
     pub(crate) fn subscribe_afresh(&mut self) {
-        match self.upstream {
+        match self.links.upstream {
             Some(LOCAL) => self.attach(Some(LOCAL)),
             Some(hub) => self.hang_up(hub),
             None => {}

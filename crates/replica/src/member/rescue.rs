@@ -131,13 +131,13 @@ impl Replica {
     }
 
     pub(crate) fn wants_rescue(&self) -> bool {
-        self.rescue.is_wanted || self.awaits_a_vehicle_after_repair()
+        self.rescue.is_wanted || self.withholding().awaits_a_vehicle()
     }
 
     pub(crate) fn ask_for_rescue(&mut self, id: LinkId) {
         let is_able = (self.wants_rescue() || self.cannot_follow(id) || self.could_have_a_copy(id))
             && self.links.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
-            && self.upstream != Some(id);
+            && self.links.upstream != Some(id);
         let Some(exchange) = self.exchanges.get(&id).filter(|exchange| is_able && exchange.is_drained()) else {
             return;
         };
@@ -305,7 +305,7 @@ mod tests {
         bed.meet(TRUCK, DESK);
 
         let phone = &mut bed.devices[PHONE];
-        let mut copy = Record { editors: None, ..phone.own_copy(rice).unwrap() };
+        let mut copy = Record { editors: None, ..phone.local().own_copy(rice).unwrap() };
         copy.version.updates += lost_edits;
         phone.cache.replace(&mut *phone.cx.disk, rice, Pinning::Exact, &copy);
         let (mut cache, device) = (phone.cache_to_rescue(), phone.me.device);

@@ -7,8 +7,7 @@ use floodline_disk::{Damage, Disk, Table};
 use floodline_record::{Draft, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::Replica;
-use crate::member::{Outbox, Settled};
+use crate::member::{LocalView, Outbox, Settled};
 use crate::storage::rows::Rows;
 
 /// In `Table::Retries`, which outlives the next repair too.
@@ -40,16 +39,16 @@ impl LostWrites {
     }
 }
 
-impl Replica {
+impl LocalView<'_> {
     /// Whether a write of this device's is neither on its disk nor known to be on another.
     fn has_lost(&self, id: UpdateId) -> bool {
-        let is_logged = self.view_heads().has(id) || self.log.heads().has(id);
-        self.outbox.get(id).is_none() && !is_logged && !Settled::has(&*self.cx.disk, id)
+        let is_logged = self.heads().has(id) || self.log.heads().has(id);
+        self.outbox.get(id).is_none() && !is_logged && !Settled::has(self.disk, id)
     }
 
     /// Whether a retry may be answered with the write that first had its key. If that is lost, the retry is a new write.
-    pub(crate) fn still_stands(&self, first: UpdateId, retry: &Draft) -> Result<bool, Refusal> {
-        let is_lost = self.has_lost(first) && self.cx.disk.get(Table::Retries, KEY).is_some();
+    pub fn still_stands(&self, first: UpdateId, retry: &Draft) -> Result<bool, Refusal> {
+        let is_lost = self.has_lost(first) && self.disk.get(Table::Retries, KEY).is_some();
         if is_lost && !retry.add.is_empty() {
             return Err(Refusal::Invalid(format!(
                 "damage to this device's disk took the write {first}, which had this key. Another device may yet bring \
@@ -60,7 +59,7 @@ impl Replica {
     }
 
     /// At least this many have not come back.
-    pub(crate) fn count_lost(&self, lost: &LostWrites) -> u64 {
+    pub fn count_lost(&self, lost: &LostWrites) -> u64 {
         lost.ids.iter().filter(|&&id| self.has_lost(id)).count() as u64
     }
 }

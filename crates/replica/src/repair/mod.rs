@@ -13,7 +13,7 @@ mod preview;
 pub(crate) mod scrub;
 mod unshared;
 mod wait;
-mod withholding;
+pub(crate) mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,9 +34,8 @@ use crate::custody::holdings::{BodyRange, Holdings};
 use crate::gossip::state::{GossipState, Notice};
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
-use crate::log::write_proofs;
 use crate::log::write_proofs::Pasts;
-use crate::log::{Entry, Handed, Offset, Sealed, Segment};
+use crate::log::{Entry, Handed, Offset, Sealed, Segment, write_proofs};
 use crate::member::{Cache, Outbox, Pinning, Recovery, Spares};
 use crate::membership::Membership;
 use crate::repair::lost_writes::LostWrites;

@@ -144,7 +144,7 @@ fn a_handheld_goes_on_keeping_its_records_whose_writes_have_left_its_outbox() {
 fn phone_with_two_writes() -> (Device, Written) {
     let (mut phone, _) = Device::new(Role::Handheld);
     let (first, second) = (phone.write(sighting("Ana Ruiz")), phone.write(sighting("Bo Chen")));
-    while !phone.replica.view_heads().has(second.update) {
+    while !phone.replica.local().heads().has(second.update) {
         phone.wait(1);
         assert!(phone.ask(Request::Read(first.record)).is_ok() && phone.now.steady < Millis::minutes(10));
     }

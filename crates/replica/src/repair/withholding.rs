@@ -5,75 +5,94 @@ use floodline_fleet::Role;
 use floodline_record::{Draft, RecordId, original_in};
 
 use super::wait::View;
-use crate::client::{NO_REQUEST, Seen};
+use crate::client::{Loss, NO_REQUEST, Seen, StrandedWrites};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::LOCAL;
 use crate::link::message::{Query, ToHub};
+use crate::member::LocalView;
+use crate::repair::RepairWait;
 use crate::{LinkId, Replica};
 
-impl Replica {
-    /// Whether the view may lack an update that the device showed before a repair.
-    pub(crate) fn is_rolled_back(&self) -> bool {
-        self.repair_wait.is_behind(View::new(&self.log, &self.cache, self.has_cache()))
-    }
+/// Decides what may be shown while a repair is being made good.
+#[derive(Clone, Copy)]
+pub(crate) struct Withholding<'a> {
+    pub local: LocalView<'a>,
+    pub stranded: StrandedWrites<'a>,
+    pub repair_wait: &'a RepairWait,
+    pub loss: &'a Loss,
+}
 
-    /// Whether `Request::CarryOn` would end a wait that a repair or a restore began. Even a read-only replica can do that.
-    pub fn waits_after_repair(&self) -> bool {
-        self.repair_wait.past().is_some() || self.is_catching_up()
+impl Withholding<'_> {
+    /// Whether the view may lack an update that the device showed before a repair.
+    pub fn is_rolled_back(&self) -> bool {
+        self.repair_wait.is_behind(View::new(self.local.log, self.local.cache, self.local.has_cache()))
     }
 
     /// A hub that is a handheld may never have all that the device had shown.
-    pub(crate) fn awaits_a_vehicle_after_repair(&self) -> bool {
-        self.has_cache() && self.repair_wait.needs_carrier() && self.withholds_after_repair()
+    pub fn awaits_a_vehicle(&self) -> bool {
+        self.local.has_cache() && self.repair_wait.needs_carrier() && self.withholds_any()
     }
 
     /// Whether some records are not shown because of a repair.
-    pub(crate) fn withholds_after_repair(&self) -> bool {
+    pub fn withholds_any(&self) -> bool {
         self.is_rolled_back() || self.awaits_own_write()
     }
 
     /// Whether the view lacks one of its own intact writes, and no shelter or vehicle has yet been asked for what that
     /// depends on.
-    fn awaits_own_write(&self) -> bool {
+    pub fn awaits_own_write(&self) -> bool {
         self.repair_wait.needs_carrier()
-            && self.outbox.salvaged_unshown().any(|write| self.stand_in_for(write).is_none())
+            && self.local.outbox.salvaged_unshown().any(|write| self.stranded.stand_in_for(write).is_none())
     }
 
     /// Whether a copy of this record, or of one that it is about, may be older than the device showed it before a repair.
-    pub(crate) fn may_be_rolled_back(&self, id: RecordId) -> bool {
+    pub fn may_be_rolled_back(&self, id: RecordId) -> bool {
         let wait = &self.repair_wait;
-        let is_newer = || match id.writer.device == self.me.device {
+        let is_newer = || match id.writer.device == self.local.me.device {
             // A repair starts the list of the device's writes afresh.
-            true => self.outbox.write_cursor.written.has(id),
-            false => wait.is_newer(id, || Some(self.own_copy(id)?.origin?.at), self.cx.wall),
+            true => self.local.outbox.write_cursor.written.has(id),
+            false => wait.is_newer(id, || Some(self.local.own_copy(id)?.origin?.at), self.stranded.wall),
         };
         if wait.past().is_none() || is_newer() {
             return false;
         }
-        let lacks_own_write = |id| self.outbox.salvaged_to(id).any(|write| self.stand_in_for(write).is_none());
-        let records = || std::iter::successors(Some(id), |&id| self.own_copy(id)?.subject()).take(MAX_ABOUT_DEPTH + 1);
+        let lacks_own_write =
+            |id| self.local.outbox.salvaged_to(id).any(|write| self.stranded.stand_in_for(write).is_none());
+        let records =
+            || std::iter::successors(Some(id), |&id| self.local.own_copy(id)?.subject()).take(MAX_ABOUT_DEPTH + 1);
         (self.is_rolled_back() && !records().all(|id| wait.is_spared(id)))
             || (wait.needs_carrier() && records().any(lacks_own_write))
     }
 
     /// Even a name with no summary may be one that the device has shown corrected. A shelter that has been rolled back
     /// does not claim to cover every record, so it can leave such hits out, as long as the best one is not among them.
-    pub(crate) fn without_older_hits(&self, mut found: Found) -> Result<Found, Refusal> {
+    pub fn without_older_hits(&self, mut found: Found) -> Result<Found, Refusal> {
         let older: Vec<_> = found.hits.extract_if(.., |hit| self.may_be_rolled_back(hit.record)).collect();
         let Some(best_older) = older.iter().map(|hit| hit.score).max_by(|a, b| a.total_cmp(b)) else {
             return Ok(found);
         };
         let has_better = found.hits.iter().any(|hit| hit.score > best_older);
-        if has_better && !self.has_cache() && self.is_rolled_back() { Ok(found) } else { Err(Refusal::CatchingUp) }
+        if has_better && !self.local.has_cache() && self.is_rolled_back() {
+            Ok(found)
+        } else {
+            Err(Refusal::CatchingUp)
+        }
     }
 
     /// A stocktake takes the place of the amounts in the device's copy, so one that the copy has lost would be taken off
     /// again. A write that is being written again says for itself which amounts it had.
-    pub(crate) fn may_recount_wrongly(&self, id: RecordId, draft: &Draft) -> bool {
+    pub fn may_recount_wrongly(&self, id: RecordId, draft: &Draft) -> bool {
         self.may_be_rolled_back(id)
             && !self.loss.is_accepted()
-            && draft.may_recount(&self.own_copy(id).unwrap_or_default())
+            && draft.may_recount(&self.local.own_copy(id).unwrap_or_default())
             && draft.set.keys().all(|field| original_in(field).is_none())
+    }
+}
+
+impl Replica {
+    /// Whether `Request::CarryOn` would end a wait that a repair or a restore began. Even a read-only replica can do that.
+    pub fn waits_after_repair(&self) -> bool {
+        self.repair_wait.past().is_some() || self.past.is_behind(self.log.vector())
     }
 
     /// The cache has taken a refresh from this link: its hub's, or a passing vehicle's.
@@ -81,7 +100,7 @@ impl Replica {
         if from != LOCAL {
             self.note_neighbour_after_repair(from, Seen::default());
             if let Some(past) = self.repair_wait.past().cloned() {
-                self.tell_hub(ToHub::Query(NO_REQUEST, Query::Vouch(past)));
+                self.links.tell_hub(&mut self.cx, ToHub::Query(NO_REQUEST, Query::Vouch(past)));
             }
         }
     }
@@ -104,7 +123,7 @@ impl Replica {
 
     /// The view has moved on, and may have all that was shown.
     pub(crate) fn review_rollback(&mut self) {
-        if self.repair_wait.past().is_some() && !self.is_rolled_back() {
+        if self.repair_wait.past().is_some() && !self.withholding().is_rolled_back() {
             self.note_past_restored();
         }
     }
@@ -112,7 +131,7 @@ impl Replica {
     /// The view has all that was shown. Records with a stranded edit may still wait.
     pub(crate) fn note_past_restored(&mut self) {
         self.resume_past(true);
-        if self.awaits_own_write() {
+        if self.withholding().awaits_own_write() {
             self.repair_wait.await_only_own_writes(&mut *self.cx.disk);
         } else {
             self.repair_wait.end(&mut *self.cx.disk);

@@ -146,7 +146,7 @@ impl Replica {
 
     fn set_room(&mut self, room: Room) {
         if std::mem::replace(&mut self.room, room) != room {
-            self.tell_hub(ToHub::Room(room));
+            self.links.tell_hub(&mut self.cx, ToHub::Room(room));
             election::reconsider(&mut self.cx);
         }
     }

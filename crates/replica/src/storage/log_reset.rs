@@ -111,7 +111,7 @@ impl Replica {
     }
 
     pub(crate) fn review_floor(&mut self) {
-        self.upstream.into_iter().for_each(|hub| self.sound_blockage(hub));
+        self.links.upstream.into_iter().for_each(|hub| self.sound_blockage(hub));
         if !self.duty.is_sequencing() || !self.log_reset.floor.is_settled(self.cx.now) {
             return;
         }

@@ -217,8 +217,10 @@ impl Replica {
     }
 
     pub(crate) fn recount_copies(&mut self) {
-        let members =
-            self.exchanges.iter().filter(|&(&id, exchange)| exchange.bond == Bond::Camp && self.upstream != Some(id));
+        let members = self
+            .exchanges
+            .iter()
+            .filter(|&(&id, exchange)| exchange.bond == Bond::Camp && self.links.upstream != Some(id));
         members
             .map(|(&id, _)| id)
             .collect::<Vec<_>>()

@@ -367,7 +367,7 @@ impl Replica {
         match self.exchanges.get(&id).map(|exchange| exchange.bond) {
             Some(Bond::Far | Bond::Thin) => true,
             // A stray may be the last copy, and cannot be offered until the log has caught up with it.
-            Some(Bond::Camp) => self.upstream != Some(id) || self.keeper || !self.strays.is_empty(),
+            Some(Bond::Camp) => self.links.upstream != Some(id) || self.keeper || !self.strays.is_empty(),
             Some(Bond::Aside) if self.me.role.is_vehicle() => {
                 !self.exchanges.is_busy_with_a_hub(self.cx.now, &self.links)
                     || self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= HUB_FIRST)
@@ -422,7 +422,7 @@ impl Replica {
     }
 
     pub(crate) fn trade(&mut self, id: LinkId, message: SyncMessage) -> Result<(), Fault> {
-        if matches!(message, SyncMessage::Join { .. }) && self.upstream == Some(id) {
+        if matches!(message, SyncMessage::Join { .. }) && self.links.upstream == Some(id) {
             self.start_exchange(id, Shared::default());
         }
         if matches!(message, SyncMessage::Draft(_) | SyncMessage::EditionHeader(..)) && self.exchanges.is_thin(id) {
@@ -490,7 +490,7 @@ impl Replica {
                     self.exchanges.entry(id).and_modify(|exchange| exchange.has_asked_to_relay = true);
                     self.send(id, SyncMessage::Relay(request));
                 }
-                let unshown = self.log.heads().of(self.me.device).beyond(self.view_heads());
+                let unshown = self.log.heads().of(self.me.device).beyond(self.local().heads());
                 if !self.outbox.write_cursor.written.covers(&unshown) {
                     // The records that it wrote on a lost disk get their room before the bodies that are offered next.
                     self.refresh_members(true);
@@ -541,7 +541,7 @@ impl Replica {
             }
             SyncMessage::WantWhole(span) => exchange.wanted_whole = Some(span),
             SyncMessage::Entry(mut entry) => self.take_entry(id, &mut entry)?,
-            SyncMessage::Sealed(through) if self.upstream == Some(id) => self.seal(&through),
+            SyncMessage::Sealed(through) if self.links.upstream == Some(id) => self.seal(&through),
             SyncMessage::Sealed(_) => return Err(Fault::OutOfTurn),
             SyncMessage::Waiting(handed) => {
                 let keeping = exchange.answer_repeats(std::slice::from_ref(&*handed), &self.waiting);

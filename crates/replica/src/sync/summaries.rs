@@ -11,10 +11,9 @@ use crate::editions::Scope;
 use crate::hub::Hub;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, DeltaTerms, Follow, Load, Message, SyncMessage};
-use crate::log::forks;
 use crate::log::indexed::IndexedLog;
 use crate::log::write_proofs::Need;
-use crate::log::{Base, Deltas, Entry, Offset, Segment, header_for};
+use crate::log::{Base, Deltas, Entry, Offset, Segment, forks, header_for};
 use crate::storage::eviction::Use;
 use crate::storage::log_reset;
 use crate::sync::transit::Transit;
@@ -238,7 +237,7 @@ impl Replica {
         let exchange = self.exchanges.get_mut(&id).expect("only an exchange is followed");
         let at_most = match self.me.role {
             Role::Shelter | Role::Truck => None,
-            _ if self.upstream == Some(id) || self.log.vector().is_empty() => Some(
+            _ if self.links.upstream == Some(id) || self.log.vector().is_empty() => Some(
                 if self.me.role == Role::Drone { u64::MAX } else { NEW_KEEPER_BYTES }.min(self.cx.disk.capacity() / 5),
             ),
             _ => (exchange.bond == Bond::Camp || self.cx.now - self.last_segment >= SKIP_AFTER).then_some(u64::MAX),
@@ -395,7 +394,7 @@ impl Replica {
     /// must then learn when the hub has that, or has had its past from elsewhere.
     pub(super) fn confirm(&mut self, id: LinkId) {
         let Some(exchange) = self.exchanges.get_mut(&id) else { return };
-        let is_hub = exchange.bond == Bond::Camp && self.upstream != Some(id);
+        let is_hub = exchange.bond == Bond::Camp && self.links.upstream != Some(id);
         let is_due = |it: &&mut Following| it.version != self.log.version() && !(is_hub && it.told.covers(&it.brought));
         if let Some(following) = exchange.following.as_mut().filter(is_due) {
             let mut grown = self.log.vector().beyond(&following.told);

@@ -255,7 +255,7 @@ impl Replica {
         let history = &after_what_they_replace(arrived)[..];
         let (mut record, lineages) = replay(&self.membership, history);
         // Edits that claim to replace each other leave no value. One of them is taken to stand until there is another.
-        let current = self.own_copy(id).filter(|_| history != arrived).unwrap_or_default();
+        let current = self.local().own_copy(id).filter(|_| history != arrived).unwrap_or_default();
         record.fields.extend(current.fields.into_iter().filter(|(_, field)| !field.values.is_empty()));
         let mut suspect: BTreeSet<_> =
             history.iter().map(|update| update.id).filter(|id| suspect.contains(id)).collect();
@@ -380,9 +380,9 @@ impl Replica {
         if self.has_cache() {
             return Err(Refusal::NotAShelter);
         }
-        let added = self.own_copy(id).and_then(|record| Some(record.fields.get(field)?.added));
+        let added = self.local().own_copy(id).and_then(|record| Some(record.fields.get(field)?.added));
         add_to_count(&mut edit, field, added.unwrap_or(sum).wrapping_sub(sum));
-        self.check_markers(id, &edit)?;
+        self.stranded().check_markers(id, &edit)?;
         self.edit(id, edit, &Answer::Nothing).map(drop)
     }
 
@@ -430,7 +430,7 @@ impl Replica {
             (Some(count), _) => Some(count.into()),
             (_, Slot::Short(json)) => Some(json.parse()),
             (_, Slot::Long { index, digest, .. }) => {
-                Some(self.body(value.by, *digest)?.0.get(usize::from(*index))?.parse())
+                Some(self.bodies().get(value.by, *digest)?.0.get(usize::from(*index))?.parse())
             }
             (_, Slot::Removed | Slot::Restarted) => None,
         }
@@ -562,7 +562,7 @@ mod tests {
         };
         let (update, body) = draft.into_update(id, phone.cx.wall, Target::Edit(record), &Record::default()).unwrap();
         let write = Write::sign(&phone.enrolment.secret, chain, update, body);
-        let (needs, witnesses, seen) = (phone.view_frontier().clone(), Vec::new(), Default::default());
+        let (needs, witnesses, seen) = (phone.local().frontier().clone(), Vec::new(), Default::default());
         let handed = Handed { write, needs, witnesses, seen, after: phone.outbox.write_cursor.last };
         phone.outbox.add(&mut *phone.cx.disk, handed, phone.cx.now);
         phone.hand_in();

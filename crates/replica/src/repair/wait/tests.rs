@@ -91,7 +91,7 @@ fn a_member_of_a_camp_with_no_laptop_waits_for_a_write_that_is_gone_only_until_a
     let truck = bed.devices.pop().unwrap();
     bed.gather();
     bed.wait(Millis::minutes(1));
-    let member = bed.devices.iter().position(|phone| phone.upstream != Some(LOCAL)).unwrap();
+    let member = bed.devices.iter().position(|phone| phone.links.upstream != Some(LOCAL)).unwrap();
     let rice = bed.create(member, json!({ "quantity": 100 }));
     bed.wait(Millis::minutes(1));
     bed.scatter();
@@ -102,7 +102,7 @@ fn a_member_of_a_camp_with_no_laptop_waits_for_a_write_that_is_gone_only_until_a
     });
     bed.gather();
     bed.wait(Millis::minutes(2));
-    assert!(bed.devices[member].upstream.is_some_and(|hub| hub != LOCAL) && bed.shown(member, rice).is_none());
+    assert!(bed.devices[member].links.upstream.is_some_and(|hub| hub != LOCAL) && bed.shown(member, rice).is_none());
 
     bed.devices.push(truck);
     bed.restart(2, false);
@@ -433,7 +433,7 @@ fn a_member_of_a_camp_with_no_laptop_waits_for_a_stranded_hand_out_until_a_vehic
     for _ in 0..4 {
         assert_eq!(versions(&mut bed, rice), [].into());
     }
-    assert!(bed.devices[DAMAGED].upstream.is_some_and(|hub| hub != LOCAL));
+    assert!(bed.devices[DAMAGED].links.upstream.is_some_and(|hub| hub != LOCAL));
 
     bed.devices.push(truck);
     bed.restart(2, false);
@@ -482,7 +482,7 @@ fn an_earlier_record_does_not_pass_for_a_new_one_when_it_comes_back_or_its_write
         lose_last_segment_and(&mut bed, if is_create_lost { &[Table::Segments] } else { &[] });
         bed.wait(Millis::seconds(1));
         bed.meet(DAMAGED, STRANGER);
-        assert!(bed.devices[DAMAGED].own_copy(ana).is_some());
+        assert!(bed.devices[DAMAGED].local().own_copy(ana).is_some());
         assert_eq!(versions(&mut bed, ana), [].into(), "{is_create_lost}, {ahead_s}");
     }
 }

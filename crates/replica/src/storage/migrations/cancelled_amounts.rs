@@ -92,7 +92,7 @@ mod tests {
         bed.meet(PHONE, DESK);
         bed.read(PHONE, id).unwrap();
         assert_eq!(bed.devices[PHONE].outbox.beyond().count(), 0);
-        let merged = bed.devices[DESK].own_copy(id).unwrap();
+        let merged = bed.devices[DESK].local().own_copy(id).unwrap();
         for device in [DESK, PHONE] {
             let replica = &mut bed.devices[device];
             replica.log.fold_all(&mut replica.cx);
@@ -100,12 +100,12 @@ mod tests {
             strip_notes::<u32>(&mut *replica.cx.disk, Table::Records, id);
             strip_notes::<Pinning>(&mut *replica.cx.disk, Table::Cache, id);
             bed.restart(device, false);
-            assert!(!bed.devices[device].own_copy(id).unwrap().has_amounts_in("blankets"), "device {device}");
+            assert!(!bed.devices[device].local().own_copy(id).unwrap().has_amounts_in("blankets"), "device {device}");
             crate::storage::migrations::mark_outdated(&mut *bed.devices[device].cx.disk);
             bed.restart(device, false);
         }
-        assert_eq!(bed.devices[DESK].own_copy(id).unwrap(), merged);
-        let cached = bed.devices[PHONE].own_copy(id).unwrap();
+        assert_eq!(bed.devices[DESK].local().own_copy(id).unwrap(), merged);
+        let cached = bed.devices[PHONE].local().own_copy(id).unwrap();
         assert_eq!(["blankets", "meals", "name"].map(|field| cached.has_amounts_in(field)), [true, true, false]);
     }
 }

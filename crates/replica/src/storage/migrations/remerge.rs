@@ -115,7 +115,7 @@ impl Replica {
     pub(crate) fn ask_for_mended_copies(&mut self) {
         for id in awaiting_mended_copies(&*self.cx.disk) {
             if self.cache.pinning(id).is_some() {
-                self.tell_hub(ToHub::Watch(id));
+                self.links.tell_hub(&mut self.cx, ToHub::Watch(id));
             }
         }
     }

@@ -107,10 +107,10 @@ impl Replica {
         for (original, unmarked) in rows {
             let disk = &*self.cx.disk;
             let has_survived =
-                |id| self.view_heads().has(id) || self.outbox.get(id).is_some() || Settled::has(disk, id);
+                |id| self.local().heads().has(id) || self.outbox.get(id).is_some() || Settled::has(disk, id);
             let is_marked = unmarked.marker.is_some_and(has_survived) || self.stand_ins.get(original).is_some();
             // If later damage has taken the stand-in, a shelter's ruling is needed after all.
-            let is_due = !is_marked && has_survived(unmarked.stand_in) && !self.view_heads().has(original);
+            let is_due = !is_marked && has_survived(unmarked.stand_in) && !self.local().heads().has(original);
             let Some(handed) = self.outbox.handed(disk, original).filter(|_| is_due) else { continue };
             let edit = Edit { set: [late_marker(&handed.write.update, unmarked.stand_in)].into(), ..Edit::default() };
             match self.edit(unmarked.record, edit, &Answer::Nothing) {

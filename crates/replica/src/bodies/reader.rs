@@ -1,0 +1,36 @@
+//! Looking a body up on this disk, in a bundle or among the answers to fetch requests.
+
+use std::collections::BTreeMap;
+
+use floodline_disk::Disk;
+use floodline_record::{Body, Digest, Record, UpdateId};
+
+use super::{Answers, BodyStore};
+use crate::log::indexed::IndexedLog;
+use crate::membership::Membership;
+
+#[derive(Clone, Copy)]
+pub(crate) struct BodyReader<'a> {
+    pub disk: &'a dyn Disk,
+    pub log: &'a IndexedLog,
+    pub membership: &'a Membership,
+    pub body_store: &'a BodyStore,
+    pub answers: &'a Answers,
+}
+
+impl BodyReader<'_> {
+    pub fn get(&self, id: UpdateId, digest: Digest) -> Option<Body> {
+        // A body in the hold was checked against its writer's own summary when it came.
+        let disk = self.disk;
+        match self.body_store.body(disk, self.log, id) {
+            Some(body) => digest.allows(id, &body).then_some(body),
+            None => self.answers.body(disk, id)?.verify(disk, self.log, self.membership, id, Some(digest)),
+        }
+    }
+
+    /// The record's bodies that are here, but for those in `except`.
+    pub fn of_record(&self, record: &Record, except: &[UpdateId]) -> BTreeMap<UpdateId, Body> {
+        let needed = record.bodies().into_iter().filter(|(id, _)| !except.contains(id));
+        needed.filter_map(|(id, digest)| Some((id, self.get(id, digest)?))).collect()
+    }
+}
