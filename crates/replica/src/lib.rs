@@ -61,7 +61,7 @@ use crate::districts::{Districts, Scoping};
 use crate::editions::{Editions, Surroundings};
 use crate::encounters::Encounters;
 use crate::gossip::state::GossipState;
-use crate::hub::{Hub, LostSpans, StandIns, Waiting};
+use crate::hub::{Hub, LostSpans, StandIns, Waiting, signer};
 pub use crate::link::WIRE_VERSION;
 use crate::link::fault::Fault;
 use crate::link::{LOCAL, Links, Tunnels};
@@ -161,8 +161,6 @@ pub struct Replica {
     unplaced_since: Millis,
     /// Its hub has been told of only some of the writes that it awaits.
     has_long_outbox: bool,
-    /// When it last handed its hub a write.
-    last_handed: Millis,
     cache: Cache,
     releases: PendingReleases,
     history: History,
@@ -279,11 +277,10 @@ impl Replica {
             hearing: Hearing::default(),
             join_queue: JoinQueue::default(),
             hub: Hub::default(),
-            links: Links::default(),
+            links: Links::new(started),
             tunnels: Tunnels::default(),
             inboxes: Vec::new(),
             repeating: Repeating::default(),
-            last_handed: started,
             exchanges: Exchanges::default(),
             handovers: Handovers::default(),
             partials: Partials::default(),
@@ -384,20 +381,24 @@ impl Replica {
 
     /// Every beacon that can be heard now, whenever that changes.
     pub fn hear(&mut self, heard: Vec<Heard>) {
-        self.listen(heard);
+        self.hearing.listen(&mut self.cx, self.me.device, &self.membership, self.duty, &self.links, heard);
     }
 
     /// The memberships that devices in range have lately announced, whenever that changes.
     pub fn hear_members(&mut self, heard: BTreeSet<HubTag>) {
         self.hearing.memberships = heard;
-        if self.hears_another_hubs_member() {
+        if self.hearing.hears_another_hubs_member(&self.membership, self.duty, &self.links) {
             camp::election::reconsider(&mut self.cx);
         }
     }
 
     /// A neighbour has connected.
     pub fn accept(&mut self) -> LinkId {
-        if self.is_repeating() { self.accept_for_hub() } else { self.open_link(None) }
+        if self.hearing.is_repeating(self.duty, &self.links) {
+            self.tunnels.accept_for_hub(&mut self.cx, &mut self.links)
+        } else {
+            self.open_link(None)
+        }
     }
 
     /// The host has connected a thin link to another shelter. Exactly one of its two ends must be the dialler.
@@ -437,7 +438,7 @@ impl Replica {
 
     pub fn closed(&mut self, link: LinkId) {
         while self.go_on_receiving() {}
-        self.forget_pipe(link);
+        self.tunnels.forget_pipe(&mut self.cx, &mut self.links, link);
         self.forget_link(link);
     }
 
@@ -463,7 +464,7 @@ impl Replica {
                 continue;
             }
             let grown = self.body_store.take_grown();
-            self.give_receipts(grown);
+            signer!(self).give_receipts(&mut self.cx, &mut self.links, &self.exchanges, grown);
             self.send_evidence();
             self.release_held_back();
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
@@ -524,17 +525,29 @@ impl Replica {
             _ if self.is_read_only && timer != Timer::Requests => {}
             Timer::Follow(link) => self.review_following(link),
             Timer::Duty | Timer::Unanswered(_) => self.choose_duty(),
-            Timer::CheckOnHub => self.check_on_hub(),
-            Timer::KeepAlive(link) => self.keep_alive(link),
-            Timer::HubSilence => self.review_hub_silence(),
-            Timer::Lag => self.review_past(),
+            Timer::CheckOnHub => self.links.check_on_hub(&mut self.cx),
+            Timer::KeepAlive(link) => {
+                if self.links.probe_relayed(&mut self.cx, link) {
+                    self.hang_up(link);
+                }
+            }
+            Timer::HubSilence => {
+                if let Some((hub, link)) = self.links.review_hub_silence(&mut self.cx, &self.outbox) {
+                    tracing::warn!("left a hub that has stopped answering: {}", self.membership.name(hub));
+                    self.hang_up(link);
+                    self.hearing.doubt(hub);
+                }
+            }
+            Timer::Lag => self.past.review_past(&mut self.cx, &self.log, &self.links, &self.exchanges),
             Timer::RelearnDeltas => self.log.relearn_deltas(&mut self.cx),
             Timer::HealthCheck => self.health_check(),
             Timer::PresenceCheck => self.end_presence_check(),
             Timer::Copies => self.review_copies(),
             Timer::Appoint => self.appoint(true),
             Timer::Requests => self.expire_requests(),
-            Timer::SendOutAgain => self.send_out_again(),
+            Timer::SendOutAgain => {
+                self.sent_for.send_out_again(&mut self.cx, self.is_read_only, self.duty, &mut self.links)
+            }
             Timer::Resubscribe => self.resubscribe(),
             Timer::CountRun => {
                 self.save_clock();
@@ -551,7 +564,7 @@ impl Replica {
                 self.place_waiting();
                 self.retry_parked(false);
                 self.note_view_moved();
-                self.review_past();
+                self.past.review_past(&mut self.cx, &self.log, &self.links, &self.exchanges);
             }
             Timer::Fold => {
                 self.log.fold_some(&mut self.cx);
@@ -562,8 +575,11 @@ impl Replica {
             Timer::Seal => self.seal_all(),
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),
-            Timer::AskWriters => self.ask_writers(),
-            Timer::Evidence => self.review_all_awaited(),
+            Timer::AskWriters => {
+                let unanswered = self.unanswered_bodies().collect();
+                self.hub.ask_writers(&mut self.cx, &mut self.links, unanswered);
+            }
+            Timer::Evidence => self.hub.review_all_awaited(&mut self.cx, &mut self.links, &mut self.exchanges),
             Timer::Recount => self.recount_copies(),
             Timer::Roundup => self.round_up(),
             // Exchanges and editions are looked at in every poll.
@@ -601,7 +617,7 @@ impl Replica {
         self.fold_soon();
         self.feed_watchers(new);
         self.pushes.note_updates(&mut self.cx, growth.updates.iter().map(AsRef::as_ref));
-        self.health_check_soon();
+        self.hub.health_check_soon(&mut self.cx, self.me.role, &self.exchanges);
         self.cx.timers.set(Timer::Review, self.cx.now);
         if !self.has_room_to_spare() || new.len() > 1 {
             self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(10));
@@ -623,7 +639,9 @@ impl Replica {
         self.districts.meet_all(&mut self.cx, &self.membership, self.links.values());
         self.districts.review_scoping_soon(&mut self.cx);
         self.review_floor();
-        self.review_lost_spans();
+        if self.lost_spans.review(&mut self.cx, &self.membership, &self.gossip, &self.log, self.duty, &self.hub) {
+            self.retry_parked(true);
+        }
         self.seal_leftovers();
         self.refresh_members(false);
         self.review_holes();
@@ -639,7 +657,14 @@ impl Replica {
         self.exchanges.list_blocked_afresh();
         self.exchanges.list_unplaced_afresh();
         self.await_the_rest();
-        self.review_pasts();
+        self.pasts.review(
+            &mut *self.cx.disk,
+            &self.membership,
+            &self.gossip,
+            &self.log,
+            &mut self.sheltered,
+            &self.strays,
+        );
         log::forks::compare_repeats(&mut self.cx, self.me.role, &self.log);
         self.waiting.note_time(self.cx.now);
         let around = encounters::Surroundings {
@@ -650,7 +675,10 @@ impl Replica {
         self.encounters.review(&mut self.cx, &mut self.links, around);
         self.exchanges.offer_afresh();
         self.make_room();
-        if self.is_full() || self.awaits_the_stalled() || self.hub.has_trusted_too_long() {
+        if self.is_full()
+            || self.hub.awaits_the_stalled(self.me.role, &self.membership, &self.gossip, &self.body_store)
+            || self.hub.has_trusted_too_long()
+        {
             // It may be counting on one vehicle's receipt, and those shrink too often to be setbacks.
             self.round_up();
         } else {

@@ -300,3 +300,9 @@ pub(crate) fn noise(seed: usize, bytes: usize) -> Value {
     blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut random);
     json!(random.iter().map(|byte| char::from(b'0' + byte % 40)).collect::<String>())
 }
+
+pub fn doubt_about_marks(device: &mut Replica) -> Option<floodline_api::Doubt> {
+    let Replica { cx, me, log, waiting, stand_ins, fetch_requests, past, .. } = device;
+    let can_vouch = !me.role.is_vehicle() && !past.is_suspect(log.vector(), cx.now);
+    crate::client::marks::marks_in_index(cx, log, waiting, stand_ins, fetch_requests, can_vouch, None).doubt
+}

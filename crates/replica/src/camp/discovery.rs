@@ -13,11 +13,12 @@ use crate::camp::beacon::Beacon;
 use crate::camp::election;
 use crate::camp::election::Duty;
 use crate::camp::repeater::Call;
+use crate::context::Context;
 use crate::link::fault::Fault;
 use crate::link::{Link, Links, WIRE_VERSION};
 use crate::membership::Membership;
 use crate::timers::Timer;
-use crate::{Address, Heard, HubTag, LinkId, Millis, Replica};
+use crate::{Address, Heard, HubTag, LinkId, Millis};
 
 const MAX_HEARD: usize = 256;
 /// An address that has failed this often in a row is doubted.
@@ -176,46 +177,47 @@ impl Hearing {
     pub fn hubs(&self, membership: &Membership, me: &Claims) -> impl Iterator<Item = (Address, &Neighbour)> {
         self.audible(membership).filter(|(_, heard)| heard.beacon.admits(me.role, me.camp))
     }
-}
 
-impl Replica {
-    pub(crate) fn listen(&mut self, heard: Vec<Heard>) {
-        let mut before = std::mem::take(&mut self.hearing.neighbours);
-        let (mut beacons, versions_before) = (Vec::new(), std::mem::take(&mut self.hearing.other_versions));
+    pub(crate) fn listen(
+        &mut self,
+        cx: &mut Context,
+        me: DeviceId,
+        membership: &Membership,
+        duty: Duty,
+        links: &Links,
+        heard: Vec<Heard>,
+    ) {
+        let mut before = std::mem::take(&mut self.neighbours);
+        let (mut beacons, versions_before) = (Vec::new(), std::mem::take(&mut self.other_versions));
         for Heard { address, beacon } in heard {
-            match Beacon::open(&self.membership.fleet, &beacon) {
-                Ok(beacon) if beacon.device != self.me.device => beacons.push((address, beacon)),
-                Err(Fault::Version(version)) => _ = self.hearing.other_versions.insert(version),
+            match Beacon::open(&membership.fleet, &beacon) {
+                Ok(beacon) if beacon.device != me => beacons.push((address, beacon)),
+                Err(Fault::Version(version)) => _ = self.other_versions.insert(version),
                 _ => {}
             }
         }
-        for &version in self.hearing.other_versions.difference(&versions_before) {
+        for &version in self.other_versions.difference(&versions_before) {
             tracing::warn!("ignored a device in range: {}", Fault::Version(version));
         }
         // If there are too many, those in use stay, and repeaters are the first to go.
-        beacons.sort_by_key(|(address, beacon)| (!self.links.is_dialling(*address), beacon.hops));
+        beacons.sort_by_key(|(address, beacon)| (!links.is_dialling(*address), beacon.hops));
         for (address, beacon) in beacons.into_iter().take(MAX_HEARD) {
             let known = before.remove(&address).filter(|known| known.beacon.device == beacon.device);
-            if known.is_none() && beacon.role.is_vehicle() && self.duty == Duty::Hub {
+            if known.is_none() && beacon.role.is_vehicle() && duty == Duty::Hub {
                 // It is about to dial, and sealing can be done while it does.
-                self.cx.timers.set(Timer::Seal, self.cx.now);
+                cx.timers.set(Timer::Seal, cx.now);
             }
             if known.as_ref().is_none_or(|known| known.beacon.short_handed != beacon.short_handed) {
-                self.note_other_way_to(beacon.device);
+                links.note_other_way_to(cx, beacon.device);
             }
             let neighbour = match known {
                 Some(known) => Neighbour { beacon, ..known },
-                None => Neighbour {
-                    beacon,
-                    since: self.cx.now,
-                    failures: 0,
-                    last_failure: None,
-                    next_try: self.cx.now,
-                    call: None,
-                },
+                None => {
+                    Neighbour { beacon, since: cx.now, failures: 0, last_failure: None, next_try: cx.now, call: None }
+                }
             };
-            self.hearing.neighbours.insert(address, neighbour);
+            self.neighbours.insert(address, neighbour);
         }
-        election::reconsider(&mut self.cx);
+        election::reconsider(cx);
     }
 }

@@ -141,8 +141,15 @@ impl Replica {
             Duty::Member { link, .. } => self.watch_hub(link),
             Duty::Hub | Duty::Carrier => {}
         }
-        self.announce_membership();
-        self.review_repeating();
+        self.hearing.announce_membership(&mut self.cx, &self.membership, self.duty, &self.links);
+        self.repeating.review(
+            &mut self.cx,
+            &self.membership,
+            self.duty,
+            &mut self.hearing,
+            &mut self.links,
+            &mut self.tunnels,
+        );
         self.try_a_better_hub();
         self.far_dials().into_iter().for_each(|dial| self.dial(dial));
         self.aside_dials().into_iter().for_each(|dial| self.dial(dial));
@@ -151,7 +158,14 @@ impl Replica {
         let beacon = match self.duty {
             Duty::Hub if is_silenced && !self.hub.has_members() && !self.better_hubs().is_empty() => None,
             Duty::Hub | Duty::Carrier => Some(self.beacon()),
-            Duty::Searching { .. } | Duty::Member { .. } => self.repeated_beacon(),
+            Duty::Searching { .. } | Duty::Member { .. } => self.repeating.repeated_beacon(
+                self.cx.now,
+                &self.membership,
+                self.duty,
+                &self.hearing,
+                &self.links,
+                &self.tunnels,
+            ),
         };
         if self.hearing.announced != beacon {
             self.cx.actions.push(Action::Beacon(beacon.as_ref().map(|beacon| beacon.seal(&self.membership.fleet))));
@@ -363,8 +377,14 @@ impl Replica {
         let hears_a_vehicle = self.hearing.audible(&self.membership).any(|(_, heard)| heard.beacon.role.is_vehicle());
         let has_business = || {
             let is_member = matches!(self.duty, Duty::Member { .. });
-            self.must_stand_in_for_hub()
-                || (is_member && (self.needs_a_vehicle() || self.has_stuck_writes() || self.wants_rescue()))
+            self.duty.must_stand_in_for_hub(
+                self.cx.now,
+                &self.membership,
+                &self.log,
+                &self.outbox,
+                &self.hearing,
+                &self.links,
+            ) || (is_member && (self.needs_a_vehicle() || self.has_stuck_writes() || self.wants_rescue()))
         };
         let aside = hears_a_vehicle && has_business();
         // The beacon proves nothing, but the greeting brings the signed ruling.
@@ -391,7 +411,7 @@ impl Replica {
             // A link that was opened only to hear a ruling on that hub has no more to do.
             let idle = self.links.iter().filter(|(id, link)| link.greeted && !self.exchanges.contains_key(id));
             idle.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));
-            self.stop_repeating();
+            self.repeating.stop(&mut self.cx, &mut self.hearing, &mut self.links, &mut self.tunnels);
             self.search_for_hub();
         }
         reconsider(&mut self.cx);

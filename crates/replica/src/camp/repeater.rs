@@ -22,11 +22,12 @@ use crate::camp::election::Duty;
 use crate::context::Context;
 use crate::custody::copies::FRESH_FOR;
 use crate::hub::PARKED_AFTER;
-use crate::link::LOCAL;
+use crate::link::{LOCAL, Links, Tunnels};
+use crate::log::indexed::IndexedLog;
 use crate::member::Outbox;
 use crate::membership::Membership;
 use crate::timers::Timer;
-use crate::{Action, Address, HubTag, Millis, Replica};
+use crate::{Action, Address, HubTag, Millis};
 
 const MAX_HOPS: u8 = 16;
 /// A neighbour that can hear the hub is left to dial it for this long, and for a random part of the second span.
@@ -98,6 +99,119 @@ impl Repeating {
         self.announcement = Some((due, pause));
         cx.timers.set(Timer::Duty, due);
     }
+
+    pub(crate) fn repeated_beacon(
+        &self,
+        now: Millis,
+        membership: &Membership,
+        duty: Duty,
+        hearing: &Hearing,
+        links: &Links,
+        tunnels: &Tunnels,
+    ) -> Option<Beacon> {
+        let hub = hearing.repeatable(duty, links)?;
+        let shuns = hearing.revoked_in_range(membership).filter(|it| it.attended).map(|it| it.device).or(hub.shuns);
+        let is_needed = hub.short_handed || shuns != hub.shuns || now < self.until || tunnels.has_pipes();
+        is_needed.then(|| Beacon { hops: hub.hops + 1, shuns, ..hub.clone() })
+    }
+
+    fn announce_to_strangers(
+        &mut self,
+        cx: &mut Context,
+        membership: &Membership,
+        duty: Duty,
+        hearing: &Hearing,
+        links: &Links,
+    ) {
+        if !hearing.hears_another_hubs_member(membership, duty, links) {
+            self.for_stranger = None;
+            return;
+        }
+        let due = match self.for_stranger {
+            None => cx.now + STRANGER_WAIT + random_part_of(cx, STRANGER_WAIT),
+            Some(due) if cx.now < due => due,
+            Some(_) => {
+                self.repeat_for(cx.now, ANNOUNCE_FOR);
+                cx.now + STRANGER_AGAIN
+            }
+        };
+        self.for_stranger = Some(due);
+        cx.timers.set(Timer::Duty, due);
+    }
+
+    /// Offers a neighbour the way to the hub. Returns when to do so again, and whether to dial it for the hub.
+    fn call(
+        &mut self,
+        cx: &mut Context,
+        membership: &Membership,
+        hearing: &Hearing,
+        address: Address,
+        count: u32,
+        hub: &Beacon,
+    ) -> (Call, bool) {
+        let repeaters =
+            hearing.audible(membership).filter(|(_, it)| it.beacon.device == hub.device && it.beacon.hops > 0).count();
+        if cx.rng.next_u64() % (repeaters as u64 + 1) > ENOUGH_REPEATERS {
+            return (Call { at: cx.now + FIRST_CALL.1 + random_part_of(cx, CALL_AGAIN.0), count }, false);
+        }
+        self.repeat_for(cx.now, CALL_FOR);
+        // If the neighbour is a repeater too, neither hub can hear the other's beacon, so one of the two must dial.
+        let is_ours_to_dial = |heard: &Neighbour| heard.beacon.hops > 0 && heard.beacon.device < hub.device;
+        let must_dial = count > 0 && hearing.neighbours.get(&address).is_some_and(is_ours_to_dial);
+        let is_needy = |heard: &Neighbour| heard.beacon.short_handed || heard.beacon.role.is_vehicle();
+        let longest =
+            if hearing.neighbours.get(&address).is_some_and(is_needy) { CALL_NEEDY_AGAIN } else { CALL_AGAIN.1 };
+        let pause = Millis(CALL_AGAIN.0.0 << count.min(16)).min(longest);
+        (Call { at: cx.now + pause + random_part_of(cx, FIRST_CALL.1), count: count + 1 }, must_dial)
+    }
+
+    pub(crate) fn stop(&mut self, cx: &mut Context, hearing: &mut Hearing, links: &mut Links, tunnels: &mut Tunnels) {
+        tunnels.close_pipes(cx, links);
+        *self = Self::default();
+        hearing.neighbours.values_mut().for_each(|heard| heard.call = None);
+    }
+
+    pub(crate) fn review(
+        &mut self,
+        cx: &mut Context,
+        membership: &Membership,
+        duty: Duty,
+        hearing: &mut Hearing,
+        links: &mut Links,
+        tunnels: &mut Tunnels,
+    ) {
+        let Some(hub) = hearing.repeatable(duty, links).cloned() else { return };
+        self.announce_if_due(cx, &hub);
+        self.announce_to_strangers(cx, membership, duty, hearing, links);
+        let unserved = hearing.audible(membership).filter(|(_, heard)| is_unserved(&heard.beacon, &hub));
+        let unserved: Vec<_> = unserved.map(|(address, heard)| (address, heard.call)).collect();
+        hearing.neighbours.values_mut().for_each(|heard| heard.call = None);
+        for (address, call) in unserved {
+            let call = match call {
+                None => Call { at: cx.now + FIRST_CALL.0 + random_part_of(cx, FIRST_CALL.1), count: 0 },
+                Some(call) if call.at <= cx.now => {
+                    // The neighbour may have no link to the hub because the hub has hung.
+                    links.check_on_hub(cx);
+                    let (next, must_dial) = self.call(cx, membership, hearing, address, call.count, &hub);
+                    if must_dial {
+                        tunnels.dial_for_hub(cx, links, address);
+                    }
+                    next
+                }
+                Some(call) => call,
+            };
+            cx.timers.set(Timer::Duty, call.at);
+            hearing.neighbours.entry(address).and_modify(|heard| heard.call = Some(call));
+        }
+        if cx.now < self.until {
+            cx.timers.set(Timer::Duty, self.until);
+        }
+        if let Some(late) = links.upstream.and_then(|link| links.silent_from(link, HUB_ANSWERS_WITHIN))
+            && cx.now < late
+        {
+            cx.timers.set(Timer::Duty, late);
+        }
+    }
 }
 
 /// While writes are fresh, the silence may only be a crowded radio, and sending them twice would crowd it more. A
@@ -108,134 +222,64 @@ fn can_wait_for_hub(now: Millis, hearing: &Hearing, membership: &Membership, out
         && outbox.writes().any(|own| own.made.is_some_and(|made| now - made < FRESH_FOR))
 }
 
-impl Replica {
+impl Hearing {
     /// The beacon of the hub that this device could put others through to.
-    fn repeatable(&self) -> Option<&Beacon> {
-        self.duty
-            .hub_beacon(&self.hearing)
-            .filter(|hub| self.links.upstream.is_some_and(|link| link != LOCAL) && hub.hops < MAX_HOPS)
+    fn repeatable(&self, duty: Duty, links: &Links) -> Option<&Beacon> {
+        duty.hub_beacon(self).filter(|hub| links.upstream.is_some_and(|link| link != LOCAL) && hub.hops < MAX_HOPS)
     }
 
-    pub(crate) fn repeated_beacon(&self) -> Option<Beacon> {
-        let hub = self.repeatable()?;
-        let shuns =
-            self.hearing.revoked_in_range(&self.membership).filter(|it| it.attended).map(|it| it.device).or(hub.shuns);
-        let is_needed =
-            hub.short_handed || shuns != hub.shuns || self.cx.now < self.repeating.until || self.tunnels.has_pipes();
-        is_needed.then(|| Beacon { hops: hub.hops + 1, shuns, ..hub.clone() })
-    }
-
-    pub(crate) fn is_repeating(&self) -> bool {
-        self.repeatable().is_some() && self.hearing.announced.as_ref().is_some_and(|beacon| beacon.hops > 0)
-    }
-
-    pub(crate) fn stop_repeating(&mut self) {
-        self.close_pipes();
-        self.repeating = Repeating::default();
-        self.hearing.neighbours.values_mut().for_each(|heard| heard.call = None);
-    }
-
-    pub(crate) fn review_repeating(&mut self) {
-        let Some(hub) = self.repeatable().cloned() else { return };
-        self.repeating.announce_if_due(&mut self.cx, &hub);
-        self.announce_to_strangers();
-        let unserved = self.hearing.audible(&self.membership).filter(|(_, heard)| is_unserved(&heard.beacon, &hub));
-        let unserved: Vec<_> = unserved.map(|(address, heard)| (address, heard.call)).collect();
-        self.hearing.neighbours.values_mut().for_each(|heard| heard.call = None);
-        for (address, call) in unserved {
-            let call = match call {
-                None => Call { at: self.cx.now + FIRST_CALL.0 + random_part_of(&mut self.cx, FIRST_CALL.1), count: 0 },
-                Some(call) if call.at <= self.cx.now => self.call(address, call.count, &hub),
-                Some(call) => call,
-            };
-            self.cx.timers.set(Timer::Duty, call.at);
-            self.hearing.neighbours.entry(address).and_modify(|heard| heard.call = Some(call));
-        }
-        if self.cx.now < self.repeating.until {
-            self.cx.timers.set(Timer::Duty, self.repeating.until);
-        }
-        if let Some(late) = self.links.upstream.and_then(|link| self.links.silent_from(link, HUB_ANSWERS_WITHIN))
-            && self.cx.now < late
-        {
-            self.cx.timers.set(Timer::Duty, late);
-        }
-    }
-
-    pub(crate) fn announce_membership(&mut self) {
-        let hub = self.repeatable().map(|hub| hub.device);
-        if std::mem::replace(&mut self.hearing.announced_hub, hub) != hub {
-            self.cx.actions.push(Action::HubTag(hub.map(|hub| HubTag::of(&self.membership.fleet, hub))));
-        }
+    pub(crate) fn is_repeating(&self, duty: Duty, links: &Links) -> bool {
+        self.repeatable(duty, links).is_some() && self.announced.as_ref().is_some_and(|beacon| beacon.hops > 0)
     }
 
     /// Whether some member in range has a hub that is neither this device's nor linked to it.
-    pub(crate) fn hears_another_hubs_member(&self) -> bool {
-        let Some(hub) = self.repeatable() else { return false };
+    pub(crate) fn hears_another_hubs_member(&self, membership: &Membership, duty: Duty, links: &Links) -> bool {
+        let Some(hub) = self.repeatable(duty, links) else { return false };
         let is_known = |heard: &HubTag| {
-            hub.linked.iter().chain([&hub.device]).any(|&known| HubTag::of(&self.membership.fleet, known) == *heard)
+            hub.linked.iter().chain([&hub.device]).any(|&known| HubTag::of(&membership.fleet, known) == *heard)
         };
-        !self.hearing.memberships.iter().all(is_known)
+        !self.memberships.iter().all(is_known)
     }
 
-    fn announce_to_strangers(&mut self) {
-        if !self.hears_another_hubs_member() {
-            self.repeating.for_stranger = None;
-            return;
+    pub(crate) fn announce_membership(&mut self, cx: &mut Context, membership: &Membership, duty: Duty, links: &Links) {
+        let hub = self.repeatable(duty, links).map(|hub| hub.device);
+        if std::mem::replace(&mut self.announced_hub, hub) != hub {
+            cx.actions.push(Action::HubTag(hub.map(|hub| HubTag::of(&membership.fleet, hub))));
         }
-        let due = match self.repeating.for_stranger {
-            None => self.cx.now + STRANGER_WAIT + random_part_of(&mut self.cx, STRANGER_WAIT),
-            Some(due) if self.cx.now < due => due,
-            Some(_) => {
-                self.repeating.repeat_for(self.cx.now, ANNOUNCE_FOR);
-                self.cx.now + STRANGER_AGAIN
-            }
-        };
-        self.repeating.for_stranger = Some(due);
-        self.cx.timers.set(Timer::Duty, due);
     }
+}
 
-    /// Offers a neighbour the way to the hub. Returns when to do so again.
-    fn call(&mut self, address: Address, count: u32, hub: &Beacon) -> Call {
-        // The neighbour may have no link to the hub because the hub has hung.
-        self.check_on_hub();
-        let repeaters = self
-            .hearing
-            .audible(&self.membership)
-            .filter(|(_, it)| it.beacon.device == hub.device && it.beacon.hops > 0)
-            .count();
-        if self.cx.rng.next_u64() % (repeaters as u64 + 1) > ENOUGH_REPEATERS {
-            return Call { at: self.cx.now + FIRST_CALL.1 + random_part_of(&mut self.cx, CALL_AGAIN.0), count };
-        }
-        self.repeating.repeat_for(self.cx.now, CALL_FOR);
-        // If the neighbour is a repeater too, neither hub can hear the other's beacon, so one of the two must dial.
-        let is_ours_to_dial = |heard: &Neighbour| heard.beacon.hops > 0 && heard.beacon.device < hub.device;
-        if count > 0 && self.hearing.neighbours.get(&address).is_some_and(is_ours_to_dial) {
-            self.dial_for_hub(address);
-        }
-        let is_needy = |heard: &Neighbour| heard.beacon.short_handed || heard.beacon.role.is_vehicle();
-        let longest =
-            if self.hearing.neighbours.get(&address).is_some_and(is_needy) { CALL_NEEDY_AGAIN } else { CALL_AGAIN.1 };
-        let pause = Millis(CALL_AGAIN.0.0 << count.min(16)).min(longest);
-        Call { at: self.cx.now + pause + random_part_of(&mut self.cx, FIRST_CALL.1), count: count + 1 }
-    }
-
+impl Duty {
     /// Whether this device has no hub, or one that is not answering, and so should give a vehicle what it has itself.
-    pub(crate) fn is_without_hub(&self) -> bool {
-        let is_absent = match self.duty {
+    pub(crate) fn is_without_hub(
+        &self,
+        now: Millis,
+        membership: &Membership,
+        outbox: &Outbox,
+        hearing: &Hearing,
+        links: &Links,
+    ) -> bool {
+        let is_absent = match *self {
             Duty::Searching { .. } => true,
             Duty::Member { link, .. } => {
-                let is_late = self
-                    .links
-                    .get(&link)
-                    .is_some_and(|it| !it.greeted && self.cx.now - it.opened >= HUB_ANSWERS_WITHIN);
-                is_late || self.links.is_silent(self.cx.now, link, HUB_ANSWERS_WITHIN)
+                let is_late = links.get(&link).is_some_and(|it| !it.greeted && now - it.opened >= HUB_ANSWERS_WITHIN);
+                is_late || links.is_silent(now, link, HUB_ANSWERS_WITHIN)
             }
             Duty::Hub | Duty::Carrier => false,
         };
-        is_absent && !can_wait_for_hub(self.cx.now, &self.hearing, &self.membership, &self.outbox)
+        is_absent && !can_wait_for_hub(now, hearing, membership, outbox)
     }
 
-    pub(crate) fn must_stand_in_for_hub(&self) -> bool {
-        self.is_without_hub() && (self.outbox.unplaced().next().is_some() || !self.log.vector().is_empty())
+    pub(crate) fn must_stand_in_for_hub(
+        &self,
+        now: Millis,
+        membership: &Membership,
+        log: &IndexedLog,
+        outbox: &Outbox,
+        hearing: &Hearing,
+        links: &Links,
+    ) -> bool {
+        self.is_without_hub(now, membership, outbox, hearing, links)
+            && (outbox.unplaced().next().is_some() || !log.vector().is_empty())
     }
 }

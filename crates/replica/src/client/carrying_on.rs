@@ -12,6 +12,7 @@ use rand_chacha::rand_core::RngCore;
 
 use super::{Seen, values};
 use crate::Replica;
+use crate::client::read;
 use crate::link::message::{Answer, Refresh};
 use crate::log::Handed;
 use crate::member::{LostEdits, Outbox, refresh};
@@ -179,7 +180,7 @@ impl Replica {
             }
             self.repair_wait.end(&mut *self.cx.disk);
             if self.past.is_behind(self.log.vector()) {
-                self.give_up_past();
+                self.past.give_up_past(&mut self.cx);
             }
             return Ok(Reply::Done);
         }
@@ -290,7 +291,9 @@ impl Replica {
         let (record, placed) = (self.local().own_copy(id).unwrap_or_default(), self.cache.get(&*self.cx.disk, id));
         let mut lost = LostEdits::between(&*self.cx.disk, id, &placed.unwrap_or_default(), theirs);
         lost.edits.retain(|edit| self.outbox.get(edit.id).is_none());
-        let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
+        let bodies = record.bodies().into_iter().filter_map(|(by, digest)| {
+            Some((by, read::own_body(self.bodies(), &*self.cx.disk, &self.outbox, id, by, digest)?))
+        });
         LastCopy { id, bodies: bodies.collect(), record, lost }
     }
 }

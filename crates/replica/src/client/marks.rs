@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{Doubt, EntryId, Links, MAX_LINKS_LISTED, MarkedEntry, Marks};
 use floodline_disk::{Disk, Table};
 
-use crate::Replica;
+use crate::bodies::FetchRequests;
+use crate::context::Context;
 use crate::hub::{StandIns, Waiting};
 use crate::index::Mentions;
 use crate::link::message::Answer;
@@ -132,35 +133,41 @@ impl LocalView<'_> {
     }
 }
 
-impl Replica {
-    /// Answers from this device's own index.
-    pub(crate) fn marks_in_index(&mut self, known: Option<u32>) -> Marks {
-        let unidentified: Vec<_> = self.log.index().unidentified_marks().take(MAX_SENT_FOR).collect();
-        unidentified.iter().for_each(|&record| self.fetch_requests.request_fetch(&mut self.cx, record));
-        let noted = self.cx.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
-        let held_back = held_back_marks(&*self.cx.disk, &self.waiting, &self.log, &self.stand_ins);
-        let doubt = if self.me.role.is_vehicle() || self.past.is_suspect(self.log.vector(), self.cx.now) {
-            Some(Doubt::NoAnswer)
-        } else if self.log.index().lacks_marks() || !unidentified.is_empty() || held_back.is_none() {
-            Some(Doubt::Trimmed)
-        } else {
-            noted
-        };
-        let version = self.log.index().marks_version();
-        let entries = (known != Some(version)).then(|| self.log.index().marks());
-        Marks { version, entries, own: Vec::new(), held_back: held_back.unwrap_or_default(), doubt }
-    }
+/// Answers from this device's own index, which only a camp's hub that is not behind can vouch for.
+pub(crate) fn marks_in_index(
+    cx: &mut Context,
+    log: &IndexedLog,
+    waiting: &Waiting,
+    stand_ins: &StandIns,
+    fetch_requests: &mut FetchRequests,
+    can_vouch: bool,
+    known: Option<u32>,
+) -> Marks {
+    let unidentified: Vec<_> = log.index().unidentified_marks().take(MAX_SENT_FOR).collect();
+    unidentified.iter().for_each(|&record| fetch_requests.request_fetch(cx, record));
+    let noted = cx.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
+    let held_back = held_back_marks(&*cx.disk, waiting, log, stand_ins);
+    let doubt = if !can_vouch {
+        Some(Doubt::NoAnswer)
+    } else if log.index().lacks_marks() || !unidentified.is_empty() || held_back.is_none() {
+        Some(Doubt::Trimmed)
+    } else {
+        noted
+    };
+    let version = log.index().marks_version();
+    let entries = (known != Some(version)).then(|| log.index().marks());
+    Marks { version, entries, own: Vec::new(), held_back: held_back.unwrap_or_default(), doubt }
+}
 
-    /// Whether the list of marks fits in an answer to a member.
-    pub(crate) fn can_send_marks(&self) -> bool {
-        self.log.index().marks_bytes() <= MAX_MARKS_SENT_BYTES
-    }
+/// Whether the list of marks fits in an answer to a member.
+pub(crate) fn can_send_marks(log: &IndexedLog) -> bool {
+    log.index().marks_bytes() <= MAX_MARKS_SENT_BYTES
+}
 
-    /// A person has decided that the marks which this device has are all that it will get.
-    pub(super) fn accept_marks(&mut self) {
-        self.cx.disk.clear(Table::State, DOUBT);
-        self.log.accept_marks(&mut *self.cx.disk);
-    }
+/// A person has decided that the marks which this device has are all that it will get.
+pub(super) fn accept_marks(disk: &mut dyn Disk, log: &mut IndexedLog) {
+    disk.clear(Table::State, DOUBT);
+    log.accept_marks(disk);
 }
 
 #[cfg(test)]

@@ -227,8 +227,8 @@ impl Replica {
 
     /// The hub has changed.
     pub(crate) fn ask_again(&mut self) {
-        self.fetch_again();
-        self.send_out_again();
+        self.sent_for.fetch_again(&mut self.cx, self.duty, &mut self.links);
+        self.sent_for.send_out_again(&mut self.cx, self.is_read_only, self.duty, &mut self.links);
         self.clients.pending.keys().copied().collect::<Vec<_>>().into_iter().for_each(|number| self.pursue(number));
     }
 
@@ -237,7 +237,7 @@ impl Replica {
             self.clients.pending.iter().map(|(&n, pending)| (n, pending.deadline)).collect::<Vec<_>>()
         {
             if deadline <= self.cx.now {
-                self.check_on_hub();
+                self.links.check_on_hub(&mut self.cx);
             }
             if deadline <= self.cx.now || !self.has_cache() {
                 self.pursue(number);
@@ -340,7 +340,7 @@ impl Replica {
             Request::Links(entries) => Ok(Reply::Links(self.local().links(&entries, answer))),
             Request::Marks { .. } => Ok(Reply::Marks(self.local().marks(answer))),
             Request::AcceptMarks => {
-                self.accept_marks();
+                marks::accept_marks(&mut *self.cx.disk, &mut self.log);
                 Ok(Reply::Done)
             }
             Request::Stage(update) => self.stage(update).map(Reply::Stage),
@@ -348,8 +348,12 @@ impl Replica {
             Request::CarryOn => self.carry_on(),
         };
         if let Ok(reply) = &result {
-            self.note_shown(shown_copies, reply);
-            asked.into_iter().for_each(|record| self.note_fetching(record, fetch, reply));
+            for record in self.clients.shown_copies.note_shown(&mut self.cx, &mut self.cache, shown_copies, reply) {
+                self.recorder().note_unkept(record);
+            }
+            asked.into_iter().for_each(|record| {
+                self.sent_for.note_fetching(self.has_cache(), &mut self.cx, self.is_read_only, record, fetch, reply)
+            });
         }
         let token = match token {
             Some(token) if behind => token,
@@ -405,5 +409,18 @@ impl Replica {
     /// Whether this device made or has shown the record, so that releasing it a second time is no mistake.
     fn has_known(&self, record: RecordId) -> bool {
         self.outbox.write_cursor.written.has(record) || self.history.may_have_shown(&*self.cx.disk, record)
+    }
+
+    /// What a client saw before the device lost its disk, the device has shown too, and its next write depends on.
+    fn inherit(&mut self, token: &Token, request: u64) {
+        if self.sessions().has_forgotten(token) {
+            self.note_forgotten_records(request);
+        }
+        if self.sessions().must_inherit(token) {
+            if !self.is_read_only && token.may_have_newer_counts() {
+                counts::Counts::forget(&mut *self.cx.disk);
+            }
+            token.record_past(self.recorder());
+        }
     }
 }

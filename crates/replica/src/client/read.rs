@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{
     Age, Edit, Found, Hit, List, Listing, MAX_RESULTS, OWN_STEP, OwnWrite, Reading, Refusal, Scope, Search,
 };
+use floodline_disk::Disk;
 use floodline_names::{Likeness, Mention, NameList};
 use floodline_record::{Action, Body, Change, DeviceId, Digest, Record, RecordId, Update, UpdateId, is_note};
 
 use super::{pending, values, view};
 use crate::Replica;
+use crate::bodies::BodyReader;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
@@ -62,6 +64,17 @@ fn own_part(me: DeviceId, copy: Option<Record>) -> Option<Record> {
 fn own_records(cache: &Cache, outbox: &Outbox, scope: Scope) -> BTreeSet<RecordId> {
     let kept = cache.with_leases().filter(|_| scope != Scope::AllArrived);
     outbox.beyond().map(|update| update.record()).chain(kept).collect()
+}
+
+pub(super) fn own_body(
+    bodies: BodyReader,
+    disk: &dyn Disk,
+    outbox: &Outbox,
+    record: RecordId,
+    by: UpdateId,
+    digest: Digest,
+) -> Option<Body> {
+    Cache::body(disk, record, by).or_else(|| bodies.get(by, digest)).or_else(|| outbox.body(disk, by))
 }
 
 impl Replica {
@@ -129,7 +142,9 @@ impl Replica {
         }
         for (by, digest) in needed {
             if !bodies.contains_key(&by) {
-                bodies.extend(self.own_body(id, by, digest).map(|body| (by, body)));
+                bodies.extend(
+                    own_body(self.bodies(), &*self.cx.disk, &self.outbox, id, by, digest).map(|body| (by, body)),
+                );
             }
         }
         let is_own_and_missing = |by: &UpdateId| by.writer.device == self.me.device && !bodies.contains_key(by);
@@ -152,7 +167,9 @@ impl Replica {
             Pinning::Blind.apply(&mut record, &Outbox::row(&*self.cx.disk, number)?.write.update);
         }
         let record = own_part(self.me.device, self.local().with_own_writes(id, Some(record)))?;
-        let bodies = record.bodies().into_iter().filter_map(|(by, digest)| Some((by, self.own_body(id, by, digest)?)));
+        let bodies = record.bodies().into_iter().filter_map(|(by, digest)| {
+            Some((by, own_body(self.bodies(), &*self.cx.disk, &self.outbox, id, by, digest)?))
+        });
         let edits = values::as_edit(&self.membership, &record, &bodies.collect());
         if let Some(shown) = own_part(self.me.device, self.local().own_copy(id)) {
             self.recorder().note_version(id, &shown);
@@ -171,7 +188,10 @@ impl Replica {
         let edit = |by| {
             let in_outbox = || Some(Outbox::row(disk, self.outbox.get(by)?.number)?.write.update);
             let update = blind_edits::summary(disk, id, by).or_else(in_outbox)?;
-            Some(edit_in(&update, update.body.and_then(|digest| self.own_body(id, by, digest))))
+            Some(edit_in(
+                &update,
+                update.body.and_then(|digest| own_body(self.bodies(), &*self.cx.disk, &self.outbox, id, by, digest)),
+            ))
         };
         let age = |at| Age {
             seconds: view::age_of(self.cx.wall, at),
@@ -179,11 +199,6 @@ impl Replica {
             clock_suspect: view::is_misdated(self.cx.wall, &self.membership, at),
         };
         writes.into_iter().map(|(update, at)| OwnWrite { update, age: age(at), edit: edit(update) }).collect()
-    }
-
-    pub(super) fn own_body(&self, record: RecordId, by: UpdateId, digest: Digest) -> Option<Body> {
-        let disk = &*self.cx.disk;
-        Cache::body(disk, record, by).or_else(|| self.bodies().get(by, digest)).or_else(|| self.outbox.body(disk, by))
     }
 
     pub(super) fn search(&mut self, search: &Search, answer: Answer) -> Found {

@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use super::NO_REQUEST;
 use crate::bodies::GIVE_UP_AFTER;
+use crate::camp::election::Duty;
 use crate::context::Context;
-use crate::link::LOCAL;
 use crate::link::message::{Query, ToHub};
+use crate::link::{LOCAL, Links};
 use crate::storage::rows::{Rows, encode, fingerprint};
 use crate::timers::Timer;
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis};
 
 const KEY: &[u8] = b"sent for";
 /// Names take at most this much of the row, and so do records. The oldest are then left to the hubs that have them.
@@ -59,6 +60,46 @@ impl SentFor {
             self.save(&mut *cx.disk, is_read_only);
         }
     }
+
+    pub(super) fn note_fetching(
+        &mut self,
+        has_cache: bool,
+        cx: &mut Context,
+        is_read_only: bool,
+        record: RecordId,
+        fetch: bool,
+        reply: &Reply,
+    ) {
+        let is_whole = matches!(reply, Reply::Reading(Reading::Whole(_)));
+        let (has_cache, records) = (has_cache, &mut self.records);
+        match records.iter().position(|&(other, _)| other == record) {
+            Some(at) if is_whole => _ = records.remove(at),
+            // A client that polls does not cause a write each time.
+            Some(at) if records[at].1 + REPEAT_EVERY > cx.now + GIVE_UP_AFTER => return,
+            _ if fetch && !is_whole && has_cache => put_first(records, record, cx.now),
+            _ => return,
+        }
+        self.save(&mut *cx.disk, is_read_only);
+    }
+
+    pub(super) fn fetch_again(&mut self, cx: &mut Context, duty: Duty, links: &mut Links) {
+        let Some(hub) = hub_that_meets_vehicles(duty, links) else { return };
+        self.records.retain(|&(_, until)| cx.now < until);
+        for (record, _) in self.records.clone() {
+            links.send(cx, hub, ToHub::Fetch(record));
+        }
+    }
+
+    pub(crate) fn send_out_again(&mut self, cx: &mut Context, is_read_only: bool, duty: Duty, links: &mut Links) {
+        let Some(hub) = hub_that_meets_vehicles(duty, links) else { return };
+        if self.names.extract_if(.., |&mut (_, until)| until <= cx.now).count() > 0 {
+            self.save(&mut *cx.disk, is_read_only);
+        }
+        for (name, _) in self.names.clone() {
+            links.send(cx, hub, ToHub::Query(NO_REQUEST, Query::Search(repeat_of(&name))));
+            cx.timers.set(Timer::SendOutAgain, cx.now + REPEAT_EVERY);
+        }
+    }
 }
 
 fn put_first<T: PartialEq + Serialize>(requests: &mut Vec<(T, Millis)>, request: T, now: Millis) {
@@ -73,41 +114,7 @@ fn repeat_of(name: &str) -> Search {
     Search { name: name.into(), limit: 1, send_out: true, ..Search::default() }
 }
 
-impl Replica {
-    pub(super) fn note_fetching(&mut self, record: RecordId, fetch: bool, reply: &Reply) {
-        let is_whole = matches!(reply, Reply::Reading(Reading::Whole(_)));
-        let (has_cache, records) = (self.has_cache(), &mut self.sent_for.records);
-        match records.iter().position(|&(other, _)| other == record) {
-            Some(at) if is_whole => _ = records.remove(at),
-            // A client that polls does not cause a write each time.
-            Some(at) if records[at].1 + REPEAT_EVERY > self.cx.now + GIVE_UP_AFTER => return,
-            _ if fetch && !is_whole && has_cache => put_first(records, record, self.cx.now),
-            _ => return,
-        }
-        self.sent_for.save(&mut *self.cx.disk, self.is_read_only);
-    }
-
-    /// The hub, unless this device is only serving itself while it looks for one.
-    fn hub_that_meets_vehicles(&self) -> Option<LinkId> {
-        self.links.upstream.filter(|&hub| hub != LOCAL || self.duty.is_sequencing())
-    }
-
-    pub(super) fn fetch_again(&mut self) {
-        let Some(hub) = self.hub_that_meets_vehicles() else { return };
-        self.sent_for.records.retain(|&(_, until)| self.cx.now < until);
-        for (record, _) in self.sent_for.records.clone() {
-            self.send(hub, ToHub::Fetch(record));
-        }
-    }
-
-    pub(crate) fn send_out_again(&mut self) {
-        let Some(hub) = self.hub_that_meets_vehicles() else { return };
-        if self.sent_for.names.extract_if(.., |&mut (_, until)| until <= self.cx.now).count() > 0 {
-            self.sent_for.save(&mut *self.cx.disk, self.is_read_only);
-        }
-        for (name, _) in self.sent_for.names.clone() {
-            self.send(hub, ToHub::Query(NO_REQUEST, Query::Search(repeat_of(&name))));
-            self.cx.timers.set(Timer::SendOutAgain, self.cx.now + REPEAT_EVERY);
-        }
-    }
+/// The hub, unless this device is only serving itself while it looks for one.
+fn hub_that_meets_vehicles(duty: Duty, links: &Links) -> Option<LinkId> {
+    links.upstream.filter(|&hub| hub != LOCAL || duty.is_sequencing())
 }

@@ -2,24 +2,19 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use floodline_api::{Doubt, Refusal, Session};
+use floodline_api::{Refusal, Session};
 use floodline_disk::Disk;
-use floodline_fleet::{Role, SecretKey};
+use floodline_fleet::SecretKey;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use super::counts::Counts;
 use super::sights::AND_MORE;
 use super::{History, Moment, Seen};
-use crate::camp::election;
-use crate::custody::holdings::Holdings;
-use crate::link::message::Bond;
+use crate::Millis;
 use crate::member::{LocalView, Outbox, Recovery};
-use crate::repair::catch_up::{CampLogs, CatchUp};
+use crate::repair::catch_up::CatchUp;
 use crate::storage::rows::{decode, encode};
-use crate::timers::Timer;
 use crate::version::VersionVector;
-use crate::{LinkId, Millis, Replica};
 
 const TOKEN: &str = "session token";
 /// Room for thousands of streams, where a token usually names a few. It still fits in a request's headers.
@@ -74,6 +69,15 @@ impl Token {
             bytes.extend(secret.tag(TOKEN, &bytes));
         }
         Session(URL_SAFE_NO_PAD.encode(bytes))
+    }
+
+    /// This disk may be a backup from before the client was shown newer counts.
+    pub fn may_have_newer_counts(&self) -> bool {
+        self.moment.is_some()
+    }
+
+    pub fn record_past(&self, mut recorder: super::history::Recorder) {
+        recorder.note_past(&self.seen.base, Some(self.seen.updates.lasts().chain(self.last_write)));
     }
 }
 
@@ -169,97 +173,18 @@ impl Sessions<'_> {
         let forgotten = self.past.heads.lasts().any(|write| !self.local.remembers(write));
         forgotten || self.past.is_behind(self.local.log.vector()) || token.is_some_and(behind)
     }
-}
 
-impl Replica {
-    /// What a client saw before the device lost its disk, the device has shown too, and its next write depends on.
-    pub(super) fn inherit(&mut self, token: &Token, request: u64) {
-        if !token.is_authentic {
-            return;
-        }
-        let forgot_write =
-            forgotten_write(&*self.cx.disk, &self.outbox, self.me.device, &self.history, token).is_some();
-        let forgot_moment = token.moment.is_some_and(|moment| !self.history.has_lived_through(&*self.cx.disk, moment));
-        if token.device == self.me.device
-            && (forgot_write || forgot_moment || token.shown > self.history.records_shown())
-        {
-            self.note_forgotten_records(request);
-        }
-        if !has_recorded(&*self.cx.disk, self.me.device, &self.history, token) {
-            if !self.is_read_only && token.moment.is_some() {
-                // This disk may be a backup from before the client was shown newer counts.
-                Counts::forget(&mut *self.cx.disk);
-            }
-            let updates = token.seen.updates.lasts();
-            self.recorder().note_past(&token.seen.base, Some(updates.chain(token.last_write)));
-        }
+    /// Whether the token shows that this device has had a disk which knew of more records.
+    pub(super) fn has_forgotten(&self, token: &Token) -> bool {
+        let LocalView { disk, me, outbox, .. } = self.local;
+        let forgot_write = forgotten_write(disk, outbox, me.device, self.history, token).is_some();
+        let forgot_moment = token.moment.is_some_and(|moment| !self.history.has_lived_through(disk, moment));
+        let forgot_records = token.shown > self.history.records_shown();
+        token.is_authentic && token.device == me.device && (forgot_write || forgot_moment || forgot_records)
     }
 
-    /// A peer has said what it has.
-    pub(crate) fn suspect_past(&mut self, id: LinkId, theirs: &VersionVector) {
-        // A peer that has been in another district has segments that this log needs only as editions.
-        let theirs = &theirs.iter().filter(|&(stream, n)| n > self.log.cuts().covered(stream)).collect();
-        if let Some(peer) = self.links.peer(id).filter(|peer| peer.bond == Bond::Camp) {
-            self.past.note_camp_log(peer.device, theirs, self.log.vector(), self.me.role == Role::Shelter, self.cx.now);
-        } else {
-            self.past.note_far_log(theirs, self.log.vector());
-        }
-        if self.past.is_waiting() {
-            self.cx.timers.set(Timer::Lag, self.cx.now);
-        }
-    }
-
-    /// A peer has a receipt of this device's that its disk does not remember.
-    pub(crate) fn learn_of_past(&mut self, pledged: &Holdings) {
-        if self.me.role == Role::Shelter {
-            self.past.note_receipt(&mut *self.cx.disk, &pledged.ends(), self.log.vector(), self.cx.now);
-            self.cx.timers.set(Timer::Lag, self.cx.now);
-        }
-    }
-
-    /// Makes do with what the log has.
-    pub(super) fn give_up_past(&mut self) {
-        self.past.stop_waiting(&mut *self.cx.disk);
-        election::reconsider(&mut self.cx);
-        self.cx.timers.set(Timer::Requests, self.cx.now);
-    }
-
-    /// A peer has sent all that it can. What even a vehicle did not bring may be gone for good.
-    pub(crate) fn settle_past(&mut self, id: LinkId) {
-        if self.exchanges.has_caught_up_with(&self.log, id) {
-            self.note_caught_up_after_repair(id);
-            if self.strays.spans().next().is_none() {
-                // The peer has made good what it could of any marks of "do not disclose" that were lost.
-                super::settle_doubt(&mut *self.cx.disk, Doubt::PartOfADrive);
-                if !self.withholding().is_rolled_back() {
-                    super::settle_doubt(&mut *self.cx.disk, Doubt::Repaired);
-                }
-            }
-            if self.past.is_behind(self.log.vector()) && self.links.peer(id).is_some_and(|peer| peer.bond != Bond::Camp)
-            {
-                self.give_up_past();
-            }
-        }
-        self.review_past();
-    }
-
-    /// The log has grown or time has passed, and the device may have caught up.
-    pub(crate) fn review_past(&mut self) {
-        if !self.past.is_waiting() {
-            return;
-        }
-        let mut camp = CampLogs::default();
-        for (&id, exchange) in self.exchanges.iter() {
-            if self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Camp) {
-                camp.union.merge(&exchange.confirmed);
-                camp.is_any_drained |= exchange.peer_drained;
-            }
-        }
-        self.past.review(&mut *self.cx.disk, self.log.vector(), &camp, self.cx.now);
-        if let Some(at) = self.past.next_review(self.cx.now) {
-            self.cx.timers.set(Timer::Lag, at);
-        }
-        election::reconsider(&mut self.cx);
-        self.cx.timers.set(Timer::Requests, self.cx.now);
+    /// Whether the client was shown something that this disk has not recorded.
+    pub(super) fn must_inherit(&self, token: &Token) -> bool {
+        token.is_authentic && !has_recorded(self.local.disk, self.local.me.device, self.history, token)
     }
 }

@@ -5,9 +5,9 @@ use std::collections::{BTreeSet, VecDeque};
 use floodline_api::Reply;
 use floodline_record::{Record, RecordId, UpdateId};
 
-use crate::Replica;
+use crate::context::Context;
 use crate::link::message::Answer;
-use crate::member::{LocalView, Pinning};
+use crate::member::{Cache, LocalView, Pinning};
 use crate::version::HighWaterMarks;
 
 /// The most fields in all glimpses together. The latest is kept whatever its size.
@@ -68,6 +68,33 @@ impl ShownCopies {
     pub fn have_shown(&self, update: UpdateId) -> bool {
         self.writers.has(update)
     }
+
+    /// Keeps those of the copies that the reply shows, and returns their records.
+    pub(super) fn note_shown(
+        &mut self,
+        cx: &mut Context,
+        cache: &mut Cache,
+        mut shown_copies: Vec<ShownCopy>,
+        reply: &Reply,
+    ) -> Vec<RecordId> {
+        let shown: BTreeSet<_> = match reply {
+            Reply::Reading(reading) => reading.view().map(|view| view.id).into_iter().collect(),
+            Reply::Found(found) => found.hits.iter().filter_map(|hit| Some(hit.summary.as_ref()?.id)).collect(),
+            Reply::Listing(listing) => listing.records.iter().map(|view| view.id).collect(),
+            _ => return Vec::new(),
+        };
+        shown_copies.retain(|shown_copy| shown.contains(&shown_copy.id));
+        for id in shown {
+            if cache.pinning(id) == Some(Pinning::Lent) && shown_copies.iter().all(|shown_copy| shown_copy.id != id) {
+                // It came from the lease, so no answer has renewed that.
+                cache.renew_lease(cx, id);
+                shown_copies.extend(cache.get(&*cx.disk, id).map(|record| ShownCopy { id, record, is_whole: true }));
+            }
+        }
+        let records = shown_copies.iter().map(|shown_copy| shown_copy.id).collect();
+        shown_copies.into_iter().for_each(|shown_copy| self.add(shown_copy));
+        records
+    }
 }
 
 impl LocalView<'_> {
@@ -75,34 +102,5 @@ impl LocalView<'_> {
     pub(super) fn shown_copies_in(&self, answer: &Answer) -> Vec<ShownCopy> {
         let unkept = answer.copies().into_iter().filter(|(id, ..)| self.has_cache() && !self.cache.keeps(*id));
         unkept.map(|(id, record, is_whole)| ShownCopy { id, record: record.clone(), is_whole }).collect()
-    }
-}
-
-impl Replica {
-    pub(super) fn note_shown(&mut self, mut shown_copies: Vec<ShownCopy>, reply: &Reply) {
-        let shown: BTreeSet<_> = match reply {
-            Reply::Reading(reading) => reading.view().map(|view| view.id).into_iter().collect(),
-            Reply::Found(found) => found.hits.iter().filter_map(|hit| Some(hit.summary.as_ref()?.id)).collect(),
-            Reply::Listing(listing) => listing.records.iter().map(|view| view.id).collect(),
-            _ => return,
-        };
-        shown_copies.retain(|shown_copy| shown.contains(&shown_copy.id));
-        for id in shown {
-            if self.cache.pinning(id) == Some(Pinning::Lent)
-                && shown_copies.iter().all(|shown_copy| shown_copy.id != id)
-            {
-                // It came from the lease, so no answer has renewed that.
-                self.cache.renew_lease(&mut self.cx, id);
-                shown_copies.extend(self.cache.get(&*self.cx.disk, id).map(|record| ShownCopy {
-                    id,
-                    record,
-                    is_whole: true,
-                }));
-            }
-        }
-        for shown_copy in shown_copies {
-            self.recorder().note_unkept(shown_copy.id);
-            self.clients.shown_copies.add(shown_copy);
-        }
     }
 }

@@ -187,7 +187,10 @@ impl Replica {
         }
 
         let restored = (rests_on != Some(record) && record != id).then_some(record);
-        rests_on.into_iter().chain(restored).for_each(|record| self.keep_lease(record));
+        rests_on
+            .into_iter()
+            .chain(restored)
+            .for_each(|record| self.cache.keep_lease(&mut self.cx, &mut self.links, record));
         if self.has_cache() && self.cache.pinning(record).is_none() {
             let pinning = if record == id { Pinning::Unconfirmed } else { Pinning::Blind };
             self.cache.keep(&mut *self.cx.disk, record, pinning, &Record::default());

@@ -129,7 +129,7 @@ impl Replica {
             heads.merge(&self.log.heads_within(&*self.cx.disk, &safe, positions));
             positions.merge(&safe);
             self.publish_anchor();
-            self.review_all_awaited();
+            self.hub.review_all_awaited(&mut self.cx, &mut self.links, &mut self.exchanges);
         }
     }
 

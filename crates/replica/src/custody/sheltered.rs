@@ -6,10 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use floodline_disk::Table;
 use floodline_fleet::Role;
 
-use crate::Replica;
+use crate::bodies::BodyStore;
 use crate::custody::COPIES;
 use crate::gossip::state::GossipState;
 use crate::log::indexed::IndexedLog;
@@ -46,32 +45,36 @@ impl Sheltered {
     pub(crate) fn has(&self, span: Span) -> bool {
         self.0.as_ref().is_some_and(|sheltered| sheltered.has(span))
     }
-}
 
-impl Replica {
-    /// The oldest segments that may go, so as to leave about `keep` bytes of them.
-    pub(crate) fn spare_segments(&mut self, keep: u64) -> Vec<Offset> {
-        self.sheltered.find(&self.gossip, &self.membership, &self.log);
-        let (mut spare, mut left) = (Vec::new(), self.cx.disk.bytes(Table::Segments));
+    /// The oldest segments that may go, so as to free about `excess` bytes.
+    pub(crate) fn spare_segments(
+        &mut self,
+        role: Role,
+        membership: &Membership,
+        gossip: &GossipState,
+        log: &IndexedLog,
+        body_store: &BodyStore,
+        mut excess: u64,
+    ) -> Vec<Offset> {
+        self.find(gossip, membership, log);
+        let mut spare = Vec::new();
         // Receipts speak of an edition only through the segments that depend on it, and a border carrier or a quiet district
         // has none. So an edition may go, unless a later segment that is not yet safe depends on it.
-        let cuts = self.log.cuts();
+        let cuts = log.cuts();
         let is_published = |span: Span| cuts.is_of_editions(span.stream) || cuts.covered(span.stream) >= span.last;
-        let is_exposed = |span| !is_published(span) && !self.sheltered.has(span);
-        let last_exposed = self.log.items_from(0).rfind(|(_, item)| is_exposed(item.span)).map(|(offset, _)| offset);
-        for (offset, &Item { span, sealed, bytes, .. }) in self.log.items_from(0) {
-            if left <= keep || !sealed {
+        let is_exposed = |span| !is_published(span) && !self.has(span);
+        let last_exposed = log.items_from(0).rfind(|(_, item)| is_exposed(item.span)).map(|(offset, _)| offset);
+        for (offset, &Item { span, sealed, bytes, .. }) in log.items_from(0) {
+            if excess == 0 || !sealed {
                 break;
             }
             // A body that is held here is no use without its summary.
             let is_spare_edition = Some(offset) > last_exposed && cuts.is_of_editions(span.stream);
-            let is_sheltered = self.sheltered.has(span) || is_spare_edition;
-            if (is_sheltered && !self.body_store.has_any_of(span))
-                || self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role)
-            {
+            let is_sheltered = self.has(span) || is_spare_edition;
+            if (is_sheltered && !body_store.has_any_of(span)) || gossip.is_safe_elsewhere(membership, span, role) {
                 spare.push(offset);
-                left = left.saturating_sub(bytes.into());
-            } else if !is_sheltered && !self.log.floor().has(span) && cuts.covered(span.stream) < span.last {
+                excess = excess.saturating_sub(bytes.into());
+            } else if !is_sheltered && !log.floor().has(span) && cuts.covered(span.stream) < span.last {
                 // A published segment stays without holding up the rest. No receipt comes from a former district.
                 break;
             }

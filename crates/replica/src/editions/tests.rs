@@ -158,8 +158,12 @@ fn a_border_carrier_may_drop_editions_without_receipts_and_a_home_truck_may_not_
     bed.skip(PUBLISH_EVERY);
     bed.meet(LOCAL_TRUCK, TOWN[0]);
     bed.meet(TRUNK[0], TOWN[0]);
-    assert_eq!(bed.devices[TRUNK[0]].spare_segments(0), [0]);
-    assert_eq!(bed.devices[LOCAL_TRUCK].spare_segments(0), [1]);
+    let mut spare_at = |device: usize| {
+        let crate::Replica { me, membership, gossip, log, body_store, sheltered, .. } = &mut bed.devices[device];
+        sheltered.spare_segments(me.role, membership, gossip, log, body_store, u64::MAX)
+    };
+    assert_eq!(spare_at(TRUNK[0]), [0]);
+    assert_eq!(spare_at(LOCAL_TRUCK), [1]);
 }
 
 #[test]

@@ -178,7 +178,7 @@ impl Replica {
             Content::Asks(_) => self.publish_above(version, topic, &self.fetch_requests.asks()),
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
             Content::Holdings(old) => {
-                self.learn_of_past(&old);
+                self.past.learn_of_past(&mut self.cx, self.me.role, &self.log, &old);
                 let pledged = self.pledged_volumes().into_iter().find(|&(volume, _)| Topic::Holdings(volume) == topic);
                 self.publish_above(version, topic, &pledged.unwrap_or_default().1);
                 if let Topic::Holdings(volume) = topic

@@ -7,13 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_record::{Body, UpdateId};
 
+use crate::LinkId;
 use crate::context::Context;
 use crate::gossip::state::GossipState;
+use crate::hub::Hub;
+use crate::link::Links;
 use crate::link::fault::Fault;
 use crate::link::message::{ToHub, ToMember};
-use crate::member::Cache;
+use crate::member::{Cache, Outbox};
 use crate::timers::Timer;
-use crate::{LinkId, Replica};
 
 /// A member has one request at a time, so that its fresh writes do not queue behind many bodies.
 const BODIES_A_REQUEST: usize = 8;
@@ -32,14 +34,14 @@ pub(crate) fn ask_writers_soon(cx: &mut Context, gossip: &GossipState) {
     }
 }
 
-impl Replica {
-    pub(crate) fn ask_writers(&mut self) {
+impl Hub {
+    pub(crate) fn ask_writers(&mut self, cx: &mut Context, links: &mut Links, unanswered: Vec<UpdateId>) {
         let mut by_writer = BTreeMap::<_, BTreeSet<_>>::new();
-        for id in self.unanswered_bodies() {
+        for id in unanswered {
             by_writer.entry(id.writer.device).or_default().insert(id);
         }
         let mut requests = Vec::new();
-        for (&link, member) in self.hub.members.iter_mut().filter(|(_, member)| !member.asked.is_unanswered) {
+        for (&link, member) in self.members.iter_mut().filter(|(_, member)| !member.asked.is_unanswered) {
             let (wanted, asked) = (by_writer.remove(&member.device).unwrap_or_default(), &mut member.asked);
             asked.bodies.retain(|id| wanted.contains(id));
             let next: Vec<_> = wanted.difference(&asked.bodies).copied().take(BODIES_A_REQUEST).collect();
@@ -48,29 +50,31 @@ impl Replica {
             requests.extend(asked.is_unanswered.then_some((link, next)));
         }
         for (link, wanted) in requests {
-            self.send(link, ToMember::WantBodies(wanted));
+            links.send(cx, link, ToMember::WantBodies(wanted));
         }
     }
 
-    /// The member's part.
-    pub(crate) fn give_asked_bodies(&mut self, wanted: &[UpdateId]) -> Result<(), Fault> {
-        if wanted.len() > BODIES_A_REQUEST {
-            return Err(Fault::Overloaded);
-        }
-        let disk = &*self.cx.disk;
-        let mut bodies = Cache::find_bodies(disk, wanted);
-        bodies.extend(wanted.iter().filter_map(|&id| Some((id, self.outbox.body(disk, id)?))));
-        self.links.tell_hub(&mut self.cx, ToHub::Bodies(bodies));
-        Ok(())
-    }
-
-    pub(super) fn take_asked_bodies(&mut self, link: LinkId, mut bodies: BTreeMap<UpdateId, Body>) {
-        let Some(member) = self.hub.members.get_mut(&link) else { return };
+    /// A member has answered. Only the bodies that it was asked for are left.
+    pub(super) fn sift_asked_bodies(&mut self, link: LinkId, bodies: &mut BTreeMap<UpdateId, Body>) {
+        let Some(member) = self.members.get_mut(&link) else { return };
         member.asked.is_unanswered = false;
         bodies.retain(|id, _| member.asked.bodies.contains(id));
-        for (id, body) in bodies {
-            self.keep_as_answer(id, &body);
-        }
-        ask_writers_soon(&mut self.cx, &self.gossip);
     }
+}
+
+/// The member's part.
+pub(crate) fn give_asked_bodies(
+    cx: &mut Context,
+    outbox: &Outbox,
+    links: &mut Links,
+    wanted: &[UpdateId],
+) -> Result<(), Fault> {
+    if wanted.len() > BODIES_A_REQUEST {
+        return Err(Fault::Overloaded);
+    }
+    let disk = &*cx.disk;
+    let mut bodies = Cache::find_bodies(disk, wanted);
+    bodies.extend(wanted.iter().filter_map(|&id| Some((id, outbox.body(disk, id)?))));
+    links.tell_hub(cx, ToHub::Bodies(bodies));
+    Ok(())
 }

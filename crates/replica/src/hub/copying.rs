@@ -2,17 +2,20 @@
 
 use std::collections::BTreeSet;
 
+use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
+use crate::camp::discovery::Hearing;
+use crate::context::Context;
 use crate::custody::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Wanted};
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Standing};
 use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond};
-use crate::link::{LOCAL, Link, PONG_WITHIN, Shared};
+use crate::link::{LOCAL, Link, Links, PONG_WITHIN, Shared};
 use crate::log::Handed;
 use crate::storage::eviction::Use;
-use crate::sync::Exchange;
+use crate::sync::{Exchange, Exchanges};
 use crate::timers::Timer;
 use crate::version::Position;
 use crate::{LinkId, Millis, Replica};
@@ -25,6 +28,23 @@ pub(crate) const PARKED_AFTER: Millis = Millis::seconds(45);
 const SHORTEST_PAUSE: Millis = Millis::seconds(5);
 /// The writes that a member is remembered to hold. This only spares sending them again.
 const MAX_REMEMBERED: usize = 4096;
+
+impl Exchanges {
+    /// Stops the bulk on this device's links, both ways, except with a vehicle that is only passing.
+    fn pause_bulk(&mut self, cx: &mut Context, role: Role, hearing: &Hearing, links: &mut Links, span: Millis) {
+        let (now, until) = (cx.now, cx.now + span);
+        let is_news = |exchange: &Exchange| match span {
+            Millis(0) => now < exchange.yields_until,
+            _ => span >= SHORTEST_PAUSE && (until - exchange.yields_until).0 >= span.0 / 2,
+        };
+        let stays = |id| links.is_on_foot(role, id) || hearing.stay(cx.now, links, id) >= PARKED_AFTER;
+        let due = self.iter().filter(|&(&id, exchange)| exchange.bond != Bond::Thin && is_news(exchange) && stays(id));
+        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.entry(id).and_modify(|exchange| exchange.yields_until = until);
+            links.send(cx, id, Copying::Pause(span));
+        }
+    }
+}
 
 impl Replica {
     pub(crate) fn take_copying(&mut self, from: LinkId, message: Copying) -> Result<(), Fault> {
@@ -97,7 +117,7 @@ impl Replica {
                 self.exchanges.entry(from).and_modify(|exchange| exchange.yields_until = self.cx.now + span);
                 // Only its own hub may pause a device's other links.
                 if is_from_hub {
-                    self.pause_bulk(span);
+                    self.exchanges.pause_bulk(&mut self.cx, self.me.role, &self.hearing, &mut self.links, span);
                 }
             }
             Copying::Request(..) | Copying::Fetch(_) | Copying::BodyStore { .. } => return Err(Fault::OutOfTurn),
@@ -143,9 +163,11 @@ impl Replica {
             }
             self.send_packed(to, message);
         }
-        review.pause.into_iter().for_each(|span| self.pause_bulk(span));
+        review.pause.into_iter().for_each(|span| {
+            self.exchanges.pause_bulk(&mut self.cx, self.me.role, &self.hearing, &mut self.links, span)
+        });
         if !review.silent.is_empty() {
-            self.check_presence();
+            self.hub.check_presence(&mut self.cx, &mut self.links);
             // The presence check leaves out a keeper that has the whole log, but its repeater may have hung since.
             let relayed = review.silent.into_iter().filter(|id| self.links.get(id).is_some_and(Link::is_relayed));
             relayed.collect::<Vec<_>>().into_iter().for_each(|id| self.links.call_on(&mut self.cx, id));
@@ -154,7 +176,7 @@ impl Replica {
         let next_to_stay = far.filter(|&at| at > self.cx.now && !self.hub.relay.is_idle());
         review.again_at.into_iter().chain(next_to_stay).for_each(|at| self.cx.timers.set(Timer::Copies, at));
         if self.me.role.is_vehicle() && self.hub.relay.has_requests() {
-            self.health_check_soon();
+            self.hub.health_check_soon(&mut self.cx, self.me.role, &self.exchanges);
         }
     }
 
@@ -212,25 +234,5 @@ impl Replica {
             holders.extend(self.gossip.holders(body_range).filter(|&holder| !self.membership.is_lost(holder)));
         }
         holders
-    }
-
-    /// Stops the bulk on this device's links, both ways, except with a vehicle that is only passing.
-    fn pause_bulk(&mut self, span: Millis) {
-        let (now, until) = (self.cx.now, self.cx.now + span);
-        let is_news = |exchange: &Exchange| match span {
-            Millis(0) => now < exchange.yields_until,
-            _ => span >= SHORTEST_PAUSE && (until - exchange.yields_until).0 >= span.0 / 2,
-        };
-        let stays = |id| {
-            self.links.is_on_foot(self.me.role, id) || self.hearing.stay(self.cx.now, &self.links, id) >= PARKED_AFTER
-        };
-        let due = self
-            .exchanges
-            .iter()
-            .filter(|&(&id, exchange)| exchange.bond != Bond::Thin && is_news(exchange) && stays(id));
-        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.exchanges.entry(id).and_modify(|exchange| exchange.yields_until = until);
-            self.send(id, Copying::Pause(span));
-        }
     }
 }

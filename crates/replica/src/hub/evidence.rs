@@ -7,21 +7,23 @@ use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId, UpdateId};
 
+use crate::bodies::BodyStore;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::{COPIES, Holders, Receipt, Standing};
-use crate::gossip::state::Topic;
-use crate::hub::Hub;
-use crate::link::LOCAL;
+use crate::gossip::state::{GossipState, Topic};
+use crate::hub::{Hub, signer};
 use crate::link::fault::Fault;
-use crate::link::message::{Awaited, Bond, Evidence, Offer, ToHub, ToMember};
+use crate::link::message::{Awaited, Bond, Evidence, Offer, ToMember};
+use crate::link::{LOCAL, Links};
 use crate::log::Entry;
 use crate::log::indexed::IndexedLog;
 use crate::member::STUCK_AFTER;
 use crate::membership::Membership;
 use crate::storage::eviction::Use;
+use crate::sync::Exchanges;
 use crate::timers::Timer;
-use crate::version::{HighWaterMarks, Position, Span, Stream};
+use crate::version::{HighWaterMarks, Position, Stream};
 use crate::{LinkId, Millis, Replica};
 
 /// A new hub hears from its keepers before it concludes that nobody holds a write.
@@ -29,8 +31,6 @@ pub(super) const ROUNDUP_DELAY: Millis = Millis::seconds(10);
 const MAX_AWAITED: usize = 1 << 18;
 /// The most streams for which receipts are kept though the hub's log has nothing of them, and nobody awaits them.
 pub(super) const MAX_RECEIPTS: usize = 1 << 12;
-/// Every run of a hub leaves a stream for good, so a member that joins gives receipts for only this many unasked.
-const MAX_UNASKED: usize = 1 << 10;
 
 type Key = (Lane, Position, LinkId);
 
@@ -200,97 +200,97 @@ impl Hub {
             }
         }
     }
-}
 
-impl Replica {
-    /// A member's part: a receipt for each stream of which it now holds more.
-    pub(crate) fn give_receipts(&mut self, streams: BTreeSet<Stream>) {
-        self.pass_on_own_receipts(&streams);
-        if let Some(hub) = self.links.upstream.filter(|&hub| hub != LOCAL) {
-            for stream in streams {
-                self.send(hub, ToHub::Receipt(self.own_receipt(stream)));
-            }
-        }
+    /// Notices have come, and may speak of any write.
+    pub(crate) fn review_all_awaited(&mut self, cx: &mut Context, links: &mut Links, exchanges: &mut Exchanges) {
+        let streams: BTreeSet<_> = self.ledger.awaited.keys().map(|(_, position, _)| position.stream).collect();
+        self.ledger.unreviewed.extend(streams.into_iter().map(|stream| (stream, 0)));
+        self.ask_for_receipts(cx, links, exchanges);
     }
 
-    /// A member's receipts for the latest streams that it holds. Its hub asks for any other that a writer awaits.
-    pub(crate) fn give_latest_receipts(&mut self) {
-        let mut streams: BTreeSet<_> = self.body_store.held().streams().collect();
-        if streams.len() > MAX_UNASKED {
-            let (held, mut latest_first) = (std::mem::take(&mut streams), self.log.items_from(0).rev());
-            while streams.len() < MAX_UNASKED
-                && let Some((_, item)) = latest_first.next()
-            {
-                streams.extend(held.get(&item.span.stream));
-            }
-            drop(latest_first);
-            self.links.tell_hub(&mut self.cx, ToHub::MoreReceipts);
-        }
-        self.give_receipts(streams);
-    }
-
-    pub(crate) fn give_asked_receipts(&mut self, streams: Vec<Stream>) {
-        let is_held = |&stream: &Stream| self.body_store.has_any_of(Span { stream, first: 1, last: u32::MAX });
-        self.give_receipts(streams.into_iter().filter(is_held).collect());
-    }
-
-    pub(super) fn note_more_receipts(&mut self, member: LinkId) {
+    pub(super) fn note_more_receipts(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        exchanges: &mut Exchanges,
+        member: LinkId,
+    ) {
         if member != LOCAL {
-            self.hub.ledger.asked.insert(member, BTreeSet::new());
-            self.review_all_awaited();
+            self.ledger.asked.insert(member, BTreeSet::new());
+            self.review_all_awaited(cx, links, exchanges);
         }
     }
 
     /// Asks for the receipts that members have left out, and that the writes about to be reviewed may need.
-    fn ask_members_for_receipts(&mut self) {
-        let ledger = &self.hub.ledger;
+    fn ask_members_for_receipts(&mut self, cx: &mut Context, links: &mut Links) {
+        let ledger = &self.ledger;
         if ledger.asked.is_empty() {
             return;
         }
         let needed: Vec<_> = ledger.unreviewed.keys().copied().filter(|&stream| ledger.awaits(stream)).collect();
-        let unasked = self.hub.ledger.asked.iter_mut().map(|(&member, asked)| {
+        let unasked = self.ledger.asked.iter_mut().map(|(&member, asked)| {
             (member, needed.iter().copied().filter(|&stream| asked.insert(stream)).collect::<Vec<_>>())
         });
         for (member, streams) in unasked.filter(|(_, streams)| !streams.is_empty()).collect::<Vec<_>>() {
-            self.send(member, ToMember::WantReceipts(streams));
+            links.send(cx, member, ToMember::WantReceipts(streams));
         }
     }
 
-    pub(super) fn own_receipt(&self, stream: Stream) -> Receipt {
-        Receipt::sign(
-            &self.enrolment.secret,
-            self.me.device,
-            self.log_holes.pledgeable(&self.log, &self.body_store.held().within(stream)),
-        )
-    }
-
-    pub(super) fn take_receipt(&mut self, from: LinkId, receipt: Receipt) -> Result<(), Fault> {
-        if self.hub.members.get(&from).is_none_or(|member| member.device != receipt.holder) {
+    /// The stream that a member's receipt is for, if the receipt is worth keeping.
+    pub(super) fn check_receipt(
+        &self,
+        membership: &Membership,
+        log: &IndexedLog,
+        from: LinkId,
+        receipt: &Receipt,
+    ) -> Result<Option<Stream>, Fault> {
+        if self.members.get(&from).is_none_or(|member| member.device != receipt.holder) {
             return Err(Fault::Forged);
         }
-        let ledger = &self.hub.ledger;
+        let ledger = &self.ledger;
         let Some(stream) = receipt.holdings.streams().next() else {
-            return Ok(());
+            return Ok(None);
         };
-        let is_known =
-            self.log.vector().get(stream) > 0 || ledger.receipts.contains_key(&stream) || ledger.awaits(stream);
+        let is_known = log.vector().get(stream) > 0 || ledger.receipts.contains_key(&stream) || ledger.awaits(stream);
         if ledger.receipts.len() >= MAX_RECEIPTS && !is_known {
-            return Ok(());
+            return Ok(None);
         }
         // A false one would make the writer drop this hub.
-        receipt.verify(&self.membership)?;
-        self.pass_on_receipt(stream, &receipt);
-        let ledger = &mut self.hub.ledger;
+        receipt.verify(membership)?;
+        Ok(Some(stream))
+    }
+
+    pub(super) fn take_receipt(
+        &mut self,
+        cx: &mut Context,
+        body_store: &mut BodyStore,
+        stream: Stream,
+        receipt: Receipt,
+    ) {
+        let ledger = &mut self.ledger;
         let receipts = ledger.receipts.entry(stream).or_default();
         let before = receipts.remove(&receipt.holder).map(|old| old.holdings).unwrap_or_default();
         let news = receipt.holdings.beyond(&before).map(|body_range| body_range.span.first).min();
-        self.body_store.note_receipt(&before, &receipt.holdings);
+        body_store.note_receipt(&before, &receipt.holdings);
         receipts.insert(receipt.holder, receipt);
         news.into_iter().for_each(|n| ledger.review_from(Position { stream, n }));
-        self.hub.relay.review_soon(&mut self.cx);
-        Ok(())
+        self.relay.review_soon(cx);
     }
 
+    /// Whether a handheld hub, which may have been full earlier, has left some write to holders that will not take it on.
+    pub(crate) fn awaits_the_stalled(
+        &self,
+        role: Role,
+        membership: &Membership,
+        gossip: &GossipState,
+        body_store: &BodyStore,
+    ) -> bool {
+        let mut elsewhere = self.ledger.awaited().filter(|&body_range| !body_store.held().covers(body_range));
+        role == Role::Handheld && elsewhere.any(|body_range| gossip.holders_of(membership, body_range).is_stalled())
+    }
+}
+
+impl Replica {
     /// Whether a handheld hub can do without a bundle: three members have it, and one will take it to a vehicle itself.
     /// This is how a camp that fills up spreads what it holds.
     /// That member may never hear a vehicle, so a hub with room to spare takes a bundle that has been left too long.
@@ -351,13 +351,6 @@ impl Replica {
             *writes.entry(id).or_default() |= self.holders_at(lane, position).0.is_custodied();
         }
         writes.into_values().all(|is_custodied| is_custodied)
-    }
-
-    /// Whether a handheld hub, which may have been full earlier, has left some write to holders that will not take it on.
-    pub(crate) fn awaits_the_stalled(&self) -> bool {
-        let mut elsewhere = self.hub.ledger.awaited().filter(|&body_range| !self.body_store.held().covers(body_range));
-        self.me.role == Role::Handheld
-            && elsewhere.any(|body_range| self.gossip.holders_of(&self.membership, body_range).is_stalled())
     }
 
     /// Asks writers to hand in again whatever nobody is known to hold, as when a hub was lost just after taking it.
@@ -433,15 +426,8 @@ impl Replica {
         resends.into_iter().for_each(|(writer, writes)| self.send(writer, ToMember::Resend(writes)));
     }
 
-    /// Notices have come, and may speak of any write.
-    pub(crate) fn review_all_awaited(&mut self) {
-        let streams: BTreeSet<_> = self.hub.ledger.awaited.keys().map(|(_, position, _)| position.stream).collect();
-        self.hub.ledger.unreviewed.extend(streams.into_iter().map(|stream| (stream, 0)));
-        self.ask_for_receipts();
-    }
-
     pub(crate) fn send_evidence(&mut self) {
-        self.ask_members_for_receipts();
+        self.hub.ask_members_for_receipts(&mut self.cx, &mut self.links);
         let mut proofs: BTreeMap<LinkId, (Evidence, BTreeSet<(DeviceId, Stream)>)> = BTreeMap::new();
         for (stream, from) in std::mem::take(&mut self.hub.ledger.unreviewed) {
             for lane in Lane::BOTH {
@@ -487,7 +473,7 @@ impl Replica {
             let mut by_notice = BTreeSet::new();
             for (witness, stream) in needed {
                 match self.hub.ledger.receipts.get(&stream).and_then(|receipts| receipts.get(&witness)) {
-                    _ if witness == self.me.device => evidence.receipts.push(self.own_receipt(stream)),
+                    _ if witness == self.me.device => evidence.receipts.push(signer!(self).sign(stream)),
                     Some(receipt) => evidence.receipts.push(receipt.clone()),
                     None => _ = by_notice.insert(witness),
                 }

@@ -5,8 +5,11 @@ use floodline_record::UpdateId;
 use super::waiting::Wait;
 use crate::camp::election::Duty;
 use crate::client::Seen;
+use crate::context::Context;
 use crate::custody::Standing;
 use crate::custody::holdings::Lane;
+use crate::hub::Hub;
+use crate::link::Links;
 use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond, SyncMessage, ToMember};
 use crate::log::indexed::IndexedLog;
@@ -31,6 +34,16 @@ fn can_place(duty: &Duty, log: &IndexedLog, id: UpdateId, wait: &Wait) -> bool {
 
 pub(crate) fn can_place_now(duty: &Duty, log: &IndexedLog, handed: &Handed) -> bool {
     can_place(duty, log, handed.write.update.id, &Wait::of(handed))
+}
+
+impl Hub {
+    /// There is room again.
+    pub(crate) fn invite_refused(&mut self, cx: &mut Context, links: &mut Links) {
+        let refused = self.members.iter_mut().filter(|(_, member)| !member.refused.is_empty());
+        for (id, writes) in refused.map(|(&id, member)| (id, std::mem::take(&mut member.refused))).collect::<Vec<_>>() {
+            links.send(cx, id, ToMember::Resend(writes));
+        }
+    }
 }
 
 impl Replica {
@@ -74,14 +87,16 @@ impl Replica {
             return Ok(false);
         }
         if can_place(&self.duty, &self.log, id, &Wait::of(&handed)) {
-            self.pass_to_stragglers(&handed);
+            self.hub.pass_to_stragglers(&mut self.cx, &self.log, self.duty, &mut self.links, &self.exchanges, &handed);
             self.place(Some(from), handed);
             self.place_waiting();
             return Ok(true);
         }
         if !known {
             self.waiting.put(&mut *self.cx.disk, handed, None);
-            let others = self.exchanges.keys().copied().filter(|&to| to != from && self.would_hold(to));
+            let others = self.exchanges.keys().copied().filter(|&to| {
+                to != from && self.hub.would_hold(&self.log, self.duty, &self.links, &self.exchanges, to)
+            });
             others
                 .collect::<Vec<_>>()
                 .into_iter()
@@ -176,14 +191,6 @@ impl Replica {
             if from == Some(holder) {
                 self.hub.ledger.expect(holder, Awaited { id, position, lane, standing: Standing::Lasting });
             }
-        }
-    }
-
-    /// There is room again.
-    pub(crate) fn invite_refused(&mut self) {
-        let refused = self.hub.members.iter_mut().filter(|(_, member)| !member.refused.is_empty());
-        for (id, writes) in refused.map(|(&id, member)| (id, std::mem::take(&mut member.refused))).collect::<Vec<_>>() {
-            self.send(id, ToMember::Resend(writes));
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::link::message::{Bond, ToMember};
 use crate::link::{Link, Links, PONG_WITHIN, Shared};
 use crate::membership::Membership;
 use crate::storage::eviction::Room;
-use crate::sync::Exchange;
+use crate::sync::{Exchange, Exchanges};
 use crate::timers::Timer;
 use crate::version::{Position, VersionVector};
 use crate::{LinkId, Millis, Replica};
@@ -82,6 +82,25 @@ impl Hub {
         let mut members = keepers.iter().filter_map(|id| self.members.get(id));
         !keepers.is_empty() && !members.any(|member| is_independent(membership, me, member))
     }
+
+    pub(crate) fn health_check_soon(&self, cx: &mut Context, role: Role, exchanges: &Exchanges) {
+        let needs_a_camp = role.is_vehicle() && self.relay.has_requests() && !exchanges.is_empty();
+        if !self.keepers.is_empty() || needs_a_camp {
+            cx.timers.set(Timer::HealthCheck, cx.now + HEALTH_CHECK_AFTER);
+        }
+    }
+
+    /// A member has stalled, and so may any number of others have. Trying them in turn could take many minutes.
+    pub(super) fn check_presence(&mut self, cx: &mut Context, links: &mut Links) {
+        if cx.now < self.health_check.next_presence_check {
+            return;
+        }
+        self.health_check.next_presence_check = cx.now + CHECK_PRESENCE_EVERY;
+        let is_in_doubt = |id: &LinkId| !self.is_keeper(*id) || self.health_check.stalled.contains(id);
+        let others = self.neighbours().map(|(id, _)| id).filter(is_in_doubt);
+        others.collect::<Vec<_>>().into_iter().for_each(|id| links.ping(cx, id));
+        cx.timers.set(Timer::PresenceCheck, cx.now + PONG_WITHIN);
+    }
 }
 
 fn is_independent(membership: &Membership, me: DeviceId, member: &Member) -> bool {
@@ -99,14 +118,14 @@ impl Links {
     }
 }
 
-impl Replica {
-    pub(crate) fn health_check_soon(&mut self) {
-        let needs_a_camp = self.me.role.is_vehicle() && self.hub.relay.has_requests() && !self.exchanges.is_empty();
-        if !self.hub.keepers.is_empty() || needs_a_camp {
-            self.cx.timers.set(Timer::HealthCheck, self.cx.now + HEALTH_CHECK_AFTER);
-        }
-    }
+/// A vehicle has no members, so its own fresh writes rest on the hubs that it is linked to.
+fn check_on_camps(cx: &mut Context, links: &mut Links, exchanges: &Exchanges) {
+    let hubs = exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far).map(|(&id, _)| id);
+    hubs.collect::<Vec<_>>().into_iter().for_each(|id| links.ping(cx, id));
+    cx.timers.set(Timer::PresenceCheck, cx.now + PONG_WITHIN);
+}
 
+impl Replica {
     pub(crate) fn health_check(&mut self) {
         let (mut progress, mut stalled, mut behind) = (BTreeMap::new(), BTreeSet::new(), false);
         let health_check = &self.hub.health_check;
@@ -138,34 +157,15 @@ impl Replica {
             self.appoint(true);
         }
         if has_stalled {
-            self.check_presence();
+            self.hub.check_presence(&mut self.cx, &mut self.links);
         }
         if self.me.role.is_vehicle() && self.hub.relay.has_requests() {
-            self.check_on_camps();
+            check_on_camps(&mut self.cx, &mut self.links, &self.exchanges);
         }
         self.hub.relay.review_soon(&mut self.cx);
         if behind {
-            self.health_check_soon();
+            self.hub.health_check_soon(&mut self.cx, self.me.role, &self.exchanges);
         }
-    }
-
-    /// A member has stalled, and so may any number of others have. Trying them in turn could take many minutes.
-    pub(super) fn check_presence(&mut self) {
-        if self.cx.now < self.hub.health_check.next_presence_check {
-            return;
-        }
-        self.hub.health_check.next_presence_check = self.cx.now + CHECK_PRESENCE_EVERY;
-        let is_in_doubt = |id: &LinkId| !self.hub.is_keeper(*id) || self.hub.health_check.stalled.contains(id);
-        let others = self.hub.neighbours().map(|(id, _)| id).filter(is_in_doubt);
-        others.collect::<Vec<_>>().into_iter().for_each(|id| self.links.ping(&mut self.cx, id));
-        self.cx.timers.set(Timer::PresenceCheck, self.cx.now + PONG_WITHIN);
-    }
-
-    /// A vehicle has no members, so its own fresh writes rest on the hubs that it is linked to.
-    fn check_on_camps(&mut self) {
-        let hubs = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far).map(|(&id, _)| id);
-        hubs.collect::<Vec<_>>().into_iter().for_each(|id| self.links.ping(&mut self.cx, id));
-        self.cx.timers.set(Timer::PresenceCheck, self.cx.now + PONG_WITHIN);
     }
 
     /// The members that are running have had time to answer.
@@ -237,7 +237,7 @@ impl Replica {
                 member.laden = true;
             }
             self.exchanges.cargo_changed();
-            self.health_check_soon();
+            self.hub.health_check_soon(&mut self.cx, self.me.role, &self.exchanges);
         }
         self.pass_on_waiting();
     }

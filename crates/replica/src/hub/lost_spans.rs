@@ -11,15 +11,18 @@ use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use super::subscription::Subscription;
+use crate::camp::election::Duty;
+use crate::context::Context;
 use crate::custody::COPIES;
 use crate::gossip::state::GossipState;
 use crate::hub::Hub;
+use crate::link::Links;
 use crate::link::message::ToMember;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
 use crate::storage::rows::Rows;
 use crate::version::{Span, Stream, VersionVector};
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis};
 
 const KEY: &[u8] = b"forsaken";
 const GRACE: Millis = Millis::hours(24);
@@ -58,6 +61,66 @@ impl LostSpans {
     pub(super) fn meets(&self, log: &IndexedLog, needs: &VersionVector) -> bool {
         needs.iter().all(|(stream, n)| n <= log.known(stream).max(self.vector.get(stream)))
     }
+
+    /// A cache is never taken back over what its device has shown. That is for a person to ask.
+    pub(super) fn tell_of_loss(
+        &self,
+        cx: &mut Context,
+        log: &IndexedLog,
+        duty: Duty,
+        links: &mut Links,
+        member: LinkId,
+        cache: &VersionVector,
+    ) {
+        let ahead = cache.iter().map(|(stream, last)| Span { stream, first: log.known(stream) + 1, last });
+        let lost: Vec<_> = ahead.filter(|span| span.first <= span.last).collect();
+        if duty.is_sequencing() && !lost.is_empty() && self.meets(log, cache) {
+            links.send(cx, member, ToMember::LostSpans(lost));
+        }
+    }
+
+    /// Returns whether it has given up on any more positions.
+    pub(crate) fn review(
+        &mut self,
+        cx: &mut Context,
+        membership: &Membership,
+        gossip: &GossipState,
+        log: &IndexedLog,
+        duty: Duty,
+        hub: &Hub,
+    ) -> bool {
+        let parked = hub.members.values().filter_map(|member| match &member.subscription {
+            Subscription::Parked(parked) => Some((&parked.vector, &parked.witnesses[..])),
+            _ => None,
+        });
+        let (mut absent, mut lost) = (BTreeMap::new(), VersionVector::default());
+        for (needs, witnesses) in parked.filter(|_| duty.is_sequencing()) {
+            if self.meets(log, needs) || witnesses.iter().any(|&witness| hub.may_yet_bring(membership, witness)) {
+                continue;
+            }
+            let grace = if witnesses.len() >= COPIES { GRACE } else { LONG_GRACE };
+            for (stream, n) in needs
+                .beyond(log.vector())
+                .iter()
+                .filter(|&(stream, _)| !is_on_its_way(gossip, hub, membership, log, stream))
+            {
+                let absence = *self.absent.get(&stream).unwrap_or(&Absence { since: cx.now, contacts: 0 });
+                absent.insert(stream, absence);
+                if cx.now - absence.since >= grace && absence.contacts >= LEAST_CONTACTS {
+                    lost.raise(stream, n);
+                }
+            }
+        }
+        if absent != self.absent || !lost.is_empty() {
+            self.absent = absent;
+            self.vector.merge(&lost);
+            cx.disk.save(Table::State, KEY, self);
+        }
+        if !lost.is_empty() {
+            tracing::warn!(streams = lost.len(), "updates that a member has shown seem lost with all their holders");
+        }
+        !lost.is_empty()
+    }
 }
 
 impl Hub {
@@ -72,52 +135,4 @@ fn is_on_its_way(gossip: &GossipState, hub: &Hub, membership: &Membership, log: 
     let mut pledges = gossip.holdings().iter().filter(|&(&holder, _)| hub.may_yet_bring(membership, holder));
     pledges
         .any(|(_, holdings)| holdings.within(stream).body_ranges().any(|body_range| !log.vector().has(body_range.span)))
-}
-
-impl Replica {
-    /// A cache is never taken back over what its device has shown. That is for a person to ask.
-    pub(super) fn tell_of_loss(&mut self, member: LinkId, cache: &VersionVector) {
-        let ahead = cache.iter().map(|(stream, last)| Span { stream, first: self.log.known(stream) + 1, last });
-        let lost: Vec<_> = ahead.filter(|span| span.first <= span.last).collect();
-        if self.duty.is_sequencing() && !lost.is_empty() && self.lost_spans.meets(&self.log, cache) {
-            self.send(member, ToMember::LostSpans(lost));
-        }
-    }
-
-    pub(crate) fn review_lost_spans(&mut self) {
-        let parked = self.hub.members.values().filter_map(|member| match &member.subscription {
-            Subscription::Parked(parked) => Some((&parked.vector, &parked.witnesses[..])),
-            _ => None,
-        });
-        let (mut absent, mut lost) = (BTreeMap::new(), VersionVector::default());
-        for (needs, witnesses) in parked.filter(|_| self.duty.is_sequencing()) {
-            if self.lost_spans.meets(&self.log, needs)
-                || witnesses.iter().any(|&witness| self.hub.may_yet_bring(&self.membership, witness))
-            {
-                continue;
-            }
-            let grace = if witnesses.len() >= COPIES { GRACE } else { LONG_GRACE };
-            for (stream, n) in needs
-                .beyond(self.log.vector())
-                .iter()
-                .filter(|&(stream, _)| !is_on_its_way(&self.gossip, &self.hub, &self.membership, &self.log, stream))
-            {
-                let absence =
-                    *self.lost_spans.absent.get(&stream).unwrap_or(&Absence { since: self.cx.now, contacts: 0 });
-                absent.insert(stream, absence);
-                if self.cx.now - absence.since >= grace && absence.contacts >= LEAST_CONTACTS {
-                    lost.raise(stream, n);
-                }
-            }
-        }
-        if absent != self.lost_spans.absent || !lost.is_empty() {
-            self.lost_spans.absent = absent;
-            self.lost_spans.vector.merge(&lost);
-            self.cx.disk.save(Table::State, KEY, &self.lost_spans);
-        }
-        if !lost.is_empty() {
-            tracing::warn!(streams = lost.len(), "updates that a member has shown seem lost with all their holders");
-            self.retry_parked(true);
-        }
-    }
 }

@@ -10,6 +10,7 @@ mod keepers;
 mod last_copies;
 mod lost_spans;
 mod own_bodies;
+mod own_receipts;
 mod parts;
 mod questions;
 pub(crate) mod subscription;
@@ -30,6 +31,7 @@ use self::far_receipts::FarReceipts;
 use self::keepers::HealthCheck;
 pub(crate) use self::lost_spans::LostSpans;
 use self::own_bodies::AwaitedBodies;
+pub(crate) use self::own_receipts::{ReceiptSigner, signer};
 use self::parts::Outgoing;
 use self::subscription::Subscription;
 pub(crate) use self::unshown::StandIns;
@@ -37,6 +39,7 @@ pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
 use self::written::{Gap, GapQueue};
 use crate::camp::election;
+use crate::camp::sealing::LEAN_SEAL;
 use crate::context::Context;
 use crate::custody::copies::Relay;
 use crate::custody::holdings::BodyRange;
@@ -260,18 +263,31 @@ impl Replica {
             ToHub::Await(writes) => self.hub.await_writes(&mut self.cx, id, writes),
             ToHub::Subscribe(subscribe) => self.subscribe(id, subscribe)?,
             ToHub::Watch(record) => self.hub.watch(id, record)?,
-            ToHub::WatchNew(record) => self.watch_new(id, record)?,
+            ToHub::WatchNew(record) => self.hub.watch_new(&mut self.cx, &self.log, &mut self.links, id, record)?,
             ToHub::Return(leases) => self.hub.take_back(id, leases)?,
             ToHub::Fetch(record) => self.fetch_requests.request_fetch(&mut self.cx, record),
             ToHub::Query(number, query) => self.query(id, number, &query)?,
             ToHub::NextPart { wants_the_rest } => {
                 self.hub.send_next_part(&mut self.cx, &mut self.links, id, wants_the_rest)
             }
-            ToHub::ListWritten(listed) => self.list_written(id, &listed),
+            ToHub::ListWritten(listed) => {
+                self.hub.list_written(&mut self.cx, self.me.device, &self.log, &mut self.links, id, &listed)
+            }
             ToHub::SendBodies(wanted) => self.send_bodies(id, &wanted)?,
-            ToHub::Bodies(bodies) => self.take_asked_bodies(id, bodies),
-            ToHub::Receipt(receipt) => self.take_receipt(id, receipt)?,
-            ToHub::MoreReceipts => self.note_more_receipts(id),
+            ToHub::Bodies(mut bodies) => {
+                self.hub.sift_asked_bodies(id, &mut bodies);
+                for (write, body) in bodies {
+                    self.keep_as_answer(write, &body);
+                }
+                asking_writers::ask_writers_soon(&mut self.cx, &self.gossip);
+            }
+            ToHub::Receipt(receipt) => {
+                if let Some(stream) = self.hub.check_receipt(&self.membership, &self.log, id, &receipt)? {
+                    self.exchanges.pass_on_receipt(&mut self.cx, &mut self.links, stream, &receipt);
+                    self.hub.take_receipt(&mut self.cx, &mut self.body_store, stream, receipt);
+                }
+            }
+            ToHub::MoreReceipts => self.hub.note_more_receipts(&mut self.cx, &mut self.links, &mut self.exchanges, id),
             ToHub::Room(room) => {
                 member.room = room;
                 if !member.is_full() {
@@ -283,6 +299,34 @@ impl Replica {
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn release_held_back(&mut self) {
+        for (id, message) in self.hub.take_releasable(self.me.role, &self.log, &self.exchanges) {
+            if let Err(fault) = self.hub.deliver(&mut self.cx, &mut self.links, id, message) {
+                self.drop_link(id, fault);
+            }
+        }
+    }
+
+    /// Sends a member something that rests on the log as it is now.
+    ///
+    /// A member keeps no log, and its next write will depend on whatever it is shown. Were that lost with
+    /// two devices, the write could never be shown. So it is shown only what is on three disks.
+    pub(super) fn tell(&mut self, id: LinkId, message: ToMember) {
+        if id == LOCAL {
+            self.send(id, message);
+        } else if let Some(member) = self.hub.members.get_mut(&id) {
+            let is_awaited = matches!(message, ToMember::Answer(_));
+            member.held_back.push_back((self.log.frontier().clone(), message));
+            self.hub.holding_back.insert(id);
+            if is_awaited
+                && self.hub.keepers.iter().any(|&keeper| self.backlog_bytes(keeper) > holding_back::BUSY_BYTES)
+            {
+                // A client is waiting. Loose entries go with their bodies and after older ones, but segments go first.
+                self.cx.timers.set(Timer::Seal, self.last_seal + LEAN_SEAL);
+            }
+        }
     }
 }
 

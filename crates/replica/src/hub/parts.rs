@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_record::{Body, Record, RecordId, UpdateId};
 
+use crate::LinkId;
 use crate::context::Context;
 use crate::hub::Hub;
 use crate::link::Links;
 use crate::link::fault::Fault;
 use crate::link::message::{Part, ToMember};
 use crate::storage::rows::encode;
-use crate::{LinkId, Replica};
 
 /// A longer message goes in parts.
 const MAX_WHOLE_BYTES: usize = 1 << 20;
@@ -82,24 +82,31 @@ impl Hub {
             links.send(cx, id, ToMember::Part(part));
         }
     }
-}
 
-impl Replica {
     /// Refreshes and answers keep their order. Other messages may overtake them.
-    pub(super) fn deliver(&mut self, id: LinkId, message: ToMember) {
-        let Some(outgoing) = self.hub.members.get_mut(&id).map(|member| &mut member.outgoing) else { return };
+    pub(super) fn deliver(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        id: LinkId,
+        message: ToMember,
+    ) -> Result<(), Fault> {
+        let Some(outgoing) = self.members.get_mut(&id).map(|member| &mut member.outgoing) else { return Ok(()) };
         if !matches!(message, ToMember::Refresh(_) | ToMember::Answer(_)) {
-            return self.send(id, message);
+            links.send(cx, id, message);
+            return Ok(());
         }
         let (bytes, is_idle) = (encode(&message), outgoing.messages.is_empty());
         if is_idle && bytes.len() <= MAX_WHOLE_BYTES {
-            return self.send(id, message);
+            links.send(cx, id, message);
+            return Ok(());
         }
         outgoing.messages.push_back((bytes, records_changed_by(&message)));
         if outgoing.backlog() > MAX_BACKLOG_BYTES {
-            self.drop_link(id, Fault::Overloaded);
+            return Err(Fault::Overloaded);
         } else if is_idle && let Some(part) = outgoing.next_part() {
-            self.send(id, ToMember::Part(part));
+            links.send(cx, id, ToMember::Part(part));
         }
+        Ok(())
     }
 }

@@ -63,7 +63,7 @@ impl Replica {
             _ => {}
         }
         self.refresh(id);
-        let is_too_large = matches!(query, Query::Marks { .. }) && !self.can_send_marks();
+        let is_too_large = matches!(query, Query::Marks { .. }) && !marks::can_send_marks(&self.log);
         let mut answer =
             if is_too_large { Answer::Nothing } else { shortened(self.answer(query), MAX_SENT_PAGE_BYTES) };
         if let (Query::Read { record, .. }, Answer::Copy { bodies, .. }) = (query, &mut answer)
@@ -131,7 +131,18 @@ impl Replica {
                 &self.log,
                 &entries[..entries.len().min(MAX_LINKS_ASKED)],
             )),
-            Query::Marks { known } => Answer::Marks(self.marks_in_index(*known)),
+            Query::Marks { known } => {
+                let can_vouch = !self.me.role.is_vehicle() && !self.past.is_suspect(self.log.vector(), self.cx.now);
+                Answer::Marks(marks::marks_in_index(
+                    &mut self.cx,
+                    &self.log,
+                    &self.waiting,
+                    &self.stand_ins,
+                    &mut self.fetch_requests,
+                    can_vouch,
+                    *known,
+                ))
+            }
             Query::Custody { record, writer, known } => {
                 if self.are_custodied(*record, *writer, known) {
                     Answer::Custodied

@@ -7,9 +7,10 @@ use floodline_disk::Disk;
 use floodline_record::{DeviceId, Record, RecordId, Update, UpdateId};
 
 use super::{Hub, Member};
-use crate::link::LOCAL;
+use crate::context::Context;
 use crate::link::fault::Fault;
 use crate::link::message::{Lack, Refresh, Subscribe, ToMember};
+use crate::link::{LOCAL, Links};
 use crate::log::indexed::IndexedLog;
 use crate::member::{FIRM_LEASES, rescue, with_subjects};
 use crate::storage::log_holes::Holes;
@@ -138,6 +139,24 @@ impl Hub {
         let found = log.remake(disk, own.clone(), &recent);
         own.into_iter().filter_map(|record| with_subjects(&found, record)).flatten().collect()
     }
+
+    /// A copy would hide the first edits in it, and a member may one day have to write those again one by one.
+    pub(super) fn watch_new(
+        &mut self,
+        cx: &mut Context,
+        log: &IndexedLog,
+        links: &mut Links,
+        id: LinkId,
+        record: RecordId,
+    ) -> Result<(), Fault> {
+        self.watch(id, record)?;
+        let is_unheard_of = !log.is_early(record) && !log.writers().may_have(record);
+        if is_unheard_of && let Subscription::Live(feed) = self.subscription(id)? {
+            feed.owed.remove(&record);
+            links.send(cx, id, ToMember::Confirmed(record));
+        }
+        Ok(())
+    }
 }
 
 /// What brings an empty cache from that vector to the log's.
@@ -158,6 +177,16 @@ pub(crate) fn refresh_from(
     }
 }
 
+/// Whether the log can tell which of a member's writes it has. Placing the others again will settle that.
+fn is_sure_of(cx: &mut Context, log: &IndexedLog, links: &mut Links, id: LinkId, writes: &[UpdateId]) -> bool {
+    let unsure: Vec<_> = writes.iter().copied().filter(|&write| log.writers().is_unsure_of(write)).collect();
+    let is_sure = unsure.is_empty();
+    if !is_sure {
+        links.send(cx, id, ToMember::Resend(unsure));
+    }
+    is_sure
+}
+
 impl Replica {
     pub(super) fn subscribe(&mut self, id: LinkId, subscribe: Subscribe) -> Result<(), Fault> {
         if self.hub.watchers.len() + subscribe.records().count() + subscribe.lent.len() > MAX_WATCHED {
@@ -167,16 +196,6 @@ impl Replica {
         self.send(id, ToMember::Subscribed(crate::storage::rows::fingerprint(&subscribe)));
         self.try_subscription(id, subscribe);
         Ok(())
-    }
-
-    /// Whether the log can tell which of a member's writes it has. Placing the others again will settle that.
-    fn is_sure_of(&mut self, id: LinkId, writes: &[UpdateId]) -> bool {
-        let unsure: Vec<_> = writes.iter().copied().filter(|&write| self.log.writers().is_unsure_of(write)).collect();
-        let is_sure = unsure.is_empty();
-        if !is_sure {
-            self.send(id, ToMember::Resend(unsure));
-        }
-        is_sure
     }
 
     /// Whether the log has all that a cache has, or at least, after a while, all that its device has shown.
@@ -192,7 +211,7 @@ impl Replica {
     }
 
     fn try_subscription(&mut self, id: LinkId, mut subscribe: Subscribe) {
-        let is_sure = self.is_sure_of(id, &subscribe.beyond);
+        let is_sure = is_sure_of(&mut self.cx, &self.log, &mut self.links, id, &subscribe.beyond);
         let may_replay = is_sure && !subscribe.needs_copies && includes(&self.log, &subscribe);
         let updates = may_replay
             .then(|| missed(&*self.cx.disk, &self.log, &subscribe, &subscribe.own, &self.log.floor().clone()))
@@ -239,7 +258,14 @@ impl Replica {
                 self.cx.timers.set(Timer::Parked, due);
             }
             if is_sure && !is_ready {
-                self.tell_of_loss(id, &subscribe.vector);
+                self.lost_spans.tell_of_loss(
+                    &mut self.cx,
+                    &self.log,
+                    self.duty,
+                    &mut self.links,
+                    id,
+                    &subscribe.vector,
+                );
             }
             Subscription::Parked(subscribe)
         };
@@ -290,7 +316,7 @@ impl Replica {
         self.retry_parked(true);
         // A short disk may not keep them for long.
         self.refresh_members(false);
-        self.supplement_listings(records);
+        self.hub.supplement_listings(&mut self.cx, &self.log, &mut self.links, records);
         self.cx.actions.push(crate::Action::News(Vec::new()));
     }
 
@@ -330,17 +356,6 @@ impl Replica {
         if self.links.upstream == Some(LOCAL) {
             self.attach(Some(LOCAL));
         }
-    }
-
-    /// A copy would hide the first edits in it, and a member may one day have to write those again one by one.
-    pub(super) fn watch_new(&mut self, id: LinkId, record: RecordId) -> Result<(), Fault> {
-        self.hub.watch(id, record)?;
-        let is_unheard_of = !self.log.is_early(record) && !self.log.writers().may_have(record);
-        if is_unheard_of && let Subscription::Live(feed) = self.hub.subscription(id)? {
-            feed.owed.remove(&record);
-            self.send(id, ToMember::Confirmed(record));
-        }
-        Ok(())
     }
 
     pub(crate) fn feed_watchers(&mut self, updates: &[&Arc<Update>]) {
@@ -424,8 +439,10 @@ impl Replica {
         if id == LOCAL {
             refresh.frontier = self.log.basis().clone();
         }
-        if !refresh.copies.is_empty() || refresh.updates.iter().any(|update| update.id.writer.device != device) {
-            self.send_last_copies(id, &refresh);
+        let has_others_writes =
+            !refresh.copies.is_empty() || refresh.updates.iter().any(|update| update.id.writer.device != device);
+        if has_others_writes && !self.has_cache() {
+            self.hub.send_last_copies(&mut self.cx, &self.outbox, &mut self.links, &self.exchanges, id, &refresh);
         }
         self.tell(id, ToMember::Refresh(refresh));
     }

@@ -11,8 +11,10 @@ use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::camp::discovery::Hearing;
 use crate::camp::election::Duty;
 use crate::client::Seen;
+use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Standing};
+use crate::hub::Hub;
 use crate::index::Mentions;
 use crate::link::Links;
 use crate::link::message::{Awaited, Bond, Message, SyncMessage};
@@ -228,6 +230,22 @@ impl Waiting {
         let waiting = duty.has_unfit_hub(hearing).then(|| self.unplaced());
         waiting.into_iter().flatten().filter(move |(_, wait)| is_old(wait)).map(|(id, _)| id)
     }
+
+    /// They go as bulk, so that a fresh write is not queued behind them.
+    pub(crate) fn next_waiting(
+        &self,
+        disk: &dyn Disk,
+        duty: Duty,
+        exchanges: &mut Exchanges,
+        to: LinkId,
+    ) -> Option<Message> {
+        let due = &mut exchanges.get_mut(&to)?.waiting_due;
+        // A write from another camp has its copies already, and would only fill this camp's handhelds.
+        let is_due = |id| self.has_unplaced(id) && !(duty == Duty::Hub && self.is_carried(id));
+        let mut unplaced = std::iter::from_fn(|| due.pop_front()).filter(|&id| is_due(id));
+        let handed = unplaced.find_map(|id| self.load(disk, id))?;
+        Some(SyncMessage::Waiting(Box::new(handed)).into())
+    }
 }
 
 impl Exchanges {
@@ -251,42 +269,61 @@ impl Exchanges {
     }
 }
 
-impl Replica {
-    fn is_short_of_keepers(&self) -> bool {
+impl Hub {
+    fn is_short_of_keepers(&self, log: &IndexedLog, duty: Duty, links: &Links, exchanges: &Exchanges) -> bool {
         let able =
-            self.hub.keepers.iter().filter(|&&link| {
-                self.hub.has_room_at(link) && !self.exchanges.is_straggler(&self.links, &self.log, link)
-            });
-        self.duty == Duty::Hub && able.count() < COPIES - 1
+            self.keepers.iter().filter(|&&link| self.has_room_at(link) && !exchanges.is_straggler(links, log, link));
+        duty == Duty::Hub && able.count() < COPIES - 1
     }
 
     /// It can still hold a write as one that waits.
-    pub(super) fn pass_to_stragglers(&mut self, handed: &Handed) {
-        if self.is_short_of_keepers() {
-            for to in self
-                .exchanges
+    pub(super) fn pass_to_stragglers(
+        &self,
+        cx: &mut Context,
+        log: &IndexedLog,
+        duty: Duty,
+        links: &mut Links,
+        exchanges: &Exchanges,
+        handed: &Handed,
+    ) {
+        if self.is_short_of_keepers(log, duty, links, exchanges) {
+            for to in exchanges
                 .keys()
                 .copied()
-                .filter(|&to| {
-                    self.exchanges.is_straggler(&self.links, &self.log, to) && self.links.has_compared_memberships(to)
-                })
+                .filter(|&to| exchanges.is_straggler(links, log, to) && links.has_compared_memberships(to))
                 .collect::<Vec<_>>()
             {
-                self.send(to, SyncMessage::Waiting(Box::new(handed.clone())));
+                links.send(cx, to, SyncMessage::Waiting(Box::new(handed.clone())));
             }
         }
     }
 
     /// A waiting write is held by its camp's keepers, and by whomever a camp that has too few meets.
-    pub(super) fn would_hold(&self, link: LinkId) -> bool {
-        self.hub.has_room_at(link)
-            && !self.exchanges.is_thin(link)
-            && (self.hub.is_keeper(link) || self.links.upstream == Some(link) || self.is_short_of_keepers())
+    pub(super) fn would_hold(
+        &self,
+        log: &IndexedLog,
+        duty: Duty,
+        links: &Links,
+        exchanges: &Exchanges,
+        link: LinkId,
+    ) -> bool {
+        self.has_room_at(link)
+            && !exchanges.is_thin(link)
+            && (self.is_keeper(link)
+                || links.upstream == Some(link)
+                || self.is_short_of_keepers(log, duty, links, exchanges))
     }
+}
 
+impl Replica {
     /// Gives the waiting writes to each peer that should now hold them, and did not before.
     pub(crate) fn pass_on_waiting(&mut self) {
-        let holders = self.exchanges.keys().copied().filter(|&link| self.would_hold(link)).collect();
+        let holders = self
+            .exchanges
+            .keys()
+            .copied()
+            .filter(|&link| self.hub.would_hold(&self.log, self.duty, &self.links, &self.exchanges, link))
+            .collect();
         let before = std::mem::replace(&mut self.hub.holding_waiting, holders);
         for to in self.hub.holding_waiting.difference(&before).copied().collect::<Vec<_>>() {
             self.exchanges.pass_waiting_to(&self.waiting, to, self.waiting.unplaced().map(|(id, _)| id).collect());
@@ -304,16 +341,6 @@ impl Replica {
             Some(hub) => self.exchanges.pass_waiting_to(&self.waiting, hub, last_copies),
             None => self.place_waiting(),
         }
-    }
-
-    /// They go as bulk, so that a fresh write is not queued behind them.
-    pub(crate) fn next_waiting(&mut self, to: LinkId) -> Option<Message> {
-        let due = &mut self.exchanges.get_mut(&to)?.waiting_due;
-        // A write from another camp has its copies already, and would only fill this camp's handhelds.
-        let is_due = |id| self.waiting.has_unplaced(id) && !(self.duty == Duty::Hub && self.waiting.is_carried(id));
-        let mut unplaced = std::iter::from_fn(|| due.pop_front()).filter(|&id| is_due(id));
-        let handed = unplaced.find_map(|id| self.waiting.load(&*self.cx.disk, id))?;
-        Some(SyncMessage::Waiting(Box::new(handed)).into())
     }
 
     /// A keeper makes its own bundles of the writes that it was passed, once it has their summaries. Were they sent

@@ -8,13 +8,15 @@ use std::ops::RangeInclusive;
 use floodline_disk::Disk;
 use floodline_record::{DeviceId, Record, RecordId, UpdateId, Writer};
 
+use crate::LinkId;
 use crate::bodies::FetchRequests;
+use crate::context::Context;
 use crate::hub::Hub;
+use crate::link::Links;
 use crate::link::message::{ToMember, WrittenPage};
 use crate::log::indexed::IndexedLog;
 use crate::storage::rows::encode;
 use crate::version::HighWaterMarks;
-use crate::{LinkId, Replica};
 
 /// What a record takes in a member's cache and its list of what to recover, besides its own bytes.
 const ROW_OVERHEAD_BYTES: u64 = 128;
@@ -123,30 +125,40 @@ impl Hub {
             fetch_requests.inquire_after_record(write);
         }
     }
-}
 
-impl Replica {
-    pub(super) fn list_written(&mut self, id: LinkId, listed: &HighWaterMarks) {
-        let device = self.links.peer(id).map_or(self.me.device, |peer| peer.device);
-        let (page, gap) =
-            (self.hub.written_page(&*self.cx.disk, &self.log, device, listed), gap(&self.log, device, listed));
-        if let Some((member, gap)) = self.hub.members.get_mut(&id).zip(gap) {
+    pub(super) fn list_written(
+        &mut self,
+        cx: &mut Context,
+        me: DeviceId,
+        log: &IndexedLog,
+        links: &mut Links,
+        id: LinkId,
+        listed: &HighWaterMarks,
+    ) {
+        let device = links.peer(id).map_or(me, |peer| peer.device);
+        let (page, gap) = (self.written_page(&*cx.disk, log, device, listed), gap(log, device, listed));
+        if let Some((member, gap)) = self.members.get_mut(&id).zip(gap) {
             // The floor may have risen since an earlier page.
             member.gap = Some(Gap { listed: member.gap.take().map_or(gap.listed, |it| it.listed), ..gap });
         }
-        self.send(id, ToMember::Written(page));
+        links.send(cx, id, ToMember::Written(page));
     }
 
     /// A shelter's copies of these records have come, and some may be from members' gaps.
-    pub(super) fn supplement_listings(&mut self, records: &[RecordId]) {
+    pub(super) fn supplement_listings(
+        &self,
+        cx: &mut Context,
+        log: &IndexedLog,
+        links: &mut Links,
+        records: &[RecordId],
+    ) {
         let mut pages = Vec::new();
-        for (&id, member) in &self.hub.members {
+        for (&id, member) in &self.members {
             let Some(gap) = &member.gap else { continue };
-            let is_theirs =
-                |&id: &RecordId| self.log.index().get(&*self.cx.disk, id).is_some_and(|it| gap.has_write_to(id, &it));
-            let theirs = with_sizes(&*self.cx.disk, &self.log, records.iter().copied().filter(is_theirs));
+            let is_theirs = |&id: &RecordId| log.index().get(&*cx.disk, id).is_some_and(|it| gap.has_write_to(id, &it));
+            let theirs = with_sizes(&*cx.disk, log, records.iter().copied().filter(is_theirs));
             pages.extend((!theirs.is_empty()).then(|| (id, WrittenPage::supplement(theirs))));
         }
-        pages.into_iter().for_each(|(id, page)| self.send(id, ToMember::Written(page)));
+        pages.into_iter().for_each(|(id, page)| links.send(cx, id, ToMember::Written(page)));
     }
 }

@@ -211,7 +211,7 @@ impl Replica {
         }
         if bond == Bond::Far {
             self.drop_second_way(id);
-            self.keep_alive(id);
+            self.links.probe_relayed(&mut self.cx, id);
         }
         let around =
             Surroundings { membership: &self.membership, districts: &self.districts, traffic: &self.tally.contact };

@@ -2,14 +2,17 @@
 //!
 //! An idle link costs the radio nothing, so a peer is pinged only when something waits for it. Any byte is an answer.
 
+use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
 use super::message::Message;
 use crate::context::Context;
 use crate::custody::copies::FRESH_FOR;
+use crate::hub::Hub;
 use crate::link::{LOCAL, Links};
+use crate::member::Outbox;
 use crate::timers::Timer;
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis};
 
 /// A peer that is running answers a ping within this time, unless the radio is very crowded.
 pub(crate) const PONG_WITHIN: Millis = Millis::seconds(5);
@@ -24,75 +27,75 @@ impl Links {
             self.send(cx, id, Message::Ping);
         }
     }
-}
 
-impl Replica {
     /// Pings the hub, and leaves it unless it answers in time.
-    pub(crate) fn check_on_hub(&mut self) {
-        let Some(hub) = self.links.upstream else { return };
-        self.links.ping(&mut self.cx, hub);
-        if let Some(deadline) = self.links.silent_from(hub, GIVE_UP_AFTER) {
-            self.cx.timers.set(Timer::HubSilence, deadline);
+    pub(crate) fn check_on_hub(&mut self, cx: &mut Context) {
+        let Some(hub) = self.upstream else { return };
+        self.ping(cx, hub);
+        if let Some(deadline) = self.silent_from(hub, GIVE_UP_AFTER) {
+            cx.timers.set(Timer::HubSilence, deadline);
         }
     }
 
     /// A write has been handed in, so the hub should be heard from.
-    pub(crate) fn expect_hub(&mut self) {
-        if self.links.upstream != Some(LOCAL) {
-            self.last_handed = self.cx.now;
-            self.cx.timers.set(Timer::HubSilence, self.cx.now + PONG_WITHIN);
+    pub(crate) fn expect_hub(&mut self, cx: &mut Context) {
+        if self.upstream != Some(LOCAL) {
+            self.last_handed = cx.now;
+            cx.timers.set(Timer::HubSilence, cx.now + PONG_WITHIN);
         }
     }
 
-    pub(crate) fn review_hub_silence(&mut self) {
-        let Some((id, link)) = self.links.upstream.and_then(|id| Some((id, self.links.get(&id)?))) else { return };
+    /// Returns the hub and its link, if it has stopped answering and must be left.
+    pub(crate) fn review_hub_silence(&mut self, cx: &mut Context, outbox: &Outbox) -> Option<(DeviceId, LinkId)> {
+        let id = self.upstream?;
+        let link = self.get(&id)?;
         // A full hub leaves a write unanswered for as long as it is full, and is not pinged for all that time.
-        let is_awaited = self.outbox.has_unanswered() && self.cx.now - self.last_handed < FRESH_FOR;
-        if let Some((hub, _)) = link.certified.filter(|_| self.links.is_silent(self.cx.now, id, GIVE_UP_AFTER)) {
-            tracing::warn!("left a hub that has stopped answering: {}", self.membership.name(hub));
-            self.hang_up(id);
-            self.hearing.doubt(hub);
-        } else if link.pinged.is_some() || (is_awaited && self.cx.now - link.last_heard >= PONG_WITHIN) {
-            self.check_on_hub();
+        let is_awaited = outbox.has_unanswered() && cx.now - self.last_handed < FRESH_FOR;
+        if let Some((hub, _)) = link.certified.filter(|_| self.is_silent(cx.now, id, GIVE_UP_AFTER)) {
+            return Some((hub, id));
+        } else if link.pinged.is_some() || (is_awaited && cx.now - link.last_heard >= PONG_WITHIN) {
+            self.check_on_hub(cx);
         } else if is_awaited {
-            self.cx.timers.set(Timer::HubSilence, link.last_heard + PONG_WITHIN);
+            cx.timers.set(Timer::HubSilence, link.last_heard + PONG_WITHIN);
+        }
+        None
+    }
+
+    /// Bytes have come on a link.
+    pub(super) fn note_heard(&mut self, cx: &mut Context, role: Role, hub: &mut Hub, id: LinkId) {
+        let was_silent = self.is_silent(cx.now, id, PONG_WITHIN);
+        let Some(link) = self.get_mut(&id) else { return };
+        let is_steady = cx.now - link.last_heard < GIVE_UP_AFTER;
+        let listening = link.listening_since.filter(|_| is_steady).unwrap_or(cx.now);
+        (link.last_heard, link.pinged, link.listening_since) = (cx.now, None, Some(listening));
+        if cx.now - listening >= PONG_WITHIN && hub.has_member(id) {
+            // On a slow link, the member's ping may be queued behind minutes of its writes.
+            self.send(cx, id, Message::Pong);
+        }
+        if was_silent {
+            hub.note_peer_awake(cx, role, id);
         }
     }
 
     /// A link between hubs or vehicles outlives a repeater that has hung, and hides the need for another. Such links
-    /// are few, so they are pinged whenever they are idle.
-    pub(crate) fn keep_alive(&mut self, id: LinkId) {
-        let Some(link) = self.links.get(&id).filter(|link| link.is_relayed()) else { return };
-        if self.links.is_silent(self.cx.now, id, GIVE_UP_AFTER) {
-            return self.hang_up(id);
-        } else if self.cx.now - link.last_heard >= GIVE_UP_AFTER {
-            self.links.ping(&mut self.cx, id);
+    /// are few, so they are pinged whenever they are idle. Returns whether this one is dead.
+    pub(crate) fn probe_relayed(&mut self, cx: &mut Context, id: LinkId) -> bool {
+        let Some(link) = self.get(&id).filter(|link| link.is_relayed()) else { return false };
+        if self.is_silent(cx.now, id, GIVE_UP_AFTER) {
+            return true;
+        } else if cx.now - link.last_heard >= GIVE_UP_AFTER {
+            self.ping(cx, id);
         }
-        self.cx.timers.set(Timer::KeepAlive(id), self.cx.now + GIVE_UP_AFTER);
+        cx.timers.set(Timer::KeepAlive(id), cx.now + GIVE_UP_AFTER);
+        false
     }
 
     /// Members' links through repeaters are too many for that. One is pinged when another way to its hub is offered,
     /// as it is once the hub has started again, or is short of members.
-    pub(crate) fn note_other_way_to(&mut self, device: DeviceId) {
-        let hub = self.links.upstream.and_then(|hub| self.links.get(&hub)).filter(|link| link.is_relayed());
+    pub(crate) fn note_other_way_to(&self, cx: &mut Context, device: DeviceId) {
+        let hub = self.upstream.and_then(|hub| self.get(&hub)).filter(|link| link.is_relayed());
         if let Some(link) = hub.filter(|link| link.peer.as_ref().is_some_and(|peer| peer.device == device)) {
-            self.cx.timers.set(Timer::CheckOnHub, self.cx.now.max(link.last_heard + GIVE_UP_AFTER));
-        }
-    }
-
-    /// Bytes have come on a link.
-    pub(super) fn note_heard(&mut self, id: LinkId) {
-        let was_silent = self.links.is_silent(self.cx.now, id, PONG_WITHIN);
-        let Some(link) = self.links.get_mut(&id) else { return };
-        let is_steady = self.cx.now - link.last_heard < GIVE_UP_AFTER;
-        let listening = link.listening_since.filter(|_| is_steady).unwrap_or(self.cx.now);
-        (link.last_heard, link.pinged, link.listening_since) = (self.cx.now, None, Some(listening));
-        if self.cx.now - listening >= PONG_WITHIN && self.hub.has_member(id) {
-            // On a slow link, the member's ping may be queued behind minutes of its writes.
-            self.send(id, Message::Pong);
-        }
-        if was_silent {
-            self.hub.note_peer_awake(&mut self.cx, self.me.role, id);
+            cx.timers.set(Timer::CheckOnHub, cx.now.max(link.last_heard + GIVE_UP_AFTER));
         }
     }
 }

@@ -267,10 +267,10 @@ impl Replica {
     }
 
     pub(crate) fn take_bytes(&mut self, id: LinkId, bytes: &[u8]) -> Result<(), Fault> {
-        if self.pipe_to_hub(id, bytes) {
+        if self.tunnels.pipe_to_hub(&mut self.cx, &mut self.links, id, bytes) {
             return Ok(());
         }
-        self.note_heard(id);
+        self.links.note_heard(&mut self.cx, self.me.role, &mut self.hub, id);
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         link.received += bytes.len() as u64;
         link.pacer.iter_mut().for_each(|pacer| pacer.note_received(bytes.len()));
@@ -307,7 +307,7 @@ impl Replica {
         match message {
             _ if self.links.get(&id).is_some_and(|link| link.is_refused) => Ok(()),
             Message::Hello(hello) => self.greet(id, hello),
-            Message::TurnedAway => self.take_refusal(id),
+            Message::TurnedAway => self.links.take_refusal(&mut *self.cx.disk, id).map(|()| self.hang_up(id)),
             _ if id != LOCAL && !self.links.get(&id).is_some_and(|link| link.greeted) => Err(Fault::OutOfTurn),
             Message::MembershipVersions(versions) => {
                 self.compare_memberships(id, versions);

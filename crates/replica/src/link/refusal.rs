@@ -14,7 +14,7 @@ use crate::membership::Membership;
 use crate::membership::rulings::Ruling;
 use crate::storage::rows::Rows;
 use crate::timers::Timer;
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis};
 
 const KEY: &[u8] = b"turned away by";
 /// A refused peer hangs up when it is told. If it does not, its link is closed after this long.
@@ -54,17 +54,14 @@ impl Links {
         self.send(cx, id, Message::TurnedAway);
         cx.timers.set(Timer::Greeting(id), cx.now + LINGER);
     }
-}
 
-impl Replica {
-    pub(super) fn take_refusal(&mut self, id: LinkId) -> Result<(), Fault> {
-        let link = self.links.get(&id).filter(|link| !link.greeted);
+    pub(super) fn take_refusal(&self, disk: &mut dyn Disk, id: LinkId) -> Result<(), Fault> {
+        let link = self.get(&id).filter(|link| !link.greeted);
         let (peer, _) = link.and_then(|link| link.certified).ok_or(Fault::OutOfTurn)?;
-        if turned_away_by(&*self.cx.disk).is_none() {
+        if turned_away_by(disk).is_none() {
             tracing::warn!(%peer, "a peer says that this device, or the shelter that enrolled it, has been revoked");
-            self.cx.disk.save(Table::State, KEY, &peer);
+            disk.save(Table::State, KEY, &peer);
         }
-        self.hang_up(id);
         Ok(())
     }
 }

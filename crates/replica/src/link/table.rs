@@ -16,6 +16,8 @@ pub(crate) struct Links {
     count: u64,
     /// The link to this device's hub, which is [`LOCAL`](super::LOCAL) while it serves itself.
     pub upstream: Option<LinkId>,
+    /// When that hub was last handed a write.
+    pub(super) last_handed: Millis,
     /// Messages that this device has sent to itself. The next poll deals with them first.
     pub loopback: VecDeque<Message>,
     /// The links that have bytes to send, of which the next poll tells the host.
@@ -37,6 +39,10 @@ impl DerefMut for Links {
 }
 
 impl Links {
+    pub fn new(now: Millis) -> Self {
+        Self { last_handed: now, ..Self::default() }
+    }
+
     /// When a peer will have left a ping unanswered for this long, if one is unanswered now.
     pub fn silent_from(&self, id: LinkId, span: Millis) -> Option<Millis> {
         Some(self.get(&id)?.pinged? + span)

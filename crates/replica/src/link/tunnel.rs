@@ -102,6 +102,88 @@ impl Tunnels {
     fn through(&self, repeater: LinkId) -> impl Iterator<Item = LinkId> {
         self.links.range((repeater, LinkId(0))..=(repeater, LinkId(u64::MAX))).map(|(_, &id)| id)
     }
+
+    /// The last of a pass still reaches the hub after the vehicle has gone.
+    pub(crate) fn forget_pipe(&mut self, cx: &mut Context, links: &mut Links, id: LinkId) {
+        let Some(mut pipe) = self.pipes.remove(&id) else { return };
+        if !pipe.to_hub.is_empty() {
+            links.tell_hub_of_pipe(cx, Tunnel::Bytes(id, take_front(&mut pipe.to_hub, WINDOW_BYTES as usize)));
+        }
+        links.tell_hub_of_pipe(cx, Tunnel::Closed(id));
+        links.sendable.remove(&id);
+        election::reconsider(cx);
+    }
+
+    fn close_pipe(&mut self, cx: &mut Context, links: &mut Links, id: LinkId) {
+        if self.pipes.contains_key(&id) {
+            cx.actions.push(Action::Close(id));
+            self.forget_pipe(cx, links, id);
+        }
+    }
+
+    pub(crate) fn close_pipes(&mut self, cx: &mut Context, links: &mut Links) {
+        self.pipes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.close_pipe(cx, links, id));
+    }
+
+    fn limit_buffers(&mut self, cx: &mut Context, links: &mut Links) {
+        let sizes = || self.pipes.iter().map(|(&id, pipe)| (pipe.to_hub.len() + pipe.from_hub.len(), id));
+        if sizes().map(|(bytes, _)| bytes).sum::<usize>() > MAX_BUFFERED_BYTES
+            && let Some((_, fullest)) = sizes().max()
+        {
+            self.close_pipe(cx, links, fullest);
+        }
+    }
+
+    fn open_pipe(&mut self, cx: &mut Context, links: &mut Links, dialled: Option<Address>) -> LinkId {
+        let id = links.next_id();
+        self.pipes.insert(id, Pipe { dialled, ..Pipe::default() });
+        links.tell_hub_of_pipe(cx, if dialled.is_some() { Tunnel::Dialled(id) } else { Tunnel::Accepted(id) });
+        if self.pipes.len() > MAX_PIPES {
+            let unproven = self.pipes.iter().find(|(_, pipe)| pipe.answered < STRANGERS_BYTES);
+            self.close_pipe(cx, links, unproven.map_or(id, |(&oldest, _)| oldest));
+        }
+        id
+    }
+
+    pub(crate) fn accept_for_hub(&mut self, cx: &mut Context, links: &mut Links) -> LinkId {
+        links.check_on_hub(cx);
+        self.open_pipe(cx, links, None)
+    }
+
+    pub(crate) fn dial_for_hub(&mut self, cx: &mut Context, links: &mut Links, address: Address) {
+        if self.pipes.values().all(|pipe| pipe.dialled != Some(address)) {
+            let link = self.open_pipe(cx, links, Some(address));
+            cx.actions.push(Action::Dial { link, address });
+        }
+    }
+
+    /// Returns whether it is a pipe.
+    pub(super) fn pipe_to_hub(&mut self, cx: &mut Context, links: &mut Links, id: LinkId, bytes: &[u8]) -> bool {
+        let Some(pipe) = self.pipes.get_mut(&id) else { return false };
+        pipe.to_hub.extend(bytes);
+        if let Some((hub, link)) = links.upstream.and_then(|hub| Some((hub, links.get_mut(&hub)?))) {
+            link.note_ready(id);
+            links.sendable.insert(hub);
+        }
+        self.limit_buffers(cx, links);
+        true
+    }
+
+    fn take_from_hub(&mut self, cx: &mut Context, links: &mut Links, message: Tunnel) -> Result<(), Fault> {
+        match message {
+            Tunnel::Bytes(id, bytes) => {
+                if let Some(pipe) = self.pipes.get_mut(&id) {
+                    pipe.answered += bytes.len() as u64;
+                    pipe.from_hub.extend(bytes);
+                    links.sendable.insert(id);
+                    self.limit_buffers(cx, links);
+                }
+            }
+            Tunnel::Closed(id) => self.close_pipe(cx, links, id),
+            Tunnel::Accepted(_) | Tunnel::Dialled(_) => return Err(Fault::OutOfTurn),
+        }
+        Ok(())
+    }
 }
 
 impl Links {
@@ -139,95 +221,11 @@ impl Links {
             self.sendable.insert(id);
         }
     }
-}
 
-impl Replica {
-    pub(crate) fn accept_for_hub(&mut self) -> LinkId {
-        self.check_on_hub();
-        self.open_pipe(None)
-    }
-
-    pub(crate) fn dial_for_hub(&mut self, address: Address) {
-        if self.tunnels.pipes.values().all(|pipe| pipe.dialled != Some(address)) {
-            let link = self.open_pipe(Some(address));
-            self.cx.actions.push(Action::Dial { link, address });
+    fn tell_hub_of_pipe(&mut self, cx: &mut Context, message: Tunnel) {
+        if let Some(hub) = self.upstream.filter(|hub| self.contains_key(hub)) {
+            self.send(cx, hub, Message::Tunnel(message));
         }
-    }
-
-    fn open_pipe(&mut self, dialled: Option<Address>) -> LinkId {
-        let id = self.links.next_id();
-        self.tunnels.pipes.insert(id, Pipe { dialled, ..Pipe::default() });
-        self.tell_hub_of_pipe(if dialled.is_some() { Tunnel::Dialled(id) } else { Tunnel::Accepted(id) });
-        if self.tunnels.pipes.len() > MAX_PIPES {
-            let unproven = self.tunnels.pipes.iter().find(|(_, pipe)| pipe.answered < STRANGERS_BYTES);
-            self.close_pipe(unproven.map_or(id, |(&oldest, _)| oldest));
-        }
-        id
-    }
-
-    fn tell_hub_of_pipe(&mut self, message: Tunnel) {
-        if let Some(hub) = self.links.upstream.filter(|hub| self.links.contains_key(hub)) {
-            self.send(hub, Message::Tunnel(message));
-        }
-    }
-
-    /// Returns whether it is a pipe.
-    pub(super) fn pipe_to_hub(&mut self, id: LinkId, bytes: &[u8]) -> bool {
-        let Some(pipe) = self.tunnels.pipes.get_mut(&id) else { return false };
-        pipe.to_hub.extend(bytes);
-        if let Some((hub, link)) = self.links.upstream.and_then(|hub| Some((hub, self.links.get_mut(&hub)?))) {
-            link.note_ready(id);
-            self.links.sendable.insert(hub);
-        }
-        self.limit_buffers();
-        true
-    }
-
-    fn limit_buffers(&mut self) {
-        let sizes = || self.tunnels.pipes.iter().map(|(&id, pipe)| (pipe.to_hub.len() + pipe.from_hub.len(), id));
-        if sizes().map(|(bytes, _)| bytes).sum::<usize>() > MAX_BUFFERED_BYTES
-            && let Some((_, fullest)) = sizes().max()
-        {
-            self.close_pipe(fullest);
-        }
-    }
-
-    fn close_pipe(&mut self, id: LinkId) {
-        if self.tunnels.pipes.contains_key(&id) {
-            self.cx.actions.push(Action::Close(id));
-            self.forget_pipe(id);
-        }
-    }
-
-    pub(crate) fn close_pipes(&mut self) {
-        self.tunnels.pipes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.close_pipe(id));
-    }
-
-    /// The last of a pass still reaches the hub after the vehicle has gone.
-    pub(crate) fn forget_pipe(&mut self, id: LinkId) {
-        let Some(mut pipe) = self.tunnels.pipes.remove(&id) else { return };
-        if !pipe.to_hub.is_empty() {
-            self.tell_hub_of_pipe(Tunnel::Bytes(id, take_front(&mut pipe.to_hub, WINDOW_BYTES as usize)));
-        }
-        self.tell_hub_of_pipe(Tunnel::Closed(id));
-        self.links.sendable.remove(&id);
-        election::reconsider(&mut self.cx);
-    }
-
-    fn take_from_hub(&mut self, message: Tunnel) -> Result<(), Fault> {
-        match message {
-            Tunnel::Bytes(id, bytes) => {
-                if let Some(pipe) = self.tunnels.pipes.get_mut(&id) {
-                    pipe.answered += bytes.len() as u64;
-                    pipe.from_hub.extend(bytes);
-                    self.links.sendable.insert(id);
-                    self.limit_buffers();
-                }
-            }
-            Tunnel::Closed(id) => self.close_pipe(id),
-            Tunnel::Accepted(_) | Tunnel::Dialled(_) => return Err(Fault::OutOfTurn),
-        }
-        Ok(())
     }
 }
 
@@ -235,7 +233,7 @@ impl Replica {
 impl Replica {
     pub(super) fn take_tunnelled(&mut self, from: LinkId, message: Tunnel) -> Result<(), Fault> {
         if self.links.upstream == Some(from) {
-            return self.take_from_hub(message);
+            return self.tunnels.take_from_hub(&mut self.cx, &mut self.links, message);
         } else if !self.hub.has_member(from) {
             return Err(Fault::OutOfTurn);
         }

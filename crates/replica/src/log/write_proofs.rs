@@ -13,15 +13,17 @@ use floodline_fleet::Role;
 use floodline_record::Update;
 use serde::{Deserialize, Serialize};
 
-use crate::bodies::Bundle;
+use crate::bodies::{BodyStore, Bundle};
 use crate::client::Seen;
 use crate::custody::COPIES;
 use crate::custody::holdings::BodyRange;
 use crate::custody::sheltered::Sheltered;
 use crate::gossip::state::GossipState;
 use crate::link::fault::Fault;
+use crate::log::indexed::IndexedLog;
 use crate::log::{Entry, Handed, Offset, Proof, Segment, Write};
 use crate::membership::Membership;
+use crate::repair::Strays;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::version::Span;
@@ -97,6 +99,73 @@ impl Pasts {
         let limit = room_for_pasts(disk);
         Pasts::of(sealed).for_each(|(span, row)| self.put(disk, span, &row, limit));
     }
+
+    /// Once half their room is taken, lets go of those whose segments have got out, or are no longer here.
+    pub(crate) fn review(
+        &mut self,
+        disk: &mut dyn Disk,
+        membership: &Membership,
+        gossip: &GossipState,
+        log: &IndexedLog,
+        sheltered: &mut Sheltered,
+        strays: &Strays,
+    ) {
+        if disk.bytes(Table::Pasts) > room_for_pasts(disk) / 2 {
+            sheltered.find(gossip, membership, log);
+            let is_here = |span| log.retains(span) || !strays.is_empty();
+            let spare = self
+                .spans
+                .iter()
+                .copied()
+                .filter(|&span| !is_here(span) || has_got_out(sheltered, gossip, membership, span));
+            spare.collect::<Vec<_>>().into_iter().for_each(|span| self.remove(disk, span));
+        }
+    }
+
+    /// The same for some of them. Each signature is checked only when its write is taken from the iterator.
+    pub(crate) fn unseal_only(
+        &self,
+        disk: &dyn Disk,
+        membership: &Membership,
+        body_store: &BodyStore,
+        strays: &Strays,
+        Segment { span, mut needs, updates, .. }: Segment,
+        is_wanted: impl Fn(&Update) -> bool,
+    ) -> impl Iterator<Item = Handed> {
+        let rows = self.within(span).filter_map(|row| Some((row.first..).zip(Pasts::load(disk, row)?)));
+        let mut pasts: BTreeMap<_, _> = rows.flatten().collect();
+        let overlaps = |body_range: &&BodyRange| {
+            body_range.span.stream == span.stream
+                && body_range.span.first <= span.last
+                && body_range.span.last >= span.first
+        };
+        let body_ranges = body_store.bundles.keys().chain(strays.bundles()).filter(overlaps);
+        let bundles =
+            body_ranges.filter_map(|body_range| disk.load::<Bundle>(Table::Bundles, &encode(body_range))?.open());
+        let mut bodies: BTreeMap<_, _> = bundles.flatten().collect();
+        let wanted = (span.first..=span.last).zip(updates).filter(move |(_, update)| is_wanted(update));
+        wanted.filter_map(move |(n, update)| {
+            let ((proof, seen), body) = (pasts.remove(&n)?, bodies.remove(&update.id));
+            let (write, witnesses) =
+                (Write { update: Arc::unwrap_or_clone(update), body, proof }, vec![span.stream.0.device]);
+            needs.raise(span.stream, n - 1);
+            let verdict =
+                if write.body.is_some() { write.verify(membership) } else { write.verify_summary(membership) };
+            verdict.is_ok().then(|| Handed { write, needs: needs.clone(), witnesses, seen, after: None })
+        })
+    }
+
+    /// The writes of a segment, as if their writers had just handed them in. Some may lack their bodies.
+    pub(crate) fn unseal(
+        &self,
+        disk: &dyn Disk,
+        membership: &Membership,
+        body_store: &BodyStore,
+        strays: &Strays,
+        segment: Segment,
+    ) -> Vec<Handed> {
+        self.unseal_only(disk, membership, body_store, strays, segment, |_| true).collect()
+    }
 }
 
 fn room_for_pasts(disk: &dyn Disk) -> u64 {
@@ -150,55 +219,5 @@ impl Replica {
             }
         }
         Ok(())
-    }
-
-    /// Once half their room is taken, lets go of those whose segments have got out, or are no longer here.
-    pub(crate) fn review_pasts(&mut self) {
-        if self.cx.disk.bytes(Table::Pasts) > room_for_pasts(&*self.cx.disk) / 2 {
-            self.sheltered.find(&self.gossip, &self.membership, &self.log);
-            let is_here = |span| self.log.retains(span) || !self.strays.is_empty();
-            let spare =
-                self.pasts.spans.iter().copied().filter(|&span| {
-                    !is_here(span) || has_got_out(&self.sheltered, &self.gossip, &self.membership, span)
-                });
-            spare.collect::<Vec<_>>().into_iter().for_each(|span| self.pasts.remove(&mut *self.cx.disk, span));
-        }
-    }
-
-    /// The writes of a segment, as if their writers had just handed them in. Some may lack their bodies.
-    pub(crate) fn unseal(&self, segment: Segment) -> Vec<Handed> {
-        self.unseal_only(segment, |_| true).collect()
-    }
-
-    /// The same for some of them. Each signature is checked only when its write is taken from the iterator.
-    pub(crate) fn unseal_only(
-        &self,
-        Segment { span, mut needs, updates, .. }: Segment,
-        is_wanted: impl Fn(&Update) -> bool,
-    ) -> impl Iterator<Item = Handed> {
-        let rows = self.pasts.within(span).filter_map(|row| Some((row.first..).zip(Pasts::load(&*self.cx.disk, row)?)));
-        let mut pasts: BTreeMap<_, _> = rows.flatten().collect();
-        let overlaps = |body_range: &&BodyRange| {
-            body_range.span.stream == span.stream
-                && body_range.span.first <= span.last
-                && body_range.span.last >= span.first
-        };
-        let body_ranges = self.body_store.bundles.keys().chain(self.strays.bundles()).filter(overlaps);
-        let bundles = body_ranges
-            .filter_map(|body_range| self.cx.disk.load::<Bundle>(Table::Bundles, &encode(body_range))?.open());
-        let mut bodies: BTreeMap<_, _> = bundles.flatten().collect();
-        let wanted = (span.first..=span.last).zip(updates).filter(move |(_, update)| is_wanted(update));
-        wanted.filter_map(move |(n, update)| {
-            let ((proof, seen), body) = (pasts.remove(&n)?, bodies.remove(&update.id));
-            let (write, witnesses) =
-                (Write { update: Arc::unwrap_or_clone(update), body, proof }, vec![span.stream.0.device]);
-            needs.raise(span.stream, n - 1);
-            let verdict = if write.body.is_some() {
-                write.verify(&self.membership)
-            } else {
-                write.verify_summary(&self.membership)
-            };
-            verdict.is_ok().then(|| Handed { write, needs: needs.clone(), witnesses, seen, after: None })
-        })
     }
 }

@@ -41,7 +41,7 @@ impl Replica {
         let leases: Vec<_> = self.cache.leases.latest_first().into_iter().filter(is_lost).collect();
         let own: BTreeSet<_> = self.outbox.writes().map(|own| own.record).filter(is_lost).collect();
         leases.iter().for_each(|&id| self.recorder().note_unkept(id));
-        self.return_leases(leases);
+        self.cache.return_leases(&mut self.cx, &mut self.links, leases);
         // Only a hub can name the records whose writes have all left the outbox.
         self.recovery.list_again(&mut *self.cx.disk, &self.outbox.write_cursor.written);
 

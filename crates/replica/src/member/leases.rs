@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Cache, Pinning};
 use crate::context::Context;
+use crate::link::Links;
 use crate::link::message::ToHub;
+use crate::storage::budget::Budget;
 use crate::storage::eviction::Use;
 use crate::storage::rows::Rows;
 use crate::{Millis, Replica};
@@ -135,6 +137,75 @@ impl Cache {
             }
         }
     }
+
+    pub(super) fn return_leases(&mut self, cx: &mut Context, links: &mut Links, records: Vec<RecordId>) {
+        let ended: Vec<_> = records.into_iter().filter_map(|id| Some((id, self.leases.end(id)?))).collect();
+        if !ended.is_empty() {
+            self.release(&mut *cx.disk, ended.iter().map(|&(id, _)| id).collect());
+            self.leases.save(&mut *cx.disk);
+            tell_of_returns(cx, links, ended);
+        }
+    }
+
+    /// Says whether there were any.
+    pub(super) fn return_all_leases(&mut self, cx: &mut Context, links: &mut Links) -> bool {
+        let any = !self.leases.leases.is_empty();
+        self.return_leases(cx, links, self.leases.leases.keys().copied().collect());
+        any
+    }
+
+    fn return_leases_beyond(
+        &mut self,
+        budget: Budget,
+        cx: &mut Context,
+        links: &mut Links,
+        Allowance { count, share }: Allowance,
+    ) {
+        // However short the disk is, a record and its subject.
+        let most_beyond = if budget.has_room_to_spare() { FIRM_LEASES } else { 2 };
+        self.return_leases(cx, links, self.leases.overdue(cx.now, count, cx.disk.capacity() / share, most_beyond));
+    }
+
+    /// Its hub is feeding more leases than it has memory for.
+    pub(super) fn take_recall(&mut self, budget: Budget, cx: &mut Context, links: &mut Links, count: usize) {
+        self.return_leases_beyond(budget, cx, links, Allowance { count: count.max(FIRM_LEASES), ..USUAL });
+    }
+
+    /// A vehicle has one pass in which to do it. Alongside a log that is behind, it must be told which edits each record has.
+    pub(super) fn lighten_for_rescue(&mut self, budget: Budget, cx: &mut Context, links: &mut Links, is_ahead: bool) {
+        self.return_leases_beyond(budget, cx, links, FIRM);
+        let is_busy = |&id: &RecordId| self.get(&*cx.disk, id).is_none_or(|it| it.last_edits().is_none());
+        self.return_leases(
+            cx,
+            links,
+            self.leases.leases.keys().copied().filter(|id| is_ahead && is_busy(id)).collect(),
+        );
+    }
+
+    /// A write is about to rest on this record, so a lease of it, or of its subjects, is kept for good.
+    pub(crate) fn keep_lease(&mut self, cx: &mut Context, links: &mut Links, id: RecordId) {
+        let (records, complete) = self.with_subjects(&*cx.disk, id);
+        for id in records.into_iter().filter(|&id| self.pinning(id) == Some(Pinning::Lent)).collect::<Vec<_>>() {
+            self.regrip(&mut *cx.disk, id, if complete { Pinning::Exact } else { Pinning::Unconfirmed });
+            if !complete {
+                // A hub sends a record with its subjects.
+                links.tell_hub(cx, ToHub::Watch(id));
+            }
+        }
+    }
+
+    /// What a record of its own is about must stay visible for as long as that record is.
+    pub(super) fn keep_subjects(&mut self, cx: &mut Context, links: &mut Links, id: RecordId) {
+        if self.owns(id) {
+            self.keep_lease(cx, links, id);
+        }
+    }
+}
+
+fn tell_of_returns(cx: &mut Context, links: &mut Links, leases: Vec<(RecordId, u64)>) {
+    if !leases.is_empty() {
+        links.tell_hub(cx, ToHub::Return(leases));
+    }
 }
 
 impl Replica {
@@ -170,9 +241,9 @@ impl Replica {
         for &(id, _) in copies.iter().rev() {
             self.cache.leases.leases.entry(id).and_modify(|lease| lease.answer = answer);
             self.cache.renew_lease(&mut self.cx, id);
-            self.keep_subjects(id);
+            self.cache.keep_subjects(&mut self.cx, &mut self.links, id);
         }
-        self.tell_of_returns(declined);
+        tell_of_returns(&mut self.cx, &mut self.links, declined);
         self.return_overdue_leases();
         if changed {
             self.cache.leases.save(&mut *self.cx.disk);
@@ -180,59 +251,8 @@ impl Replica {
     }
 
     pub(crate) fn return_overdue_leases(&mut self) {
-        self.return_leases_beyond(if self.is_full() { FIRM } else { USUAL });
-    }
-
-    /// Its hub is feeding more leases than it has memory for.
-    pub(super) fn take_recall(&mut self, count: usize) {
-        self.return_leases_beyond(Allowance { count: count.max(FIRM_LEASES), ..USUAL });
-    }
-
-    /// A vehicle has one pass in which to do it. Alongside a log that is behind, it must be told which edits each record has.
-    pub(super) fn lighten_for_rescue(&mut self, is_ahead: bool) {
-        self.return_leases_beyond(FIRM);
-        let is_busy = |&id: &RecordId| self.cache.get(&*self.cx.disk, id).is_none_or(|it| it.last_edits().is_none());
-        self.return_leases(self.cache.leases.leases.keys().copied().filter(|id| is_ahead && is_busy(id)).collect());
-    }
-
-    fn return_leases_beyond(&mut self, Allowance { count, share }: Allowance) {
-        // However short the disk is, a record and its subject.
-        let most_beyond = if self.has_room_to_spare() { FIRM_LEASES } else { 2 };
-        self.return_leases(self.cache.leases.overdue(self.cx.now, count, self.cx.disk.capacity() / share, most_beyond));
-    }
-
-    /// Says whether there were any.
-    pub(super) fn return_all_leases(&mut self) -> bool {
-        let any = !self.cache.leases.leases.is_empty();
-        self.return_leases(self.cache.leases.leases.keys().copied().collect());
-        any
-    }
-
-    pub(super) fn return_leases(&mut self, records: Vec<RecordId>) {
-        let ended: Vec<_> = records.into_iter().filter_map(|id| Some((id, self.cache.leases.end(id)?))).collect();
-        if !ended.is_empty() {
-            self.cache.release(&mut *self.cx.disk, ended.iter().map(|&(id, _)| id).collect());
-            self.cache.leases.save(&mut *self.cx.disk);
-            self.tell_of_returns(ended);
-        }
-    }
-
-    fn tell_of_returns(&mut self, leases: Vec<(RecordId, u64)>) {
-        if !leases.is_empty() {
-            self.links.tell_hub(&mut self.cx, ToHub::Return(leases));
-        }
-    }
-
-    /// A write is about to rest on this record, so a lease of it, or of its subjects, is kept for good.
-    pub(crate) fn keep_lease(&mut self, id: RecordId) {
-        let (records, complete) = self.cache.with_subjects(&*self.cx.disk, id);
-        for id in records.into_iter().filter(|&id| self.cache.pinning(id) == Some(Pinning::Lent)).collect::<Vec<_>>() {
-            self.cache.regrip(&mut *self.cx.disk, id, if complete { Pinning::Exact } else { Pinning::Unconfirmed });
-            if !complete {
-                // A hub sends a record with its subjects.
-                self.links.tell_hub(&mut self.cx, ToHub::Watch(id));
-            }
-        }
+        let allowance = if self.is_full() { FIRM } else { USUAL };
+        self.cache.return_leases_beyond(self.budget(), &mut self.cx, &mut self.links, allowance);
     }
 
     /// A record that is released is like any other that was shown lately.
@@ -245,12 +265,5 @@ impl Replica {
         self.cache.renew_lease(&mut self.cx, id);
         self.cache.leases.save(&mut *self.cx.disk);
         self.return_overdue_leases();
-    }
-
-    /// What a record of its own is about must stay visible for as long as that record is.
-    pub(super) fn keep_subjects(&mut self, id: RecordId) {
-        if self.cache.owns(id) {
-            self.keep_lease(id);
-        }
     }
 }

@@ -35,9 +35,11 @@ pub(crate) use self::tail::{Edits, RecentEdits, Tail};
 use crate::client::NO_REQUEST;
 use crate::custody::Standing;
 use crate::custody::copies::{Copying, Due};
+use crate::hub::{asking_writers, signer};
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Query, ToHub, ToMember};
+use crate::storage::migrations::remerge;
 use crate::storage::rows::fingerprint;
 use crate::timers::Timer;
 use crate::version::{HighWaterMarks, Position};
@@ -82,10 +84,10 @@ impl Replica {
             }
             self.subscription = fingerprint(&subscription);
             self.send(hub, ToHub::Subscribe(subscription));
-            self.ask_for_mended_copies();
+            remerge::ask_for_mended_copies(&mut self.cx, &self.cache, &mut self.links);
         }
         self.subscribed = true;
-        self.give_latest_receipts();
+        signer!(self).give_latest_receipts(&mut self.cx, &mut self.links, &self.exchanges);
         // One of its own is awaited already, at the stage that it has really reached.
         placed.extend(self.waiting.awaited().filter(|write| self.outbox.get(write.id).is_none()));
         self.send_awaited(placed);
@@ -148,13 +150,15 @@ impl Replica {
         writes.extend(std::iter::from_fn(|| self.outbox.next_to_hand(&*self.cx.disk)));
         for handed in writes {
             self.send_packed(hub, ToHub::Hand(Box::new(handed)));
-            self.expect_hub();
+            self.links.expect_hub(&mut self.cx);
         }
     }
 
     /// Whether its hub has long had no room for its writes, or has lacked what they need.
     pub(crate) fn has_stuck_writes(&self) -> bool {
-        let patience = if self.duty.is_sequencing() || self.is_without_hub() {
+        let patience = if self.duty.is_sequencing()
+            || self.duty.is_without_hub(self.cx.now, &self.membership, &self.outbox, &self.hearing, &self.links)
+        {
             Millis(0)
         } else if self.districts.is_divided() && !self.duty.has_unfit_hub(&self.hearing) {
             POSTED_STUCK_AFTER
@@ -207,19 +211,30 @@ impl Replica {
             }
             ToMember::Unserved(lack) => self.rescue.note_unserved(&mut self.cx, lack),
             ToMember::LostSpans(positions) => self.loss.positions = positions,
-            ToMember::Recall(count) => self.take_recall(count),
+            ToMember::Recall(count) => self.cache.take_recall(self.budget(), &mut self.cx, &mut self.links, count),
             ToMember::Confirmed(id) => {
                 if self.subscribed && self.cache.pinning(id) == Some(Pinning::Unconfirmed) {
                     self.cache.regrip(&mut *self.cx.disk, id, Pinning::Exact);
                 }
             }
-            ToMember::WantReceipts(streams) => self.give_asked_receipts(streams),
+            ToMember::WantReceipts(streams) => {
+                signer!(self).give_asked_receipts(&mut self.cx, &mut self.links, &self.exchanges, streams)
+            }
             ToMember::Part(part) => self.take_part(part)?,
             ToMember::Written(page) => self.take_written(page),
             ToMember::Bodies(bodies) => self.take_own_bodies(bodies),
-            ToMember::WantBodies(wanted) => self.give_asked_bodies(&wanted)?,
+            ToMember::WantBodies(wanted) => {
+                asking_writers::give_asked_bodies(&mut self.cx, &self.outbox, &mut self.links, &wanted)?
+            }
             ToMember::BodiesCame(records) => self.note_bodies_came(&records),
-            ToMember::LastCopies(copies) => self.take_last_copies(copies)?,
+            ToMember::LastCopies(copies) => {
+                for copy in copies {
+                    let (budget, disk) = (self.budget(), &mut *self.cx.disk);
+                    if !self.waiting.take_last_copy(budget, disk, &self.membership, &self.log, copy)? {
+                        break;
+                    }
+                }
+            }
             ToMember::Answer(answered) => {
                 self.borrow(answered.number, answered.leases());
                 self.clients.held_back_at_hub = answered.held_back;

@@ -284,7 +284,7 @@ impl Replica {
         self.recovery.add(&mut *self.cx.disk, id);
         self.recovery.wait_until(&mut *self.cx.disk, self.cx.now + WAIT_FOR);
         if self.cache.pinning(id).is_some() {
-            self.keep_lease(id);
+            self.cache.keep_lease(&mut self.cx, &mut self.links, id);
         } else if self.has_cache() {
             self.cache.keep(&mut *self.cx.disk, id, Pinning::Blind, &Record::default());
             if self.recovery.unlisted.lasts().next().is_some() {

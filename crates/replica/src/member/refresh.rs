@@ -113,7 +113,8 @@ impl Replica {
         let mut copied: Vec<_> = refresh.copies.iter().map(|&(id, _)| id).collect();
         if self.subscribed {
             self.subscribed = is_complete
-                && (self.can_take(&mut refresh) || (self.return_all_leases() && self.can_take(&mut refresh)));
+                && (self.can_take(&mut refresh)
+                    || (self.cache.return_all_leases(&mut self.cx, &mut self.links) && self.can_take(&mut refresh)));
             if is_complete && !self.subscribed && decline_first_copies(&mut refresh, &self.cache, &self.outbox) {
                 copied.retain(|id| refresh.copies.iter().any(|(kept, _)| kept == id));
                 self.subscribed = self.can_take(&mut refresh);
@@ -124,7 +125,7 @@ impl Replica {
                 // Its last write implies them, wherever they may have to be placed again.
                 refresh.frontier = self.cache.cut.frontier.clone();
             }
-            self.return_leases(std::mem::take(&mut refresh.lapsed));
+            self.cache.return_leases(&mut self.cx, &mut self.links, std::mem::take(&mut refresh.lapsed));
             if !self.outbox.write_cursor.written.covers(&refresh.heads.beyond(&self.cache.cut.heads)) {
                 self.note_forgotten_records(NO_REQUEST);
             }
@@ -140,7 +141,7 @@ impl Replica {
                 }
             }
             for id in begun {
-                self.keep_subjects(id);
+                self.cache.keep_subjects(&mut self.cx, &mut self.links, id);
                 self.recovery.note_copy(id);
             }
             self.return_overdue_leases();
@@ -165,7 +166,7 @@ impl Replica {
         let guessed = needing_advice(followed.map(Arc::as_ref), |id| self.cache.get(&*self.cx.disk, id));
         let (own, lent): (Vec<_>, Vec<_>) = guessed.into_iter().partition(|&id| self.cache.owns(id));
         if !lent.is_empty() {
-            self.return_leases(lent);
+            self.cache.return_leases(&mut self.cx, &mut self.links, lent);
         }
         if !own.is_empty() {
             self.refused_refresh = Some((self.cx.now, 0));

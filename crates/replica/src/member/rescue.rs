@@ -149,7 +149,7 @@ impl Replica {
         // A vehicle says what it has once the hub has had its turn.
         if !is_ahead || !exchange.confirmed.is_empty() {
             let confirmed = exchange.confirmed.clone();
-            self.lighten_for_rescue(is_ahead);
+            self.cache.lighten_for_rescue(self.budget(), &mut self.cx, &mut self.links, is_ahead);
             let contents = is_ahead.then(|| self.cache.contents(&*self.cx.disk)).flatten();
             let cache = self.cache_to_rescue();
             (self.rescue.is_wanted, self.rescue.asked) = (false, Some((id, fingerprint(&cache))));

@@ -4,14 +4,16 @@
 
 use std::collections::BTreeSet;
 
-use floodline_api::{Refusal, Reply};
+use floodline_api::{Edit, Refusal, Reply};
 use floodline_fleet::{Authority, Certificate, Claims, PublicKey, Role, Signature};
-use floodline_record::{DeviceId, Timestamp};
+use floodline_record::{DeviceId, RecordId, Timestamp};
 use rand_chacha::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 
+use super::undoing::{Undoer, Undoing, add_to_count};
 use crate::Replica;
 use crate::gossip::state::{NoticeKey, Topic};
+use crate::link::message::Answer;
 use crate::storage::rows::{decode, encode, fingerprint};
 
 const ANNULMENT: &str = "annulment";
@@ -320,6 +322,23 @@ impl Replica {
         }
         self.publish(Topic::Ruling(Ruling::Annulled(fingerprint(annulment))), annulment);
         Ok(())
+    }
+
+    /// Makes an edit that was worked out when the amounts in `field` came to `sum`. The new count absorbs any that have
+    /// come since, so they are added to it.
+    pub fn put_back_count(&mut self, id: RecordId, mut edit: Edit, field: &str, sum: i64) -> Result<(), Refusal> {
+        if self.has_cache() {
+            return Err(Refusal::NotAShelter);
+        }
+        let added = self.local().own_copy(id).and_then(|record| Some(record.fields.get(field)?.added));
+        add_to_count(&mut edit, field, added.unwrap_or(sum).wrapping_sub(sum));
+        self.stranded().check_markers(id, &edit)?;
+        self.edit(id, edit, &Answer::Nothing).map(drop)
+    }
+
+    /// Does a short step of the search for what a device overwrote. Returns whether there is more to do.
+    pub fn go_on_undoing(&mut self, search: &mut Undoing) -> bool {
+        Undoer { local: self.local(), bodies: self.bodies(), membership: &self.membership }.step(search)
     }
 }
 

@@ -6,11 +6,20 @@
 //! has. Session tokens go on protecting the clients that saw more.
 
 use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
-use crate::Millis;
+use crate::camp::election;
+use crate::context::Context;
+use crate::custody::holdings::Holdings;
+use crate::link::Links;
+use crate::link::message::Bond;
+use crate::log::indexed::IndexedLog;
 use crate::storage::rows::Rows;
+use crate::sync::Exchanges;
+use crate::timers::Timer;
 use crate::version::{HighWaterMarks, VersionVector};
+use crate::{LinkId, Millis};
 
 /// `CatchUp::pledged`, in `Table::Retries`, which outlives a repair. The receipt that it came from is replaced at once.
 const PLEDGED: &[u8] = b"once pledged";
@@ -160,6 +169,63 @@ impl CatchUp {
         if !std::mem::take(&mut self.pledged).is_empty() {
             disk.delete(Table::Retries, PLEDGED);
         }
+    }
+
+    /// A peer has said what it has.
+    pub(crate) fn suspect_past(
+        &mut self,
+        cx: &mut Context,
+        role: Role,
+        log: &IndexedLog,
+        links: &Links,
+        id: LinkId,
+        theirs: &VersionVector,
+    ) {
+        // A peer that has been in another district has segments that this log needs only as editions.
+        let theirs = &theirs.iter().filter(|&(stream, n)| n > log.cuts().covered(stream)).collect();
+        if let Some(peer) = links.peer(id).filter(|peer| peer.bond == Bond::Camp) {
+            self.note_camp_log(peer.device, theirs, log.vector(), role == Role::Shelter, cx.now);
+        } else {
+            self.note_far_log(theirs, log.vector());
+        }
+        if self.is_waiting() {
+            cx.timers.set(Timer::Lag, cx.now);
+        }
+    }
+
+    /// A peer has a receipt of this device's that its disk does not remember.
+    pub(crate) fn learn_of_past(&mut self, cx: &mut Context, role: Role, log: &IndexedLog, pledged: &Holdings) {
+        if role == Role::Shelter {
+            self.note_receipt(&mut *cx.disk, &pledged.ends(), log.vector(), cx.now);
+            cx.timers.set(Timer::Lag, cx.now);
+        }
+    }
+
+    /// Makes do with what the log has.
+    pub(crate) fn give_up_past(&mut self, cx: &mut Context) {
+        self.stop_waiting(&mut *cx.disk);
+        election::reconsider(cx);
+        cx.timers.set(Timer::Requests, cx.now);
+    }
+
+    /// The log has grown or time has passed, and the device may have caught up.
+    pub(crate) fn review_past(&mut self, cx: &mut Context, log: &IndexedLog, links: &Links, exchanges: &Exchanges) {
+        if !self.is_waiting() {
+            return;
+        }
+        let mut camp = CampLogs::default();
+        for (&id, exchange) in exchanges.iter() {
+            if links.peer(id).is_some_and(|peer| peer.bond == Bond::Camp) {
+                camp.union.merge(&exchange.confirmed);
+                camp.is_any_drained |= exchange.peer_drained;
+            }
+        }
+        self.review(&mut *cx.disk, log.vector(), &camp, cx.now);
+        if let Some(at) = self.next_review(cx.now) {
+            cx.timers.set(Timer::Lag, at);
+        }
+        election::reconsider(cx);
+        cx.timers.set(Timer::Requests, cx.now);
     }
 }
 

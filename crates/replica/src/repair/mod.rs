@@ -374,7 +374,9 @@ impl Replica {
                 continue;
             }
             let mut writes = write_proofs::segment_at(&*self.cx.disk, offset)
-                .map(|segment| self.unseal(segment))
+                .map(|segment| {
+                    self.pasts.unseal(&*self.cx.disk, &self.membership, &self.body_store, &self.strays, segment)
+                })
                 .unwrap_or_default();
             writes.retain(|handed| !self.log.heads().has(handed.write.update.id));
             let mut is_done = true;

@@ -1,6 +1,6 @@
 //! What a device withholds and refuses while it waits after a repair, and the events that end the wait.
 
-use floodline_api::{Found, Refusal};
+use floodline_api::{Doubt, Found, Refusal};
 use floodline_fleet::Role;
 use floodline_record::{Draft, RecordId, original_in};
 
@@ -8,10 +8,10 @@ use super::wait::View;
 use crate::client::{Loss, NO_REQUEST, Seen, StrandedWrites};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::LOCAL;
-use crate::link::message::{Query, ToHub};
+use crate::link::message::{Bond, Query, ToHub};
 use crate::member::LocalView;
 use crate::repair::RepairWait;
-use crate::{LinkId, Replica};
+use crate::{LinkId, Replica, client};
 
 /// Decides what may be shown while a repair is being made good.
 #[derive(Clone, Copy)]
@@ -148,5 +148,24 @@ impl Replica {
         if !updates.is_empty() {
             self.recorder().note_updates(Some(updates));
         }
+    }
+
+    /// A peer has sent all that it can. What even a vehicle did not bring may be gone for good.
+    pub(crate) fn settle_past(&mut self, id: LinkId) {
+        if self.exchanges.has_caught_up_with(&self.log, id) {
+            self.note_caught_up_after_repair(id);
+            if self.strays.spans().next().is_none() {
+                // The peer has made good what it could of any marks of "do not disclose" that were lost.
+                client::settle_doubt(&mut *self.cx.disk, Doubt::PartOfADrive);
+                if !self.withholding().is_rolled_back() {
+                    client::settle_doubt(&mut *self.cx.disk, Doubt::Repaired);
+                }
+            }
+            if self.past.is_behind(self.log.vector()) && self.links.peer(id).is_some_and(|peer| peer.bond != Bond::Camp)
+            {
+                self.past.give_up_past(&mut self.cx);
+            }
+        }
+        self.past.review_past(&mut self.cx, &self.log, &self.links, &self.exchanges);
     }
 }

@@ -161,7 +161,7 @@ impl Replica {
         let resumable: Vec<_> = self.exchanges.keys().copied().filter(|&id| self.may_resume(id)).collect();
         resumable.into_iter().for_each(|id| self.review_following(id));
         if !self.is_full() {
-            self.invite_refused();
+            self.hub.invite_refused(&mut self.cx, &mut self.links);
             self.invite_offers();
         }
     }
@@ -204,7 +204,15 @@ impl Replica {
             _ => {
                 // Members whose caches are behind would have to be sent copies of everything once the floor passed them.
                 self.refresh_members(true);
-                let spare = self.spare_segments(bytes);
+                let excess = self.cx.disk.bytes(Table::Segments).saturating_sub(bytes);
+                let spare = self.sheltered.spare_segments(
+                    self.me.role,
+                    &self.membership,
+                    &self.gossip,
+                    &self.log,
+                    &self.body_store,
+                    excess,
+                );
                 self.log.drop_segments(&mut self.cx, &spare);
             }
         }

@@ -6,13 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::Replica;
 use crate::custody::COPIES;
 use crate::custody::holdings::{BodyRange, Holdings};
+use crate::custody::sheltered::Sheltered;
 use crate::gossip::state::{Content, GossipState, Topic};
+use crate::hub::signer;
 use crate::log::Segment;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
@@ -66,6 +69,18 @@ impl Holes {
             .filter(|body_range| body_range.span.first <= body_range.span.last)
             .collect()
     }
+
+    /// `span` is about to be read and not kept, though it is not safe to forget.
+    pub(crate) fn note_hole(&mut self, disk: &mut dyn Disk, log: &IndexedLog, span: Span) {
+        let (sound, heads) = (log.vector(), log.heads());
+        let log_holes = self.0.get_or_insert_with(|| LogHoles {
+            sound: sound.clone(),
+            heads: heads.clone(),
+            holes: BTreeSet::new(),
+        });
+        log_holes.holes.insert(span);
+        disk.save(Table::State, KEY, log_holes);
+    }
 }
 
 /// A small device may keep a bundle after it has let go of the segment.
@@ -93,31 +108,42 @@ fn on_three_other_disks(
     log.vector().reached_by(COPIES, &logs.into_values().collect::<Vec<_>>())
 }
 
+pub(crate) fn may_forget(
+    role: Role,
+    membership: &Membership,
+    gossip: &GossipState,
+    sheltered: &Sheltered,
+    span: Span,
+) -> bool {
+    sheltered.has(span) || gossip.is_safe_elsewhere(membership, span, role)
+}
+
+/// With room again, and few shelters to leave them to, it fills its holes, and fetches the summaries of bodies
+/// that need another holder.
+pub(crate) fn wants_again(
+    role: Role,
+    membership: &Membership,
+    gossip: &GossipState,
+    log: &IndexedLog,
+    room: Room,
+    span: Span,
+) -> bool {
+    let is_short =
+        || room == Room::Ample && membership.has_few_shelters() && !gossip.is_safe_elsewhere(membership, span, role);
+    log.vector().has(span) && !log.retains(span) && is_short()
+}
+
 impl Replica {
-    /// `span` is about to be read and not kept.
-    pub(crate) fn note_hole(&mut self, span: Span) {
-        if !self.may_forget(span) {
-            let (sound, heads) = (self.log.vector(), self.log.heads());
-            let log_holes = self.log_holes.0.get_or_insert_with(|| LogHoles {
-                sound: sound.clone(),
-                heads: heads.clone(),
-                holes: BTreeSet::new(),
-            });
-            log_holes.holes.insert(span);
-            self.cx.disk.save(Table::State, KEY, log_holes);
-        }
-    }
-
-    fn may_forget(&self, span: Span) -> bool {
-        self.sheltered.has(span) || self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role)
-    }
-
     pub(crate) fn review_holes(&mut self) {
         let Some(mut log_holes) = self.log_holes.0.take() else { return };
         let (holes, sound) = (log_holes.holes.len(), log_holes.sound.total());
         self.sheltered.find(&self.gossip, &self.membership, &self.log);
         let elsewhere = on_three_other_disks(&self.gossip, self.me.device, &self.membership, &self.log);
-        log_holes.holes.retain(|&span| !self.log.retains(span) && !elsewhere.has(span) && !self.may_forget(span));
+        log_holes.holes.retain(|&span| {
+            !self.log.retains(span)
+                && !elsewhere.has(span)
+                && !may_forget(self.me.role, &self.membership, &self.gossip, &self.sheltered, span)
+        });
         let now_sound = self.log.without(log_holes.holes.iter().copied());
         if log_holes.holes.is_empty() {
             self.cx.disk.delete(Table::State, KEY);
@@ -131,30 +157,24 @@ impl Replica {
             }
             self.cx.disk.save(Table::State, KEY, log_holes);
         }
-        self.give_latest_receipts();
-        self.review_all_awaited();
+        signer!(self).give_latest_receipts(&mut self.cx, &mut self.links, &self.exchanges);
+        self.hub.review_all_awaited(&mut self.cx, &mut self.links, &mut self.exchanges);
         self.publish_holdings();
     }
 
     /// The first position in each stream whose segment it wants again.
     pub(crate) fn wanted_again(&self) -> Vec<Position> {
         let gaps = self.gaps().filter_map(|gap| self.log.first_missing(gap)).map(Span::from);
-        let wanted: BTreeSet<_> = self.log_holes.spans().chain(gaps).filter(|&span| self.wants_again(span)).collect();
+        let wanted: BTreeSet<_> = self
+            .log_holes
+            .spans()
+            .chain(gaps)
+            .filter(|&span| wants_again(self.me.role, &self.membership, &self.gossip, &self.log, self.room, span))
+            .collect();
         let mut firsts: Vec<_> =
             wanted.into_iter().map(|span| Position { stream: span.stream, n: span.first }).collect();
         firsts.dedup_by_key(|position| position.stream);
         firsts
-    }
-
-    /// With room again, and few shelters to leave them to, it fills its holes, and fetches the summaries of bodies
-    /// that need another holder.
-    pub(crate) fn wants_again(&self, span: Span) -> bool {
-        let is_short = || {
-            self.room == Room::Ample
-                && self.membership.has_few_shelters()
-                && !self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role)
-        };
-        self.log.vector().has(span) && !self.log.retains(span) && is_short()
     }
 
     /// Returns whether there was room.

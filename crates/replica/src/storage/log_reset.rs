@@ -69,6 +69,21 @@ impl LogReset {
     pub(crate) fn is_long_blocked(&self, now: Millis) -> bool {
         self.blockage.is_settled(now - PATIENCE)
     }
+
+    /// A carrier has given all that it had, and has `theirs`.
+    pub(crate) fn sound_floor(
+        &mut self,
+        now: Millis,
+        membership: &Membership,
+        gossip: &GossipState,
+        log: &IndexedLog,
+        theirs: &VersionVector,
+    ) {
+        self.floor = self.floor.sounded(now, log.floor(), |floor| {
+            let lacked = out_of_reach(log, floor, theirs);
+            if lacked.is_empty() { lacked } else { unsupported(membership, gossip, &lacked) }
+        });
+    }
 }
 
 /// Those of `positions` that a peer with `theirs` lacks, and cannot get from this log.
@@ -90,14 +105,6 @@ pub(crate) fn unsupported(membership: &Membership, gossip: &GossipState, floor: 
 }
 
 impl Replica {
-    /// A carrier has given all that it had, and has `theirs`.
-    pub(crate) fn sound_floor(&mut self, theirs: &VersionVector) {
-        self.log_reset.floor = self.log_reset.floor.sounded(self.cx.now, self.log.floor(), |floor| {
-            let lacked = out_of_reach(&self.log, floor, theirs);
-            if lacked.is_empty() { lacked } else { unsupported(&self.membership, &self.gossip, &lacked) }
-        });
-    }
-
     /// A contact has ended, or a member has had its hub for another while.
     pub(crate) fn sound_blockage(&mut self, id: LinkId) {
         if let Some(exchange) = self.exchanges.get(&id).filter(|it| {

@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
-use crate::hub::Hub;
+use crate::context::Context;
+use crate::hub::{Hub, Waiting};
 use crate::link::Links;
 use crate::link::message::SyncMessage;
-use crate::log::write_proofs;
-use crate::log::{Handed, Offset};
+use crate::log::indexed::IndexedLog;
+use crate::log::{Handed, Offset, write_proofs};
 use crate::sync::Exchanges;
 use crate::{LinkId, Replica};
 
@@ -56,6 +57,20 @@ impl Exchanges {
     }
 }
 
+pub(super) fn answer_blocked(
+    cx: &mut Context,
+    log: &IndexedLog,
+    waiting: &Waiting,
+    links: &mut Links,
+    id: LinkId,
+    mut writes: Vec<UpdateId>,
+) {
+    writes.retain(|&write| !log.heads().has(write) && !waiting.has_unplaced(write));
+    if !writes.is_empty() {
+        links.send(cx, id, SyncMessage::Lacking(writes));
+    }
+}
+
 impl Replica {
     /// The peer has been sent all of the log that it can take.
     pub(super) fn list_blocked(&mut self, id: LinkId) {
@@ -87,13 +102,6 @@ impl Replica {
         self.exchanges.entry(id).and_modify(|exchange| exchange.unblocking.listed = Some(listed));
     }
 
-    pub(super) fn answer_blocked(&mut self, id: LinkId, mut writes: Vec<UpdateId>) {
-        writes.retain(|&write| !self.log.heads().has(write) && !self.waiting.has_unplaced(write));
-        if !writes.is_empty() {
-            self.send(id, SyncMessage::Lacking(writes));
-        }
-    }
-
     pub(super) fn next_blocked(&mut self, id: LinkId) -> Option<Handed> {
         loop {
             let unblocking = &mut self.exchanges.get_mut(&id)?.unblocking;
@@ -102,7 +110,9 @@ impl Replica {
             }
             let (offset, wanted) = unblocking.wanted.pop_first()?;
             let mut writes = write_proofs::segment_at(&*self.cx.disk, offset)
-                .map(|segment| self.unseal(segment))
+                .map(|segment| {
+                    self.pasts.unseal(&*self.cx.disk, &self.membership, &self.body_store, &self.strays, segment)
+                })
                 .unwrap_or_default();
             let is_last_chance = self.log_reset.is_long_blocked(self.cx.now);
             writes.retain(|Handed { write, .. }| {

@@ -8,10 +8,15 @@ use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
+use crate::context::Context;
+use crate::districts::Districts;
 use crate::hub::Waiting;
+use crate::link::Links;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Message, SyncMessage};
 use crate::log::Handed;
+use crate::log::indexed::IndexedLog;
+use crate::storage::eviction::Room;
 use crate::sync::Exchanges;
 use crate::{LinkId, Millis, Replica};
 
@@ -38,32 +43,47 @@ impl Exchanges {
         waiting.note_delivered(handed.write.update.id);
         Some(Message::from(SyncMessage::Carried(Box::new(handed))).packed())
     }
+
+    /// Tells a shelter or a vehicle of the waiting writes that it should carry, and has not been told of.
+    pub(super) fn list_unplaced(
+        &mut self,
+        cx: &mut Context,
+        role: Role,
+        districts: &Districts,
+        waiting: &Waiting,
+        links: &mut Links,
+        id: LinkId,
+    ) {
+        let (exchange, Some(link)) = (&self[&id], links.get(&id)) else { return };
+        let is_time = exchange.has_had_its_chance() || cx.now - link.opened >= SUMMARIES_FIRST;
+        let carrier = link.peer.as_ref().map(|peer| peer.role).filter(|&role| role > Role::Handheld);
+        let (listed, count) = (exchange.unplaced_listed, waiting.count_taken());
+        let Some(carrier) = carrier.filter(|_| exchange.bond == Bond::Far && is_time && listed < count) else { return };
+        let delivers = role.is_vehicle() && carrier == Role::Shelter;
+        let writes: Vec<_> = waiting.to_be_carried(listed, delivers, districts.is_divided(), cx.now).collect();
+        self.entry(id).and_modify(|exchange| exchange.unplaced_listed = count);
+        for part in writes.chunks(MAX_LISTED) {
+            links.send(cx, id, SyncMessage::Unplaced(part.to_vec()));
+        }
+    }
+}
+
+pub(super) fn answer_unplaced(
+    cx: &mut Context,
+    log: &IndexedLog,
+    waiting: &Waiting,
+    room: Room,
+    links: &mut Links,
+    id: LinkId,
+    mut writes: Vec<UpdateId>,
+) {
+    writes.retain(|&write| !log.heads().has(write) && !waiting.has_unplaced(write));
+    if !writes.is_empty() && room != Room::Full {
+        links.send(cx, id, SyncMessage::WillCarry(writes));
+    }
 }
 
 impl Replica {
-    /// Tells a shelter or a vehicle of the waiting writes that it should carry, and has not been told of.
-    pub(super) fn list_unplaced(&mut self, id: LinkId) {
-        let (exchange, Some(link)) = (&self.exchanges[&id], self.links.get(&id)) else { return };
-        let is_time = exchange.has_had_its_chance() || self.cx.now - link.opened >= SUMMARIES_FIRST;
-        let carrier = link.peer.as_ref().map(|peer| peer.role).filter(|&role| role > Role::Handheld);
-        let (listed, count) = (exchange.unplaced_listed, self.waiting.count_taken());
-        let Some(role) = carrier.filter(|_| exchange.bond == Bond::Far && is_time && listed < count) else { return };
-        let delivers = self.me.role.is_vehicle() && role == Role::Shelter;
-        let writes: Vec<_> =
-            self.waiting.to_be_carried(listed, delivers, self.districts.is_divided(), self.cx.now).collect();
-        self.exchanges.entry(id).and_modify(|exchange| exchange.unplaced_listed = count);
-        for part in writes.chunks(MAX_LISTED) {
-            self.send(id, SyncMessage::Unplaced(part.to_vec()));
-        }
-    }
-
-    pub(super) fn answer_unplaced(&mut self, id: LinkId, mut writes: Vec<UpdateId>) {
-        writes.retain(|&write| !self.log.heads().has(write) && !self.waiting.has_unplaced(write));
-        if !writes.is_empty() && !self.is_full() {
-            self.send(id, SyncMessage::WillCarry(writes));
-        }
-    }
-
     pub(super) fn take_carried(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
         let write = handed.write.update.id;
         if !self.waiting.has_unplaced(write) {

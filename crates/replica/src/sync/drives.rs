@@ -20,10 +20,8 @@ use crate::hub::Waiting;
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Load, Offer, Urgency};
-use crate::log::forks;
 use crate::log::indexed::IndexedLog;
-use crate::log::write_proofs;
-use crate::log::{Entry, Handed, Offset, Segment};
+use crate::log::{Entry, Handed, Offset, Segment, forks, write_proofs};
 use crate::membership::Membership;
 use crate::membership::rulings::{Ruled, Ruling};
 use crate::storage::eviction::Use;
@@ -311,7 +309,9 @@ impl Replica {
                 freight.extend(load_segment(&*self.cx.disk, offset, span));
                 // The gap before the segment may never be filled.
                 let writes = write_proofs::segment_at(&*self.cx.disk, offset)
-                    .map(|segment| self.unseal(segment))
+                    .map(|segment| {
+                        self.pasts.unseal(&*self.cx.disk, &self.membership, &self.body_store, &self.strays, segment)
+                    })
                     .unwrap_or_default();
                 let whole = writes.into_iter().filter(|handed| !handed.write.lacks_its_body());
                 freight.extend(whole.filter_map(|handed| {
@@ -546,7 +546,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::testbed::Testbed;
+    use crate::testbed::{Testbed, doubt_about_marks};
 
     #[test]
     fn only_the_same_drive_finishes_a_take_that_was_interrupted() {
@@ -557,7 +557,7 @@ mod tests {
         bed.restart(1, false);
         let mut doubt_after = |whole: Option<&[BoxId]>| {
             bed.devices[1].finish_unloading(whole);
-            bed.devices[1].marks_in_index(None).doubt
+            doubt_about_marks(&mut bed.devices[1])
         };
         assert_eq!(doubt_after(Some(&[[1; 16]])), Some(Doubt::PartOfADrive));
         assert_eq!(doubt_after(None), Some(Doubt::PartOfADrive));

@@ -32,7 +32,7 @@ use crate::bodies::is_due_somewhere;
 use crate::camp::election;
 use crate::editions::{self, Scope, Surroundings};
 use crate::gossip::state::{NoticeKey, Topic, Versions};
-use crate::hub::Waiting;
+use crate::hub::{Waiting, signer};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
 use crate::link::{Links, Shared};
@@ -273,7 +273,9 @@ impl Replica {
         if bond == Bond::Far {
             self.seal_all();
             self.close_inquiry();
-        } else if bond == Bond::Thin || self.is_without_hub() {
+        } else if bond == Bond::Thin
+            || self.duty.is_without_hub(self.cx.now, &self.membership, &self.outbox, &self.hearing, &self.links)
+        {
             self.seal_all();
         }
         self.publish_holdings();
@@ -343,7 +345,7 @@ impl Replica {
             self.join_exchange(id);
         }
         self.pass_on_waiting();
-        self.health_check_soon();
+        self.hub.health_check_soon(&mut self.cx, self.me.role, &self.exchanges);
         self.cx.timers.set(Timer::Tidy, self.cx.now + crate::TIDY_EVERY);
     }
 
@@ -411,7 +413,7 @@ impl Replica {
             }
             let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
             if exchange.peer_drained && is_firm && !exchange.scope.is_foreign() {
-                self.sound_floor(&exchange.confirmed);
+                self.log_reset.sound_floor(self.cx.now, &self.membership, &self.gossip, &self.log, &exchange.confirmed);
             }
             let starved = !exchange.is_drained() && !exchange.overdue;
             self.starved_contacts = if starved { self.starved_contacts + 1 } else { 0 };
@@ -572,7 +574,9 @@ impl Replica {
             }
             SyncMessage::StopRelaying => exchange.relaying.iter_mut().for_each(Relaying::stop),
             SyncMessage::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
-            SyncMessage::Blocked(writes) => self.answer_blocked(id, writes),
+            SyncMessage::Blocked(writes) => {
+                blocked::answer_blocked(&mut self.cx, &self.log, &self.waiting, &mut self.links, id, writes)
+            }
             SyncMessage::Lacking(writes) => exchange.unblocking.take_want(writes),
             SyncMessage::Bare(handed) => self.place_bare(*handed)?,
             SyncMessage::Placed(write, position) => self.take_placed(id, write, position)?,
@@ -592,12 +596,29 @@ impl Replica {
             SyncMessage::Got(load) => self.note_got(id, load),
             SyncMessage::Stale(refresh_request) => self.rescue(id, &refresh_request),
             SyncMessage::Refresh(refresh) => self.take_rescue(id, *refresh)?,
-            SyncMessage::Unplaced(writes) => self.answer_unplaced(id, writes),
+            SyncMessage::Unplaced(writes) => carrying::answer_unplaced(
+                &mut self.cx,
+                &self.log,
+                &self.waiting,
+                self.room,
+                &mut self.links,
+                id,
+                writes,
+            ),
             SyncMessage::WillCarry(writes) => self.exchanges.queue_carried(&self.waiting, id, writes),
             SyncMessage::Carried(handed) => self.take_carried(id, *handed)?,
             SyncMessage::Overtaking(handed) => self.take_overtaker(id, *handed)?,
-            SyncMessage::WantReceipts(streams) => self.share_receipts(id, streams)?,
-            SyncMessage::Receipt(receipt) => self.take_far_receipt(id, receipt)?,
+            SyncMessage::WantReceipts(streams) => self.hub.share_receipts(
+                signer!(self),
+                &mut self.cx,
+                &mut self.links,
+                &mut self.exchanges,
+                id,
+                streams,
+            )?,
+            SyncMessage::Receipt(receipt) => {
+                self.hub.take_far_receipt(&self.membership, &self.exchanges, id, receipt)?
+            }
             SyncMessage::Withdrawn(load) => exchange.loading.stop_expecting(load),
         }
         if let Some(exchange) = self.exchanges.get(&id).filter(|it| shows_progress && it.is_on_route && it.peer_drained)
@@ -612,7 +633,9 @@ impl Replica {
 
     /// Moves every exchange on, after whatever has happened.
     pub(crate) fn advance_exchanges(&mut self) {
-        self.take_turns();
+        while let Some(id) = self.exchanges.next_turn(&mut self.cx, &mut self.links) {
+            self.join_exchange(id);
+        }
         for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
             self.confirm(id);
             let has_waiting = !self.exchanges[&id].waiting_due.is_empty();
@@ -634,7 +657,14 @@ impl Replica {
                 self.list_blocked(id);
             }
             self.find_stuck(id);
-            self.list_unplaced(id);
+            self.exchanges.list_unplaced(
+                &mut self.cx,
+                self.me.role,
+                &self.districts,
+                &self.waiting,
+                &mut self.links,
+                id,
+            );
             self.offer(id);
             self.answer_offer(id);
             self.invite_put_off(id);
@@ -679,7 +709,10 @@ impl Replica {
             return Some(extra);
         }
         if !exchange.waiting_due.is_empty() {
-            return self.next_waiting(id).or_else(|| self.next_bulk(id));
+            return self
+                .waiting
+                .next_waiting(&*self.cx.disk, self.duty, &mut self.exchanges, id)
+                .or_else(|| self.next_bulk(id));
         }
         if !exchange.carried_due.is_empty() {
             return self.exchanges.next_carried(&*self.cx.disk, &mut self.waiting, id).or_else(|| self.next_bulk(id));

@@ -11,8 +11,7 @@ use floodline_record::{DeviceId, Update};
 use crate::hub::intake;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Message, SyncMessage};
-use crate::log::write_proofs;
-use crate::log::{Handed, Log, Offset};
+use crate::log::{Handed, Log, Offset, write_proofs};
 use crate::sync::Exchanges;
 use crate::version::VersionVector;
 use crate::{LinkId, Replica};
@@ -69,7 +68,11 @@ impl Replica {
             .filter_map(|&offset| write_proofs::segment_at(&*self.cx.disk, offset))
         {
             let is_wanted = |update: &Update| !flooders.contains(&update.id.writer.device);
-            for handed in self.unseal_only(segment, is_wanted).filter(|handed| !handed.write.lacks_its_body()) {
+            for handed in self
+                .pasts
+                .unseal_only(&*self.cx.disk, &self.membership, &self.body_store, &self.strays, segment, is_wanted)
+                .filter(|handed| !handed.write.lacks_its_body())
+            {
                 let share = shares.entry(handed.write.update.id.writer.device).or_default();
                 *share += handed.write.bytes();
                 if *share <= MAX_BYTES_A_DEVICE {

@@ -7,6 +7,7 @@ use crate::link::FRAME_BYTES;
 use crate::link::fault::Fault;
 use crate::link::message::{Load, Message, Piece, SyncMessage};
 use crate::log::{Segment, Verification, Verifying, delta_header};
+use crate::storage::log_holes;
 use crate::sync::Exchanges;
 use crate::sync::transit::Elsewhere;
 use crate::version::Span;
@@ -251,7 +252,8 @@ impl Replica {
     }
 
     fn has_no_use_for(&self, segment: Span) -> bool {
-        self.log.vector().has(segment) && !self.wants_again(segment)
+        self.log.vector().has(segment)
+            && !log_holes::wants_again(self.me.role, &self.membership, &self.gossip, &self.log, self.room, segment)
     }
 }
 

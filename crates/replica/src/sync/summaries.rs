@@ -15,7 +15,7 @@ use crate::log::indexed::IndexedLog;
 use crate::log::write_proofs::Need;
 use crate::log::{Base, Deltas, Entry, Offset, Segment, forks, header_for};
 use crate::storage::eviction::Use;
-use crate::storage::log_reset;
+use crate::storage::{log_holes, log_reset};
 use crate::sync::transit::Transit;
 use crate::sync::{Exchange, Exchanges};
 use crate::thin::Batch;
@@ -322,7 +322,7 @@ impl Replica {
             exchange.loading.start_afresh();
         }
         self.exchanges.note_confirmed(&mut self.hub, id, &sent)?;
-        self.suspect_past(id, &sent);
+        self.past.suspect_past(&mut self.cx, self.me.role, &self.log, &self.links, id, &sent);
         if follow.lean && self.exchanges[&id].bond == Bond::Camp {
             self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
         }
@@ -499,7 +499,14 @@ impl Replica {
     /// Returns whether it brought anything.
     pub(super) fn take_segment(&mut self, id: LinkId, segment: &Segment, bytes: &[u8]) -> Result<bool, Fault> {
         if self.log.vector().has(segment.span) {
-            return Ok(self.wants_again(segment.span) && self.keep_again(segment, bytes));
+            return Ok(log_holes::wants_again(
+                self.me.role,
+                &self.membership,
+                &self.gossip,
+                &self.log,
+                self.room,
+                segment.span,
+            ) && self.keep_again(segment, bytes));
         }
         if let Some(interval) =
             self.exchanges.thin_seal_interval(&self.membership).filter(|_| self.exchanges.is_thin(id))
@@ -527,8 +534,10 @@ impl Replica {
         if !self.wants_item(id, segment.span, &segment.needs, (!passing).then_some(on_disk), false)? {
             return Ok(false);
         }
-        if passing {
-            self.note_hole(segment.span);
+        if passing
+            && !log_holes::may_forget(self.me.role, &self.membership, &self.gossip, &self.sheltered, segment.span)
+        {
+            self.log_holes.note_hole(&mut *self.cx.disk, &self.log, segment.span);
         }
         forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.membership, bytes);
         let growth = self.log.add_segment(&mut self.cx, segment, bytes, &self.membership)?;
@@ -565,7 +574,11 @@ impl Replica {
             && !log_reset::unsupported(&self.membership, &self.gossip, &lacked).is_empty();
         if may_skip && !lacked.is_empty() && !is_rotten {
             self.exchanges.note_confirmed(&mut self.hub, id, &base.vector)?;
-            holes.iter().for_each(|&hole| self.note_hole(hole));
+            holes.iter().for_each(|&hole| {
+                if !log_holes::may_forget(self.me.role, &self.membership, &self.gossip, &self.sheltered, hole) {
+                    self.log_holes.note_hole(&mut *self.cx.disk, &self.log, hole);
+                }
+            });
             let growth = self.log.skip_to(&mut *self.cx.disk, base);
             self.log_grew(growth);
         }

@@ -9,11 +9,12 @@ use floodline_fleet::Role;
 
 use super::{Exchange, Exchanges};
 use crate::camp::repeater::HUB_ANSWERS_WITHIN;
+use crate::context::Context;
 use crate::link::message::Bond;
 use crate::link::{Link, Links};
 use crate::storage::rows::fingerprint;
 use crate::timers::Timer;
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis};
 
 const MAX_SERVED: usize = 3;
 /// After this long one member is served even while the hub is, since it may hold a camp's only copies.
@@ -74,31 +75,25 @@ impl Exchanges {
         };
         role.is_vehicle() && self.iter().any(comes_first)
     }
-}
 
-impl Replica {
-    /// Joins the exchanges whose turn has come.
-    pub(super) fn take_turns(&mut self) {
-        while let Some(id) = self.exchanges.next_in_turn(&self.links) {
-            let is_served = |&(&id, exchange): &(&LinkId, &Exchange)| {
-                exchange.bond == Bond::Aside
-                    && exchange.joined
-                    && (exchange.is_busy(self.cx.now) || self.links.get(&id).is_some_and(Link::is_within_a_message))
-                    && self.links.is_heard_lately(self.cx.now, id)
-            };
-            let has_waited = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= LONGEST_WAIT);
-            if self.exchanges.iter().filter(is_served).count()
-                >= if self.exchanges.is_busy_with_a_hub(self.cx.now, &self.links) {
-                    has_waited.into()
-                } else {
-                    MAX_SERVED
-                }
-            {
-                return self.cx.timers.set(Timer::Offer, self.cx.now + LOOK_AGAIN);
-            }
-            // It has had no reason to speak while it waited.
-            self.links.entry(id).and_modify(|link| link.last_heard = self.cx.now);
-            self.join_exchange(id);
+    /// The next exchange to join, if its turn has come.
+    pub(super) fn next_turn(&self, cx: &mut Context, links: &mut Links) -> Option<LinkId> {
+        let id = self.next_in_turn(links)?;
+        let is_served = |&(&id, exchange): &(&LinkId, &Exchange)| {
+            exchange.bond == Bond::Aside
+                && exchange.joined
+                && (exchange.is_busy(cx.now) || links.get(&id).is_some_and(Link::is_within_a_message))
+                && links.is_heard_lately(cx.now, id)
+        };
+        let has_waited = links.get(&id).is_some_and(|link| cx.now - link.opened >= LONGEST_WAIT);
+        if self.iter().filter(is_served).count()
+            >= if self.is_busy_with_a_hub(cx.now, links) { has_waited.into() } else { MAX_SERVED }
+        {
+            cx.timers.set(Timer::Offer, cx.now + LOOK_AGAIN);
+            return None;
         }
+        // It has had no reason to speak while it waited.
+        links.entry(id).and_modify(|link| link.last_heard = cx.now);
+        Some(id)
     }
 }

@@ -9,7 +9,7 @@ mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, EntryId, GUEST, LEFT_AS, RESTORED, Refusal, SAME, Stamp, ValueView, WITHHELD, WITHHELD_AS};
+use floodline_api::{Edit, EntryId, GUEST, LEFT_AS, RESTORED, SAME, Stamp, ValueView, WITHHELD, WITHHELD_AS};
 use floodline_record::{
     AGAIN, Action, Change, DeviceId, Field, Original, Record, RecordId, Slot, Timestamp, Update, UpdateId, Value,
 };
@@ -18,10 +18,10 @@ use serde_json::Value as JsonValue;
 
 use self::details::Details;
 use self::lineage::Lineage;
-use crate::Replica;
+use crate::bodies::BodyReader;
 use crate::client::authority::{is_by_revoked, is_by_shelter};
-use crate::link::message::Answer;
 use crate::log::Offset;
+use crate::member::LocalView;
 use crate::membership::Membership;
 
 /// The items of the log, or the records, that one step deals with.
@@ -214,9 +214,16 @@ fn putting_back(
     found
 }
 
-impl Replica {
+/// What a search reads.
+pub(super) struct Undoer<'a> {
+    pub local: LocalView<'a>,
+    pub bodies: BodyReader<'a>,
+    pub membership: &'a Membership,
+}
+
+impl Undoer<'_> {
     /// Does a short step of the search. Returns whether there is more to do.
-    pub fn go_on_undoing(&mut self, search: &mut Undoing) -> bool {
+    pub fn step(&self, search: &mut Undoing) -> bool {
         let Some((pass, from)) = search.passes.iter().enumerate().find_map(|(pass, at)| Some((pass, (*at)?))) else {
             for _ in 0..STEP {
                 let Some((id, history)) = search.histories.pop_first() else { return false };
@@ -225,12 +232,12 @@ impl Replica {
             return true;
         };
         let items: Vec<_> =
-            self.log.items_from(from).take(STEP).map(|(position, item)| (position, item.span)).collect();
+            self.local.log.items_from(from).take(STEP).map(|(position, item)| (position, item.span)).collect();
         search.passes[pass] = items.last().map(|(position, _)| position + 1);
         for (_, span) in items {
-            let membership = &self.membership;
-            let has_body = |id| self.body_store.has_body(&*self.cx.disk, id);
-            self.log.visit(&*self.cx.disk, span, |_, update| {
+            let membership = self.membership;
+            let has_body = |id| self.bodies.body_store.has_body(self.local.disk, id);
+            self.local.log.visit(self.local.disk, span, |_, update| {
                 let writer = update.id.writer.device;
                 if pass == 0 {
                     let is_unreadable = || membership.is_lost(writer) && update.body.is_some() && !has_body(update.id);
@@ -251,15 +258,15 @@ impl Replica {
         true
     }
 
-    fn plan_undoing(&mut self, id: RecordId, arrived: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
+    fn plan_undoing(&self, id: RecordId, arrived: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
         let history = &after_what_they_replace(arrived)[..];
-        let (mut record, lineages) = replay(&self.membership, history);
+        let (mut record, lineages) = replay(self.membership, history);
         // Edits that claim to replace each other leave no value. One of them is taken to stand until there is another.
-        let current = self.local().own_copy(id).filter(|_| history != arrived).unwrap_or_default();
+        let current = self.local.own_copy(id).filter(|_| history != arrived).unwrap_or_default();
         record.fields.extend(current.fields.into_iter().filter(|(_, field)| !field.values.is_empty()));
         let mut suspect: BTreeSet<_> =
             history.iter().map(|update| update.id).filter(|id| suspect.contains(id)).collect();
-        for (copy, is_checked) in true_copies(&self.membership, history, &suspect) {
+        for (copy, is_checked) in true_copies(self.membership, history, &suspect) {
             suspect.remove(&copy.id);
             if !is_checked && copy.origin().is_none() {
                 // Only a person can tell whether it is what it claims to be.
@@ -269,14 +276,14 @@ impl Replica {
                 undone.counts.extend(amounts_in(copy).map(|(field, _)| (id, field)));
             }
         }
-        let put_back = putting_back(&self.membership, &record, history, &suspect);
+        let put_back = putting_back(self.membership, &record, history, &suspect);
         let is_thiefs =
-            |by| put_back.contains(&by) || (suspect.contains(&by) && is_by_revoked(&self.membership, &record, by));
+            |by| put_back.contains(&by) || (suspect.contains(&by) && is_by_revoked(self.membership, &record, by));
         let amounts = history.iter().filter(|update| is_thiefs(update.id)).flat_map(amounts_in);
         undone.counts.extend(BTreeSet::from_iter(amounts.map(|(field, _)| (id, field))));
 
         let copied =
-            self.copied_details(history, |by| suspect.contains(&by) && is_by_revoked(&self.membership, &record, by));
+            self.copied_details(history, |by| suspect.contains(&by) && is_by_revoked(self.membership, &record, by));
         for (name, lineage) in &lineages {
             // A mark may have been set in good faith, and only a person should lift it. A revoked device cannot have
             // lifted one, whereas anything that a shelter wrote in its place could.
@@ -291,7 +298,7 @@ impl Replica {
                 is_thiefs(lineage.first_writer(value.by)) || (suspect.contains(&value.by) && is_unreadable())
             };
             let mut earlier =
-                lineage.to_bring_back(&field.values, is_void, |by| !is_by_revoked(&self.membership, &record, by));
+                lineage.to_bring_back(&field.values, is_void, |by| !is_by_revoked(self.membership, &record, by));
             let mut originals = BTreeSet::new();
             earlier.retain(|value| originals.insert(record.original(lineage.first_writer(value.by))));
             // A count that comes back leaves out the thief's amounts since.
@@ -343,7 +350,7 @@ impl Replica {
         let edits: Option<Vec<_>> = wanted.iter().map(|value| self.edit_putting_back(&plan, value)).collect();
         let Some(mut edits) = edits else { return undone.by_hand.push((id, name.into())) };
         if edits.is_empty() {
-            edits.push(edit_emptying(&self.membership, &plan));
+            edits.push(edit_emptying(self.membership, &plan));
         }
         // Only the last replaces the void values, so a run that is cut short can be repeated.
         let seen = edits.last_mut().and_then(|last| last.seen.as_mut());
@@ -367,23 +374,11 @@ impl Replica {
             }
         }
         if name.len() <= MAX_DATED_FIELD_BYTES {
-            edit.set.insert(format!("{RESTORED}{name}"), first_writing(&self.membership, plan, value));
-        } else if value.slot != Slot::Removed && !is_by_shelter(&self.membership, record, value.by) {
+            edit.set.insert(format!("{RESTORED}{name}"), first_writing(self.membership, plan, value));
+        } else if value.slot != Slot::Removed && !is_by_shelter(self.membership, record, value.by) {
             return None;
         }
         Some(edit)
-    }
-
-    /// Makes an edit that was worked out when the amounts in `field` came to `sum`. The new count absorbs any that have
-    /// come since, so they are added to it.
-    pub fn put_back_count(&mut self, id: RecordId, mut edit: Edit, field: &str, sum: i64) -> Result<(), Refusal> {
-        if self.has_cache() {
-            return Err(Refusal::NotAShelter);
-        }
-        let added = self.local().own_copy(id).and_then(|record| Some(record.fields.get(field)?.added));
-        add_to_count(&mut edit, field, added.unwrap_or(sum).wrapping_sub(sum));
-        self.stranded().check_markers(id, &edit)?;
-        self.edit(id, edit, &Answer::Nothing).map(drop)
     }
 
     /// For each guest whom a thief has edited, the values that still have the thief's details. A check-out has those of
@@ -402,7 +397,7 @@ impl Replica {
             for (name, stood) in before {
                 let (Some(details), Some(field)) = (found.get_mut(name), record.fields.get(name)) else { continue };
                 let Some(value) = field.values.iter().find(|value| value.by == update.id) else { continue };
-                let first = stamp_in(&self.membership, &record, update, name).map(|stamp| stamp.by);
+                let first = stamp_in(self.membership, &record, update, name).map(|stamp| stamp.by);
                 let has_details = |by: &&UpdateId| details.contains_key(*by);
                 // An update may be named for another field's sake, long after its value in this one was replaced.
                 let named = || update.replaces.iter().filter(has_details);
@@ -430,7 +425,7 @@ impl Replica {
             (Some(count), _) => Some(count.into()),
             (_, Slot::Short(json)) => Some(json.parse()),
             (_, Slot::Long { index, digest, .. }) => {
-                Some(self.bodies().get(value.by, *digest)?.0.get(usize::from(*index))?.parse())
+                Some(self.bodies.get(value.by, *digest)?.0.get(usize::from(*index))?.parse())
             }
             (_, Slot::Removed | Slot::Restarted) => None,
         }
@@ -467,7 +462,7 @@ fn amounts_in(update: &Update) -> impl Iterator<Item = (String, i64)> {
 }
 
 /// Adds to the count that an edit sets. A field that it unsets counts from zero.
-fn add_to_count(edit: &mut Edit, field: &str, amount: i64) {
+pub(super) fn add_to_count(edit: &mut Edit, field: &str, amount: i64) {
     let count = edit.set.get(field).map_or(Some(0), JsonValue::as_i64);
     if let Some(count) = count.filter(|_| amount != 0) {
         edit.unset.retain(|unset| unset != field);
@@ -500,6 +495,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+    use crate::link::message::Answer;
     use crate::log::{Handed, PreviousHash, Write};
     use crate::testbed::Testbed;
 

@@ -8,7 +8,7 @@ use serde_json::json;
 use super::*;
 use crate::link::LOCAL;
 use crate::link::message::Answer;
-use crate::testbed::Testbed;
+use crate::testbed::{Testbed, doubt_about_marks};
 use crate::{Millis, Now};
 
 const DAMAGED: usize = 0;
@@ -624,9 +624,9 @@ fn a_shelter_doubts_its_marks_for_as_long_as_it_waits() {
     lose_last_segment_and(&mut bed, &[]);
     bed.wait(Millis::minutes(1));
     bed.meet(STRANGER, DAMAGED);
-    assert_eq!(bed.devices[DAMAGED].marks_in_index(None).doubt, Some(floodline_api::Doubt::Repaired));
+    assert_eq!(doubt_about_marks(&mut bed.devices[DAMAGED]), Some(floodline_api::Doubt::Repaired));
     bed.meet(DAMAGED, DESK);
-    assert_eq!(bed.devices[DAMAGED].marks_in_index(None).doubt, None);
+    assert_eq!(doubt_about_marks(&mut bed.devices[DAMAGED]), None);
 }
 
 /// A shelter on an empty disk hears from a phone of its receipt for an entry, which the phone does not have.
@@ -637,7 +637,8 @@ fn a_restart_does_not_end_a_restored_shelters_wait_and_a_person_can() {
         let pledged = bed.devices[DAMAGED].body_store.held().clone();
         bed.devices[DAMAGED].cx.disk = Box::new(floodline_disk::MemoryDisk::new(1 << 30));
         bed.restart(DAMAGED, false);
-        bed.devices[DAMAGED].learn_of_past(&pledged);
+        let crate::Replica { cx, me, log, past, .. } = &mut bed.devices[DAMAGED];
+        past.learn_of_past(cx, me.role, log, &pledged);
         for _ in 0..2 {
             assert_eq!(bed.try_to_ask(DAMAGED, Request::Read(ana)), Err(Refusal::CatchingUp));
             bed.restart(DAMAGED, false);

@@ -9,8 +9,9 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::Claims;
 use floodline_record::{GUEST, Kind, Record, RecordId, Slot, Update};
 
-use crate::Replica;
+use crate::context::Context;
 use crate::index::Index;
+use crate::link::Links;
 use crate::link::message::ToHub;
 use crate::log::Log;
 use crate::member::Cache;
@@ -110,13 +111,11 @@ pub(crate) fn note_mended_copies(disk: &mut dyn Disk, cache: &Cache, copied: &[R
     }
 }
 
-impl Replica {
-    /// Call it after subscribing. The cache goes on showing its own copies meanwhile.
-    pub(crate) fn ask_for_mended_copies(&mut self) {
-        for id in awaiting_mended_copies(&*self.cx.disk) {
-            if self.cache.pinning(id).is_some() {
-                self.links.tell_hub(&mut self.cx, ToHub::Watch(id));
-            }
+/// Call it after subscribing. The cache goes on showing its own copies meanwhile.
+pub(crate) fn ask_for_mended_copies(cx: &mut Context, cache: &Cache, links: &mut Links) {
+    for id in awaiting_mended_copies(&*cx.disk) {
+        if cache.pinning(id).is_some() {
+            links.tell_hub(cx, ToHub::Watch(id));
         }
     }
 }
@@ -130,6 +129,7 @@ mod tests {
 
     use super::*;
     use crate::Millis;
+    use crate::Replica;
     use crate::link::message::Answer;
     use crate::testbed::Testbed;
 
