@@ -89,6 +89,8 @@ pub enum What {
     ToldToCarryOn,
     /// One commit deleted these rows, which the device was only carrying for others.
     DroppedFromTransit(Vec<u32>),
+    /// On being told to carry on, the device made this write again, without the part of its past that is gone.
+    WroteAgain(UpdateId),
 }
 
 /// What the world does to a device.

@@ -515,3 +515,31 @@ fn a_repaired_device_may_not_refuse_once_it_has_been_told_to_carry_on() {
         assert_eq!(tale.broken().contains(&Clause::Running), !is_damaged_again);
     }
 }
+
+#[test]
+fn a_write_is_excused_only_for_what_its_repaired_disk_had_shown_and_only_until_it_carries_on() {
+    let (lost, repaired) = (|| What::Befell(Fate::DiskLost), || What::Befell(Fate::Salvaged));
+    // What happens to the phone before its write and after it, and whether the write is then excused.
+    let cases = [
+        (vec![lost(), repaired()], vec![], true),
+        (vec![lost(), repaired(), What::NewSession, lost(), repaired()], vec![], true),
+        (vec![lost()], vec![], false),
+        (vec![lost(), What::NewSession, lost(), repaired()], vec![], false),
+        (vec![lost(), repaired(), What::ToldToCarryOn], vec![], false),
+        (vec![lost(), repaired()], vec![What::ToldToCarryOn], false),
+    ];
+    for (case, (before, after, is_excused)) in cases.into_iter().enumerate() {
+        let mut tale = Tale::new();
+        let north = || What::Befell(Fate::Moved(Some("north".into())));
+        [SHELTER, ANA].into_iter().for_each(|device| tale.tell(device, north()));
+        let gone = tale.write(BEN, None);
+        tale.show(ANA, &[gone], &[gone]);
+        tale.tell(BEN, What::Befell(Fate::Destroyed));
+        before.into_iter().chain([What::NewSession]).for_each(|what| tale.tell(ANA, what));
+        let write = tale.write(ANA, None);
+        after.into_iter().for_each(|what| tale.tell(ANA, what));
+        tale.tell(SHELTER, What::Closing);
+        tale.say_unavailable(SHELTER, write, false);
+        assert_eq!(tale.broken().contains(&Clause::Arrives), !is_excused, "case {case}");
+    }
+}

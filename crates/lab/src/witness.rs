@@ -1,15 +1,13 @@
 //! Plays a scenario while a recorder takes down its history for the checker.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use floodline_api::{DeviceId, Refusal, Reply, Request};
+use floodline_api::{DeviceId, Refusal, Request};
 use floodline_check::{Device, Fate, History, Recorder};
 use floodline_disk::DiskError;
-use floodline_record::{Timestamp, UpdateId};
-use parking_lot::Mutex;
+use floodline_record::Timestamp;
 
 use crate::observer::{Happening, Observer, Occasion};
 use crate::scenario::{Event, Events, FaultKind, Heading, Op};
@@ -35,8 +33,6 @@ pub struct Witness {
     damaged: Vec<AtomicBool>,
     /// Devices that have said that they are catching up, since the closing requests began.
     has_refused: Vec<AtomicBool>,
-    /// The writes that were made on damaged devices, and are only saved.
-    unmarked: Mutex<BTreeSet<UpdateId>>,
 }
 
 fn since_start(at: Time) -> Duration {
@@ -62,7 +58,6 @@ impl Witness {
             sees_commits: host.reports_commits(),
             hours_between_censuses: (scenario.heading.end.as_hours() as i64 / CENSUSES).max(1),
             damaged: scenario.devices.iter().map(|_| AtomicBool::new(false)).collect(),
-            unmarked: Mutex::default(),
             has_refused: scenario.devices.iter().map(|_| AtomicBool::new(false)).collect(),
         })
     }
@@ -94,10 +89,7 @@ impl Witness {
         // A repaired device waits for what it had shown until a person tells it to carry on. The checker has judged its
         // refusals by now, and goes on to judge what it shows afterwards.
         let waits = |index: usize| self.damaged[index].load(Relaxed) && self.has_refused[index].load(Relaxed);
-        let mut waiting: Vec<_> =
-            (0..self.names.len()).filter(|&it| waits(it)).map(|it| DeviceId(it as u32 + 1)).collect();
-        // Carrying on would write any held-back writes again, and the checker knows only the writes that clients make.
-        waiting.retain(|&device| self.unmarked.lock().iter().all(|write| write.writer.device != device));
+        let waiting: Vec<_> = (0..self.names.len()).filter(|&it| waits(it)).map(|it| DeviceId(it as u32 + 1)).collect();
         self.ask_in_turn(valley, Time(0), waiting.iter().map(|&device| (device, Request::CarryOn)))?;
         let again = requests.into_iter().filter(|(device, _)| waiting.contains(device));
         let end = self.ask_in_turn(valley, Time::minutes(2), again)?;
@@ -162,19 +154,9 @@ impl Observer for Witness {
             Happening::Response { ticket, response } => {
                 let is_refusal = response.result == Err(Refusal::CatchingUp);
                 self.has_refused[device.0 as usize - 1].fetch_or(is_refusal, Relaxed);
-                if let Ok(Reply::Written(written)) = &response.result
-                    && self.damaged[device.0 as usize - 1].load(Relaxed)
-                {
-                    self.unmarked.lock().insert(written.update);
-                }
                 recorder.answered(at, device, ticket.0, response)
             }
-            Happening::Staged { update, stage } => {
-                if self.damaged[device.0 as usize - 1].load(Relaxed) {
-                    self.unmarked.lock().remove(&update);
-                }
-                recorder.reached(at, device, update, stage)
-            }
+            Happening::Staged { update, stage } => recorder.reached(at, device, update, stage),
             Happening::Fault { kind, span } => self.fates(device, kind, span).into_iter().for_each(befell),
             Happening::DiskFailed(error) => {
                 befell(Fate::Down);

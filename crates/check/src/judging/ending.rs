@@ -156,18 +156,8 @@ impl<'h> Judge<'h> {
         let away = self.history.device_ids().filter(|id| !members.contains(id) && !self.losses.contains(id));
         let is_covered = self.losses.len() + away.count() <= LOSSES_COVERED;
         let is_beyond = |earlier| !self.summary_holders(earlier).any(|holder| members.contains(&holder));
-        // A repaired device still knows what it had shown, so order holds back its writes even in a new session.
-        let follows_a_lost_past = |number: WriteNo| {
-            let forgotten = &self.standing(self.ledger.entries[number].device).forgotten;
-            self.holders.stages[number] == Stage::Saved
-                && forgotten.iter().any(|&earlier| {
-                    earlier < number
-                        && self.ledger.entries[earlier].device != self.ledger.entries[number].device
-                        && is_beyond(earlier)
-                })
-        };
-        let held_back: BTreeSet<_> =
-            self.written_after_repair.iter().copied().filter(|&it| follows_a_lost_past(it)).collect();
+        let is_unmarked = |&number: &WriteNo| self.holders.stages[number] == Stage::Saved;
+        let held_back: BTreeSet<_> = self.repairs.held_back(is_beyond).filter(is_unmarked).collect();
         let resting = self.pasts.resting_on(|earlier| is_beyond(earlier) || held_back.contains(&earlier));
         let resting = resting.into_iter().enumerate().map(|(number, rests)| rests || held_back.contains(&number));
         let resting = resting.zip(&self.holders.stages);

@@ -195,7 +195,7 @@ impl<'h> Ledger<'h> {
 }
 
 /// As `VersionView::digest` documents it.
-fn digest(id: UpdateId) -> u32 {
+pub(crate) fn digest(id: UpdateId) -> u32 {
     let words = [id.writer.device.0, id.writer.incarnation, id.seq].map(u32::to_be_bytes);
     let [a, b, c, d, ..] = *blake3::hash(words.as_flattened()).as_bytes();
     u32::from_le_bytes([a, b, c, d])

@@ -7,6 +7,7 @@ mod holders;
 mod ledger;
 mod order;
 mod past;
+mod repairs;
 mod sights;
 mod stories;
 mod transit;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use floodline_api::{DeviceId, RecordId, UpdateId};
 use floodline_fleet::Role;
 
+pub(crate) use self::ledger::digest;
 use self::ledger::{Ledger, WriteNo};
 use crate::history::{Event, Fate, History, What, index};
 use crate::{Clause, Verdict};
@@ -65,8 +67,7 @@ struct Judge<'h> {
     values: values::Values<'h>,
     versions: versions::Versions,
     origins: Vec<writes::Origin>,
-    /// By handhelds and vehicles that had not been told to carry on since.
-    written_after_repair: Vec<WriteNo>,
+    repairs: repairs::Repairs,
     closing: Option<ending::Closing<'h>>,
 }
 
@@ -131,7 +132,7 @@ impl<'h> Judge<'h> {
             values: values::Values::default(),
             versions: versions::Versions::default(),
             origins: vec![writes::Origin::default(); ledger.entries.len()],
-            written_after_repair: Vec::new(),
+            repairs: repairs::Repairs::default(),
             closing: None,
         }
     }
@@ -139,13 +140,7 @@ impl<'h> Judge<'h> {
     fn consider(&mut self, event: &'h Event, verdict: &mut Verdict) {
         let device = event.device;
         match &event.what {
-            What::Wrote(write) => {
-                let standing = self.standing(device);
-                if standing.is_salvaged && !standing.was_told_to_carry_on && !self.is_shelter(device) {
-                    self.written_after_repair.extend(self.ledger.by_id.get(&write.id));
-                }
-                self.wrote(device, write, verdict)
-            }
+            What::Wrote(write) => self.wrote(device, write, verdict),
             What::Read { record, view: None, own_writes } => self.unavailable(device, *record, own_writes, verdict),
             What::Read { record, view: Some(view), .. } => self.read(device, *record, view, verdict),
             What::ShowedOthers(views) => self.sights.pass_over(device, *views),
@@ -165,7 +160,18 @@ impl<'h> Judge<'h> {
             &What::Ruled { on, revoked } => self.rulings.push(Ruling { at: self.now, by: device, on, revoked }),
             What::RefusedAsFull(bytes) => self.refused_as_full(device, *bytes, verdict),
             &What::RefusedAsCatchingUp { with_session } => self.refused_as_catching_up(device, with_session, verdict),
-            What::ToldToCarryOn => self.standing_mut(device).was_told_to_carry_on = true,
+            What::ToldToCarryOn => {
+                self.standing_mut(device).was_told_to_carry_on = true;
+                // Once the closing requests have begun, no vehicle will come for what it writes again.
+                if self.closing.is_none() {
+                    self.repairs.carry_on(device);
+                }
+            }
+            What::WroteAgain(id) => {
+                if let Some(&number) = self.ledger.by_id.get(id) {
+                    self.pasts.wrote_again(self.ledger, number);
+                }
+            }
             What::Befell(fate) => self.befell(device, fate, verdict),
             What::Disk { gained, dropped, bytes } => self.disk_changed(device, gained, dropped, *bytes, verdict),
             What::DroppedFromTransit(rows) => self.dropped_from_transit(device, rows, verdict),
@@ -195,7 +201,11 @@ impl<'h> Judge<'h> {
                 standing.keeps.clear();
                 self.losses.extend((*fate != Fate::Salvaged).then_some(device));
                 let past = (0..).zip(&self.ledger.entries).filter(|(_, entry)| self.pasts.includes(device, entry));
-                let past: Vec<_> = past.map(|(number, _)| number).collect();
+                let past: Vec<WriteNo> = past.map(|(number, _)| number).collect();
+                if !self.is_shelter(device) {
+                    let shown = past.iter().copied().filter(|&number| self.ledger.entries[number].device != device);
+                    self.repairs.lose_disk(device, shown.collect(), *fate == Fate::Salvaged);
+                }
                 self.standing_mut(device).forgotten.extend(past);
                 self.holders.lose(device);
                 self.standing_mut(device).vanished = self.vanished_with(device);

@@ -55,6 +55,12 @@ impl Pasts {
         self.learn(ledger, entry.device, number, entry.at);
     }
 
+    /// From now on, the write depends only on what has survived.
+    pub fn wrote_again(&mut self, ledger: &Ledger, number: WriteNo) {
+        self.depends_on[number].retain(|&(earlier, _)| !self.stranded[earlier]);
+        self.stranded[number] = ledger.entries[number].perished;
+    }
+
     pub fn learn(&mut self, ledger: &Ledger, device: DeviceId, number: WriteNo, at: Duration) {
         if self.includes(device, &ledger.entries[number]) {
             return;

@@ -48,6 +48,7 @@ impl<'h> Judge<'h> {
             self.pasts.learn(self.ledger, device, *earlier, self.now);
         }
         self.pasts.wrote(self.ledger, number);
+        self.repairs.wrote(device, number);
         if write.kind.is_some() {
             self.sights.created(device, write.record);
         }

@@ -28,6 +28,9 @@ impl Recorder {
 
     /// No two requests to one device have the same ticket.
     pub fn asked(&self, at: Duration, device: DeviceId, ticket: u64, request: &Request, with_session: bool) {
+        if matches!(request, Request::CarryOn) {
+            lock(&self.stand_ins).allow(device, at);
+        }
         let ignored = match request {
             Request::Edit(record, _) => !self.follows(*record),
             _ => false,
@@ -115,7 +118,8 @@ impl Recorder {
                 let view = reading.view().map(|view| Box::new(self.view(view, extent)));
                 let own_writes = match reading {
                     Reading::UnavailableHere { own_edits: Some(_), own_writes } => {
-                        own_writes.iter().map(reduce::own_write).collect()
+                        let own = own_writes.iter().map(|own| lock(&self.stand_ins).translate_own_write(own.clone()));
+                        own.map(|own| reduce::own_write(&own)).collect()
                     }
                     _ => Vec::new(),
                 };
@@ -158,7 +162,11 @@ impl Recorder {
     }
 
     fn view(&self, view: &RecordView, extent: Extent) -> View {
-        reduce::view(view, extent, self.named(&view.copy_of))
+        let mut view = reduce::view(view, extent, self.named(&view.copy_of));
+        if view.fields.iter().any(|(field, _)| field.starts_with(floodline_record::AGAIN)) {
+            lock(&self.stand_ins).translate_view(&mut view);
+        }
+        view
     }
 
     /// A name that no device has becomes device 0, which the judge objects to.

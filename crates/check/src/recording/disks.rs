@@ -95,8 +95,12 @@ impl Recorder {
         }
         let contents = audit::row(table, value)?;
         let summaries = contents.summaries.iter().filter(|update| self.follows(update.record()));
-        let mut pieces: Vec<_> = summaries.map(|update| reduce::summary(update, contents.is_edition)).collect();
-        pieces.iter().for_each(|piece| self.follow(piece.id));
+        let mut pieces = Vec::new();
+        for update in summaries {
+            self.follow(update.id);
+            let original = update.stands_for().next().and_then(|_| lock(&self.stand_ins).as_original(update));
+            pieces.push(reduce::summary(original.as_ref().unwrap_or(update), contents.is_edition));
+        }
         let partial = self.partial.load(Ordering::Relaxed);
         let bodies = contents.bodies.iter().filter(|(id, _)| partial || self.follows_update(*id));
         pieces.extend(bodies.map(|(id, body)| reduce::body(*id, body)));

@@ -4,6 +4,7 @@ mod clients;
 mod closing;
 mod disks;
 mod reduce;
+mod stand_ins;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -36,6 +37,7 @@ pub struct Recorder {
     contacts: Mutex<Vec<(Duration, String, String)>>,
     rows: Mutex<disks::Rows>,
     disks: Vec<Mutex<disks::Known>>,
+    stand_ins: Mutex<stand_ins::StandIns>,
     every_commit: AtomicBool,
     partial: AtomicBool,
 }
@@ -61,6 +63,7 @@ impl Recorder {
             contacts: Mutex::default(),
             rows: Mutex::default(),
             disks: devices.iter().map(|_| Mutex::default()).collect(),
+            stand_ins: Mutex::default(),
             every_commit: AtomicBool::default(),
             partial: AtomicBool::default(),
             devices,
@@ -90,7 +93,7 @@ impl Recorder {
         events.extend(self.unanswered());
         events.extend(lock(&self.censuses).iter().map(|&at| Event { at, device: DeviceId(1), what: What::Census }));
         events.sort_by_key(|event| event.at);
-        History {
+        let mut history = History {
             start: self.start.0,
             one_record_in: self.one_record_in,
             every_commit: self.every_commit.load(Ordering::Relaxed),
@@ -98,7 +101,9 @@ impl Recorder {
             rows: std::mem::take(&mut *lock(&self.rows)).pieces,
             events,
             contacts: std::mem::take(&mut *lock(&self.contacts)),
-        }
+        };
+        lock(&self.stand_ins).translate_rest(&mut history);
+        history
     }
 
     fn note(&self, at: Duration, device: DeviceId, what: What) {

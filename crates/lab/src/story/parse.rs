@@ -184,6 +184,7 @@ impl Teller {
                 let create = Create { kind: Kind::Supply, about: None, fields, key: Some(format!("form {key}")) };
                 Op::Ask(Box::new(Request::Create(create)))
             }
+            ("carry-on", []) => Op::Ask(Box::new(Request::CarryOn)),
             ("declare-lost", [lost]) => {
                 self.gone.insert(lost.to_string());
                 Op::DeclareLost { lost: lost.to_string() }
