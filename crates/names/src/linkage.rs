@@ -15,9 +15,6 @@ const WORTH_A_LOOK_IF_POSSIBLE: f32 = 0.1;
 const WORTH_A_LOOK_ACROSS_SCRIPTS: f32 = 0.25;
 /// One part of a name is shared with relatives, so it reaches this only with a close age, the place or a relative.
 const ENOUGH_FOR_ONE_PART: f32 = 0.2;
-/// The same name is always likely. So is another spelling of it, however common, if the other clues multiply its odds
-/// by this much, as an age within a year does. Otherwise a family with a common name would never be told.
-const STRONG_SUPPORT: f32 = 5.0;
 /// A name never proves so much that age and sex no longer matter.
 const SUREST_BY_NAME: f32 = 0.9999;
 
@@ -41,11 +38,10 @@ impl Linkage {
         let probability = for_it / (for_it + 1.0 - by_name);
         let crosses_scripts = names[0].is_in_another_script_than(names[1]);
         let enough = match agreement {
-            Agreement::Same => 0.0,
-            Agreement::Likely if support >= STRONG_SUPPORT && !crosses_scripts => 0.0,
             Agreement::Likely if crosses_scripts => WORTH_A_LOOK_ACROSS_SCRIPTS,
+            // Otherwise a family with a common name would never be told.
+            Agreement::Same | Agreement::Likely => 0.0,
             Agreement::Possible | Agreement::Different if crosses_scripts => PROBABLE,
-            Agreement::Likely => WORTH_A_LOOK,
             // Somebody who is known by a single word could be anybody who has it.
             Agreement::OnePart if names[0].is_one_word() => WORTH_A_LOOK,
             Agreement::Possible => WORTH_A_LOOK_IF_POSSIBLE,

@@ -95,3 +95,22 @@ fn a_person_is_found_by_any_of_their_names_and_a_slot_that_is_used_again_has_non
     reports.insert(3, Person::named("Chisomo Phiri"));
     assert_eq!(keys(&mut reports, &Person::named("Chisomo Piri")), [3]);
 }
+
+#[test]
+fn a_like_name_is_linked_however_common_it_is_unless_the_ages_are_over_twelve_years_apart() {
+    let pairs = [
+        ("William Okafor", "Bill Okafor"),
+        ("Ana Ruiz", "Anna Ruiz"),
+        ("Muhammad Khan", "Mohammed Khan"),
+        ("Ivan Petrov", "Иван Петров"),
+    ];
+    for (reported, seen) in pairs {
+        let mut reports = Linker::default();
+        (1..2000).for_each(|namesake| reports.insert(namesake, person(reported, 40, Sex::Male)));
+        reports.insert(0, person(reported, 40, Sex::Female));
+        for (age, expected) in [(None, &[0][..]), (Some(28), &[0]), (Some(52), &[0]), (Some(53), &[])] {
+            let seen = Person { age: age.map(|age| (age, age)), ..person(seen, 0, Sex::Female) };
+            assert_eq!(keys(&mut reports, &seen), expected, "{reported} at {age:?}");
+        }
+    }
+}
