@@ -207,39 +207,12 @@ impl Task {
     /// Queues the searches that a write may concern, and a new one if it files a report that stands here.
     async fn note(&mut self, device: &Device, change: &Change) -> Outcome<()> {
         let record = change.record();
-        let is_missing = change.value("status").is_some_and(|status| status == "missing");
+        let (is_missing, is_imported) = (says_missing(change), is_import(change));
         let is_new_report = change.created() == Some(Kind::Person);
-        let (mut people, is_imported) = (arrivals::in_change(change), change.fields().any(|field| field == IMPORT_KEY));
-        let urgency = if is_imported || people.len() > 1 { Urgency::BulkNews } else { Urgency::HasNews };
-        // Another family's report is no news until it is answered.
-        if !(is_new_report && is_missing) {
-            match urgency {
-                Urgency::HasNews => people.iter().for_each(|person| self.schedule.person_arrived(person, urgency)),
-                _ => self.unmatched.extend(people.iter().cloned()),
-            }
-        }
-        let (mut own, mut others) = (BTreeSet::new(), BTreeSet::from_iter(change.about().map(EntryId::from)));
-        for field in change.fields() {
-            own.insert(EntryId::owning(record, field));
-            others.extend(EntryId::linked_by(record, field).map(|(_, other)| other));
-        }
-        if own.contains(&record.into()) {
-            self.schedule.record_changed(record, urgency);
-        }
-        own.iter().chain(&others).for_each(|entry| self.schedule.entry_changed(entry, urgency));
-        let is_corrected = change.created().is_none() && change.fields().any(|field| MATCHED_FIELDS.contains(&field));
-        if is_corrected || (!others.is_empty() && change.created() != Some(Kind::Sighting)) {
-            others.extend(own);
-        }
-        for entry in others.iter().filter(|entry| entry.guest.is_none()) {
-            match urgency {
-                Urgency::HasNews => self.unread.push_front((entry.record, urgency)),
-                _ => self.unread.push_back((entry.record, urgency)),
-            }
-        }
+        let (person, urgency) = wake_searches(change, &mut self.schedule, &mut self.unmatched, &mut self.unread);
         if (is_new_report || (is_missing && change.created().is_none())) && self.is_local(device, record).await? {
             match (is_new_report, if is_imported { Urgency::Imported } else { Urgency::New }) {
-                (true, first_run) => self.schedule.add_report(record, people.pop().unwrap_or_default(), first_run),
+                (true, first_run) => self.schedule.add_report(record, person.unwrap_or_default(), first_run),
                 (false, _) => self.schedule.queue(&record.to_string(), urgency),
             }
         }
@@ -295,5 +268,85 @@ impl Task {
         unlisted.iter().for_each(|id| schedule.queue(id, Urgency::Restarted));
         cards.set_complete();
         Ok(())
+    }
+}
+
+fn says_missing(change: &Change) -> bool {
+    change.value("status").is_some_and(|status| status == "missing")
+}
+
+fn is_import(change: &Change) -> bool {
+    change.fields().any(|field| field == IMPORT_KEY)
+}
+
+/// Queues the searches that a write concerns, and lists what must first be matched or read to tell.
+/// Returns the last person whom the write names, and how urgent it is.
+fn wake_searches(
+    change: &Change,
+    schedule: &mut Schedule,
+    unmatched: &mut VecDeque<Person>,
+    unread: &mut VecDeque<(RecordId, Urgency)>,
+) -> (Option<Person>, Urgency) {
+    let (record, mut people) = (change.record(), arrivals::in_change(change));
+    let urgency = if is_import(change) || people.len() > 1 { Urgency::BulkNews } else { Urgency::HasNews };
+    // Another family's report is no news until it is answered.
+    if !(change.created() == Some(Kind::Person) && says_missing(change)) {
+        match urgency {
+            Urgency::HasNews => people.iter().for_each(|person| schedule.person_arrived(person, urgency)),
+            _ => unmatched.extend(people.iter().cloned()),
+        }
+    }
+    let (mut own, mut others) = (BTreeSet::new(), BTreeSet::from_iter(change.about().map(EntryId::from)));
+    for field in change.fields() {
+        own.insert(EntryId::owning(record, field));
+        others.extend(EntryId::linked_by(record, field).map(|(_, other)| other));
+    }
+    if own.contains(&record.into()) {
+        schedule.record_changed(record, urgency);
+    }
+    own.iter().chain(&others).for_each(|entry| schedule.entry_changed(entry, urgency));
+    let is_corrected = change.created().is_none() && change.fields().any(|field| MATCHED_FIELDS.contains(&field));
+    if is_corrected || (!others.is_empty() && change.created() != Some(Kind::Sighting)) {
+        others.extend(own);
+    }
+    for entry in others.iter().filter(|entry| entry.guest.is_none()) {
+        match urgency {
+            Urgency::HasNews => unread.push_front((entry.record, urgency)),
+            _ => unread.push_back((entry.record, urgency)),
+        }
+    }
+    (people.pop(), urgency)
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_record::{Draft, Record, Target, Timestamp};
+    use serde_json::json;
+
+    use super::*;
+
+    fn change(id: &str, target: Target, fields: serde_json::Value) -> Change {
+        let draft = Draft { set: serde_json::from_value(fields).unwrap(), ..Draft::default() };
+        Arc::new(draft.into_update(id.parse().unwrap(), Timestamp(0), target, &Record::default()).unwrap().0).into()
+    }
+
+    #[test]
+    fn a_namesakes_report_runs_a_search_only_once_it_is_answered() {
+        let (mut schedule, mut unmatched, mut unread) = (Schedule::default(), VecDeque::new(), VecDeque::new());
+        let (ours, theirs) = ("1-00000001-1", "1-00000001-7");
+        schedule.add_report(ours.parse().unwrap(), Person::named("Ana Ruiz"), Urgency::New);
+        assert!(schedule.next().is_some());
+
+        let filing = Target::Create { kind: Kind::Person, about: None };
+        let filed = change(theirs, filing, json!({"name": "Anna Ruiz", "status": "missing"}));
+        let (namesake, _) = wake_searches(&filed, &mut schedule, &mut unmatched, &mut unread);
+        assert!(schedule.is_idle() && unmatched.is_empty() && unread.is_empty());
+
+        let answered = change("1-00000001-8", Target::Edit(filed.record()), json!({"status": "alive"}));
+        wake_searches(&answered, &mut schedule, &mut unmatched, &mut unread);
+        assert_eq!(unread, [(filed.record(), Urgency::HasNews)]);
+        // This is what reading that report does.
+        schedule.person_arrived(&namesake.unwrap(), Urgency::HasNews);
+        assert_eq!(schedule.next(), Some((ours.into(), Urgency::HasNews)));
     }
 }
