@@ -11,6 +11,7 @@ The checker ended the phone's past with its session, and so expected too much. T
 
 We considered letting a new session forget the past, as on a wiped phone. That shows a write before its dependency after one loss, to avoid a wait after two.
 
-The checker now excuses a repaired phone's unmarked write if another device's update that the phone had shown is on no disk within reach. The lab does not tell such a phone to carry on, since the checker knows only the writes that clients make.
+The checker excuses a repaired phone's unmarked write if another device's update that the damaged disk had shown is on no disk within reach. The excuse ends when the phone is told to carry on.
+What the phone then writes again is judged as its original would be.
 
-**Test.** `a_repaired_phone_that_carries_on_has_its_held_back_and_later_writes_shown`, in `crates/replica/src/salvage/wait/tests.rs`. The story of this name now expects the write not to be shown.
+**Test.** `a_repaired_phone_that_carries_on_has_its_held_back_and_later_writes_shown`, in `crates/replica/src/salvage/wait/tests.rs`. The story of this name now expects the write not to be shown, and `held-back-write-arrives-after-carrying-on` goes on until it is.
