@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::delegation::SHARES;
 use crate::{
-    CampId, Certificate, Claims, Delegation, DelegationError, DistrictMap, PublicKey, Role, SecretKey, Signature,
-    SignedMap,
+    CampId, Certificate, Claims, Delegation, DelegationError, DistrictMap, Members, PublicKey, Role, SecretKey,
+    Signature, SignedMap,
 };
 
 /// The numbers of devices that are enrolled after the founders. Volunteers have the numbers above these.
@@ -31,7 +31,7 @@ pub struct Fleet {
     /// A founding camp's number is its position here. The rest come after those, with their [`later_camp_number`]s.
     pub camps: Vec<String>,
     /// The devices enrolled so far. Later ones are announced by notice.
-    pub members: BTreeMap<DeviceId, Certificate>,
+    pub members: Members,
     /// How many were enrolled first, together. Every device knows of those.
     pub founders: u32,
     /// The district map at the time of enrolment. It is kept in a file of its own, so the layout of this one is unchanged.
@@ -49,7 +49,8 @@ impl Fleet {
     }
 
     pub fn is_founding_camp(&self, camp: CampId) -> bool {
-        self.members.range(..=DeviceId(self.founders)).any(|(_, founder)| founder.claims.camp == Some(camp))
+        let mut founders = self.members.values().take_while(|member| member.claims.device.0 <= self.founders);
+        founders.any(|founder| founder.claims.camp == Some(camp))
     }
 
     /// Whether this is the number of a camp that was added after the founders, and was numbered by its position.
@@ -111,7 +112,7 @@ impl Authority {
             root: secret.signing_key(),
             password: blake3::derive_key("floodline 1 fleet password", &seed),
             camps: Vec::new(),
-            members: BTreeMap::new(),
+            members: Members::default(),
             founders: 0,
             map: None,
         };
@@ -176,8 +177,10 @@ impl Authority {
             camps.extend(named);
         }
         self.fleet.camps = camps.into_values().collect();
-        for (&device, certificate) in later.members.iter().filter(|(_, it)| it.is_issued_by(&self.fleet.root)) {
-            self.fleet.members.entry(device).or_insert_with(|| certificate.clone());
+        for certificate in later.members.values().filter(|it| it.is_issued_by(&self.fleet.root)) {
+            if !self.fleet.members.contains_key(&certificate.claims.device) {
+                self.fleet.members.insert(certificate.clone());
+            }
         }
         if self.fleet.founders == 0 {
             self.fleet.founders = later.founders;
@@ -221,7 +224,7 @@ impl Authority {
             link_key: secret.link_key(),
         };
         let certificate = Certificate::issue(claims, &self.secret, None);
-        self.fleet.members.insert(certificate.claims.device, certificate.clone());
+        self.fleet.members.insert(certificate.clone());
         (certificate, secret)
     }
 

@@ -5,9 +5,11 @@ mod delegation;
 mod districts;
 mod enrolment;
 mod keys;
+mod members;
 
 pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, are_alike, is_good_name, letters};
 pub use delegation::{Delegation, DelegationError, Volunteer};
 pub use districts::{District, DistrictId, DistrictMap, MappedCamp, PUBLISHERS, Position, SignedMap, TooManyDistricts};
 pub use enrolment::{Applicant, Authority, Enrolment, Fleet, later_camp_number};
 pub use keys::{PublicKey, SecretKey, Signature};
+pub use members::Members;

@@ -134,8 +134,6 @@ impl Folder {
 
     pub fn enrolment(&self) -> Result<Enrolment, FolderError> {
         let mut fleet: Fleet = stamped::read(&self.0.join(FLEET), "fleet")?;
-        // A map that was filled in order has its nodes half empty.
-        fleet.members = fleet.members.into_iter().collect();
         let (certificate, secret): (Certificate, SecretKey) = match self.key(KEY) {
             Err(error @ (FileError::Damaged { .. } | FileError::Io { .. })) => {
                 self.key(SPARE_KEY).map_err(|_| error)?
