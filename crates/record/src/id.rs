@@ -11,11 +11,27 @@ pub struct DeviceId(pub u32);
 
 /// One run of one device. A device cannot tell a restart from a restored old disk, so it draws a
 /// new incarnation at every start, and can never reuse an update's id.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Writer {
     pub device: DeviceId,
     #[serde(with = "postcard::fixint::le")]
     pub incarnation: u32,
+}
+
+/// By device and then incarnation, compared as one number so that a binary search needs no branches.
+impl Ord for Writer {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let number = |writer: &Self| u64::from(writer.device.0) << 32 | u64::from(writer.incarnation);
+        number(self).cmp(&number(other))
+    }
+}
+
+impl PartialOrd for Writer {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// An update's name. It reads `device-incarnation-seq` in JSON and for people, as in `12-9f3a01c4-7`.

@@ -1,9 +1,11 @@
 //! Streams, places in them, and vectors: how a device says what it has.
 
-use std::collections::BTreeMap;
+mod prefixes;
 
 use floodline_record::{DeviceId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
+
+pub(crate) use self::prefixes::Prefixes;
 
 /// The updates that one hub took in during one run, in the order that it took them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,75 +38,10 @@ impl From<Position> for Span {
     }
 }
 
-/// For each key, everything up to a number.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Prefixes<K: Ord>(BTreeMap<K, u32>);
-
 /// A prefix of each stream. A device's own is always closed under dependency.
 pub(crate) type VersionVector = Prefixes<Stream>;
 /// A prefix of each writer's updates.
 pub(crate) type HighWaterMarks = Prefixes<Writer>;
-
-impl<K: Ord> Default for Prefixes<K> {
-    fn default() -> Self {
-        Self(BTreeMap::new())
-    }
-}
-
-impl<K: Ord + Copy> Prefixes<K> {
-    pub fn get(&self, key: K) -> u32 {
-        self.0.get(&key).copied().unwrap_or(0)
-    }
-
-    pub fn raise(&mut self, key: K, to: u32) {
-        let have = self.0.entry(key).or_default();
-        *have = to.max(*have);
-    }
-
-    pub fn lower(&mut self, key: K, to: u32) {
-        self.0.entry(key).and_modify(|have| *have = to.min(*have));
-    }
-
-    pub fn merge(&mut self, other: &Self) {
-        other.iter().for_each(|(key, n)| self.raise(key, n));
-    }
-
-    pub fn covers(&self, other: &Self) -> bool {
-        other.iter().all(|(key, n)| self.get(key) >= n)
-    }
-
-    /// The entries that are ahead of `other`'s.
-    pub fn beyond(&self, other: &Self) -> Self {
-        self.iter().filter(|&(key, n)| n > other.get(key)).collect()
-    }
-
-    pub fn retain(&mut self, mut keep: impl FnMut(K, u32) -> bool) {
-        self.0.retain(|&key, &mut n| keep(key, n));
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (K, u32)> + '_ {
-        self.0.iter().map(|(&key, &n)| (key, n))
-    }
-
-    /// Grows whenever any entry does.
-    pub fn total(&self) -> u64 {
-        self.0.values().map(|&n| u64::from(n)).sum()
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-}
-
-impl<K: Ord> FromIterator<(K, u32)> for Prefixes<K> {
-    fn from_iter<I: IntoIterator<Item = (K, u32)>>(entries: I) -> Self {
-        Self(entries.into_iter().collect())
-    }
-}
 
 impl VersionVector {
     /// Whether `span`, which depends on `needs`, could be added next.
@@ -143,12 +80,15 @@ impl HighWaterMarks {
 
     /// The highest number that any of a device's writers has reached.
     pub fn highest(&self, device: DeviceId) -> u32 {
-        self.of(device).0.into_values().max().unwrap_or(0)
+        self.entries_of(device).map(|(_, seq)| seq).max().unwrap_or(0)
     }
 
     /// The entries of one device's incarnations.
     pub fn of(&self, device: DeviceId) -> Self {
-        let writers = Writer { device, incarnation: 0 }..=Writer { device, incarnation: u32::MAX };
-        self.0.range(writers).map(|(&writer, &seq)| (writer, seq)).collect()
+        self.entries_of(device).collect()
+    }
+
+    fn entries_of(&self, device: DeviceId) -> impl Iterator<Item = (Writer, u32)> {
+        self.iter_from(Writer { device, incarnation: 0 }).take_while(move |(writer, _)| writer.device == device)
     }
 }
