@@ -213,6 +213,18 @@ pub(crate) fn name_in(field: &str, json: &Json) -> Option<String> {
     if field != "name" && !field.starts_with(ALIAS) && !field.starts_with(GUEST) {
         return None;
     }
+    // Every log finds each name several times, so the usual forms are read without building the whole value.
+    #[derive(Deserialize)]
+    struct Guest {
+        name: String,
+    }
+    let is_flat_object = json
+        .0
+        .strip_prefix('{')
+        .is_some_and(|members| !members.bytes().any(|byte| matches!(byte, b'{' | b'[' | b'$' | b'\\')));
+    if is_flat_object && let Ok(Guest { name }) = serde_json::from_str(&json.0) {
+        return Some(name);
+    }
     match json.parse() {
         serde_json::Value::String(name) => Some(name),
         other => other.get("name")?.as_str().map(String::from),
