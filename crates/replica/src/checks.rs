@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use floodline_fleet::SecretKey;
 
@@ -25,6 +25,9 @@ struct Shard {
     order: VecDeque<Key>,
     most: usize,
     signatures: VecDeque<Key>,
+    in_use: BTreeMap<Key, Weak<dyn Any + Send + Sync>>,
+    /// How many of those were left by the last sweep for the ones that are no longer in use.
+    swept_to: usize,
 }
 
 /// The input's hash, and the shard that it belongs to.
@@ -78,6 +81,22 @@ impl Checks {
             }
         }
         passed
+    }
+
+    /// The value that another replica made from the same `input` and still has, or else a new one.
+    pub(crate) fn while_in_use<T: Any + Send + Sync>(&self, input: &[&[u8]], make: impl FnOnce() -> Arc<T>) -> Arc<T> {
+        let Some(shards) = &self.0 else { return make() };
+        let (key, shard) = find(shards, input);
+        if let Some(shared) = shard().in_use.get(&key).and_then(|value| value.upgrade()?.downcast().ok()) {
+            return shared;
+        }
+        let (value, mut shard) = (make(), shard());
+        if shard.in_use.len() > 2 * shard.swept_to {
+            shard.in_use.retain(|_, value| value.strong_count() > 0);
+            shard.swept_to = shard.in_use.len();
+        }
+        shard.in_use.insert(key, Arc::<T>::downgrade(&value));
+        value
     }
 
     /// Runs `verify`, unless it has passed lately on the same `input`: a key, a purpose, a message and a signature.

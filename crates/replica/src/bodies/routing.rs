@@ -61,7 +61,7 @@ pub(crate) fn is_due_somewhere(
         membership.get(device).is_some_and(|it| it.role == Role::Shelter)
             && !gossip.holders(body_range).any(|it| it == device)
     };
-    let holders = Holders::new(membership, gossip.holders(body_range));
+    let holders = Holders::sufficient(membership, gossip.holders(body_range));
     (body_range.lane != Lane::Remains && !(holders.is_spread() && holders.is_custodied()))
         || (body_range.lane != Lane::Creates && waiting.iter().any(lacks))
 }
@@ -96,7 +96,7 @@ fn case<'a>(
     pledgers: impl Iterator<Item = DeviceId>,
 ) -> Case<'a> {
     let others = pledgers.filter(|&holder| holder != me);
-    let holders = Holders::new(membership, others.chain([me]));
+    let holders = Holders::sufficient(membership, others.chain([me]));
     let mut sites = holders.sites();
     if now - manifest.moved < Millis::minutes(1) {
         // A shelter that has only just taken it may not have said so yet.
@@ -395,7 +395,7 @@ impl Replica {
         let mut census = self.gossip.census();
         let is_short = |&(&body_range, manifest): &(&BodyRange, &Manifest)| {
             self.cx.now - manifest.arrived >= SHORT_AFTER && {
-                let holders = Holders::new(&self.membership, census.holders(body_range));
+                let holders = Holders::sufficient(&self.membership, census.holders(body_range));
                 !holders.sites().is_empty() && !holders.relieve(Role::Handheld)
             }
         };
@@ -456,7 +456,7 @@ impl Replica {
                 let (hub, mut census) =
                     (self.links.upstream.and_then(|hub| self.links.peer(hub)), self.gossip.census());
                 let is_left = |(&body_range, manifest): (&BodyRange, &Manifest)| {
-                    let holders = Holders::new(&self.membership, census.holders(body_range));
+                    let holders = Holders::sufficient(&self.membership, census.holders(body_range));
                     let has_waited =
                         |carriers: usize| self.cx.now - manifest.moved >= Millis(LEFT_AFTER.0 * (1 + carriers as u64));
                     if holders.sites().is_empty() {

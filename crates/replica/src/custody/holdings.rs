@@ -1,10 +1,12 @@
 //! Which positions a device holds whole, by range.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use floodline_record::{DeviceId, Update};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::Checks;
 use crate::version::{Span, Stream, VersionVector};
 
 /// The bodies of creates and of edits travel apart. A create's stays at a few shelters. Edits' bodies
@@ -81,30 +83,6 @@ impl Ranges {
         self.0.get(self.0.partition_point(|&(_, last)| last < n)).copied()
     }
 
-    fn covers(&self, span: Span) -> bool {
-        self.reaching(span.first).is_some_and(|(first, last)| first <= span.first && span.last <= last)
-    }
-
-    fn without(&self, mut others: &[(u32, u32)]) -> Vec<(u32, u32)> {
-        let mut left = Vec::new();
-        for &(mut first, last) in &self.0 {
-            loop {
-                match others.first() {
-                    Some(&(_, end)) if end < first => others = &others[1..],
-                    Some(&(start, end)) if start <= last => {
-                        left.extend((first < start).then(|| (first, start - 1)));
-                        if end >= last {
-                            break;
-                        }
-                        first = end + 1;
-                    }
-                    _ => break left.push((first, last)),
-                }
-            }
-        }
-        left
-    }
-
     pub fn last(&self) -> Option<u32> {
         self.0.last().map(|&(_, last)| last)
     }
@@ -121,113 +99,213 @@ impl Ranges {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Holdings(BTreeMap<Stream, [Ranges; 3]>);
+/// Where a position comes among the runs of a [`Holdings`]: by stream, then lane, then number.
+fn rank(BodyRange { lane, span: Span { stream: Stream(hub), .. } }: BodyRange, n: u32) -> u128 {
+    u128::from(hub.device.0) << 96 | u128::from(hub.incarnation) << 64 | (lane as u128) << 40 | u128::from(n)
+}
+
+fn start(run: BodyRange) -> u128 {
+    rank(run, run.span.first)
+}
+
+fn end(run: BodyRange) -> u128 {
+    rank(run, run.span.last)
+}
+
+/// Whether a run that does not end before the start of `body_range` has all of it.
+fn contains(run: BodyRange, body_range: BodyRange) -> bool {
+    start(run) <= start(body_range) && end(body_range) <= end(run)
+}
+
+/// Sorted runs that neither overlap nor touch. Copies share them until one changes, since a device knows the holdings
+/// of its whole district. They are encoded as a map from each stream to the [`Ranges`] of its three lanes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Holdings(Arc<Vec<BodyRange>>);
 
 impl Holdings {
-    fn ranges(&self, body_range: BodyRange) -> Option<&Ranges> {
-        Some(&self.0.get(&body_range.span.stream)?[body_range.lane as usize])
+    /// The first run of that stream and lane that does not end before `body_range` starts.
+    fn reaching(&self, body_range: BodyRange) -> Option<BodyRange> {
+        let run = *self.0.get(self.0.partition_point(|&run| end(run) < start(body_range)))?;
+        (rank(run, 0) == rank(body_range, 0)).then_some(run)
     }
 
-    fn reaching(&self, body_range: BodyRange) -> Option<(u32, u32)> {
-        self.ranges(body_range)?.reaching(body_range.span.first)
-    }
-
-    pub fn insert(&mut self, body_range: BodyRange) {
-        self.0.entry(body_range.span.stream).or_default()[body_range.lane as usize]
-            .insert(body_range.span.first, body_range.span.last);
+    pub fn insert(&mut self, mut body_range: BodyRange) {
+        let from = self.0.partition_point(|&run| end(run) + 1 < start(body_range));
+        let joined = self.0[from..].iter().take_while(|&&run| start(run) <= end(body_range) + 1).count();
+        for run in &self.0[from..from + joined] {
+            body_range.span.first = body_range.span.first.min(run.span.first);
+            body_range.span.last = body_range.span.last.max(run.span.last);
+        }
+        Arc::make_mut(&mut self.0).splice(from..from + joined, [body_range]);
     }
 
     pub fn covers(&self, body_range: BodyRange) -> bool {
-        self.ranges(body_range).is_some_and(|ranges| ranges.covers(body_range.span))
+        self.reaching(body_range).is_some_and(|run| contains(run, body_range))
     }
 
     pub fn touches(&self, body_range: BodyRange) -> bool {
-        self.reaching(body_range).is_some_and(|(first, _)| first <= body_range.span.last)
+        self.reaching(body_range).is_some_and(|run| run.span.first <= body_range.span.last)
     }
 
-    /// Makes what it has of `stream` just what `parts` have between them.
-    pub fn unite<'a>(&mut self, stream: Stream, parts: impl Iterator<Item = &'a Self>) {
-        self.0.remove(&stream);
-        parts.for_each(|part| part.within(stream).body_ranges().for_each(|body_range| self.insert(body_range)));
+    /// What `parts` have between them. Replicas that share `checks` share the result for each `identity` of the parts.
+    pub fn union(parts: &[&Self], checks: &Checks, identity: &[u8]) -> Self {
+        if let [only] = parts {
+            return (*only).clone();
+        }
+        let unite = || Self::from_iter(parts.iter().flat_map(|part| part.body_ranges())).0;
+        Self(checks.while_in_use(&[b"holdings", identity], unite))
     }
 
     /// The last position up to which it stays the same whether a position is held, from the start of `body_range`.
     pub fn alike_until(&self, body_range: BodyRange) -> u32 {
-        self.reaching(body_range)
-            .map_or(u32::MAX, |(first, last)| if first <= body_range.span.first { last } else { first - 1 })
+        match self.reaching(body_range) {
+            None => u32::MAX,
+            Some(run) if run.span.first <= body_range.span.first => run.span.last,
+            Some(run) => run.span.first - 1,
+        }
     }
 
     pub fn body_ranges(&self) -> impl Iterator<Item = BodyRange> + '_ {
-        self.0.iter().flat_map(|(&stream, lanes)| {
-            Lane::ALL.into_iter().zip(lanes).flat_map(move |(lane, ranges)| {
-                ranges.0.iter().map(move |&(first, last)| BodyRange { lane, span: Span { stream, first, last } })
-            })
-        })
+        self.0.iter().copied()
     }
 
     /// The runs of positions that it has, and `other` does not.
-    pub fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = BodyRange> + 'a {
-        let lanes =
-            self.0.iter().flat_map(|(&stream, lanes)| Lane::ALL.into_iter().zip(lanes).map(move |it| (stream, it)));
-        lanes.flat_map(|(stream, (lane, ranges))| {
-            let theirs = other.0.get(&stream).map_or(&[][..], |lanes| &lanes[lane as usize].0);
-            ranges
-                .without(theirs)
-                .into_iter()
-                .map(move |(first, last)| BodyRange { lane, span: Span { stream, first, last } })
-        })
+    pub fn beyond(&self, other: &Self) -> impl Iterator<Item = BodyRange> + use<> {
+        let (mut others, mut left) = (&other.0[..], Vec::new());
+        for mut run in self.body_ranges() {
+            loop {
+                match others.first() {
+                    Some(&theirs) if theirs == run => break others = &others[1..],
+                    Some(&theirs) if end(theirs) < start(run) => others = &others[1..],
+                    Some(&theirs) if start(theirs) <= end(run) => {
+                        if run.span.first < theirs.span.first {
+                            left.push(BodyRange { span: Span { last: theirs.span.first - 1, ..run.span }, ..run });
+                        }
+                        if theirs.span.last >= run.span.last {
+                            break;
+                        }
+                        run.span.first = theirs.span.last + 1;
+                    }
+                    _ => break left.push(run),
+                }
+            }
+        }
+        left.into_iter()
+    }
+
+    fn by_stream(&self) -> impl Iterator<Item = (Stream, &[BodyRange])> {
+        self.0.chunk_by(|one, next| one.span.stream == next.span.stream).map(|runs| (runs[0].span.stream, runs))
+    }
+
+    fn of_stream(&self, stream: Stream) -> impl Iterator<Item = BodyRange> {
+        let from = self.0.partition_point(|run| run.span.stream < stream);
+        self.0[from..].iter().copied().take_while(move |run| run.span.stream == stream)
     }
 
     /// The last position that is held in each stream.
     pub fn ends(&self) -> VersionVector {
-        let mut ends = VersionVector::default();
-        self.body_ranges().for_each(|body_range| ends.raise(body_range.span.stream, body_range.span.last));
-        ends
+        self.by_stream()
+            .map(|(stream, runs)| (stream, runs.iter().fold(0, |last, run| run.span.last.max(last))))
+            .collect()
     }
 
     /// The part that is in one stream.
     pub fn within(&self, stream: Stream) -> Self {
-        Self(self.0.get(&stream).map(|lanes| (stream, lanes.clone())).into_iter().collect())
+        Self(Arc::new(self.of_stream(stream).collect()))
     }
 
     pub fn has_any_of(&self, stream: Stream) -> bool {
-        self.0.contains_key(&stream)
+        self.of_stream(stream).next().is_some()
     }
 
     pub fn streams(&self) -> impl Iterator<Item = Stream> + '_ {
-        self.0.keys().copied()
-    }
-}
-
-/// Says who holds each of many lots. Taken in order, they cost one look at everyone's holdings for each lane of each
-/// stream, and not one for each lot.
-pub(crate) struct Census<'a> {
-    all: &'a BTreeMap<DeviceId, Holdings>,
-    /// The lane and stream that were last asked about, and who holds any of that.
-    of: Option<(Lane, Stream)>,
-    holders: Vec<(DeviceId, &'a Ranges)>,
-}
-
-impl<'a> Census<'a> {
-    pub fn new(all: &'a BTreeMap<DeviceId, Holdings>) -> Self {
-        Self { all, of: None, holders: Vec::new() }
-    }
-
-    pub fn holders(&mut self, body_range: BodyRange) -> impl Iterator<Item = DeviceId> {
-        if self.of.replace((body_range.lane, body_range.span.stream)) != self.of {
-            let ranges = |(&device, holdings): (_, &'a Holdings)| Some((device, holdings.ranges(body_range)?));
-            self.holders = self.all.iter().filter_map(ranges).filter(|(_, ranges)| !ranges.0.is_empty()).collect();
-        }
-        self.holders.iter().filter(move |(_, ranges)| ranges.covers(body_range.span)).map(|&(device, _)| device)
+        self.by_stream().map(|(stream, _)| stream)
     }
 }
 
 impl FromIterator<BodyRange> for Holdings {
     fn from_iter<I: IntoIterator<Item = BodyRange>>(body_ranges: I) -> Self {
-        let mut holdings = Self::default();
-        body_ranges.into_iter().for_each(|body_range| holdings.insert(body_range));
-        holdings
+        let join = |next: &mut BodyRange, run: &mut BodyRange| {
+            let is_joined = (start(*run)..=end(*run) + 1).contains(&start(*next));
+            if is_joined {
+                run.span.last = run.span.last.max(next.span.last);
+            }
+            is_joined
+        };
+        // Most come in order, so joining them first leaves few to sort.
+        let mut runs = Vec::new();
+        for mut next in body_ranges {
+            if !runs.last_mut().is_some_and(|run| join(&mut next, run)) {
+                runs.push(next);
+            }
+        }
+        runs.sort_by_key(|&run| start(run));
+        runs.dedup_by(join);
+        runs.shrink_to_fit();
+        Self(Arc::new(runs))
+    }
+}
+
+impl Serialize for Holdings {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut steps = Vec::with_capacity(2 * self.0.len());
+        for lane in self.0.chunk_by(|&one, &next| rank(one, 0) == rank(next, 0)) {
+            let mut end = 0;
+            for BodyRange { span, .. } in lane {
+                steps.extend([span.first - std::mem::replace(&mut end, span.last), span.last - span.first]);
+            }
+        }
+        let mut rest = &steps[..];
+        let streams = self.by_stream().map(|(stream, runs)| {
+            let count = |lane| runs.iter().filter(|run| run.lane == lane).count();
+            (stream, Lane::ALL.map(|lane| rest.split_off(..2 * count(lane)).expect("each run has two steps")))
+        });
+        serializer.collect_map(Vec::from_iter(streams))
+    }
+}
+
+impl<'de> Deserialize<'de> for Holdings {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut runs = Vec::new();
+        for (stream, lanes) in Vec::<(Stream, [Ranges; 3])>::deserialize(deserializer)? {
+            for (lane, Ranges(ranges)) in Lane::ALL.into_iter().zip(lanes) {
+                runs.extend(
+                    ranges.into_iter().map(|(first, last)| BodyRange { lane, span: Span { stream, first, last } }),
+                );
+            }
+        }
+        Ok(runs.into_iter().collect())
+    }
+}
+
+/// Says who holds each of many ranges. Each search of a device's holdings starts where its last one ended, so ranges
+/// that are taken in order cost a comparison or two for each device.
+pub(crate) struct Census<'a> {
+    all: &'a BTreeMap<DeviceId, Holdings>,
+    /// Made at the first question, which often never comes.
+    cursors: Option<Vec<(DeviceId, &'a [BodyRange], usize)>>,
+}
+
+impl<'a> Census<'a> {
+    pub fn new(all: &'a BTreeMap<DeviceId, Holdings>) -> Self {
+        Self { all, cursors: None }
+    }
+
+    pub fn holders(&mut self, body_range: BodyRange) -> impl Iterator<Item = DeviceId> {
+        let is_before = move |&run: &BodyRange| end(run) < start(body_range);
+        let holders = self.all.iter().filter(|(_, holdings)| !holdings.0.is_empty());
+        let cursors = holders.map(|(&device, holdings)| (device, &holdings.0[..], 0));
+        self.cursors.get_or_insert_with(|| cursors.collect()).iter_mut().filter_map(move |(device, runs, at)| {
+            if runs[..*at].last().is_some_and(|previous| !is_before(previous)) {
+                *at = runs[..*at].partition_point(is_before);
+            }
+            let mut stride = 1;
+            while runs.get(*at + stride - 1).is_some_and(is_before) {
+                (*at, stride) = (*at + stride, 2 * stride);
+            }
+            *at += runs[*at..runs.len().min(*at + stride - 1)].partition_point(is_before);
+            runs.get(*at).is_some_and(|&run| contains(run, body_range)).then_some(*device)
+        })
     }
 }
 
@@ -238,6 +316,34 @@ mod tests {
 
     fn body_range(first: u32, last: u32) -> BodyRange {
         BodyRange { lane: Lane::Edits, span: Span { stream: Stream::default(), first, last } }
+    }
+
+    #[test]
+    fn holdings_are_encoded_as_a_map_of_ranges_and_a_census_agrees_with_them() {
+        use rand_chacha::rand_core::{RngCore, SeedableRng};
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut draw = || {
+            let [device, lane, first, length] = [4, 3, 300, 3].map(|bound| rng.next_u32() % bound);
+            let stream = Stream(floodline_record::Writer { device: DeviceId(device), incarnation: 9 - device });
+            BodyRange { lane: Lane::ALL[lane as usize], span: Span { stream, first, last: first + length } }
+        };
+        let (mut holdings, mut map) = (Holdings::default(), BTreeMap::<Stream, [Ranges; 3]>::new());
+        let inserted: Vec<_> = (0..800).map(|_| draw()).collect();
+        for &run @ BodyRange { lane, span } in &inserted {
+            holdings.insert(run);
+            map.entry(span.stream).or_default()[lane as usize].insert(span.first, span.last);
+        }
+        assert_eq!(encode(&holdings), encode(&map));
+        assert_eq!(decode(&encode(&map)), Some(holdings.clone()));
+        assert_eq!(Holdings::from_iter(inserted), holdings);
+
+        let all = BTreeMap::from([(DeviceId(1), holdings.clone())]);
+        let mut census = Census::new(&all);
+        for asked in (0..2000).map(|_| draw()) {
+            let ranges = &map[&asked.span.stream][asked.lane as usize];
+            let is_held = (asked.span.first..=asked.span.last).all(|n| ranges.has(n));
+            assert_eq!((holdings.covers(asked), census.holders(asked).count()), (is_held, usize::from(is_held)));
+        }
     }
 
     #[test]

@@ -81,6 +81,21 @@ impl<'a> Holders<'a> {
         Self { membership, devices }
     }
 
+    /// As `new`, but it stops once it has shelters at three sites, which prove all that can be proved. A whole district
+    /// may hold the same bundle. Use it only where nothing depends on who else does.
+    pub fn sufficient(membership: &'a Membership, devices: impl IntoIterator<Item = DeviceId>) -> Self {
+        let (mut taken, mut sites) = (Vec::new(), Vec::with_capacity(COPIES));
+        for device in devices {
+            taken.push(device);
+            let shelter = membership.get(device).filter(|it| it.role == Role::Shelter && !membership.is_lost(device));
+            sites.extend(shelter.map(|it| membership.site_of(it)).filter(|site| !sites.contains(site)));
+            if sites.len() == COPIES {
+                break;
+            }
+        }
+        Self::new(membership, taken)
+    }
+
     pub fn count(&self) -> usize {
         self.devices.len()
     }

@@ -35,7 +35,7 @@ fn bounded(mut volumes: BTreeMap<Volume, Holdings>) -> BTreeMap<Volume, Holdings
     while let Some((volume, mut held)) = volumes.pop_first() {
         if let Some(next) = volume.0.checked_add(1).filter(|_| held.body_ranges().nth(MAX_BODY_RANGES).is_some()) {
             let next = volumes.entry(Volume(next)).or_default();
-            held.body_ranges().skip(MAX_BODY_RANGES).for_each(|body_range| next.insert(body_range));
+            *next = held.body_ranges().skip(MAX_BODY_RANGES).chain(next.body_ranges()).collect();
             held = held.body_ranges().take(MAX_BODY_RANGES).collect();
         }
         fitting.insert(volume, held);
@@ -51,11 +51,12 @@ impl Replica {
         }
         let bundles = self.body_store.bundles.iter().map(|(&body_range, manifest)| (manifest.arrived, body_range));
         let loose = self.log.loose_spans().flat_map(BodyRange::both).map(|body_range| (self.cx.now, body_range));
-        let mut volumes = BTreeMap::<_, Holdings>::new();
+        let mut volumes = BTreeMap::<_, Vec<_>>::new();
         bundles
             .chain(loose)
-            .for_each(|(arrived, body_range)| volumes.entry(Volume::at(arrived)).or_default().insert(body_range));
-        bounded(volumes.into_iter().map(|(volume, held)| (volume, log_holes::whole(&self.log, &held))).collect())
+            .for_each(|(arrived, body_range)| volumes.entry(Volume::at(arrived)).or_default().push(body_range));
+        let whole = |held| log_holes::whole(&self.log, &Holdings::from_iter(held));
+        bounded(volumes.into_iter().map(|(volume, held)| (volume, whole(held))).collect())
     }
 
     /// A handheld forgets the volumes that are wholly below its floor, and vehicles' that shelters have taken over. If

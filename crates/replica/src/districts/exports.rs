@@ -61,7 +61,7 @@ pub(super) fn unsettled(
         body_store.bundles.iter().filter(|(body_range, it)| !it.is_lasting && body_range.lane != Lane::Remains)
     {
         if (all || is_stranded(manifest, now))
-            && Holders::new(membership, census.holders(body_range)).standing() < Standing::Settled
+            && Holders::sufficient(membership, census.holders(body_range)).standing() < Standing::Settled
         {
             body_ranges.push(body_range);
         }

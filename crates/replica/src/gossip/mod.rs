@@ -60,8 +60,9 @@ impl Replica {
         let version = (version | 0xffff).saturating_add(1 + u64::from(self.cx.rng.next_u32() as u16));
         let addressed = Addressed(content, self.scoping.audiences(&self.districts, topic, self.cx.now));
         let notice = Notice::sign(&self.enrolment.secret, (topic, self.me.device), version, &addressed);
+        let notice = Arc::new(notice).shared(&self.membership.checks);
         if let Some(content) = notice.read() {
-            self.pin(Arc::new(notice), content);
+            self.pin(notice, content);
         }
     }
 
@@ -127,6 +128,7 @@ impl Replica {
             (traffic.receipts, traffic.duplicates) = (traffic.receipts - bytes, traffic.duplicates + bytes);
             return Ok(());
         }
+        let notice = notice.shared(&self.membership.checks);
         let content = match notice.verify(&self.membership) {
             Err(Fault::UnknownSigner) => return Ok(()),
             verdict => verdict?,

@@ -3,13 +3,14 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Certificate, DistrictId, PublicKey, Role, SecretKey, Signature, SignedMap};
 use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use crate::Checks;
 use crate::custody::anchor::Anchor;
 use crate::custody::holdings::{BodyRange, Census, Holdings};
 use crate::custody::volumes::Volume;
@@ -76,13 +77,27 @@ pub(crate) struct Inquiry {
     pub names: BTreeSet<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Notice {
     pub pin: NoticeKey,
     pub version: u64,
     #[serde(with = "serde_bytes")]
     content: Vec<u8>,
     signature: Signature,
+    /// The content of a receipt, which is too long to decode twice, and the number of bytes that follow it.
+    #[serde(skip)]
+    holdings: OnceLock<Option<(Holdings, usize)>>,
+}
+
+impl PartialEq for Notice {
+    fn eq(&self, other: &Self) -> bool {
+        (self.pin, self.version, &self.content, &self.signature)
+            == (other.pin, other.version, &other.content, &other.signature)
+    }
+}
+
+fn signed_bytes(pin: NoticeKey, version: u64, content: &[u8]) -> Vec<u8> {
+    encode(&(pin, version, serde_bytes::Bytes::new(content)))
 }
 
 pub(crate) enum Content {
@@ -103,14 +118,15 @@ pub(crate) enum Content {
 impl Notice {
     pub fn sign(secret: &SecretKey, pin: NoticeKey, version: u64, content: &impl Serialize) -> Self {
         let content = encode(content);
-        Self { pin, version, signature: secret.sign(NOTICE, &encode(&(pin, version, &content))), content }
+        let signature = secret.sign(NOTICE, &signed_bytes(pin, version, &content));
+        Self { pin, version, signature, content, holdings: OnceLock::new() }
     }
 
     /// The low bits of the version choose between two maps to which two copies of the key gave one number.
     pub fn of_map(map: &SignedMap) -> Self {
         let [high, low, ..] = fingerprint(&map.signature);
         let version = map.version << 16 | u64::from(u16::from_be_bytes([high, low]));
-        Self { pin: MAP, version, content: encode(&map.map), signature: map.signature }
+        Self { pin: MAP, version, content: encode(&map.map), signature: map.signature, holdings: OnceLock::new() }
     }
 
     /// The map in this notice, if the fleet's key signed it.
@@ -123,6 +139,19 @@ impl Notice {
                 Err(Fault::Forged)
             }
         })
+    }
+
+    /// The same notice. Replicas that share `checks` keep one copy between them, and decode it once.
+    pub fn shared(self: Arc<Self>, checks: &Checks) -> Arc<Self> {
+        let shared = checks.while_in_use(&[b"notice", &encode(&self.signature)], || self.clone());
+        if Arc::ptr_eq(&shared, &self) || shared == self { shared } else { self }
+    }
+
+    /// A receipt's holdings, and the rest of its content.
+    fn holdings(&self) -> Option<(&Holdings, &[u8])> {
+        let decode = || postcard::take_from_bytes(&self.content).ok().map(|(holdings, rest)| (holdings, rest.len()));
+        let (holdings, rest) = self.holdings.get_or_init(decode).as_ref()?;
+        Some((holdings, &self.content[self.content.len() - rest..]))
     }
 
     pub fn bytes(&self) -> usize {
@@ -139,7 +168,7 @@ impl Notice {
             Topic::Ruling(Ruling::Annulled(_)) => Content::Annulment(decode(&self.content)?),
             Topic::Ruling(ruling) => Content::Ruling(ruling, self.stamp()),
             Topic::Asks => Content::Asks(decode(&self.content)?),
-            Topic::Holdings(_) => Content::Holdings(decode(&self.content)?),
+            Topic::Holdings(_) => Content::Holdings(self.holdings()?.0.clone()),
             Topic::Anchor => Content::Anchor(decode(&self.content)?),
             Topic::Found => Content::Found,
             Topic::Map => Content::Map,
@@ -153,7 +182,7 @@ impl Notice {
     fn audiences(&self, membership: &Membership) -> Audiences {
         let signed = match self.pin.0 {
             Topic::Asks => decode::<(Asks, _)>(&self.content).map(|(_, audiences)| audiences),
-            Topic::Holdings(_) => decode::<(Holdings, _)>(&self.content).map(|(_, audiences)| audiences),
+            Topic::Holdings(_) => self.holdings().and_then(|(_, rest)| decode(rest)),
             Topic::Anchor => decode::<(Anchor, _)>(&self.content).map(|(_, audiences)| audiences),
             Topic::Positions => None,
             _ => Some(Audience::Fleet.into()),
@@ -169,7 +198,7 @@ impl Notice {
     }
 
     pub fn is_signed_with(&self, key: &PublicKey) -> bool {
-        key.verifies(NOTICE, &encode(&(self.pin, self.version, &self.content)), &self.signature)
+        key.verifies(NOTICE, &signed_bytes(self.pin, self.version, &self.content), &self.signature)
     }
 
     pub fn verify(&self, membership: &Membership) -> Result<Content, Fault> {
@@ -177,7 +206,7 @@ impl Notice {
         if topic == Topic::Map {
             return self.verified_map(membership).map(|_| Content::Map);
         }
-        let signed = encode(&(self.pin, self.version, &self.content));
+        let signed = signed_bytes(self.pin, self.version, &self.content);
         membership.checks.once(&[b"notice", &signed, &encode(&self.signature)], || {
             let entitled = match (topic, membership.get(author).ok_or(Fault::UnknownSigner)?.role) {
                 (Topic::Ruling(Ruling::Annulled(_)), _) => {
@@ -208,17 +237,19 @@ pub(crate) struct GossipState {
     asks: BTreeMap<DeviceId, Asks>,
     /// Where each notice goes. It is empty in a fleet of one district, where all go everywhere.
     audiences: BTreeMap<NoticeKey, Audiences>,
+    checks: Checks,
 }
 
 impl GossipState {
     pub fn open(disk: &dyn Disk, membership: &mut Membership) -> Self {
-        let mut gossip = Self::default();
+        let mut gossip = Self { checks: membership.checks.clone(), ..Self::default() };
         disk.each(Table::State, FORGOTTEN, |key, version: u64| {
             gossip.forgotten.extend(decode(key).map(|pin| (pin, version)))
         });
         disk.each(Table::Notices, &[], |_, notice: Notice| {
+            let notice = Arc::new(notice).shared(&membership.checks);
             if let Some(content) = notice.read() {
-                gossip.pin(membership, Arc::new(notice), content);
+                gossip.pin(membership, notice, content);
             }
         });
         if let Some(map) = membership.fleet.map.clone() {
@@ -340,16 +371,15 @@ impl GossipState {
 
     /// Replaces a volume. Returns whether its author now holds less.
     fn replace_volume(&mut self, author: DeviceId, volume: Volume, new: Option<Holdings>) -> bool {
-        let (volumes, whole) = (self.volumes.entry(author).or_default(), self.holdings.entry(author).or_default());
+        let volumes = self.volumes.entry(author).or_default();
         let old = volumes.remove(&volume).unwrap_or_default();
-        let gone: Vec<_> =
-            old.body_ranges().filter(|&body_range| !new.as_ref().is_some_and(|new| new.covers(body_range))).collect();
-        new.iter().flat_map(Holdings::body_ranges).for_each(|body_range| whole.insert(body_range));
         volumes.extend(new.map(|new| (volume, new)));
-        for stream in gone.iter().map(|body_range| body_range.span.stream).collect::<BTreeSet<_>>() {
-            whole.unite(stream, volumes.values());
-        }
-        gone.into_iter().any(|body_range| !whole.covers(body_range))
+        let (pins, parts): (Vec<_>, Vec<_>) = self.volumes_of(author).unzip();
+        let signatures: Vec<_> = pins.iter().map(|pin| &self.notices[pin].signature).collect();
+        let whole = Holdings::union(&parts, &self.checks, &encode(&signatures));
+        let holds_less = old.beyond(&whole).next().is_some();
+        self.holdings.insert(author, whole);
+        holds_less
     }
 
     pub fn volumes_of(&self, author: DeviceId) -> impl Iterator<Item = (NoticeKey, &Holdings)> {

@@ -40,7 +40,9 @@ pub(crate) struct Eviction {
 impl GossipState {
     /// Whether a device of that role could let go of the whole of this span.
     pub(crate) fn is_safe_elsewhere(&self, membership: &Membership, span: Span, role: Role) -> bool {
-        BodyRange::both(span).into_iter().all(|body_range| self.holders_of(membership, body_range).relieve(role))
+        BodyRange::both(span)
+            .into_iter()
+            .all(|body_range| Holders::sufficient(membership, self.holders(body_range)).relieve(role))
     }
 }
 
@@ -230,7 +232,7 @@ impl Replica {
                 if role.is_vehicle() { self.body_store.bundles[body_range].spreads(*body_range) } else { is_read };
             let must_stay = self.body_store.bundles[body_range].is_passing_through(self.cx.now) && !self.is_full();
             !must_stay && (low || !useful) && {
-                let holders = Holders::new(&self.membership, census.holders(*body_range));
+                let holders = Holders::sufficient(&self.membership, census.holders(*body_range));
                 holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))
             }
         };
