@@ -1,9 +1,10 @@
 //! What must be true once writes have stopped, among devices that have stayed in touch.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, Stage};
+use foldhash::HashMap;
 
 use super::ledger::WriteNo;
 use super::versions::Bounds;
@@ -55,7 +56,7 @@ impl<'h> Judge<'h> {
             }
         };
         // One device stands for each camp, and each for itself.
-        let mut stands_for = HashMap::<&str, DeviceId>::new();
+        let mut stands_for = HashMap::<&str, DeviceId>::default();
         for device in self.history.device_ids().filter(present) {
             stands_for.insert(&self.history.device(device).name, device);
             self.standing(device).camp.inspect(|camp| join(device, *stands_for.entry(camp).or_insert(device)));
@@ -85,7 +86,7 @@ impl<'h> Judge<'h> {
         }
         let members: BTreeSet<_> = self.history.device_ids().filter(|&id| self.are_connected(device, id)).collect();
         !self.pasts.stranded[number]
-            && self.summary_holders(number).any(|holder| members.contains(&holder))
+            && self.copies.summary_holders(number).any(|holder| members.contains(&holder))
             && !self.cut_off_from(&members)[number]
     }
 
@@ -101,7 +102,7 @@ impl<'h> Judge<'h> {
         // A token may name what no longer exists, and no device can know that. Only the person can give it up.
         let is_gone = |&number: &WriteNo| {
             self.pasts.stranded[number]
-                || !self.summary_holders(number).any(|holder| self.are_connected(device, holder))
+                || !self.copies.summary_holders(number).any(|holder| self.are_connected(device, holder))
         };
         // Once it has answered, the token is one of this disk's own.
         let has_old_token = with_session && self.standing(device).amnesiac;
@@ -137,9 +138,13 @@ impl<'h> Judge<'h> {
             let group = Group { cut_off: self.cut_off_from(&members), members, shelters, absent_shelters };
             // Two losses could strand these, and no device has room to mend that. A mark would be a false one.
             let unmarkable = self.pasts.perhaps_resting_on(self.ledger, |earlier| {
-                let has_it = |member: &DeviceId| self.summary_holders(earlier).any(|holder| holder == *member);
+                let has_it = |member: &DeviceId| self.copies.has_summary(earlier, *member);
                 // No mark may rest on a revoked device.
-                self.summary_holders(earlier).filter(|holder| !self.is_ruled_out(*holder)).count() <= LOSSES_COVERED
+                self.copies
+                    .summary_holders(earlier)
+                    .filter(|holder| !self.is_ruled_out(*holder))
+                    .nth(LOSSES_COVERED)
+                    .is_none()
                     && group.members.iter().all(|member| has_it(member) || !self.has_room(*member))
             });
             for number in (0..self.ledger.entries.len()).filter(|number| self.is_due(&group, *number)) {
@@ -155,7 +160,7 @@ impl<'h> Judge<'h> {
     fn cut_off_from(&self, members: &BTreeSet<DeviceId>) -> Vec<bool> {
         let away = self.history.device_ids().filter(|id| !members.contains(id) && !self.losses.contains(id));
         let is_covered = self.losses.len() + away.count() <= LOSSES_COVERED;
-        let is_beyond = |earlier| !self.summary_holders(earlier).any(|holder| members.contains(&holder));
+        let is_beyond = |earlier| !self.copies.summary_holders(earlier).any(|holder| members.contains(&holder));
         let is_unmarked = |&number: &WriteNo| self.holders.stages[number] == Stage::Saved;
         let held_back: BTreeSet<_> = self.repairs.held_back(is_beyond).filter(is_unmarked).collect();
         let resting = self.pasts.resting_on(|earlier| is_beyond(earlier) || held_back.contains(&earlier));
@@ -166,7 +171,7 @@ impl<'h> Judge<'h> {
 
     fn check_none_stranded(&self, verdict: &mut Verdict) {
         let shelters_lost = self.losses.iter().filter(|device| self.is_shelter(**device)).count();
-        let frail = self.pasts.resting_on(|earlier| self.summary_holders(earlier).count() <= LOSSES_COVERED);
+        let frail = self.pasts.resting_on(|earlier| self.copies.summary_holders(earlier).nth(LOSSES_COVERED).is_none());
         let on_the_revoked = self.resting_on_the_revoked();
         for (number, stage) in self.holders.stages.iter().enumerate() {
             if *stage >= Stage::Custodied && self.losses.is_empty() {
@@ -181,7 +186,7 @@ impl<'h> Judge<'h> {
                 Stage::Lasting => self.losses.len() <= LOSSES_COVERED || shelters_lost < self.homes_needed(),
             };
             if covered {
-                let whole = self.holders.holds[number].iter().any(|hold| hold.is_whole());
+                let whole = self.copies.whole_holders(number).next().is_some();
                 verdict.expect(Clause::Survives, whole && !self.pasts.stranded[number], || {
                     let writer = self.ledger.entries[number].device;
                     self.tell_travels(
@@ -199,22 +204,17 @@ impl<'h> Judge<'h> {
         let mut writes = BTreeSet::new();
         for revoked in self.rulings.iter().filter(|ruling| ruling.revoked).map(|ruling| ruling.on) {
             let rests = self.pasts.resting_on(|earlier| {
-                let others = self.summary_holders(earlier).filter(|holder| *holder != revoked);
+                let mut others = self.copies.summary_holders(earlier).filter(|holder| *holder != revoked);
                 let is_new = self.ledger.entries[earlier].write.asked.is_some();
-                is_new && self.holders.stages[earlier] == Stage::Saved && others.count() <= LOSSES_COVERED
+                is_new && self.holders.stages[earlier] == Stage::Saved && others.nth(LOSSES_COVERED).is_none()
             });
             writes.extend((0..rests.len()).filter(|&number| rests[number] && self.writer_had_revoked(number, revoked)));
         }
         writes
     }
 
-    pub(super) fn summary_holders(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> {
-        self.holders.holds[number].iter().filter(|hold| hold.has_summary()).map(|hold| hold.device)
-    }
-
     fn whole_holders(&self, group: &Group, number: WriteNo) -> impl Iterator<Item = DeviceId> {
-        let holds = self.holders.holds[number].iter();
-        holds.filter(|hold| hold.is_whole() && group.members.contains(&hold.device)).map(|hold| hold.device)
+        self.copies.whole_holders(number).filter(|holder| group.members.contains(holder))
     }
 
     /// The group has the write, and all that it depends on.
@@ -236,16 +236,11 @@ impl<'h> Judge<'h> {
 
     fn check_copies(&self, group: &Group, number: WriteNo, unmarkable: bool, verdict: &mut Verdict) {
         let (entry, holders) = (&self.ledger.entries[number], || self.whole_holders(group, number));
-        let still_counted = self.holders.holds[number].iter().filter(|hold| {
-            (hold.lost || hold.is_whole())
-                && !group.members.contains(&hold.device)
-                && !self.knows_is_lost(group.shelters[0], hold.device)
-        });
-        let copies = holders().count() + still_counted.count();
-        let elsewhere = self.sheltered_camps(
-            self.holders.holds[number].iter().filter(|hold| hold.lost || hold.is_whole()).map(|hold| hold.device),
-        );
-        let is_able = |member: &&DeviceId| self.has_room(**member) || holders().any(|holder| holder == **member);
+        let is_relied_on =
+            |holder: &DeviceId| !group.members.contains(holder) && !self.knows_is_lost(group.shelters[0], *holder);
+        let copies = holders().chain(self.copies.counted(number).filter(is_relied_on)).take(3).count();
+        let elsewhere = self.sheltered_camps(self.copies.counted(number));
+        let is_able = |member: &&DeviceId| self.has_room(**member) || self.copies.hold(number, **member).is_whole();
         let able = group.members.iter().filter(is_able).take(3).count();
         let homes = self.sheltered_camps(holders());
         // With all its homes out of reach, a write may be here only on the device that wrote it.
@@ -274,13 +269,14 @@ impl<'h> Judge<'h> {
 
     fn check_record(&self, group: &Group, id: RecordId, answers: &BTreeMap<DeviceId, Answer>, verdict: &mut Verdict) {
         let Some(record) = self.ledger.records.get(&id) else { return };
-        let at_shelters = || group.shelters.iter().filter_map(|shelter| Some((*shelter, answers.get(shelter)?)));
+        let at_shelters: Vec<_> =
+            group.shelters.iter().filter_map(|shelter| Some((*shelter, answers.get(shelter)?))).collect();
         for number in record.writes.iter().copied().filter(|number| self.is_due(group, *number)) {
             let slot = self.ledger.entries[number].slot;
             let lacks = |answer: &Answer| {
                 answer.as_ref().is_none_or(|(_, bounds)| bounds.as_ref().is_some_and(|b| !b.perhaps[slot]))
             };
-            let behind = at_shelters().find(|(_, answer)| lacks(answer)).map(|(shelter, _)| shelter);
+            let behind = at_shelters.iter().find(|(_, answer)| lacks(answer)).map(|&(shelter, _)| shelter);
             verdict.expect(Clause::Arrives, behind.is_none(), || {
                 self.tell_travels(number, behind.unwrap_or_default(), "does not show it in the end")
             });

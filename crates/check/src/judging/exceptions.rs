@@ -94,7 +94,7 @@ impl Judge<'_> {
             let (ours, theirs) = (self.standing(device), self.standing(shelter));
             let is_beside = ours.camp.is_some() && ours.camp == theirs.camp && !theirs.down;
             let is_due = |&number: &WriteNo| number == create || self.is_owed(device, number);
-            let has_it = |number: WriteNo| self.holders.has_summary_since(number, shelter, self.now - COPY_DUE);
+            let has_it = |number: WriteNo| self.copies.has_summary_since(number, shelter, self.now - COPY_DUE);
             is_beside
                 && self.now - edited.max(ours.steady_since).max(theirs.steady_since) >= COPY_DUE
                 && !self.is_ruled_out(device)

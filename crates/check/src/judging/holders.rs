@@ -1,4 +1,4 @@
-//! Who holds each write on disk, and the promises of durability and eviction that rest on that.
+//! The promises of durability and eviction, which rest on who holds each write.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -11,39 +11,6 @@ use crate::history::Part;
 use crate::{Clause, Verdict};
 
 const THREE_DISKS_WITHIN: Duration = Duration::from_secs(120);
-const EDITIONS: usize = 3;
-
-/// How many of one device's rows have each part of one write.
-#[derive(Clone, Copy)]
-pub struct Hold {
-    pub device: DeviceId,
-    /// By `Part`, and then the editions.
-    rows: [u8; 4],
-    /// It held the write when it lost a disk. Nobody else need know yet, so its receipt may still be relied on.
-    pub lost: bool,
-    /// The same, for the summary alone.
-    pub lost_summary: bool,
-    /// When it last came to have the summary.
-    since_ns: u64,
-}
-
-fn position(holds: &[Hold], device: DeviceId) -> Result<usize, usize> {
-    holds.binary_search_by_key(&device, |hold| hold.device)
-}
-
-impl Hold {
-    pub fn is_whole(&self) -> bool {
-        self.has(Part::Whole) || (self.has(Part::Summary) && self.has(Part::Body))
-    }
-
-    pub fn has_summary(&self) -> bool {
-        self.has(Part::Whole) || self.has(Part::Summary) || self.rows[EDITIONS] > 0
-    }
-
-    fn has(&self, part: Part) -> bool {
-        self.rows[part as usize] > 0
-    }
-}
 
 /// Something to check as soon as every disk is known.
 enum Claim {
@@ -55,8 +22,6 @@ enum Claim {
 }
 
 pub struct Holders {
-    /// For each write, in order of device.
-    pub holds: Vec<Vec<Hold>>,
     pub stages: Vec<Stage>,
     claims: Vec<(WriteNo, Claim)>,
     /// Writes whose two minutes are running, oldest first.
@@ -66,54 +31,12 @@ pub struct Holders {
 impl Holders {
     pub fn new(ledger: &Ledger) -> Self {
         let writes = ledger.entries.len();
-        Self {
-            holds: vec![Vec::new(); writes],
-            stages: vec![Stage::Saved; writes],
-            claims: Vec::new(),
-            spreading: VecDeque::new(),
-        }
+        Self { stages: vec![Stage::Saved; writes], claims: Vec::new(), spreading: VecDeque::new() }
     }
 
     pub fn acknowledged(&mut self, number: WriteNo) {
         self.claims.push((number, Claim::Acknowledged));
         self.spreading.push_back(number);
-    }
-
-    pub fn lose(&mut self, device: DeviceId) {
-        for holds in &mut self.holds {
-            if let Ok(at) = position(holds, device) {
-                holds[at].lost |= holds[at].is_whole();
-                holds[at].lost_summary |= holds[at].has_summary();
-                holds[at].rows = [0; 4];
-            }
-        }
-    }
-
-    pub fn has_summary(&self, device: DeviceId, number: WriteNo) -> bool {
-        self.has_summary_since(number, device, Duration::MAX)
-    }
-
-    pub fn has_summary_since(&self, number: WriteNo, device: DeviceId, then: Duration) -> bool {
-        let holds = &self.holds[number];
-        position(holds, device)
-            .is_ok_and(|at| holds[at].has_summary() && Duration::from_nanos(holds[at].since_ns) <= then)
-    }
-
-    fn hold(&mut self, device: DeviceId, number: WriteNo, now: Duration) -> &mut Hold {
-        let holds = &mut self.holds[number];
-        let at = position(holds, device).unwrap_or_else(|at| {
-            holds.insert(at, Hold { device, rows: [0; 4], lost: false, lost_summary: false, since_ns: 0 });
-            at
-        });
-        if !holds[at].has_summary() {
-            holds[at].since_ns = now.as_nanos() as u64;
-        }
-        &mut holds[at]
-    }
-
-    /// Those who hold it, or would but for the loss of their disk.
-    fn counted(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> + Clone {
-        self.holds[number].iter().filter(|hold| hold.is_whole() || hold.lost).map(|hold| hold.device)
     }
 }
 
@@ -156,17 +79,10 @@ impl Judge<'_> {
         verdict.expect(Clause::Cap, bytes <= capacity, story);
         self.standing_mut(device).disk_bytes = bytes;
 
-        for (rows, is_gain) in [(gained, true), (dropped, false)] {
-            for piece in rows.iter().flat_map(|row| &self.history.rows[*row as usize]) {
-                let Some(&number) = self.ledger.by_id.get(&piece.id) else { continue };
-                let hold = self.holders.hold(device, number, self.now);
-                let was_whole = hold.is_whole();
-                let copies = &mut hold.rows[if piece.in_edition { EDITIONS } else { piece.part as usize }];
-                *copies = if is_gain { copies.saturating_add(1) } else { copies.saturating_sub(1) };
-                if was_whole && !hold.is_whole() {
-                    self.holders.claims.push((number, Claim::Dropped(device)));
-                }
-            }
+        gained.iter().for_each(|&row| self.copies.gain(device, row, self.now));
+        for &row in dropped {
+            let given_up = self.copies.drop(device, row);
+            self.holders.claims.extend(given_up.into_iter().map(|number| (number, Claim::Dropped(device))));
         }
     }
 
@@ -198,8 +114,8 @@ impl Judge<'_> {
                 && standing.steady_since <= entry.at
                 && !self.is_ruled_out(device)
         };
-        let others =
-            self.history.device_ids().filter(|&other| other != entry.device && stayed(other) && self.has_room(other));
+        let visitors = entry.camp.into_iter().flat_map(|camp| &self.visitors[camp]).copied();
+        let others = visitors.filter(|&other| other != entry.device && stayed(other) && self.has_room(other));
         if entry.camp.is_some() && stayed(entry.device) { others.collect() } else { Vec::new() }
     }
 
@@ -211,7 +127,7 @@ impl Judge<'_> {
     /// Call it only when every disk is known.
     pub(super) fn check_holders(&mut self, verdict: &mut Verdict) {
         for (number, claim) in std::mem::take(&mut self.holders.claims) {
-            let (holders, writer) = (self.holders.counted(number), self.ledger.entries[number].device);
+            let (holders, writer) = (self.copies.counted(number), self.ledger.entries[number].device);
             let mut expect = |clause, holds, device, words: &str| {
                 verdict.expect(clause, holds, || {
                     self.tell_travels(
@@ -225,14 +141,17 @@ impl Judge<'_> {
                 // Between two censuses, the writer may have had time to hand it over and let go.
                 Claim::Acknowledged => {
                     let handed_over = !self.history.every_commit && self.is_custody(holders.clone());
-                    let synced = holders.clone().any(|holder| holder == writer);
+                    let synced = self.copies.hold(number, writer).is_counted();
                     expect(Clause::Acknowledged, synced || handed_over, writer, "has acknowledged it");
                 }
                 // Between two censuses, they may have filled up.
                 Claim::ThreeDisks(company) if company.iter().filter(|other| self.has_room(**other)).count() < 2 => {}
-                Claim::ThreeDisks(_) => {
-                    expect(Clause::ThreeDisks, holders.clone().count() >= 3, writer, "has had company for 2 minutes")
-                }
+                Claim::ThreeDisks(_) => expect(
+                    Clause::ThreeDisks,
+                    holders.clone().nth(2).is_some(),
+                    writer,
+                    "has had company for 2 minutes",
+                ),
                 Claim::Marked(Stage::Lasting) => {
                     expect(Clause::Lasting, self.is_lasting(holders.clone()), writer, "has called it lasting")
                 }
@@ -259,7 +178,7 @@ impl Judge<'_> {
     }
 
     fn is_custody(&self, mut holders: impl Iterator<Item = DeviceId> + Clone) -> bool {
-        holders.clone().count() >= 3 && holders.any(|holder| self.is_shelter(holder))
+        holders.clone().nth(2).is_some() && holders.any(|holder| self.is_shelter(holder))
     }
 
     fn is_lasting(&self, holders: impl Iterator<Item = DeviceId> + Clone) -> bool {
@@ -269,11 +188,13 @@ impl Judge<'_> {
     /// 3, or all the camps that have a shelter.
     pub(super) fn homes_needed(&self) -> usize {
         let shelters = self.shelters.iter().copied().filter(|shelter| !self.is_ruled_out(*shelter));
-        self.sheltered_camps(shelters).min(3)
+        self.sheltered_camps(shelters)
     }
 
+    /// The number of camps in which these devices include a shelter, up to the 3 that a promise can ask for.
     pub(super) fn sheltered_camps(&self, devices: impl Iterator<Item = DeviceId>) -> usize {
         let camps = devices.filter(|device| self.is_shelter(*device)).map(|shelter| &self.history.device(shelter).camp);
-        camps.collect::<BTreeSet<_>>().len()
+        let mut met = BTreeSet::new();
+        camps.filter(|camp| met.insert(*camp)).take(3).count()
     }
 }

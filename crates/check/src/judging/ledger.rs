@@ -1,10 +1,11 @@
 //! Every acknowledged write of a run, arranged by writer and by record.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
 use floodline_record::Writer;
+use foldhash::{HashMap, HashSet};
 
 use crate::history::{Change, Fate, History, Part, What, Write, index};
 
@@ -90,8 +91,8 @@ pub struct Ledger<'h> {
 impl<'h> Ledger<'h> {
     pub fn new(history: &'h History) -> Self {
         let mut ledger = Self::default();
-        let mut writers = HashMap::<Writer, usize>::new();
-        let mut camp_numbers = HashMap::new();
+        let mut writers = HashMap::<Writer, usize>::default();
+        let mut camp_numbers = HashMap::default();
         let mut skews = vec![0; history.devices.len()];
         let mut camps: Vec<_> = history.devices.iter().map(|device| device.camp.as_deref()).collect();
         for (number, event) in history.events.iter().enumerate() {
@@ -154,7 +155,7 @@ impl<'h> Ledger<'h> {
     }
 
     fn find_survivors(&mut self, history: &History) {
-        let mut disks = vec![HashMap::<u32, i32>::new(); history.devices.len()];
+        let mut disks = vec![HashMap::<u32, i32>::default(); history.devices.len()];
         for event in &history.events {
             let disk = &mut disks[index(event.device)];
             match &event.what {

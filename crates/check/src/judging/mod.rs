@@ -1,6 +1,7 @@
 //! The judge: one pass through a history, in which each event is held against the clauses that it bears on.
 
 mod ages;
+mod copies;
 mod ending;
 mod exceptions;
 mod holders;
@@ -15,11 +16,12 @@ mod values;
 mod versions;
 mod writes;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
 use floodline_fleet::Role;
+use foldhash::{HashMap, HashSet};
 
 pub(crate) use self::ledger::digest;
 use self::ledger::{Ledger, WriteNo};
@@ -55,6 +57,8 @@ struct Judge<'h> {
     event: usize,
     devices: Vec<Standing<'h>>,
     shelters: Vec<DeviceId>,
+    /// The devices that have ever been in each camp.
+    visitors: HashMap<&'h str, BTreeSet<DeviceId>>,
     smallest_disk_bytes: u64,
     /// Disks destroyed, wiped, rolled back or damaged so far.
     losses: Vec<DeviceId>,
@@ -62,6 +66,7 @@ struct Judge<'h> {
     last_upset: Duration,
     rulings: Vec<Ruling>,
     pasts: past::Pasts,
+    copies: copies::Copies,
     holders: holders::Holders,
     sights: sights::Sights<'h>,
     values: values::Values<'h>,
@@ -115,7 +120,12 @@ struct Ruling {
 impl<'h> Judge<'h> {
     fn new(history: &'h History, ledger: &'h Ledger<'h>) -> Self {
         let standing = |device: &'h crate::Device| Standing { camp: device.camp.as_deref(), ..Standing::default() };
+        let mut visitors = HashMap::<_, BTreeSet<_>>::default();
+        for (id, camp) in history.device_ids().filter_map(|id| Some((id, history.device(id).camp.as_deref()?))) {
+            visitors.entry(camp).or_default().insert(id);
+        }
         Self {
+            visitors,
             history,
             ledger,
             now: Duration::ZERO,
@@ -127,6 +137,7 @@ impl<'h> Judge<'h> {
             last_upset: Duration::ZERO,
             rulings: Vec::new(),
             pasts: past::Pasts::new(ledger, history.devices.len()),
+            copies: copies::Copies::new(history, ledger),
             holders: holders::Holders::new(ledger),
             sights: sights::Sights::new(history.devices.len()),
             values: values::Values::default(),
@@ -183,6 +194,9 @@ impl<'h> Judge<'h> {
     fn befell(&mut self, device: DeviceId, fate: &'h Fate, verdict: &mut Verdict) {
         let now = self.now;
         self.last_upset = now;
+        if let Fate::Moved(Some(camp)) = fate {
+            self.visitors.entry(camp).or_default().insert(device);
+        }
         let standing = self.standing_mut(device);
         match fate {
             Fate::Down => standing.down = true,
@@ -207,7 +221,7 @@ impl<'h> Judge<'h> {
                     self.repairs.lose_disk(device, shown.collect(), *fate == Fate::Salvaged);
                 }
                 self.standing_mut(device).forgotten.extend(past);
-                self.holders.lose(device);
+                self.copies.lose_disk(device);
                 self.standing_mut(device).vanished = self.vanished_with(device);
             }
         }

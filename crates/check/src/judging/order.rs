@@ -198,7 +198,9 @@ impl<'h> Judge<'h> {
     pub(super) fn vanished_with(&self, device: DeviceId) -> Vec<WriteNo> {
         let has_vanished = |&number: &WriteNo| {
             let entry = &self.ledger.entries[number];
-            entry.device == device && entry.write.asked.is_some() && self.summary_holders(number).next().is_none()
+            entry.device == device
+                && entry.write.asked.is_some()
+                && self.copies.summary_holders(number).next().is_none()
         };
         // Between two censuses, a copy may have been made unseen.
         self.standing(device)
@@ -215,7 +217,7 @@ impl<'h> Judge<'h> {
         let standing = self.standing_mut(device);
         standing.amnesiac = false;
         for number in std::mem::take(&mut standing.vanished) {
-            let is_behind = self.is_owed(device, number) && self.summary_holders(number).next().is_none();
+            let is_behind = self.is_owed(device, number) && self.copies.summary_holders(number).next().is_none();
             let story = || self.tell_travels(number, device, "answers in the same session, though no disk has that");
             if is_behind && self.standing(device).is_salvaged {
                 let story = story();

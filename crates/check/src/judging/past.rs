@@ -1,9 +1,10 @@
 //! What each device has written or shown, and all that those depend on.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use floodline_api::DeviceId;
+use foldhash::HashMap;
 
 use super::ledger::{Author, Entry, Ledger, WriteNo};
 use crate::history::index;
@@ -11,7 +12,19 @@ use crate::history::index;
 /// A write that a device made or showed, and when.
 pub type Learnt = (WriteNo, Duration);
 
+/// One write in so many has a snapshot that they take about this much for each write.
+const SNAPSHOT_BYTES_A_WRITE: usize = 2048;
+
+/// A write's whole past. Every device comes to learn nearly every write, and this saves it walking through them.
+struct Snapshot {
+    counts: Box<[u32]>,
+    has_perished: bool,
+}
+
 pub struct Pasts {
+    /// For each write that has been acknowledged so far.
+    snapshots: Vec<Option<Snapshot>>,
+    authors: Vec<Author>,
     devices: Vec<Past>,
     /// For each write, what its device had learnt since its previous write, and that write.
     depends_on: Vec<Vec<Learnt>>,
@@ -26,12 +39,18 @@ struct Past {
     /// What the device's next write will depend on directly.
     lately: Vec<Learnt>,
     has_perished: bool,
+    /// It met a write that had not been acknowledged yet, so it may lack what that turned out to depend on.
+    has_gaps: bool,
 }
 
 impl Pasts {
     pub fn new(ledger: &Ledger, devices: usize) -> Self {
         Self {
-            devices: vec![Past { counts: vec![0; ledger.by_writer.len()], ..Past::default() }; devices],
+            snapshots: Vec::new(),
+            authors: ledger.entries.iter().map(Entry::author).collect(),
+            devices: (0..devices)
+                .map(|_| Past { counts: vec![0; ledger.by_writer.len()], ..Past::default() })
+                .collect(),
             depends_on: vec![Vec::new(); ledger.entries.len()],
             stranded: ledger.entries.iter().map(|entry| entry.perished).collect(),
         }
@@ -52,7 +71,13 @@ impl Pasts {
         let past = &mut self.devices[index(entry.device)];
         self.depends_on[number] = std::mem::take(&mut past.lately);
         self.stranded[number] |= past.has_perished;
+        assert_eq!(number, self.snapshots.len(), "writes are numbered as they are acknowledged");
+        self.snapshots.push(None);
         self.learn(ledger, entry.device, number, entry.at);
+        let Past { counts, has_perished, has_gaps, .. } = &self.devices[index(entry.device)];
+        if !has_gaps && number.is_multiple_of(size_of_val(&counts[..]).div_ceil(SNAPSHOT_BYTES_A_WRITE)) {
+            self.snapshots[number] = Some(Snapshot { counts: counts[..].into(), has_perished: *has_perished });
+        }
     }
 
     /// From now on, the write depends only on what has survived.
@@ -67,15 +92,28 @@ impl Pasts {
         }
         let past = &mut self.devices[index(device)];
         past.lately.push((number, at));
-        let mut left = vec![number];
+        // The latest first, since a late snapshot covers most of the rest.
+        let mut left = BinaryHeap::from([number]);
         while let Some(next) = left.pop() {
-            let Entry { writer, place, .. } = ledger.entries[next];
-            let had = past.counts[writer];
-            for &new in ledger.by_writer[writer].iter().take(place as usize).skip(had as usize) {
+            let Author { writer, place, .. } = self.authors[next];
+            let (writer, is_new) =
+                (writer as usize, |counts: &[u32], it: Author| counts[it.writer as usize] < it.place);
+            let unknown = ledger.by_writer[writer].get(past.counts[writer] as usize..place as usize);
+            past.counts[writer] = past.counts[writer].max(place);
+            for &new in unknown.unwrap_or_default().iter().rev() {
+                if let Some(Some(snapshot)) = self.snapshots.get(new) {
+                    past.counts
+                        .iter_mut()
+                        .zip(&snapshot.counts)
+                        .for_each(|(ours, theirs)| *ours = (*ours).max(*theirs));
+                    past.has_perished |= snapshot.has_perished;
+                    break;
+                }
+                past.has_gaps |= new >= self.snapshots.len();
                 past.has_perished |= ledger.entries[new].perished;
-                left.extend(self.depends_on[new].iter().map(|(earlier, _)| *earlier));
+                let direct = self.depends_on[new].iter().map(|(earlier, _)| *earlier);
+                left.extend(direct.filter(|&earlier| is_new(&past.counts, self.authors[earlier])));
             }
-            past.counts[writer] = had.max(place);
         }
     }
 
@@ -117,7 +155,7 @@ impl Pasts {
 
     /// The shortest way in which `target` came into a device's past: who learnt what and when, oldest first.
     pub fn explain(&self, ledger: &Ledger, device: DeviceId, target: WriteNo) -> Vec<(DeviceId, Learnt)> {
-        let mut reached = HashMap::<WriteNo, (DeviceId, Duration, Option<WriteNo>)>::new();
+        let mut reached = HashMap::<WriteNo, (DeviceId, Duration, Option<WriteNo>)>::default();
         let mut queue = VecDeque::from([None]);
         while let Some(from) = queue.pop_front().filter(|_| !reached.contains_key(&target)) {
             let (who, lately) = match from {

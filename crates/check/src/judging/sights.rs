@@ -1,9 +1,9 @@
 //! What each device has shown its clients.
 
-use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId};
+use foldhash::{HashMap, HashSet};
 
 use super::versions::Bounds;
 use crate::history::{View, index};

@@ -3,7 +3,6 @@
 use floodline_api::DeviceId;
 
 use super::Judge;
-use super::holders::Hold;
 use crate::history::Part;
 use crate::{Clause, Verdict};
 
@@ -13,19 +12,20 @@ impl Judge<'_> {
         let needed = if self.homes_needed() < 3 { 1 } else { 3 };
         for piece in rows.iter().flat_map(|row| &self.history.rows[*row as usize]) {
             let Some(&number) = self.ledger.by_id.get(&piece.id) else { continue };
-            let has_it = |hold: &Hold| if piece.part == Part::Summary { hold.has_summary() } else { hold.is_whole() };
-            let had_it = |hold: &Hold| if piece.part == Part::Summary { hold.lost_summary } else { hold.lost };
-            let holds = &self.holders.holds[number];
-            let is_still_here = holds.iter().any(|hold| hold.device == device && has_it(hold));
-            let others = holds.iter().filter(|hold| hold.device != device && (has_it(hold) || had_it(hold)));
-            let others: Vec<_> = others.map(|hold| hold.device).collect();
+            let (here, is_other) = (self.copies.hold(number, device), |holder: &DeviceId| *holder != device);
+            // Shelters come first, so the first few holders settle it.
+            let (is_still_here, others): (_, Vec<_>) = if piece.part == Part::Summary {
+                (here.has_summary(), self.copies.counted_for_summary(number).filter(is_other).take(3).collect())
+            } else {
+                (here.is_whole(), self.copies.counted(number).filter(is_other).take(3).collect())
+            };
             let is_safe = others.len() >= needed && others.iter().any(|&holder| self.is_shelter(holder));
             verdict.expect(Clause::Eviction, is_still_here || is_safe, || {
                 let holders = self.names(others.iter().copied());
                 self.tell_travels(
                     number,
                     device,
-                    format!("drops its {:?} from transit, which only {holders} have", piece.part),
+                    format!("drops its {:?} from transit, whose firmest holders are {holders}", piece.part),
                 )
             });
         }

@@ -1,8 +1,9 @@
 //! Holds a view's fields against the updates that it includes.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::BTreeSet;
 
 use floodline_api::{DeviceId, UpdateId};
+use foldhash::{HashMap, HashSet};
 
 use super::Judge;
 use super::ledger::{Chronicle, Touch, WriteNo};

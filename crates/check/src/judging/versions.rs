@@ -3,11 +3,12 @@
 //! That is a subset sum, so it takes guesses. A guess proves itself by matching the digest: a bad one costs
 //! time, and cannot sway the verdict.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, VersionView};
+use foldhash::HashMap;
 
 use super::Judge;
 use super::ledger::{Chronicle, Entry, Ledger, WriteNo};
@@ -118,7 +119,7 @@ impl Judge<'_> {
                 owed[entry.slot] = made[entry.slot];
             }
         }
-        let on_disk = set(&|number, entry| owed[entry.slot] || self.holders.has_summary(source, number));
+        let on_disk = set(&|number, entry| owed[entry.slot] || self.copies.has_summary(number, source));
         if puzzle.is_solved_by(&on_disk) {
             return Ok(Rc::new(on_disk));
         }

@@ -7,12 +7,17 @@ use std::time::Duration;
 use floodline_api::DeviceId;
 use floodline_disk::{Disk, Table};
 use floodline_replica::audit;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::{Recorder, lock, reduce};
 use crate::history::{Piece, What, index};
 
-type Key = (Table, Vec<u8>);
+/// A hash of a row's table and key.
+type Key = u64;
+
+fn key_of(table: Table, key: &[u8]) -> Key {
+    xxh3_64(key).wrapping_add(table as u64)
+}
 
 /// A segment is on a hundred disks, so each distinct row is decoded and stored once.
 #[derive(Default)]
@@ -45,7 +50,7 @@ impl Recorder {
         let (mut changes, mut dropped) = (Vec::new(), Vec::new());
         for (table, key, value) in rows {
             if audit::HOLDING.contains(&table) {
-                changes.push(((table, key.to_vec()), row(table, value)));
+                changes.push((key_of(table, key), row(table, value)));
             } else if let Some(layout) = audit::in_transit(table, key) {
                 let (new, known) = (row(layout, value), &mut lock(&self.disks[index(device)]).in_transit);
                 match new {
@@ -62,7 +67,7 @@ impl Recorder {
 
     /// Looks through a disk that has nothing uncommitted. `bytes` is the size of all the device's files.
     pub fn inspected(&self, at: Duration, device: DeviceId, disk: &dyn Disk, bytes: u64) {
-        let before: Vec<_> = lock(&self.disks[index(device)]).rows.keys().cloned().collect();
+        let before: Vec<_> = lock(&self.disks[index(device)]).rows.keys().copied().collect();
         let mut changes: BTreeMap<_, _> = before.into_iter().map(|key| (key, None)).collect();
         let mut in_transit = BTreeMap::new();
         disk.scan(Table::Answers, &[], &mut |key, value| {
@@ -74,7 +79,7 @@ impl Recorder {
         for table in audit::HOLDING {
             disk.scan(table, &[], &mut |key, value| {
                 if let Some(row) = self.row(table, value) {
-                    changes.insert((table, key.to_vec()), Some(row));
+                    changes.insert(key_of(table, key), Some(row));
                 }
                 true
             });
