@@ -1,6 +1,6 @@
 //! Every word that the index has met, kept in memory to be scanned for misspellings.
 
-use std::collections::BTreeMap;
+use hashbrown::HashTable;
 
 use crate::evidence::ratio_across;
 use crate::lexicon::other_forms;
@@ -25,6 +25,15 @@ pub(crate) fn term(word: &[u8]) -> Term {
     hash(word.iter().copied()) as Term
 }
 
+fn key_of(word: &[u8]) -> u64 {
+    hash(word.iter().copied()) << 8
+}
+
+/// Where a key goes in the table, whatever its writing.
+fn spread(key: &u64) -> u64 {
+    (key >> 8).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
 fn best(mut spellings: Vec<(Term, f32)>, limit: usize) -> Vec<(Term, f32)> {
     spellings.sort_by(|a, b| b.1.total_cmp(&a.1));
     spellings.truncate(limit);
@@ -44,17 +53,17 @@ pub(crate) struct Vocabulary {
     ends: Vec<u32>,
     letters: Vec<u64>,
     sounds: Vec<u32>,
-    /// For the hash of each word, a bit for each writing that it has been met in.
-    known: BTreeMap<u64, u16>,
+    /// The hash of each word, once for each writing that it has been met in. The writing is in the low byte.
+    known: HashTable<u64>,
     /// For each writing, the position and the outline of each of its words.
     outlines: [Vec<(u32, Outline)>; Writing::ALL.len()],
 }
 
 impl Vocabulary {
     pub fn learn(&mut self, word: &[u8], writing: Writing) {
-        let writings = self.known.entry(hash(word.iter().copied())).or_default();
-        if *writings >> writing as u8 & 1 == 0 {
-            *writings |= 1 << writing as u8;
+        let key = key_of(word) | writing as u64;
+        if self.known.find(spread(&key), |&known| known == key).is_none() {
+            self.known.insert_unique(spread(&key), key, spread);
             self.outlines[writing as usize].push((self.ends.len() as u32, Outline::of(word)));
             self.text.extend(word);
             self.ends.push(self.text.len() as u32);
@@ -77,7 +86,8 @@ impl Vocabulary {
     }
 
     pub fn knows(&self, word: &[u8]) -> bool {
-        self.known.contains_key(&hash(word.iter().copied()))
+        let key = key_of(word);
+        self.known.find(spread(&key), |known| known >> 8 == key >> 8).is_some()
     }
 
     pub fn retain(&mut self, keep: impl Fn(Term) -> bool) {

@@ -1,16 +1,15 @@
 //! A disk in memory that loses what was not committed, can be copied and damaged, and charges for its rows.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::sync::Arc;
 
 use floodline_api::DeviceId;
 use floodline_disk::{Damage, Disk, DiskError, Table};
 use floodline_fleet::Claims;
 use parking_lot::Mutex;
-use smallvec::SmallVec;
 
 use super::digest::Digest;
+use super::key::Key;
 use super::values::Values;
 use crate::Time;
 use crate::device::DiskUse;
@@ -18,7 +17,6 @@ use crate::observer::{Happening, Observer, RowChange};
 
 const TABLES: usize = Table::ALL.len();
 
-type Key = SmallVec<[u8; 16]>;
 type Layer = [BTreeMap<Key, Cell>; TABLES];
 
 #[derive(Clone)]
@@ -46,12 +44,12 @@ fn footprint(bytes: u64) -> u64 {
 }
 
 impl Image {
-    fn cell(&self, table: Table, key: &[u8]) -> Option<&Cell> {
+    fn cell(&self, table: Table, key: &Key) -> Option<&Cell> {
         self.own[table as usize].get(key).or_else(|| self.base[table as usize].get(key))
     }
 
     /// Returns what this disk's own layer had before.
-    fn set(&mut self, table: Table, key: &[u8], cell: Option<Cell>) -> Option<Cell> {
+    fn set(&mut self, table: Table, key: &Key, cell: Option<Cell>) -> Option<Cell> {
         let size = |cell: Option<&Cell>| match cell {
             Some(Cell::Value(value)) => Some((key.len() + value.len()) as u64),
             _ => None,
@@ -60,7 +58,7 @@ impl Image {
         let added = size(cell.as_ref().or_else(|| base.get(key)));
         let old = match cell {
             Some(Cell::Deleted) if !base.contains_key(key) => own.remove(key),
-            Some(cell) => own.insert(Key::from_slice(key), cell),
+            Some(cell) => own.insert(key.clone(), cell),
             None => own.remove(key),
         };
         let removed = size(old.as_ref().or_else(|| base.get(key)));
@@ -70,9 +68,9 @@ impl Image {
     }
 
     fn rows(&self, table: Table, from: &[u8]) -> impl Iterator<Item = (&Key, &Cell)> {
-        let range = (Bound::Included(from), Bound::Unbounded);
-        let mut own = self.own[table as usize].range::<[u8], _>(range).peekable();
-        let mut base = self.base[table as usize].range::<[u8], _>(range).peekable();
+        let from = Key::new(from);
+        let mut own = self.own[table as usize].range(from.clone()..).peekable();
+        let mut base = self.base[table as usize].range(from.clone()..).peekable();
         let merged = std::iter::from_fn(move || match own.peek() {
             Some(&(next, _)) => base.next_if(|(key, _)| *key < next).or_else(|| {
                 base.next_if(|(key, _)| *key == next);
@@ -194,16 +192,16 @@ impl SimDisk {
     }
 
     fn change(&self, table: Table, key: &[u8], cell: Cell) {
-        let mut state = self.state.lock();
-        let old = state.image.set(table, key, Some(cell));
-        state.undo.push((table, Key::from_slice(key), old));
+        let (key, mut state) = (Key::new(key), self.state.lock());
+        let old = state.image.set(table, &key, Some(cell));
+        state.undo.push((table, key, old));
     }
 }
 
 impl Disk for SimDisk {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
         let mut state = self.state.lock();
-        match state.image.cell(table, key)? {
+        match state.image.cell(table, &Key::new(key))? {
             Cell::Value(value) => return Some(value.to_vec()),
             Cell::Deleted => {}
             Cell::Damaged => state.found_damaged = true,

@@ -2,6 +2,7 @@
 
 mod digest;
 mod disk;
+mod key;
 mod supply;
 mod values;
 
