@@ -1,5 +1,6 @@
 //! Plays a scenario while a recorder takes down its history for the checker.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -20,6 +21,8 @@ const CLOSING_PACE: Time = Time::millis(50);
 
 /// Roughly, in a compressed file of events.
 const FILE_BYTES_A_WRITE: u64 = 250;
+/// Each camp searches for each probe twice, with a page of 60 results.
+const HITS_A_PROBE: u64 = 120;
 
 /// Give it to the valley as its observer.
 pub struct Witness {
@@ -47,7 +50,9 @@ impl Witness {
             Events::File(path) => path.metadata().map_or(0, |file| file.len() / FILE_BYTES_A_WRITE),
         };
         let devices = scenario.devices.iter().map(Device::from).collect();
-        let recorder = Recorder::new(devices, Timestamp(scenario.heading.start.as_second()), writes);
+        let mut recorder = Recorder::new(devices, Timestamp(scenario.heading.start.as_second()), writes);
+        let camps: BTreeSet<_> = scenario.devices.iter().filter_map(|spec| spec.camp.as_ref()).collect();
+        recorder.expect_hits((camps.len() * scenario.probes.len()) as u64 * HITS_A_PROBE);
         for contact in &scenario.contacts {
             recorder.met(since_start(contact.start), &contact.a, &contact.b);
         }

@@ -12,15 +12,14 @@ use std::sync::{Mutex, MutexGuard, RwLock};
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
-use floodline_fleet::Role;
 use floodline_record::Timestamp;
 
 use crate::history::{Device, Event, Fate, History, What, index};
 
 /// Beyond this many writes, only a sample of the records is followed.
 const MOST_WRITES_FOLLOWED: u64 = 150_000;
-/// Every shelter holds and shows every write, so a fleet with hundreds of shelters has a smaller sample.
-const MOST_COPIES_AT_SHELTERS: u64 = 30_000_000;
+/// Nor are more than this many search hits kept, each of which takes about half a kilobyte.
+const MOST_HITS_FOLLOWED: u64 = 24_000_000;
 
 /// Any thread may tell it things. Events are ordered by their time from the start, and then as they were told.
 pub struct Recorder {
@@ -50,11 +49,9 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Recorder {
     /// `devices` are in the order of their ids. `writes` is about how many there will be, staged ones included.
     pub fn new(devices: Vec<Device>, start: Timestamp, writes: u64) -> Self {
-        let shelters = devices.iter().filter(|device| device.role == Role::Shelter).count() as u64;
-        let most_followed = MOST_WRITES_FOLLOWED.min(MOST_COPIES_AT_SHELTERS / shelters.max(1));
         Self {
             start,
-            one_record_in: writes.div_ceil(most_followed).max(1) as u32,
+            one_record_in: writes.div_ceil(MOST_WRITES_FOLLOWED).max(1) as u32,
             by_name: devices.iter().zip(1..).map(|(device, id)| (device.name.clone(), DeviceId(id))).collect(),
             followed: RwLock::default(),
             events: Mutex::default(),
@@ -68,6 +65,11 @@ impl Recorder {
             partial: AtomicBool::default(),
             devices,
         }
+    }
+
+    /// Searches will list up to this many records in all, which may call for a smaller sample.
+    pub fn expect_hits(&mut self, hits: u64) {
+        self.one_record_in = self.one_record_in.max(hits.div_ceil(MOST_HITS_FOLLOWED) as u32);
     }
 
     /// It will be told of only some devices, and its history will be merged with the others'.

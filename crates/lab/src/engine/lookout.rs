@@ -21,8 +21,6 @@ use crate::{Scenario, Time};
 const FIRST_PAGE: u32 = 20;
 /// Enough for most names' namesakes. If it is not, the search is made again for as many as there can be.
 const FIRST_LIMIT: u32 = 60;
-/// A handheld's lookout costs many times a shelter's, so a large fleet's camps with no laptop are sampled.
-const MOST_HANDHELD_LOOKOUTS: usize = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
@@ -72,17 +70,14 @@ pub fn post(scenario: &Scenario, stations: &mut [Station]) {
     let mut watched: BTreeSet<_> = shelters.map(|spec| &spec.camp).chain([&None]).collect();
     let faulty = scenario.faults.iter().map(|fault| &fault.device);
     let unsteady: BTreeSet<_> = faulty.chain(scenario.moves.iter().map(|step| &step.device)).collect();
-    let mut handhelds = Vec::new();
     // The last of a camp's handhelds, since the first may be likelier to become its hub.
     for (spec, station) in scenario.devices.iter().zip(stations).rev() {
         if spec.role == Role::Shelter {
             station.lookout = Some(Lookout::new(true));
         } else if spec.role == Role::Handheld && !unsteady.contains(&spec.device) && watched.insert(&spec.camp) {
-            handhelds.push(station);
+            station.lookout = Some(Lookout::new(false));
         }
     }
-    let step = handhelds.len().div_ceil(MOST_HANDHELD_LOOKOUTS).max(1);
-    handhelds.into_iter().step_by(step).for_each(|station| station.lookout = Some(Lookout::new(false)));
 }
 
 impl Island<'_> {
@@ -185,11 +180,8 @@ impl Island<'_> {
         })
     }
 
-    /// At the scenario's end, for each probe that was found here. The results report that only of shelters.
+    /// At the scenario's end, for each probe that was found here.
     pub fn search_again(&mut self, slot: Slot) {
-        if self.stations[slot].lookout.as_ref().is_none_or(|lookout| !lookout.at_shelter) {
-            return;
-        }
         let arrivals = self.stations[slot].tally.arrivals.iter().filter(|(_, arrival)| arrival.rank.is_some());
         for watch in arrivals.map(|(&watch, _)| watch).collect::<Vec<_>>() {
             self.look(slot, Look { watch, step: Step::SearchAtEnd { limit: FIRST_LIMIT } });
