@@ -33,3 +33,9 @@ These figures are from development builds on a machine with three times as many 
 | 3 | 5 million | 810 MB | 88 and 172 ms | 0.64 MB | 57 MB |
 
 The handheld's certificates take another 4.4 MB. Two thirds of the shelter's time went to its desk, which pages through the records for its standing searches.
+
+## A question for more machines
+
+Do 2,000 camps keep every promise, and how late are their sightings? On the 32-core machine that all other work shares, `province-light` got two cores,
+had 21 GB, and was still in its first simulated hour after 150 seconds. Two of its twenty districts take 900 CPU seconds, so the whole needs at least 15,000, and
+perhaps more than 64 GB. The smallest split that leaves room is four machines of 8 cores and 32 GB.

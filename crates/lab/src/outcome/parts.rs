@@ -6,7 +6,7 @@ use floodline_check::History;
 use serde::{Deserialize, Serialize};
 
 use super::Outcome;
-use crate::{LabError, Share};
+use crate::{LabError, Scenario, Share};
 
 #[derive(Serialize, Deserialize)]
 pub struct Part {
@@ -21,14 +21,8 @@ pub struct Part {
 impl Part {
     pub const FILE: &str = "part.bin";
 
-    pub fn new(share: &Share, outcome: Outcome, history: History) -> Self {
-        Self {
-            number: share.number,
-            hosts: share.hosts.len(),
-            owners: share.owners(&outcome.devices),
-            outcome,
-            history,
-        }
+    pub fn new(share: &Share, scenario: &Scenario, outcome: Outcome, history: History) -> Self {
+        Self { number: share.number, hosts: share.hosts.len(), owners: share.owners(scenario), outcome, history }
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), LabError> {

@@ -79,7 +79,7 @@ pub fn play(arguments: Play, host: &dyn Host) -> Result<(), LabError> {
     let mut outcome = showing_progress(&progress, scenario.heading.end, || witness.finish(valley))?;
     outcome.spread = spread.map(|spread| spread.waits(&outcome));
     match share {
-        Some(share) => Part::new(&share, outcome, witness.history()).save(&arguments.out)?,
+        Some(share) => Part::new(&share, &scenario, outcome, witness.history()).save(&arguments.out)?,
         None => write(&outcome, &witness.history(), &arguments.out)?,
     }
     println!("took {:.1} s, {setup:.1} s of it to set up", began.elapsed().as_secs_f64());

@@ -214,13 +214,16 @@ impl Mesh {
     }
 
     pub(in crate::engine) fn learn_until(&self, labels: &Labels, known: impl Fn() -> bool) -> Result<(), LabError> {
+        // Hundreds of camps may be waiting for a host that is behind, and must not keep the processors busy.
+        let mut pause = Duration::from_micros(500);
         loop {
             self.learn(labels);
             if known() {
                 return Ok(());
             }
             self.still_going()?;
-            std::thread::sleep(Duration::from_micros(500));
+            std::thread::sleep(pause);
+            pause = POLL.min(pause * 9 / 8);
         }
     }
 

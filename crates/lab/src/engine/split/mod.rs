@@ -8,8 +8,7 @@ mod guest;
 mod mesh;
 mod troupe;
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_disk::Disk;
@@ -21,7 +20,6 @@ pub(super) use self::mesh::Mesh;
 pub(super) use self::troupe::play;
 use super::plan::Spell;
 use crate::device::{Call, Device, DiskUse, Input, Tampering, Trouble, Turn};
-use crate::scenario::DeviceSpec;
 use crate::{Founding, Host, LabError, Scenario, Settings, Time};
 
 /// Which of several hosts this one is.
@@ -34,26 +32,40 @@ pub struct Share {
 }
 
 impl Share {
-    /// The host of each device. A camp stays together, and the heaviest places are dealt out first.
-    pub fn owners(&self, devices: &[DeviceSpec]) -> Vec<usize> {
-        let place = |spec: &'_ DeviceSpec| spec.camp.as_ref().unwrap_or(&spec.device).clone();
-        let mut weights: BTreeMap<String, usize> = BTreeMap::new();
-        for spec in devices {
-            *weights.entry(place(spec)).or_default() += match spec.role {
+    /// The host of each device. Each host gets a run of neighbouring camps and the vehicles that visit them most, so
+    /// that few passes cross the network and a host keeps the bodies of few districts.
+    pub fn owners(&self, scenario: &Scenario) -> Vec<usize> {
+        let camps: BTreeSet<_> = scenario.devices.iter().filter_map(|spec| spec.camp.as_ref()).collect();
+        let mut visits = BTreeMap::<_, BTreeMap<_, usize>>::new();
+        for (visitor, camp) in scenario.contacts.iter().flat_map(|it| [(&it.a, &it.b), (&it.b, &it.a)]) {
+            if camps.contains(camp) {
+                *visits.entry(visitor).or_default().entry(camp).or_default() += 1;
+            }
+        }
+        let most_visited = |device| Some(*visits.get(device)?.iter().max_by_key(|(_, visits)| **visits)?.0);
+        let homes =
+            scenario.devices.iter().map(|it| it.camp.as_ref().or(most_visited(&it.device)).unwrap_or(&it.device));
+        let homes: Vec<_> = homes.collect();
+
+        let mut weights = BTreeMap::<_, usize>::new();
+        for (spec, home) in scenario.devices.iter().zip(&homes) {
+            *weights.entry(*home).or_default() += match spec.role {
                 Role::Handheld => 1,
                 Role::Truck | Role::Drone => 2,
                 Role::Shelter => 10,
             };
         }
-        let mut places: Vec<_> = weights.into_iter().collect();
-        places.sort_by_key(|&(_, weight)| Reverse(weight));
-        let (mut loads, mut hosts) = (vec![0; self.hosts.len()], BTreeMap::new());
+        let total: usize = weights.values().sum();
+        let on_map: BTreeMap<_, _> =
+            scenario.camps.iter().zip(0..).map(|(it, row)| (&it.camp, (&it.district, row))).collect();
+        let mut places = Vec::from_iter(weights);
+        places.sort_by_key(|(place, _)| on_map.get(place));
+        let (mut dealt, mut hosts) = (0, BTreeMap::new());
         for (place, weight) in places {
-            let lightest = (0..loads.len()).min_by_key(|&host| loads[host]).expect("there is a host");
-            loads[lightest] += weight;
-            hosts.insert(place, lightest);
+            hosts.insert(place, (dealt + weight / 2) * self.hosts.len() / total);
+            dealt += weight;
         }
-        devices.iter().map(|spec| hosts[&place(spec)]).collect()
+        homes.iter().map(|home| hosts[home]).collect()
     }
 }
 
@@ -71,7 +83,7 @@ impl Split {
         let alike = (heading, devices, moves, contacts, faults, probes, (seed, policy, push, latency, samples));
         let fingerprint = *blake3::hash(format!("{alike:?} {}", share.hosts.len()).as_bytes()).as_bytes();
         let mesh = Mesh::join(share, fingerprint, settings.progress.clone())?;
-        Ok(Self { number: share.number, owners: share.owners(devices), mesh })
+        Ok(Self { number: share.number, owners: share.owners(scenario), mesh })
     }
 
     pub fn owns(&self, device: usize) -> bool {
