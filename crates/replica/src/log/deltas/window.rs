@@ -9,6 +9,8 @@ use crate::version::Span;
 
 /// A model takes at least 300 KB, and a window with fewer updates than this is decoded again in a few milliseconds.
 const FEW_UPDATES: u32 = 256;
+/// That is so only while their deltas are small. Decoding takes about a millisecond for each 4 KB.
+const FEW_BYTES: usize = 16 << 10;
 
 /// One segment's delta. Simulated devices that have had the same segments share it, through [`Checks`].
 struct Step {
@@ -94,7 +96,8 @@ fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Op
         Form::Delta(delta) => (codec.restore(delta)?, delta.to_vec()),
     };
     let updates = span.last - earlier.first().map_or(span.first, |step| step.span.first);
-    let codec = (updates >= FEW_UPDATES).then_some(codec);
+    let bytes = || delta.len() + earlier.iter().map(|step| step.delta.len()).sum::<usize>();
+    let codec = (updates >= FEW_UPDATES || bytes() >= FEW_BYTES).then_some(codec);
     let step = Step {
         key: *blake3::keyed_hash(&key, &encode(&(span, &delta))).as_bytes(),
         span,
