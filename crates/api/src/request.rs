@@ -136,4 +136,8 @@ pub struct List {
     /// it, and the HTTP API does not carry it.
     #[serde(default)]
     pub window: Option<Box<Window>>,
+    /// With this, the page may leave out the records that were made by devices of any other camp. It too is only for
+    /// the desk.
+    #[serde(default)]
+    pub camp: Option<String>,
 }

@@ -259,7 +259,7 @@ impl Device {
     }
 
     pub async fn list(&self, kind: Kind, after: Option<RecordId>) -> Outcome<Listing> {
-        ask!(self, Request::List(List { kind, after, limit: LIST_PAGE, window: None }), Listing)
+        ask!(self, Request::List(List { kind, after, limit: LIST_PAGE, window: None, camp: None }), Listing)
     }
 
     /// The first `limit` records in the window, out of one part of the device's records. It may give others too.
@@ -271,7 +271,7 @@ impl Device {
         limit: usize,
     ) -> Outcome<Listing> {
         let window = Some(Box::new(window.clone()));
-        ask!(self, Request::List(List { kind, after, limit: limit as u32, window }), Listing)
+        ask!(self, Request::List(List { kind, after, limit: limit as u32, window, camp: None }), Listing)
     }
 
     /// Every record of a kind, a page at a time. It fails if the hub does not answer.
@@ -284,11 +284,11 @@ impl Device {
         let is_ours = |view: &&RecordView| view.camp.as_ref().is_none_or(|camp| camp == self.camp());
         let mut next = Some(None);
         while let Some(after) = next {
-            let listing = self.list(kind, after).await?;
+            let list = List { kind, after, limit: LIST_PAGE, window: None, camp: Some(self.camp().into()) };
+            let listing: Outcome<Listing> = ask!(self, Request::List(list), Listing);
+            let listing = listing?;
             listing.records.iter().filter(is_ours).for_each(&mut visit);
-            // Records are listed by their writers, so the rest of another camp's device can be skipped.
-            let foreign = listing.records.last().filter(|last| !is_ours(last));
-            next = listing.next.map(|next| Some(next).max(foreign.map(|last| last_of_device(last.id))));
+            next = listing.next.map(Some);
         }
         Ok(())
     }
@@ -316,11 +316,6 @@ impl Device {
     ) -> Outcome<T> {
         self.handle.desk(|rows| work(&mut Rows(rows))).await?
     }
-}
-
-fn last_of_device(mut record: RecordId) -> RecordId {
-    (record.writer.incarnation, record.seq) = (u32::MAX, u32::MAX);
-    record
 }
 
 /// Where the next page of hits starts. Only the part of `next` that counts the hub's hits may go back.

@@ -6,6 +6,9 @@ use floodline_api::{Kind, RecordId};
 use floodline_record::{Action, Update};
 use serde_json::Value;
 
+/// The feed keeps a bounded number of messages for a follower that is busy, so this bounds its memory, to about 100 MB.
+const WRITES_A_MESSAGE: usize = 256;
+
 /// One message of the feed.
 #[derive(Clone, Debug)]
 pub enum Changes {
@@ -13,6 +16,14 @@ pub enum Changes {
     Written(Arc<[Change]>),
     /// A backup of the desk's own rows has been restored.
     DeskRestored,
+}
+
+impl Changes {
+    /// There is a message even for no updates, since a device that keeps only some records may still have news.
+    pub(crate) fn written(updates: &[Arc<Update>]) -> impl Iterator<Item = Self> {
+        let batches = updates.chunks(WRITES_A_MESSAGE).chain(updates.is_empty().then_some(updates));
+        batches.map(|batch| Self::Written(batch.iter().cloned().map(Change::from).collect()))
+    }
 }
 
 /// What one write did. It says where to look, and only a read says what the record now is.

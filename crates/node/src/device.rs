@@ -14,7 +14,7 @@ use tokio::sync::{broadcast, mpsc};
 use crate::handle::{AfterSync, Answer, Errand};
 use crate::recovery::StoreFolder;
 use crate::unsaved::{Unsaved, restore_notices};
-use crate::{Bell, Change, Changes, Event, Surroundings};
+use crate::{Bell, Changes, Event, Surroundings};
 
 /// How many clients may wait for the next turn, and so how many one sync can serve.
 pub const MAX_ERRANDS: usize = 256;
@@ -342,7 +342,7 @@ impl Device {
                 }
                 Action::Staged { update, stage } => drop(self.events.send(Event::Staged { update, stage })),
                 Action::News(ref updates) => {
-                    let _ = self.changes.send(Changes::Written(updates.iter().cloned().map(Change::from).collect()));
+                    Changes::written(updates).for_each(|changes| _ = self.changes.send(changes));
                     let _ = self.events.send(Event::News);
                 }
                 _ => {}

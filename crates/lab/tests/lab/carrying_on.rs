@@ -651,7 +651,7 @@ impl Played {
     }
 
     fn count_listed(&mut self, device: &str, kind: Kind) -> usize {
-        match self.ask(device, Request::List(List { kind, after: None, limit: 20, window: None })) {
+        match self.ask(device, Request::List(List { kind, after: None, limit: 20, window: None, camp: None })) {
             Ok(Reply::Listing(listing)) => listing.records.len(),
             other => panic!("{device} answers {other:?}"),
         }

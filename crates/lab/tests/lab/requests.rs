@@ -542,7 +542,7 @@ fn a_phone_lists_hundreds_of_rosters_in_pages_that_its_radio_carries_in_time() {
     valley.wait(10);
     let (mut listed, mut after) = (0, None);
     loop {
-        let list = floodline_api::List { kind: Kind::Roster, after, limit: 250, window: None };
+        let list = floodline_api::List { kind: Kind::Roster, after, limit: 250, window: None, camp: None };
         let Ok(Reply::Listing(page)) = valley.ask("h3", Request::List(list)) else { panic!("no listing") };
         // A roster has over 3 KB, and 2 Mbps carries 250 KB in a second.
         assert!(page.coverage.scope == Scope::AllArrived && page.records.len() < 80, "{}", page.records.len());

@@ -79,7 +79,7 @@ struct Page {
 /// List the records of one kind
 #[utoipa::path(get, path = "/v1/records", params(Page), responses((status = OK, body = Answer<Listing>)))]
 async fn list(client: Client, Query(Page { kind, after, limit }): Query<Page>) -> Outcome {
-    client.ask(Request::List(List { kind, after, limit: limit.unwrap_or(100), window: None })).await
+    client.ask(Request::List(List { kind, after, limit: limit.unwrap_or(100), window: None, camp: None })).await
 }
 
 /// Read a record

@@ -355,7 +355,8 @@ impl Index {
     ) -> (Vec<(RecordId, Record)>, Option<RecordId>) {
         let limit = list.limit.clamp(1, MAX_RESULTS) as usize;
         let most = if list.window.is_some() { sorted::MAX_SORTED } else { limit };
-        let (ids, next) = self.records.page(disk, list.kind, list.after, most);
+        let is_wanted = |device| list.camp.is_none() || home_camp(device).is_none_or(|it| Some(it) == list.camp);
+        let (ids, next) = self.records.page(disk, list.kind, is_wanted, list.after, most);
         let records = ids.into_iter().filter_map(|id| Some((id, self.showable(disk, id)?)));
         match &list.window {
             Some(window) => (sorted::first_in(window, records, limit, home_camp), next),

@@ -4,11 +4,12 @@
 //! rows in steps short enough that no client waits long. What was not folded is read from the log again at a start.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, Kind, Origin, Record, RecordId, Update};
+use floodline_record::{DeviceId, Kind, Origin, Record, RecordId, Update, Writer};
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
@@ -26,6 +27,8 @@ const ROWS_A_STEP: usize = 96;
 const ROWS_A_TRIM: usize = 8192;
 /// A page of a list ends after this many rows, found or not, so that it never takes long.
 const MAX_LIST_SCAN: usize = 20_000;
+/// Skipping to the next device reads a page of the disk, which holds about this many rows.
+const ROWS_A_SEEK: usize = 32;
 
 /// The hour of the last change on this device's steady clock, unless it was adopted with a later, and then the record.
 type Row = (u32, Record);
@@ -279,28 +282,45 @@ impl Records {
         rows.len() <= ROWS_A_TRIM
     }
 
-    /// Up to `limit` records of one kind, in order, and the id to go on from if there may be more.
+    /// The records in a range of ids that have updates which are not in their rows yet. One may come twice.
+    fn unfolded(
+        &self,
+        after: Option<RecordId>,
+        through: Option<RecordId>,
+    ) -> impl Iterator<Item = (&RecordId, &Vec<Arc<Update>>)> {
+        let range = (after.map_or(Unbounded, Excluded), through.map_or(Unbounded, Included));
+        self.folding.range(range).chain(self.gathered.range(range))
+    }
+
+    /// Up to `limit` records of one kind, in order, and the id to go on from if there may be more. It skips the
+    /// records of any device that is not wanted, without reading them.
     pub fn page(
         &self,
         disk: &dyn Disk,
-        wanted: Kind,
+        kind: Kind,
+        is_wanted: impl Fn(DeviceId) -> bool,
         after: Option<RecordId>,
         limit: usize,
     ) -> (Vec<RecordId>, Option<RecordId>) {
-        let (mut ids, mut scanned, mut next) = (BTreeSet::new(), 0, None);
-        disk.scan(Table::Records, &after.unwrap_or_default().to_key(), &mut |key, value| {
-            let id = RecordId::from_key(key);
-            let origin = decode(value).and_then(|(_, origin): (u32, Option<Origin>)| origin);
-            ids.extend(id.filter(|_| id > after && origin.is_some_and(|origin| origin.kind == wanted)));
-            scanned += 1;
-            next = id.filter(|_| ids.len() >= limit || scanned >= MAX_LIST_SCAN);
-            next.is_none()
-        });
-        let unfolded = self.folding.values().chain(self.gathered.values()).flatten();
-        let created = unfolded.filter(|update| update.origin().is_some_and(|origin| origin.kind == wanted));
-        ids.extend(
-            created.map(|update| update.record()).filter(|&id| Some(id) > after && next.is_none_or(|next| id <= next)),
-        );
+        let is_of_kind = |origin: Option<Origin>| origin.is_some_and(|origin| origin.kind == kind);
+        let (mut ids, mut effort, mut next) = (BTreeSet::new(), 0, None);
+        let mut seek = Some(after.unwrap_or_default());
+        while let Some(from) = seek.take().filter(|_| next.is_none()) {
+            disk.scan(Table::Records, &from.to_key(), &mut |key, value| {
+                let Some(id) = RecordId::from_key(key).filter(|&id| id > from) else { return true };
+                if is_wanted(id.writer.device) {
+                    ids.extend(is_of_kind(decode(value).and_then(|(_, origin): (u32, _)| origin)).then_some(id));
+                    effort += 1;
+                } else {
+                    seek = Some(RecordId { writer: Writer { incarnation: u32::MAX, ..id.writer }, seq: u32::MAX });
+                    effort += ROWS_A_SEEK;
+                }
+                next = seek.or(Some(id)).filter(|_| ids.len() >= limit || effort >= MAX_LIST_SCAN);
+                next.is_none() && seek.is_none()
+            });
+        }
+        let created = self.unfolded(after, next).filter(|(_, updates)| updates.iter().any(|it| is_of_kind(it.origin())));
+        ids.extend(created.map(|(&id, _)| id).filter(|id| is_wanted(id.writer.device)));
         if ids.len() > limit {
             next = ids.iter().nth(limit - 1).copied();
         }
@@ -314,6 +334,19 @@ mod tests {
     use floodline_record::{Target, Timestamp, UpdateId};
 
     use super::*;
+
+    #[test]
+    fn a_page_of_one_devices_records_skips_the_rows_of_the_others() {
+        let (mut disk, log) = (MemoryDisk::new(1 << 30), Log::default());
+        let (mut records, _) = Records::open(&disk, &log, Role::Shelter, DeviceId(1));
+        let id = |device, seq| RecordId { writer: Writer { device: DeviceId(device), incarnation: 7 }, seq };
+        let origin = Some(Origin { kind: Kind::Person, about: None, at: Timestamp(0) });
+        for id in (1..=300).flat_map(|device| (1..=100).map(move |seq| id(device, seq))) {
+            records.adopt(&mut disk, id, Record { origin, ..Record::default() }, Millis(0));
+        }
+        let page = records.page(&disk, Kind::Person, |device| device.0 == 250, None, 500);
+        assert_eq!(page, ((1..=100).map(|seq| id(250, seq)).collect(), None));
+    }
 
     #[test]
     fn an_edit_to_a_record_that_never_comes_is_trimmed_and_not_started_again() {

@@ -49,7 +49,7 @@ fn no_role_shows_what_is_left_of_a_record_until_a_neighbour_has_brought_the_rest
             let (mut bed, ana) = after_showing_an_edit(role);
             lose_last_segment_and(&mut bed, tables);
             assert_eq!(versions(&mut bed, ana), [].into(), "{role:?} without {tables:?}");
-            let list = Request::List(List { kind: Kind::Sighting, after: None, limit: 10, window: None });
+            let list = Request::List(List { kind: Kind::Sighting, after: None, limit: 10, window: None, camp: None });
             assert_eq!(bed.try_to_ask(DAMAGED, list), Err(Refusal::CatchingUp));
             let new = bed.create(DAMAGED, json!({ "name": "Bo Chen" }));
             assert!(bed.read(DAMAGED, new).is_some());
@@ -201,7 +201,7 @@ fn a_repaired_phone_that_carries_on_has_its_held_back_and_later_writes_shown() {
     bed.create(DAMAGED, json!({ "name": "Li Wei" }));
     bed.meet(DAMAGED, FAR_DESK);
     for device in [DAMAGED, FAR_DESK] {
-        let list = Request::List(List { kind: Kind::Sighting, after: None, limit: 10, window: None });
+        let list = Request::List(List { kind: Kind::Sighting, after: None, limit: 10, window: None, camp: None });
         let Reply::Listing(listing) = bed.ask(device, list) else { panic!("not a listing") };
         let mut names: Vec<_> = listing.records.iter().filter_map(|it| it.fields["name"][0].value.as_str()).collect();
         names.sort_unstable();
