@@ -43,10 +43,15 @@ pub struct Fit {
 impl Fit {
     /// Sorts the best fit first.
     pub fn order(&self) -> (u8, u8) {
-        let evidence = self.words.len() + RELATIVE_IN_WORDS * usize::from(self.shares_a_relative);
-        let small = |number: usize| u8::try_from(number).unwrap_or(u8::MAX);
-        (u8::MAX - small(evidence), self.years_apart.map_or(u8::MAX, |years| small(years as usize)))
+        order(self.years_apart, self.words.len(), self.shares_a_relative)
     }
+}
+
+#[inline]
+fn order(years_apart: Option<u32>, words: usize, shares_a_relative: bool) -> (u8, u8) {
+    let evidence = words + RELATIVE_IN_WORDS * usize::from(shares_a_relative);
+    let small = |number: usize| u8::try_from(number).unwrap_or(u8::MAX);
+    (u8::MAX - small(evidence), years_apart.map_or(u8::MAX, |years| small(years as usize)))
 }
 
 /// The text of a value such as `LOOKS`, whether or not it is in a list.
@@ -64,16 +69,25 @@ pub fn relatives_in(text: &str) -> impl Iterator<Item = &str> {
     text.split([',', ';', '،', '，', '、']).map(str::trim).filter(|name| !name.is_empty())
 }
 
-fn stems(text: &str) -> Vec<String> {
+/// The first letters of a folded word, packed into a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stem(u64);
+
+/// The stems of a record's names, and of the text that describes its person.
+pub(crate) fn own_stems(view: &RecordView, text: &str) -> Vec<Stem> {
+    view.values("name").flat_map(|name| stems(&brief_text(&name.value))).chain(stems(text)).collect()
+}
+
+pub fn stems(text: &str) -> Vec<Stem> {
     let stem = |word: &str| {
         let singular = word.strip_suffix('s').filter(|rest| !rest.ends_with('s'));
-        singular.unwrap_or(word).chars().take(STEM_LETTERS).collect()
+        Stem(singular.unwrap_or(word).bytes().take(STEM_LETTERS).fold(0, |stem, letter| stem << 8 | u64::from(letter)))
     };
     fold(text).split(' ').filter(|word| word.len() >= MIN_WORD_LETTERS).map(stem).collect()
 }
 
 /// Thai, Lao, Burmese, Khmer, Japanese and Chinese are written with no spaces between words.
-fn is_unspaced(letter: char) -> bool {
+pub fn is_unspaced(letter: char) -> bool {
     matches!(letter, '\u{e00}'..='\u{eff}' | '\u{1000}'..='\u{109f}' | '\u{1780}'..='\u{17ff}' | '\u{3040}'..='\u{9fff}')
 }
 
@@ -93,41 +107,51 @@ impl Description {
         }
     }
 
-    /// Nothing if age or sex rules the record out, or if nothing that was described fits it.
-    pub fn fit(&self, view: &RecordView) -> Option<Fit> {
-        let theirs = Self::of(view);
-        let is_same_sex = Sex::parse(&self.sex).zip(Sex::parse(&theirs.sex)).map(|(one, other)| one == other);
-        let ages = self.age.zip(theirs.age);
+    /// Nothing if this age or sex rules a person out. Otherwise how far apart the ages are, if both are known.
+    pub fn years_from(&self, age: Option<(u32, u32)>, sex: Option<Sex>) -> Option<Option<u32>> {
+        let is_same_sex = Sex::parse(&self.sex).zip(sex).map(|(one, other)| one == other);
+        let ages = self.age.zip(age);
         let years_apart = ages.map(|(one, other)| one.0.saturating_sub(other.1).max(other.0.saturating_sub(one.1)));
         // A guess is two years out at most for an infant, and twelve for an adult.
         let most_apart = ages.map(|(one, other)| (2 + one.0.min(other.0) / 4).min(12));
-        if is_same_sex == Some(false) || years_apart > most_apart {
-            return None;
-        }
+        (is_same_sex != Some(false) && years_apart <= most_apart).then_some(years_apart)
+    }
+
+    /// The `Fit::order` of a person who is not ruled out. Nothing if nothing that was described fits them.
+    #[inline]
+    pub fn order(&self, years_apart: Option<u32>, words: usize, shares_a_relative: bool) -> Option<(u8, u8)> {
+        let is_only_by_sex = self.age.is_none() && self.relatives.is_empty() && self.words.is_empty();
+        (is_only_by_sex || years_apart.is_some() || words > 0 || shares_a_relative)
+            .then(|| order(years_apart, words, shares_a_relative))
+    }
+
+    /// Nothing if age or sex rules the record out, or if nothing that was described fits it.
+    pub fn fit(&self, view: &RecordView) -> Option<Fit> {
+        let theirs = Self::of(view);
         let is_theirs =
             |ours: &str| relatives_in(&theirs.relatives).any(|name| compare(ours, name) > Agreement::Different);
         let fit = Fit {
-            years_apart,
+            years_apart: self.years_from(theirs.age, Sex::parse(&theirs.sex))?,
             shares_a_relative: relatives_in(&self.relatives).any(is_theirs),
             words: self.words_in(view, &theirs.words),
         };
-        let is_only_by_sex = self.age.is_none() && self.relatives.is_empty() && self.words.is_empty();
-        (is_only_by_sex || fit != Fit::default()).then_some(fit)
+        self.order(fit.years_apart, fit.words.len(), fit.shares_a_relative).map(|_| fit)
+    }
+
+    pub fn each_word(&self) -> impl Iterator<Item = &str> {
+        self.words.split(|it: char| it.is_whitespace() || it.is_ascii_punctuation() || "،，、。；".contains(it))
     }
 
     fn words_in(&self, view: &RecordView, text: &str) -> Vec<String> {
         if self.words.is_empty() {
             return Vec::new();
         }
-        let names = view.values("name").map(|name| brief_text(&name.value));
-        let texts = names.chain([Place::of(view).name, text.into()]);
-        let mut unused: BTreeSet<_> = texts.flat_map(|text| stems(&text)).collect();
+        let mut unused: BTreeSet<_> = own_stems(view, text).into_iter().chain(stems(&Place::of(view).name)).collect();
         let is_shared = |word: &&str| match word.contains(is_unspaced) {
             true if text.contains(word) => true,
             _ => stems(word).first().is_some_and(|stem| unused.remove(stem)),
         };
-        let ends_a_word = |it: char| it.is_whitespace() || it.is_ascii_punctuation() || "،，、。；".contains(it);
-        self.words.split(ends_a_word).filter(is_shared).map(String::from).collect()
+        self.each_word().filter(is_shared).map(String::from).collect()
     }
 }
 

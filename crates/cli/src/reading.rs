@@ -96,7 +96,9 @@ impl Command {
                 true,
             ),
             &Self::Read { record } => (device.ask(Request::Read(record))?, true),
-            &Self::List { kind, limit, after } => (list(device, List { kind, after, limit, window: None, camp: None })?, true),
+            &Self::List { kind, limit, after } => {
+                (list(device, List { kind, after, limit, window: None, camp: None })?, true)
+            }
             &Self::Fetch { record, wait } => ask_until(device, Request::Fetch(record), wait.unwrap_or(0), |reply| {
                 wait.is_none() || matches!(reply, Reply::Reading(Reading::Whole(_)))
             })?,

@@ -20,7 +20,7 @@ const OTHER_RELATIVES: f32 = 0.5 / 0.99;
 const CHANCE_OF_AN_AGE: f32 = 1.0 / 70.0;
 const AGES_FAR_APART: f32 = 0.01 / 0.65;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Sex {
     Female,
     Male,

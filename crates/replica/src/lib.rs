@@ -568,6 +568,7 @@ impl Replica {
             }
             Timer::Fold => {
                 self.log.fold_some(&mut self.cx);
+                self.log.catalogue_some(&*self.cx.disk, &self.membership);
                 self.fold_soon();
             }
             Timer::Remains => self.review_remains(),

@@ -177,7 +177,8 @@ impl Teller {
                 kind: words::kind(kind)?,
                 after: None,
                 limit: 50,
-                window: None, camp: None,
+                window: None,
+                camp: None,
             }))),
             ("submit", [key]) => {
                 let fields = [("item".to_string(), key.to_string().into())].into();

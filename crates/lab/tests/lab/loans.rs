@@ -23,7 +23,13 @@ fn readable(camp: &str, records: usize, readers: &[&str]) -> Vec<usize> {
     for reader in readers {
         ids.clear();
         while ids.len() < records {
-            let list = List { kind: Kind::Sighting, after: ids.last().copied(), limit: MAX_RESULTS / 4, window: None, camp: None };
+            let list = List {
+                kind: Kind::Sighting,
+                after: ids.last().copied(),
+                limit: MAX_RESULTS / 4,
+                window: None,
+                camp: None,
+            };
             let Reply::Listing(page) = ask(&mut valley, reader, Request::List(list)) else { panic!("no page") };
             assert!(!page.records.is_empty());
             ids.extend(page.records.iter().map(|view| view.id));

@@ -151,7 +151,7 @@ impl Replica {
                 }
             }
             Query::List(list) => {
-                let (records, next) = self.log.index().list(disk, list, |device| self.membership.home_camp(device));
+                let (records, next) = self.log.list(disk, list, &self.membership);
                 shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES)
             }
         }

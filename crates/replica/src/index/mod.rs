@@ -3,6 +3,7 @@
 //! A shelter's index is complete. A handheld keeper's has what fits, and a vehicle's only what its own
 //! crew has written. A record that is present is always exact: it has every update that the log has had.
 
+mod catalogue;
 mod links;
 mod records;
 mod sorted;
@@ -17,12 +18,15 @@ use floodline_names::{Likeness, Mention, NameIndex};
 use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Record, RecordId, Slot, Update, departed_guest};
 use serde::{Deserialize, Serialize};
 
+use self::catalogue::{Catalogue, Page, Sources};
 use self::links::LinkIndex;
 pub(crate) use self::links::Mentions;
 use self::records::Records;
+use self::sorted::{First, MAX_SORTED};
 use crate::Millis;
 use crate::client::raise_doubt;
 use crate::log::Log;
+use crate::membership::Membership;
 use crate::storage::budget::Budget;
 use crate::storage::rows::encode;
 
@@ -57,6 +61,8 @@ pub(crate) struct Index {
     names: NameIndex,
     /// On disk as of the same batch.
     links: LinkIndex,
+    /// Empty until a shelter is asked for a sorted list.
+    catalogue: Catalogue,
     /// About the room that the batch which is being folded will take, and that the updates since will.
     owed: (u64, u64),
 }
@@ -76,7 +82,14 @@ impl Index {
         for update in records.folding().filter(|_| !role.is_vehicle()) {
             links.add(disk, Mentions::in_update(update), &|id| records.get(disk, id));
         }
-        let mut index = Self { role, records, names: NameIndex::open(disk), links, owed: (folding, 0) };
+        let mut index = Self {
+            role,
+            records,
+            names: NameIndex::open(disk),
+            links,
+            catalogue: Catalogue::default(),
+            owed: (folding, 0),
+        };
         let recent: Vec<_> = recent.into_iter().map(Arc::new).collect();
         index.gather(disk, log, &Vec::from_iter(&recent));
         index
@@ -121,6 +134,7 @@ impl Index {
             }
         }
         self.note_replaced_names(update);
+        self.catalogue.note(update);
         self.records.gather(log, update);
     }
 
@@ -144,9 +158,14 @@ impl Index {
         }
     }
 
-    /// Whether `fold_some` should be called soon.
+    /// Lists a few of the records that have changed, so that the next page need not.
+    pub fn catalogue_some(&mut self, disk: &dyn Disk, membership: &Membership) {
+        self.catalogue.refresh_some(Sources { disk, records: &self.records, membership });
+    }
+
+    /// Whether `fold_some` and `catalogue_some` should be called soon.
     pub fn has_work(&self) -> bool {
-        self.records.has_work()
+        self.records.has_work() || self.catalogue.has_work()
     }
 
     pub fn fold_some(&mut self, disk: &mut dyn Disk, log: &Log, now: Millis) {
@@ -213,6 +232,7 @@ impl Index {
 
     /// Takes in records that are exact as of the log's vector, after `fold_all`. They are trimmed as if they had changed at `rank`.
     pub fn adopt(&mut self, disk: &mut dyn Disk, records: Vec<(RecordId, Record)>, rank: Millis) {
+        self.catalogue = Catalogue::default();
         for (id, record) in records {
             for (field, name) in record.names().filter(|_| !self.role.is_vehicle()) {
                 self.names.add(Mention { record: id, field: field.into(), name });
@@ -245,7 +265,7 @@ impl Index {
     /// The log has skipped ahead, so no record is exact any more, and any name may have been corrected.
     pub fn start_over(&mut self, disk: &mut dyn Disk, log: &Log) {
         self.records.clear(disk, log);
-        self.owed = (0, 0);
+        (self.catalogue, self.owed) = Default::default();
         self.links.flush(disk);
         raise_doubt(disk, Doubt::Trimmed);
         self.names.trim(disk, 0);
@@ -346,22 +366,24 @@ impl Index {
         (matches, more)
     }
 
-    /// A page of records, and where the next one starts. `home_camp` names the camp in which a device is enrolled.
-    pub fn list(
-        &self,
-        disk: &dyn Disk,
-        list: &List,
-        home_camp: impl Fn(DeviceId) -> Option<String>,
-    ) -> (Vec<(RecordId, Record)>, Option<RecordId>) {
+    /// A page of records, and where the next one starts.
+    pub fn list(&mut self, disk: &dyn Disk, list: &List, membership: &Membership) -> Page {
         let limit = list.limit.clamp(1, MAX_RESULTS) as usize;
-        let most = if list.window.is_some() { sorted::MAX_SORTED } else { limit };
+        let from = Sources { disk, records: &self.records, membership };
+        if let Some(window) = list.window.as_ref().filter(|_| self.is_complete())
+            && let Some(page) = self.catalogue.page(from, list.kind, window, list.after, limit)
+        {
+            return page;
+        }
+        let home_camp = |device| membership.home_camp(device);
+        let most = if list.window.is_some() { MAX_SORTED } else { limit };
         let is_wanted = |device| list.camp.is_none() || home_camp(device).is_none_or(|it| Some(it) == list.camp);
         let (ids, next) = self.records.page(disk, list.kind, is_wanted, list.after, most);
         let records = ids.into_iter().filter_map(|id| Some((id, self.showable(disk, id)?)));
-        match &list.window {
-            Some(window) => (sorted::first_in(window, records, limit, home_camp), next),
-            None => (records.collect(), next),
-        }
+        let Some(window) = &list.window else { return (records.collect(), next) };
+        let mut first = First::new(window, limit);
+        records.for_each(|(id, record)| first.offer(id, record, home_camp));
+        (first.into_records(), next)
     }
 }
 

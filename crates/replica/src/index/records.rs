@@ -178,7 +178,10 @@ impl Records {
     }
 
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
-        let folded = Self::row(disk, id).map(|(_, record)| record);
+        self.with_unfolded(id, Self::row(disk, id).map(|(_, record)| record))
+    }
+
+    fn with_unfolded(&self, id: RecordId, folded: Option<Record>) -> Option<Record> {
         self.merged(id, self.merged(id, folded, self.folding.get(&id)), self.gathered.get(&id))
     }
 
@@ -292,6 +295,29 @@ impl Records {
         self.folding.range(range).chain(self.gathered.range(range))
     }
 
+    /// Visits each record after `after` once, until it has read about `bytes`. Returns how far it got, if not to the end.
+    pub fn each_after(
+        &self,
+        disk: &dyn Disk,
+        after: Option<RecordId>,
+        mut bytes: usize,
+        mut visit: impl FnMut(RecordId, Record),
+    ) -> Option<RecordId> {
+        let (mut rows, mut through) = (BTreeMap::new(), None);
+        disk.scan(Table::Records, &after.unwrap_or_default().to_key(), &mut |key, value| {
+            let Some(id) = RecordId::from_key(key).filter(|&id| Some(id) > after) else { return true };
+            rows.insert(id, decode(value).map(|(_, record): Row| record));
+            bytes = bytes.saturating_sub(value.len());
+            through = (bytes == 0).then_some(id);
+            through.is_none()
+        });
+        self.unfolded(after, through).for_each(|(&id, _)| _ = rows.entry(id).or_default());
+        for (id, row) in rows {
+            self.with_unfolded(id, row).into_iter().for_each(|record| visit(id, record));
+        }
+        through
+    }
+
     /// Up to `limit` records of one kind, in order, and the id to go on from if there may be more. It skips the
     /// records of any device that is not wanted, without reading them.
     pub fn page(
@@ -319,7 +345,8 @@ impl Records {
                 next.is_none() && seek.is_none()
             });
         }
-        let created = self.unfolded(after, next).filter(|(_, updates)| updates.iter().any(|it| is_of_kind(it.origin())));
+        let created =
+            self.unfolded(after, next).filter(|(_, updates)| updates.iter().any(|it| is_of_kind(it.origin())));
         ids.extend(created.map(|(&id, _)| id).filter(|id| is_wanted(id.writer.device)));
         if ids.len() > limit {
             next = ids.iter().nth(limit - 1).copied();

@@ -2,36 +2,50 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{RecordView, ValueView, Window};
-use floodline_record::{DeviceId, Record, RecordId, Slot, Value};
+use floodline_api::{RecordView, SortKey, ValueView, Window};
+use floodline_record::{DeviceId, Kind, Record, RecordId, Slot, Value};
 
 /// One request sorts at most this many records, so that it holds up the device's other work only for milliseconds.
 pub(super) const MAX_SORTED: usize = 4096;
 
-/// The first `limit` of these records in the window, in the order of their ids.
-pub(super) fn first_in(
-    window: &Window,
-    records: impl Iterator<Item = (RecordId, Record)>,
+/// The first few records in a window, among those that have been offered.
+pub(super) struct First<'a> {
+    window: &'a Window,
     limit: usize,
-    home_camp: impl Fn(DeviceId) -> Option<String>,
-) -> Vec<(RecordId, Record)> {
-    let mut first = BTreeMap::new();
-    for (id, record) in records {
-        if let Some(key) = window.key(&outline(window, id, &record, &home_camp)) {
-            first.insert(key, record);
-        }
-        if first.len() > limit {
-            first.pop_last();
-        }
-    }
-    let mut first: Vec<_> = first.into_iter().map(|(key, record)| (key.record, record)).collect();
-    first.sort_by_key(|(id, _)| *id);
-    first
+    records: BTreeMap<SortKey, Record>,
 }
 
-/// As much of a record's summary as a window reads.
-fn outline(
-    window: &Window,
+impl<'a> First<'a> {
+    pub fn new(window: &'a Window, limit: usize) -> Self {
+        Self { window, limit, records: BTreeMap::new() }
+    }
+
+    pub fn offer(&mut self, id: RecordId, record: Record, home_camp: impl Fn(DeviceId) -> Option<String>) {
+        let outline = outline(|kind, field| self.window.reads(kind, field), id, &record, home_camp);
+        if let Some(key) = self.window.key(&outline) {
+            self.records.insert(key, record);
+        }
+        if self.records.len() > self.limit {
+            self.records.pop_last();
+        }
+    }
+
+    /// Whether it has no room for a record with this key or a later one.
+    pub fn ends_before(&self, key: &SortKey) -> bool {
+        self.records.len() == self.limit && self.records.last_key_value().is_some_and(|(last, _)| last < key)
+    }
+
+    /// In the order of their ids.
+    pub fn into_records(self) -> Vec<(RecordId, Record)> {
+        let mut first: Vec<_> = self.records.into_iter().map(|(key, record)| (key.record, record)).collect();
+        first.sort_by_key(|(id, _)| *id);
+        first
+    }
+}
+
+/// A record's summary, with only the fields that a list `reads`.
+pub(super) fn outline(
+    reads: impl Fn(Option<Kind>, &str) -> bool,
     id: RecordId,
     record: &Record,
     home_camp: impl Fn(DeviceId) -> Option<String>,
@@ -50,7 +64,7 @@ fn outline(
             ..ValueView::default()
         })
     };
-    for (name, field) in record.fields.iter().filter(|(name, field)| window.reads(kind, name) && !field.is_gone()) {
+    for (name, field) in record.fields.iter().filter(|(name, field)| reads(kind, name) && !field.is_gone()) {
         if field.values.iter().any(|value| matches!(value.slot, Slot::Long { .. })) {
             pending.push(name.to_string());
         } else {

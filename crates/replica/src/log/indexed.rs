@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 
+use floodline_api::List;
 use floodline_disk::Disk;
 use floodline_fleet::{Claims, DistrictId, Role};
 use floodline_record::{Record, RecordId, Timestamp, Update};
@@ -63,6 +64,21 @@ impl IndexedLog {
 
     pub fn index(&self) -> &Index {
         &self.index
+    }
+
+    /// See [`Index::list`].
+    pub fn list(
+        &mut self,
+        disk: &dyn Disk,
+        list: &List,
+        membership: &Membership,
+    ) -> (Vec<(RecordId, Record)>, Option<RecordId>) {
+        self.index.list(disk, list, membership)
+    }
+
+    /// See [`Index::catalogue_some`].
+    pub fn catalogue_some(&mut self, disk: &dyn Disk, membership: &Membership) {
+        self.index.catalogue_some(disk, membership);
     }
 
     pub fn set_wall(&mut self, wall: Timestamp) {

@@ -312,9 +312,18 @@ impl Membership {
         self.camps.iter().copied().chain(later).map(|camp| self.first_number(camp)).collect()
     }
 
-    pub fn camp_name(&self, camp: CampId) -> String {
+    fn known_name(&self, camp: CampId) -> Option<&String> {
         let name = self.positional_camps.get(&self.first_number(camp)).or_else(|| self.fleet.camp_name(camp));
-        name.or_else(|| self.announced_camps.get(&camp)).cloned().unwrap_or_else(|| format!("camp {}", camp.0))
+        name.or_else(|| self.announced_camps.get(&camp))
+    }
+
+    pub fn camp_name(&self, camp: CampId) -> String {
+        self.known_name(camp).cloned().unwrap_or_else(|| format!("camp {}", camp.0))
+    }
+
+    /// Whether no later notice can change what `home_camp` says of this device.
+    pub fn knows_home_camp(&self, device: DeviceId) -> bool {
+        self.get(device).is_some_and(|claims| claims.camp.is_none_or(|camp| self.known_name(camp).is_some()))
     }
 
     /// The name of the camp in which a device is enrolled.

@@ -246,7 +246,8 @@ fn a_repaired_device_does_not_show_a_record_without_a_write_that_it_still_has() 
     let mut full = device.read_only();
     full.reclaim_while(|| true).unwrap();
     assert_eq!(respond(&mut full, Request::Read(record), None).result, Err(Refusal::CatchingUp));
-    let list = Request::List(floodline_api::List { kind: Kind::Sighting, after: None, limit: 10, window: None, camp: None });
+    let list =
+        Request::List(floodline_api::List { kind: Kind::Sighting, after: None, limit: 10, window: None, camp: None });
     assert_eq!(respond(&mut full, list, None).result, Err(Refusal::CatchingUp));
 
     let mut versions = Vec::new();
