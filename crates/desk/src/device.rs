@@ -5,12 +5,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
     Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, Locate, MAX_RESULTS, MarkedEntry, Marks, OWN_STEP,
-    Overview, Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, Stage, Status, UpdateId,
-    Window, Written,
+    Overview, Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, SortKey, Stage, Status,
+    UpdateId, Window, Written,
 };
+use floodline_fleet::Role;
 use floodline_names::{Agreement, LIKELY, Name, THRESHOLD};
 use floodline_node::Handle;
 use serde_json::Value;
+use tokio::time::Instant;
 
 use crate::Desk;
 use crate::cases::history;
@@ -272,6 +274,28 @@ impl Device {
     ) -> Outcome<Listing> {
         let window = Some(Box::new(window.clone()));
         ask!(self, Request::List(List { kind, after, limit: limit as u32, window, camp: None }), Listing)
+    }
+
+    /// A shelter builds its index for sorted lists when it is first asked for one. Asking at the start, with pauses for
+    /// other work, spares the first visitor that wait.
+    pub async fn prepare_lists(self) {
+        let mut nothing = Window::default();
+        nothing.before = Some(SortKey { text: String::new(), record: RecordId::default() });
+        while self.handle.claims().role == Role::Shelter {
+            let began = Instant::now();
+            if !self.list_sorted(Kind::Supply, None, &nothing, 1).await.is_ok_and(|listing| listing.next.is_some()) {
+                return;
+            }
+            tokio::time::sleep(began.elapsed()).await;
+        }
+    }
+
+    /// What any list would lack now.
+    pub async fn gaps(&self) -> Outcome<Gaps> {
+        let mut last = RecordId::default();
+        (last.writer.device.0, last.writer.incarnation, last.seq) = (u32::MAX, u32::MAX, u32::MAX);
+        let coverage = self.list(Kind::Person, Some(last)).await?.coverage;
+        Ok(Gaps { is_narrow: coverage.scope != Scope::AllArrived, has_held_back: coverage.held_back.is_some() })
     }
 
     /// Every record of a kind, a page at a time. It fails if the hub does not answer.

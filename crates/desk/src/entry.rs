@@ -139,6 +139,8 @@ pub struct Entry {
     pub lacks_create: bool,
     pub disputed: bool,
     pub expired: bool,
+    /// The next time at which it may expire.
+    pub expires: Option<i64>,
     /// Some of it was written on a device that has been revoked.
     pub revoked: bool,
     /// The updates behind its mark of "do not disclose", if that is in force.
@@ -219,6 +221,7 @@ impl Entry {
 
     /// An expired entry is never shown, but its mark of "do not disclose" still protects its person.
     pub fn even_if_expired(id: EntryId, view: &RecordView, now: i64) -> Option<Self> {
+        let expires = view.values(EXPIRES).filter_map(|date| instant(&text(&date.value))).filter(|&at| at > now).min();
         let (expired, view) = (has_expired(view, now), &*as_last_imported(view));
         let source = match view.kind {
             _ if id.guest.is_some() => Source::Guest,
@@ -262,6 +265,7 @@ impl Entry {
             about: view.about.filter(|_| guest.is_none()),
             disputed: is_disputed(view, "place") || Place::all(view).len() > 1,
             expired,
+            expires,
             revoked: own_values.into_iter().any(|value| value.revoked),
             mark: view.withheld.get(&mark).cloned().or_else(|| view.pending.contains(&mark).then(Vec::new)),
             has_trusted_traits: false,

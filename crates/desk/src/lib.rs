@@ -30,6 +30,7 @@ mod seen;
 mod sent;
 mod staff;
 mod stash;
+mod tally;
 mod tray;
 mod visit;
 mod watches;
@@ -82,6 +83,7 @@ struct Desk {
     import: Mutex<Progress>,
     exports: exchange::Exports,
     plans: pages::overview::Plans,
+    tally: tally::Tally,
 }
 
 /// The desk's routes, for `Setup::with_pages`. It also starts the task that runs the standing searches.
@@ -102,9 +104,11 @@ pub fn router(handle: Handle, admission: Admission, host: Host) -> Router {
         import: Default::default(),
         exports: Default::default(),
         plans: Default::default(),
+        tally: Default::default(),
     });
     desk.handle.spawn_vital(watches::stand(desk.clone()));
     desk.handle.spawn_vital(cases::collect(desk.clone()));
+    desk.handle.spawn_vital(device::Device::new(&desk).prepare_lists());
     pages::routes().layer(from_fn_with_state(desk, guard::admit)).merge(pages::assets())
 }
 

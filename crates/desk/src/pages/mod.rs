@@ -31,7 +31,7 @@ mod sent;
 mod sign_in;
 mod staff;
 mod status;
-mod supplies;
+pub mod supplies;
 mod tray;
 mod visitors;
 mod waiting;

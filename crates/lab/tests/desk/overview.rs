@@ -83,6 +83,38 @@ fn totals_count_each_person_once_by_their_latest_news_and_include_the_withheld()
 }
 
 #[test]
+fn totals_follow_the_changes_that_are_made_after_they_were_first_counted() {
+    let (north, _) = Laptop::two_camps();
+    let shows = |row: &str| {
+        let page = north.page("/overview/totals").text();
+        assert!(page.contains(row), "{row}: {page}");
+    };
+    let ana = north.report(&[("name", "Ana Ruiz"), ("place", "Ford")]);
+    let roster = north.create(Kind::Roster, json!({ "place": "Hall", "guest/1": { "name": "Bo Chen" } }));
+    shows("North 1 0 0 1 ");
+
+    let bo = north.report(&[("name", "Bo Chen"), ("place", "Ford")]);
+    shows("North 2 0 0 1 ");
+    north.sighting_of(ana, &[("name", "Ana Ruiz"), ("status", "alive"), ("place", "Gym")]);
+    shows("North 1 1 0 1 ");
+    north.edit(bo, json!({ "set": { format!("same/{roster}.1"): true } }));
+    shows("North 0 2 0 1 ");
+    north.edit(roster, json!({ "set": { "camp": "South" } }));
+    shows("South 0 1 0 1 ");
+    north.edit(bo, json!({ "set": { format!("same/{roster}.1"): false } }));
+    shows("North 1 1 0 0 ");
+
+    let rice = north.create(Kind::Supply, json!({ "place": "Gym", "item": "Rice", "quantity": 30 }));
+    shows("All camps Rice 30 ");
+    north.edit(rice, json!({ "add": { "quantity": -4 } }));
+    shows("All camps Rice 26 ");
+
+    let soon = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(2);
+    north.edit(bo, json!({ "set": { "expires": soon.to_string() } }));
+    until("the report has expired", || north.page("/overview/totals").text().contains("North 0 1 0 0 "));
+}
+
+#[test]
 fn positions_that_are_set_later_at_two_shelters_are_enough_for_a_plan() {
     let (mut north, south) = Laptop::two_camps();
     let refusal = north.run(&["plan", "--km-per-day", "100"]);

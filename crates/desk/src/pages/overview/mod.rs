@@ -110,7 +110,7 @@ async fn locate(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<
 async fn export(Extension(visit): Visitor, Path(file): Path<String>) -> Outcome<Response> {
     let overview = visit.device.overview().await?;
     let tables = match &*file {
-        totals::PEOPLE_FILE | totals::STOCK_FILE => totals::tables(&visit, &overview).await?.0,
+        totals::PEOPLE_FILE | totals::STOCK_FILE => totals::tables(&visit, &overview).await?,
         _ => traffic::tables(&overview),
     };
     let table = tables.iter().find(|table| table.file == file).ok_or_else(Problem::no_such_page)?;

@@ -3,17 +3,12 @@
 use std::collections::BTreeMap;
 
 use axum::Extension;
-use floodline_api::{ITEM, Kind, Overview, Place, RecordView};
+use floodline_api::{Overview, Place};
 use maud::{Markup, html};
 
 use super::table::{Cell, Row, Table};
-use crate::device::{Device, Gaps};
-use crate::entry::{Entry, EntryId, Source};
-use crate::exchange::Twins;
-use crate::fields::field;
-use crate::pages::supplies::{in_stock, item_key};
-use crate::people::Graph;
 use crate::problem::Outcome;
+use crate::tally::{self, Fates, Stock, Sums, Wait};
 use crate::visit::{Visit, Visitor};
 
 pub const PEOPLE_FILE: &str = "people-totals.csv";
@@ -34,124 +29,67 @@ enum Area {
 
 #[derive(Clone, Copy, Default)]
 struct People {
-    missing: i64,
-    found: i64,
-    dead: i64,
+    fates: Fates,
     guests: i64,
 }
 
-struct Stock {
-    item: String,
-    unit: String,
-    quantity: i64,
-    /// The age of the count that was changed longest ago.
-    age_s: u64,
-}
-
 #[derive(Default)]
-struct Totals {
+struct Areas {
     /// The areas that each camp is in, by its `camp_key`.
-    areas: BTreeMap<String, Vec<Area>>,
+    of_camps: BTreeMap<String, Vec<Area>>,
     /// The age of the oldest news among each area's camps. It is `None` if one has not been heard from.
     news_age_s: BTreeMap<Area, Option<u64>>,
-    people: BTreeMap<Area, People>,
-    stock: BTreeMap<(Area, String, String), Stock>,
-    is_incomplete: bool,
 }
 
-impl Totals {
+impl Areas {
     fn new(overview: &Overview) -> Self {
-        let mut totals = Self::default();
+        let mut all = Self::default();
         for camp in &overview.camps {
             let own = Area::Camp { district: camp.district.clone().unwrap_or_default(), camp: camp.name.clone() };
             let areas =
                 Vec::from_iter([Area::Everywhere, own].into_iter().chain(camp.district.clone().map(Area::District)));
             for area in &areas {
-                totals.people.entry(area.clone()).or_default();
-                let oldest = totals.news_age_s.entry(area.clone()).or_insert(Some(0));
+                let oldest = all.news_age_s.entry(area.clone()).or_insert(Some(0));
                 *oldest = oldest.zip(camp.news_age_s).map(|(one, other)| one.max(other));
             }
-            totals.areas.insert(camp_key(&camp.name), areas);
+            all.of_camps.insert(camp_key(&camp.name), areas);
         }
-        totals
+        all
     }
 
-    fn areas_of(&self, place: &Place) -> Vec<Area> {
-        self.areas.get(&camp_key(&place.camp)).cloned().unwrap_or_else(|| vec![Area::Everywhere, Area::Elsewhere])
+    fn around(&self, camp: &str) -> &[Area] {
+        self.of_camps.get(camp).map_or(&[Area::Everywhere, Area::Elsewhere], Vec::as_slice)
     }
 
-    fn add_people(&mut self, place: &Place, add: impl Fn(&mut People)) {
-        for area in self.areas_of(place) {
-            add(self.people.entry(area).or_default());
-        }
-    }
-
-    fn note(&mut self, gaps: Gaps) {
-        self.is_incomplete |= gaps.is_narrow || gaps.has_held_back;
-    }
-
-    /// Counts each person once, by their latest news, however many reports have been confirmed to be theirs.
-    async fn count_reports(&mut self, device: &Device) -> Outcome<()> {
-        let (now, mut reports) = (device.now(), device.every(Kind::Person));
-        while let Some(page) = reports.next_page(|_| false).await? {
-            let entries = page.values().filter_map(|view| Entry::new(view.id.into(), view, now));
-            let graph = Graph::around(device, entries.collect(), now).await?;
-            self.is_incomplete |= graph.cut_short;
-            for id in page.into_keys().map(EntryId::from) {
-                let Some(person) = graph.person(&id) else { continue };
-                if person.entries.iter().any(|other| other.source == Source::Report && other.id < id) {
-                    continue;
-                }
-                let place = &person.latest()[0].place;
-                match person.status() {
-                    _ if person.is_missing() => self.add_people(place, |it| it.missing += 1),
-                    "unknown" => {}
-                    "dead" => self.add_people(place, |it| it.dead += 1),
-                    _ => self.add_people(place, |it| it.found += 1),
-                }
+    fn people(&self, sums: &Sums) -> Vec<Row> {
+        let mut people = BTreeMap::from_iter(self.news_age_s.keys().map(|area| (area, People::default())));
+        for (camp, fates) in &sums.fates {
+            for area in self.around(camp) {
+                people.entry(area).or_default().fates.iter_mut().zip(fates).for_each(|(sum, count)| *sum += count);
             }
         }
-        self.note(reports.gaps);
-        Ok(())
+        for (camp, guests) in &sums.guests {
+            self.around(camp).iter().for_each(|area| people.entry(area).or_default().guests += guests);
+        }
+        let row = |(area, People { fates: [missing, found, dead], guests })| {
+            self.row(area, [missing, found, dead, guests].map(Cell::count))
+        };
+        people.into_iter().map(row).collect()
     }
 
-    async fn read_all(&mut self, device: &Device, kind: Kind) -> Outcome<Vec<RecordView>> {
-        let (mut every, mut all) = (device.every(kind), Vec::new());
-        while let Some(page) = every.next_page(|field| field == ITEM).await? {
-            all.extend(page.into_values());
-        }
-        self.note(every.gaps);
-        Ok(all)
-    }
-
-    /// A row that two shelters have both imported counts once.
-    fn count_guests(&mut self, rosters: &[RecordView], now: i64) {
-        let mut twins = BTreeMap::<_, i64>::new();
-        for twin in Twins::among(rosters.iter(), now).1.into_iter().filter(|it| *it != it.record.into()) {
-            *twins.entry(twin.record).or_default() += 1;
-        }
-        for roster in rosters {
-            let guests = roster.guests() as i64 - twins.get(&roster.id).unwrap_or(&0);
-            self.add_people(&Place::of(roster), |it| it.guests += guests.max(0));
-        }
-    }
-
-    fn count_stock(&mut self, mut supplies: Vec<RecordView>, now: i64) {
-        let (twins, redundant) = Twins::among(supplies.iter(), now);
-        for supply in supplies.iter_mut().filter(|supply| !redundant.contains(&supply.id.into())) {
-            twins.add_amounts(supply, now);
-            let [item, unit] = [ITEM, "unit"].map(|name| field(supply, name));
-            let Some(quantity) = in_stock(supply).filter(|_| !item.is_empty()) else {
-                self.is_incomplete |= !supply.pending.is_empty();
-                continue;
-            };
-            for area in self.areas_of(&Place::of(supply)) {
-                let empty = || Stock { item: item.clone(), unit: unit.clone(), quantity: 0, age_s: 0 };
-                let stock = self.stock.entry((area, item_key(&item), item_key(&unit))).or_insert_with(empty);
-                stock.quantity = stock.quantity.saturating_add(quantity);
-                stock.age_s = stock.age_s.max(supply.age.seconds);
+    fn stock(&self, sums: &Sums, now: i64) -> Vec<Row> {
+        let mut areas = BTreeMap::<_, BTreeMap<_, Stock>>::new();
+        for (camp, stock) in &sums.stock {
+            for area in self.around(camp) {
+                let sum = areas.entry(area).or_default().entry(&stock.key);
+                sum.and_modify(|sum| sum.add(stock)).or_insert_with(|| stock.clone());
             }
         }
+        let row = |area, Stock { names, quantity, changed_at, .. }| {
+            let age = Cell::Age(Some(now.saturating_sub(changed_at).max(0) as u64));
+            self.row(area, [Cell::text(&names[0]), Cell::count(quantity), Cell::text(&names[1]), age])
+        };
+        areas.into_iter().flat_map(|(area, items)| items.into_values().map(move |stock| row(area, stock))).collect()
     }
 
     fn row<const N: usize>(&self, area: &Area, figures: [Cell; N]) -> Row {
@@ -168,31 +106,21 @@ impl Totals {
         }
     }
 
-    fn tables(&self) -> Vec<Table> {
-        let people = self
-            .people
-            .iter()
-            .map(|(area, it)| self.row(area, [it.missing, it.found, it.dead, it.guests].map(Cell::count)));
-        let stock = self.stock.iter().map(|((area, ..), it)| {
-            self.row(
-                area,
-                [Cell::text(&it.item), Cell::count(it.quantity), Cell::text(&it.unit), Cell::Age(Some(it.age_s))],
-            )
-        });
+    fn tables(&self, sums: &Sums, now: i64) -> Vec<Table> {
         vec![
             Table {
                 file: PEOPLE_FILE,
                 title: say!("overview.people"),
                 note: say!("overview.people_note"),
                 columns: &["district", "camp", "missing", "found", "dead", "guests", "news_age_h"],
-                rows: people.collect(),
+                rows: self.people(sums),
             },
             Table {
                 file: STOCK_FILE,
                 title: say!("overview.stock"),
                 note: say!("overview.stock_note"),
                 columns: &["district", "camp", "item", "quantity", "unit", "count_age_h", "news_age_h"],
-                rows: stock.collect(),
+                rows: self.stock(sums, now),
             },
         ]
     }
@@ -202,23 +130,22 @@ fn camp_key(camp: &str) -> String {
     Place { name: String::new(), camp: camp.into() }.key().0
 }
 
-/// Also returns whether some records that have reached this device could not be counted.
-pub async fn tables(visit: &Visit, overview: &Overview) -> Outcome<(Vec<Table>, bool)> {
+/// For a file, which cannot say that it lacks anything.
+pub async fn tables(visit: &Visit, overview: &Overview) -> Outcome<Vec<Table>> {
     super::require_shelter(visit)?;
-    let (device, mut totals) = (&visit.device, Totals::new(overview));
-    totals.count_reports(device).await?;
-    let rosters = totals.read_all(device, Kind::Roster).await?;
-    totals.count_guests(&rosters, device.now());
-    let supplies = totals.read_all(device, Kind::Supply).await?;
-    totals.count_stock(supplies, device.now());
-    Ok((totals.tables(), totals.is_incomplete))
+    visit.device.gaps().await?;
+    let sums = tally::sums(&visit.desk, Wait::UntilCounted).await?;
+    Ok(Areas::new(overview).tables(&sums, visit.device.now()))
 }
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
-    let (tables, is_incomplete) = tables(&visit, &visit.device.overview().await?).await?;
+    super::require_shelter(&visit)?;
+    let (overview, gaps) = (visit.device.overview().await?, visit.device.gaps().await?);
+    let sums = tally::sums(&visit.desk, Wait::Briefly).await?;
     let body = html! {
-        @if is_incomplete { p.notice.warning { (say!("overview.incomplete")) } }
-        @for table in tables { (table.show()) }
+        @if sums.is_counting { p.notice.warning { (say!("overview.counting")) } }
+        @if sums.is_incomplete || gaps.is_narrow || gaps.has_held_back { p.notice.warning { (say!("overview.incomplete")) } }
+        @for table in Areas::new(&overview).tables(&sums, visit.device.now()) { (table.show()) }
     };
     Ok(visit.show(super::framed(&visit, body)).await)
 }

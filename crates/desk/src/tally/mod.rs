@@ -1,0 +1,220 @@
+//! Running totals of people and stock for each camp.
+//!
+//! The first request starts a task, which counts every record once and then follows the feed of changes. So a later
+//! request reads only what has changed. See journal/sorted-lists.md.
+
+mod holdings;
+mod reports;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use floodline_api::{EntryId, Kind, RecordId};
+use floodline_node::{Changes, Unavailable};
+use tokio::sync::broadcast::error::{RecvError, TryRecvError};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use self::holdings::Holdings;
+pub use self::holdings::Stock;
+pub use self::reports::Fates;
+use self::reports::Reports;
+use crate::Desk;
+use crate::device::Device;
+use crate::problem::Outcome;
+
+/// So many changed entries are counted again in one step, which then takes about 10 ms.
+const CHANGES_A_STEP: usize = 100;
+/// With more changed entries waiting than this, which is about 30 MB of them, every record is counted again instead.
+const MAX_CHANGED: usize = 400_000;
+/// A page waits until so many records have been counted, which takes under a second.
+const RECORDS_WAITED_FOR: usize = 10_000;
+/// Beyond that it waits only for so many steps.
+const STEPS_WAITED_FOR: usize = 3;
+/// The feed does not tell when a camp's name or a long value arrives. So a request has every record counted again, in
+/// the background, if the last count ended this long ago, and this many times as long ago as it took.
+const RECOUNT_AFTER: (Duration, u32) = (Duration::from_secs(600), 20);
+
+/// Camps are named as `Place::key` does.
+#[derive(Clone, Default)]
+pub struct Sums {
+    pub fates: BTreeMap<String, Fates>,
+    pub guests: BTreeMap<Arc<str>, i64>,
+    /// One for each item in each camp, in the order of their first records.
+    pub stock: Vec<(Arc<str>, Stock)>,
+    /// Parts of some records have not arrived.
+    pub is_incomplete: bool,
+    /// Some records or changes have yet to be counted.
+    pub is_counting: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wait {
+    Briefly,
+    UntilCounted,
+}
+
+struct Asker {
+    wait: Wait,
+    steps: usize,
+    answer: oneshot::Sender<Outcome<Sums>>,
+}
+
+/// The way to the task, once it runs.
+#[derive(Default)]
+pub struct Tally(OnceLock<mpsc::UnboundedSender<Asker>>);
+
+pub async fn sums(desk: &Arc<Desk>, wait: Wait) -> Outcome<Sums> {
+    let askers = desk.tally.0.get_or_init(|| {
+        let (askers, asked) = mpsc::unbounded_channel();
+        desk.handle.spawn_vital(count(desk.clone(), asked));
+        askers
+    });
+    let (answer, answered) = oneshot::channel();
+    _ = askers.send(Asker { wait, steps: 0, answer });
+    answered.await.map_err(|_| Unavailable::Stopped)?
+}
+
+/// Runs until the device stops.
+async fn count(desk: Arc<Desk>, mut asked: mpsc::UnboundedReceiver<Asker>) {
+    let (mut feed, mut askers) = (desk.handle.follow_changes(), Vec::new());
+    // There is none after a failure, until somebody asks again.
+    let mut running: Option<Counter> = None;
+    loop {
+        let has_work = running.as_ref().is_some_and(|it| it.sweep.is_some() || it.is_behind());
+        tokio::select! {
+            biased;
+            () = desk.handle.stopped() => return,
+            Some(asker) = asked.recv() => {
+                askers.push(asker);
+                running.get_or_insert_default().refresh();
+            }
+            received = feed.recv() => match received {
+                Err(RecvError::Closed) => return,
+                received => running.iter_mut().for_each(|counter| counter.take(received.as_ref().ok())),
+            },
+            () = tokio::task::yield_now(), if has_work => {}
+        }
+        let Some(counter) = &mut running else { continue };
+        askers.extend(std::iter::from_fn(|| asked.try_recv().ok()));
+        loop {
+            match feed.try_recv() {
+                Err(TryRecvError::Empty | TryRecvError::Closed) => break,
+                received => counter.take(received.as_ref().ok()),
+            }
+        }
+        if let Err(problem) = counter.step(&Device::new(&desk)).await {
+            askers.drain(..).for_each(|asker| _ = asker.answer.send(Err(problem.clone())));
+            running = None;
+            continue;
+        }
+        let is_large = counter.reports.len() + counter.holdings.len() > RECORDS_WAITED_FOR;
+        let is_due = |asker: &mut Asker| {
+            asker.steps += 1;
+            !counter.is_behind() || (asker.wait == Wait::Briefly && is_large && asker.steps >= STEPS_WAITED_FOR)
+        };
+        let mut sums = None;
+        for asker in askers.extract_if(.., is_due) {
+            _ = asker.answer.send(Ok(sums.get_or_insert_with(|| counter.sums()).clone()));
+        }
+    }
+}
+
+/// One pass over every record.
+struct Sweep {
+    began: Instant,
+    /// The last is being read, from the record after `after`.
+    kinds: Vec<Kind>,
+    after: Option<RecordId>,
+}
+
+impl Sweep {
+    fn new() -> Self {
+        Self { began: Instant::now(), kinds: vec![Kind::Supply, Kind::Roster, Kind::Person], after: None }
+    }
+}
+
+#[derive(Default)]
+struct Counter {
+    reports: Reports,
+    holdings: Holdings,
+    changed: BTreeSet<EntryId>,
+    sweep: Option<Sweep>,
+    /// When the next sweep is due. Nothing if none has ended since changes were last missed.
+    recount_at: Option<Instant>,
+}
+
+impl Counter {
+    /// Somebody has asked for the sums.
+    fn refresh(&mut self) {
+        if self.recount_at.is_none_or(|at| at <= Instant::now()) {
+            self.sweep.get_or_insert_with(Sweep::new);
+        }
+        self.holdings.retry_pending();
+    }
+
+    /// `changes` is missing if the feed has skipped some.
+    fn take(&mut self, changes: Option<&Changes>) {
+        let changes = match changes {
+            Some(Changes::DeskRestored) => return,
+            Some(Changes::Written(changes)) if self.changed.len() < MAX_CHANGED => changes,
+            _ => return (self.changed, self.sweep, self.recount_at) = (BTreeSet::new(), Some(Sweep::new()), None),
+        };
+        for change in changes.iter() {
+            let record = change.record();
+            match change.created() {
+                Some(Kind::Person) => self.reports.add(record),
+                Some(Kind::Roster | Kind::Supply) => self.holdings.note_change(record),
+                _ if self.holdings.has(record) => self.holdings.note_change(record),
+                _ => {}
+            }
+            self.changed.extend(change.created().map(|_| record.into()));
+            self.changed.extend(change.fields().map(|field| EntryId::owning(record, field)));
+        }
+    }
+
+    fn is_behind(&self) -> bool {
+        self.recount_at.is_none() || !self.changed.is_empty() || self.holdings.has_work()
+    }
+
+    async fn step(&mut self, device: &Device) -> Outcome<()> {
+        self.sweep_some(device).await?;
+        self.changed.extend(self.reports.take_due(device.now()));
+        let changed = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(CHANGES_A_STEP));
+        // A roster's place is that of all its guests.
+        for roster in changed.iter().filter(|it| it.guest.is_none() && self.holdings.is_roster(it.record)) {
+            let Some(view) = device.read(roster.record).await? else { continue };
+            let fields = view.fields.keys().chain(view.departed.keys()).chain(&view.pending);
+            self.changed.extend(fields.map(|field| EntryId::of_field(view.id, field)).filter(|it| it.guest.is_some()));
+        }
+        self.reports.count_around(device, changed).await?;
+        self.holdings.count_some(device, self.sweep.is_none() || self.recount_at.is_some()).await
+    }
+
+    async fn sweep_some(&mut self, device: &Device) -> Outcome<()> {
+        let Some(sweep) = &mut self.sweep else { return Ok(()) };
+        let kind = *sweep.kinds.last().expect("a sweep ends with its last kind");
+        let listing = device.list(kind, sweep.after).await?;
+        match kind {
+            Kind::Person => self.reports.count_listed(device, &listing.records).await?,
+            _ => self.holdings.count_listed(device, listing.records).await?,
+        }
+        sweep.after = listing.next;
+        sweep.kinds.pop_if(|_| listing.next.is_none());
+        if let Some(ended) = self.sweep.take_if(|sweep| sweep.kinds.is_empty()) {
+            self.recount_at = Some(Instant::now() + RECOUNT_AFTER.0.max(ended.began.elapsed() * RECOUNT_AFTER.1));
+        }
+        Ok(())
+    }
+
+    fn sums(&self) -> Sums {
+        Sums {
+            fates: self.reports.by_camp(),
+            guests: self.holdings.guests(),
+            stock: self.holdings.stock(),
+            is_incomplete: self.reports.is_incomplete() || self.holdings.is_incomplete(),
+            is_counting: self.is_behind(),
+        }
+    }
+}
