@@ -1,6 +1,7 @@
 //! The index as its owner sees it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_record::RecordId;
@@ -9,14 +10,12 @@ use crate::evidence::Population;
 use crate::likeness::{Likeness, Sought, THRESHOLD};
 use crate::pages::Pages;
 use crate::postings::{Block, Tail};
-use crate::query::{Best, Reading, SAME_WORDS};
-use crate::spelling::{words, written_words};
+use crate::query::SAME_WORDS;
+use crate::shortlist::{InvertedIndex, SPARE_CANDIDATES, Shared, Shortlist, Shortlister, first_room};
+use crate::spelling::words;
 use crate::superseded::{EVERY_FIELD, Superseded};
-use crate::vocabulary::{Vocabulary, term};
+use crate::vocabulary::Vocabulary;
 use crate::{Mention, Row, is_small};
-
-/// Estimates ignore word order and accents, so this many more mentions are read than were asked for.
-const SPARE_CANDIDATES: usize = 40;
 
 /// On a small device and on a large one. Large blocks are quicker to search, and take megabytes of memory to make.
 const BLOCK_MENTIONS: (usize, usize) = (1 << 14, 1 << 16);
@@ -25,10 +24,8 @@ const BLOCK_MENTIONS: (usize, usize) = (1 << 14, 1 << 16);
 pub struct NameIndex {
     pages: Pages,
     superseded: Superseded,
-    vocabulary: Vocabulary,
-    blocks: Vec<Block>,
-    tail: Tail,
-    block_mentions: usize,
+    /// It lacks the latest of the `pages` while other threads are searching it, so that adding never waits for them.
+    shared: Arc<Shared>,
     /// How many of the blocks, and how much of the vocabulary's text, are on disk.
     saved_blocks: usize,
     saved_text: usize,
@@ -44,25 +41,22 @@ impl NameIndex {
         let (saved_blocks, saved_text) = (blocks.len(), vocabulary.text().len());
         let tail = Tail::starting_at(start);
         let block_mentions = if is_small(disk) { BLOCK_MENTIONS.0 } else { BLOCK_MENTIONS.1 };
-        let superseded = Superseded::default();
-        let mut index = Self {
-            pages: Pages::default(),
-            superseded,
-            vocabulary,
-            blocks,
-            tail,
-            block_mentions,
-            saved_blocks,
-            saved_text,
-        };
-        pages.names_from(disk, start, |name| index.post(name));
-        Self { pages, ..index }
+        let mut inverted = InvertedIndex { vocabulary, blocks, tail, block_mentions, first: 0 };
+        pages.names_from(disk, start, |name| inverted.post(name));
+        let shared = Shared::new(InvertedIndex { first: pages.first(), ..inverted });
+        Self { pages, superseded: Superseded::default(), shared, saved_blocks, saved_text }
+    }
+
+    pub fn shortlister(&self) -> Shortlister {
+        Shortlister(Arc::downgrade(&self.shared))
     }
 
     /// Searchable at once, and on disk after the next `flush`.
     pub fn add(&mut self, mention: Mention) {
-        self.post(&mention.name);
         self.pages.push(mention);
+        if let Some(mut inverted) = self.shared.try_write() {
+            self.post_fresh(&mut inverted);
+        }
     }
 
     /// The field now holds `name`, or no name, in place of what it held before.
@@ -81,94 +75,85 @@ impl NameIndex {
         self.superseded.hides(disk, mentions, departed)
     }
 
-    fn post(&mut self, name: &str) {
-        let mut words = written_words(name);
-        words.sort_unstable();
-        words.dedup_by(|one, other| one.0 == other.0);
-        words.iter().for_each(|(word, writing)| self.vocabulary.learn(word, *writing));
-        self.tail.push(&words.iter().map(|(word, _)| term(word)).collect::<Vec<_>>());
-        if self.tail.len() >= self.block_mentions {
-            self.blocks.push(self.tail.to_block(self.pages.first(), |_| true));
-            self.tail = Tail::starting_at(self.tail.end());
+    /// Posts the mentions that it lacks, if none of them has been flushed.
+    fn post_fresh(&self, inverted: &mut InvertedIndex) {
+        self.pages.fresh_from(inverted.tail.end()).iter().for_each(|mention| inverted.post(&mention.name));
+    }
+
+    /// Posts every mention that it lacks. It waits for other threads' searches only if there is any.
+    fn catch_up(&self, disk: &dyn Disk) {
+        let posted = self.shared.read().tail.end();
+        if posted < self.pages.end() {
+            let mut inverted = self.shared.write();
+            self.pages.names_from(disk, posted, |name| inverted.post(name));
+            self.post_fresh(&mut inverted);
         }
     }
 
     pub fn flush(&mut self, disk: &mut dyn Disk) {
         self.pages.flush(disk);
         self.superseded.flush(disk, self.pages.end());
-        if self.saved_blocks < self.blocks.len() {
-            for block in &self.blocks[self.saved_blocks..] {
+        if self.shared.try_write().is_some() {
+            self.catch_up(disk);
+        }
+        let inverted = self.shared.read();
+        if self.saved_blocks < inverted.blocks.len() {
+            for block in &inverted.blocks[self.saved_blocks..] {
                 let row = postcard::to_stdvec(block).expect("a Vec takes anything");
                 disk.put(Table::Names, &Row::Block.key(block.start), &row);
             }
-            self.saved_blocks = self.blocks.len();
-            self.save_words(disk);
-        }
-    }
-
-    fn save_words(&mut self, disk: &mut dyn Disk) {
-        let unsaved = &self.vocabulary.text()[self.saved_text..];
-        if !unsaved.is_empty() {
-            disk.put(Table::Names, &Row::Words.key(self.saved_text as u32), unsaved);
-            self.saved_text += unsaved.len();
+            self.saved_blocks = inverted.blocks.len();
+            self.saved_text = save_words(disk, &inverted.vocabulary, self.saved_text);
         }
     }
 
     /// Forgets the oldest mentions until the table holds at most `bytes`, or none is left. It flushes first.
     pub fn trim(&mut self, disk: &mut dyn Disk, bytes: u64) {
+        self.catch_up(disk);
         self.flush(disk);
         Superseded::drop_before(disk, self.pages.first());
+        let mut inverted = self.shared.write();
         while disk.bytes(Table::Names) > bytes && self.pages.drop_oldest(disk) {
             let first = self.pages.first();
+            inverted.first = first;
             Superseded::drop_before(disk, first);
-            if first >= self.tail.end() {
-                self.tail = Tail::starting_at(self.pages.end());
+            if first >= inverted.tail.end() {
+                inverted.tail = Tail::starting_at(self.pages.end());
             }
-            if self.blocks.first().is_some_and(|oldest| oldest.end() <= first) {
-                disk.delete(Table::Names, &Row::Block.key(self.blocks.remove(0).start));
+            if inverted.blocks.first().is_some_and(|oldest| oldest.end() <= first) {
+                disk.delete(Table::Names, &Row::Block.key(inverted.blocks.remove(0).start));
                 self.saved_blocks -= 1;
-                self.forget_unused_words(disk);
+                self.saved_text = forget_unused_words(disk, &mut inverted);
             }
         }
     }
 
-    fn forget_unused_words(&mut self, disk: &mut dyn Disk) {
-        let tail = self.tail.to_block(self.pages.first(), |_| true);
-        self.vocabulary.retain(|term| self.blocks.iter().chain([&tail]).any(|block| !block.members(term).is_empty()));
-        let mut rows = Vec::new();
-        Row::Words.each(disk, |key, _| rows.push(key.to_vec()));
-        rows.iter().for_each(|key| disk.delete(Table::Names, key));
-        self.saved_text = 0;
-        if !self.blocks.is_empty() {
-            self.save_words(disk);
-        }
+    fn shortlist(&self, disk: &dyn Disk, query: &str, room: usize) -> Arc<Shortlist> {
+        self.shared.prepared(query, room, self.pages.first()..self.pages.end()).unwrap_or_else(|| {
+            self.catch_up(disk);
+            Arc::new(self.shared.read().shortlist(query, room))
+        })
     }
 
     /// Best first by the rank that `Sought::likeness` gives, and last added first among equals. A mention that was added twice is listed once.
     ///
     /// A score is as `similarity` gives it, except that the query's rarer words count for more.
     pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<(Mention, Likeness)> {
-        let words = words(query);
-        let readings = Reading::all(query, &self.vocabulary, self.blocks.len());
-        let mut wanted = vec![false; 1 << 14];
-        readings.iter().flat_map(Reading::terms).for_each(|term| wanted[term as usize % (1 << 14)] = true);
-        let tail = self.tail.to_block(self.pages.first(), |term| wanted[term as usize % (1 << 14)]);
-        let blocks: Vec<&Block> = self.blocks.iter().chain([&tail]).collect();
-        let lookups: Vec<_> = readings.iter().map(|reading| reading.look_up(&blocks)).collect();
-        let weights = words.iter().map(|word| lookups[0].weight(word)).collect();
-        let sought = Sought::new(query, words, weights);
-        let bearers = |term| lookups.iter().find_map(|lookup| lookup.bearers(term)).unwrap_or(0);
-        let population = Population { names: blocks.iter().map(|it| it.lengths.len()).sum(), bearers: &bearers };
+        let (enough, mut room) = (limit.saturating_add(SPARE_CANDIDATES), first_room(limit));
+        let first = self.shortlist(disk, query, room);
+        let sought = Sought::new(query, words(query), first.weights.clone());
+        let bearers = |term| first.bearers.get(&term).copied().unwrap_or(0);
+        let population = Population { names: first.names, bearers: &bearers };
 
-        let enough = limit.saturating_add(SPARE_CANDIDATES);
         let (mut found, mut listed, mut namesakes) = (Vec::new(), BTreeSet::new(), 0);
-        let (mut room, mut read) = (enough.saturating_mul(4), 0);
+        // Any mention that has been added since the shortlist was made may be a namesake.
+        let later = (first.among.end..self.pages.end()).rev().map(|number| (SAME_WORDS, number));
+        let enough = enough.saturating_add(later.len());
+        let mut candidates = Vec::from_iter(later.chain(first.candidates.iter().copied()));
+        let mut read = BTreeSet::new();
         // Repeated mentions can use up the candidates. Then there is another round, with room for more.
         'rounds: loop {
-            let mut best = Best::new(room, self.pages.first());
-            lookups.iter().for_each(|lookup| lookup.offer(&mut best));
-            let candidates = best.into_sorted();
-            for &(estimate, number) in &candidates[read..] {
+            for &(estimate, number) in candidates.iter().filter(|&&candidate| read.insert(candidate)) {
                 if namesakes >= limit || (listed.len() >= enough && estimate != SAME_WORDS) {
                     break 'rounds;
                 }
@@ -182,9 +167,61 @@ impl NameIndex {
             if candidates.len() < room {
                 break;
             }
-            (read, room) = (room, room.saturating_mul(16));
+            room = room.saturating_mul(16);
+            candidates.clone_from(&self.shortlist(disk, query, room).candidates);
         }
         found.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
         found.into_iter().take(limit).map(|(_, _, mention, likeness)| (mention, likeness)).collect()
+    }
+}
+
+/// Saves the vocabulary's text from byte `saved` on. Returns how much is then on disk.
+fn save_words(disk: &mut dyn Disk, vocabulary: &Vocabulary, saved: usize) -> usize {
+    let unsaved = &vocabulary.text()[saved..];
+    if !unsaved.is_empty() {
+        disk.put(Table::Names, &Row::Words.key(saved as u32), unsaved);
+    }
+    vocabulary.text().len()
+}
+
+/// Returns how much of the vocabulary's text is then on disk.
+fn forget_unused_words(disk: &mut dyn Disk, inverted: &mut InvertedIndex) -> usize {
+    let InvertedIndex { vocabulary, blocks, tail, first, .. } = inverted;
+    let tail = tail.to_block(*first, |_| true);
+    vocabulary.retain(|term| blocks.iter().chain([&tail]).any(|block| !block.members(term).is_empty()));
+    let mut rows = Vec::new();
+    Row::Words.each(disk, |key, _| rows.push(key.to_vec()));
+    rows.iter().for_each(|key| disk.delete(Table::Names, key));
+    if blocks.is_empty() { 0 } else { save_words(disk, vocabulary, 0) }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_search_that_was_prepared_finds_the_names_that_were_added_while_other_threads_searched() {
+        let mut disk = MemoryDisk::new(1 << 30);
+        let (mut index, mut records) = (NameIndex::open(&disk), 1..);
+        let mut add = |index: &mut NameIndex, name: &str| {
+            let record = RecordId { seq: records.next().unwrap(), ..RecordId::default() };
+            index.add(Mention { record, field: "name".into(), name: name.into() });
+        };
+        add(&mut index, "Ana Ruiz");
+        for (strangers, expected) in [(3, 3), (200, 5)] {
+            index.shortlister().prepare("Ana Ruiz", 9);
+            let shared = index.shared.clone();
+            let searching = shared.read();
+            add(&mut index, "Anna Ruiz");
+            (0..strangers).for_each(|_| add(&mut index, "Bo Chen"));
+            index.flush(&mut disk);
+            drop(searching);
+            add(&mut index, "Ana Ruis");
+            assert_eq!(shared.prepared("Ana Ruiz", first_room(9), 0..index.pages.end()).is_some(), strangers == 3);
+            assert_eq!(index.search(&disk, "Ana Ruiz", 9).len(), expected);
+        }
+        assert_eq!(index.search(&disk, "Bo Chen", 500).len(), 203);
     }
 }

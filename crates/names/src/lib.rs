@@ -25,6 +25,7 @@ mod part;
 mod person;
 mod postings;
 mod query;
+mod shortlist;
 mod sounds;
 mod spelling;
 mod superseded;
@@ -44,6 +45,7 @@ pub use list::NameList;
 pub use lookalikes::Lookalikes;
 pub use name::{Agreement, Name, compare};
 pub use person::{Clue, Person, Sex};
+pub use shortlist::Shortlister;
 
 /// What `examples/train.rs` must do just as the crate does.
 #[doc(hidden)]

@@ -45,6 +45,11 @@ impl Pages {
         self.fresh.push(mention);
     }
 
+    /// The mentions from that number on, unless it has been flushed.
+    pub fn fresh_from(&self, number: u32) -> &[Mention] {
+        number.checked_sub(self.flushed).and_then(|at| self.fresh.get(at as usize..)).unwrap_or_default()
+    }
+
     pub fn get(&self, disk: &dyn Disk, number: u32) -> Option<Mention> {
         if let Some(at) = number.checked_sub(self.flushed) {
             return self.fresh.get(at as usize).cloned();

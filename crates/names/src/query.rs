@@ -158,9 +158,9 @@ impl Lookup<'_> {
         self.reading.parts.iter().position(|part| part == word).map_or(16.0, |at| self.weights[at])
     }
 
-    /// How many mentions have this word, if it was looked up.
-    pub fn bearers(&self, term: Term) -> Option<usize> {
-        Some(self.counts[self.counts.binary_search_by_key(&term, |it| it.0).ok()?].1)
+    /// How many mentions have each spelling.
+    pub fn bearers(&self) -> impl Iterator<Item = (Term, usize)> {
+        self.counts.iter().copied()
     }
 
     /// Offers every mention that has any of the spellings.

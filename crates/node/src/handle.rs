@@ -8,8 +8,8 @@ use floodline_api::{Reply, Request, Response, Session, Stage, UpdateId};
 use floodline_disk::DiskError;
 use floodline_fleet::{Claims, Enrolment, Fleet};
 use floodline_record::Timestamp;
-use floodline_replica::Replica;
-use tokio::sync::{broadcast, mpsc, oneshot};
+use floodline_replica::{Replica, SearchAhead};
+use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 
 use crate::field::Reachability;
 use crate::joining::{Invitation, InviteError, Reception};
@@ -59,6 +59,10 @@ pub struct Handle {
     pub(crate) token: Arc<str>,
     pub(crate) reception: Arc<Reception>,
     pub(crate) reachability: Reachability,
+    pub(crate) runtime: tokio::runtime::Handle,
+    pub(crate) search_ahead: SearchAhead,
+    /// One permit for each core that searches may use.
+    pub(crate) cores: Arc<Semaphore>,
 }
 
 impl Handle {
@@ -73,6 +77,12 @@ impl Handle {
         session: Option<Session>,
         number: Option<u64>,
     ) -> Result<Response, Unavailable> {
+        if let Request::Search(search) = &request
+            && let Some(work) = self.search_ahead.work_for(search)
+        {
+            let _core = self.cores.acquire().await;
+            self.runtime.spawn_blocking(work).await.map_err(|_| Unavailable::Stopped)?;
+        }
         let (answer, answered) = oneshot::channel();
         self.send(Errand::Request(Box::new(request), session, answer, number)).await?;
         let mut response = answered.await.unwrap_or(Err(Unavailable::Stopped))?;

@@ -7,11 +7,12 @@ use std::thread::JoinHandle;
 
 use axum::Router;
 use floodline_disk::DiskError;
+use floodline_fleet::Role;
 use floodline_platform::LocalSocket;
 use floodline_replica::{Options, Policy};
 use floodline_store::{OpenError, Settings, Syncing};
 use tokio::runtime::Runtime;
-use tokio::sync::{broadcast, mpsc};
+use tokio::sync::{Semaphore, broadcast, mpsc};
 
 use crate::device::{Device, MAX_ERRANDS, Unrepaired};
 use crate::driven::Driven;
@@ -23,6 +24,8 @@ use crate::{Addresses, Bell, Config, Folder, FolderError, Handle, Surroundings, 
 
 /// How far a subscriber may fall behind before it is told that it has lagged.
 const MAX_EVENTS: usize = 1024;
+/// More threads than this would only wait for the replica's.
+const MAX_CORES: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -121,7 +124,8 @@ impl Setup {
         let token = folder.ensure_token()?.into();
         folder.make_private();
 
-        let sockets = Sockets::start().map_err(StartError::Thread)?;
+        let cores = cores_for(enrolment.certificate.claims.role);
+        let sockets = Sockets::start(cores).map_err(StartError::Thread)?;
         let _context = sockets.runtime().enter();
         let (errands, errands_to_run) = mpsc::channel(MAX_ERRANDS);
         let (events, bell) = (broadcast::Sender::new(MAX_EVENTS), Bell::default());
@@ -134,6 +138,9 @@ impl Setup {
             token,
             clock_ahead: Arc::default(),
             reachability: Default::default(),
+            runtime: sockets.runtime().handle().clone(),
+            search_ahead: self.options.search_ahead.clone(),
+            cores: Arc::new(Semaphore::new(cores)),
             reception: Arc::new(Reception::new(folder.clone())),
         };
 
@@ -174,13 +181,19 @@ impl Setup {
     }
 }
 
-/// The thread that waits on sockets. Unlike a bare runtime, it may be dropped inside another.
+/// How many cores a device's searches and pages may use. Each thread takes memory, which only a shelter has to spare.
+fn cores_for(role: Role) -> usize {
+    let available = std::thread::available_parallelism().map_or(1, usize::from);
+    if role == Role::Shelter { available.min(MAX_CORES) } else { 1 }
+}
+
+/// The threads that wait on sockets and make pages. Unlike a bare runtime, it may be dropped inside another.
 struct Sockets(Option<Runtime>);
 
 impl Sockets {
-    fn start() -> io::Result<Self> {
+    fn start(cores: usize) -> io::Result<Self> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(1).max_blocking_threads(4).thread_name("sockets").enable_all();
+        builder.worker_threads(cores).max_blocking_threads(3 + cores).thread_name("sockets").enable_all();
         builder.build().map(|runtime| Self(Some(runtime)))
     }
 

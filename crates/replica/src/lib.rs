@@ -62,6 +62,7 @@ use crate::editions::{Editions, Surroundings};
 use crate::encounters::Encounters;
 use crate::gossip::state::GossipState;
 use crate::hub::{Hub, LostSpans, StandIns, Waiting, signer};
+pub use crate::index::SearchAhead;
 pub use crate::link::WIRE_VERSION;
 use crate::link::fault::Fault;
 use crate::link::{LOCAL, Links, Tunnels};
@@ -219,6 +220,7 @@ impl Replica {
         let mut membership = Membership::new(&enrolment, options.checks);
         let strays = Strays::open(&*disk);
         let log = IndexedLog::open(&*disk, &me, membership.checks.clone(), now.wall, strays.end());
+        options.search_ahead.attach(log.index());
         let cache = Cache::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &cache.cut.heads };
         let writer = Writer { device: me.device, incarnation: rng.next_u32() };

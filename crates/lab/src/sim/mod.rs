@@ -48,7 +48,7 @@ fn devices(
     let values = Arc::new(Values::default());
     let common: BTreeMap<_, _> =
         founding.specs.iter().map(|it| ((it.role, it.capacity_bytes), OnceLock::new())).collect();
-    let options = Options { policy: settings.policy, push: settings.push, checks, is_read_only: false };
+    let options = Options { policy: settings.policy, push: settings.push, checks, ..Options::default() };
     let members: Vec<_> = founding.members.iter().zip(&founding.specs).enumerate().collect();
     let devices = settings.map(&members, |&(index, (enrolment, spec))| {
         let id = enrolment.certificate.claims.device;

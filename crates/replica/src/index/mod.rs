@@ -3,6 +3,7 @@
 //! A shelter's index is complete. A handheld keeper's has what fits, and a vehicle's only what its own
 //! crew has written. A record that is present is always exact: it has every update that the log has had.
 
+mod ahead;
 mod catalogue;
 mod links;
 mod records;
@@ -18,6 +19,7 @@ use floodline_names::{Likeness, Mention, NameIndex};
 use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Record, RecordId, Slot, Update, departed_guest};
 use serde::{Deserialize, Serialize};
 
+pub use self::ahead::SearchAhead;
 use self::catalogue::{Catalogue, Page, Sources};
 use self::links::LinkIndex;
 pub(crate) use self::links::Mentions;
@@ -332,7 +334,7 @@ impl Index {
         let mut last: Option<(RecordId, Option<Record>)> = None;
         // The index keeps the names of guests who have left, and names that have been corrected, so it may take several
         // rounds to get past those.
-        let mut asked = limit + limit / 2 + 8;
+        let mut asked = first_round(search);
         let more = 'rounds: loop {
             let mentions = self.names.search(disk, query, asked);
             let is_exhausted = mentions.len() < asked;
@@ -385,6 +387,11 @@ impl Index {
         records.for_each(|(id, record)| first.offer(id, record, home_camp));
         (first.into_records(), next)
     }
+}
+
+/// How many names a search first asks the name index for.
+fn first_round(search: &Search) -> usize {
+    search.limit.clamp(1, MAX_RESULTS) as usize * 3 / 2 + 8
 }
 
 /// Whether a search lists this name, which the field has had at some time.
