@@ -1,17 +1,23 @@
 //! Text reduced to plain letters, for sorting and filtering lists in the way that the search reads names.
 
-use any_ascii::any_ascii;
+use any_ascii::any_ascii_char;
+
+use crate::spelling::parts_words;
 
 /// Lower-case ASCII words with one space between them: "Zoë O'Brien-Müller" becomes "zoe obrien muller".
 pub fn fold(text: &str) -> String {
-    let word = |word: &str| {
-        let mut letters = if word.is_ascii() { word.to_owned() } else { any_ascii(&word.replace(is_vowel_point, "")) };
-        letters.retain(|letter| letter.is_ascii_alphanumeric());
-        letters.make_ascii_lowercase();
-        letters
-    };
-    let words = text.split(crate::spelling::parts_words).map(word).filter(|word| !word.is_empty());
-    words.collect::<Vec<_>>().join(" ")
+    let (mut folded, mut has_parted) = (String::with_capacity(text.len()), false);
+    for letter in text.chars().filter(|&letter| !is_vowel_point(letter)) {
+        if !letter.is_ascii_alphanumeric() && parts_words(letter) {
+            has_parted = !folded.is_empty();
+            continue;
+        }
+        for plain in any_ascii_char(letter).bytes().filter(u8::is_ascii_alphanumeric) {
+            folded.extend(std::mem::take(&mut has_parted).then_some(' '));
+            folded.push(plain.to_ascii_lowercase().into());
+        }
+    }
+    folded
 }
 
 /// The vowel marks of Hebrew and Arabic. Like accents, one writer gives them and the next does not.

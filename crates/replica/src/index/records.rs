@@ -296,6 +296,7 @@ impl Records {
     }
 
     /// Visits each record after `after` once, until it has read about `bytes`. Returns how far it got, if not to the end.
+    /// `visit` must not use the disk.
     pub fn each_after(
         &self,
         disk: &dyn Disk,
@@ -303,18 +304,18 @@ impl Records {
         mut bytes: usize,
         mut visit: impl FnMut(RecordId, Record),
     ) -> Option<RecordId> {
-        let (mut rows, mut through) = (BTreeMap::new(), None);
+        let (mut visited, mut through) = (Vec::new(), None);
+        let mut visit = |id, row| self.with_unfolded(id, row).into_iter().for_each(|record| visit(id, record));
         disk.scan(Table::Records, &after.unwrap_or_default().to_key(), &mut |key, value| {
             let Some(id) = RecordId::from_key(key).filter(|&id| Some(id) > after) else { return true };
-            rows.insert(id, decode(value).map(|(_, record): Row| record));
+            visit(id, decode(value).map(|(_, record): Row| record));
+            visited.push(id);
             bytes = bytes.saturating_sub(value.len());
             through = (bytes == 0).then_some(id);
             through.is_none()
         });
-        self.unfolded(after, through).for_each(|(&id, _)| _ = rows.entry(id).or_default());
-        for (id, row) in rows {
-            self.with_unfolded(id, row).into_iter().for_each(|record| visit(id, record));
-        }
+        let rowless = self.unfolded(after, through).map(|(&id, _)| id).filter(|id| visited.binary_search(id).is_err());
+        BTreeSet::from_iter(rowless).into_iter().for_each(|id| visit(id, None));
         through
     }
 

@@ -25,6 +25,8 @@ use crate::membership::Membership;
 const BYTES_A_STEP: usize = 128 << 10;
 /// A step of folding stores no more records than this, so the catalogue keeps pace with it.
 const CHANGES_A_STEP: usize = 96;
+/// A request for a page does so many such steps, in about 10 ms.
+const STEPS_A_PAGE: usize = 8;
 
 /// Some records, and the id to go on from if there may be more.
 pub(super) type Page = (Vec<(RecordId, Record)>, Option<RecordId>);
@@ -108,8 +110,8 @@ impl Catalogue {
     ) -> Option<Page> {
         let renamed = self.provisional.extract_if(.., |&device, (camp, _)| *camp != from.membership.home_camp(device));
         self.changed.extend(renamed.flat_map(|(_, (_, records))| records));
-        self.refresh_some(from);
-        if !self.changed.is_empty() || !self.build_some(from) {
+        (0..STEPS_A_PAGE).for_each(|_| self.refresh_some(from));
+        if !self.build_some(from) || !self.changed.is_empty() {
             return Some((Vec::new(), Some(after.unwrap_or_default())));
         }
 
