@@ -57,7 +57,7 @@ pub fn hostile(Hostile { from, seeds, draw, print, shrink, clause: only }: Hosti
     bar.finish_and_clear();
     println!("{}\n{} worlds, from seed {from}", trial.verdict, trial.worlds);
     for (clause, seeds) in &trial.failures {
-        println!("{clause:?} broke in {} of them, first with seeds {:?}", seeds.len(), &seeds[..seeds.len().min(8)]);
+        println!("{clause:?} broke in {} of them, first with seeds {:?}", seeds.len(), &seeds[..seeds.len().min(24)]);
         if let Some(folder) = shrink.as_ref().filter(|_| only.is_none_or(|only| only == *clause)) {
             let file = folder.join(format!("{clause:?}-{}.story", seeds[0]).to_lowercase());
             let story = hostile::shrink(&hostile::world(seeds[0], draw), *clause);
