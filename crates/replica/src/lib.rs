@@ -679,7 +679,13 @@ impl Replica {
         self.exchanges.offer_afresh();
         self.make_room();
         if self.is_full()
-            || self.hub.awaits_the_stalled(self.me.role, &self.membership, &self.gossip, &self.body_store)
+            || self.hub.awaits_the_stalled(
+                self.me.role,
+                &self.membership,
+                &self.gossip,
+                &self.body_store,
+                &self.districts,
+            )
             || self.hub.has_trusted_too_long()
         {
             // It may be counting on one vehicle's receipt, and those shrink too often to be setbacks.

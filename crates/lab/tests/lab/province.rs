@@ -27,12 +27,18 @@ fn the_first_worlds_of_several_districts_keep_every_promise() {
     assert_eq!(broken_in(&[0, 1, 2, 3, 4, 5, 6, 7], &[1000, 1001]), []);
 }
 
+#[test]
+fn worlds_that_once_stranded_a_write_at_a_border_heal() {
+    let (small, large) =
+        ([8, 29, 34, 35, 42, 51, 56, 62, 74, 85, 96], [1002, 1010, 1013, 1017, 1024, 1032, 1033, 1079, 1095]);
+    assert_eq!(broken_in(&small, &large), []);
+}
+
 /// Order, custody and eviction must hold even in these.
 #[test]
 #[should_panic(expected = "never healed")]
 fn known_bug_some_writes_never_become_lasting_across_borders() {
-    let small = [8, 13, 23, 29, 34, 35, 42, 51, 56, 62, 85, 96];
-    let broken = broken_in(&small, &[1002, 1010, 1013, 1017, 1024, 1032, 1033, 1079, 1095]);
+    let broken = broken_in(&[13, 23], &[]);
     assert!(broken.iter().all(|(_, clause)| OF_THE_ENDING.contains(clause)), "{broken:?}");
     assert!(broken.is_empty(), "these never healed: {broken:?}");
 }

@@ -244,14 +244,25 @@ impl Replica {
             && !self.hub.is_keeper(id)
             && self.links.upstream != Some(id);
         let only_native = only_keeps && !self.membership.has_few_shelters();
-        let is_open = |body_range, manifest: &Manifest| {
+        let (exchange, is_home) = (self.exchanges.get(&id), self.districts.is_home_of(peer));
+        // Within its district, a peer that lacks a bundle's summaries may carry it in transit. An export goes only where its
+        // summaries have gone, since a copy in transit abroad would never hear that it can be dropped.
+        let has_summaries = |span| exchange.is_some_and(|exchange| exchange.peer_has(&self.log, span));
+        let is_local = |span| is_home && exchange.is_none_or(|exchange| exchange.shares_segment(&self.log, span));
+        let is_adrift = |body_range, manifest: &Manifest| {
+            let travels =
+                peer.bond != Bond::Camp || self.links.upstream == Some(id) || peer.reach.iter().nth(1).is_some();
+            self.districts.is_adrift(body_range, manifest, self.cx.now) && travels
+        };
+        let is_open = |body_range: BodyRange, manifest: &Manifest| {
             let is_its_business = || {
                 manifest.provenance == Provenance::Native
                     && 1 + self.hub.members_holding(&self.membership, body_range).count() < COPIES
             };
             !only_reads
-                && (!only_native || is_its_business())
-                && self.districts.may_offer(peer, self.exchanges.get(&id), body_range, manifest.arrived)
+                && (!only_native || is_its_business() || is_adrift(body_range, manifest))
+                && (is_local(body_range.span)
+                    || (self.districts.exports(body_range, manifest, self.cx.now) && has_summaries(body_range.span)))
                 && !self.exchanges.has_offered(id, Load::Bundle(body_range))
         };
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
@@ -284,6 +295,7 @@ impl Replica {
             let spreads = manifest.spreads(body_range)
                 && (peer.role != Role::Handheld
                     || is_due_at(self.cx.now, &self.gossip, &self.membership, &bridged, body_range, manifest));
+            let spreads = spreads && self.districts.spreads_to(peer, manifest);
             if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(body_range)) {
                 continue;
             }
@@ -302,7 +314,9 @@ impl Replica {
                     // A member counts only itself: its hub declines what the camp has enough of.
                     let in_camp = 1 + self.hub.members_holding(&self.membership, body_range).count();
                     let urgency = encounter.urgency(&case, in_camp, self.body_store.is_set_back(manifest));
-                    (urgency.or(next_door), manifest.age(self.cx.now))
+                    let anywhere =
+                        (!case.holders.is_spread() && is_adrift(body_range, manifest)).then_some(Urgency::Spread);
+                    (urgency.or(next_door).or(anywhere), manifest.age(self.cx.now))
                 }
                 _ => {
                     lasting.push(body_range);
@@ -321,7 +335,9 @@ impl Replica {
         if let Some(kept) = self.exchanges.offer_queue(id) {
             *kept = queue;
         }
-        let may_offer = |body_range| self.districts.may_offer(peer, self.exchanges.get(&id), body_range, self.cx.now);
+        let may_offer = |body_range: BodyRange| {
+            is_home || self.exchanges.get(&id).is_some_and(|it| it.peer_has(&self.log, body_range.span))
+        };
         for CarriedBundle { body_range, bytes, source, is_suspect } in
             self.transit.bundles().filter(|it| peer.bond != Bond::Camp && may_offer(it.body_range))
         {

@@ -44,7 +44,7 @@ pub(super) struct Learner {
     pub moved_at: Millis,
     /// The district that a hub goes back to as soon as it meets it again.
     home: Option<DistrictId>,
-    /// The only district that it has met lately, and since when.
+    /// For a vehicle, the only district that it has met lately, and since when. For a hub, since when it has met only others.
     streak: Option<(DistrictId, Millis)>,
     /// The last different camps that a vehicle has visited, oldest first.
     visits: Vec<(Site, DistrictId)>,
@@ -70,6 +70,11 @@ impl Learner {
         self.current.into_iter().chain(visited)
     }
 
+    /// Whether a hub has long met vehicles, and none of its own district's.
+    pub fn is_cut_off(&self, now: Millis) -> bool {
+        self.streak.is_some_and(|(_, since)| now - since >= JOIN_AFTER)
+    }
+
     /// A member takes its hub's district.
     pub fn follow(&mut self, district: DistrictId) {
         if self.current != Some(district) {
@@ -86,7 +91,10 @@ impl Learner {
             Affiliation::Border(Some(district)) if self.current != Some(district) => {
                 (district, JOIN_THROUGH_BORDER_AFTER)
             }
-            Affiliation::Border(_) => return,
+            Affiliation::Border(_) => {
+                self.streak = self.streak.or(self.current.zip(Some(now)));
+                return;
+            }
         };
         // Several foreign districts may take turns, and the hub must still join one of them.
         let since = self.streak.get_or_insert((district, now)).1;

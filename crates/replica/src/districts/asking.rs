@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::DistrictId;
 use floodline_record::UpdateId;
 use serde::{Deserialize, Serialize};
 
@@ -31,18 +30,12 @@ impl Asking {
         disk.load(Table::State, KEY).unwrap_or_default()
     }
 
-    /// Follows the asks as they are now. `route` gives the audience of a body that is new, or whose asker has moved.
-    pub fn review(
-        &mut self,
-        cx: &mut Context,
-        asks: &Asks,
-        own: Option<DistrictId>,
-        route: impl Fn(UpdateId) -> Audience,
-    ) {
+    /// Follows the asks as they are now. `route` gives the audience that a body would have if it were asked for now. An
+    /// audience only grows, since an answer may be on its way back through a district that the route has left.
+    pub fn review(&mut self, cx: &mut Context, asks: &Asks, route: impl Fn(UpdateId) -> Audience) {
         let body = |&id: &UpdateId| match self.bodies.get(&id) {
             Some(&(since, _)) if cx.now - since >= WIDEN_AFTER => (id, (since, Audience::Fleet)),
-            Some(asked @ (_, audience)) if audience.reaches(own) => (id, asked.clone()),
-            Some(&(since, _)) => (id, (since, route(id))),
+            Some((since, audience)) => (id, (*since, route(id).with(audience.clone()))),
             None => (id, (cx.now, route(id))),
         };
         let inquiry = |&number: &u32| (number, self.inquiries.get(&number).copied().unwrap_or(cx.now));

@@ -32,6 +32,20 @@ pub(crate) enum Audience {
 }
 
 impl Audience {
+    /// The least audience that includes both.
+    pub fn with(self, other: Self) -> Self {
+        let districts = |audience| match audience {
+            Self::District(only) => DistrictSet::from_iter([only]).0,
+            Self::Across(districts) => districts.0,
+            Self::Neighbours | Self::Fleet => 0,
+        };
+        match (self, other) {
+            (one, other) if one == other => one,
+            (Self::Fleet, _) | (_, Self::Fleet) => Self::Fleet,
+            (one, other) => Self::Across(DistrictSet(districts(one) | districts(other))),
+        }
+    }
+
     /// Whether it includes a device of that district, or with `None`, a border carrier.
     pub fn reaches(&self, district: Option<DistrictId>) -> bool {
         match self {

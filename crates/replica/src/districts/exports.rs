@@ -1,40 +1,76 @@
 //! Making writes lasting at other districts' shelters, when their own district cannot.
 //!
-//! A bundle can go wherever its segment has gone, so it is enough to export the segment. The foreign shelters' receipts stay
-//! in their own district. They come back along the bundle's path, because each holder names the bundles for which it
-//! awaits receipts, and its peers send the few notices that prove the most.
+//! An exported bundle is offered to peers in any district, and brings its segment to those that have only the edition.
+//! The foreign shelters' receipts stay in their own district. They come back along the bundle's path, because each holder
+//! names the bundles for which it awaits receipts, and its peers send the few notices that prove the most.
 
 use std::collections::BTreeSet;
 
 use floodline_fleet::{DistrictId, Role};
 
-use super::Audience;
+use super::{Audience, Districts};
 use crate::Millis;
 use crate::bodies::{BodyStore, Manifest};
-use crate::custody::holdings::{BodyRange, Holdings, Lane};
+use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Holders, Standing};
 use crate::gossip::state::{GossipState, NoticeKey};
+use crate::link::Peer;
 use crate::membership::Membership;
-use crate::version::Span;
 
 /// A bundle that is not lasting after this long is taken to be cut off from its district's shelters. It is far above
 /// the usual time, because every district that takes an export floods it.
 const STRANDED_AFTER: Millis = Millis::hours(10 * 24);
+/// Scores bring most exports to three shelters well within this time.
+const ADRIFT_AFTER: Millis = Millis::hours(3 * 24);
 /// The most bundles whose receipts are asked for at once, which takes about 3 KB.
 pub(super) const MAX_AWAITED: usize = 256;
 
-/// The segments that go to peers in any district.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Exports {
-    /// The district has too few shelters, so all of them go.
-    pub(super) is_short: bool,
-    /// Otherwise, only the segments of these bundles go.
-    pub(super) stranded: Holdings,
+/// A bundle's holders add up its age, so one that is stranded stays so as it is handed on.
+fn age(manifest: &Manifest, now: Millis) -> Millis {
+    Millis::hours(manifest.age(now).into())
 }
 
-impl Exports {
-    pub fn includes(&self, span: Span) -> bool {
-        self.is_short || BodyRange::both(span).into_iter().any(|body_range| self.stranded.touches(body_range))
+impl Districts {
+    /// Whether this device's district has too few shelters, or has stopped sending it vehicles.
+    pub fn needs_neighbours(&self, now: Millis) -> bool {
+        self.is_short || (!self.me.role.is_vehicle() && self.learner.is_cut_off(now))
+    }
+
+    /// Whether the district in which this device took a bundle cannot be counted on to make it lasting. A keeper that has
+    /// moved has left other holders behind, but a hub or a vehicle may have the only copy that would have travelled.
+    pub fn exports(&self, body_range: BodyRange, manifest: &Manifest, now: Millis) -> bool {
+        let is_counted_on = self.me.role != Role::Handheld || body_range.span.stream.0.device == self.me.device;
+        self.needs_neighbours(now)
+            || self.own().is_none()
+            || (is_counted_on && self.has_moved_with(manifest))
+            || age(manifest, now) >= STRANDED_AFTER
+    }
+
+    fn has_moved_with(&self, manifest: &Manifest) -> bool {
+        manifest.arrived < self.learner.moved_at
+    }
+
+    /// Whether an export is offered to every peer that has room to spare. Scores fade within a few hand-overs and stay in
+    /// their district, so they may show no way to another district's shelters.
+    pub fn is_adrift(&self, body_range: BodyRange, manifest: &Manifest, now: Millis) -> bool {
+        self.is_divided() && age(manifest, now) >= ADRIFT_AFTER && self.exports(body_range, manifest, now)
+    }
+
+    /// Whether a bundle that is meant for every shelter goes to the peer even when it is lasting.
+    pub fn spreads_to(&self, peer: &Peer, manifest: &Manifest) -> bool {
+        self.is_short || (self.is_home_of(peer) && !self.has_moved_with(manifest))
+    }
+
+    /// Whether no known holder of these writes gives its receipts in this district, so that no more would be heard of them.
+    pub fn is_held_only_abroad(&self, gossip: &GossipState, membership: &Membership, body_range: BodyRange) -> bool {
+        let is_here = |holder| {
+            !membership.is_lost(holder)
+                && match gossip.audience_of_receipts(holder) {
+                    Some(&Audience::District(district)) => self.own() == Some(district),
+                    _ => self.is_short,
+                }
+        };
+        self.is_divided() && !gossip.holders(body_range).any(is_here)
     }
 }
 
@@ -48,19 +84,19 @@ pub(super) fn is_short(gossip: &GossipState, membership: &Membership, district: 
     present.filter(|shelter| sites.insert(membership.site_of(shelter))).nth(COPIES - 1).is_none()
 }
 
-/// The bundles here that are not known to be settled, oldest first: `all` of them, or those that are long overdue.
+/// The exported bundles that are not known to be settled, oldest first.
 pub(super) fn unsettled(
+    districts: &Districts,
     gossip: &GossipState,
     membership: &Membership,
     body_store: &BodyStore,
-    all: bool,
     now: Millis,
 ) -> Vec<BodyRange> {
     let (mut census, mut body_ranges) = (gossip.census(), Vec::new());
     for (&body_range, manifest) in
         body_store.bundles.iter().filter(|(body_range, it)| !it.is_lasting && body_range.lane != Lane::Remains)
     {
-        if (all || is_stranded(manifest, now))
+        if districts.exports(body_range, manifest, now)
             && Holders::sufficient(membership, census.holders(body_range)).standing() < Standing::Settled
         {
             body_ranges.push(body_range);
@@ -68,11 +104,6 @@ pub(super) fn unsettled(
     }
     body_ranges.sort_by_cached_key(|body_range| body_store.bundles[body_range].arrived);
     body_ranges
-}
-
-/// The age is added up by a bundle's holders, so one that is stranded stays so as it is handed on.
-pub(super) fn is_stranded(manifest: &Manifest, now: Millis) -> bool {
-    Millis::hours(manifest.age(now).into()) >= STRANDED_AFTER
 }
 
 /// The volumes of the few holders that prove as much about each of these bundles as all do.

@@ -22,17 +22,14 @@ use floodline_record::DeviceId;
 pub(crate) use self::affiliation::Affiliation;
 use self::affiliation::Learner;
 pub(crate) use self::audience::{Addressed, Audience, Audiences};
-pub(crate) use self::exports::{Exports, proofs};
+pub(crate) use self::exports::proofs;
 pub(crate) use self::routes::Routes;
 pub(crate) use self::scoping::Scoping;
-use crate::Millis;
 use crate::context::Context;
-use crate::custody::holdings::BodyRange;
 use crate::link::message::{Bond, Message};
 use crate::link::{Link, Links, Peer};
 use crate::membership::Membership;
 use crate::storage::rows::Rows;
-use crate::sync::Exchange;
 use crate::timers::Timer;
 
 const LEARNER: &[u8] = b"district";
@@ -41,11 +38,10 @@ pub(crate) struct Districts {
     me: Claims,
     map: Option<Arc<SignedMap>>,
     learner: Learner,
-    /// As of the last review.
-    exports: Exports,
+    /// As of the last review, a district that it serves cannot make writes lasting by itself.
+    is_short: bool,
 }
 
-#[allow(dead_code, reason = "editions will use these")]
 impl Districts {
     /// This device's rank as a publisher of the district that it is in now, counting from 0.
     pub fn own_rank(&self) -> Option<usize> {
@@ -54,11 +50,6 @@ impl Districts {
 
     pub fn rank_of(&self, device: DeviceId) -> Option<(DistrictId, usize)> {
         self.divided_map()?.rank_of(device)
-    }
-
-    /// Whether the device is or has been a publisher of the district, so that its editions are valid.
-    pub fn is_certified(&self, device: DeviceId, district: DistrictId) -> bool {
-        self.divided_map().is_some_and(|map| map.is_certified(device, district))
     }
 
     pub fn of_camp(&self, camp: CampId) -> Option<DistrictId> {
@@ -79,7 +70,7 @@ impl Districts {
 
 impl Districts {
     pub fn open(disk: &dyn Disk, me: &Claims, map: Option<Arc<SignedMap>>) -> Self {
-        let mut districts = Self { me: me.clone(), map, learner: Learner::default(), exports: Exports::default() };
+        let mut districts = Self { me: me.clone(), map, learner: Learner::default(), is_short: false };
         if districts.is_divided() {
             districts.learner = disk.load(Table::State, LEARNER).unwrap_or_default();
             districts.start_from_map();
@@ -120,20 +111,9 @@ impl Districts {
         self.affiliation()?.district()
     }
 
-    pub fn exports(&self) -> &Exports {
-        &self.exports
-    }
-
     /// What this device tells its peers. In a fleet of one district it tells them nothing.
     pub fn affiliation(&self) -> Option<Affiliation> {
         self.is_divided().then(|| self.learner.affiliation())
-    }
-
-    /// Whether a bundle that `arrived` then may be offered to the peer. Within its district, a peer that lacks the segment
-    /// may carry the bundle in transit. Elsewhere the bundle goes only where its segment has gone.
-    pub fn may_offer(&self, peer: &Peer, exchange: Option<&Exchange>, body_range: BodyRange, arrived: Millis) -> bool {
-        (self.is_home_of(peer) && arrived >= self.learner.moved_at)
-            || exchange.is_some_and(|it| it.peer_has(body_range.span))
     }
 
     /// Learns from the peer on a link, which may move this device to another district.

@@ -12,7 +12,7 @@ use floodline_record::Update;
 
 use super::asking::Asking;
 use super::completion::Completion;
-use super::exports::{self, Exports, MAX_AWAITED};
+use super::exports::{self, MAX_AWAITED};
 use super::origins::Origins;
 use super::routes::{RouteTable, Routes};
 use super::{Audience, Audiences, Districts};
@@ -30,13 +30,15 @@ use crate::timers::Timer;
 use crate::{LinkId, Millis};
 
 const ROUTES: &[u8] = b"routes";
+/// The most of its members' writes that a hub asks about in a district with enough shelters, which takes about 100 bytes.
+const MAX_AWAITED_AT_HOME: usize = 8;
 
 impl Districts {
     /// The versions that this device lists to a peer, or with `None`, to any. Each hears of its own notices, which is how
     /// it learns that its disk is old.
     pub fn versions(&self, gossip: &GossipState, peer: Option<&Peer>) -> Versions {
         let mut versions = gossip.versions(false);
-        if self.is_divided() && !self.exports.is_short {
+        if self.is_divided() && !self.is_short {
             let (own, ends) = (self.own(), [Some(self.me.device), peer.map(|peer| peer.device)]);
             versions.retain(|&pin, _| ends.contains(&Some(pin.1)) || gossip.reaches(pin, own));
         }
@@ -49,12 +51,16 @@ impl Districts {
         let is_home = self.is_home_of(peer);
         gossip.reaches(pin, if is_home { self.own() } else { peer.district })
             || pin.1 == peer.device
-            || (is_home && self.exports.is_short)
+            || (is_home && self.is_short)
+    }
+
+    fn border_carriers_if_needed(&self, now: Millis) -> Option<Audience> {
+        self.needs_neighbours(now).then(|| Audience::Across(self.own().into_iter().collect()))
     }
 
     /// Scores route bundles, so they cross a border only if bundles must.
     pub fn shares_scores(&self, peer: &Peer) -> bool {
-        self.is_home_of(peer) || self.exports.is_short
+        self.is_home_of(peer) || self.is_short
     }
 }
 
@@ -88,7 +94,7 @@ impl Scoping {
     pub fn audiences(&self, districts: &Districts, topic: Topic, now: Millis) -> Option<Audiences> {
         let home = match districts.own() {
             _ if !districts.is_divided() => return None,
-            _ if districts.exports.is_short => Some(Audience::Fleet),
+            _ if districts.is_short => Some(Audience::Fleet),
             own => own.map(Audience::District),
         };
         match topic {
@@ -97,6 +103,8 @@ impl Scoping {
                 Some(Audiences { general: Audience::Fleet, bodies: self.asking.bodies() })
             }
             Topic::Asks => {
+                let carriers = districts.border_carriers_if_needed(now);
+                let home = home.into_iter().chain(carriers).reduce(Audience::with);
                 Some(Audiences { general: home.unwrap_or(Audience::Neighbours), bodies: self.asking.bodies() })
             }
             _ => None,
@@ -120,10 +128,17 @@ impl Scoping {
     /// Decides where each of this device's asks goes. The bodies of a district that is short of shelters may be anywhere.
     pub fn address_asks(&mut self, cx: &mut Context, districts: &Districts, membership: &Membership, asks: &Asks) {
         if districts.is_divided() {
+            let carriers = districts.border_carriers_if_needed(cx.now);
             let mut asking = std::mem::take(&mut self.asking);
-            asking.review(cx, asks, districts.own(), |body| match self.origins.of(membership, body) {
-                Some(origin) if !districts.exports.is_short => self.audience_to(districts, origin),
-                _ => Audience::Fleet,
+            asking.review(cx, asks, |body| {
+                // A neighbour may have published the body's segment, so the edition alone does not say where it is.
+                let places = [self.origins.of(membership, body), membership.first_district(body.writer.device)];
+                let routes = places.into_iter().flatten().map(|district| self.audience_to(districts, district));
+                routes
+                    .chain(carriers.clone())
+                    .reduce(Audience::with)
+                    .filter(|_| !districts.is_short)
+                    .unwrap_or(Audience::Fleet)
             });
             self.asking = asking;
         }
@@ -170,20 +185,12 @@ impl Scoping {
         body_store: &BodyStore,
         writes: impl Iterator<Item = BodyRange>,
     ) {
-        let is_short = membership.has_few_shelters()
+        districts.is_short = membership.has_few_shelters()
             || districts.learner.served().any(|district| exports::is_short(gossip, membership, district));
-        let has_no_home = is_short || districts.own().is_none();
-        self.awaited = exports::unsettled(gossip, membership, body_store, has_no_home, cx.now);
-        let stranded = self
-            .awaited
-            .iter()
-            .copied()
-            .filter(|body_range| exports::is_stranded(&body_store.bundles[body_range], cx.now))
-            .collect();
-        districts.exports = Exports { is_short, stranded };
-        if has_no_home {
-            self.awaited.extend(writes.filter(|&body_range| !body_store.held().covers(body_range)).take(MAX_AWAITED));
-        }
+        self.awaited = exports::unsettled(districts, gossip, membership, body_store, cx.now);
+        // At home the receipts usually come unasked. The answer for a few writes is whole volumes, which cover many more.
+        let most = if districts.is_short || districts.own().is_none() { MAX_AWAITED } else { MAX_AWAITED_AT_HOME };
+        self.awaited.extend(writes.filter(|&body_range| !body_store.held().covers(body_range)).take(most));
         // Some may never settle, and must not keep the newest from being asked about.
         let excess = self.awaited.len().saturating_sub(MAX_AWAITED);
         if excess > 0 {
@@ -201,7 +208,7 @@ impl Scoping {
         links: &mut Links,
         exchanges: &Exchanges,
     ) {
-        let now_as = (districts.own(), districts.exports.is_short);
+        let now_as = (districts.own(), districts.is_short);
         let has_changed = self.listed_as.replace(now_as) != Some(now_as);
         if has_changed {
             cx.timers.set(Timer::PublishHoldings, cx.now);

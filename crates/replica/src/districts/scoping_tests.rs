@@ -1,13 +1,14 @@
 //! Whole replicas keeping their bookkeeping and bodies at home, and sending abroad what must go.
 
 use floodline_api::{Reply, Request, Stage};
-use floodline_disk::MemoryDisk;
+use floodline_disk::{MemoryDisk, Table};
 use floodline_fleet::Role::{Shelter, Truck};
 use floodline_record::RecordId;
 use serde_json::json;
 
 use crate::Millis;
 use crate::gossip::state::Topic;
+use crate::log::Segment;
 use crate::testbed::{Testbed, noise};
 
 /// A district of the province: three shelters, of which the first publishes, and a truck.
@@ -123,6 +124,25 @@ fn an_ask_widens_when_its_route_has_failed() {
     assert!(!through_the_middle(&mut bed));
     bed.skip(Millis::hours(5 * 24));
     assert!(through_the_middle(&mut bed));
+}
+
+#[test]
+fn an_ask_finds_a_body_whose_summary_a_neighbour_published() {
+    let mut bed = province();
+    let record = sighting(&mut bed, NORTH.camps[1]);
+    // The segment goes abroad before its own town has heard of it, as it does when the publisher has been lost.
+    bed.devices[NORTH.camps[1]].seal_all();
+    let bytes = bed.devices[NORTH.camps[1]].cx.disk.get(Table::Segments, &0_u64.to_be_bytes()).unwrap();
+    let town = &mut bed.devices[MIDDLE.town];
+    let segment = Segment::verify(&bytes, &town.membership).unwrap();
+    drop(town.log.add_segment(&mut town.cx, &segment, &bytes, &town.membership).unwrap());
+    bed.skip(Millis::hours(7));
+    tour(&mut bed, MIDDLE.truck, &[MIDDLE.town]);
+    tour(&mut bed, TRUNK[0], &[MIDDLE.town, SOUTH.town]);
+    assert!(bed.devices[SOUTH.town].log.heads().has(record) && !has_whole(&bed, MIDDLE.town, record));
+    bed.ask(SOUTH.town, Request::Fetch(record));
+    (0..3).for_each(|_| day(&mut bed));
+    assert!(has_whole(&bed, SOUTH.town, record));
 }
 
 #[test]

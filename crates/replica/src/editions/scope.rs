@@ -8,7 +8,6 @@ use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
-use crate::districts::Exports;
 use crate::log::{Cuts, Offset};
 use crate::storage::rows::Rows;
 use crate::version::Span;
@@ -68,21 +67,13 @@ impl Arrivals {
     }
 
     /// `uncovered_before` is the offset up to which the peer is also given any segment that no edition covers.
-    pub fn scope(
-        &self,
-        me: DeviceId,
-        peer: Option<DistrictId>,
-        uncovered_before: Offset,
-        cuts: &Cuts,
-        exports: &Exports,
-    ) -> Scope {
+    pub fn scope(&self, me: DeviceId, peer: Option<DistrictId>, uncovered_before: Offset, cuts: &Cuts) -> Scope {
         Scope {
             stays: self.stays.clone(),
             me,
             peer,
             uncovered_before,
             common: cuts.common().total(),
-            exports: exports.clone(),
             shares_own: false,
         }
     }
@@ -97,7 +88,6 @@ pub(crate) struct Scope {
     uncovered_before: Offset,
     /// Changes when more segments turn out to be from before the division.
     common: u64,
-    exports: Exports,
     /// This device's own uncovered segments go to the peer, whatever its district.
     shares_own: bool,
 }
@@ -119,7 +109,7 @@ impl Scope {
 
     pub fn includes(&self, cuts: &Cuts, offset: Offset, span: Span) -> bool {
         let Some(&(_, taken_in)) = self.stays.iter().rfind(|&&(from, _)| from <= offset) else { return true };
-        if cuts.is_of_editions(span.stream) || cuts.common().has(span) || self.exports.includes(span) {
+        if cuts.is_of_editions(span.stream) || cuts.common().has(span) {
             return true;
         }
         let (is_own, is_uncovered) = (span.stream.0.device == self.me, cuts.covered(span.stream) < span.last);

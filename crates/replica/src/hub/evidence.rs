@@ -11,6 +11,7 @@ use crate::bodies::BodyStore;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::{COPIES, Holders, Receipt, Standing};
+use crate::districts::Districts;
 use crate::gossip::state::{GossipState, Topic};
 use crate::hub::{Hub, signer};
 use crate::link::fault::Fault;
@@ -181,22 +182,27 @@ impl Hub {
     }
 
     /// A writer remembers one position for a write, and its third holder may have it only at another.
+    /// In a divided fleet, a phone that comes back from another district may remember a position that is unheard of here.
     pub(crate) fn await_other_positions(&mut self, disk: &dyn Disk, log: &IndexedLog, membership: &Membership) {
         if self.ledger.awaited.is_empty() || log.repeats().next().is_none() {
             return;
         }
-        let unmarked = self.ledger.awaited.iter().filter(|(_, (_, told))| *told == Standing::Saved);
-        let unmarked: BTreeMap<_, _> = unmarked.map(|(&(lane, _, writer), &(id, _))| (id, (lane, writer))).collect();
-        let mut positions: Vec<_> = log.repeats().filter(|(_, id)| unmarked.contains_key(id)).collect();
+        let is_due = |told| told == Standing::Saved || membership.is_divided();
+        let unmarked = self.ledger.awaited.iter().filter(|(_, (_, told))| is_due(*told));
+        let unmarked: BTreeMap<_, _> =
+            unmarked.map(|(&(lane, _, writer), &(id, told))| (id, (lane, writer, told))).collect();
+        let is_other =
+            |(position, id): &(Position, _)| unmarked.contains_key(id) && !log.cuts().is_of_editions(position.stream);
+        let mut positions: Vec<_> = log.repeats().filter(is_other).collect();
         // First positions are slow to find. With enough shelters, every position of a write gets its three holders in the end.
         if membership.has_few_shelters() {
             positions.extend(self.unawaited_first_places(disk, log, &positions));
         }
         let ledger = &mut self.ledger;
         for (position, id) in positions {
-            let (lane, writer) = unmarked[&id];
+            let (lane, writer, standing) = unmarked[&id];
             if !ledger.awaited.contains_key(&(lane, position, writer)) {
-                ledger.expect(writer, Awaited { id, position, lane, standing: Standing::Saved });
+                ledger.expect(writer, Awaited { id, position, lane, standing });
             }
         }
     }
@@ -277,16 +283,22 @@ impl Hub {
         self.relay.review_soon(cx);
     }
 
-    /// Whether a handheld hub, which may have been full earlier, has left some write to holders that will not take it on.
+    /// Whether a handheld hub, which may have been full earlier, has left some write to holders that will not take it on,
+    /// or any hub to holders in another district.
     pub(crate) fn awaits_the_stalled(
         &self,
         role: Role,
         membership: &Membership,
         gossip: &GossipState,
         body_store: &BodyStore,
+        districts: &Districts,
     ) -> bool {
         let mut elsewhere = self.ledger.awaited().filter(|&body_range| !body_store.held().covers(body_range));
-        role == Role::Handheld && elsewhere.any(|body_range| gossip.holders_of(membership, body_range).is_stalled())
+        let is_left = |body_range| {
+            (role == Role::Handheld && gossip.holders_of(membership, body_range).is_stalled())
+                || districts.is_held_only_abroad(gossip, membership, body_range)
+        };
+        (role == Role::Handheld || districts.is_divided()) && elsewhere.any(is_left)
     }
 }
 
@@ -394,7 +406,9 @@ impl Replica {
             }
             let (holders, until) = self.holders_at(lane, position);
             let last = *last_run.insert(run_to(if is_in_log { until.min(logged) } else { until }));
-            let (has_site, is_stalled) = (!holders.sites().is_empty(), holders.is_stalled());
+            let is_abroad =
+                holders.has_firm() && self.districts.is_held_only_abroad(&self.gossip, &self.membership, body_range);
+            let (has_site, is_stalled) = (!holders.sites().is_empty(), holders.is_stalled() || is_abroad);
             if is_in_log && holders.is_custodied() && !is_stalled {
                 continue;
             }
@@ -429,6 +443,7 @@ impl Replica {
     pub(crate) fn send_evidence(&mut self) {
         self.hub.ask_members_for_receipts(&mut self.cx, &mut self.links);
         let mut proofs: BTreeMap<LinkId, (Evidence, BTreeSet<(DeviceId, Stream)>)> = BTreeMap::new();
+        let mut done = Vec::new();
         for (stream, from) in std::mem::take(&mut self.hub.ledger.unreviewed) {
             for lane in Lane::BOTH {
                 let mut start = Bound::Included((lane, Position { stream, n: from }, LinkId(0)));
@@ -461,13 +476,20 @@ impl Replica {
                         }
                         settled.extend((*told == Standing::Settled).then_some(key));
                     }
-                    settled.iter().for_each(|key| _ = self.hub.ledger.awaited.remove(key));
+                    for key @ (.., writer) in settled {
+                        done.extend(self.hub.ledger.awaited.remove(&key).map(|(id, _)| (id, writer)));
+                    }
                     if until == u32::MAX {
                         break;
                     }
                     start = Bound::Excluded(last(until));
                 }
             }
+        }
+        if self.districts.is_divided() && !done.is_empty() {
+            // No receipt may ever come for a settled write's position in another district.
+            done.sort_unstable();
+            self.hub.ledger.awaited.retain(|&(.., writer), &mut (id, _)| done.binary_search(&(id, writer)).is_err());
         }
         for (writer, (mut evidence, needed)) in proofs {
             let mut by_notice = BTreeSet::new();

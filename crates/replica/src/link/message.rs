@@ -191,6 +191,8 @@ pub(crate) enum SyncMessage {
     Push(PushMessage),
     /// Indexes into the last offer, each with the bytes of it that I already have.
     Want(Vec<(u16, u32)>),
+    /// I have these spans only through editions, so send their segments ahead of their bundles. A `Want` comes next.
+    WantSegments(Vec<Span>),
     /// It is on my disk.
     Got(Load),
     /// Offer again what I declined.

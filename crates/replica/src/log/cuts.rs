@@ -142,6 +142,12 @@ impl Log {
         self.vector.get(stream).max(self.cuts.covered(stream))
     }
 
+    /// Whether editions cover the span, and its segments are not all here. The vector may count them all the same, since
+    /// a cut can admit a later segment of their stream.
+    pub fn has_only_in_editions(&self, span: Span) -> bool {
+        self.cuts.covered(span.stream) >= span.first && self.known(span.stream) >= span.last && !self.retains(span)
+    }
+
     /// Whether the log has had the updates at all these positions, from segments or from editions.
     pub fn meets(&self, needs: &VersionVector) -> bool {
         needs.iter().all(|(stream, n)| self.vector.get(stream) >= n || self.cuts.covered(stream) >= n)

@@ -463,6 +463,11 @@ impl Log {
         items.take_while(move |(_, held)| held.stream == span.stream && held.first <= span.last)
     }
 
+    /// The sealed segments that have a part of `span`.
+    pub fn segments_in(&self, span: Span) -> impl Iterator<Item = (Offset, Span)> + '_ {
+        self.overlapping(span).filter(|(offset, _)| self.items[offset].sealed)
+    }
+
     /// Reads the segments that have a part of `span` from the disk, which notices if they are damaged.
     pub fn read_rows(&self, disk: &dyn Disk, span: Span) {
         self.overlapping(span).for_each(|(offset, _)| _ = disk.get(Table::Segments, &offset.to_be_bytes()));

@@ -17,9 +17,11 @@ use crate::custody::holdings::{BodyRange, Lane};
 use crate::link::Links;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, Offer, SyncMessage, Urgency};
+use crate::log::{Log, Offset};
 use crate::storage::eviction::Use;
 use crate::storage::rows::{encode, fingerprint};
 use crate::timers::Timer;
+use crate::version::Span;
 use crate::{LinkId, Millis, Replica};
 
 const MAX_OFFERS: usize = 256;
@@ -51,6 +53,8 @@ pub(super) struct Loading {
     more: bool,
     /// What the peer wants, most urgent first, each with the offset to start from.
     wanted: VecDeque<(Offer, u32)>,
+    /// The segments that the peer wants ahead of their bundles.
+    enclosures: BTreeMap<Span, Offset>,
     /// A full offer has been made, after the summaries.
     has_offered: bool,
     /// What the peer wanted before that.
@@ -94,6 +98,24 @@ impl Loading {
         }
         self.wanted.make_contiguous().sort_by_key(|(offer, _)| offer.rank());
         Ok(())
+    }
+
+    pub fn enclose(&mut self, log: &Log, spans: &[Span]) -> Result<(), Fault> {
+        let offers = self.unanswered.as_ref().filter(|offers| spans.len() <= offers.len()).ok_or(Fault::OutOfTurn)?;
+        for &span in spans {
+            if !offers.iter().any(|offer| matches!(offer.load, Load::Bundle(offered) if offered.span == span)) {
+                return Err(Fault::Garbled);
+            }
+            self.enclosures.extend(log.segments_in(span).map(|(offset, segment)| (segment, offset)));
+        }
+        Ok(())
+    }
+
+    /// A segment that must go ahead of the next load.
+    fn take_enclosure(&mut self) -> Option<(Span, Offset)> {
+        let Load::Bundle(next) = self.wanted.front()?.0.load else { return None };
+        let segment = *self.enclosures.keys().find(|segment| segment.overlaps(next.span))?;
+        self.enclosures.remove_entry(&segment)
     }
 
     pub fn start_afresh(&mut self) {
@@ -190,6 +212,12 @@ impl Exchanges {
     fn coming(&self, now: Millis, links: &Links) -> impl Iterator<Item = Load> {
         let live = self.iter().filter(move |&(&link, _)| links.is_heard_lately(now, link));
         live.flat_map(|(_, exchange)| exchange.loading.expected.keys().copied())
+    }
+
+    /// Whether a bundle that needs this segment is on its way here.
+    pub(crate) fn expects_bundle_in(&self, segment: Span) -> bool {
+        let mut expected = self.values().flat_map(|exchange| exchange.loading.expected.keys());
+        expected.any(|load| matches!(load, Load::Bundle(body_range) if body_range.span.overlaps(segment)))
     }
 
     /// The peer has taken a bundle that was passing through, and may have had another refused for want of its position.
@@ -336,12 +364,24 @@ impl Replica {
 
         let their_offer = self.exchanges.get_mut(&id).and_then(|exchange| exchange.loading.their_offer.take());
         let Some((offers, early)) = their_offer else { return };
-        let (mut wanted, mut expected) = (Vec::new(), Vec::new());
+        let (mut wanted, mut expected, mut segments) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let takes_segments = self.exchanges[&id].following.is_some();
         for (index, offer) in offers.into_iter().enumerate() {
             let is_spread =
                 in_camp && matches!(offer.load, Load::Bundle(body_range) if self.leaves_to_members(body_range, offer));
-            let relays = matches!(offer.load, Load::Bundle(body_range) if self.worth_in_transit(id, body_range, offer, promised).is_some());
-            if is_spread || !(relays || self.lacks(offer.load)) {
+            // A bundle is checked against its segment, and pledged with it. An edition will not do for either.
+            let segment = match offer.load {
+                Load::Bundle(body_range) if takes_segments && self.log.has_only_in_editions(body_range.span) => {
+                    let has_let_go = self.log.floor().has(body_range.span)
+                        && self.gossip.holders_of(&self.membership, body_range).relieve(self.me.role);
+                    (!has_let_go && !self.is_full() && !self.body_store.held().covers(body_range))
+                        .then_some(body_range.span)
+                }
+                _ => None,
+            };
+            let relays = segment.is_none()
+                && matches!(offer.load, Load::Bundle(body_range) if self.worth_in_transit(id, body_range, offer, promised).is_some());
+            if is_spread || !(relays || segment.is_some() || self.lacks(offer.load)) {
                 continue;
             }
             if must_defer && offer.urgency > Urgency::Asked {
@@ -359,6 +399,7 @@ impl Replica {
                 promised += u64::from(offer.bytes);
                 wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
                 expected.push((offer.load, offer));
+                segments.extend(segment);
                 continue;
             }
             // What is on its way may turn out to need less room, if two peers have cut the same writes into different bundles.
@@ -374,6 +415,9 @@ impl Replica {
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.loading.expected.extend(expected);
             exchange.loading.has_answered |= !early;
+        }
+        if !segments.is_empty() {
+            self.send(id, SyncMessage::WantSegments(Vec::from_iter(segments)));
         }
         self.send(id, SyncMessage::Want(wanted));
     }
@@ -469,6 +513,11 @@ impl Replica {
         if let load @ Load::Pushed(batch) = loading.next_wanted()?.load {
             let bytes = Pushes::pack(&*self.cx.disk, &self.answers, &mut loading.pushing, batch);
             return self.exchanges.start_load(id, load, bytes, 0);
+        }
+        if let Some((span, offset)) = loading.take_enclosure()
+            && let Some(bytes) = self.cx.disk.get(Table::Segments, &offset.to_be_bytes())
+        {
+            return self.exchanges.start_load(id, Load::Segment(span), bytes, 0);
         }
         let (Offer { load, bytes: length, .. }, offset) = loading.wanted.pop_front()?;
         let bytes = match load {

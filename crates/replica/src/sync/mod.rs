@@ -200,9 +200,17 @@ impl Exchange {
         self.joined
     }
 
-    /// Whether the peer has these summaries, or has been sent them.
-    pub fn peer_has(&self, span: Span) -> bool {
-        self.confirmed.has(span) || self.feeding.as_ref().is_some_and(|feeding| feeding.sent().has(span))
+    /// Whether the peer has these summaries or has been sent them. An edition will do, if this log can supply the segment.
+    pub fn peer_has(&self, log: &Log, span: Span) -> bool {
+        let mut vectors = [&self.confirmed].into_iter().chain(self.feeding.as_ref().map(Feeding::sent));
+        vectors.any(|theirs| theirs.has(span) || (log.cuts().is_within(theirs, span.end()) && log.retains(span)))
+    }
+
+    /// Whether the peer has the segment with these summaries, or would be sent it unasked.
+    pub fn shares_segment(&self, log: &Log, span: Span) -> bool {
+        self.confirmed.has(span)
+            || log.cuts().covered(span.stream) < span.first
+            || log.segments_in(span).any(|(offset, segment)| self.scope.includes(log.cuts(), offset, segment))
     }
 
     pub fn is_drained(&self) -> bool {
@@ -584,6 +592,7 @@ impl Replica {
             SyncMessage::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             SyncMessage::Push(message) => exchange.loading.pushing.receive(message)?,
             SyncMessage::Want(wanted) => exchange.loading.take_want(&wanted)?,
+            SyncMessage::WantSegments(spans) => exchange.loading.enclose(&self.log, &spans)?,
             SyncMessage::OfferAfresh => {
                 exchange.loading.start_afresh();
                 // A vehicle does not say how full it is, but asks for offers afresh when it has made room.

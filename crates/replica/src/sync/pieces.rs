@@ -251,9 +251,10 @@ impl Replica {
         self.traffic(id).cut += wasted;
     }
 
-    fn has_no_use_for(&self, segment: Span) -> bool {
+    pub(super) fn has_no_use_for(&self, segment: Span) -> bool {
         self.log.vector().has(segment)
             && !log_holes::wants_again(self.me.role, &self.membership, &self.gossip, &self.log, self.room, segment)
+            && !(self.log.has_only_in_editions(segment) && self.exchanges.expects_bundle_in(segment))
     }
 }
 

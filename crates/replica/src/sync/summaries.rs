@@ -499,14 +499,7 @@ impl Replica {
     /// Returns whether it brought anything.
     pub(super) fn take_segment(&mut self, id: LinkId, segment: &Segment, bytes: &[u8]) -> Result<bool, Fault> {
         if self.log.vector().has(segment.span) {
-            return Ok(log_holes::wants_again(
-                self.me.role,
-                &self.membership,
-                &self.gossip,
-                &self.log,
-                self.room,
-                segment.span,
-            ) && self.keep_again(segment, bytes));
+            return Ok(!self.has_no_use_for(segment.span) && self.keep_again(segment, bytes));
         }
         if let Some(interval) =
             self.exchanges.thin_seal_interval(&self.membership).filter(|_| self.exchanges.is_thin(id))

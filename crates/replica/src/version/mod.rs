@@ -27,6 +27,10 @@ pub(crate) struct Span {
 }
 
 impl Span {
+    pub fn overlaps(self, other: Self) -> bool {
+        self.stream == other.stream && self.first <= other.last && other.first <= self.last
+    }
+
     pub fn end(self) -> Position {
         Position { stream: self.stream, n: self.last }
     }

@@ -1,4 +1,4 @@
-# fails: Broken (Remade)
+# The other shelters have a write only through its edition, and have taken a later segment of its stream.
 # A write that needs another district's shelters reaches only two. The others get its edition, and never its segment.
 seed 1013  # None
 # [Publisher, WrongSide]
