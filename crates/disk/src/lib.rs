@@ -142,6 +142,9 @@ pub trait Disk: Send {
     /// `visit` must not use the disk.
     fn scan(&self, table: Table, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool);
 
+    /// Reports a row that was read, and does not decode. It counts as damaged from now on, so the next commit fails.
+    fn report_undecodable(&self, table: Table, key: &[u8]);
+
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]);
 
     fn delete(&mut self, table: Table, key: &[u8]);

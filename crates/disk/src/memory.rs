@@ -20,6 +20,7 @@ struct Contents {
     bytes: [u64; Table::ALL.len()],
     /// What each uncommitted change overwrote.
     undo: Vec<(Key, Option<Vec<u8>>)>,
+    undecodable: Option<Key>,
 }
 
 impl Contents {
@@ -81,6 +82,10 @@ impl Disk for MemoryDisk {
         }
     }
 
+    fn report_undecodable(&self, table: Table, key: &[u8]) {
+        self.contents().undecodable = Some((table, key.to_vec()));
+    }
+
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.change((table, key.to_vec()), Some(value.to_vec()));
     }
@@ -90,6 +95,9 @@ impl Disk for MemoryDisk {
     }
 
     fn commit(&mut self) -> Result<(), DiskError> {
+        if let Some((table, key)) = &self.contents().undecodable {
+            return Err(DiskError::Damaged(format!("the row {} of {table:?} does not decode", key.escape_ascii())));
+        }
         if self.used() > self.capacity {
             self.cut_power();
             return Err(DiskError::Full);

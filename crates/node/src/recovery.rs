@@ -177,6 +177,28 @@ mod tests {
     }
 
     #[test]
+    fn a_write_that_does_not_decode_is_damage_and_is_rebuilt_from_parity() {
+        let folder = tempfile::tempdir().unwrap();
+        write_alone(folder.path(), 20);
+        let (phone, before, mut first) = (phone(folder.path()), outbox(folder.path()), Vec::new());
+        let mut store = phone.open().unwrap();
+        store.scan(Table::Outbox, &[], &mut |key, _| {
+            first = key.to_vec();
+            false
+        });
+        store.put(Table::Outbox, &first, &[0xff; 3]);
+        store.commit().unwrap();
+
+        let start = |store| {
+            Replica::open(phone.enrolment.clone(), Box::new(store), Options::default(), [4; 32], Now::default())
+        };
+        let failure = start(store).err().expect("the row was taken to be absent");
+        assert!(matches!(failure, DiskError::Damaged(_)), "{failure}");
+        drop(start(phone.reopen(&failure, false).unwrap()).unwrap());
+        assert_eq!(outbox(folder.path()), before);
+    }
+
+    #[test]
     fn writes_that_are_on_one_disk_only_outlive_the_loss_of_any_page() {
         let original = tempfile::tempdir().unwrap();
         write_alone(original.path(), 80);

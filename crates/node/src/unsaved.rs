@@ -174,6 +174,10 @@ impl<D: Disk> Disk for UnsavedDisk<D> {
         self.store.scan(table, from, visit);
     }
 
+    fn report_undecodable(&self, table: Table, key: &[u8]) {
+        self.store.report_undecodable(table, key);
+    }
+
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         if self.accepts(table, key, Some(value)) {
             self.store.put(table, key, value);

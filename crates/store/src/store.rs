@@ -1,6 +1,7 @@
 //! An open store: the changes since the last commit, laid over the database.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 use std::path::Path;
 
@@ -32,6 +33,8 @@ pub struct Store {
     used: u64,
     /// The first error. Nothing is committed after it.
     failure: OnceCell<DiskError>,
+    /// The keys of rows that do not decode. A store that a repair is still filling leaves those until it is opened.
+    undecodable: Option<RefCell<BTreeSet<Vec<u8>>>>,
     /// Last, so that it is held until the database is closed.
     _lock: Option<Lock>,
 }
@@ -92,7 +95,7 @@ impl Store {
             return Err(DiskError::Damaged("a repair was interrupted".into()).into());
         }
         let mut store = Self::open_live(drive, settings)?;
-        store._lock = Some(lock);
+        (store._lock, store.undecodable) = (Some(lock), Some(RefCell::default()));
         Ok(store)
     }
 
@@ -133,7 +136,7 @@ impl Store {
             engine.restripe()?;
         }
         let (used, batch, failure) = (engine.used()?, Batch::new(), OnceCell::new());
-        Ok(Self { drive, engine, mark, scrub: None, plan, batch, tally, used, failure, _lock: None })
+        Ok(Self { drive, engine, mark, scrub: None, plan, batch, tally, used, failure, undecodable: None, _lock: None })
     }
 
     /// Refuses a store that has another owner. One that has none is this owner's from the next commit on.
@@ -267,6 +270,12 @@ impl Disk for Store {
         }
     }
 
+    fn report_undecodable(&self, table: Table, key: &[u8]) {
+        if let Some(keys) = &self.undecodable {
+            keys.borrow_mut().insert(row_key(table, key));
+        }
+    }
+
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         self.set(row_key(table, key), Some(value.to_vec()));
     }
@@ -278,6 +287,14 @@ impl Disk for Store {
     fn commit(&mut self) -> Result<(), DiskError> {
         if let Some(offset) = self.scrub.as_ref().and_then(Scrub::suspect) {
             self.note(self.engine.check_pages(offset..offset + 1));
+        }
+        let mut undecodable = self.undecodable.as_ref().map(RefCell::take).unwrap_or_default();
+        if self.failure.get().is_none() && !undecodable.is_empty() {
+            undecodable.retain(|key| !self.batch.contains_key(key));
+            if !self.drive.is_read_only() {
+                self.note(self.engine.invalidate_checksums(&undecodable));
+            }
+            self.failure.get_or_init(|| DiskError::Damaged("a row does not decode".into()));
         }
         if self.failure.get().is_none() && !self.batch.is_empty() && !self.drive.is_read_only() {
             let written = self.write_batch();

@@ -220,6 +220,11 @@ impl Disk for SimDisk {
         }
     }
 
+    /// Simulated damage never gives wrong bytes, so this is the program's own mistake.
+    fn report_undecodable(&self, table: Table, key: &[u8]) {
+        panic!("the row {} of {table:?} does not decode", key.escape_ascii());
+    }
+
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         // Each device's own bookkeeping is like no other's, and changes all the time.
         let is_private = matches!(table, Table::State | Table::Outbox | Table::Cache | Table::CacheJournal);

@@ -128,7 +128,7 @@ impl Waiting {
     }
 
     pub fn load(&self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
-        self.writes.get(&id).and_then(|_| Self::decode(&disk.get(Table::Waiting, &id.to_key())?))
+        self.writes.get(&id).and_then(|_| disk.load::<Row>(Table::Waiting, &id.to_key())).map(|row| row.handed)
     }
 
     /// Returns whether it was here.

@@ -15,7 +15,7 @@ use super::leases::Leases;
 use super::{Spares, Tail, amounts, blind_edits};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Contents, Refresh, Subscribe};
-use crate::storage::rows::{Rows, decode, encode, number_in};
+use crate::storage::rows::{Rows, encode, number_in};
 use crate::version::{HighWaterMarks, Stream, VersionVector};
 
 pub(super) const CUT: &[u8] = b"pocket";
@@ -323,10 +323,12 @@ impl Cache {
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
         self.kept.get(&id)?;
         let row = disk.get(Table::Cache, &id.to_key())?;
-        let Some(updates) = self.unfolded.get(&id) else { return decode(&row).map(|(_, record): (Pinning, _)| record) };
+        let Some(updates) = self.unfolded.get(&id) else {
+            return disk.decode_row(Table::Cache, &id.to_key(), &row).map(|(_, record): (Pinning, _)| record);
+        };
         let (count, (pinning, mut record)) = match self.last_read.take() {
             Some(merged) if merged.id == id && merged.row == row => (merged.count, (merged.pinning, merged.record)),
-            _ => (0, decode(&row)?),
+            _ => (0, disk.decode_row(Table::Cache, &id.to_key(), &row)?),
         };
         for update in updates[count..].iter().filter(|update| pinning.follows() || self.is_own(update.id)) {
             pinning.apply(&mut record, update);

@@ -20,8 +20,17 @@ pub(crate) fn fingerprint<T: Serialize + ?Sized>(value: &T) -> [u8; 8] {
 }
 
 pub(crate) trait Rows: Disk {
+    /// A row that does not decode is damage. It reads as absent only until the next commit, which fails.
+    fn decode_row<T: DeserializeOwned>(&self, table: Table, key: &[u8], row: &[u8]) -> Option<T> {
+        let value = decode(row);
+        if value.is_none() {
+            self.report_undecodable(table, key);
+        }
+        value
+    }
+
     fn load<T: DeserializeOwned>(&self, table: Table, key: &[u8]) -> Option<T> {
-        decode(&self.get(table, key)?)
+        self.decode_row(table, key, &self.get(table, key)?)
     }
 
     fn save<T: Serialize + ?Sized>(&mut self, table: Table, key: &[u8], value: &T) {
@@ -30,13 +39,16 @@ pub(crate) trait Rows: Disk {
 
     /// Visits every row whose key starts with `prefix`, with the rest of its key.
     fn each<T: DeserializeOwned>(&self, table: Table, prefix: &[u8], mut visit: impl FnMut(&[u8], T)) {
+        let mut undecodable = Vec::new();
         self.scan(table, prefix, &mut |key, value| {
             let Some(rest) = key.strip_prefix(prefix) else { return false };
-            if let Some(value) = decode(value) {
-                visit(rest, value);
+            match decode(value) {
+                Some(value) => visit(rest, value),
+                None => undecodable.push(key.to_vec()),
             }
             true
         });
+        undecodable.iter().for_each(|key| self.report_undecodable(table, key));
     }
 
     fn keys(&self, table: Table, prefix: &[u8]) -> Vec<Vec<u8>> {

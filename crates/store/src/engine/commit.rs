@@ -105,6 +105,15 @@ impl Engine {
         done
     }
 
+    /// Makes these rows fail their checksums, so that a repair treats them like any other damaged row.
+    pub fn invalidate_checksums<'a>(&self, keys: impl IntoIterator<Item = &'a Vec<u8>>) -> Result<(), DiskError> {
+        let flip_a_bit = "UPDATE rows SET sum = (sum | 1) - (sum & 1) WHERE key = ?";
+        self.transact(self.plan.database_limit(), || {
+            keys.into_iter().try_for_each(|key| self.execute(flip_a_bit, [key]).map(drop))
+        })?;
+        self.fold(Folding::Emptying)
+    }
+
     fn apply(&self, batch: &Batch, statements: Statements) -> Result<(), DiskError> {
         // What goes, goes first, so that its pages can be used again.
         for (key, change) in batch {

@@ -165,6 +165,9 @@ impl Disk for IntactRows {
         }
     }
 
+    /// These rows are from a store that is known to be damaged, and is repaired once there is room.
+    fn report_undecodable(&self, _: Table, _: &[u8]) {}
+
     fn put(&mut self, table: Table, key: &[u8], value: &[u8]) {
         // A replica writes each bundle again as it takes it back, which must not bring them all into memory.
         if self.get(table, key).as_deref() != Some(value) {
