@@ -27,6 +27,7 @@ impl Context {
         context
     }
 
+    #[inline]
     pub const fn with(self, fact: u32) -> Self {
         Self((self.0.rotate_left(29) ^ (fact as u64 + 1)).wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
@@ -45,11 +46,13 @@ impl Counter {
     const UNUSED: Self = Self { chance: 1 << 15, seen: 0, check: 0 };
 
     /// `inertia` is the weight of the first guess of one half, in half observations.
+    #[inline]
     pub fn learn(&mut self, bit: bool, inertia: u8) {
         let step = error(self.chance, bit) * RATES[2 * usize::from(self.seen) + usize::from(inertia)] / (1 << 14);
-        self.shift(step + if bit { 1 } else { -1 });
+        self.shift(step + 2 * i32::from(bit) - 1);
     }
 
+    #[inline]
     pub fn shift(&mut self, step: i32) {
         self.chance = (i32::from(self.chance) + step).clamp(8, 65528) as u16;
         self.seen = self.seen.saturating_add(1);
@@ -67,24 +70,25 @@ impl Counters {
     }
 
     /// The index of the context's counter.
+    #[inline]
     pub fn find(&mut self, context: Context) -> usize {
         let (first, check) = ((context.0 >> 32) as usize & (self.0.len() - 1), (context.0 >> 56) as u8);
         let second = first ^ 1;
-        if self.0[first].check == check {
-            return first;
-        }
-        if self.0[second].check == check {
-            return second;
+        let found = first ^ usize::from(self.0[first].check != check);
+        if self.0[found].check == check {
+            return found;
         }
         let index = if self.0[first].seen <= self.0[second].seen { first } else { second };
         self.0[index] = Counter { check, ..Counter::UNUSED };
         index
     }
 
+    #[inline]
     pub fn at(&mut self, index: usize) -> &mut Counter {
         &mut self.0[index]
     }
 
+    #[inline]
     pub fn of(&mut self, context: Context) -> &mut Counter {
         let index = self.find(context);
         self.at(index)

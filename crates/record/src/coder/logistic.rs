@@ -31,16 +31,19 @@ static LOG_ODDS: [i16; 4096] = {
     table
 };
 
+#[inline]
 pub(super) fn chance(log_odds: i32) -> u16 {
     let likelier = CHANCES[(log_odds.unsigned_abs() as usize).min(MAX_LOG_ODDS)];
-    if log_odds < 0 { likelier.wrapping_neg() } else { likelier }
+    std::hint::select_unpredictable(log_odds < 0, likelier.wrapping_neg(), likelier)
 }
 
+#[inline]
 pub(super) fn log_odds(chance: u16) -> i32 {
     LOG_ODDS[usize::from(chance >> 4)].into()
 }
 
 /// How far a prediction fell short of the bit, in units of 2^-16.
+#[inline]
 pub(super) fn error(chance: u16, bit: bool) -> i32 {
     (i32::from(bit) << 16) - i32::from(chance)
 }
