@@ -2,20 +2,28 @@
 
 use std::cell::RefCell;
 
-use zstd::bulk::Decompressor;
+use zstd::bulk::{Compressor, Decompressor};
 use zstd::stream::raw::CParameter;
 use zstd::zstd_safe::get_frame_content_size;
 
 use crate::Malformed;
 
+/// Input up to this size shares one compressor, whose tables then stay under about 100 KB.
+const SHORT_BYTES: usize = 4 << 10;
+
+fn compressor() -> Compressor<'static> {
+    let mut compressor = Compressor::new(9).expect("the level is valid");
+    compressor.set_parameter(CParameter::HashLog(17)).expect("the size is valid");
+    compressor
+}
+
 /// Compresses prose, with tables that a handheld can afford.
 pub fn deflate(bytes: &[u8]) -> Vec<u8> {
-    let compress = || {
-        let mut compressor = zstd::bulk::Compressor::new(9)?;
-        compressor.set_parameter(CParameter::HashLog(17))?;
-        compressor.compress(bytes)
+    let packed = match bytes.len() {
+        ..=SHORT_BYTES => COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)),
+        _ => compressor().compress(bytes),
     };
-    let mut packed = compress().expect("compressing in memory cannot fail");
+    let mut packed = packed.expect("compressing in memory cannot fail");
     packed.shrink_to_fit();
     packed
 }
@@ -23,6 +31,7 @@ pub fn deflate(bytes: &[u8]) -> Vec<u8> {
 thread_local! {
     /// Only scratch space. Making one asks the processor what it can do, which takes longer than opening a page of names.
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(compressor());
 }
 
 /// Decompresses bytes that nobody vouches for, in bounded memory.
