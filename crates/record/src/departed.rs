@@ -16,7 +16,7 @@ use crate::{Action, GUEST, Json, Record, Slot, Update};
 const DEPARTED: &str = "again\0<";
 
 fn prefix(field: &str) -> String {
-    format!("{DEPARTED}{field}\0")
+    [DEPARTED, field, "\0"].concat()
 }
 
 /// The writer, the unset and the value in a note.
@@ -46,6 +46,9 @@ impl Record {
         for change in update.changes.iter().filter(|change| change.field.starts_with(GUEST) && !change.is_amount()) {
             let (field, prefix) = (&*change.field, prefix(&change.field));
             // An update and its stand-ins count as one.
+            if change.action != Action::Unset && self.fields_under(&prefix).next().is_none() {
+                continue;
+            }
             let own = update.twin_id().to_string();
             let named = update.replaces.iter().map(|&id| self.twin_id(id).to_string());
             let named: BTreeSet<_> = named.filter(|id| *id != own).collect();

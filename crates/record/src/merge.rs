@@ -124,6 +124,10 @@ fn cancelled_note(field: &str) -> Box<str> {
     format!("{NOTE}={field}").into()
 }
 
+pub(crate) fn is_cancelled_note(name: &[u8]) -> bool {
+    name.strip_prefix(NOTE.as_bytes()).is_some_and(|note| note.starts_with(b"="))
+}
+
 /// A hash of an id, which is never zero.
 pub(crate) fn tag(id: UpdateId) -> i64 {
     let hash = blake3::hash(&id.to_key());

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, Kind, Origin, Record, RecordId, Update, Writer};
+use floodline_record::{DeviceId, Excerpt, Kind, Origin, Record, RecordId, Update, Writer};
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
@@ -58,6 +58,12 @@ pub(super) struct Records {
 
 fn hour(now: Millis) -> u32 {
     (now.0 / Millis::hours(1).0) as u32
+}
+
+/// A [`Row`], with only as much of its record decoded as those updates need.
+fn open_row<'a, 'u>(row: &'a [u8], updates: impl Iterator<Item = &'u Arc<Update>>) -> Option<(u32, Excerpt<'a>)> {
+    let (hour, record) = postcard::take_from_bytes(row).ok()?;
+    Some((hour, Excerpt::open(record, updates.map(Arc::as_ref))?))
 }
 
 impl Records {
@@ -161,9 +167,14 @@ impl Records {
         for run in by_record.chunk_by(|(_, one), (_, next)| one.record() == next.record()) {
             let Some(last) = run.iter().rposition(|(_, update)| renamed(update).next().is_some()) else { continue };
             let id = run[0].1.record();
+            let (unfolded, row) =
+                ([&self.folding, &self.gathered].map(|batch| batch.get(&id)), disk.get(Table::Records, &id.to_key()));
+            let all = unfolded.into_iter().flatten().flatten().chain(run.iter().map(|&(_, update)| update));
+            let folded = row.and_then(|row| Some(open_row(&row, all)?.1.record));
+            let record = self.merged(id, self.merged(id, folded, self.folding.get(&id)), self.gathered.get(&id));
             let first = self.gathered.get(&id).map_or(run[0].1, |gathered| &gathered[0]);
             let starts = self.starts_with(id, first, self.early.contains(&id) || log.is_early(id));
-            let Some(mut record) = self.get(disk, id).or_else(|| starts.then(Record::default)) else { continue };
+            let Some(mut record) = record.or_else(|| starts.then(Record::default)) else { continue };
             for &(at, update) in &run[..=last] {
                 let same = renamed(update).filter(|(field, name)| record.names_in(field).any(|old| old == *name));
                 repeated.extend(same.map(|(field, _)| (at, field)));
@@ -203,16 +214,21 @@ impl Records {
 
     /// Folds a few rows, in key order, which the disk likes.
     pub fn step(&mut self, disk: &mut dyn Disk, now: Millis) {
-        let mut effort = 0;
+        let (mut effort, mut merged) = (0, Vec::new());
         while effort < 4 * ROWS_A_STEP
             && let Some((id, updates)) = self.folding.pop_first()
         {
             let is_new = updates[0].is_create() && !self.early.contains(&id);
-            let (rank, row) = if is_new { None } else { Self::row(disk, id) }.unzip();
-            effort += 1;
-            if let Some(record) = self.merged(id, row, Some(&updates)) {
-                effort += 3 + record.fields.len() / 16;
-                self.save_if_it_fits(disk, id, &encode(&(hour(now).max(rank.unwrap_or(0)), record)));
+            let row = if is_new { None } else { disk.get(Table::Records, &id.to_key()) };
+            let stored = row.as_ref().and_then(|row| open_row(row, updates.iter()));
+            let starts = self.starts_with(id, &updates[0], self.early.contains(&id));
+            if let Some((rank, mut excerpt)) = stored.or_else(|| starts.then(Default::default)) {
+                updates.iter().for_each(|update| excerpt.record.apply(update));
+                effort += 3 + excerpt.field_count() / 16;
+                merged.clear();
+                merged.extend(encode(&hour(now).max(rank)));
+                excerpt.encode(&mut merged);
+                self.save_if_it_fits(disk, id, &merged);
             }
             self.progress.through = Some(id);
         }
