@@ -7,7 +7,7 @@
 //! fourth and fifth copies. So one is *charged* with it, and the others race it with whatever room is left.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_fleet::Role;
 use floodline_record::DeviceId;
@@ -73,18 +73,24 @@ fn sites_beyond(membership: &Membership, peer: &Peer, own_reach: &Reach) -> BTre
     nearer.map(|(camp, _)| Site::Camp(camp)).filter(|site| membership.shelter_sites().contains(site)).collect()
 }
 
-/// Whether a bundle that is meant for every shelter has had time to reach those sites, and has not reached them all.
-fn is_due_at(
-    now: Millis,
-    gossip: &GossipState,
-    membership: &Membership,
-    sites: &BTreeSet<Site>,
-    body_range: BodyRange,
-    manifest: &Manifest,
-) -> bool {
-    !sites.is_empty()
-        && now - manifest.arrived >= RESTLESS
-        && !sites.is_subset(&gossip.holders_of(membership, body_range).sites())
+/// The receipts of the shelters at each of these sites.
+fn receipts_at<'a>(gossip: &'a GossipState, membership: &Membership, sites: BTreeSet<Site>) -> Vec<Vec<&'a Holdings>> {
+    let mut receipts: BTreeMap<_, _> = sites.into_iter().map(|site| (site, Vec::new())).collect();
+    if !receipts.is_empty() {
+        for (&device, holdings) in gossip.holdings() {
+            if let Some(shelter) =
+                membership.get(device).filter(|it| it.role == Role::Shelter && !membership.is_lost(device))
+            {
+                receipts.entry(membership.site_of(shelter)).and_modify(|at_site| at_site.push(holdings));
+            }
+        }
+    }
+    receipts.into_values().collect()
+}
+
+/// Whether a bundle that is meant for every shelter has had time to reach some sites, and has not reached them all.
+fn is_due_at(now: Millis, sites: &[Vec<&Holdings>], body_range: BodyRange, manifest: &Manifest) -> bool {
+    now - manifest.arrived >= RESTLESS && sites.iter().any(|receipts| !receipts.iter().any(|it| it.covers(body_range)))
 }
 
 fn case<'a>(
@@ -267,7 +273,7 @@ impl Replica {
         };
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
         let firms_up = peer.role >= Role::Truck && self.membership.has_few_shelters();
-        let bridged = sites_beyond(&self.membership, peer, &own_reach);
+        let bridged = receipts_at(&self.gossip, &self.membership, sites_beyond(&self.membership, peer, &own_reach));
         let encounter = Encounter {
             now: self.cx.now,
             membership: &self.membership,
@@ -293,8 +299,7 @@ impl Replica {
         {
             let known_lasting = body_range.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
             let spreads = manifest.spreads(body_range)
-                && (peer.role != Role::Handheld
-                    || is_due_at(self.cx.now, &self.gossip, &self.membership, &bridged, body_range, manifest));
+                && (peer.role != Role::Handheld || is_due_at(self.cx.now, &bridged, body_range, manifest));
             let spreads = spreads && self.districts.spreads_to(peer, manifest);
             if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(body_range)) {
                 continue;
