@@ -1,7 +1,9 @@
 //! What is known of particular words: titles, particles, and the spellings and short forms of given names.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
+
+use foldhash::fast::FixedState;
+use hashbrown::{HashMap, HashSet};
 
 use crate::sounds::sounds;
 
@@ -60,7 +62,7 @@ impl Known {
 
 #[derive(Default)]
 struct Lexicon {
-    by_sound: BTreeMap<Vec<u8>, Known>,
+    by_sound: HashMap<Vec<u8>, Known, FixedState>,
     /// Each name's spellings and its short forms, as they are listed.
     names: Vec<[Vec<&'static str>; 2]>,
 }
@@ -110,9 +112,9 @@ pub(crate) fn other_forms(word: &[u8]) -> impl Iterator<Item = &'static [u8]> + 
     ids.flat_map(|&id| LEXICON.names[id as usize].iter().flatten()).map(|form| form.as_bytes())
 }
 
-type WordSet = LazyLock<BTreeSet<&'static [u8]>>;
+type WordSet = LazyLock<HashSet<&'static [u8], FixedState>>;
 
-fn word_set(list: &'static str) -> BTreeSet<&'static [u8]> {
+fn word_set(list: &'static str) -> HashSet<&'static [u8], FixedState> {
     list.split(' ').map(str::as_bytes).collect()
 }
 

@@ -156,7 +156,13 @@ impl Sought {
 fn as_written(name: &str) -> Vec<char> {
     let mut written = Vec::with_capacity(name.len() + 1);
     for part in name.split_whitespace() {
-        part.chars().for_each(|letter| written.extend(letter.to_lowercase()));
+        for letter in part.chars() {
+            if letter.is_ascii() {
+                written.push(letter.to_ascii_lowercase())
+            } else {
+                written.extend(letter.to_lowercase())
+            }
+        }
         written.push(' ');
     }
     written

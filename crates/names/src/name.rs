@@ -230,6 +230,9 @@ fn gaps(unpaired: u32, paired: u32) -> u32 {
 /// The person's own name, and then their relative's if one is given.
 fn split_at_relation(text: &str) -> (&str, &str) {
     let lower = text.to_ascii_lowercase();
+    if !lower.contains('/') && !lower.contains(" of") {
+        return (text, "");
+    }
     let stands_alone = |at: &Range<usize>| {
         text[..at.start].contains(char::is_alphanumeric)
             && lower[..at.start].ends_with([' ', ',', '('])
@@ -267,6 +270,9 @@ fn is_latin(letter: char) -> bool {
 /// Changes what a romanisation letter by letter would get wrong.
 fn respell(text: &str) -> String {
     // The Arabic article is written as part of its word, and a romanisation may keep it, part it or drop it.
+    if text.is_ascii() {
+        return text.into();
+    }
     let parted = text.split(' ').map(|word| match word.strip_prefix("ال") {
         Some(rest) if rest.chars().count() > 2 => format!("al {rest}"),
         _ => word.into(),

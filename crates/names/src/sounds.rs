@@ -52,6 +52,16 @@ const SPELLINGS: [(&[u8], &[u8]); 31] = [
     (b"y", b"i"),
 ];
 
+/// For each letter, the index of the first spelling that starts with it, or else the end of the list.
+static FIRST_SPELLING: [u8; 256] = {
+    let (mut firsts, mut at) = ([SPELLINGS.len() as u8; 256], SPELLINGS.len());
+    while at > 0 {
+        at -= 1;
+        firsts[SPELLINGS[at].0[0] as usize] = at as u8;
+    }
+    firsts
+};
+
 /// The sounds of a word in lower-case ASCII. A doubled sound counts once.
 pub(crate) fn sounds(word: &[u8]) -> Vec<u8> {
     sounds_in(word, Script::Alphabet)
@@ -61,7 +71,9 @@ pub(crate) fn sounds(word: &[u8]) -> Vec<u8> {
 pub(crate) fn sounds_in(mut word: &[u8], script: Script) -> Vec<u8> {
     let mut sounds = Vec::with_capacity(word.len());
     while !word.is_empty() {
-        let listed = SPELLINGS.iter().find(|(spelt, _)| spelt[0] == word[0] && word.starts_with(spelt));
+        let listed = SPELLINGS[FIRST_SPELLING[usize::from(word[0])].into()..]
+            .iter()
+            .find(|(spelt, _)| spelt.len() <= word.len() && spelt.iter().zip(word).all(|(a, b)| a == b));
         let (spelt, heard) = listed.copied().unwrap_or((&word[..1], &word[..1]));
         sounds.extend(heard);
         word = &word[spelt.len()..];

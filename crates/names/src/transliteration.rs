@@ -105,8 +105,9 @@ pub(crate) fn chance_of_spelling(word: &[u8], writing: Writing, latin: &[u8]) ->
     for [before, letter, after] in contexts(&word[..word.len().min(MAX_LETTERS)]) {
         for chances in &model.slots[usize::from(model.listed[before][letter][after])] {
             let nothing = f64::from(chances[0]);
-            for at in (0..length).rev() {
-                written[at + 1] = written[at + 1] * nothing + written[at] * f64::from(chances[symbols[at]]);
+            let mut shorter = written[0];
+            for (chance, &symbol) in written[1..=length].iter_mut().zip(&symbols) {
+                (*chance, shorter) = (*chance * nothing + shorter * f64::from(chances[symbol]), *chance);
             }
             written[0] *= nothing;
         }
