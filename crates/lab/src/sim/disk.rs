@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::digest::Digest;
 use super::key::Key;
-use super::values::Values;
+use super::values::{Value, Values};
 use crate::Time;
 use crate::device::DiskUse;
 use crate::observer::{Happening, Observer, RowChange};
@@ -21,7 +21,7 @@ type Layer = [BTreeMap<Key, Cell>; TABLES];
 
 #[derive(Clone)]
 enum Cell {
-    Value(Arc<[u8]>),
+    Value(Value),
     /// Hides a row of the base.
     Deleted,
     /// Its checksum fails.
