@@ -1,6 +1,5 @@
 //! A disk in memory that loses what was not committed, can be copied and damaged, and charges for its rows.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodline_api::DeviceId;
@@ -10,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::digest::Digest;
 use super::key::Key;
+use super::rows::Rows;
 use super::values::{Value, Values};
 use crate::Time;
 use crate::device::DiskUse;
@@ -17,7 +17,7 @@ use crate::observer::{Happening, Observer, RowChange};
 
 const TABLES: usize = Table::ALL.len();
 
-type Layer = [BTreeMap<Key, Cell>; TABLES];
+type Layer = [Rows<Cell>; TABLES];
 
 #[derive(Clone)]
 enum Cell {
@@ -57,7 +57,7 @@ impl Image {
         let (own, base) = (&mut self.own[table as usize], &self.base[table as usize]);
         let added = size(cell.as_ref().or_else(|| base.get(key)));
         let old = match cell {
-            Some(Cell::Deleted) if !base.contains_key(key) => own.remove(key),
+            Some(Cell::Deleted) if base.get(key).is_none() => own.remove(key),
             Some(cell) => own.insert(key.clone(), cell),
             None => own.remove(key),
         };
@@ -68,9 +68,8 @@ impl Image {
     }
 
     fn rows(&self, table: Table, from: &[u8]) -> impl Iterator<Item = (&Key, &Cell)> {
-        let from = Key::new(from);
-        let mut own = self.own[table as usize].range(from.clone()..).peekable();
-        let mut base = self.base[table as usize].range(from.clone()..).peekable();
+        let mut own = self.own[table as usize].iter_from(Key::new(from)).peekable();
+        let mut base = self.base[table as usize].iter_from(Key::new(from)).peekable();
         let merged = std::iter::from_fn(move || match own.peek() {
             Some(&(next, _)) => base.next_if(|(key, _)| *key < next).or_else(|| {
                 base.next_if(|(key, _)| *key == next);

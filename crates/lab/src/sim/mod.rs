@@ -3,6 +3,7 @@
 mod digest;
 mod disk;
 mod key;
+mod rows;
 mod supply;
 mod values;
 
