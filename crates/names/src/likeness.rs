@@ -111,11 +111,16 @@ impl Sought {
         if written == self.as_written {
             return 1.0;
         }
-        let theirs = words(name);
-        let in_plain_letters = self.part_by_part(&theirs).max(self.ignoring_spaces(&theirs));
+        let in_plain_letters = self.in_plain_letters(name);
         // Plain letters lose accents, and make one of many Chinese characters. Those break ties.
         let shared = self.as_written.iter().filter(|letter| written.contains(letter)).count();
         in_plain_letters * (0.97 + 0.02 * shared as f32 / self.as_written.len().max(written.len()) as f32)
+    }
+
+    /// The spelling's score before accents and scripts lower it, which is quicker to find.
+    pub fn in_plain_letters(&self, name: &str) -> f32 {
+        let theirs = words(name);
+        self.part_by_part(&theirs).max(self.ignoring_spaces(&theirs))
     }
 
     /// Pairs off the words, the most alike first.
