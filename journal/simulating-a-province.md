@@ -39,3 +39,6 @@ The handheld's certificates take another 4.4 MB. Two thirds of the shelter's tim
 Do 2,000 camps keep every promise, and how late are their sightings? On the 32-core machine that all other work shares, `province-light` got two cores,
 had 21 GB, and was still in its first simulated hour after 150 seconds. Two of its twenty districts take 900 CPU seconds, so the whole needs at least 15,000, and
 perhaps more than 64 GB. The smallest split that leaves room is four machines of 8 cores and 32 GB.
+
+The second question is the same for 30,000 devices and two days at a million updates a day. Its 6,000 indexes each take in 2 million updates. At the 50 to 90 bytes
+for each that `province-light` showed, and with the phones' caps, that is 450 to 600 GB, so it takes 24 such machines.

@@ -156,7 +156,8 @@ impl Island<'_> {
         }
         let has_news = std::mem::take(&mut lookout.has_news);
         let at_shelter = lookout.at_shelter;
-        let is_due = |it: &Awaited| !it.asking && (has_news || (at_shelter && it.next != Step::Read));
+        let is_due =
+            |it: &Awaited| !it.asking && (has_news || (at_shelter && matches!(it.next, Step::Fetch | Step::Open)));
         let due = lookout.awaited.iter().filter(|(_, awaited)| is_due(awaited));
         let mut looks: Vec<Look> = due.map(|(&watch, awaited)| Look { watch, step: awaited.next }).collect();
         let since = now - lookout.stirred;

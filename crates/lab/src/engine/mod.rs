@@ -77,7 +77,6 @@ impl Valley {
             cues[device].push_back(Cue { t: event.t, op: event.op, watch: None });
             Ok(())
         })?;
-        settings.progress.events.store(cues.iter().map(|cues| cues.len() as u64).sum(), Relaxed);
         let watches = watches::choose(scenario, &geography, &mut cues, settings.samples)?;
         let (founding, existing) = founder.finish()?;
         existing.into_iter().for_each(|(label, id)| labels.known(&label).decide(Some(id)));
@@ -92,6 +91,7 @@ impl Valley {
             }
             None => host.devices(&founding, &settings)?,
         };
+        settings.progress.events.store(cues.iter().map(|cues| cues.len() as u64).sum(), Relaxed);
         let mut stations = Vec::new();
         for (index, (device, cues)) in devices.into_iter().zip(cues).enumerate() {
             let mut station = Station::new(index, device, geography.homes[index], settings.draw("starts", index));
