@@ -31,6 +31,12 @@ use clap::{Args, CommandFactory, Parser, Subcommand};
 use crate::connection::Connection;
 use crate::output::Output;
 
+/// `scripts/release` adds the commit.
+const VERSION: &str = match option_env!("FLOODLINE_VERSION") {
+    Some(version) => version,
+    None => env!("CARGO_PKG_VERSION"),
+};
+
 const FIRST_STEPS: &str = "\
 First steps:
   floodline fleet create \"Elm Valley\"
@@ -41,7 +47,7 @@ First steps:
 
 /// Missing-person reports, sightings, rosters and supplies, carried between camps that have no network.
 #[derive(Parser)]
-#[command(version, after_help = FIRST_STEPS)]
+#[command(version = VERSION, after_help = FIRST_STEPS)]
 struct Arguments {
     #[command(flatten)]
     global: Global,
