@@ -106,7 +106,7 @@ impl Neighbour {
 /// A link that cannot be made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FailedLink {
-    /// A device's name, an entry of `peers`, or the names in `interfaces`. Null if the device cannot be identified.
+    /// A device's name, an entry of `peers`, or the names of network interfaces. Null if there is none to give.
     pub peer: Option<String>,
     pub cause: LinkFailure,
     /// The system's or the protocol's own message, if there is one.
@@ -118,6 +118,10 @@ pub struct FailedLink {
 pub enum LinkFailure {
     /// None of the configured `interfaces` is up with an address, so the device announces itself nowhere.
     NoInterface,
+    /// The device is on no network that has broadcasts.
+    NoNetwork,
+    /// The system refuses to list the network interfaces, or to broadcast on any of them.
+    NoBroadcast,
     /// An entry of `peers` does not resolve to an address.
     UnknownHost,
     /// The system cannot send to an entry of `peers`.
@@ -132,6 +136,13 @@ pub enum LinkFailure {
     Dropped,
     /// A device of this fleet runs a release that this one cannot talk to.
     OtherVersion,
+}
+
+impl LinkFailure {
+    /// Whether the failure is this device's own, and concerns no peer in particular.
+    pub fn is_local(self) -> bool {
+        matches!(self, Self::NoInterface | Self::NoNetwork | Self::NoBroadcast)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -130,6 +130,10 @@ fn failed_links(status: &Status) -> String {
             LinkFailure::NoInterface => {
                 "no such network interface is up, so nothing is announced. Correct `interfaces` in floodline.toml"
             }
+            LinkFailure::NoNetwork => "it is on no local network, so it cannot find others. Join the camp's Wi-Fi",
+            LinkFailure::NoBroadcast => {
+                "the system does not let it broadcast, so others cannot find it. Check any firewall or VPN"
+            }
             LinkFailure::UnknownHost => "that name cannot be resolved. Check `peers` in floodline.toml",
             LinkFailure::NoRoute => "nothing can be sent there. Check this device's network",
             LinkFailure::NoAnswer => {
@@ -143,7 +147,8 @@ fn failed_links(status: &Status) -> String {
             LinkFailure::OtherVersion => "it runs another release. Upgrade the older of the two",
         };
         let detail = detail.as_ref().map(|detail| format!(" ({detail})")).unwrap_or_default();
-        format!("  {}: {advice}{detail}.\n", peer.as_deref().unwrap_or("a device in range"))
+        let unnamed = if cause.is_local() { "this device" } else { "a device in range" };
+        format!("  {}: {advice}{detail}.\n", peer.as_deref().unwrap_or(unnamed))
     };
     titled("LINKS THAT CANNOT BE MADE", status.failed_links.iter().map(line).collect())
 }

@@ -59,6 +59,12 @@ impl Interface {
         }
     }
 
+    /// Whether that host is reached by this interface with no router in between.
+    pub fn has_in_ipv4_subnet(&self, host: IpAddr) -> bool {
+        let (IpAddr::V4(own), IpAddr::V4(host)) = (self.address, host) else { return false };
+        (own.to_bits() ^ host.to_bits()) & !self.host_mask() == 0
+    }
+
     fn host_mask(&self) -> u32 {
         u32::MAX.unbounded_shr(self.prefix_length.into())
     }

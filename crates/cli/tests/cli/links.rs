@@ -29,6 +29,20 @@ fn status_names_interfaces_that_the_device_does_not_have() {
 }
 
 #[test]
+fn status_says_that_the_device_is_on_no_network_until_it_joins_one() {
+    if !in_own_network("ip link add wlan0 type veth peer name router") {
+        return;
+    }
+    let mut site = Site::with(&["desk,shelter,North"]);
+    std::fs::write(site.path("devices/desk/floodline.toml"), "").unwrap();
+    site.serve("desk");
+    site.shows("desk", "status", &["this device: it is on no local network"]);
+    let joining = "ip link set router up && ip link set wlan0 up && ip address add 10.0.0.1/24 dev wlan0";
+    assert!(std::process::Command::new("sh").args(["-c", joining]).status().unwrap().success());
+    until("the failure is gone", || site.json("desk", "status")["failed_links"] == json!([]));
+}
+
+#[test]
 fn a_peer_in_brackets_with_an_interfaces_name_is_reached() {
     if !in_own_network("ip address add fe80::9/64 dev lo nodad") {
         return;

@@ -124,6 +124,8 @@ pub fn driver_advice(status: &Status) -> Markup {
 fn failed_links(links: &[FailedLink]) -> Markup {
     let advice = |cause| match cause {
         LinkFailure::NoInterface => say!("link.no_interface"),
+        LinkFailure::NoNetwork => say!("link.no_network"),
+        LinkFailure::NoBroadcast => say!("link.no_broadcast"),
         LinkFailure::UnknownHost => say!("link.unknown_host"),
         LinkFailure::NoRoute => say!("link.no_route"),
         LinkFailure::NoAnswer => say!("link.no_answer"),
@@ -138,7 +140,9 @@ fn failed_links(links: &[FailedLink]) -> Markup {
                 h2 { (say!("link.failed")) }
                 @for link in links.iter().take(NEIGHBOURS_SHOWN) {
                     p.notice.warning { span {
-                        strong { bdi { (link.peer.clone().unwrap_or_else(|| say!("link.unknown_device"))) } } br;
+                        @if link.peer.is_some() || !link.cause.is_local() {
+                            strong { bdi { (link.peer.clone().unwrap_or_else(|| say!("link.unknown_device"))) } } br;
+                        }
                         (advice(link.cause))
                         @if let Some(detail) = &link.detail { br; small { bdi { (detail) } } }
                     } }

@@ -14,11 +14,34 @@ pub const MAX_BYTES: usize = 512;
 pub struct Announcement {
     /// Drawn at each start. It tells one device heard on two networks from two devices.
     pub sender: Address,
-    /// The sender has this device among its fixed peers, and cannot hear its broadcasts.
-    pub wants_answer: bool,
+    pub query: Query,
+    pub pace: Pace,
     /// Empty if the sender has none.
     pub beacon: Vec<u8>,
 }
+
+/// Why the sender wants the hearer's beacon, if it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Query {
+    None,
+    /// The sender has the hearer among its fixed peers, and may not hear its broadcasts.
+    FixedPeer,
+    /// The sender has just started, or has missed a resting beacon.
+    Probe,
+}
+
+/// How soon the sender will announce again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    Quick,
+    Resting,
+    /// Quick, and hearers should be quick too.
+    Vehicle,
+}
+
+/// The query and the pace share a byte, four bits each, as their positions in these lists.
+const QUERIES: [Query; 3] = [Query::None, Query::FixedPeer, Query::Probe];
+const PACES: [Pace; 3] = [Pace::Quick, Pace::Resting, Pace::Vehicle];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Foreign {
@@ -41,8 +64,9 @@ impl Seal {
     }
 
     pub fn close(self, announcement: &Announcement) -> Vec<u8> {
-        let Announcement { sender, wants_answer, beacon } = announcement;
-        let mut bytes = [MAGIC, &[VERSION, u8::from(*wants_answer)], &sender.0.to_le_bytes(), beacon].concat();
+        let Announcement { sender, query, pace, beacon } = announcement;
+        let mut bytes =
+            [MAGIC, &[VERSION, (*pace as u8) << 4 | *query as u8], &sender.0.to_le_bytes(), beacon].concat();
         bytes.extend(self.tag(&bytes));
         bytes
     }
@@ -63,10 +87,12 @@ impl Seal {
         let (tagged, tag) = datagram.split_last_chunk().ok_or(Foreign::Noise)?;
         match tagged.strip_prefix(MAGIC) {
             Some([VERSION, ..]) if *tag != self.tag(tagged) => Err(Foreign::AnotherFleet),
-            Some([VERSION, wants_answer, rest @ ..]) => {
+            Some([VERSION, flags, rest @ ..]) => {
                 let (sender, beacon) = rest.split_first_chunk().ok_or(Foreign::Noise)?;
                 let sender = Address(u64::from_le_bytes(*sender));
-                Ok(Announcement { sender, wants_answer: *wants_answer != 0, beacon: beacon.to_vec() })
+                let query = *QUERIES.get(usize::from(flags & 0xf)).ok_or(Foreign::Noise)?;
+                let pace = *PACES.get(usize::from(flags >> 4)).ok_or(Foreign::Noise)?;
+                Ok(Announcement { sender, query, pace, beacon: beacon.to_vec() })
             }
             Some([version, ..]) if *version != VERSION => Err(Foreign::UnknownVersion(*version)),
             _ => Err(Foreign::Noise),
@@ -92,8 +118,18 @@ mod tests {
     }
 
     #[test]
+    fn every_query_and_pace_opens_as_it_was_sent() {
+        let seal = Seal([1; 32]);
+        for (query, pace) in QUERIES.into_iter().flat_map(|query| PACES.map(|pace| (query, pace))) {
+            let announcement = Announcement { sender: Address(7), query, pace, beacon: Vec::new() };
+            assert_eq!(seal.open(&seal.close(&announcement)), Ok(announcement));
+        }
+    }
+
+    #[test]
     fn only_an_unaltered_announcement_of_the_same_fleet_opens() {
-        let announcement = Announcement { sender: Address(7), wants_answer: true, beacon: b"hub".to_vec() };
+        let announcement =
+            Announcement { sender: Address(7), query: Query::FixedPeer, pace: Pace::Quick, beacon: b"hub".to_vec() };
         let (ours, theirs) = (Seal([1; 32]), Seal([2; 32]));
         let datagram = ours.close(&announcement);
         assert_eq!(ours.open(&datagram), Ok(announcement));

@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use floodline_api::{FailedLink, LinkFailure};
 use floodline_platform::Interface;
 use socket2::{SockRef, Socket};
 use tokio::net::UdpSocket;
@@ -12,21 +13,44 @@ use tokio::time::timeout;
 
 use super::announcement::MAX_BYTES;
 use super::ports;
+use super::thin::ThinNetworks;
 use crate::Config;
 use crate::joining::{ANSWER, KNOCK};
 
 /// The interfaces are listed afresh each time, so one that has just come up is used at once. None `allowed` means all.
-pub fn networks(allowed: &[String]) -> io::Result<Vec<Interface>> {
+fn networks(allowed: &[String]) -> io::Result<Vec<Interface>> {
     let mut interfaces = floodline_platform::interfaces()?;
     interfaces.retain(|it| it.can_broadcast() && (allowed.is_empty() || allowed.contains(&it.name)));
     Ok(interfaces)
 }
 
-pub fn send_to_everyone(socket: &UdpSocket, datagram: &[u8], config: &Config) {
-    for network in networks(&config.interfaces).unwrap_or_default() {
-        // This fails when a network has just gone, and there is nothing to be done about that.
-        let _ = without_blocking(socket, |socket| network.broadcast(socket, datagram, config.discovery_port));
+/// Fails unless the datagram was sent on some network. Loopback counts as one only if the settings name it.
+pub fn send_to_everyone(
+    socket: &UdpSocket,
+    datagram: &[u8],
+    config: &Config,
+    thin_networks: &ThinNetworks,
+) -> Result<(), FailedLink> {
+    let refused = |interface: Option<&Interface>, error: io::Error| FailedLink {
+        peer: interface.map(|interface| interface.name.clone()),
+        cause: LinkFailure::NoBroadcast,
+        detail: Some(error.to_string()),
+    };
+    let are_named = !config.interfaces.is_empty();
+    let mut outcome = Err(match are_named {
+        true => FailedLink { peer: Some(config.interfaces.join(", ")), cause: LinkFailure::NoInterface, detail: None },
+        false => FailedLink { peer: None, cause: LinkFailure::NoNetwork, detail: None },
+    });
+    for network in networks(&config.interfaces).map_err(|error| refused(None, error))? {
+        let sent = match !are_named && thin_networks.is_thin(&network) {
+            true => Ok(()),
+            false => without_blocking(socket, |socket| network.broadcast(socket, datagram, config.discovery_port)),
+        };
+        if are_named || !network.address.is_loopback() {
+            outcome = outcome.or(sent.map_err(|error| refused(Some(&network), error)));
+        }
     }
+    outcome
 }
 
 pub fn send(socket: &UdpSocket, datagram: &[u8], to: SocketAddr) -> io::Result<()> {
@@ -69,7 +93,8 @@ impl<'a> Knocker<'a> {
 
     /// Returns those that answer within `patience`.
     pub async fn knock(&self, patience: Duration) -> BTreeSet<SocketAddr> {
-        send_to_everyone(&self.socket, KNOCK, self.config);
+        // If this fails, no shelter answers, and the caller says so.
+        let _ = send_to_everyone(&self.socket, KNOCK, self.config, &ThinNetworks::default());
         let mut shelters = BTreeSet::new();
         let listen = async {
             loop {

@@ -9,6 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+use super::thin::ThinNetworks;
 use super::{Report, Reporter, thin};
 use crate::{Handle, joining};
 
@@ -16,7 +17,7 @@ use crate::{Handle, joining};
 const MAX_WAITING: usize = 256;
 const WAIT_AT_MOST: Duration = Duration::from_secs(60);
 
-pub(super) async fn answer(listener: TcpListener, reporter: Reporter, handle: Handle) {
+pub(super) async fn answer(listener: TcpListener, reporter: Reporter, handle: Handle, thin_networks: ThinNetworks) {
     let mut waiting: VecDeque<JoinHandle<_>> = VecDeque::new();
     loop {
         match listener.accept().await {
@@ -25,8 +26,8 @@ pub(super) async fn answer(listener: TcpListener, reporter: Reporter, handle: Ha
                 if waiting.len() >= MAX_WAITING {
                     waiting.pop_front().inspect(|oldest| oldest.abort());
                 }
-                waiting
-                    .push_back(tokio::spawn(timeout(WAIT_AT_MOST, let_in(stream, reporter.clone(), handle.clone()))));
+                let letting_in = let_in(stream, reporter.clone(), handle.clone(), thin_networks.clone());
+                waiting.push_back(tokio::spawn(timeout(WAIT_AT_MOST, letting_in)));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a link");
@@ -36,13 +37,13 @@ pub(super) async fn answer(listener: TcpListener, reporter: Reporter, handle: Ha
     }
 }
 
-async fn let_in(stream: TcpStream, reporter: Reporter, handle: Handle) -> io::Result<()> {
+async fn let_in(stream: TcpStream, reporter: Reporter, handle: Handle, thin_networks: ThinNetworks) -> io::Result<()> {
     let mut first = [0];
     match (stream.peek(&mut first).await?, first) {
         (0, _) => {}
         (_, [joining::GREETING]) => handle.reception.receive(stream, &handle).await?,
         (_, [thin::tcp::GREETING]) if handle.claims().role == Role::Shelter => {
-            thin::tcp::accept(stream, reporter).await?
+            thin::tcp::accept(stream, reporter, &thin_networks).await?
         }
         _ => reporter.report(Report::Accepted(stream)).await,
     }

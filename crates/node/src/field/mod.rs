@@ -1,7 +1,9 @@
 //! The real surroundings: the system's clocks, beacons over UDP, and links over TCP.
 
 mod announcement;
+mod announcer;
 mod broadcast;
+mod cadence;
 mod discovery;
 mod door;
 mod earshot;
@@ -15,6 +17,7 @@ mod thin;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use floodline_disk::DiskError;
@@ -24,7 +27,10 @@ use tokio::net::TcpStream;
 use tokio::runtime;
 use tokio::sync::{mpsc, watch};
 
+use self::announcement::Seal;
+use self::announcer::Announcer;
 pub use self::broadcast::Knocker;
+use self::cadence::{Cadence, TrafficMeter};
 use self::discovery::Discovery;
 use self::earshot::InRange;
 pub use self::link::CHUNK;
@@ -78,6 +84,9 @@ pub struct Field {
     members_in_range: watch::Receiver<BTreeSet<HubTag>>,
     /// The hosts whose beacons stop being heard.
     silenced: tokio::sync::broadcast::Sender<IpAddr>,
+    /// Tells discovery which devices to watch closely.
+    dialled: mpsc::UnboundedSender<Address>,
+    traffic: TrafficMeter,
     links: BTreeMap<Serial, (LinkId, Link)>,
     serials: HashMap<LinkId, Serial>,
     last_serial: Serial,
@@ -95,13 +104,26 @@ impl Field {
         let reporter = Reporter { reports: sender, bell: handle.bell.clone() };
         let (beacon, silenced) = (watch::Sender::new(None), tokio::sync::broadcast::Sender::new(64));
         let hub_tag = watch::Sender::new(None);
-        let (beacons, memberships) = (beacon.subscribe(), hub_tag.subscribe());
-        let discovery = Discovery::new(config, handle.clone(), own, shared, beacons, memberships, silenced.clone());
+        let cadence = Cadence::new(handle.claims().role.is_vehicle(), Instant::now().into());
+        let thin_networks = thin::ThinNetworks::of(config);
+        let announcer = Announcer {
+            socket: Arc::new(own),
+            config: Arc::new(config.clone()),
+            seal: Seal::of(handle.fleet()),
+            name: Address(u64::from_le_bytes(crate::random())),
+            beacon: beacon.subscribe(),
+            cadence: cadence.clone(),
+            reachability: handle.reachability.clone(),
+            thin_networks: thin_networks.clone(),
+        };
+        handle.reachability.watch(config, Instant::now().into());
+        let discovery = Discovery::new(announcer, handle.clone(), shared, hub_tag.subscribe(), silenced.clone());
+        let (dialled, dials) = mpsc::unbounded_channel();
         let (in_range, members_in_range) = (discovery.in_range(), discovery.members_in_range());
-        handle.spawn_vital(discovery.run());
-        handle.spawn_vital(door::answer(listener, reporter.clone(), handle.clone()));
+        handle.spawn_vital(discovery.run(dials));
+        handle.spawn_vital(door::answer(listener, reporter.clone(), handle.clone(), thin_networks.clone()));
         for link in &config.thin_links {
-            handle.spawn_vital(thin::maintain(link.clone(), reporter.clone()));
+            handle.spawn_vital(thin::maintain(link.clone(), reporter.clone(), thin_networks.clone()));
         }
         Ok(Self {
             started: Instant::now(),
@@ -115,6 +137,8 @@ impl Field {
             hub_tag,
             members_in_range,
             silenced,
+            dialled,
+            traffic: TrafficMeter::new(cadence),
             links: BTreeMap::new(),
             serials: HashMap::new(),
             last_serial: Serial::default(),
@@ -149,7 +173,10 @@ impl Field {
             Report::Link(serial, report) => {
                 let Some(&mut (id, ref mut link)) = self.links.get_mut(&serial) else { return };
                 match report {
-                    link::Report::Received(bytes) => replica.begin_receiving(id, &bytes),
+                    link::Report::Received(bytes) => {
+                        self.traffic.count(bytes.len());
+                        replica.begin_receiving(id, &bytes);
+                    }
                     link::Report::Room => link.has_room = true,
                     link::Report::Closed => {
                         self.close(id);
@@ -200,6 +227,7 @@ impl Surroundings for Field {
             Action::Beacon(beacon) => drop(self.beacon.send_replace(beacon)),
             Action::HubTag(hub_tag) => _ = self.hub_tag.send_replace(hub_tag),
             Action::Dial { link, address } => {
+                let _ = self.dialled.send(address);
                 let routes = self.in_range.borrow().get(&address).map(|peer| peer.routes.clone());
                 match routes {
                     Some(routes) => self.open(link, link::End::Dial(routes)),
@@ -224,6 +252,7 @@ impl Surroundings for Field {
                 link.has_bytes = !bytes.is_empty();
                 chunk.extend(bytes);
             }
+            self.traffic.count(chunk.len());
             link.send(chunk);
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! Whether the `peers` and `interfaces` in the configuration work. The replica knows only of devices that it can hear,
+//! Whether broadcasts and the `peers` in the configuration work. The replica knows only of devices that it can hear,
 //! so these failures are added to its status.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,6 @@ use std::time::Duration;
 use floodline_api::{FailedLink, LinkFailure};
 use tokio::time::Instant;
 
-use super::broadcast;
 use crate::Config;
 
 /// A peer is asked every second, so this allows for a few lost datagrams and a satellite's round trip.
@@ -31,8 +30,8 @@ struct FixedPeer {
 #[derive(Default)]
 struct State {
     peers: BTreeMap<String, FixedPeer>,
-    /// Empty if the device does not broadcast, or does so on all of them.
-    interfaces: Vec<String>,
+    /// Why the last broadcast was not sent.
+    broadcast_failure: Option<FailedLink>,
 }
 
 /// Clones share their state.
@@ -48,7 +47,7 @@ impl Reachability {
         let unheard = || FixedPeer { addresses: BTreeSet::new(), answer_due: now + FIRST_ANSWER_WITHIN, error: None };
         *self.state() = State {
             peers: config.peers.iter().map(|peer| (peer.clone(), unheard())).collect(),
-            interfaces: if config.discovery { config.interfaces.clone() } else { Vec::new() },
+            broadcast_failure: None,
         };
     }
 
@@ -73,6 +72,23 @@ impl Reachability {
         is_fixed
     }
 
+    pub(super) fn has_answered_since(&self, peer: &str, asked: Instant) -> bool {
+        self.state().peers.get(peer).is_some_and(|peer| peer.answer_due >= asked + FIXED_SILENCE)
+    }
+
+    /// The Android app reads `discovery` from the log, for its notification.
+    pub(super) fn note_broadcast(&self, failure: Option<FailedLink>) {
+        if std::mem::replace(&mut self.state().broadcast_failure, failure.clone()) == failure {
+            return;
+        }
+        match failure {
+            Some(FailedLink { cause, detail, .. }) => {
+                tracing::warn!(discovery = "failing", ?cause, detail, "this device cannot announce itself");
+            }
+            None => tracing::info!(discovery = "working", "this device can announce itself again"),
+        }
+    }
+
     pub fn failed_links(&self, now: Instant) -> Vec<FailedLink> {
         let state = self.state();
         let silent = state.peers.iter().filter_map(|(name, peer)| {
@@ -85,14 +101,7 @@ impl Reachability {
             };
             Some(FailedLink { peer: Some(name.clone()), cause, detail })
         });
-        let has_no_interface =
-            !state.interfaces.is_empty() && broadcast::networks(&state.interfaces).unwrap_or_default().is_empty();
-        let no_interface = has_no_interface.then(|| FailedLink {
-            peer: Some(state.interfaces.join(", ")),
-            cause: LinkFailure::NoInterface,
-            detail: None,
-        });
-        no_interface.into_iter().chain(silent).collect()
+        state.broadcast_failure.clone().into_iter().chain(silent).collect()
     }
 }
 

@@ -1,6 +1,7 @@
 //! Connecting thin links, over TCP or a serial device. Discovery plays no part in them: it would fill the link.
 
 mod arq;
+mod networks;
 mod serial;
 pub(super) mod tcp;
 
@@ -11,6 +12,7 @@ use floodline_replica::LinkClass;
 use tokio::io::DuplexStream;
 use tokio::time::{Instant, sleep};
 
+pub use self::networks::ThinNetworks;
 use super::{Report, Reporter};
 use crate::config::ThinLink;
 
@@ -34,12 +36,12 @@ async fn hand_over(reporter: &Reporter, class: LinkClass, is_dialler: bool) -> D
 }
 
 /// Keeps one of the settings' thin links connected, for as long as the device runs.
-pub(super) async fn maintain(link: ThinLink, reporter: Reporter) {
+pub(super) async fn maintain(link: ThinLink, reporter: Reporter, networks: ThinNetworks) {
     let mut wait = RECONNECT_AFTER.0;
     loop {
         let began = Instant::now();
         let outcome = match (&link.peer, &link.serial) {
-            (Some(peer), _) => tcp::dial(peer, link.class(), &reporter).await,
+            (Some(peer), _) => tcp::dial(peer, link.class(), &reporter, &networks).await,
             (None, Some(path)) => serial::run(path, link.baud, link.class(), &reporter).await,
             (None, None) => Err(io::Error::other("it has neither `peer` nor `serial`")),
         };

@@ -8,9 +8,10 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
 use tokio::net::TcpStream;
 
+use super::ThinNetworks;
 use crate::config::LEAST_BITS_PER_S;
 use crate::field::Reporter;
-use crate::field::discovery::look_up;
+use crate::field::announcer::look_up;
 
 /// The first byte of the connection. An ordinary link begins with the wire version.
 pub const GREETING: u8 = 0xe2;
@@ -19,20 +20,27 @@ const PROBE_AFTER: Duration = Duration::from_secs(300);
 const PROBE_AGAIN: Duration = Duration::from_secs(60);
 const PROBES: u32 = 5;
 
-pub(super) async fn dial(peer: &str, class: LinkClass, reporter: &Reporter) -> io::Result<()> {
-    let mut socket = TcpStream::connect(&look_up(peer.into()).await?[..]).await?;
+pub(super) async fn dial(peer: &str, class: LinkClass, reporter: &Reporter, networks: &ThinNetworks) -> io::Result<()> {
+    let addresses = look_up(peer.into()).await?;
+    addresses.iter().for_each(|address| networks.note_peer(address.ip(), true));
+    let mut socket = TcpStream::connect(&addresses[..]).await?;
     let usable = class.usable_bits_per_s() as u32;
     socket.write_all(&[&[GREETING][..], &usable.to_be_bytes()].concat()).await?;
     carry(socket, class, true, reporter).await
 }
 
 /// Takes a connection whose first byte, which is still unread, is `GREETING`.
-pub(in crate::field) async fn accept(mut socket: TcpStream, reporter: Reporter) -> io::Result<()> {
+pub(in crate::field) async fn accept(
+    mut socket: TcpStream,
+    reporter: Reporter,
+    networks: &ThinNetworks,
+) -> io::Result<()> {
     socket.read_u8().await?;
     let class = LinkClass { bits_per_s: socket.read_u32().await?, bytes_per_day: None };
     if class.usable_bits_per_s() < LEAST_BITS_PER_S {
         return Err(io::ErrorKind::InvalidData.into());
     }
+    networks.note_peer(socket.peer_addr()?.ip(), false);
     // The replica bounds the links that have not proved who they are, and this task ends with its link.
     tokio::spawn(async move { carry(socket, class, false, &reporter).await });
     Ok(())
