@@ -1,0 +1,94 @@
+package org.floodline;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import android.content.Context;
+import java.io.BufferedReader;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TimeZone;
+
+/** The `floodline` program that is packed in the app, and its data folder. Commands block until they end. */
+final class Program {
+    private final File executable;
+    private final File temporaryFolder;
+    /** Android neither backs this folder up nor moves it to a new phone, so the device's key stays on one device. */
+    private final File home;
+
+    Program(Context context) {
+        executable = new File(context.getApplicationInfo().nativeLibraryDir, "libfloodline.so");
+        temporaryFolder = context.getCacheDir();
+        home = context.getNoBackupFilesDir();
+    }
+
+    boolean hasJoined() {
+        // The program mends either copy of the key from the other.
+        return new File(dataFolder(), "device.key").exists() || new File(dataFolder(), "spare.key").exists();
+    }
+
+    boolean hasPassword() {
+        return passwordMarker().exists();
+    }
+
+    /** The shelter is found by broadcast if its address is empty. */
+    void join(String code, String name, String shelterAddress) throws IOException, InterruptedException {
+        if (shelterAddress.isEmpty()) {
+            run("", "join", "--name=" + name, "--", code);
+        } else {
+            run("", "join", "--name=" + name, "--at=" + shelterAddress, "--", code);
+        }
+    }
+
+    /** The node must be running. */
+    void setPassword(String name, String password) throws IOException, InterruptedException {
+        run(password + "\n", "staff", "--", name);
+        passwordMarker().createNewFile();
+    }
+
+    Process start(String... arguments) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(executable.getPath());
+        command.addAll(Arrays.asList(arguments));
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment().put("FLOODLINE_DATA", dataFolder().getPath());
+        builder.environment().put("HOME", home.getPath());
+        builder.environment().put("TMPDIR", temporaryFolder.getPath());
+        builder.environment().put("TZ", TimeZone.getDefault().getID());
+        return builder.start();
+    }
+
+    static BufferedReader outputOf(Process process) {
+        return new BufferedReader(new InputStreamReader(process.getInputStream(), UTF_8));
+    }
+
+    /** If the command fails, the exception has the first line of its message. */
+    private void run(String input, String... arguments) throws IOException, InterruptedException {
+        Process process = start(arguments);
+        try (BufferedReader output = outputOf(process)) {
+            try (OutputStream stream = process.getOutputStream()) {
+                stream.write(input.getBytes(UTF_8));
+            }
+            // These commands print only a few lines, which fit in the pipe.
+            int status = process.waitFor();
+            if (status != 0) {
+                String line = output.readLine();
+                throw new IOException(line == null ? "exit status " + status : line.replaceFirst("^error: ", ""));
+            }
+        } finally {
+            process.destroy();
+        }
+    }
+
+    private File dataFolder() {
+        return new File(home, "device");
+    }
+
+    private File passwordMarker() {
+        return new File(home, "has-password");
+    }
+}
