@@ -41,6 +41,8 @@ pub enum StartError {
     ThinLinkNeedsShelter,
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
+    #[error("cannot make a timer: {0}")]
+    Timer(io::Error),
 }
 
 impl StartError {

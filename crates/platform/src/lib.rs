@@ -6,6 +6,7 @@
 use std::io;
 use std::path::Path;
 
+mod deadline;
 mod interfaces;
 #[cfg(any(target_os = "linux", target_os = "android"))]
 mod linux;
@@ -15,6 +16,7 @@ mod system;
 #[cfg(test)]
 mod tests;
 
+pub use deadline::DeadlineTimer;
 pub use interfaces::{Interface, interfaces, send_to};
 pub use system::files::{file_id, open_folder_lock, read_at, read_exact_at, sync_folder, write_all_at};
 pub use system::pinned::PinnedFolder;

@@ -26,7 +26,7 @@ fn a_folder_has_one_lock() {
     let [first, second] = [(); 2].map(|()| open_folder_lock(folder.path()).unwrap());
     first.try_lock().unwrap();
     assert!(matches!(second.try_lock(), Err(TryLockError::WouldBlock)));
-    first.unlock().unwrap();
+    drop(first);
     second.try_lock().unwrap();
 }
 

@@ -6,6 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use floodline_fleet::Role;
+use floodline_platform::DeadlineTimer;
 use floodline_replica::{Address, HubTag};
 use tokio::net::UdpSocket;
 use tokio::sync::{broadcast, mpsc, watch};
@@ -92,7 +93,7 @@ impl Discovery {
     }
 
     /// `dialled` brings each address that this device dials.
-    pub async fn run(mut self, mut dialled: mpsc::UnboundedReceiver<Address>) {
+    pub async fn run(mut self, mut dialled: mpsc::UnboundedReceiver<Address>, mut timer: DeadlineTimer) {
         loop {
             let (expiry, membership_expiry) = (self.earshot.next_deadline(), self.memberships.next_expiry());
             // Datagrams come first, so that a device that was frozen does not take its own silence for others'.
@@ -104,7 +105,7 @@ impl Discovery {
                     self.earshot.note_dialled(address);
                     false
                 }
-                () = sleep_until(expiry.unwrap_or_else(Instant::now)), if expiry.is_some() => self.review_silence(),
+                () = timer.wait(expiry) => self.review_silence(),
                 () = sleep_until(membership_expiry.unwrap_or_else(Instant::now)), if membership_expiry.is_some() => {
                     self.report_memberships();
                     false

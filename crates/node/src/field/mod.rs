@@ -120,7 +120,7 @@ impl Field {
         let discovery = Discovery::new(announcer, handle.clone(), shared, hub_tag.subscribe(), silenced.clone());
         let (dialled, dials) = mpsc::unbounded_channel();
         let (in_range, members_in_range) = (discovery.in_range(), discovery.members_in_range());
-        handle.spawn_vital(discovery.run(dials));
+        handle.spawn_vital(discovery.run(dials, floodline_platform::DeadlineTimer::new().map_err(StartError::Timer)?));
         handle.spawn_vital(door::answer(listener, reporter.clone(), handle.clone(), thin_networks.clone()));
         for link in &config.thin_links {
             handle.spawn_vital(thin::maintain(link.clone(), reporter.clone(), thin_networks.clone()));
