@@ -126,11 +126,7 @@ fn a_drive_that_fills_up_below_the_cap_fails_writes_and_keeps_the_rest() {
     let mut site = Site::with(&["desk,shelter,North"]);
     // The limit on a file's size stands in for a full drive, which would take root to make.
     let mut limited = Command::new("sh");
-    limited.args([
-        "-c",
-        "trap '' XFSZ; ulimit -f 4000; exec \"$0\" serve --data \"$1\"",
-        env!("CARGO_BIN_EXE_floodline"),
-    ]);
+    limited.args(["-c", "trap '' XFSZ; ulimit -f 4000; exec \"$0\" serve --data \"$1\"", &crate::site::program()]);
     limited.arg(site.path("devices/desk"));
     site.serve_by("desk", limited);
     let (records, complaint) = write_until_refused(&site, "desk");

@@ -60,7 +60,7 @@ impl Site {
     }
 
     pub fn command(&self, device: &str, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_floodline"));
+        let mut command = Command::new(program());
         command.args(shlex::split(line).unwrap()).current_dir(self.folder.path()).env_clear();
         command.env("HOME", self.folder.path()).env("FLOODLINE_DATA", format!("devices/{device}"));
         command
@@ -190,4 +190,9 @@ pub fn in_own_network(script: &str) -> bool {
     let printed = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && printed.contains("1 passed"), "{printed}");
     false
+}
+
+/// The program under test. `scripts/check-release` gives another, such as the aarch64 one under qemu.
+pub fn program() -> String {
+    std::env::var("FLOODLINE_TEST_PROGRAM").unwrap_or_else(|_| env!("CARGO_BIN_EXE_floodline").into())
 }

@@ -109,7 +109,7 @@ fn verify_changes_nothing_and_passes_no_folder_that_cannot_be_served() {
 fn serve_limited(site: &mut Site, device: &str, sectors: &str) -> String {
     let script = format!("echo $$ > pid; trap '' XFSZ; ulimit -S -f {sectors}; exec \"$0\" serve");
     let mut limited = Command::new("sh");
-    limited.args(["-c", &script, env!("CARGO_BIN_EXE_floodline")]).current_dir(site.path(""));
+    limited.args(["-c", &script, &crate::site::program()]).current_dir(site.path(""));
     limited.env("FLOODLINE_DATA", format!("devices/{device}"));
     site.serve_by(device, limited);
     fs::read_to_string(site.path("pid")).unwrap().trim().into()
