@@ -31,6 +31,11 @@ pub trait Surroundings: Send {
         false
     }
 
+    /// Whether `act` does nothing with `Staged` and `News`. A turn that has no other output then needs no sync.
+    fn ignores_events(&self) -> bool {
+        false
+    }
+
     /// How many numbered calls this turn must wait for. Only the lab numbers its calls.
     fn calls_due(&self) -> usize {
         0

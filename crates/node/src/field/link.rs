@@ -15,12 +15,9 @@ use tokio::sync::{Notify, broadcast, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
+use super::lookahead::{CHUNK, Lookahead};
 use super::{Reporter, Serial, pace, patience};
 
-/// 65 ms of a 2 Mbps link.
-pub const CHUNK: usize = 16 * 1024;
-/// Enough to keep 2 Mbps busy over a satellite's round trip, once the kernel has doubled it.
-const SEND_BUFFER: usize = 96 * 1024;
 const CONNECT_WITHIN: Duration = Duration::from_secs(4);
 /// The head start that each of a device's routes has over the next.
 const NEXT_ROUTE_AFTER: Duration = Duration::from_millis(250);
@@ -33,14 +30,15 @@ pub enum End {
 
 pub enum Report {
     Received(Vec<u8>),
-    /// The socket wants another chunk.
-    Room,
+    /// The socket wants another chunk, of up to this length.
+    Room(usize),
     Closed,
 }
 
 /// The replica's thread's side. Dropping it closes the connection.
 pub struct Link {
-    pub has_room: bool,
+    /// The length of the chunk that the socket is waiting for, or zero.
+    pub room: usize,
     pub has_bytes: bool,
     chunks: mpsc::Sender<Vec<u8>>,
     task: AbortHandle,
@@ -55,12 +53,12 @@ impl Link {
             }
             reporter.report(super::Report::Link(serial, Report::Closed)).await;
         });
-        Self { has_room: true, has_bytes: true, chunks, task: task.abort_handle() }
+        Self { room: CHUNK, has_bytes: true, chunks, task: task.abort_handle() }
     }
 
     pub fn send(&mut self, chunk: Vec<u8>) {
         if !chunk.is_empty() {
-            self.has_room = false;
+            self.room = 0;
             // The one place in the queue is free, or else the link has ended and is about to say so.
             let _ = self.chunks.try_send(chunk);
         }
@@ -87,15 +85,25 @@ async fn carry(
         End::Thin(stream) => return carry_thin(stream, chunks, serial, reporter).await,
     };
     stream.set_nodelay(true)?;
-    SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER)?;
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    SockRef::from(&stream).set_tcp_notsent_lowat(CHUNK as u32)?;
+    limit_unsent(&stream, CHUNK)?;
     tokio::select! {
         ended = read(&stream, &spoken, &arrived, serial, reporter) => ended,
         ended = write(&stream, chunks, [&written, &spoken], serial, reporter) => ended,
         Err(error) = patience::watch(&stream, &written, &arrived, silenced) => Err(error),
         never = pace::keep_sending(&stream) => match never {},
     }
+}
+
+/// The kernel sizes the buffer for the bytes in flight. A fixed one would cap the rate at its size in each round trip.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn limit_unsent(stream: &TcpStream, chunk: usize) -> io::Result<()> {
+    SockRef::from(stream).set_tcp_notsent_lowat(chunk as u32)
+}
+
+/// Here one buffer also holds the bytes in flight, so it has room for a round trip of about a third of a second.
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+fn limit_unsent(stream: &TcpStream, chunk: usize) -> io::Result<()> {
+    SockRef::from(stream).set_send_buffer_size(6 * chunk)
 }
 
 /// The task at the stream's other end has the socket or the serial device, and its timeouts.
@@ -117,7 +125,7 @@ async fn carry_thin(
     let write = async {
         while let Some(chunk) = chunks.recv().await {
             writer.write_all(&chunk).await?;
-            reporter.report(super::Report::Link(serial, Report::Room)).await;
+            reporter.report(super::Report::Link(serial, Report::Room(CHUNK))).await;
         }
         Ok(())
     };
@@ -180,6 +188,7 @@ async fn write(
     serial: Serial,
     reporter: &Reporter,
 ) -> io::Result<()> {
+    let (mut lookahead, mut room) = (Lookahead::begin(), CHUNK);
     while let Some(chunk) = chunks.recv().await {
         to_tell.into_iter().for_each(Notify::notify_one);
         let mut rest = chunk.as_slice();
@@ -191,7 +200,10 @@ async fn write(
                 Err(error) => return Err(error),
             }
         }
-        reporter.report(super::Report::Link(serial, Report::Room)).await;
+        if std::mem::replace(&mut room, lookahead.next_chunk(chunk.len())) != room {
+            limit_unsent(stream, room)?;
+        }
+        reporter.report(super::Report::Link(serial, Report::Room(room))).await;
     }
     Ok(())
 }

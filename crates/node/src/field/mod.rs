@@ -8,6 +8,7 @@ mod discovery;
 mod door;
 mod earshot;
 mod link;
+mod lookahead;
 mod memberships;
 mod pace;
 mod patience;
@@ -33,8 +34,8 @@ pub use self::broadcast::Knocker;
 use self::cadence::{Cadence, TrafficMeter};
 use self::discovery::Discovery;
 use self::earshot::InRange;
-pub use self::link::CHUNK;
 use self::link::Link;
+pub use self::lookahead::CHUNK;
 use self::ports::Ports;
 pub use self::reachability::Reachability;
 use crate::{Bell, Config, Handle, StartError, Surroundings};
@@ -177,7 +178,7 @@ impl Field {
                         self.traffic.count(bytes.len());
                         replica.begin_receiving(id, &bytes);
                     }
-                    link::Report::Room => link.has_room = true,
+                    link::Report::Room(room) => link.room = room,
                     link::Report::Closed => {
                         self.close(id);
                         replica.closed(id);
@@ -216,6 +217,10 @@ impl Surroundings for Field {
         self.reporter.bell.ring();
     }
 
+    fn ignores_events(&self) -> bool {
+        true
+    }
+
     fn gives_way(&mut self) -> bool {
         // Whatever rang for this turn still needs one.
         self.reporter.bell.ring();
@@ -245,10 +250,10 @@ impl Surroundings for Field {
     }
 
     fn transmit(&mut self, replica: &mut Replica) -> Result<(), DiskError> {
-        for (id, link) in self.links.values_mut().filter(|(_, link)| link.has_bytes && link.has_room) {
+        for (id, link) in self.links.values_mut().filter(|(_, link)| link.has_bytes && link.room > 0) {
             let mut chunk = Vec::new();
-            while link.has_bytes && chunk.len() < CHUNK / 2 {
-                let bytes = replica.transmit(*id, CHUNK - chunk.len())?;
+            while link.has_bytes && chunk.len() < link.room / 2 {
+                let bytes = replica.transmit(*id, link.room - chunk.len())?;
                 link.has_bytes = !bytes.is_empty();
                 chunk.extend(bytes);
             }
