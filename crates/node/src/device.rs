@@ -11,6 +11,7 @@ use floodline_replica::{Action, Options, Replica, Ticket};
 use floodline_store::{IntactRows, OpenError, Store};
 use tokio::sync::{broadcast, mpsc};
 
+use crate::group_commit::GroupCommit;
 use crate::handle::{AfterSync, Answer, Errand};
 use crate::recovery::StoreFolder;
 use crate::unsaved::{Unsaved, restore_notices};
@@ -196,16 +197,17 @@ impl Device {
     fn serve(&mut self, mut store: Store, unsaved: &mut Unsaved) -> Result<(), DiskError> {
         unsaved.apply_to(&mut store);
         restore_notices(&self.folder.path, &mut store).map_err(|error| failure_of(error.into()))?;
-        let (mut replica, mut clients) = (self.open_replica(Box::new(store), false)?, Clients::default());
+        let commits = GroupCommit::default();
+        let (mut replica, mut clients) = (self.open_replica(Box::new(commits.over(store)), false)?, Clients::default());
         std::mem::take(unsaved).lower_flag(&self.folder.path, &mut replica).map_err(failure_of)?;
         loop {
-            if let Err(failure) = self.turn(&mut replica, &mut clients) {
+            if let Err(failure) = self.turn(&mut replica, &mut clients, &commits) {
                 self.dismiss(clients, &failure);
                 return Err(failure);
             } else if self.is_stopping {
                 return Ok(());
             }
-            self.bell.wait(self.surroundings.patience(replica.next_wake()));
+            self.bell.wait(self.surroundings.patience(replica.next_wake()).into_iter().chain(commits.due_in()).min());
         }
     }
 
@@ -295,7 +297,7 @@ impl Device {
         clients.work.into_iter().for_each(|tell| tell(Err(failure.clone().into())));
     }
 
-    fn turn(&mut self, replica: &mut Replica, clients: &mut Clients) -> Result<(), DiskError> {
+    fn turn(&mut self, replica: &mut Replica, clients: &mut Clients, commits: &GroupCommit) -> Result<(), DiskError> {
         if self.errands.is_empty() || !self.surroundings.gives_way() {
             self.surroundings.deliver(replica);
         }
@@ -323,9 +325,26 @@ impl Device {
             }
         }
 
-        let actions = replica.poll()?;
+        let actions = if self.surroundings.ignores_events() {
+            let mut actions = commits.putting_off(|| replica.poll())?;
+            actions.retain(|action| self.has_an_audience(action));
+            actions
+        } else {
+            replica.poll()?
+        };
+        if !actions.is_empty() || !clients.work.is_empty() || self.is_stopping {
+            replica.disk().commit()?;
+        }
         self.act(actions, clients);
         self.surroundings.transmit(replica)
+    }
+
+    fn has_an_audience(&self, action: &Action) -> bool {
+        match action {
+            Action::Staged { .. } => self.events.receiver_count() > 0,
+            Action::News(_) => self.events.receiver_count() + self.changes.receiver_count() > 0,
+            _ => true,
+        }
     }
 
     /// The disk has been synced.

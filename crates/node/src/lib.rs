@@ -13,6 +13,7 @@ mod device;
 pub mod driven;
 mod field;
 mod folder;
+mod group_commit;
 mod handle;
 mod http;
 mod joining;

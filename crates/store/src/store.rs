@@ -153,6 +153,11 @@ impl Store {
         Ok(self.committed(&OWNER_KEY)?.is_some())
     }
 
+    /// Whether it has met an error, which the next commit will report.
+    pub fn has_failed(&self) -> bool {
+        self.failure.get().is_some() || self.undecodable.as_ref().is_some_and(|keys| !keys.borrow().is_empty())
+    }
+
     pub(crate) fn fold(&self) -> Result<(), DiskError> {
         self.engine.fold(Folding::InPlace)
     }
