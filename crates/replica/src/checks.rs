@@ -52,6 +52,10 @@ impl Checks {
         Self(Some((0..SHARDS).map(shard).collect()))
     }
 
+    pub(crate) fn is_shared(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// Runs `check`, unless it has passed before on the same `input`.
     pub(crate) fn once<T: Any + Send + Sync, E>(
         &self,

@@ -227,9 +227,9 @@ impl BodyStore {
     ) -> Result<Vec<(u32, UpdateId, Body)>, Fault> {
         let bundle = decode::<Bundle>(bytes).filter(|bundle| bundle.body_range == body_range).ok_or(Fault::Garbled)?;
         let mut announced = Vec::new();
-        let known = log.visit(disk, body_range.span, |n, update| {
-            announced
-                .extend(update.body.filter(|_| body_range.lane.carries(update)).map(|digest| (n, update.id, digest)));
+        let known = log.visit_stubs(disk, body_range.span, |n, stub| {
+            let is_in_lane = (stub.lane == Lane::Creates) == (body_range.lane == Lane::Creates);
+            announced.extend(stub.body.filter(|_| is_in_lane).map(|digest| (n, stub.id, digest)));
         });
         if known { bundle.verify(membership, announced) } else { Err(Fault::Forged) }
     }

@@ -142,7 +142,7 @@ impl Log {
         disk.delete(Table::Segments, &last.to_be_bytes());
         self.items.remove(&last);
         self.by_end.remove(&end);
-        self.close_segment();
+        self.close_segments();
     }
 
     /// The parts of a span, which the vector includes, whose summaries are still on the disk.
@@ -192,6 +192,6 @@ impl Log {
             self.by_end.remove(&Position { stream: item.span.stream, n: item.span.last });
             self.touched.get_mut().remove(&offset);
         }
-        self.close_segment();
+        self.close_segments();
     }
 }

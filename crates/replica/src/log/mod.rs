@@ -11,6 +11,7 @@ mod entry;
 mod floor;
 pub(crate) mod forks;
 pub(crate) mod indexed;
+mod outlines;
 mod past;
 mod segment;
 mod since;
@@ -34,6 +35,7 @@ pub(crate) use self::deltas::{Deltas, delta_header};
 pub(crate) use self::edition::{Draft, MAX_CUT_SPANS, header_for, may_witness};
 pub(crate) use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, Write};
 pub(crate) use self::floor::Base;
+use self::outlines::Outlines;
 pub(crate) use self::segment::{Sealed, Segment};
 use self::since::Touched;
 pub(crate) use self::verifying::{Verification, Verifying};
@@ -169,6 +171,7 @@ pub(crate) struct Log {
     version: u64,
     /// The segment opened last, since its bundles tend to come together.
     opened: RefCell<Option<(Offset, Arc<Segment>)>>,
+    outlines: RefCell<Outlines>,
     /// For the segments that have been looked through for some record's updates.
     touched: RefCell<BTreeMap<Offset, Touched>>,
 }
@@ -304,6 +307,9 @@ impl Log {
     ) -> Result<Vec<&'a Arc<Update>>, Fault> {
         let (offset, new) = self.store_item(disk, segment, Form::Sealed, bytes.len(), membership)?;
         disk.put(Table::Segments, &offset.to_be_bytes(), bytes);
+        if segment.cut.is_empty() {
+            self.outline(disk, offset, segment.updates.iter().map(Arc::as_ref));
+        }
         self.deltas.note(&self.checks, segment.span, bytes);
         Ok(new)
     }
@@ -422,6 +428,7 @@ impl Log {
         let Some(mut item_row) = merged else { return };
         item_row.item = Item { sealed: true, bytes: bytes.len() as u32, ..item_row.item };
         disk.put(Table::Segments, &offsets[0].to_be_bytes(), bytes);
+        self.outline(disk, offsets[0], entries.iter().map(|entry| &entry.write.update));
         self.deltas.note(&self.checks, item_row.item.span, bytes);
         disk.save(Table::Items, &offsets[0].to_be_bytes(), &item_row);
         self.by_end.insert(Position { stream: item_row.item.span.stream, n: item_row.item.span.last }, offsets[0]);

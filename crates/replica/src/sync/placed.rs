@@ -18,7 +18,7 @@ use crate::{LinkId, Replica};
 /// Somebody's word that this write has this position.
 type Claim = (UpdateId, Position);
 
-/// Those of the claims at whose positions the log has another write. It opens a segment once for each run of positions.
+/// Those of the claims at whose positions the log has another write.
 pub(crate) fn false_positions(
     disk: &dyn Disk,
     log: &IndexedLog,
@@ -31,7 +31,7 @@ pub(crate) fn false_positions(
         let span = Span { last: run[run.len() - 1].1.n, ..run[0].1.into() };
         let mut found = BTreeMap::new();
         for part in log.retained(span).collect::<Vec<_>>() {
-            log.visit(disk, part, |n, update| _ = found.insert(n, update.id));
+            log.visit_stubs(disk, part, |n, stub| _ = found.insert(n, stub.id));
         }
         false_positions
             .extend(run.iter().filter(|(write, position)| found.get(&position.n).is_some_and(|it| it != write)));
