@@ -104,7 +104,14 @@ impl Import {
         bar.finish_and_clear();
         let mut progress: Progress = serde_json::from_reader(io::BufReader::new(report?))?;
         connection.adopt(progress.session.take());
-        output.show(&progress, || plan(&progress))?;
+        // The desk isolates text that may run from right to left, with marks that terminals show as boxes.
+        let [plan, outcome] = [plan(&progress), outcome(&progress)].map(|it| it.replace(['\u{2068}', '\u{2069}'], ""));
+        if progress.dry_run {
+            output.show(&progress, || plan + &outcome + " (a dry run: nothing was written)")?;
+        } else {
+            output.explain(&plan);
+            output.show(&progress, || outcome)?;
+        }
         let questions = progress.layout.iter().flat_map(|layout| &layout.questions);
         match (progress.stopped, questions.map(how_to_answer).collect::<Vec<_>>().join(" and ")) {
             (Some(why), answers) if answers.is_empty() => bail!(why),
@@ -125,25 +132,27 @@ fn how_to_answer(question: &Question) -> String {
     }
 }
 
+fn listed(label: &str, rows: &[BadRow]) -> String {
+    rows.iter().map(|row| format!("{label}line {}: {}\n", row.line, row.reason)).collect()
+}
+
 fn plan(progress: &Progress) -> String {
-    let listed = |label: &str, rows: &[BadRow]| -> String {
-        rows.iter().map(|row| format!("{label}line {}: {}\n", row.line, row.reason)).collect()
-    };
     let mut text = progress.layout.as_ref().map(layout).unwrap_or_default() + &listed("new on ", &progress.additions);
     if !progress.additions.is_empty() && progress.added > progress.additions.len() as u64 {
         text += &format!("and {} more\n", progress.added - progress.additions.len() as u64);
     }
-    text += &(listed("remark on ", &progress.remarks) + &listed("", &progress.bad_rows));
+    text
+}
+
+fn outcome(progress: &Progress) -> String {
+    let mut text = listed("remark on ", &progress.remarks) + &listed("", &progress.bad_rows);
     if progress.disputed > 0 {
         text += &format!(
             "{} of the changes stand as disputes: settle them at the desk, or repeat with --replace\n",
             progress.disputed
         );
     }
-    // The desk isolates text that may run from right to left, with marks that terminals show as boxes.
-    text.replace(['\u{2068}', '\u{2069}'], "")
-        + &counts(progress)
-        + if progress.dry_run { " (a dry run: nothing was written)" } else { "" }
+    text + &counts(progress)
 }
 
 fn layout(Layout { columns, answers, .. }: &Layout) -> String {

@@ -18,6 +18,13 @@ impl Output {
         if self.json { print(&serde_json::to_string(for_programs)?) } else { print(&harmless(&for_people())) }
     }
 
+    /// Tells a person more than the command's result, which programs may be reading from standard output.
+    pub fn explain(self, lines: &str) {
+        if !self.json {
+            eprint!("{}", harmless(lines));
+        }
+    }
+
     pub fn fail(self, error: &anyhow::Error) {
         if !self.json {
             return eprintln!("error: {}", harmless(&error.to_string()));

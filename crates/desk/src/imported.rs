@@ -11,7 +11,7 @@ use floodline_api::{EntryId, IMPORT_KEY, Kind, RESTORED, RecordView, UpdateId, V
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{EXPIRES, Entry, SOURCE_DATE, first_writer, instant};
-use crate::fields::{field, seen};
+use crate::fields::field;
 
 /// The `source_date` of a person's latest version. That of the first stays as the time of "missing".
 pub const LATEST_DATE: &str = "pfif/date";
@@ -123,15 +123,16 @@ impl Imported {
         let is_withdrawn = view.fields.contains_key(REVISED) && instant(&field(view, EXPIRES)) == Some(0);
         let has_own_expiry = view.value(DIGESTS).is_some_and(names_an_expiry);
         let is_retracted = is_withdrawn && view.kind == Some(Kind::Sighting) && has_own_expiry;
+        let (keys, imports) = (view.fields.get(IMPORT_KEY)?, imports_of(view));
         Some(Self {
             is_merged: is_withdrawn && view.kind != Some(Kind::Sighting),
             is_retracted,
-            by_shelter: view.fields.get(IMPORT_KEY)?.iter().all(|value| value.by_shelter),
+            by_shelter: keys.iter().all(|value| value.by_shelter),
             is_pfif: is_pfif(view),
             key: field(view, IMPORT_KEY),
             version: Version::of(view),
-            is_corrected: !is_as_imported(view, "status") || !is_as_imported(view, "place"),
-            is_edited: CORRECTABLE.iter().any(|field| !is_as_imported(view, field)),
+            is_corrected: !is_only_by(view, "status", &imports) || !is_only_by(view, "place", &imports),
+            is_edited: CORRECTABLE.iter().any(|field| !is_only_by(view, field, &imports)),
             came_later: view.fields.contains_key(NEWS) || view.value(CAME_LATER).is_some_and(|it| *it == true),
             person_key: view.value(FOREIGN_PERSON).and_then(|id| Some(import_key(false, id.as_str()?))),
             copy_of: view.value(COPY_OF).and_then(|copy_of| copy_of[0].as_str()?.parse().ok()),
@@ -200,8 +201,11 @@ pub fn imports_of(view: &RecordView) -> Vec<UpdateId> {
 
 /// Whether an import wrote all of this field's values.
 pub fn is_as_imported(view: &RecordView, field: &str) -> bool {
-    let (imports, writers) = (imports_of(view), seen(view, |name| name == field));
-    view.fields.contains_key(IMPORT_KEY) && writers.iter().all(|by| imports.contains(by))
+    view.fields.contains_key(IMPORT_KEY) && is_only_by(view, field, &imports_of(view))
+}
+
+fn is_only_by(view: &RecordView, field: &str, updates: &[UpdateId]) -> bool {
+    view.fields.get(field).into_iter().flatten().filter_map(|value| value.by).all(|by| updates.contains(&by))
 }
 
 impl Entry {

@@ -138,7 +138,8 @@ impl Column {
         let known = headings.chain(self.synonyms.iter().map(|&it| (it, Fit::Synonym)));
         let fit =
             |(known, sure): (&str, Fit)| self.fit_of_words(&known.split([' ', '_']).collect::<Vec<_>>(), heading, sure);
-        known.filter_map(fit).min()
+        // Every row of data is tried as a row of headings, so the first word is checked before anything is split.
+        known.filter(|(known, _)| heading.iter().any(|word| known.starts_with(word))).filter_map(fit).min()
     }
 
     fn fit_of_hashtag(&self, hashtag: &[String]) -> Option<Fit> {

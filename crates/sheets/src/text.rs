@@ -42,7 +42,10 @@ pub fn comparable(text: &str) -> String {
         other => ascii_digit(other),
     };
     let visible = text.chars().filter(|&letter| !is_invisible(letter) && !matches!(letter, '\u{200c}' | '\u{200d}'));
-    let folded: String = visible.nfkc().map(plain).flat_map(char::to_lowercase).collect();
+    let folded: String = match text.is_ascii() {
+        true => visible.map(|letter| letter.to_ascii_lowercase()).collect(),
+        false => visible.nfkc().map(plain).flat_map(char::to_lowercase).collect(),
+    };
     one_line(folded.trim_end().trim_end_matches('.'))
 }
 

@@ -22,10 +22,6 @@ pub fn digest(cell: &str) -> String {
 }
 
 impl<const N: usize> Digests<N> {
-    pub fn of(cells: [impl AsRef<str>; N]) -> Self {
-        Self(cells.map(|cell| digest(cell.as_ref())))
-    }
-
     /// Each concurrent value of a field that holds digests.
     pub fn all_in<'a>(view: &'a RecordView, field: &str) -> impl Iterator<Item = Self> + use<'a, N> {
         view.fields.get(field).into_iter().flatten().filter_map(|value| Self::parse(&text(value.value.get(0)?)))
@@ -33,16 +29,10 @@ impl<const N: usize> Digests<N> {
 
     /// A list, because a summary has room for a longer list than text.
     pub fn to_value(&self) -> Value {
-        vec![self.to_text()].into()
+        vec![format!("v{}", self.0.join("."))].into()
     }
 
-    /// The letter keeps a spreadsheet from taking it for a number.
-    pub fn to_text(&self) -> String {
-        format!("v{}", self.0.join("."))
-    }
-
-    /// Undoes `to_text`.
-    pub fn parse(text: &str) -> Option<Self> {
+    fn parse(text: &str) -> Option<Self> {
         let digests: Vec<_> = text.strip_prefix('v')?.split('.').map(String::from).collect();
         digests.iter().all(|digest| digest.len() <= DIGEST_BYTES).then_some(Self(digests.try_into().ok()?))
     }

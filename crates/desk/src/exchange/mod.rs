@@ -35,11 +35,11 @@ use crate::problem::{Outcome, Problem};
 const MAX_BAD_ROWS: usize = 1000;
 /// This many new entries are listed, which is enough to see that the columns have been read rightly.
 const MAX_ADDITIONS_LISTED: usize = 20;
-/// How many writes an import hands to the device at once, so that they share a commit. It is a quarter of what the
+/// How many writes an import hands to the device at once, so that they share a commit. It is half of what the
 /// device takes in one turn, which leaves room for its other clients.
-const BATCH: usize = 64;
+const BATCH: usize = 128;
 /// How far reading may run ahead of writing.
-const ROWS_AHEAD: usize = 64;
+const ROWS_AHEAD: usize = BATCH;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]

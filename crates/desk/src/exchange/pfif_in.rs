@@ -63,6 +63,8 @@ struct People<'a> {
     /// The people whom this file has added.
     added: BTreeSet<RecordId>,
     batch: Vec<Planned>,
+    /// The keys of the elements at hand that have never been imported, and that have not had their turn yet.
+    unknown: BTreeSet<String>,
 }
 
 /// What an element needs written, and what that makes of it.
@@ -74,9 +76,16 @@ struct Planned {
 }
 
 pub async fn import(import: &Import, mut elements: Receiver<Outcome<Element>>) -> Outcome<()> {
-    let mut people = People { import, unwritten: BTreeMap::new(), added: BTreeSet::new(), batch: Vec::new() };
+    let mut people = People {
+        import,
+        unwritten: BTreeMap::new(),
+        added: BTreeSet::new(),
+        batch: Vec::new(),
+        unknown: BTreeSet::new(),
+    };
     let (mut early, mut early_bytes, mut unreadable, mut arrived) = (Vec::new(), 0, None, Vec::new());
     while elements.recv_many(&mut arrived, BATCH).await > 0 {
+        people.look_up(arrived.iter().flatten().map(key_of).collect()).await?;
         let mut notes = Vec::new();
         for element in arrived.drain(..) {
             match element {
@@ -112,7 +121,7 @@ impl<'a> Incoming<'a> {
         if let Some(flaw) = &element.flaw {
             return Err(Problem::invalid(flaw.clone()));
         }
-        let id_field = if element.is_note { "note_record_id" } else { "person_record_id" };
+        let id_field = id_field(element);
         let id = Some(element.get(id_field)).filter(|id| !id.is_empty()).ok_or_else(|| lacks(id_field))?;
         put(&mut fields, SOURCE_DATE, &date(element, "source_date")?);
         let contact = ["author_name", "author_phone", "author_email"].map(|part| element.get(part));
@@ -131,9 +140,9 @@ impl<'a> Incoming<'a> {
             .chain(rest.keys().filter(is_telling).map(|name| (name, &rest[name])));
         let others: String = others.map(|(name, value)| format!("{name}={value}")).collect();
         let cell = |at: usize| CORRECTABLE.get(at).map_or(others.clone(), |name| get(&fields, name));
-        let digests = Cells::of(std::array::from_fn(cell));
+        let digests = Digests(std::array::from_fn(|at| digest(&cell(at))));
 
-        let key = import_key(element.is_note, id);
+        let key = key_of(element);
         let version = Version {
             date: instant(&get(&fields, SOURCE_DATE)),
             revised: element.extra.revised,
@@ -257,14 +266,31 @@ impl<'a> Incoming<'a> {
     }
 }
 
+fn key_of(element: &Element) -> String {
+    import_key(element.is_note, element.get(id_field(element)))
+}
+
+fn id_field(element: &Element) -> &'static str {
+    if element.is_note { "note_record_id" } else { "person_record_id" }
+}
+
 impl People<'_> {
+    /// Finds with one request which keys are new, so that those need none of their own. Only a shelter's index can say.
+    async fn look_up(&mut self, mut keys: BTreeSet<String>) -> Outcome<()> {
+        let device = &self.import.device;
+        if device.handle.claims().role == Role::Shelter {
+            let links = device.links(keys.iter().map(|key| EntryId::imported_as(key)).collect()).await?;
+            let known: BTreeSet<_> = links.pairs.into_iter().map(|(key, _)| key).collect();
+            keys.retain(|key| !links.cut_short && !known.contains(&EntryId::imported_as(key)));
+            self.unknown = keys;
+        }
+        Ok(())
+    }
+
     /// Adds an element to the batch. A note comes with its `subject`.
     async fn take(&mut self, mut element: Element, subject: Option<Outcome<Option<Subject>>>) -> Outcome<()> {
         element.respell();
-        let key = import_key(
-            element.is_note,
-            element.get(if element.is_note { "note_record_id" } else { "person_record_id" }),
-        );
+        let key = key_of(&element);
         // It may depend on something in the batch.
         if self.batch.len() >= BATCH || element.extra.merged_into.is_some() || self.batch.iter().any(|it| it.key == key)
         {
@@ -437,8 +463,8 @@ impl People<'_> {
         if let Some(own) = self.own_record(incoming.id).await? {
             return Ok((self.leave_alone(&incoming, &own), Vec::new()));
         }
-        let (views, is_ours) =
-            (self.imported(&incoming.key).await?, incoming.element.extra.fleet == Some(fleet_mark(device)));
+        let views = if self.unknown.remove(&incoming.key) { Vec::new() } else { self.imported(&incoming.key).await? };
+        let is_ours = incoming.element.extra.fleet == Some(fleet_mark(device));
         // This fleet's own placeholder may stand for a mark, which can be lifted. So it withdraws only a stand-in.
         let is_a_copy = views.first().is_some_and(|first| first.fields.contains_key(COPY_OF));
         if is_ours && incoming.has_expired && !incoming.element.is_note && !is_a_copy {

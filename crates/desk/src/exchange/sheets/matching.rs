@@ -164,7 +164,11 @@ impl Index {
     }
 
     fn candidates(&self, row: &Row, stored: &[Stored]) -> BTreeSet<usize> {
-        if let Some(imported) = self.0.get(&row.key).filter(|all| all.iter().any(|&at| is_in_reach(&stored[at], row))) {
+        if stored.is_empty() {
+            return BTreeSet::new();
+        } else if let Some(imported) =
+            self.0.get(&row.key).filter(|all| all.iter().any(|&at| is_in_reach(&stored[at], row)))
+        {
             return imported.iter().copied().collect();
         }
         let keys = [Self::name_key(&row.texts[Place], &row.texts[Name]), row.texts[Id].clone()].into_iter();

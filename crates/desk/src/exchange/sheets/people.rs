@@ -52,8 +52,7 @@ pub fn plan<'a>(sheet: &'a Sheet, options: &'a Options, now: i64) -> impl Iterat
         let name = comparable(&text(&fields["name"]));
         let is_vague =
             !fields.contains_key("age") || !name.contains(' ') || UNNAMED.iter().any(|word| name.contains(word));
-        let id = Some(row.text("id")).filter(|id| id.parse::<f64>().is_err()).unwrap_or_default();
-        let news = news + id + &if is_vague { digest(&DETAILS) } else { String::new() };
+        let news = news + id(row) + &if is_vague { digest(&DETAILS) } else { String::new() };
         let mark = format!("{IMPORTED}/{}", &digest(&DETAILS)[..8]);
         let nth = alike.entry(news.clone()).and_modify(|nth| *nth += 1).or_default();
         fields.extend([(IMPORT_KEY.into(), fingerprint(["row", &news, &nth.to_string()]).into()), (mark, true.into())]);
@@ -90,6 +89,11 @@ fn plan_again(decision: Decision, view: &RecordView, replace: bool) -> Decision 
     Decision { line: decision.line, fate: Ok(fate), remark: Some(remark), write: Some(Write::Edit(view.id, edit)) }
 }
 
+/// A plain number is only the row's place in its list.
+fn id(row: Row<'_>) -> &str {
+    Some(row.text("id")).filter(|id| id.parse::<f64>().is_err()).unwrap_or_default()
+}
+
 /// A row's fields, and how to describe it.
 fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), String> {
     let status = match comparable(row.text("status")).replace('_', " ") {
@@ -107,9 +111,8 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
         Some(date) => rfc_3339(date.first),
     };
     let (name, age, sex) = (rows::name(row)?, rows::age(row, now), rows::sex(row));
-    // A plain number is only the row's place in its list.
-    let id = Some(row.text("id")).filter(|id| id.parse::<f64>().is_err()).unwrap_or_default();
-    let unused = [("id", id), ("born", row.text("born")), ("sex", if sex.is_empty() { row.text("sex") } else { "" })];
+    let unused =
+        [("id", id(row)), ("born", row.text("born")), ("sex", if sex.is_empty() { row.text("sex") } else { "" })];
     let others = row.others().chain(unused).filter(|(_, cell)| !cell.is_empty());
     let mut text: Vec<_> = others.map(|(heading, cell)| format!("{heading}: {}", one_line(cell))).collect();
     text.sort();
