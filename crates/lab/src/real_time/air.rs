@@ -16,6 +16,9 @@ use super::network::Network;
 
 /// The rate is that of IP packets.
 const ETHERNET_HEADER_BYTES: usize = 14;
+/// How much air a side may book at a time, which is about Wi-Fi's longest aggregated frame. One frame of a fast radio
+/// is shorter than a thread takes to wake.
+const BURST: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Radio {
@@ -130,8 +133,8 @@ fn transmit(from: &SyncDevice, medium: &Weak<Mutex<Medium>>, launch: &Sender<Fli
                 let _ = launch.send((arrives, frame[..length].to_vec()));
             }
             drop(medium);
-            // Each side books one frame ahead, so the two take turns and the air is never left idle.
-            sleep_until(starts);
+            // Each side books at least one frame ahead, so the two take turns and the air is never left idle.
+            sleep_until(starts.min(ends - BURST));
         }
     }
 }

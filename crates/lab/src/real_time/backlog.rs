@@ -81,17 +81,28 @@ impl Backlog {
 
     /// Plays the scenario until `span`, with no vehicle reaching the largest camp that has a laptop.
     pub fn make(mut scenario: Scenario, span: Time, settings: &Settings, folder: &Path) -> Result<Self, LabError> {
+        let size = |camp: &String| scenario.devices.iter().filter(|spec| spec.camp.as_ref() == Some(camp)).count();
+        let camps = scenario.devices.iter().filter(|spec| spec.role == Role::Shelter).filter_map(|it| it.camp.clone());
+        let camp = camps.max_by_key(size).ok_or(LabError::setup("no camp has a laptop"))?;
+        scenario.contacts.retain(|contact| contact.a != camp && contact.b != camp);
+        Self::of_camp(scenario, span, &camp, settings, folder)
+    }
+
+    /// Plays the scenario until `span`, and keeps that camp's disks and the best-informed vehicle's.
+    pub(super) fn of_camp(
+        mut scenario: Scenario,
+        span: Time,
+        camp: &str,
+        settings: &Settings,
+        folder: &Path,
+    ) -> Result<Self, LabError> {
         let specs = scenario.devices.clone();
         let numbered = || (1..).map(DeviceId).zip(&specs);
-        let size = |camp: &Option<String>| specs.iter().filter(|spec| spec.camp == *camp).count();
-        let laptops = numbered().filter(|(_, spec)| spec.role == Role::Shelter && spec.camp.is_some());
-        let (laptop, spec) =
-            laptops.max_by_key(|(_, spec)| size(&spec.camp)).ok_or(LabError::setup("no camp has a laptop"))?;
-        let phones = numbered().filter(|(_, other)| other.role == Role::Handheld && other.camp == spec.camp);
-        let phones: Vec<DeviceId> = phones.map(|(phone, _)| phone).collect();
-        scenario
-            .contacts
-            .retain(|contact| [&contact.a, &contact.b].iter().all(|side| Some(*side) != spec.camp.as_ref()));
+        let in_camp = |role| {
+            numbered().filter(move |(_, spec)| spec.role == role && spec.camp.as_deref() == Some(camp)).map(|it| it.0)
+        };
+        let laptop = in_camp(Role::Shelter).next().ok_or(LabError::setup("the camp has no laptop"))?;
+        let phones: Vec<DeviceId> = in_camp(Role::Handheld).collect();
         scenario.probes.clear();
         // So that the simulated days end about now.
         scenario.heading.start = jiff::Timestamp::now() - std::time::Duration::from_micros(span.0 as u64);

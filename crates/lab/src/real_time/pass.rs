@@ -2,26 +2,35 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
-use floodline_api::{Create, Kind, Request};
+use floodline_api::Kind;
 use floodline_fleet::Role;
-use floodline_node::Folder;
+use floodline_replica::PushPolicy;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
 use super::air::{Air, Radio};
+use super::backlog::Backlog;
 use super::network::Network;
-use super::plain::{POLL, Plain, is_finished, until};
+use super::plain::{POLL, Plain, until};
 use super::uses::Uses;
-use crate::founding::Founder;
-use crate::scenario::{DeviceSpec, Recipe};
-use crate::{LabError, Processes, Settings};
+use crate::scenario::{Contact, DeviceSpec, Event, Events, Op, Recipe, words};
+use crate::{LabError, Processes, Scenario, Settings, Time};
 
 const NOTE_LETTERS: usize = 3000;
-/// Long enough for the truck to have missed the far laptop's beacon, as it would on any road.
-const DRIVE: Duration = Duration::from_secs(5);
+/// A random letter holds 4.7 bits, so this is a note once it is compressed.
+const NOTE_BYTES: usize = NOTE_LETTERS * 47 / 80;
+const WRITERS_A_FAR_CAMP: usize = 200;
+/// With under three shelters in the fleet, keepers would link to the truck too, to become third holders.
+const MIN_FAR_CAMPS: usize = 2;
+/// The simulated time in which everything is written. The truck then spends `LOADING` in each far camp.
+const WRITING: Time = Time::hours(2);
+const LOADING: Time = Time::minutes(5);
+/// A device counts as idle once it has used under a twentieth of a core for this long.
+const QUIET: Duration = Duration::from_secs(1);
 
 pub struct Pass {
     pub radio: Radio,
@@ -30,6 +39,10 @@ pub struct Pass {
     pub camp_devices: usize,
     /// Records that both sides have already.
     pub existing: usize,
+    /// The handhelds of other camps that wrote what the truck brings.
+    pub far_writers: usize,
+    /// Where to keep the simulated data folders, or to find the ones that were kept before.
+    pub backlog: Option<PathBuf>,
 }
 
 #[derive(Debug, Serialize)]
@@ -47,6 +60,8 @@ pub struct PassReport {
     pub other_bytes: BTreeMap<&'static str, u64>,
     /// Devices of the camp that the vehicle had links with.
     pub most_links: usize,
+    /// Seconds of CPU that the laptop and the truck used.
+    pub cpu_s: [f64; 2],
 }
 
 impl PassReport {
@@ -65,6 +80,7 @@ impl fmt::Display for PassReport {
         writeln!(f, "the pass had room for {room} bytes, and aired {aired}, with IP and TCP headers")?;
         let busy: Vec<String> = self.busy.iter().map(|share| format!("{:.0}", 100.0 * share)).collect();
         writeln!(f, "percent of each second that the air was busy: {}", busy.join(" "))?;
+        writeln!(f, "seconds of CPU: {:.1} at the laptop, {:.1} at the truck", self.cpu_s[0], self.cpu_s[1])?;
         for (purpose, bytes) in self.other_bytes.iter().filter(|(_, bytes)| **bytes > 0) {
             writeln!(f, "  {purpose:<40}{bytes:>8} {:>5.2}%", 100.0 * *bytes as f64 / room as f64)?;
         }
@@ -72,54 +88,37 @@ impl fmt::Display for PassReport {
     }
 }
 
-impl Plain<'_> {
-    /// Logs sightings whose notes come to about this many bytes, once compressed.
-    fn log(&mut self, bytes: u64, rng: &mut impl Rng) -> Result<(), LabError> {
-        // A random letter holds 4.7 bits.
-        for number in 0..bytes * 80 / 47 / NOTE_LETTERS as u64 {
-            let text: String = (0..NOTE_LETTERS).map(|_| rng.gen_range('a'..='z')).collect();
-            let fields = [("name".into(), format!("Guest {number}").into()), ("text".into(), text.into())].into();
-            self.ask(&Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None }))?;
-        }
-        Ok(())
-    }
-}
-
 impl Pass {
-    /// A truck that knows the camp comes from another shelter, and each side has more than a pass can carry.
+    /// A truck that knows the camp comes from other shelters, and each side has more than a pass can carry.
     pub fn measure(&self, host: &Processes, settings: &Settings, say: impl Fn(&str)) -> Result<PassReport, LabError> {
         let (camp, road, progress) = (Network::new(1)?, Network::new(2)?, &*settings.progress);
         let air = Air::between(&camp, &road, self.radio, settings.seed);
-        let folders = self.enrol(host, settings)?;
-        let [laptop, phones @ .., far_laptop, truck] = &folders[..] else { unreachable!("they were just enrolled") };
-        let mut laptop = Plain::start(host, laptop, &camp, progress)?;
-        let phones: Result<Vec<_>, _> = phones.iter().map(|phone| Plain::start(host, phone, &camp, progress)).collect();
-        let mut phones = phones?;
-        let mut truck = Plain::start(host, truck, &road, progress)?;
+        let room_bytes = (self.radio.bits_per_s / 8.0 * self.lasts.as_secs_f64()) as u64;
+        let kept = self.backlog.clone().unwrap_or_else(|| host.scratch().join("backlog"));
+        let backlog = match Backlog::open(&kept) {
+            Some(backlog) => backlog,
+            None => {
+                say("simulating the hours before the pass");
+                let scenario = self.scenario(room_bytes as usize / NOTE_BYTES, settings.seed)?;
+                // Matching the sightings against the missing would take most of the simulation's time.
+                let (span, settings) = (scenario.heading.end, &Settings { push: PushPolicy::Off, ..settings.clone() });
+                Backlog::of_camp(scenario, span, &self.recipe().camp(0), settings, &kept)?
+            }
+        };
+        let start = |device, network| Plain::start(host, &backlog.copy(device, host.scratch())?, network, progress);
+        let (mut laptop, mut truck) = (start(backlog.laptop, &camp)?, start(backlog.truck, &road)?);
+        let phones = backlog.phones.iter().map(|&phone| start(phone, &camp)).collect::<Result<Vec<_>, _>>()?;
         let everyone = phones.len();
         until("the camp has formed", progress, || Ok((laptop.status()?.neighbours.len() >= everyone).then_some(())))?;
         say(&format!("the camp has formed: a laptop and {everyone} handhelds"));
 
-        air.open();
-        until("the truck has met the camp", progress, || Ok(is_finished(&truck.status()?).then_some(())))?;
-        air.close();
-        until("the truck has left", progress, || Ok(truck.status()?.neighbours.is_empty().then_some(())))?;
-
-        let room_bytes = (self.radio.bits_per_s / 8.0 * self.lasts.as_secs_f64()) as u64;
-        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(settings.seed);
-        let mut far_laptop = Plain::start(host, far_laptop, &road, progress)?;
-        far_laptop.log(room_bytes, &mut rng)?;
-        phones.iter_mut().try_for_each(|phone| phone.log(room_bytes / everyone as u64, &mut rng))?;
-        until("the truck is loaded", progress, || {
-            let status = truck.status()?;
-            Ok((is_finished(&status) && Uses::of([&status]).useful() > room_bytes / 2).then_some(()))
+        let cpu = |laptop: &Plain, truck: &Plain| [laptop.cpu_time(), truck.cpu_time()];
+        let cpu_before = until("both sides have finished starting", progress, || {
+            let before = cpu(&laptop, &truck);
+            sleep(QUIET);
+            let after = cpu(&laptop, &truck);
+            Ok((0..2).all(|side| after[side].saturating_sub(before[side]) < QUIET / 20).then_some(after))
         })?;
-        drop(far_laptop);
-        until("the truck is alone, and the camp has forgotten it", progress, || {
-            let alone = truck.status()?.neighbours.is_empty() && laptop.status()?.neighbours.len() == everyone;
-            Ok(alone.then_some(()))
-        })?;
-        sleep(DRIVE);
         say("both sides are loaded, and the truck comes in range");
 
         let mut received = || -> Result<(Uses, usize), LabError> {
@@ -135,6 +134,7 @@ impl Pass {
             first_useful_s: None,
             other_bytes: BTreeMap::new(),
             most_links: 0,
+            cpu_s: [0.0; 2],
         };
         let began = air.open_for(self.lasts);
         // A second more, for the devices to read what has reached their sockets.
@@ -146,6 +146,8 @@ impl Pass {
                 report.first_useful_s.or((uses.useful() > 0).then(|| began.elapsed().as_secs_f64()));
             sleep(POLL);
         }
+        let cpu_after = cpu(&laptop, &truck);
+        report.cpu_s = [0, 1].map(|side| cpu_after[side].saturating_sub(cpu_before[side]).as_secs_f64());
         report.aired_bytes = air.bytes_by_second().iter().sum();
         report.busy = air.bytes_by_second().iter().map(|&bytes| bytes as f64 * 8.0 / self.radio.bits_per_s).collect();
         report.other_bytes = air.overheads().into_iter().chain(uses.others()).collect();
@@ -157,19 +159,49 @@ impl Pass {
         if progress.is_interrupted() { Err(LabError::Interrupted) } else { Ok(report) }
     }
 
-    /// The camp's laptop, its phones, the far laptop, and the truck.
-    fn enrol(&self, host: &Processes, settings: &Settings) -> Result<Vec<Folder>, LabError> {
-        let handhelds_a_camp = self.camp_devices.max(2) - 1;
-        let recipe = Recipe { camps: 1, handhelds_a_camp, trucks: 0, drones: 0, writes: 0, ..Recipe::default() };
-        let mut scenario = Recipe { existing: self.existing, ..recipe }.scenario("Pass");
-        scenario.heading.start = jiff::Timestamp::now();
-        let far = DeviceSpec::usual("far-laptop", Role::Shelter, Some("Far".into()));
-        scenario.devices.extend([far, DeviceSpec::usual("truck", Role::Truck, None)]);
-        let mut founder = Founder::new(&scenario, settings);
+    fn recipe(&self) -> Recipe {
+        let (handhelds_a_camp, existing) = (self.camp_devices.max(2) - 1, self.existing);
+        Recipe { camps: 1, handhelds_a_camp, existing, trucks: 0, drones: 0, writes: 0, ..Recipe::default() }
+    }
+
+    /// The truck meets the camp. That camp then logs so many `sightings`, and so do the far camps between them, whose
+    /// sightings the truck collects.
+    fn scenario(&self, sightings: usize, seed: u64) -> Result<Scenario, LabError> {
+        let (recipe, mut events) = (self.recipe(), Vec::new());
+        let mut scenario = recipe.scenario("Pass");
         scenario.events.for_each(|event| {
-            let device = scenario.devices.iter().position(|spec| spec.device == event.device);
-            founder.add(device.expect("a recipe's events are at its own devices"), event)
+            events.push(event);
+            Ok(())
         })?;
-        host.prepare(&founder.finish()?.0, settings)
+        let visit = |start, b| Contact { start, end: start + LOADING, a: "truck".into(), b, bits_per_s: 1e9 };
+        scenario.contacts = vec![visit(Time::minutes(1), recipe.camp(0))];
+        scenario.devices.push(DeviceSpec::usual("truck", Role::Truck, None));
+        let (writing_starts, far_writers) = (LOADING + LOADING, self.far_writers.max(MIN_FAR_CAMPS));
+        let far_camps = far_writers.div_ceil(WRITERS_A_FAR_CAMP).max(MIN_FAR_CAMPS);
+        let mut end = writing_starts + WRITING + LOADING;
+        for writer in 0..far_writers {
+            let camp = format!("Far{}", writer % far_camps);
+            if writer < far_camps {
+                scenario.devices.push(DeviceSpec::usual(&format!("{camp}-laptop"), Role::Shelter, Some(camp.clone())));
+                scenario.contacts.push(visit(end, camp.clone()));
+                end = end + LOADING + LOADING;
+            }
+            scenario.devices.push(DeviceSpec::usual(&format!("far-{writer}"), Role::Handheld, Some(camp)));
+        }
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        for number in 0..2 * sightings {
+            let device = match number % 2 {
+                0 => recipe.handheld(0, rng.gen_range(0..recipe.handhelds_a_camp)),
+                _ => format!("far-{}", rng.gen_range(0..far_writers)),
+            };
+            let text: String = (0..NOTE_LETTERS).map(|_| rng.gen_range('a'..='z')).collect();
+            let fields = [("name", words::name(rng).into()), ("text", text.into())].into_iter().collect();
+            let t = writing_starts + Time::millis(WRITING.0 / 1000 * number as i64 / (2 * sightings as i64));
+            let op = Op::Create { record: format!("new {number}"), kind: Kind::Sighting, about: None, fields };
+            events.push(Event { t, device, op });
+        }
+        (scenario.events, scenario.heading.writes_end, scenario.heading.end) = (Events::Listed(events), end, end);
+        scenario.heading.camp_bits_per_s = scenario.heading.camp_bits_per_s.max(self.radio.bits_per_s);
+        Ok(scenario)
     }
 }

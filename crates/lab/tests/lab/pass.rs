@@ -11,7 +11,8 @@ use floodline_lab::{Processes, Settings, find_program};
 #[test]
 fn a_lossy_pass_carries_news_and_no_more_than_its_rate_allows() {
     let radio = Radio { bits_per_s: 1e6, round_trip: Duration::from_millis(100), loss: 0.01 };
-    let pass = Pass { radio, lasts: Duration::from_secs(6), camp_devices: 4, existing: 100 };
+    let pass =
+        Pass { radio, lasts: Duration::from_secs(6), camp_devices: 4, existing: 100, far_writers: 3, backlog: None };
     let host = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
     let report = match pass.measure(&host, &Settings::default(), |_| {}) {
         // Straight to the terminal, because the test runner hides what a passing test prints.

@@ -29,6 +29,12 @@ pub struct Arguments {
     /// Records that both sides have already.
     #[arg(long, default_value_t = 20_000)]
     existing: usize,
+    /// The handhelds of other camps that wrote what the truck brings. They are simulated.
+    #[arg(long, default_value_t = 2000)]
+    far_writers: usize,
+    /// Keep the simulated data folders here, or use the ones that were kept here before.
+    #[arg(long)]
+    backlog: Option<PathBuf>,
     #[command(flatten)]
     site: Site,
 }
@@ -41,7 +47,10 @@ pub fn measure(arguments: Arguments) -> Result<(), LabError> {
     };
     let (lasts, camp_devices, existing) =
         (Duration::from_secs(arguments.seconds), arguments.devices, arguments.existing);
-    let (pass, settings) = (Pass { radio, lasts, camp_devices, existing }, Settings::default());
+    let (pass, settings) = (
+        Pass { radio, lasts, camp_devices, existing, far_writers: arguments.far_writers, backlog: arguments.backlog },
+        Settings::default(),
+    );
     stop_on_ctrl_c(settings.progress.clone())?;
     println!("{}", pass.measure(&arguments.site.processes()?, &settings, |line| eprintln!("{line}"))?);
     Ok(())
