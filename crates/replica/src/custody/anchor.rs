@@ -14,7 +14,7 @@ use crate::Replica;
 use crate::custody::holdings::{BodyRange, Holdings};
 use crate::custody::{COPIES, Holders, Standing};
 use crate::gossip::state::{Content, Topic};
-use crate::log::{Handed, Write};
+use crate::log::Handed;
 use crate::storage::eviction::Room;
 use crate::storage::log_holes;
 use crate::version::{HighWaterMarks, Position, Span, VersionVector};
@@ -54,8 +54,8 @@ impl Anchor {
     }
 
     /// A write with no body is whole in its summary, though the device may have had no room even for an empty bundle.
-    fn holds(&self, write: &Write, body_range: BodyRange) -> bool {
-        self.held.covers(body_range) || (write.body.is_none() && self.has_summary(body_range))
+    fn holds(&self, has_body: bool, body_range: BodyRange) -> bool {
+        self.held.covers(body_range) || (!has_body && self.has_summary(body_range))
     }
 }
 
@@ -151,17 +151,21 @@ impl Replica {
         anchors: &mut Anchors,
     ) -> Standing {
         anchors.entry(self.me.device).or_insert_with(|| self.anchor());
-        let Some(handed) = self.outbox.handed(&*self.cx.disk, id).filter(|it| self.past_outlives(it, holders, anchors))
-        else {
-            return Standing::Saved;
-        };
+        let Some((own, wanted)) = self.outbox.get(id).zip(self.outbox.wanted(id)) else { return Standing::Saved };
         let with = |has: &dyn Fn(&Anchor) -> bool| {
             let others = anchors.iter().filter(|(_, anchor)| has(anchor)).map(|(&other, _)| other);
             Holders::new(&self.membership, holders.iter().copied().chain(others).chain([self.me.device]))
         };
         // These copies never count towards letting its own go.
-        let standing = with(&|anchor| anchor.holds(&handed.write, body_range)).standing().min(Standing::Lasting);
-        if with(&|anchor| anchor.has_summary(body_range)).count() >= COPIES {
+        let standing = with(&|anchor| anchor.holds(wanted.has_body, body_range)).standing().min(Standing::Lasting);
+        let is_anchored = with(&|anchor| anchor.has_summary(body_range)).count() >= COPIES;
+        // A hub names these writes again at every new receipt, so a write is read only if it stands to gain.
+        let may_gain = standing > own.standing() || (is_anchored && !self.outbox.anchored.has(id));
+        let read = || self.outbox.handed(&*self.cx.disk, id);
+        if !may_gain || !read().is_some_and(|handed| self.past_outlives(&handed, holders, anchors)) {
+            return Standing::Saved;
+        }
+        if is_anchored {
             self.outbox.anchored.add(id);
             anchors.entry(self.me.device).and_modify(|own| own.marked.add(id));
         }
