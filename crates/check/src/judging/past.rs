@@ -84,6 +84,7 @@ impl Pasts {
     pub fn wrote_again(&mut self, ledger: &Ledger, number: WriteNo) {
         self.depends_on[number].retain(|&(earlier, _)| !self.stranded[earlier]);
         self.stranded[number] = ledger.entries[number].perished;
+        self.snapshots[number] = None;
     }
 
     pub fn learn(&mut self, ledger: &Ledger, device: DeviceId, number: WriteNo, at: Duration) {
