@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_fleet::Role;
+use floodline_fleet::{Claims, Role};
 use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
@@ -21,8 +21,8 @@ use crate::camp::election::Duty;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::{COPIES, Holders};
 use crate::gossip::state::GossipState;
-use crate::link::Peer;
 use crate::link::message::{Bond, Load, Offer, Urgency};
+use crate::link::{Links, Peer};
 use crate::membership::{Membership, Site};
 use crate::storage::eviction::Use;
 use crate::sync::transit::{CarriedBundle, Elsewhere, Retention};
@@ -109,6 +109,17 @@ fn case<'a>(
         sites.extend(Holders::new(membership, manifest.handed_to.last().copied()).sites());
     }
     Case { body_range, manifest, holders, sites }
+}
+
+/// The site of a handheld's own camp, while no shelter is its hub. Any shelter there may have been destroyed.
+fn unattended_site(me: &Claims, links: &Links, membership: &Membership) -> Option<Site> {
+    let has_shelter = links.upstream.and_then(|hub| links.peer(hub)).is_some_and(|hub| hub.role == Role::Shelter);
+    (me.role == Role::Handheld && !has_shelter).then(|| membership.site_of(me))
+}
+
+/// Whether a bundle has further to go, and its only shelter is at the `unattended` site. It is then routed as if it had none.
+fn is_orphaned(holders: &Holders, unattended: Option<Site>) -> bool {
+    unattended.is_some_and(|site| holders.sites() == BTreeSet::from([site]) && !holders.is_spread())
 }
 
 /// A shelter is where a bundle is going. One that happens to be visiting is not counted on to take it further.
@@ -198,9 +209,12 @@ impl Encounter<'_> {
         let travels = peer.role.is_vehicle() || worth > own_worth;
         if !travels && !matches!(self.policy, Policy::Flood | Policy::Random) {
             // A vehicle with the better score may have no room in its passes. Another route may go on from this camp.
-            let is_stuck = self.role.is_vehicle() && !homeless && self.now - manifest.arrived >= PATIENCE;
-            let is_untried = peer.bond == Bond::Far && worth > 0.0 && !manifest.handed_to.contains(&peer.device);
-            return (is_stuck && is_untried).then_some(Urgency::Spread);
+            // Scores fade with each change of carrier, so in the end a camp with none is tried too.
+            let waited = self.now - manifest.arrived;
+            let may_lead_on = worth > 0.0 || (!case.holders.is_spread() && waited >= PATIENCE + PATIENCE);
+            let is_stuck = self.role.is_vehicle() && waited >= PATIENCE;
+            let is_untried = peer.bond == Bond::Far && !manifest.handed_to.contains(&peer.device);
+            return (is_stuck && may_lead_on && is_untried).then_some(Urgency::Spread);
         }
         // It may have been lasting, heard of or not, and then no carrier that had it has it now.
         let fallen = is_set_back && worth > 0.0;
@@ -287,6 +301,7 @@ impl Replica {
             peer_is_keeper: self.hub.is_keeper(id),
         };
         let mut census = self.gossip.census();
+        let unattended = unattended_site(&self.me, &self.links, &self.membership);
         let relation = Relation {
             duty: self.duty,
             is_own_hub: encounter.peer_is_own_hub,
@@ -306,6 +321,13 @@ impl Replica {
             }
             let case = (!known_lasting).then(|| {
                 case(self.cx.now, self.me.device, &self.membership, body_range, manifest, census.holders(body_range))
+            });
+            let case = case.map(|found| {
+                if !is_orphaned(&found.holders, unattended) {
+                    return found;
+                }
+                let carriers = census.holders(body_range).filter(|&holder| may_carry(&self.membership, holder));
+                self::case(self.cx.now, self.me.device, &self.membership, body_range, manifest, carriers)
             });
             // Where few camps have a shelter, a camp's second laptop makes up the three.
             let needs_a_shelter = firms_up
@@ -474,13 +496,14 @@ impl Replica {
                         .is_some_and(|hub| hub.role == Role::Handheld)
             }
             _ => {
+                let unattended = unattended_site(&self.me, &self.links, &self.membership);
                 let (hub, mut census) =
                     (self.links.upstream.and_then(|hub| self.links.peer(hub)), self.gossip.census());
                 let is_left = |(&body_range, manifest): (&BodyRange, &Manifest)| {
                     let holders = Holders::sufficient(&self.membership, census.holders(body_range));
                     let has_waited =
                         |carriers: usize| self.cx.now - manifest.moved >= Millis(LEFT_AFTER.0 * (1 + carriers as u64));
-                    if holders.sites().is_empty() {
+                    if holders.sites().is_empty() || is_orphaned(&holders, unattended) {
                         // Its hub may have skipped the segment, and then cannot take the bundle.
                         return !self.keeper || self.is_full() || has_waited(holders.count());
                     }
@@ -500,7 +523,7 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use floodline_fleet::Role::{Handheld, Shelter, Truck};
-    use floodline_fleet::{Applicant, Authority, Claims};
+    use floodline_fleet::{Applicant, Authority};
     use floodline_record::{Timestamp, Writer};
 
     use super::*;

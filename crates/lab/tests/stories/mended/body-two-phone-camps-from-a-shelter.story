@@ -1,4 +1,3 @@
-# fails: Broken (Remade)
 # In one district, the only way to the only shelter is by three trucks, which meet only at camps with no laptop.
 camp c0 h1
 camp c1 s1
