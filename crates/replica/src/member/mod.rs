@@ -47,6 +47,8 @@ use crate::{LinkId, Millis, Replica};
 
 /// A member waits this long for its hub before it turns to vehicles itself, which costs a pass far more.
 pub(crate) const STUCK_AFTER: Millis = Millis::hours(12);
+/// The same while the hub is full or catching up. The writes may then be on no other disk, so the next pass must take them.
+const REFUSED_STUCK_AFTER: Millis = Millis::seconds(30);
 /// The same in a divided fleet, while the hub is fit. It is then probably waiting for the editions of the district that
 /// this device came from, which take days, and it has the writes carried meanwhile.
 const POSTED_STUCK_AFTER: Millis = Millis::hours(5 * 24);
@@ -160,7 +162,9 @@ impl Replica {
             || self.duty.is_without_hub(self.cx.now, &self.membership, &self.outbox, &self.hearing, &self.links)
         {
             Millis(0)
-        } else if self.districts.is_divided() && !self.duty.has_unfit_hub(&self.hearing) {
+        } else if self.duty.has_unfit_hub(&self.hearing) {
+            REFUSED_STUCK_AFTER
+        } else if self.districts.is_divided() {
             POSTED_STUCK_AFTER
         } else {
             STUCK_AFTER
