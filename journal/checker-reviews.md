@@ -431,3 +431,15 @@ Twenty seeds of each of five kinds of hostile world draw the same stories as at 
 | Three planted bugs got another clause, a second edit or another story | We planted all nine bugs of editions in a development build. Each broke its clause, and each story passed without it |
 | The planted bug `drop-from-transit-early` | Caught, but in only 1 of worlds 0 to 399 (seed 114), and 1 of 50 with tiny disks. It needs a story of its own |
 | The planner's browser test lets a plan skip other camps | Looser, as the manual allows. The unreachable camp must still be left out |
+
+## Replacing the tests that the fifteenth review found weaker
+
+These are their author's notes, and no review.
+
+| what was weaker | what took its place |
+| --- | --- |
+| The excuse for a repaired phone's unmarked write | It covers only others' updates that the damaged disk had shown, or an earlier repair was still waiting for. It ends when the phone is told to carry on before the closing requests. The story `held-back-write-arrives-after-carrying-on` then demands the writes at a shelter |
+| The lab skipped `carry-on` for a device with an unmarked write | Every damaged device that still refuses is told to carry on, as at first. The recorder files each write that is made again under its original's id, so it must say what the client sent, and count once. Two things go unseen: the original being shown in place of its stand-in, and a mark that counts copies of both |
+| P55 | It has its old wording. A name that `compare` finds to be another spelling now always raises an alert, however common it is. In one script, the share of searches with a false alert rose from 0.106 to 0.132, and true alerts from 0.897 to 0.899. We tried the same across scripts, where false alerts rose from 0.055 to 0.193 and true ones from 0.809 to 0.830, and kept the threshold there. `d0c3401` alerted for 0.296 of those. Its "like name" was a score of spelling, so the two sets of names are not identical |
+| The test of a namesake's report | It is back under its old name, and goes through the code that now decides |
+| `drop-from-transit-early` had no story | `carried-text-waits-for-custody` breaks `Eviction` with the bug planted, and passes without it |

@@ -199,6 +199,8 @@ pub struct Replica {
     partials: Partials,
     batch: Batch,
     transit: sync::transit::Transit,
+    summary_copies: custody::copies::SummaryCopies,
+    recent_changes: repair::RecentChanges,
     /// Contacts in a row that ended before their summaries did.
     starved_contacts: u32,
     tally: Tally,
@@ -250,6 +252,8 @@ impl Replica {
             answers: Answers::open(&*disk),
             pushes: Pushes::open(&*disk, me.role, options.push),
             fetch_requests: FetchRequests::open(&*disk),
+            recent_changes: repair::RecentChanges::default(),
+            summary_copies: custody::copies::SummaryCopies::open(&*disk),
             transit: sync::transit::Transit::open(&*disk, started),
             editions: Editions::open(&*disk, me.device),
             log_holes: Holes::open(&*disk),
@@ -310,6 +314,7 @@ impl Replica {
             self.log_holes.sound_vector(&self.log),
         );
         self.transit.review_custody(&elsewhere);
+        self.recent_changes = repair::RecentChanges::starting_at(self.local().frontier());
         self.review_damaged_cache();
         self.restore_own_writes();
         if let Some(at) = self.past.next_review(self.cx.now) {
@@ -614,6 +619,9 @@ impl Replica {
         let new = &Vec::from_iter(&growth.updates);
         self.scoping.note_updates(&mut self.cx, &self.districts, &self.membership, &self.log, growth.edition_of, new);
         self.stand_ins.note_rulings(&mut *self.cx.disk, &self.membership, new);
+        if !self.has_cache() {
+            self.recent_changes.note(self.log.frontier(), &growth.updates, &[]);
+        }
         if growth.has_dropped_records {
             self.restart_subscriptions();
         }
@@ -648,6 +656,11 @@ impl Replica {
         self.seal_leftovers();
         self.refresh_members(false);
         self.review_holes();
+        let stage_query = |id| client::rewritten::stage_query(&*self.cx.disk, id, self.stranded().stand_in_for(id));
+        for query in Vec::from_iter(self.outbox.salvaged_unshown().filter(|_| self.has_cache()).filter_map(stage_query))
+        {
+            self.links.tell_hub(&mut self.cx, link::message::ToHub::Query(client::NO_REQUEST, query));
+        }
         self.review_anchored();
         self.reunite_bodies();
         self.pledge_summaries();

@@ -83,7 +83,8 @@ impl Hearing {
     /// A link has ended. Decides when to dial its other end again.
     pub fn note_outcome(&mut self, link: &Link, me: &Claims, now: Millis) {
         let Some(address) = link.address else {
-            let peer = link.certified.map(|(peer, _)| peer).filter(|&peer| link.is_far() && me.device < peer);
+            let peer = link.certified.filter(|&(peer, role)| link.is_far() && (me.device < peer || role.is_vehicle()));
+            let peer = peer.map(|(peer, _)| peer);
             let is_peer = |heard: &&mut Neighbour| Some(heard.beacon.device) == peer && heard.beacon.hops == 0;
             for heard in self.neighbours.values_mut().filter(is_peer).filter(|_| !me.role.is_vehicle()) {
                 heard.next_try = heard.next_try.max(now + SECOND_DIALLER_WAITS);

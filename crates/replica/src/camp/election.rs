@@ -332,11 +332,14 @@ impl Replica {
             (true, false) => true,
             (true, true) => Some(heard.beacon.rank()) >= first_vehicle && heard.beacon.rank() > own.rank(),
             (false, false) => successor.is_none_or(|successor| successor == heard.beacon.device),
-            (false, true) => false,
+            // A vehicle dials first, but cannot reach a laptop that is behind NAT.
+            (false, true) => own.role == Role::Shelter && heard.beacon.hops == 0,
         };
         // Of two hubs, the one with the higher number dials first. One that is heard through a repeater may not hear
         // this one, and is not waited for.
-        let dials_first = |heard: &Neighbour| is_vehicle || heard.beacon.device < own.device || heard.beacon.hops > 0;
+        let dials_first = |heard: &Neighbour| {
+            is_vehicle || (heard.beacon.device < own.device && !heard.beacon.role.is_vehicle()) || heard.beacon.hops > 0
+        };
         let is_served = |heard: &Neighbour| {
             let mut links = self.links.values().filter(|link| link.is_far() || link.is_joining());
             let is_shorter = |link: &Link| link.is_relayed() && heard.beacon.hops == 0 && !heard.has_failed();
@@ -384,7 +387,11 @@ impl Replica {
                 &self.outbox,
                 &self.hearing,
                 &self.links,
-            ) || (is_member && (self.needs_a_vehicle() || self.has_stuck_writes() || self.wants_rescue()))
+            ) || (is_member
+                && (self.needs_a_vehicle()
+                    || !self.summary_copies.is_empty()
+                    || self.has_stuck_writes()
+                    || self.wants_rescue()))
         };
         let aside = hears_a_vehicle && has_business();
         // The beacon proves nothing, but the greeting brings the signed ruling.

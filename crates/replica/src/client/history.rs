@@ -55,6 +55,16 @@ impl History {
         Sights::void(disk);
     }
 
+    /// Stores `bytes` in the history's own row, so that they are lost or out of date only if the history is.
+    pub fn attach(disk: &mut dyn Disk, bytes: &[u8]) {
+        Sights::attach(disk, bytes);
+    }
+
+    /// What was attached since the history last changed.
+    pub fn attachment(disk: &dyn Disk) -> Option<Vec<u8>> {
+        Sights::attachment(disk)
+    }
+
     pub fn recorder<'a>(&'a mut self, disk: &'a mut dyn Disk, from: Viewpoint<'a>) -> Recorder<'a> {
         Recorder { sights: &mut self.sights, shown: &mut self.shown, disk, from }
     }

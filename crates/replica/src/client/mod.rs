@@ -11,7 +11,7 @@ mod paging;
 mod pending;
 mod read;
 mod retries;
-mod rewritten;
+pub(crate) mod rewritten;
 mod seen;
 mod sent_for;
 mod session;
@@ -220,6 +220,9 @@ impl Replica {
             &Request::Release(record) if self.outbox.beyond().any(|update| update.record() == record) => {
                 Some(Query::Nothing)
             }
+            &Request::Stage(id) if self.outbox.get(id).is_some_and(|own| self.outbox.is_unplaced(own.number)) => {
+                rewritten::stage_query(&*self.cx.disk, id, self.stranded().stand_in_for(id))
+            }
             &Request::Marks { known } => Some(Query::Marks { known }),
             _ => None,
         }
@@ -250,6 +253,12 @@ impl Replica {
     pub(crate) fn take_reply(&mut self, number: u64, mut answer: Answer) {
         if let (NO_REQUEST, &Answer::Matches { search, scope, .. }) = (number, &answer) {
             return self.sent_for.take_reply_to_repeat(&mut self.cx, self.is_read_only, search, scope);
+        }
+        if let (NO_REQUEST, &Answer::Stage { original, stage }) = (number, &answer) {
+            if self.outbox.get(original).is_some() {
+                rewritten::note_stage(&mut *self.cx.disk, original, stage);
+            }
+            return;
         }
         self.clients.vouched_for |= self.links.upstream != Some(LOCAL);
         if let Answer::Known(known) = &answer {
@@ -343,7 +352,12 @@ impl Replica {
                 marks::accept_marks(&mut *self.cx.disk, &mut self.log);
                 Ok(Reply::Done)
             }
-            Request::Stage(update) => self.stage(update).map(Reply::Stage),
+            Request::Stage(update) => {
+                if let (Answer::Stage { stage, .. }, false) = (answer, self.is_read_only) {
+                    rewritten::note_stage(&mut *self.cx.disk, update, stage);
+                }
+                self.stage(update).map(Reply::Stage)
+            }
             Request::Release(record) => self.release(record, &answer),
             Request::CarryOn => self.carry_on(),
         };
@@ -359,16 +373,24 @@ impl Replica {
             Some(token) if behind => token,
             token => self.sessions().next_token(token, recovering),
         };
+        if !self.is_read_only {
+            self.recent_changes.save(&mut *self.cx.disk, self.history.moment());
+        }
         let session = token.session(&self.enrolment.secret);
         self.cx.actions.push(Action::Respond { ticket: Ticket(number), response: Response { session, result } });
     }
 
     fn stage(&self, id: UpdateId) -> Result<Stage, Refusal> {
         match self.outbox.get(id) {
-            Some(own) if own.standing() == Standing::Saved && self.outbox.has_salvaged() => {
-                // A write that this device has written again is as safe as its stand-in.
+            Some(own)
+                if own.standing() == Standing::Saved
+                    && (self.outbox.has_salvaged() || self.outbox.is_unplaced(own.number)) =>
+            {
+                // A write that has been written again is as safe as its stand-in.
                 let stand_in = self.stranded().stand_in_for(id).filter(|&stand_in| stand_in != id);
-                Ok(stand_in.and_then(|stand_in| self.stage(stand_in).ok()).unwrap_or(Stage::Saved))
+                Ok(stand_in
+                    .and_then(|stand_in| self.stage(stand_in).ok())
+                    .unwrap_or_else(|| rewritten::noted_stage(&*self.cx.disk, id)))
             }
             Some(own) => Ok(own.standing().stage()),
             None if Settled::has(&*self.cx.disk, id) => Ok(Stage::Lasting),
@@ -398,6 +420,7 @@ impl Replica {
             Cache::drop_bodies(&mut *self.cx.disk, record);
         } else if self.cache.owns(record) {
             self.recorder().note_unkept(record);
+            crate::repair::RecentChanges::note_release(&mut *self.cx.disk);
             self.give_up(record);
         } else if self.local().own_copy(record).is_none() && !self.has_known(record) {
             return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));

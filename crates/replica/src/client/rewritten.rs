@@ -5,10 +5,13 @@
 
 use std::collections::BTreeSet;
 
-use floodline_disk::Disk;
+use floodline_api::Stage;
+use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, Record, UpdateId, original_in};
 
+use crate::link::message::Query;
 use crate::member::{Outbox, Settled};
+use crate::storage::rows::Rows;
 use crate::version::HighWaterMarks;
 
 /// A stand-in for `original` that a record has from a device that `may_rule`. A handheld keeps no log, and learns of a
@@ -38,12 +41,32 @@ pub(super) fn numbers(
     unshown.filter(is_rewritten).filter_map(|id| Some(outbox.get(id)?.number)).collect()
 }
 
+fn stage_key(original: UpdateId) -> Vec<u8> {
+    [&b"stage of stand-in "[..], &original.to_key()].concat()
+}
+
+/// The furthest that a hub has said that another device's stand-in for this write has got.
+pub(super) fn noted_stage(disk: &dyn Disk, original: UpdateId) -> Stage {
+    disk.load(Table::State, &stage_key(original)).unwrap_or(Stage::Saved)
+}
+
+/// What to ask a hub, if another device has written `original` again, and its stand-in is not known to be lasting.
+pub(crate) fn stage_query(disk: &dyn Disk, original: UpdateId, stand_in: Option<UpdateId>) -> Option<Query> {
+    let stand_in = stand_in.filter(|it| it.writer.device != original.writer.device)?;
+    (noted_stage(disk, original) < Stage::Lasting).then_some(Query::Stage { original, stand_in })
+}
+
+pub(super) fn note_stage(disk: &mut dyn Disk, original: UpdateId, stage: Stage) {
+    if stage > noted_stage(disk, original) {
+        disk.save(Table::State, &stage_key(original), &stage);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
 
-    use floodline_api::{RecordId, Refusal, Reply, Request, Stage, Status};
-    use floodline_disk::Table;
+    use floodline_api::{RecordId, Refusal, Reply, Request, Status};
     use floodline_fleet::Role::{Handheld, Shelter};
     use serde_json::json;
 
@@ -128,12 +151,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it is still called saved")]
-    fn known_bug_a_write_that_a_shelter_has_written_again_has_its_stand_ins_stage() {
+    fn a_write_that_a_shelter_has_written_again_has_its_stand_ins_stage() {
         let (mut bed, _, hand_out) = with_two_stranded_writes();
         write_again(&mut bed, DESK, Request::HeldBack { from: 0 });
         settle(&mut bed);
         assert_eq!(bed.ask(PHONE, Request::Stage(hand_out)), Reply::Stage(Stage::Lasting), "it is still called saved");
+        bed.scatter();
+        bed.restart(PHONE, false);
+        assert_eq!(bed.ask(PHONE, Request::Stage(hand_out)), Reply::Stage(Stage::Lasting));
     }
 
     #[test]

@@ -61,6 +61,17 @@ impl Sights {
         disk.delete(Table::State, OLD_RUNS);
     }
 
+    /// Puts `bytes` at the end of the row, where they last until it is next saved.
+    pub fn attach(disk: &mut dyn Disk, bytes: &[u8]) {
+        if let Some((row, attached)) = disk.get(Table::State, KEY).zip(Self::attachment(disk)) {
+            disk.put(Table::State, KEY, &[&row[..row.len() - attached.len()], bytes].concat());
+        }
+    }
+
+    pub fn attachment(disk: &dyn Disk) -> Option<Vec<u8>> {
+        Some(postcard::take_from_bytes::<Option<Self>>(&disk.get(Table::State, KEY)?).ok()?.1.to_vec())
+    }
+
     pub fn moment(&self) -> Option<Moment> {
         self.runs.front().copied()
     }

@@ -202,8 +202,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the laptop waits to be dialled")]
-    fn known_bug_a_laptop_behind_nat_dials_a_vehicle() {
+    fn a_laptop_behind_nat_dials_a_vehicle() {
         let mut bed = Testbed::new(&[Shelter, floodline_fleet::Role::Truck]);
         bed.unreachable = vec![0];
         bed.gather();

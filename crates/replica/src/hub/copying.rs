@@ -64,6 +64,14 @@ impl Replica {
             Copying::Done(id, holders) if is_from_hub => {
                 let is_custodied = self.outbox.get(id).is_none_or(|own| own.standing() > Standing::Saved);
                 self.outbox.backlog.note_answer(id, is_custodied || holders.len() >= COPIES);
+                let is_only_copy = !is_custodied && holders == [self.me.device];
+                if is_only_copy
+                    && (from != LOCAL || self.hub.neighbours().next().is_some())
+                    && let Some(mut handed) = self.outbox.handed(&*self.cx.disk, id)
+                {
+                    handed.write.body = None;
+                    self.send(from, Copying::Summary(Box::new(handed)));
+                }
                 self.hand_in();
             }
             Copying::Done(id, holders) => self.hub.relay.note_relayed(from, id, &holders),
@@ -120,7 +128,37 @@ impl Replica {
                     self.exchanges.pause_bulk(&mut self.cx, self.me.role, &self.hearing, &mut self.links, span);
                 }
             }
-            Copying::Request(..) | Copying::Fetch(_) | Copying::BodyStore { .. } => return Err(Fault::OutOfTurn),
+            Copying::Summary(handed) if is_from_hub && from != LOCAL => {
+                handed.write.verify_summary(&self.membership)?;
+                let budget = self.budget();
+                if !self.summary_copies.keep(&mut *self.cx.disk, budget, &handed) {
+                    self.send(from, Copying::SummaryRefused(handed));
+                }
+            }
+            Copying::Summary(handed) | Copying::SummaryRefused(handed) if self.hub.has_member(from) => {
+                handed.write.verify_summary(&self.membership)?;
+                let (writer, budget) = (handed.write.update.id.writer.device, self.budget());
+                self.hub.members.entry(from).and_modify(|member| member.refuses_summaries |= member.device != writer);
+                if writer == self.me.device || !self.summary_copies.keep(&mut *self.cx.disk, budget, &handed) {
+                    // A fixed order keeps a writer's summaries together, so that one pass can place them all.
+                    let holders = self.hub.neighbours().filter(|(_, it)| it.device != writer && !it.refuses_summaries);
+                    if let Some((holder, _)) = holders.max_by_key(|(_, it)| (it.free_mb, it.device)) {
+                        self.send(holder, Copying::Summary(handed));
+                    }
+                }
+            }
+            Copying::WhoIsAbsent(mut writers) if self.hub.has_member(from) => {
+                self.hub.members.values().for_each(|member| _ = writers.remove(&member.device));
+                self.send(from, Copying::Absent(writers));
+            }
+            Copying::Absent(writers) if is_from_hub => self.summary_copies.note_absent(&writers, self.cx.now),
+            Copying::Request(..)
+            | Copying::Fetch(_)
+            | Copying::BodyStore { .. }
+            | Copying::Summary(_)
+            | Copying::SummaryRefused(_)
+            | Copying::WhoIsAbsent(_)
+            | Copying::Absent(_) => return Err(Fault::OutOfTurn),
         }
         self.hub.relay.review_soon(&mut self.cx);
         Ok(())

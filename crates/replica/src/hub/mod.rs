@@ -93,6 +93,8 @@ struct Member {
     room: Room,
     /// What was free on its disk when it joined.
     free_mb: u32,
+    /// It has had no room for the copy of a summary, and has reported no change of room since.
+    refuses_summaries: bool,
     walker: bool,
     /// The writes that the relay has sent it, and whose entries it has yet to be sent.
     relayed: BTreeSet<UpdateId>,
@@ -123,6 +125,7 @@ impl Member {
             laden: false,
             room: Room::default(),
             free_mb: 0,
+            refuses_summaries: false,
             walker: false,
             relayed: BTreeSet::new(),
             subscription: Subscription::None,
@@ -289,7 +292,7 @@ impl Replica {
             }
             ToHub::MoreReceipts => self.hub.note_more_receipts(&mut self.cx, &mut self.links, &mut self.exchanges, id),
             ToHub::Room(room) => {
-                member.room = room;
+                (member.room, member.refuses_summaries) = (room, false);
                 if !member.is_full() {
                     self.hub.relay.note_room(id, member.device);
                 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{MAX_LINKS_ASKED, Scope, Search};
-use floodline_record::{Record, RecordId};
+use floodline_record::{Record, RecordId, UpdateId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
 use crate::bodies::FetchRequests;
@@ -17,6 +17,7 @@ use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Answer, Answered, Query, ToMember};
 use crate::log::indexed::IndexedLog;
+use crate::version::HighWaterMarks;
 use crate::{LinkId, Replica};
 
 /// An answer brings about this much of what its records are about. The rest must be asked for.
@@ -149,6 +150,16 @@ impl Replica {
                 } else {
                     Answer::Nothing
                 }
+            }
+            Query::Stage { original, stand_in: id } => {
+                let mut others = HighWaterMarks::default();
+                let heads = self.log.heads().of(id.writer.device);
+                heads.lasts().filter(|last| last.writer != id.writer).for_each(|last| others.add(last));
+                others.add(UpdateId { seq: id.seq.saturating_sub(1), ..*id });
+                let positions = self.log.positions_of_writes(disk, id.writer.device, &others, |it| it.id == *id);
+                let standings =
+                    positions.into_iter().map(|(_, lane, position)| self.holders_at(lane, position).0.standing());
+                Answer::Stage { original: *original, stage: standings.max().unwrap_or_default().stage() }
             }
             Query::List(list) => {
                 let (records, next) = self.log.list(disk, list, &self.membership);

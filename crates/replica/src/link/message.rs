@@ -180,6 +180,10 @@ pub(crate) enum SyncMessage {
     Lacking(Vec<UpdateId>),
     /// One of those, whose body I do not have, and which nobody has brought whole.
     Bare(Box<Handed>),
+    /// I keep second copies of the summaries of these writes.
+    SummaryCopies(Vec<UpdateId>),
+    /// Of those, my log has these.
+    Logged(Vec<UpdateId>),
     /// I have placed that write of yours.
     Placed(UpdateId, Position),
     Piece(Piece),
@@ -459,6 +463,11 @@ pub(crate) enum Query {
         writer: DeviceId,
         known: HighWaterMarks,
     },
+    /// How far another device's stand-in for one of the member's writes has got.
+    Stage {
+        original: UpdateId,
+        stand_in: UpdateId,
+    },
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -490,6 +499,10 @@ pub(crate) enum Answer {
     Links(Links),
     Marks(Marks),
     Custodied,
+    Stage {
+        original: UpdateId,
+        stage: floodline_api::Stage,
+    },
 }
 
 impl Answer {
@@ -502,7 +515,7 @@ impl Answer {
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
             Self::Nothing | Self::Vouched | Self::Known(_) | Self::IsAnEdit => Vec::new(),
-            Self::Links(_) | Self::Marks(_) | Self::Custodied => Vec::new(),
+            Self::Links(_) | Self::Marks(_) | Self::Custodied | Self::Stage { .. } => Vec::new(),
         }
     }
 }

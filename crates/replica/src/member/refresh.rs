@@ -13,6 +13,7 @@ use crate::link::fault::Fault;
 use crate::link::message::{Part, Refresh, ToHub, ToMember};
 use crate::log::needing_advice;
 use crate::member::LocalView;
+use crate::repair::RecentChanges;
 use crate::storage::eviction::Use;
 use crate::storage::migrations::remerge;
 use crate::storage::rows::decode;
@@ -23,6 +24,8 @@ use crate::{Millis, Replica};
 /// A cache that had no room for a refresh looks this often for room. In the end it asks anyway: copies may take less.
 const LOOK_FOR_ROOM: Millis = Millis::seconds(15);
 const TRY_COPIES_AFTER: Millis = Millis::minutes(10);
+/// A tidying asks the hub how far stand-ins have got. A new one has its camp's receipts in this long.
+const STAND_IN_PLEDGED_WITHIN: Millis = Millis::minutes(1);
 /// However small its disk is, a member takes a message of this length, since it need not keep all that is in it.
 const LONG_MESSAGE_BYTES: u64 = 8 << 20;
 
@@ -121,6 +124,15 @@ impl Replica {
             }
         }
         if self.subscribed {
+            if refresh.afresh {
+                self.recent_changes = RecentChanges::default();
+            }
+            let others =
+                Vec::from_iter(refresh.updates.iter().filter(|it| it.id.writer.device != self.me.device).cloned());
+            self.recent_changes.note(&refresh.frontier, &others, &copied);
+            if others.iter().flat_map(|it| it.stands_for()).any(|original| self.outbox.get(original).is_some()) {
+                self.cx.timers.set(Timer::Tidy, self.cx.now + STAND_IN_PLEDGED_WITHIN);
+            }
             if brings_only_own_writes(&self.cache, &self.outbox, &refresh) {
                 // Its last write implies them, wherever they may have to be placed again.
                 refresh.frontier = self.cache.cut.frontier.clone();

@@ -7,6 +7,7 @@ use floodline_fleet::{Claims, Role};
 use floodline_record::{DeviceId, Record, UpdateId};
 use serde::de::DeserializeOwned;
 
+use super::recent::LastChanges;
 use super::unshared::{AloneSince, last_recoverable};
 use crate::client::{History, Seen};
 use crate::gossip::state::{Content, Notice};
@@ -19,6 +20,7 @@ pub(super) struct Evidence {
     pub past: Seen,
     /// The device can have shown nothing else, apart from the writes in its outbox.
     pub is_complete: bool,
+    pub last_changes: Option<LastChanges>,
 }
 
 impl Evidence {
@@ -26,11 +28,16 @@ impl Evidence {
     pub fn gather(disk: &dyn Disk, me: &Claims, damage: &Damage, damaged: &BTreeSet<Table>) -> Self {
         if !has_trace_of_others(disk, me.device) {
             // It has shown only its own writes, and its outbox has all of those that are left.
-            return Self { past: Seen::default(), is_complete: true };
+            return Self { past: Seen::default(), is_complete: true, last_changes: None };
         }
         match past_shown(disk, me, damage, damaged) {
-            Some(past) => Self { past, is_complete: true },
-            None => Self { past: part_of_past_shown(disk, me), is_complete: false },
+            Some(past) => {
+                let written = (me.role != Role::Shelter)
+                    .then(|| Outbox::open(disk, &HighWaterMarks::default()).write_cursor.written);
+                let last_changes = LastChanges::recover(disk, written).filter(|_| !damaged.contains(&Table::State));
+                Self { past, is_complete: true, last_changes }
+            }
+            None => Self { past: part_of_past_shown(disk, me), is_complete: false, last_changes: None },
         }
     }
 }

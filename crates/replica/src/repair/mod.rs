@@ -10,6 +10,7 @@ mod evidence;
 mod limit_tests;
 pub(crate) mod lost_writes;
 mod preview;
+mod recent;
 pub(crate) mod scrub;
 mod unshared;
 mod wait;
@@ -25,6 +26,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::evidence::Evidence;
+pub(crate) use self::recent::RecentChanges;
 pub(crate) use self::unshared::AloneSince;
 pub(crate) use self::wait::{Awaited, RepairWait, View, awaits_lost_positions, name_lost_offsets};
 use crate::bodies::{BodyStore, Bundle, Provenance};

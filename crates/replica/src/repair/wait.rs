@@ -3,7 +3,8 @@
 //! The new view has only what the damage spared, so any record in it may be older than the device has shown it. A
 //! client's token says so too, but a new session has none. So the device withholds its earlier records until the view
 //! has everything that the intact rows say it had shown. If some of those rows are gone too, it also waits for a
-//! neighbour's whole log. Only a person can end the wait sooner, and no lapse of time does.
+//! neighbour's whole log. A record that `recent` shows to be unaffected waits less.
+//! Only a person can end the wait sooner, and no lapse of time does.
 //!
 //! `journal/waiting-after-a-repair.md` has the reasons, and the simpler rule that failed.
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::evidence::Evidence;
 use super::preview::Preview;
+use super::recent::LastChanges;
 use super::unshared::AloneSince;
 use crate::client::Seen;
 use crate::log::{Log, Segment, is_in_the_future};
@@ -24,6 +26,7 @@ use crate::version::{HighWaterMarks, Stream, VersionVector};
 const KEY: &[u8] = b"repair wait";
 /// Beside it, on a shelter.
 const WATERMARK: &[u8] = b"view rebuilt";
+const LAST_CHANGES: &[u8] = b"last changes";
 
 /// What a device's reads are as of.
 #[derive(Clone, Copy)]
@@ -77,16 +80,22 @@ pub(crate) struct RepairWait {
     awaited: Option<Awaited>,
     watermark: Option<Watermark>,
     preview: Option<Preview>,
+    last_changes: Option<LastChanges>,
 }
 
 impl RepairWait {
     pub fn open(disk: &dyn Disk) -> Self {
         let (awaited, watermark) = (disk.load(Table::Retries, KEY), disk.load(Table::Retries, WATERMARK));
-        Self { awaited, watermark, preview: None }
+        Self { awaited, watermark, preview: None, last_changes: disk.load(Table::Retries, LAST_CHANGES) }
     }
 
     /// Starts a wait, which includes whatever an earlier repair was still waiting for.
-    pub(super) fn begin(disk: &mut dyn Disk, Evidence { mut past, is_complete }: Evidence) {
+    pub(super) fn begin(disk: &mut dyn Disk, Evidence { mut past, is_complete, last_changes }: Evidence) {
+        // A view that was still behind says nothing of what the device had shown before the earlier repair.
+        match last_changes.filter(|_| Self::open(disk).awaited.is_none()) {
+            Some(last_changes) => disk.save(Table::Retries, LAST_CHANGES, &last_changes),
+            None => disk.delete(Table::Retries, LAST_CHANGES),
+        }
         let (earlier, alone_since) = (Self::open(disk).awaited.unwrap_or_default(), AloneSince::open(disk));
         past.merge(&earlier.past);
         let needs_neighbour = !is_complete || earlier.needs_neighbour;
@@ -165,6 +174,9 @@ impl RepairWait {
         if self.awaited.take().is_some() {
             disk.delete(Table::Retries, KEY);
         }
+        if self.last_changes.take().is_some() {
+            disk.delete(Table::Retries, LAST_CHANGES);
+        }
         if self.watermark.take().is_some() {
             disk.delete(Table::Retries, WATERMARK);
         }
@@ -198,6 +210,14 @@ impl RepairWait {
         if let Some(preview) = &mut self.preview {
             preview.look_at(segment, log);
         }
+    }
+
+    /// Whether the view is back to where this record last changed, or with `only_amounts` last gained an amount.
+    pub fn has_regained(&self, record: RecordId, only_amounts: bool, me: DeviceId, view: View) -> bool {
+        let frontier = self.last_changes.as_ref().and_then(|changes| changes.frontier_for(record, only_amounts));
+        let needed =
+            frontier.zip(self.past()).map(|(base, past)| Seen { base: base.clone(), updates: past.updates.of(me) });
+        needed.is_some_and(|needed| view.has(&needed))
     }
 
     /// Whether the preview has shown that none of the missing updates is to this record.

@@ -9,7 +9,7 @@ use crate::client::{Loss, NO_REQUEST, Seen, StrandedWrites};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::LOCAL;
 use crate::link::message::{Bond, Query, ToHub};
-use crate::member::LocalView;
+use crate::member::{LocalView, Pinning};
 use crate::repair::RepairWait;
 use crate::{LinkId, Replica, client};
 
@@ -60,8 +60,16 @@ impl Withholding<'_> {
             |id| self.local.outbox.salvaged_to(id).any(|write| self.stranded.stand_in_for(write).is_none());
         let records =
             || std::iter::successors(Some(id), |&id| self.local.own_copy(id)?.subject()).take(MAX_ABOUT_DEPTH + 1);
-        (self.is_rolled_back() && !records().all(|id| wait.is_spared(id)))
+        (self.is_rolled_back() && !records().all(|id| wait.is_spared(id) || self.has_regained(id, false)))
             || (wait.needs_carrier() && records().any(lacks_own_write))
+    }
+
+    fn has_regained(&self, id: RecordId, only_amounts: bool) -> bool {
+        let LocalView { log, cache, me, .. } = self.local;
+        // A repair empties a cache, which has a record again only once a hub has sent its copy.
+        (!self.local.has_cache() || cache.pinning(id) == Some(Pinning::Exact))
+            && self.local.outbox.salvaged_to(id).next().is_none()
+            && self.repair_wait.has_regained(id, only_amounts, me.device, View::new(log, cache, self.local.has_cache()))
     }
 
     /// Even a name with no summary may be one that the device has shown corrected. A shelter that has been rolled back
@@ -83,6 +91,7 @@ impl Withholding<'_> {
     /// again. A write that is being written again says for itself which amounts it had.
     pub fn may_recount_wrongly(&self, id: RecordId, draft: &Draft) -> bool {
         self.may_be_rolled_back(id)
+            && !self.has_regained(id, true)
             && !self.loss.is_accepted()
             && draft.may_recount(&self.local.own_copy(id).unwrap_or_default())
             && draft.set.keys().all(|field| original_in(field).is_none())

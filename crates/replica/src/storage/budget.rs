@@ -70,6 +70,9 @@ const LEAST_NOTICES: u64 = 2;
 /// The percentage that even own writes leave for copies in transit, and the most that those may take of what is unused.
 /// The first is enough for the largest bundle on a disk of 8 MB.
 const TRANSIT: (u64, u64) = (3, 25);
+/// The most that second copies of others' summaries may take, and what they leave free. A phone with less than that is
+/// filling up with its own writes, and would have to refuse some sooner.
+const SUMMARY_COPIES: (u64, u64) = (4, 16);
 /// The row of a report or a sighting is within this. A few bulky rows would use up the room that is left for those.
 const SMALL_ROW_BYTES: u64 = 1024;
 
@@ -207,6 +210,13 @@ impl Budget {
         let for_transit = self.share(TRANSIT.0).saturating_sub(self.pinned);
         let kept = self.share(Use::Refresh.leaves()) + for_transit + self.promised + self.owed;
         self.free + self.parity < kept.saturating_add(bytes)
+    }
+
+    /// Whether a summary of `bytes` may be kept beside the `used` bytes of such copies.
+    pub fn has_room_for_summary_copy(&self, used: u64, bytes: u64) -> bool {
+        used + bytes <= self.share(SUMMARY_COPIES.0)
+            && self.free >= self.share(SUMMARY_COPIES.1) + bytes
+            && self.fits(Use::Summaries, bytes)
     }
 
     /// Whether there is room for what is only nice to have.

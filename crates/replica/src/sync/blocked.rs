@@ -9,6 +9,7 @@ use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
 use crate::context::Context;
+use crate::custody::copies::{Copying, SummaryCopies};
 use crate::hub::{Hub, Waiting};
 use crate::link::Links;
 use crate::link::message::SyncMessage;
@@ -26,11 +27,20 @@ pub(super) struct Unblocking {
     listed: Option<BTreeMap<UpdateId, Offset>>,
     wanted: BTreeMap<Offset, BTreeSet<UpdateId>>,
     unsealed: VecDeque<Handed>,
+    /// The peer has been told of this device's copies of summaries.
+    has_listed_summaries: bool,
 }
 
 impl Unblocking {
     pub fn has_more(&self) -> bool {
         !self.wanted.is_empty() || !self.unsealed.is_empty()
+    }
+
+    pub fn take_logged(&mut self, cx: &mut Context, copies: &mut SummaryCopies, logged: &[UpdateId]) {
+        let due = copies.hand_over(&mut *cx.disk, logged, cx.now);
+        if self.unsealed.is_empty() {
+            self.unsealed = due.into();
+        }
     }
 
     pub fn take_want(&mut self, writes: Vec<UpdateId>) {
@@ -46,7 +56,7 @@ impl Exchanges {
     /// A link within a camp lasts, and what the peer lacks may have changed.
     pub(crate) fn list_blocked_afresh(&mut self) {
         let idle = self.values_mut().filter(|exchange| !exchange.unblocking.has_more());
-        idle.for_each(|exchange| exchange.unblocking.listed = None);
+        idle.for_each(|exchange| exchange.unblocking = Unblocking::default());
     }
 
     /// Whether the peer is a shelter or a truck that gives writes their positions, and follows this log.
@@ -74,6 +84,16 @@ pub(super) fn answer_blocked(
 impl Replica {
     /// The peer has been sent all of the log that it can take.
     pub(super) fn list_blocked(&mut self, id: LinkId) {
+        if !self.summary_copies.is_empty()
+            && self.links.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
+            && let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.is_drained())
+            && !std::mem::replace(&mut exchange.unblocking.has_listed_summaries, true)
+        {
+            self.send(id, SyncMessage::SummaryCopies(self.summary_copies.ids()));
+            if let Some(hub) = self.links.upstream {
+                self.send(hub, Copying::WhoIsAbsent(self.summary_copies.writers()));
+            }
+        }
         let is_due = self.me.role < Role::Truck
             && self.log_reset.is_blocked(self.cx.now)
             && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id);

@@ -587,6 +587,16 @@ impl Replica {
             }
             SyncMessage::Lacking(writes) => exchange.unblocking.take_want(writes),
             SyncMessage::Bare(handed) => self.place_bare(*handed)?,
+            SyncMessage::SummaryCopies(mut writes) => {
+                writes.retain(|&write| self.log.heads().has(write));
+                self.send(id, SyncMessage::Logged(writes));
+            }
+            SyncMessage::Logged(_) if self.links.peer(id).is_none_or(|peer| peer.role == Role::Handheld) => {
+                return Err(Fault::OutOfTurn);
+            }
+            SyncMessage::Logged(writes) => {
+                exchange.unblocking.take_logged(&mut self.cx, &mut self.summary_copies, &writes)
+            }
             SyncMessage::Placed(write, position) => self.take_placed(id, write, position)?,
             SyncMessage::Piece(piece) => self.take_piece(id, piece)?,
             SyncMessage::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,

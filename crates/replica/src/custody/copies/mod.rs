@@ -7,17 +7,22 @@
 //! - The hub gives the log a few seconds, and then sends the write to just enough holders, ahead of all bulk on their
 //!   links (`relay`). Writers take turns. The holders keep it with the writes that wait for a position.
 //! - All links share one radio, so while late writes are being relayed, bulk pauses on the other links too.
+//! - If no neighbour has room for a write, one of them keeps its summary (`summaries`).
 //!
 //! A write then crosses the radio twice, which is the least that three disks take.
 
 mod backlog;
 mod relay;
+mod summaries;
+
+use std::collections::BTreeSet;
 
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::backlog::Backlog;
 pub(crate) use self::relay::{Candidate, Relay};
+pub(crate) use self::summaries::SummaryCopies;
 use crate::Millis;
 use crate::custody::holdings::Lane;
 use crate::log::{Handed, Write};
@@ -59,6 +64,13 @@ pub(crate) enum Copying {
     Held(UpdateId, bool),
     /// Send no bulk for this long. Late writes need the radio. Zero ends a pause.
     Pause(Millis),
+    /// From a writer to its hub, and from there to a holder: keep this summary of a write that has no second copy.
+    Summary(Box<Handed>),
+    /// From that holder: I have no room for it.
+    SummaryRefused(Box<Handed>),
+    /// From a holder of summaries to its hub: which of these writers are not your members?
+    WhoIsAbsent(BTreeSet<DeviceId>),
+    Absent(BTreeSet<DeviceId>),
 }
 
 /// What a hub needs to know of a write to tell who holds it.

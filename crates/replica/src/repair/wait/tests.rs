@@ -140,8 +140,7 @@ fn a_phone_that_has_come_to_a_shelter_which_lacks_what_it_showed_waits_until_tha
 
 /// Two losses take both copies of one edit: its shelter is destroyed, and the phone that showed it is damaged.
 #[test]
-#[should_panic(expected = "an unrelated record is still withheld")]
-fn known_bug_a_repaired_phone_shows_its_other_records_though_the_last_copy_of_one_edit_is_gone() {
+fn a_repaired_phone_shows_its_other_records_though_the_last_copy_of_one_edit_is_gone() {
     const FAR_DESK: usize = 2;
     let mut bed = Testbed::new(&[Handheld, Shelter, Shelter]);
     let ana = bed.create(DESK, json!({ "name": "Ana Ruiz", "status": "missing" }));
@@ -159,6 +158,34 @@ fn known_bug_a_repaired_phone_shows_its_other_records_though_the_last_copy_of_on
     bed.meet(DAMAGED, FAR_DESK);
     assert!(bed.read(FAR_DESK, bo).is_some());
     assert!(bed.shown(DAMAGED, bo).is_some(), "an unrelated record is still withheld");
+    assert!(bed.shown(DAMAGED, ana).is_none());
+}
+
+/// A shelter has shown an edit to the last of three records. That edit depends on `earlier` ones to the second, and
+/// damage takes them all. Returns whether it then shows each record.
+fn shown_after_losing_edits(earlier: usize) -> [bool; 3] {
+    let mut bed = Testbed::new(&[Shelter, Shelter]);
+    let records = ["Bo Chen", "Li Wei", "Ana Ruiz"].map(|name| bed.create(DESK, json!({ "name": name })));
+    bed.meet(DAMAGED, DESK);
+    (0..earlier).for_each(|round| _ = bed.edit(DESK, records[1], json!({ "set": { "round": round } })));
+    bed.edit(DESK, records[2], json!({ "set": { "status": "alive" } }));
+    bed.meet(DAMAGED, DESK);
+    assert_eq!(bed.read(DAMAGED, records[2]).unwrap().version.updates, 2);
+    lose_last_segment_and(&mut bed, &[]);
+    bed.wait(Millis::minutes(1));
+    records.map(|record| bed.shown(DAMAGED, record).is_some())
+}
+
+#[test]
+fn a_repaired_shelter_withholds_only_the_records_that_its_lost_updates_were_to() {
+    assert_eq!(shown_after_losing_edits(1), [true, false, false]);
+    assert_eq!(shown_after_losing_edits(50)[1..], [false, false]);
+}
+
+#[test]
+#[should_panic(expected = "an unrelated record is withheld")]
+fn known_bug_a_repaired_shelter_shows_its_other_records_though_fifty_updates_are_gone() {
+    assert!(shown_after_losing_edits(50)[0], "an unrelated record is withheld");
 }
 
 #[test]
@@ -521,7 +548,7 @@ fn shows_an_untouched_record_on_a_full_drive(role: Role, lost: &[Table]) {
 /// The lost segment is in the middle of the log. An intact one behind it has an edit that was shown too.
 #[test]
 fn a_repaired_shelter_on_a_full_drive_shows_no_record_that_may_be_older() {
-    for has_the_lost_segment in [true, false] {
+    for (has_the_lost_segment, knows_its_last_changes) in [(true, false), (false, false), (true, true), (false, true)] {
         let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
         let [ana, bo, li] = ["Ana Ruiz", "Bo Chen", "Li Wei"].map(|name| bed.create(DESK, json!({ "name": name })));
         let about_ana = json!({ "kind": "sighting", "about": ana, "fields": { "place": "Mill" } });
@@ -535,6 +562,9 @@ fn a_repaired_shelter_on_a_full_drive_shows_no_record_that_may_be_older() {
             bed.meet(DAMAGED, DESK);
             assert_eq!(bed.read(DAMAGED, record).unwrap().version.updates, 2);
         }
+        if !knows_its_last_changes {
+            crate::client::History::attach(&mut *bed.devices[DAMAGED].cx.disk, &[]);
+        }
         let lost = bed.devices[DAMAGED].cx.disk.keys(Table::Segments, &[]).into_iter().nth_back(1).unwrap();
         bed.repair(DAMAGED, |table, key| table == Table::Segments && key == lost);
         bed.restart(DAMAGED, true);
@@ -545,7 +575,7 @@ fn a_repaired_shelter_on_a_full_drive_shows_no_record_that_may_be_older() {
         bed.gather();
         bed.wait(Millis::minutes(1));
         let shown = [ana, sighting.record, bo, li].map(|id| bed.shown(DAMAGED, id).is_some());
-        assert_eq!(shown, [false, false, false, has_the_lost_segment]);
+        assert_eq!(shown, [false, false, false, has_the_lost_segment || knows_its_last_changes]);
         assert_eq!(bed.devices[DAMAGED].log.vector().total(), entries);
     }
 }
@@ -673,8 +703,7 @@ fn a_repaired_device_sets_no_age_that_a_lost_amount_would_be_added_to() {
 }
 
 #[test]
-#[should_panic(expected = "an age is refused")]
-fn known_bug_a_repaired_device_takes_an_edit_that_sets_a_number_which_is_no_count() {
+fn a_repaired_device_takes_an_edit_that_sets_a_number_which_is_no_count() {
     let (mut bed, ana) = after_showing_an_edit(Shelter);
     lose_last_segment_and(&mut bed, &[]);
     assert!(bed.try_to_ask(DAMAGED, setting(ana, json!({ "status": "alive" }))).is_ok());
