@@ -157,6 +157,8 @@ pub(crate) enum SyncMessage {
     SendWholeVector,
     /// These entries of my vector have grown, on disk.
     Have(VersionVector),
+    /// I have sent all the summaries that you lacked, so you need not keep the radio free for them.
+    SummariesSent,
     /// I have sent all the summaries and notices that you lacked when we met.
     Drained,
     /// Carry on from here. All below it is safe elsewhere, but for these holes.

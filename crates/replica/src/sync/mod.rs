@@ -11,6 +11,7 @@ pub(crate) mod handover;
 mod overtaking;
 mod pieces;
 pub(crate) mod placed;
+mod ration;
 mod summaries;
 mod table;
 pub(crate) mod transit;
@@ -26,6 +27,7 @@ use self::blocked::Unblocking;
 use self::bodies::Loading;
 pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
+use self::ration::Ration;
 use self::summaries::{Feeding, Following};
 pub(crate) use self::table::Exchanges;
 use crate::bodies::is_due_somewhere;
@@ -128,6 +130,7 @@ pub(crate) struct Exchange {
     drained: bool,
     pub peer_drained: bool,
     overdue: bool,
+    ration: Ration,
     loading: Loading,
     /// Writes that have no position, and that the peer should hold too.
     pub waiting_due: VecDeque<UpdateId>,
@@ -190,6 +193,11 @@ impl Exchange {
             }
         }
         positions
+    }
+
+    /// The size of a message that has just been chosen, with the rest of the load that it begins.
+    fn bytes_begun_by(&self, message: &Message) -> u64 {
+        (crate::storage::rows::encode(message).len() + self.outgoing.as_ref().map_or(0, Outgoing::bytes_left)) as u64
     }
 
     fn knows_what_peer_has(&self) -> bool {
@@ -267,6 +275,16 @@ impl Exchanges {
             .find_map(|(span, need)| Some(SyncMessage::Pasts(span, Pasts::load(disk, span)?, need).into()))
     }
 
+    fn say_summaries_sent(&mut self, id: LinkId) -> Option<Message> {
+        let exchange = self.get_mut(&id).filter(|exchange| exchange.knows_what_peer_has())?;
+        exchange.ration.finish_sending().then(|| SyncMessage::SummariesSent.into())
+    }
+
+    /// Whether a peer on a rationed link has summaries left for this device.
+    pub(crate) fn expect_summaries(&self, now: Millis, links: &Links) -> bool {
+        self.iter().any(|(&id, it)| it.ration.is_receiving_summaries() && links.is_heard_lately(now, id))
+    }
+
     /// No poll need follow the last of a backlog, since a peer that has no room confirms nothing.
     fn say_drained(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.get_mut(&id).filter(|exchange| !exchange.drained && exchange.knows_what_peer_has())?;
@@ -297,6 +315,8 @@ impl Replica {
         let is_on_route = is_stop || (bond == Bond::Far && !self.links.is_on_foot(self.me.role, id));
         let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
         let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
+        let overdue = bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS;
+        let is_rationed = bond == Bond::Far && self.districts.is_divided() && self.links[&id].affiliation.is_some();
         let exchange = Exchange {
             bond,
             class: self.links.class(id),
@@ -320,7 +340,8 @@ impl Replica {
             proofs_wanted: BTreeSet::new(),
             drained: false,
             peer_drained: false,
-            overdue: bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS,
+            overdue,
+            ration: if is_rationed { Ration::new(overdue) } else { Ration::lifted() },
             loading: Loading::default(),
             waiting_due: VecDeque::new(),
             unplaced_listed: 0,
@@ -479,7 +500,9 @@ impl Replica {
             SyncMessage::Have(grown) => {
                 self.exchanges.note_confirmed(&mut self.hub, id, &grown)?;
             }
+            SyncMessage::SummariesSent => exchange.ration.finish_receiving(),
             SyncMessage::Drained => {
+                exchange.ration.finish_receiving();
                 exchange.peer_drained = true;
                 exchange.loading.look_again();
                 // This device's own news has come first.
@@ -670,6 +693,7 @@ impl Replica {
             };
             if !exchange.drained && !more && exchange.outgoing.is_none() {
                 exchange.drained = true;
+                exchange.ration.finish_sending();
                 self.send(id, SyncMessage::Drained);
             }
             if !more {
@@ -722,9 +746,8 @@ impl Replica {
             }
             // Asks change all the time, and would leave no room for their answers if they went first.
             let extra = if wanted.is_some() { self.next_load(id) } else { self.next_notice(id) }?;
-            let rest = self.exchanges[&id].outgoing.as_ref().map_or(0, Outgoing::bytes_left);
-            let bytes = crate::storage::rows::encode(&extra).len() + rest;
-            self.links.get_mut(&id)?.pacer.as_mut()?.note_extra(self.cx.now, bytes as u64);
+            let bytes = self.exchanges[&id].bytes_begun_by(&extra);
+            self.links.get_mut(&id)?.pacer.as_mut()?.note_extra(self.cx.now, bytes);
             return Some(extra);
         }
         if !exchange.waiting_due.is_empty() {
@@ -738,6 +761,21 @@ impl Replica {
         }
         if !exchange.overtakers.is_empty() {
             return self.exchanges.next_overtaker(id);
+        }
+        if exchange.ration.is_in_force() {
+            let (link, overdue) = (self.links.get(&id)?, exchange.overdue);
+            if exchange.ration.allows(link.sent + link.received) {
+                // Asks change all the time, and would leave no room for their answers if they went first.
+                let notice_first = overdue && exchange.loading.next_wanted().is_none_or(|it| it.urgency > Urgency::Asked);
+                let other = if notice_first { self.next_notice(id) } else { None };
+                let other = other.or_else(|| self.next_load(id));
+                if let Some(other) = other.or_else(|| self.has_asks_due(id).then(|| self.next_notice(id))?) {
+                    let exchange = self.exchanges.get_mut(&id)?;
+                    exchange.ration.spend(exchange.bytes_begun_by(&other));
+                    return Some(other);
+                }
+            }
+            return self.next_summaries(id).or_else(|| self.exchanges.say_summaries_sent(id));
         }
         // Once the backlog is through, what is new is small, and a receipt should not wait behind it.
         let is_long = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= NOTICES_AFTER);

@@ -86,6 +86,8 @@ impl Exchanges {
                 && links.is_heard_lately(cx.now, id)
         };
         let has_waited = links.get(&id).is_some_and(|link| cx.now - link.opened >= LONGEST_WAIT);
+        // A member would send the same summaries as its hub is sending.
+        let has_waited = has_waited && (self.values().any(|it| it.overdue) || !self.expect_summaries(cx.now, links));
         if self.iter().filter(is_served).count()
             >= if self.is_busy_with_a_hub(cx.now, links) { has_waited.into() } else { MAX_SERVED }
         {

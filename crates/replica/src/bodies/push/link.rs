@@ -353,6 +353,7 @@ impl Pushes {
             }
         }
         if !batch.labels.is_empty() {
+            link.wanted_bytes += u64::from(batch.offer(link.last_batch).bytes);
             link.outgoing.insert(link.last_batch, batch);
         }
     }
