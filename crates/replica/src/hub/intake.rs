@@ -109,12 +109,14 @@ impl Replica {
     }
 
     pub(crate) fn place_waiting(&mut self) {
+        // The summaries that are still to come may show that another holder has placed a carried write.
+        let defers_carried = !self.waiting.is_empty() && self.exchanges.expect_summaries(self.cx.now, &self.links);
         loop {
             // The rest waits for the next commit.
             if self.placed_from_waiting >= self.budget().movable_bytes() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + Millis(1));
             }
-            let ready = self.waiting.unplaced().find(|(id, wait)| can_place(&self.duty, &self.log, *id, wait));
+            let ready = self.waiting.unplaced().find(|&(id, wait)| !(defers_carried && self.waiting.is_carried(id)) && can_place(&self.duty, &self.log, id, wait));
             let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.cx.disk, id)) else { return };
             self.placed_from_waiting += handed.write.bytes();
             self.place(None, handed);

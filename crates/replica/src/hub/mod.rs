@@ -12,6 +12,7 @@ mod lost_spans;
 mod own_bodies;
 mod own_receipts;
 mod parts;
+mod placed_elsewhere;
 mod questions;
 pub(crate) mod subscription;
 mod unshown;

@@ -184,7 +184,7 @@ impl Waiting {
         }
     }
 
-    fn is_carried(&self, id: UpdateId) -> bool {
+    pub(super) fn is_carried(&self, id: UpdateId) -> bool {
         self.writes.get(&id).is_some_and(|wait| wait.deliveries.is_some())
     }
 

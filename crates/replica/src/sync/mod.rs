@@ -414,6 +414,7 @@ impl Replica {
         self.sound_blockage(id);
         self.hub.forget_far_receipts(id);
         let Some(mut exchange) = self.exchanges.remove(&id) else { return false };
+        exchange.ration.finish_receiving(&mut self.cx);
         let peer = self.links.peer(id).map(|peer| (peer.device, peer.role));
         if let Some(peer) = peer.filter(|_| exchange.is_on_route && self.me.role != Role::Shelter) {
             // A contact that ended early may not have shown what the peer has, or what it wants for others.
@@ -500,9 +501,9 @@ impl Replica {
             SyncMessage::Have(grown) => {
                 self.exchanges.note_confirmed(&mut self.hub, id, &grown)?;
             }
-            SyncMessage::SummariesSent => exchange.ration.finish_receiving(),
+            SyncMessage::SummariesSent => exchange.ration.finish_receiving(&mut self.cx),
             SyncMessage::Drained => {
-                exchange.ration.finish_receiving();
+                exchange.ration.finish_receiving(&mut self.cx);
                 exchange.peer_drained = true;
                 exchange.loading.look_again();
                 // This device's own news has come first.

@@ -5,6 +5,9 @@
 //! therefore gets a small share of such a pass, which is enough for asks and their answers to keep moving. No device knows
 //! how long a pass will last, so the share is of the bytes that have crossed so far. See journal/full-passes.md.
 
+use crate::context::Context;
+use crate::timers::Timer;
+
 /// Each end may use one byte in this many for other traffic.
 const SHARE: u64 = 50;
 /// The same after several contacts that ended before their summaries did. An overloaded camp still needs receipts, and
@@ -51,7 +54,10 @@ impl Ration {
         std::mem::take(&mut self.is_sending_summaries)
     }
 
-    pub fn finish_receiving(&mut self) {
-        self.is_receiving_summaries = false;
+    /// No more summaries will come, so the carried writes that were waiting for them can be placed.
+    pub fn finish_receiving(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.is_receiving_summaries) {
+            cx.timers.set(Timer::Review, cx.now);
+        }
     }
 }

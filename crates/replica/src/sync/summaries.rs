@@ -537,6 +537,10 @@ impl Replica {
         self.traffic(id).updates += growth.updates.len() as u64;
         self.last_segment = self.cx.now;
         self.log_grew(growth);
+        if !passing && !self.waiting.is_empty() {
+            let budget = self.budget();
+            self.waiting.stow_carried(&mut self.cx, (&self.log, &self.membership), &mut self.body_store, budget, segment);
+        }
         if passing {
             self.retry_parked(false);
             self.log.pass_over_last(&mut self.cx);

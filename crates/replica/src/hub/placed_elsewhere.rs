@@ -1,0 +1,102 @@
+//! A carried write that another holder has placed first.
+//!
+//! Several devices hold a waiting write, and each further position that it gets is published to the whole province. When a
+//! segment brings the write, its carrier therefore keeps the body as a bundle of that segment, and does not place it again.
+//! The carrier still holds the write whole, and gives a receipt for it like any other holder.
+
+use super::Waiting;
+use crate::bodies::{BodyStore, Bundle, Provenance};
+use crate::context::Context;
+use crate::custody::holdings::Lane;
+use crate::log::{Log, Segment};
+use crate::membership::Membership;
+use crate::storage::budget::{Budget, Use};
+use crate::storage::rows::encode;
+use crate::version::Span;
+
+impl Waiting {
+    /// Moves the carried writes that are in `segment`, which the log has just taken, into bundles.
+    pub(crate) fn stow_carried(
+        &mut self,
+        cx: &mut Context,
+        (log, membership): (&Log, &Membership),
+        body_store: &mut BodyStore,
+        budget: Budget,
+        segment: &Segment,
+    ) {
+        // An edition's positions earn no receipts.
+        if !membership.is_divided() || !segment.cut.is_empty() {
+            return;
+        }
+        let mut moved = 0;
+        let carried = segment.entries().filter(|(_, it)| self.is_carried(it.id) && self.has_unplaced(it.id));
+        let writes: Vec<_> = carried
+            .filter_map(|(n, update)| {
+                Some((n, self.load(&*cx.disk, update.id)?.write)).filter(|(_, write)| write.update == *update)
+            })
+            .take_while(|(_, write)| {
+                moved += write.bytes();
+                moved <= budget.movable_bytes() && budget.fits(Use::Carry, moved)
+            })
+            .collect();
+        for run in writes.chunk_by(|(one, _), (next, _)| one + 1 == *next) {
+            let span = Span { stream: segment.span.stream, first: run[0].0, last: run[run.len() - 1].0 };
+            let bodies =
+                run.iter().filter_map(|(n, it)| Some((*n, Lane::of(&it.update), it.update.id, it.body.as_ref()?)));
+            let verified = Bundle::wrap(span, &Vec::from_iter(bodies)).into_iter().map(|bundle| {
+                let (range, bytes) = (bundle.body_range, encode(&bundle));
+                Some((range, BodyStore::verify(&*cx.disk, log, membership, range, &bytes).ok()?, bytes))
+            });
+            let Some(bundles) = verified.collect::<Option<Vec<_>>>() else { continue };
+            for (range, bodies, bytes) in bundles {
+                if !body_store.held().covers(range) {
+                    body_store.stow(&mut *cx.disk, range, &bytes, &bodies, Provenance::Spare, cx.now);
+                }
+            }
+            for (_, write) in run {
+                self.remove(&mut *cx.disk, write.update.id);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Handheld, Shelter, Truck};
+    use serde_json::json;
+
+    use crate::link::LOCAL;
+    use crate::testbed::{Testbed, noise};
+
+    const PHONE: usize = 0;
+    const HUB: usize = 1;
+    const CARRIER: usize = 2;
+    const OTHER_TRUCK: usize = 3;
+
+    #[test]
+    fn a_carrier_places_a_write_only_if_its_past_comes_without_it_and_holds_it_whole_either_way() {
+        for (source, placed_by_carrier) in [(HUB, 0), (OTHER_TRUCK, 1)] {
+            let mut bed = Testbed::divided(&[Handheld, Shelter, Truck, Truck].map(|role| (role, Some(0))));
+            bed.create(PHONE, json!({"status": "missing"}));
+            bed.meet(OTHER_TRUCK, PHONE);
+            let write = bed.create(PHONE, json!({"text": noise(1, 2000)}));
+            let handed = bed.devices[PHONE].outbox.handed(&*bed.devices[PHONE].cx.disk, write).unwrap();
+            bed.devices[HUB].take_waiting(LOCAL, handed).unwrap();
+            bed.meet(CARRIER, HUB);
+            assert!(bed.devices[CARRIER].waiting.has_unplaced(write));
+            // A hub with no keepers hands the write over as a third copy. One with keepers asks for it to be carried.
+            bed.devices[CARRIER].waiting.note_carried(write);
+
+            // Other news comes between the write's past and the hub's segment that has the write.
+            (0..600).for_each(|n| _ = bed.create(OTHER_TRUCK, json!({"place": noise(n, 40)})));
+            bed.meet(OTHER_TRUCK, if source == HUB { HUB } else { CARRIER });
+            bed.meet(CARRIER, source);
+
+            let carrier = &bed.devices[CARRIER];
+            assert_eq!(carrier.log.vector().get(carrier.stream), placed_by_carrier);
+            bed.restart(CARRIER, false);
+            let carrier = &bed.devices[CARRIER];
+            assert!(carrier.waiting.is_empty() && carrier.body_store.has_body(&*carrier.cx.disk, write));
+        }
+    }
+}
