@@ -477,6 +477,10 @@ impl Replica {
             let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
             if !self.is_read_only {
                 self.editions.advance(&mut self.cx, around, &mut self.links, &mut self.exchanges);
+                let level = self.editions.border_level();
+                if level != self.membership.border_levels.get(&self.me.device).copied().unwrap_or(0) {
+                    self.publish(gossip::state::Topic::BorderCalls, &level);
+                }
             }
             self.advance_exchanges();
             if self.links.loopback.is_empty()

@@ -3,15 +3,19 @@
 //! `log/edition.rs` has the format. In a fleet of one district, nothing here sends or stores anything.
 //! See journal/editions.md.
 
+mod border_calls;
 mod publisher;
 mod scope;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
+
 use floodline_disk::Disk;
 use floodline_fleet::{DistrictId, Role, SecretKey, Signature};
 use floodline_record::DeviceId;
 
+use self::border_calls::BorderCalls;
 pub(crate) use self::publisher::countersign;
 use self::publisher::{Publisher, unpublished};
 pub(crate) use self::scope::Scope;
@@ -51,16 +55,21 @@ pub(crate) struct Surroundings<'a> {
 }
 
 impl Surroundings<'_> {
-    /// The publishers of this device's district that are not known to be lost or revoked, highest rank first.
+    /// The publishers of this device's district that are not known to be lost or revoked, highest rank first. The map's order
+    /// decides among those at which border carriers call about equally often.
     fn publishers(&self) -> impl Iterator<Item = DeviceId> {
         let district = self.districts.own().and_then(|own| self.districts.map()?.district(own));
-        district.into_iter().flat_map(|it| &it.publishers).copied().filter(|&it| !self.membership.is_lost(it))
+        let listed = district.into_iter().flat_map(|it| &it.publishers).copied();
+        let mut ranked: Vec<_> = listed.filter(|&it| !self.membership.is_lost(it)).collect();
+        ranked.sort_by_key(|it| Reverse(self.membership.border_levels.get(it).copied().unwrap_or(0)));
+        ranked.into_iter()
     }
 }
 
 pub(crate) struct Editions {
     me: DeviceId,
     arrivals: Arrivals,
+    border_calls: BorderCalls,
     publisher: Publisher,
     /// When this device last looked for something to publish.
     last_round: Millis,
@@ -73,7 +82,13 @@ pub(crate) struct Editions {
 impl Editions {
     pub fn open(disk: &dyn Disk, me: DeviceId) -> Self {
         let (arrivals, publisher) = (Arrivals::open(disk), Publisher::default());
-        Self { me, arrivals, publisher, last_round: Millis(0), round: None, last_border_link: None }
+        let border_calls = BorderCalls::open(disk);
+        Self { me, arrivals, border_calls, publisher, last_round: Millis(0), round: None, last_border_link: None }
+    }
+
+    /// What this device should announce of the border carriers' calls.
+    pub fn border_level(&self) -> u8 {
+        self.border_calls.level()
     }
 
     /// The log's last item came from a drive. If it is another district's, it is passed on as a border carrier would: only
@@ -137,6 +152,7 @@ impl Editions {
 
     fn begin_round_if_due(&mut self, cx: &mut Context, around: Surroundings, exchanges: &Exchanges) {
         let border = exchanges.iter().rfind(|(_, it)| it.bond != Bond::Camp && it.scope.is_foreign()).map(|it| *it.0);
+        self.border_calls.review(&mut *cx.disk, cx.now, border.is_some());
         let interval = if border.is_some() { PUBLISH_ON_LINK_EVERY } else { PUBLISH_EVERY };
         if border > self.last_border_link || cx.now >= self.last_round + interval {
             (self.last_round, self.last_border_link) = (cx.now, border.max(self.last_border_link));

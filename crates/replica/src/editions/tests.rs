@@ -123,6 +123,24 @@ fn a_posted_phone_counts_each_amount_once_and_its_write_waits_for_its_past() {
 }
 
 #[test]
+fn the_standby_at_which_the_border_carriers_call_becomes_the_publisher() {
+    let mut bed = province();
+    for _ in 0..4 {
+        bed.meet(TRUNK[0], CAMP);
+        bed.skip(Millis::hours(2));
+    }
+    let sighting = bed.create(CAMP, json!({"name": "Grace Achebe"}));
+    tour(&mut bed, TRUNK[0], &[CAMP, TOWN[1]]);
+    assert!(has(&bed, TOWN[1], sighting));
+
+    tour(&mut bed, LOCAL_TRUCK, &[CAMP, TOWN[0]]);
+    bed.create(TOWN[0], json!({"name": "Xiu Zhou"}));
+    bed.skip(PUBLISH_EVERY);
+    bed.meet(LOCAL_TRUCK, TOWN[0]);
+    assert_eq!(publishers(&bed, TOWN[0]), [CAMP], "the first on the map now stands by");
+}
+
+#[test]
 fn a_standby_takes_over_from_a_silent_publisher_and_stops_when_it_is_back() {
     let mut bed = province();
     let first = bed.create(CAMP, json!({"name": "Grace Achebe"}));

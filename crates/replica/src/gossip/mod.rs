@@ -174,6 +174,7 @@ impl Replica {
             Content::Positions(old) => {
                 self.publish_above(version, topic, &old.with_those_of(self.me.device, &self.gossip))
             }
+            Content::BorderCalls(_) => self.publish_above(version, topic, &self.editions.border_level()),
             Content::Map | Content::Retracted => {}
             Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),

@@ -49,12 +49,14 @@ pub(crate) enum Topic {
     /// Its author has lost a disk, and takes back its earlier receipts in this volume. Only a divided fleet needs it,
     /// since a receipt may have reached districts that its replacement will not. It has no content.
     Retracted(Volume),
+    /// The level of border carriers' calls at a publisher, which ranks it among its district's.
+    BorderCalls,
 }
 
 impl Topic {
     /// Whether every device needs it, and ahead of everything else.
     pub fn is_about_the_membership(self) -> bool {
-        self < Self::Asks || self == Self::CampName || self == Self::Map
+        self < Self::Asks || matches!(self, Self::CampName | Self::Map | Self::BorderCalls)
     }
 }
 
@@ -113,6 +115,7 @@ pub(crate) enum Content {
     Map,
     Positions(Positions),
     Retracted,
+    BorderCalls(u8),
 }
 
 impl Notice {
@@ -174,6 +177,7 @@ impl Notice {
             Topic::Map => Content::Map,
             Topic::Positions => Content::Positions(decode(&self.content)?),
             Topic::Retracted(_) => Content::Retracted,
+            Topic::BorderCalls => Content::BorderCalls(decode(&self.content)?),
             Topic::CampName => Content::CampName(decode(&self.content)?),
         })
     }
@@ -212,7 +216,7 @@ impl Notice {
                 (Topic::Ruling(Ruling::Annulled(_)), _) => {
                     decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&membership.fleet.root))
                 }
-                (Topic::Ruling(_) | Topic::Positions, role) => role == Role::Shelter,
+                (Topic::Ruling(_) | Topic::Positions | Topic::BorderCalls, role) => role == Role::Shelter,
                 (Topic::CampName | Topic::Retracted(_), _) => true,
                 (Topic::Map, _) => false,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
@@ -342,6 +346,10 @@ impl GossipState {
             }
             (Content::Holdings(new), Topic::Holdings(volume)) => {
                 self.replace_volume(author, volume, Some(new)) && membership.counts_towards_lasting(author)
+            }
+            (Content::BorderCalls(level), _) => {
+                membership.border_levels.insert(author, level);
+                false
             }
             // Two sites may turn out to be one.
             (Content::CampName(name), _) => membership.name_camp_of(author, name),

@@ -36,6 +36,8 @@ pub(crate) struct Membership {
     pub checks: Checks,
     /// The latest district map on the gossip state.
     pub map: Option<Arc<SignedMap>>,
+    /// The level of border carriers' calls that each publisher has announced.
+    pub border_levels: BTreeMap<DeviceId, u8>,
     /// The camps of the devices in `fleet`.
     camps: BTreeSet<CampId>,
     /// The names of the camps that were added later and numbered by position, as release `0d8df1a` did. A copy of the
@@ -70,6 +72,7 @@ impl Membership {
             map: None,
             camps: enrolment.fleet.camp_numbers(),
             positional_camps: enrolment.fleet.later_camps_numbered_by_position(),
+            border_levels: BTreeMap::new(),
             announced_camps: BTreeMap::new(),
             camp_aliases: BTreeMap::new(),
             later: BTreeMap::new(),
