@@ -631,8 +631,8 @@ impl Replica {
         }
         self.fold_soon();
         self.feed_watchers(new);
-        self.pushes.note_updates(&mut self.cx, growth.updates.iter().map(AsRef::as_ref));
         self.hub.health_check_soon(&mut self.cx, self.me.role, &self.exchanges);
+        self.pushes.note_growth(&mut self.cx, &self.membership, &growth);
         self.cx.timers.set(Timer::Review, self.cx.now);
         if !self.has_room_to_spare() || new.len() > 1 {
             self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(10));

@@ -6,7 +6,7 @@ use floodline_api::Search;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Role, Signature};
 use floodline_names::LIKELY;
-use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Record, RecordId, UpdateId, deflate, inflate};
+use floodline_record::{Body, DeviceId, Record, RecordId, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use super::fetch_requests::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
@@ -86,11 +86,6 @@ impl Answers {
         self.0.get(&Load::Body(id)).copied()
     }
 
-    /// A body's row without its compression, to be compressed together with others.
-    pub(super) fn unpacked(&self, disk: &dyn Disk, id: UpdateId) -> Option<Vec<u8>> {
-        inflate(&disk.get(Table::Answers, &encode(&Load::Body(id)))?, 4 * MAX_WRITE_BYTES).ok()
-    }
-
     /// Makes a copy that will outlast the body's bundle, unless there is one. Returns whether there is one then.
     pub(super) fn copy_from_hold(
         &mut self,
@@ -109,7 +104,7 @@ impl Answers {
         self.has_body(id)
     }
 
-    /// Keeps an `unpacked` body that nobody has asked for, in at most `most_bytes`. Returns whether it did.
+    /// Keeps a body that nobody has asked for, in at most `most_bytes`. Returns whether it did.
     ///
     /// A device that can tell drops a false body. Any other takes it on trust, since it is checked when it is shown.
     pub(super) fn keep_pushed(
@@ -118,11 +113,10 @@ impl Answers {
         log: &IndexedLog,
         membership: &Membership,
         id: UpdateId,
-        unpacked: &[u8],
+        sent: SentBody,
         most_bytes: u32,
-    ) -> Result<bool, Fault> {
-        let row = deflate(unpacked);
-        let sent = SentBody::unpack(&row).ok_or(Fault::Garbled)?;
+    ) -> bool {
+        let row = compress(&sent);
         let announced = log.index().get(disk, id).and_then(|record| record.bodies().get(&id).copied());
         // Another build's compressor may have done a little better.
         let fits = row.len() <= 2 * most_bytes as usize;
@@ -130,7 +124,7 @@ impl Answers {
         if keeps {
             self.put(disk, Load::Body(id), &row);
         }
-        Ok(keeps)
+        keeps
     }
 
     fn put(&mut self, disk: &mut dyn Disk, load: Load, bytes: &[u8]) {

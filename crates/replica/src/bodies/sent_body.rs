@@ -12,6 +12,7 @@ use crate::log::{Log, WriterProof};
 use crate::membership::Membership;
 use crate::storage::rows::{decode, encode};
 use crate::storage::trailing::Trailing;
+use crate::version::Position;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct SentBody {
@@ -53,6 +54,23 @@ impl SentBody {
 
     pub fn unpack(bytes: &[u8]) -> Option<Self> {
         decode(&inflate(bytes, 4 * MAX_WRITE_BYTES).ok()?)
+    }
+
+    /// For a peer that has the segment, and can take the proof from that.
+    pub fn without_proof(self) -> Self {
+        Self { proof: Trailing(None), ..self }
+    }
+
+    /// Undoes that, if the log retains `position`. The result has yet to be verified.
+    pub fn with_proof_at(
+        self,
+        disk: &dyn Disk,
+        log: &Log,
+        membership: &Membership,
+        position: Option<Position>,
+    ) -> Self {
+        let proof = self.proof.0.or_else(|| log.writer_proof(disk, membership, position?));
+        Self { proof: Trailing(proof), ..self }
     }
 
     /// The body, if it is the one that the update `id` announced. A device that lacks the summary has no `digest`, and

@@ -116,7 +116,9 @@ impl Replica {
             if self.placed_from_waiting >= self.budget().movable_bytes() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + Millis(1));
             }
-            let ready = self.waiting.unplaced().find(|&(id, wait)| !(defers_carried && self.waiting.is_carried(id)) && can_place(&self.duty, &self.log, id, wait));
+            let ready = self.waiting.unplaced().find(|&(id, wait)| {
+                !(defers_carried && self.waiting.is_carried(id)) && can_place(&self.duty, &self.log, id, wait)
+            });
             let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.cx.disk, id)) else { return };
             self.placed_from_waiting += handed.write.bytes();
             self.place(None, handed);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use floodline_api::List;
 use floodline_disk::Disk;
 use floodline_fleet::{Claims, DistrictId, Role};
-use floodline_record::{Record, RecordId, Timestamp, Update};
+use floodline_record::{DeviceId, Kind, Record, RecordId, Target, Timestamp, Update};
 
 use crate::Checks;
 use crate::context::Context;
@@ -40,6 +40,12 @@ pub(crate) struct Growth {
     pub has_dropped_records: bool,
     /// The district whose edition brought the updates, if an edition did.
     pub edition_of: Option<DistrictId>,
+    /// Each person's record that was created, with the device that placed it. Repeats are included.
+    pub persons: Vec<(RecordId, DeviceId)>,
+}
+
+fn placed_person(position: Position, update: &Update) -> Option<(RecordId, DeviceId)> {
+    matches!(update.target, Target::Create { kind: Kind::Person, .. }).then_some((update.id, position.stream.0.device))
 }
 
 impl Deref for IndexedLog {
@@ -95,7 +101,8 @@ impl IndexedLog {
     ) -> Result<Growth, Fault> {
         assert!(self.log.admits(entry.position.into(), &entry.needs), "an entry came before its dependencies");
         let new = self.log.add_entry(&mut *cx.disk, entry, own, Some(membership))?;
-        Ok(self.merge(cx, Vec::from_iter(new)))
+        let persons = Vec::from_iter(placed_person(entry.position, &entry.write.update));
+        Ok(Growth { persons, ..self.merge(cx, Vec::from_iter(new)) })
     }
 
     /// Adds a verified segment that the vector admits.
@@ -109,7 +116,9 @@ impl IndexedLog {
         assert!(self.log.admits(segment.span, &segment.needs), "a slice came before its dependencies");
         let new = self.log.add_segment(&mut *cx.disk, segment, bytes, Some(membership))?;
         let edition_of = membership.first_district(segment.span.stream.0.device).filter(|_| !segment.cut.is_empty());
-        Ok(Growth { edition_of, ..self.merge(cx, new.into_iter().cloned().collect()) })
+        let placed = segment.camp_positions().zip(&segment.updates);
+        let persons = placed.filter_map(|(position, update)| placed_person(position, update)).collect();
+        Ok(Growth { edition_of, persons, ..self.merge(cx, new.into_iter().cloned().collect()) })
     }
 
     fn merge(&mut self, cx: &mut Context, mut updates: Vec<Arc<Update>>) -> Growth {
@@ -124,7 +133,7 @@ impl IndexedLog {
         if !doubted.is_empty() {
             self.forget_records(cx, &doubted);
         }
-        Growth { updates, has_dropped_records: !doubted.is_empty(), edition_of: None }
+        Growth { updates, has_dropped_records: !doubted.is_empty(), ..Growth::default() }
     }
 
     /// See [`Deltas::restore`].

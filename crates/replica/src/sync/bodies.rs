@@ -10,7 +10,7 @@ use floodline_fleet::Role;
 use super::pieces::Outgoing;
 use super::turns::LOOK_AGAIN;
 use super::{Exchange, Exchanges};
-use crate::bodies::push::{Phase, PushLink, Pushes, parts};
+use crate::bodies::push::{Phase, PushLink, parts};
 use crate::bodies::{BodyStore, OfferQueue, Provenance, answers, remains};
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
@@ -511,7 +511,9 @@ impl Replica {
     pub(super) fn next_load(&mut self, id: LinkId) -> Option<Message> {
         let loading = &mut self.exchanges.get_mut(&id)?.loading;
         if let load @ Load::Pushed(batch) = loading.next_wanted()?.load {
-            let bytes = Pushes::pack(&*self.cx.disk, &self.answers, &mut loading.pushing, batch);
+            loading.pushing.note_sent(batch);
+            let (parts, exchange) = (parts!(self), &self.exchanges[&id]);
+            let bytes = self.pushes.pack(parts, &exchange.loading.pushing, batch, |at| exchange.peer_has_segment(at));
             return self.exchanges.start_load(id, load, bytes, 0);
         }
         if let Some((span, offset)) = loading.take_enclosure()

@@ -221,6 +221,11 @@ impl Exchange {
             || log.segments_in(span).any(|(offset, segment)| self.scope.includes(log.cuts(), offset, segment))
     }
 
+    /// Whether the peer has, or has been sent, the camp's own segment with that position. An edition does not count.
+    fn peer_has_segment(&self, position: Position) -> bool {
+        self.feeding.as_ref().map_or(&self.confirmed, Feeding::sent).has(position.into())
+    }
+
     pub fn is_drained(&self) -> bool {
         self.drained && self.peer_drained
     }
@@ -767,7 +772,8 @@ impl Replica {
             let (link, overdue) = (self.links.get(&id)?, exchange.overdue);
             if exchange.ration.allows(link.sent + link.received) {
                 // Asks change all the time, and would leave no room for their answers if they went first.
-                let notice_first = overdue && exchange.loading.next_wanted().is_none_or(|it| it.urgency > Urgency::Asked);
+                let notice_first =
+                    overdue && exchange.loading.next_wanted().is_none_or(|it| it.urgency > Urgency::Asked);
                 let other = if notice_first { self.next_notice(id) } else { None };
                 let other = other.or_else(|| self.next_load(id));
                 if let Some(other) = other.or_else(|| self.has_asks_due(id).then(|| self.next_notice(id))?) {

@@ -61,3 +61,43 @@ impl Ration {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Shelter, Truck};
+    use serde_json::json;
+
+    use crate::gossip::state::{Asks, Topic};
+    use crate::testbed::{Testbed, noise};
+
+    const CAMP: usize = 0;
+    const TRUCK: usize = 1;
+    const OTHERS: std::ops::Range<usize> = 2..12;
+
+    /// The camp has about 100 KB of summaries for the truck, which has about 40 KB of notices for the camp.
+    fn loaded() -> (Testbed, floodline_record::RecordId) {
+        let cast = [(Shelter, Some(0)), (Truck, Some(0))].into_iter().chain(OTHERS.map(|_| (Truck, Some(0))));
+        let mut bed = Testbed::divided(&Vec::from_iter(cast));
+        for other in OTHERS {
+            let bodies = (1..500).map(|seq| floodline_record::UpdateId { writer: bed.devices[other].writer, seq });
+            let asks = Asks { bodies: bodies.collect(), ..Asks::default() };
+            bed.devices[other].publish(Topic::Asks, &asks);
+            let asker = bed.devices[other].me.device;
+            bed.meet_until(TRUCK, other, |devices| devices[TRUCK].gossip.asks().contains_key(&asker));
+        }
+        let fields = |n: usize| serde_json::Map::from_iter((0..40).map(|f| (format!("f{f}"), noise(40 * n + f, 40))));
+        let last = (0..90).map(|n| bed.create(CAMP, json!(fields(n)))).max().unwrap();
+        (bed, last)
+    }
+
+    #[test]
+    fn notices_get_a_small_share_while_summaries_come_the_other_way_and_the_rest_afterwards() {
+        let (mut bed, last) = loaded();
+        let contact = bed.connect(TRUCK, CAMP);
+        bed.run(contact, crate::Millis::seconds(30), |devices| devices[TRUCK].log.heads().has(last));
+        let early = bed.devices[CAMP].gossip.asks().len();
+        assert!((1..=3).contains(&early), "{early} notices came first");
+        bed.run(contact, crate::Millis::seconds(1), |_| false);
+        assert_eq!(bed.devices[CAMP].gossip.asks().len(), OTHERS.len());
+    }
+}

@@ -539,7 +539,13 @@ impl Replica {
         self.log_grew(growth);
         if !passing && !self.waiting.is_empty() {
             let budget = self.budget();
-            self.waiting.stow_carried(&mut self.cx, (&self.log, &self.membership), &mut self.body_store, budget, segment);
+            self.waiting.stow_carried(
+                &mut self.cx,
+                (&self.log, &self.membership),
+                &mut self.body_store,
+                budget,
+                segment,
+            );
         }
         if passing {
             self.retry_parked(false);

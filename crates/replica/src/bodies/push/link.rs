@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
-use floodline_disk::{Disk, Table};
+use floodline_disk::Table;
 use floodline_fleet::{CampId, Role};
 use floodline_record::{MAX_WRITE_BYTES, UpdateId, deflate, inflate};
 use rand_chacha::rand_core::RngCore;
@@ -17,12 +17,14 @@ use super::policy::Choice;
 use super::store::Label;
 use super::{Parts, PushPolicy, Pushes};
 use crate::Millis;
-use crate::bodies::Answers;
+use crate::bodies::BodyStore;
+use crate::bodies::sent_body::SentBody;
 use crate::link::Peer;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::storage::eviction::Use;
 use crate::storage::rows::{decode, encode};
+use crate::version::Position;
 
 /// An offer is closed at this many labels, or bytes of bodies. A cut contact wastes the batch that was on its way.
 const BATCH_LABELS: usize = 64;
@@ -86,6 +88,17 @@ pub(crate) enum Reply {
     Taken,
     /// Send me the body.
     Wanted,
+}
+
+/// One body of a batch.
+#[derive(Serialize, Deserialize)]
+struct PushedBody {
+    /// Where its update was placed. Only a divided fleet has use for it.
+    position: Option<Position>,
+    /// Which of the batch's bodies it is.
+    index: usize,
+    /// An encoded [`SentBody`].
+    sent: ByteBuf,
 }
 
 /// The labels whose bodies are to cross together.
@@ -154,6 +167,10 @@ impl PushLink {
     pub fn next_batch(&self) -> Option<Offer> {
         let unsent = self.outgoing.iter().filter(|(number, _)| !self.sent.contains(number));
         unsent.min_by_key(|(_, batch)| !batch.is_pressing).map(|(&number, batch)| batch.offer(number))
+    }
+
+    pub fn note_sent(&mut self, number: u32) {
+        self.sent.insert(number);
     }
 
     /// The batches that are on their way here.
@@ -367,33 +384,43 @@ impl Pushes {
         });
     }
 
-    /// The bytes of a batch. A body that has been dropped since it was offered is left empty.
-    pub fn pack(disk: &dyn Disk, answers: &Answers, link: &mut PushLink, number: u32) -> Vec<u8> {
-        link.sent.insert(number);
-        let mut room = MAX_UNPACKED_BYTES - 4 * (BATCH_LABELS + 1);
-        let bodies = link.outgoing[&number].bodies().into_keys().map(|id| {
-            let body = answers.unpacked(disk, id).filter(|it| it.len() <= room).unwrap_or_default();
-            room -= body.len();
-            ByteBuf::from(body)
+    /// The bytes of a batch. A body that has been dropped since it was offered is left out. `peer_has` says whether the
+    /// peer has the segment at a position.
+    pub fn pack(&self, parts: &Parts, link: &PushLink, number: u32, peer_has: impl Fn(Position) -> bool) -> Vec<u8> {
+        let (disk, mut room) = (&*parts.cx.disk, MAX_UNPACKED_BYTES - 1);
+        let bodies = link.outgoing[&number].bodies().into_keys().enumerate().filter_map(|(index, id)| {
+            let position = || self.labels.of(id)?.position.or_else(|| BodyStore::place_of(disk, id));
+            let (position, sent) =
+                (parts.districts.is_divided().then(position).flatten(), parts.answers.body(disk, id)?);
+            let sent = if position.is_some_and(&peer_has) { sent.without_proof() } else { sent };
+            let pushed = PushedBody { position, index, sent: ByteBuf::from(encode(&sent)) };
+            room = room.checked_sub(encode(&pushed).len())?;
+            Some(pushed)
         });
-        deflate(&encode(&bodies.collect::<Vec<_>>()))
+        let mut bodies: Vec<_> = bodies.collect();
+        // The receiver then opens each segment only once.
+        bodies.sort_by_key(|it| it.position);
+        deflate(&encode(&bodies))
     }
 
     pub fn unpack(&mut self, parts: &mut Parts, link: &mut PushLink, number: u32, bytes: &[u8]) -> Result<(), Fault> {
         let batch = link.incoming.remove(&number).ok_or(Fault::OutOfTurn)?;
         let unpacked = inflate(bytes, MAX_UNPACKED_BYTES).map_err(|_| Fault::Garbled)?;
-        let bodies: Vec<ByteBuf> = decode(&unpacked).ok_or(Fault::Garbled)?;
-        let mut taken = 0;
-        for ((id, most), body) in batch.bodies().into_iter().zip(bodies).filter(|(_, body)| !body.is_empty()) {
+        let bodies: Vec<PushedBody> = decode(&unpacked).ok_or(Fault::Garbled)?;
+        let (mut agreed, mut taken) = (BTreeMap::from_iter(batch.bodies().into_iter().enumerate()), 0);
+        for PushedBody { position, index, sent } in bodies {
+            let ((id, most), sent) = agreed.remove(&index).zip(decode::<SentBody>(&sent)).ok_or(Fault::Garbled)?;
             taken += u64::from(most);
             if !parts.budget.fits(Use::Spare, taken) {
                 break;
             }
+            let sent = sent.with_proof_at(&*parts.cx.disk, parts.log, parts.membership, position);
             let has_just_come =
-                parts.answers.keep_pushed(&mut *parts.cx.disk, parts.log, parts.membership, id, &body, most)?;
+                parts.answers.keep_pushed(&mut *parts.cx.disk, parts.log, parts.membership, id, sent, most);
             for &offered in batch.labels.iter().filter(|it| it.id == id) {
                 self.take_label(parts, offered, has_just_come);
             }
+            self.labels.note_position(id, position);
         }
         Ok(())
     }

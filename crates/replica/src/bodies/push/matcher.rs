@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use floodline_api::Search;
 use floodline_disk::Disk;
 use floodline_names::{LIKELY, Linker, Person, similarity};
-use floodline_record::{Kind, Record, RecordId, Slot, Target, Update};
+use floodline_record::{ALIAS, Action, Change, Kind, Record, RecordId, Slot, Target, Update};
 
+use crate::bodies::BodyStore;
 use crate::index::Index;
 
 /// How many reports and how many sightings are remembered. It is two days of a valley's reports, in a few megabytes.
@@ -43,6 +44,23 @@ pub(super) enum Arrival {
     Report(RecordId),
     /// The body of this record's create is now held. If this is the first shelter to have it, the whole index is searched.
     Body { record: RecordId, is_first_shelter: bool },
+    /// An edit has given this record another name, or says that its person is missing after all.
+    Correction(RecordId),
+}
+
+impl Arrival {
+    /// What an update that has entered the log calls for, if anything.
+    pub fn of(update: &Update) -> Option<Self> {
+        if update.is_create() {
+            return (created_kind(update) == Some(Kind::Person)).then_some(Self::Report(update.id));
+        }
+        // A guest's entry is all in its summary, so a check-in has no body to send ahead.
+        let corrects = |change: &Change| match &change.action {
+            Action::Set(json) if &*change.field == "status" => json.parse() == "missing",
+            _ => &*change.field == "name" || change.field.starts_with(ALIAS),
+        };
+        update.changes.iter().any(corrects).then(|| Self::Correction(update.record()))
+    }
 }
 
 pub(super) struct Match {
@@ -92,12 +110,19 @@ impl Matcher {
     }
 
     /// Looks for the next arrival among the others. The most probable matches come first.
-    pub fn match_next(&mut self, disk: &dyn Disk, index: &Index) -> Vec<Match> {
+    pub fn match_next(&mut self, disk: &dyn Disk, index: &Index, body_store: &BodyStore) -> Vec<Match> {
         match self.arrivals.pop_front() {
             Some(Arrival::Report(id)) => index.get(disk, id).map(|it| self.match_report(id, &it)),
             Some(Arrival::Body { record, is_first_shelter }) => {
                 index.get(disk, record).map(|it| self.match_sighting(disk, index, (record, &it), is_first_shelter))
             }
+            Some(Arrival::Correction(id)) => index.get(disk, id).map(|record| {
+                let mut matches = self.match_report(id, &record);
+                if body_store.has_body(disk, id) {
+                    matches.extend(self.match_sighting(disk, index, (id, &record), true));
+                }
+                matches
+            }),
             None => None,
         }
         .unwrap_or_default()

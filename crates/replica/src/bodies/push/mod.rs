@@ -11,13 +11,14 @@ mod delays;
 mod link;
 mod matcher;
 mod policy;
+mod reporters;
 mod store;
 #[cfg(test)]
 mod tests;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{CampId, Claims, Role};
-use floodline_record::{DeviceId, Kind, Update, UpdateId};
+use floodline_record::{DeviceId, Update, UpdateId};
 
 use self::delays::{Advert, Delays, Rule};
 pub(crate) use self::link::{Phase, PushLink, PushMessage};
@@ -30,7 +31,7 @@ use crate::context::Context;
 use crate::districts::Districts;
 use crate::gossip::state::GossipState;
 use crate::link::Peer;
-use crate::log::indexed::IndexedLog;
+use crate::log::indexed::{Growth, IndexedLog};
 use crate::membership::{Membership, Site};
 use crate::storage::budget::{Budget, Use};
 use crate::storage::rows::Rows;
@@ -110,11 +111,13 @@ impl Pushes {
         }
     }
 
-    /// The log has gained these updates.
-    pub fn note_updates<'a>(&mut self, cx: &mut Context, updates: impl IntoIterator<Item = &'a Update>) {
+    pub fn note_growth(&mut self, cx: &mut Context, membership: &Membership, growth: &Growth) {
         let Some(matcher) = &mut self.matcher else { return };
-        for update in updates.into_iter().filter(|it| matcher::created_kind(it) == Some(Kind::Person)) {
-            matcher.note(Arrival::Report(update.id));
+        for &(report, hub) in &growth.persons {
+            reporters::note_placed(&mut *cx.disk, membership, report, hub);
+        }
+        for arrival in growth.updates.iter().filter_map(|update| Arrival::of(update)) {
+            matcher.note(arrival);
             cx.timers.set(Timer::Match, cx.now + Millis(1));
         }
     }
@@ -143,7 +146,8 @@ impl Pushes {
     pub fn match_some(&mut self, parts: &mut Parts) {
         let Some(matcher) = &mut self.matcher else { return };
         let (disk, index) = (&*parts.cx.disk, parts.log.index());
-        let matches: Vec<_> = (0..MATCHED_PER_STEP).flat_map(|_| matcher.match_next(disk, index)).collect();
+        let matches: Vec<_> =
+            (0..MATCHED_PER_STEP).flat_map(|_| matcher.match_next(disk, index, parts.body_store)).collect();
         if matcher.has_work() {
             parts.cx.timers.set(Timer::Match, parts.cx.now + Millis(1));
         }
@@ -151,10 +155,11 @@ impl Pushes {
             return;
         }
         let (own, own_camp) = (self.advert(parts), parts.camp_served_by(parts.me.device));
-        for Match { sighting, report, probability } in matches {
-            let Some(camp) = camp_of(parts.membership, report.writer.device).filter(|&it| Some(it) != own_camp) else {
-                continue;
-            };
+        let addressed = matches.into_iter().flat_map(|Match { sighting, report, probability }| {
+            let camps = reporters::waiting_camps(&*parts.cx.disk, parts.membership, report);
+            camps.into_iter().filter(|&it| Some(it) != own_camp).map(move |camp| (sighting, camp, probability))
+        });
+        for (sighting, camp, probability) in Vec::from_iter(addressed) {
             let district = parts.districts.of_camp(camp);
             let label = Label {
                 camp,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Millis;
 use crate::storage::rows::{Rows, decode, encode};
+use crate::version::Position;
 
 /// The rows share a table with other spare copies, whose keys never start with this byte.
 const PREFIX: &[u8] = &[0xfe];
@@ -40,6 +41,9 @@ pub(super) struct Addressed {
     /// The number of the change that last added a label.
     #[serde(skip)]
     change: u64,
+    /// Where its update was placed, if that is known. A peer that has the segment there is not sent the writer's proof.
+    #[serde(skip)]
+    pub position: Option<Position>,
 }
 
 impl Addressed {
@@ -92,7 +96,13 @@ impl Labels {
             return;
         }
         let is_new = self.would_add(id, label.camp);
-        let addressed = self.bodies.entry(id).or_insert(Addressed { expires, labels: Vec::new(), is_kept, change: 0 });
+        let addressed = self.bodies.entry(id).or_insert(Addressed {
+            expires,
+            labels: Vec::new(),
+            is_kept,
+            change: 0,
+            position: None,
+        });
         self.expiries.remove(&(addressed.expires, id));
         self.changes.remove(&addressed.change);
         self.last_change += 1;
@@ -118,6 +128,10 @@ impl Labels {
         if !addressed.is_under_way() {
             self.changes.remove(&addressed.change);
         }
+    }
+
+    pub fn note_position(&mut self, id: UpdateId, position: Option<Position>) {
+        self.bodies.entry(id).and_modify(|addressed| addressed.position = position);
     }
 
     pub fn last_change(&self) -> u64 {

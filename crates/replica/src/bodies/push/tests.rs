@@ -98,6 +98,58 @@ fn a_report_from_before_a_restart_is_matched_unless_it_has_been_closed() {
 }
 
 #[test]
+fn a_corrected_name_or_a_reopened_report_sets_off_a_push() {
+    let mut bed = valley();
+    let [_, misnamed, closed] = ["Wanda Pilecki", "Unknown Man", "Helen Brandt"].map(|name| report(&mut bed, name));
+    bed.edit(WAITING, closed, json!({"set": {"status": "reunited"}}));
+    drive(&mut bed, &[WAITING, SEEN_AT]);
+    let sightings = ["Elderly Woman", "Yusuf Demirci", "Helen Brandt"].map(|name| sight(&mut bed, name));
+    assert_eq!(sightings.map(|it| has_pushed_copy(&bed, SEEN_AT, it)), [false; 3]);
+
+    bed.edit(SEEN_AT, sightings[0], json!({"set": {"name": "Wanda Pilecki"}}));
+    bed.edit(WAITING, misnamed, json!({"set": {"name": "Yusuf Demirci"}}));
+    bed.edit(WAITING, closed, json!({"set": {"status": "missing"}}));
+    drive(&mut bed, &[WAITING, SEEN_AT]);
+    assert_eq!(sightings.map(|it| has_pushed_copy(&bed, SEEN_AT, it)), [true; 3]);
+}
+
+#[test]
+fn a_moved_phones_report_draws_the_body_to_the_camp_where_it_was_made() {
+    let mut bed = Testbed::divided(&[Shelter, Shelter, Shelter, Truck, Role::Handheld].map(|role| (role, Some(0))));
+    let fields = serde_json::from_value(json!({"name": "Ana Ruiz", "status": "missing"})).unwrap();
+    let create = Request::Create(Create { kind: Kind::Person, about: None, fields, key: None });
+    let Reply::Written(written) = bed.ask(4, create) else { panic!("not a write") };
+    let handed = bed.devices[4].outbox.handed(&*bed.devices[4].cx.disk, written.update).unwrap();
+    bed.devices[WAITING].take_waiting(crate::link::LOCAL, handed).unwrap();
+    drive(&mut bed, &[WAITING, SEEN_AT]);
+    bed.restart(SEEN_AT, false);
+    bed.wait(Millis::minutes(1));
+    let sought = sight(&mut bed, "Ana Ruiz");
+    let labels = &bed.devices[SEEN_AT].pushes.labels.of(sought).unwrap().labels;
+    assert_eq!(Vec::from_iter(labels.iter().map(|it| Some(it.camp))), [bed.devices[WAITING].me.camp]);
+}
+
+#[test]
+fn a_proof_is_not_sent_at_home_and_is_rebuilt_for_the_border() {
+    let cast = [(Shelter, Some(0)), (Shelter, Some(1)), (Shelter, Some(0)), (Truck, Some(0)), (Truck, None)];
+    let mut bed = Testbed::divided(&[&cast[..], &[(Shelter, Some(0))]].concat());
+    let sought = sight(&mut bed, "Ana Ruiz");
+    // The proof has the rest of its writer's run.
+    (0..100).for_each(|n| _ = bed.create(SEEN_AT, json!({"place": noise(n, 40)})));
+    let camp = bed.devices[WAITING].me.camp.unwrap();
+    let label = Label { camp, doubt: 0, best_delay: u8::MAX, copies: 0, hand_overs: 0, is_delivered: false };
+    let source = &mut bed.devices[SEEN_AT];
+    source.seal_all();
+    let parts = parts!(source);
+    assert!(source.pushes.address(parts, sought, label, LIFE.1, false));
+    drive(&mut bed, &[SEEN_AT, ELSEWHERE]);
+    [ELSEWHERE, WAITING].into_iter().for_each(|stop| bed.meet(TRUCK + 1, stop));
+    assert!(has_pushed_copy(&bed, WAITING, sought));
+    let [at_home, abroad] = [ELSEWHERE, WAITING].map(|it| bed.devices[it].tally.contact.pushed);
+    assert!(at_home < abroad / 2, "{at_home} bytes at home, and {abroad} abroad");
+}
+
+#[test]
 fn a_false_body_is_not_kept_and_does_not_shut_out_the_true_one() {
     let mut bed = valley();
     report(&mut bed, "Ana Ruiz");
