@@ -147,6 +147,8 @@ pub(crate) enum SyncMessage {
         versions: Option<Versions>,
         /// A fingerprint of the answers that the sender could offer. If the peer's is the same, neither offers them.
         answers: [u8; 8],
+        /// The sender's last few contacts all ended before their summaries did.
+        overdue: bool,
     },
     /// I have use again for notices that I had declined or forgotten. These are the ones that I have.
     Recall(Versions),

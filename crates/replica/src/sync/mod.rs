@@ -130,6 +130,7 @@ pub(crate) struct Exchange {
     drained: bool,
     pub peer_drained: bool,
     overdue: bool,
+    is_peer_overdue: bool,
     ration: Ration,
     loading: Loading,
     /// Writes that have no position, and that the peer should hold too.
@@ -346,6 +347,7 @@ impl Replica {
             drained: false,
             peer_drained: false,
             overdue,
+            is_peer_overdue: false,
             ration: if is_rationed { Ration::new(overdue) } else { Ration::lifted() },
             loading: Loading::default(),
             waiting_due: VecDeque::new(),
@@ -391,7 +393,11 @@ impl Replica {
         let mut follow = self.should_follow(id).then(|| self.follow(id));
         let omitted = follow.as_mut().and_then(|follow| self.log.abridge(follow.vector.as_mut()?, self.cx.wall));
         let answers = self.list_answers(id);
-        self.send(id, SyncMessage::Join { follow, omitted, versions: (!same_gossip).then_some(versions), answers });
+        let overdue = self.exchanges[&id].overdue;
+        self.send(
+            id,
+            SyncMessage::Join { follow, omitted, versions: (!same_gossip).then_some(versions), answers, overdue },
+        );
         self.districts.review_scoping_soon(&mut self.cx);
         if bond == Bond::Aside {
             let opened = self.links.get(&id).map_or(self.cx.now, |link| link.opened);
@@ -469,7 +475,8 @@ impl Replica {
         let shows_progress = matches!(message, SyncMessage::Have(_) | SyncMessage::Drained);
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         match message {
-            SyncMessage::Join { mut follow, omitted, versions, answers } => {
+            SyncMessage::Join { mut follow, omitted, versions, answers, overdue } => {
+                exchange.is_peer_overdue = overdue;
                 if let Some((vector, omitted)) = follow.as_mut().and_then(|follow| follow.vector.as_mut()).zip(omitted)
                 {
                     exchange.awaits_vector = !self.log.restore(vector, omitted);
@@ -769,14 +776,13 @@ impl Replica {
             return self.exchanges.next_overtaker(id);
         }
         if exchange.ration.is_in_force() {
-            let (link, overdue) = (self.links.get(&id)?, exchange.overdue);
+            let (link, is_overdue) = (self.links.get(&id)?, exchange.overdue);
             if exchange.ration.allows(link.sent + link.received) {
                 // Asks change all the time, and would leave no room for their answers if they went first.
-                let notice_first =
-                    overdue && exchange.loading.next_wanted().is_none_or(|it| it.urgency > Urgency::Asked);
-                let other = if notice_first { self.next_notice(id) } else { None };
-                let other = other.or_else(|| self.next_load(id));
-                if let Some(other) = other.or_else(|| self.has_asks_due(id).then(|| self.next_notice(id))?) {
+                let has_answer = exchange.loading.next_wanted().is_some_and(|it| it.urgency <= Urgency::Asked);
+                let is_notices_turn = !has_answer && (is_overdue || self.has_asks_due(id));
+                let notice = if is_notices_turn { self.next_notice(id) } else { None };
+                if let Some(other) = notice.or_else(|| self.next_load(id)) {
                     let exchange = self.exchanges.get_mut(&id)?;
                     exchange.ration.spend(exchange.bytes_begun_by(&other));
                     return Some(other);

@@ -86,8 +86,11 @@ impl Exchanges {
                 && links.is_heard_lately(cx.now, id)
         };
         let has_waited = links.get(&id).is_some_and(|link| cx.now - link.opened >= LONGEST_WAIT);
-        // A member would send the same summaries as its hub is sending.
-        let has_waited = has_waited && (self.values().any(|it| it.overdue) || !self.expect_summaries(cx.now, links));
+        // On a rationed pass, a member would take half of what is left, mostly to repeat its hub's summaries.
+        let keeps_the_radio = |(&hub, it): (&LinkId, &Exchange)| {
+            it.ration.is_in_force() && !it.overdue && !it.is_peer_overdue && links.is_heard_lately(cx.now, hub)
+        };
+        let has_waited = has_waited && !self.iter().any(keeps_the_radio);
         if self.iter().filter(is_served).count()
             >= if self.is_busy_with_a_hub(cx.now, links) { has_waited.into() } else { MAX_SERVED }
         {
