@@ -17,6 +17,10 @@ use crate::index::Index;
 const MAX_RECENT: usize = 24_000;
 /// How many results of a search of the index are looked through for older reports.
 const SEARCHED: u32 = 24;
+/// Work is counted in reports that are only remembered. A search takes about a millisecond.
+const WORK_OF_A_SEARCH: usize = 16;
+/// The host serves its clients between steps.
+const WORK_PER_STEP: usize = 4 * WORK_OF_A_SEARCH;
 
 /// The latest entries of one kind.
 #[derive(Default)]
@@ -109,8 +113,21 @@ impl Matcher {
         !self.arrivals.is_empty()
     }
 
+    /// Matches as many arrivals as one step has time for.
+    pub fn match_some(&mut self, disk: &dyn Disk, index: &Index, body_store: &BodyStore) -> Vec<Match> {
+        let (mut matches, mut work) = (Vec::new(), 0);
+        while let Some(next) = self.arrivals.front().filter(|_| work < WORK_PER_STEP) {
+            work += match next {
+                Arrival::Report(_) => 1 + WORK_OF_A_SEARCH * self.sightings.order.len() / MAX_RECENT,
+                Arrival::Body { .. } | Arrival::Correction(_) => WORK_OF_A_SEARCH,
+            };
+            matches.extend(self.match_next(disk, index, body_store));
+        }
+        matches
+    }
+
     /// Looks for the next arrival among the others. The most probable matches come first.
-    pub fn match_next(&mut self, disk: &dyn Disk, index: &Index, body_store: &BodyStore) -> Vec<Match> {
+    fn match_next(&mut self, disk: &dyn Disk, index: &Index, body_store: &BodyStore) -> Vec<Match> {
         match self.arrivals.pop_front() {
             Some(Arrival::Report(id)) => index.get(disk, id).map(|it| self.match_report(id, &it)),
             Some(Arrival::Body { record, is_first_shelter }) => {

@@ -40,8 +40,6 @@ use crate::timers::Timer;
 const DELAYS: &[u8] = b"delays";
 /// How long a label lasts, within a district and to another one. By then an ask has had time to be answered.
 const LIFE: (Millis, Millis) = (Millis::hours(96), Millis::hours(240));
-/// Arrivals that are matched in one step. Each may cost a search, and the host serves its clients between steps.
-const MATCHED_PER_STEP: usize = 4;
 
 pub(crate) struct Pushes {
     policy: PushPolicy,
@@ -146,8 +144,7 @@ impl Pushes {
     pub fn match_some(&mut self, parts: &mut Parts) {
         let Some(matcher) = &mut self.matcher else { return };
         let (disk, index) = (&*parts.cx.disk, parts.log.index());
-        let matches: Vec<_> =
-            (0..MATCHED_PER_STEP).flat_map(|_| matcher.match_next(disk, index, parts.body_store)).collect();
+        let matches = matcher.match_some(disk, index, parts.body_store);
         if matcher.has_work() {
             parts.cx.timers.set(Timer::Match, parts.cx.now + Millis(1));
         }
