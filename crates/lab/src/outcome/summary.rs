@@ -38,7 +38,7 @@ pub struct Summary {
     pub camp_bytes: u64,
     /// What the devices say that the contacts' bytes were for.
     pub contact_bytes_by_use: BTreeMap<String, u64>,
-    /// All of the contacts' bytes but those of bodies, for each update that a contact brought as news.
+    /// All of the contacts' bytes but those of bodies, pushed or not, for each update that a contact brought as news.
     pub flooded_bytes_an_update: f64,
     #[serde(default)]
     pub short_passes: Option<ShortPasses>,
@@ -132,7 +132,7 @@ impl Outcome {
             }
         }
         summary.writes_a_day = summary.writes as f64 * 24.0 / self.heading.writes_end.max(Time::seconds(1)).as_hours();
-        let bodies = summary.contact_bytes_by_use.get("bodies").copied().unwrap_or(0);
+        let bodies: u64 = ["bodies", "pushed"].iter().filter_map(|&it| summary.contact_bytes_by_use.get(it)).sum();
         summary.flooded_bytes_an_update = (summary.carried_bytes() - bodies) as f64 / news.max(1) as f64;
         summary.short_passes = self.short_passes(&summary);
         summary

@@ -37,6 +37,8 @@ pub(crate) enum Message {
     /// The versions of the sender's notices about the membership, when its fingerprint differs.
     MembershipVersions(Versions),
     Notice(Arc<Notice>),
+    /// Several receipts, which name the same streams and so compress well together.
+    Notices(Vec<Arc<Notice>>),
     Exchange(SyncMessage),
     ToHub(ToHub),
     ToMember(ToMember),

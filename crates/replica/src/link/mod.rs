@@ -315,6 +315,7 @@ impl Replica {
             }
             Message::Notice(notice) if is_handover && !notice.pin.0.is_about_the_membership() => Err(Fault::OutOfTurn),
             Message::Notice(notice) => self.take_notice(id, notice),
+            Message::Notices(notices) => notices.into_iter().try_for_each(|it| self.dispatch(id, Message::Notice(it))),
             Message::Handover(message) if is_handover => self.take_handover(id, message),
             Message::Handover(_) => Err(Fault::OutOfTurn),
             Message::Tunnel(_) if is_handover => Err(Fault::OutOfTurn),
@@ -380,7 +381,7 @@ impl Replica {
                 traffic.scores += bytes
             }
             Message::Exchange(SyncMessage::Push(_)) => traffic.pushed += bytes,
-            Message::Notice(_) => traffic.receipts += bytes,
+            Message::Notice(_) | Message::Notices(_) => traffic.receipts += bytes,
             Message::Encounters(_) => traffic.encounters += bytes,
             Message::Exchange(
                 SyncMessage::Entry(_)

@@ -57,6 +57,9 @@ const NOTICES_AFTER: Millis = Millis::seconds(5);
 /// Any member can sign notices of any length, so only this much of them goes ahead of a backlog of summaries.
 const MAX_EARLY_NOTICE_BYTES: usize = 2 << 20;
 
+/// Receipts are compressed together up to about this size. A cut contact wastes the batch that was on its way.
+const RECEIPT_BATCH_BYTES: usize = 32 << 10;
+
 /// A vehicle gives the hub this long before it takes summaries from a member, which has mostly the same ones.
 const HUB_FIRST: Millis = Millis::seconds(10);
 
@@ -278,7 +281,8 @@ impl Exchanges {
     fn next_pasts(&mut self, disk: &dyn Disk, id: LinkId) -> Option<Message> {
         let exchange = self.get_mut(&id)?;
         std::iter::from_fn(|| exchange.take_due_pasts())
-            .find_map(|(span, need)| Some(SyncMessage::Pasts(span, Pasts::load(disk, span)?, need).into()))
+            .find_map(|(span, need)| Some(SyncMessage::Pasts(span, Pasts::load(disk, span)?, need)))
+            .map(|it| Message::from(it).packed())
     }
 
     fn say_summaries_sent(&mut self, id: LinkId) -> Option<Message> {
@@ -921,13 +925,21 @@ impl Replica {
     }
 
     fn next_notice(&mut self, id: LinkId) -> Option<Message> {
-        let pin = self.due_notice(id)?;
-        let notice = self.gossip.get(pin)?.clone();
-        let exchange = self.exchanges.get_mut(&id)?;
-        exchange.their_notices.as_mut()?.insert(pin, notice.version);
-        exchange.askers_behind.extend((exchange.bond == Bond::Thin).then_some(pin.1));
-        exchange.early_notice_bytes += if exchange.drained { 0 } else { notice.bytes() };
-        Some(Message::Notice(notice))
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while let Some(pin) = self.due_notice(id) {
+            let notice = self.gossip.get(pin)?.clone();
+            let exchange = self.exchanges.get_mut(&id)?;
+            exchange.their_notices.as_mut()?.insert(pin, notice.version);
+            exchange.askers_behind.extend((exchange.bond == Bond::Thin).then_some(pin.1));
+            exchange.early_notice_bytes += if exchange.drained { 0 } else { notice.bytes() };
+            bytes += notice.bytes();
+            batch.push(notice);
+            let may_batch = exchange.bond == Bond::Far && matches!(pin.0, Topic::Holdings(_));
+            if !may_batch || bytes >= RECEIPT_BATCH_BYTES {
+                break;
+            }
+        }
+        if batch.len() > 1 { Some(Message::Notices(batch).packed()) } else { batch.pop().map(Message::Notice) }
     }
 
     /// Bytes that are known to be left to exchange on a link.
