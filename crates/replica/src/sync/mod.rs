@@ -781,9 +781,14 @@ impl Replica {
         }
         if exchange.ration.is_in_force() {
             let (link, is_overdue) = (self.links.get(&id)?, exchange.overdue);
+            // A body that has long been at no shelter is worth more than news.
+            let urgency = exchange.loading.next_wanted().map(|offer| offer.urgency);
+            if urgency == Some(Urgency::Custody) {
+                return self.next_load(id);
+            }
             if exchange.ration.allows(link.sent + link.received) {
                 // Asks change all the time, and would leave no room for their answers if they went first.
-                let has_answer = exchange.loading.next_wanted().is_some_and(|it| it.urgency <= Urgency::Asked);
+                let has_answer = urgency == Some(Urgency::Asked);
                 let is_notices_turn = !has_answer && (is_overdue || self.has_asks_due(id));
                 let notice = if is_notices_turn { self.next_notice(id) } else { None };
                 if let Some(other) = notice.or_else(|| self.next_load(id)) {

@@ -11,7 +11,7 @@ use crate::timers::Timer;
 /// Each end may use one byte in this many for other traffic.
 const SHARE: u64 = 50;
 /// The same after several contacts that ended before their summaries did. An overloaded camp still needs receipts, and
-/// custody for its bodies.
+/// lasting copies of its bodies.
 const OVERDUE_SHARE: u64 = 8;
 
 pub(super) struct Ration {
