@@ -278,6 +278,11 @@ impl Log {
         item_row.iter().flat_map(|item_row| item_row.heads.iter()).map(|(writer, _)| writer.device).collect()
     }
 
+    /// Whether the item at that offset is an edition of camp streams that this log does not follow.
+    pub fn is_foreign_edition(&self, disk: &dyn Disk, offset: Offset) -> bool {
+        Overlap::at(disk, offset).cut.iter().any(|span| self.vector.get(span.stream) == 0)
+    }
+
     /// The positions that updates were given again.
     pub fn repeats(&self) -> impl Iterator<Item = (Position, UpdateId)> {
         let items = self.items.values();

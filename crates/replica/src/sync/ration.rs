@@ -91,6 +91,19 @@ mod tests {
     }
 
     #[test]
+    fn another_districts_edition_goes_ahead_of_older_segments() {
+        let cast = [(Shelter, Some(0)), (Truck, Some(0)), (Shelter, Some(1)), (Truck, Some(1)), (Truck, None)];
+        let mut bed = Testbed::divided(&[&cast[..], &[0, 0, 1, 1].map(|district| (Shelter, Some(district)))].concat());
+        let (town, witness, trunk) = (2, 3, 4);
+        let local = (0..600).map(|n| bed.create(CAMP, json!({"place": noise(n, 40)}))).max().unwrap();
+        let foreign = bed.create(town, json!({"name": "Grace Achebe"}));
+        [(witness, town), (trunk, town)].into_iter().for_each(|(truck, stop)| bed.meet(truck, stop));
+        bed.meet_until(trunk, CAMP, |devices| !devices[CAMP].log.cuts().is_empty());
+        bed.meet_until(TRUCK, CAMP, |devices| devices[TRUCK].log.heads().has(foreign));
+        assert_eq!([foreign, local].map(|it| bed.devices[TRUCK].log.heads().has(it)), [true, false]);
+    }
+
+    #[test]
     fn notices_get_a_small_share_while_summaries_come_the_other_way_and_the_rest_afterwards() {
         let (mut bed, last) = loaded();
         let contact = bed.connect(TRUCK, CAMP);

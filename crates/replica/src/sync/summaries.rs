@@ -3,7 +3,7 @@
 //! The log goes in the sender's order, so wherever the link is cut, the receiver has everything that
 //! its entries depend on.
 
-use floodline_disk::Table;
+use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 
 use crate::camp::sealing::LEAN_SEAL;
@@ -37,6 +37,8 @@ const NEWS_FIRST_BYTES: u64 = 96 << 10;
 const MAX_FAILED_DELTAS: u8 = 3;
 /// A delta that saves fewer bytes than this is not worth the receiver's work of restoring it.
 const LEAST_SAVING: usize = 16;
+/// An edition goes ahead of at most this many items, so that a stream of editions cannot shut out a district's own news.
+const OVERTAKEN_ITEMS: usize = 128;
 
 pub(super) struct Feeding {
     /// What the peer has, or has been sent.
@@ -127,6 +129,20 @@ impl Exchange {
     pub(super) fn next_in_batch<'a>(&self, log: &IndexedLog, batch: &'a Batch) -> Option<(Span, &'a [u8])> {
         let feeding = self.feeding.as_ref().filter(|_| self.bond == Bond::Thin && !self.scope.is_foreign())?;
         batch.next_for(log, &feeding.sent)
+    }
+
+    /// Another district's edition that should go ahead of the item at `next`. An edition has about twice as many updates
+    /// as a segment of the same size, and they have been on their way for longer.
+    fn overtaking_edition(&self, disk: &dyn Disk, log: &IndexedLog, next: Offset) -> Option<Offset> {
+        let sent = &self.feeding.as_ref().filter(|it| self.ration.is_in_force() && it.wound_back_from.is_none())?.sent;
+        let mut editions =
+            log.items_from(next).take(OVERTAKEN_ITEMS).filter(|(_, item)| log.cuts().is_of_editions(item.span.stream));
+        let found = editions.find(|&(offset, item)| {
+            !sent.has(item.span)
+                && log.peer_admits(sent, item.span, &item.needs)
+                && log.is_foreign_edition(disk, offset)
+        });
+        found.map(|(offset, _)| offset)
     }
 
     pub(super) fn expects_deltas(&self, stream: Stream) -> bool {
@@ -424,6 +440,7 @@ impl Replica {
                 batched.map(|(_, bytes)| bytes.to_vec()).or_else(|| self.transit.segment(&*self.cx.disk, span))?;
             return self.exchanges.start_load(id, Load::Segment(span), bytes, offset);
         };
+        let offset = self.exchanges[&id].overtaking_edition(&*self.cx.disk, &self.log, offset).unwrap_or(offset);
         let (_, item) = self.log.items_from(offset).next()?;
         let (span, key) = (item.span, offset.to_be_bytes());
         let feeding = self.exchanges.get_mut(&id)?.feeding.as_mut()?;
