@@ -76,10 +76,18 @@ score, and giving slack: a carrier that is somewhat worse than the best is often
 We also guessed that flooded answers were crowding pushes out, and demoted an answer whose body is already being pushed to its asker. That changed nothing for families (1.381 for 1.375). It
 brought a body to three shelters in 33.8 hours instead of 37.2 at p95, so it stays. Other answers still flood: routing them by the score was not tried.
 
+## Later changes
+
+A body now crosses without its proof if the peer has the segment. The receiver rebuilds the proof from that segment, so every stored copy can still go abroad or answer an ask.
+Storing bodies without proofs was rejected, because a carrier with such a copy would decline the proved one that a foreign asker needs.
+On `fork`, seed 2, pushed bytes fell from about 115 MB to 93 MB. Pushes fill whatever room is spare, so that understates the saving on each body.
+
+A corrected name, a new alias and a reopened report now set off matching too.
+
 ## Limits
 
-- A report's camp is the one in which its writer was enrolled. A report from a phone that has been posted elsewhere draws the body to the wrong camp, and one from a vehicle draws none.
-- Only a create's body is pushed. A corrected name, a reopened report and a guest's check-in set off no push.
+- A report's camp is that of the hub that placed it, or else the one in which its writer was enrolled. A report from a vehicle on the road draws no body.
+- Only a create's body is pushed. A guest's check-in sets off no push, since the guest's entry is in its summary.
 - A restart forgets the recent sightings, so a report that comes afterwards finds them only at their other shelters.
 - Responders who walk between camps as members carry no pushes.
 
