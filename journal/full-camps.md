@@ -68,9 +68,23 @@ down from 173. We did not measure the two changes apart.
 
 The 1,076 refusals came while the four phones of 8 MB each kept 700 KB of index. A phone now gives that up before it refuses a write.
 
+## Refused writes waited 12 hours beside passing trucks
+
+On real processes with phones of 1 and 2 MB, a camp with no laptop sometimes ended with writes at no shelter, or with stale copies. We drew stories with the same load, and 4 of 10 ended so.
+In the one that we traced, three members had 1,435 writes with no position. Their hub was full, and a member turned to vehicles only after 12 hours. It now does so after 30 seconds if its hub's
+beacon says that it is unfit. All four stories then drained, and so did eight new ones. The test is `first-truck-takes-what-a-full-hub-refused`.
+
+## A second copy of the summary
+
+A finite camp must in the end either refuse a write or keep it on one disk, and one disk is better. But the name and the status need only a few hundred bytes.
+So when no neighbour can take a write, one keeps its signed summary, in up to 4% of its disk, as long as 16% stays free.
+
+The holder drops a summary once a vehicle's log has it. It hands one over only if its hub has had no link to the writer at two passes an hour or more apart.
+We did not hand them all over at once, because each would be sealed alone, and then placed a second time with its text. The tests are `full-camp-copies-the-summary` and `missing-writer-returns-with-its-text`.
+
 ## What is still so
 
-- **From about hour 53, the large scenario's camp is full, and its new writes have no other copy until a truck comes.** By then, each body is on four disks:
+- **From about hour 53, the large scenario's camp is full, and its new writes' text has no other copy until a truck comes.** By then, each body is on four disks:
   three compressed, and its writer's. Counting the writer's copy as one of the three would put that off, by our estimate, until hour 75. We have not built that.
   Letting copies into the room that is kept for own writes would only turn single copies into refused writes. The story is `open/full-camp-makes-no-second-copy`.
 - Stuck writes go ahead of parcels, so new ones can delay the rest. So can repeats beyond the 16,384 that `Keeping` lists, or of writes that a vehicle keeps only in transit.

@@ -19,7 +19,7 @@ The checker has one new rule: an edition is a summary that can be shown, and nev
 
 In a few more, the writer is never told how far its write has got. Most failures involve a carrier that changes district, a link made only by walkers,
 or a district with few shelters. Another 20 days of healing mended none of the six that were tried. `province.rs` in the lab's tests keeps the seeds.
-Shrinking seed 29 removed its districts altogether, and left `open/body-two-phone-camps-from-a-shelter.story`.
+Shrinking seed 29 removed its districts altogether, and left `mended/body-two-phone-camps-from-a-shelter.story`.
 
 **Planted bugs.** A peer is fed in log order, which hides a missing dependency. So the two bugs that drop one also let newer items overtake editions.
 Two stories were too weak at first. A posted keeper hands over its own slices, so its writes never wait. And in the story with a waiting write,

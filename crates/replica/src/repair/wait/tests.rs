@@ -711,6 +711,14 @@ fn a_repaired_device_takes_an_edit_that_sets_a_number_which_is_no_count() {
 }
 
 #[test]
+#[should_panic(expected = "an age is refused")]
+fn known_bug_a_repaired_phone_takes_an_age_for_another_devices_record() {
+    let (mut bed, ana) = after_showing_an_edit(Handheld);
+    lose_last_segment_and(&mut bed, &[Table::CacheJournal]);
+    assert!(bed.try_to_ask(DAMAGED, setting(ana, json!({ "age": 34 }))).is_ok(), "an age is refused");
+}
+
+#[test]
 fn a_repaired_device_clears_text_but_no_field_that_may_be_a_count() {
     let mut bed = Testbed::new(&[Shelter, Shelter]);
     let ana = bed.create(DESK, json!({ "place": "Mill", "blankets": 2, "age": 30 }));
