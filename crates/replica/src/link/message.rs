@@ -188,8 +188,8 @@ pub(crate) enum SyncMessage {
     Bare(Box<Handed>),
     /// I keep second copies of the summaries of these writes.
     SummaryCopies(Vec<UpdateId>),
-    /// Of those, my log has these.
-    Logged(Vec<UpdateId>),
+    /// How far those have got.
+    SummaryProgress(crate::custody::copies::Progress),
     /// I have placed that write of yours.
     Placed(UpdateId, Position),
     Piece(Piece),

@@ -9,7 +9,7 @@ use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
 use crate::context::Context;
-use crate::custody::copies::{Copying, SummaryCopies};
+use crate::custody::copies::{Copying, Progress, SummaryCopies};
 use crate::hub::{Hub, Waiting};
 use crate::link::Links;
 use crate::link::message::SyncMessage;
@@ -36,8 +36,8 @@ impl Unblocking {
         !self.wanted.is_empty() || !self.unsealed.is_empty()
     }
 
-    pub fn take_logged(&mut self, cx: &mut Context, copies: &mut SummaryCopies, logged: &[UpdateId]) {
-        let due = copies.hand_over(&mut *cx.disk, logged, cx.now);
+    pub fn take_progress(&mut self, cx: &mut Context, copies: &mut SummaryCopies, progress: &Progress) {
+        let due = copies.hand_over(&mut *cx.disk, progress, cx.now);
         if self.unsealed.is_empty() {
             self.unsealed = due.into();
         }
@@ -89,7 +89,7 @@ impl Replica {
             && let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.is_drained())
             && !std::mem::replace(&mut exchange.unblocking.has_listed_summaries, true)
         {
-            self.send(id, SyncMessage::SummaryCopies(self.summary_copies.ids()));
+            self.send_packed(id, SyncMessage::SummaryCopies(self.summary_copies.ids()));
             if let Some(hub) = self.links.upstream {
                 self.send(hub, Copying::WhoIsAbsent(self.summary_copies.writers()));
             }

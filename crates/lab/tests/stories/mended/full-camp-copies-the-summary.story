@@ -1,10 +1,11 @@
-# Every phone of a cut-off camp has only the room that is kept for its own writes. A sighting must outlive its phone.
+# Every phone of a cut-off camp has only the room that is kept for its own writes. A sighting must outlive its phone,
+# and the first truck that is given its summary.
 camp island h0 h1 h2 h3
 capacity 1MB h0 h1 h2 h3
 camp a s0
 camp b s1
 camp c s2
-alone t0
+alone t0 t1
 wait 1m
 repeat 90
 create h0 a$ sighting text=~3000
@@ -17,5 +18,10 @@ create h3 ana sighting name=Ana_Ruiz text=~20000
 wait 10m
 expect h3 whole ana
 lose h3
+repeat 4
+pass t1 island
+wait 2h
+end
+lose t1
 heal
 expect s0 finds Ana Ruiz

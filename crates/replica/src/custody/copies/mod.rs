@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::backlog::Backlog;
 pub(crate) use self::relay::{Candidate, Relay};
-pub(crate) use self::summaries::SummaryCopies;
+pub(crate) use self::summaries::{Progress, SummaryCopies};
 use crate::Millis;
 use crate::custody::holdings::Lane;
 use crate::log::{Handed, Write};

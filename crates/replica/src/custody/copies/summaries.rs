@@ -2,17 +2,20 @@
 //!
 //! A write that no neighbour could take is on its writer's disk alone. Its signed summary is far smaller than its text,
 //! so one neighbour keeps that. If the writer then goes missing, the neighbour hands the summary to a vehicle, and the
-//! family still finds the name. Otherwise the writer hands over the whole write, and the neighbour drops its copy.
+//! family still finds the name. Otherwise the writer hands over the whole write, and the neighbour drops its copy
+//! once the summary is custodied.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, UpdateId};
+use serde::{Deserialize, Serialize};
 
 use crate::Millis;
-use crate::log::Handed;
+use crate::log::{Handed, Log};
 use crate::storage::budget::Budget;
 use crate::storage::rows::{Rows, encode};
+use crate::version::{HighWaterMarks, Span};
 
 /// The rows share a table with spare copies, whose keys never start with this byte.
 const PREFIX: &[u8] = &[0xfd];
@@ -28,6 +31,39 @@ pub(crate) struct SummaryCopies {
     bytes: u64,
     /// The writers that the hub has had no link to whenever it was asked, and when it first said so.
     absent_since: BTreeMap<DeviceId, Millis>,
+}
+
+/// What a vehicle or a shelter says of a holder's summaries.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// Its log does not have these.
+    lacking: BTreeSet<UpdateId>,
+    /// These are custodied without the holder's copies.
+    custodied: BTreeSet<UpdateId>,
+}
+
+impl Progress {
+    pub fn of(disk: &dyn Disk, log: &Log, writes: Vec<UpdateId>, is_custodied: impl Fn(Span) -> bool) -> Self {
+        let (mut logged, lacking): (BTreeSet<_>, _) = writes.into_iter().partition(|&id| log.heads().has(id));
+        let (mut custodied, mut exposed) = (BTreeSet::new(), BTreeSet::new());
+        for device in BTreeSet::from_iter(logged.iter().map(|id| id.writer.device)) {
+            let mut earlier = HighWaterMarks::default();
+            for last in log.heads().of(device).lasts() {
+                let first = logged.range(UpdateId { seq: 0, ..last }..=last).next();
+                earlier.add(first.map_or(last, |&first| UpdateId { seq: first.seq.saturating_sub(1), ..first }));
+            }
+            for (id, _, position) in log.positions_of_writes(disk, device, &earlier, |it| logged.contains(&it.id)) {
+                if is_custodied(position.into()) {
+                    custodied.insert(id)
+                } else {
+                    exposed.insert(id)
+                };
+            }
+        }
+        // A log has let go of the rest, which it does only once they are safe.
+        logged.retain(|id| custodied.contains(id) || !exposed.contains(id));
+        Self { lacking, custodied: logged }
+    }
 }
 
 fn key(id: UpdateId) -> Vec<u8> {
@@ -74,18 +110,52 @@ impl SummaryCopies {
         self.absent_since = self.writers().intersection(absent).map(since).collect();
     }
 
-    /// Drops the summaries that a vehicle or a shelter has in its log. Returns those of the rest that it should be given.
-    pub fn hand_over(&mut self, disk: &mut dyn Disk, logged: &[UpdateId], now: Millis) -> Vec<Handed> {
-        for &id in logged {
+    /// Drops the summaries that are custodied. Returns those that the peer lacks, and whose writers are missing.
+    pub fn hand_over(&mut self, disk: &mut dyn Disk, progress: &Progress, now: Millis) -> Vec<Handed> {
+        for &id in &progress.custodied {
             if let Some(bytes) = self.rows.remove(&id) {
                 self.bytes -= bytes;
                 disk.delete(Table::Answers, &key(id));
             }
         }
         let is_missing = |writer| self.absent_since.get(&writer).is_some_and(|&since| now - since >= MISSING_AFTER);
-        let mut due: Vec<_> = self.rows.keys().copied().filter(|id| is_missing(id.writer.device)).collect();
+        let mut due: Vec<_> = progress.lacking.iter().copied().filter(|id| is_missing(id.writer.device)).collect();
         // A device's numbers go on rising when it starts again as a new writer.
         due.sort_by_key(|id| (id.writer.device, id.seq));
         due.into_iter().filter_map(|id| disk.load(Table::Answers, &key(id))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+    use floodline_fleet::Role::Handheld;
+    use serde_json::json;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_summary_is_handed_over_only_for_a_missing_writer_and_dropped_only_once_custodied() {
+        let mut bed = Testbed::new(&[Handheld]);
+        let id = bed.create(0, json!({"name": "Ana Ruiz"}));
+        bed.wait(Millis::minutes(1));
+        let (writer, mut disk) = (&bed.devices[0], MemoryDisk::new(1 << 20));
+        let (handed, budget) = (writer.outbox.handed(&*writer.cx.disk, id).unwrap(), Budget::of(&disk));
+        assert!(!SummaryCopies::default().keep(&mut disk, Budget::of(&MemoryDisk::new(1000)), &handed));
+        assert!(SummaryCopies::default().keep(&mut disk, budget, &handed));
+
+        let mut copies = SummaryCopies::open(&disk);
+        let lacking = Progress::of(&disk, &Log::default(), copies.ids(), |_| true);
+        assert!(copies.hand_over(&mut disk, &lacking, MISSING_AFTER).is_empty());
+        copies.note_absent(&copies.writers(), Millis(0));
+        assert!(copies.hand_over(&mut disk, &lacking, Millis(1)).is_empty());
+        assert_eq!(copies.hand_over(&mut disk, &lacking, MISSING_AFTER), [handed]);
+
+        for is_custodied in [false, true] {
+            let logged = Progress::of(&*writer.cx.disk, &writer.log, copies.ids(), |_| is_custodied);
+            assert!(copies.hand_over(&mut disk, &logged, MISSING_AFTER).is_empty());
+            assert_eq!(SummaryCopies::open(&disk).is_empty(), is_custodied);
+        }
     }
 }

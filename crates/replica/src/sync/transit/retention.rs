@@ -49,6 +49,11 @@ impl<'a> Elsewhere<'a> {
         }
     }
 
+    /// Whether three other devices, one of them a shelter, are known to have these summaries.
+    pub fn has_custody_of(&self, span: Span) -> bool {
+        self.retention_of_segment(span, &ShelterLogs::default()) == Retention::Spare
+    }
+
     pub(super) fn retention_of_segment(&self, span: Span, shelters: &ShelterLogs) -> Retention {
         if self.logged.has(span) {
             return Retention::Spare;
