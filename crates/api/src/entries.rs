@@ -23,6 +23,10 @@ pub const WITHHELD_AS: &str = "withheld/as";
 pub const LEFT_AS: &str = "left-as";
 /// Followed by another entry's id: whether that entry is the same person.
 pub const SAME: &str = "same/";
+/// Followed by the message's id: a list that holds its text. Each camp that it is for has a copy, on one of its entries.
+pub const MESSAGE: &str = "message/";
+/// Followed by the update that wrote a message or a verdict: the name of a camp whose staff have read it.
+pub const READ: &str = "read/";
 /// Followed by the name of a field that the same update puts back: the `Stamp` of the value's first writing.
 pub const RESTORED: &str = "restored/";
 /// Followed by `status` or `place`. Written when a dispute is settled: the `Stamp` of the value that was kept.

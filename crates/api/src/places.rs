@@ -6,7 +6,7 @@ use std::fmt;
 
 use serde_json::Value;
 
-use crate::{DeviceId, Kind, RecordView, SOURCE_DATE, Stamp, ValueView};
+use crate::{DeviceId, EntryId, Kind, MESSAGE, READ, RecordId, RecordView, SAME, SOURCE_DATE, Stamp, ValueView};
 
 /// The field that holds the name of a place.
 pub const PLACE: &str = "place";
@@ -108,15 +108,27 @@ fn camp_of(view: &RecordView, place: &ValueView, home_camp: impl Fn(DeviceId) ->
 }
 
 impl RecordView {
-    /// Fills in `camp` for each value of the record's place. `home_camp` names the camp in which a device is enrolled.
+    /// Fills in `camp` for each value of the record's place, and of what camps write to each other.
+    /// `home_camp` names the camp in which a device is enrolled.
     pub fn with_camps(mut self, home_camp: impl Fn(DeviceId) -> Option<String>) -> Self {
         let places = self.fields.get(PLACE).into_iter().flatten();
         let camps: Vec<_> = places.map(|place| camp_of(&self, place, &home_camp).filter(|_| !place.removed)).collect();
         for (place, camp) in self.fields.get_mut(PLACE).into_iter().flatten().zip(camps) {
             place.camp = camp.filter(|camp| !camp.is_empty());
         }
+        for (field, values) in &mut self.fields {
+            if is_between_camps(self.id, field) {
+                values.iter_mut().for_each(|value| value.camp = value.by.and_then(|by| home_camp(by.writer.device)));
+            }
+        }
         self
     }
+}
+
+/// Whether a field of this record holds a message, a verdict on a match, or a receipt for either.
+fn is_between_camps(record: RecordId, field: &str) -> bool {
+    let is_its_mark = |prefix| field.starts_with(&EntryId::owning(record, field).mark(prefix));
+    [MESSAGE, SAME, READ].into_iter().any(|prefix| field.contains(prefix) && is_its_mark(prefix))
 }
 
 #[cfg(test)]

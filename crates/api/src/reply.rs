@@ -265,7 +265,8 @@ pub struct ValueView {
     pub stands_for: Option<UpdateId>,
     /// The name of that update's device.
     pub device: Option<String>,
-    /// For a value of `place`: the camp that the place is in, if that is known.
+    /// For a value of `place`: the camp that the place is in, if that is known. For one of `message/`, `same/` or `read/`:
+    /// the camp in which its device is enrolled.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub camp: Option<String>,
     /// Seconds since 1970, by that device's clock.

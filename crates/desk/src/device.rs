@@ -105,7 +105,7 @@ impl Device {
     }
 
     pub fn reader(&self) -> Reader<'_> {
-        Reader { camp: self.camp(), device: self.handle.claims().device, fleet: self.handle.fleet() }
+        Reader { camp: self.camp(), device: self.handle.claims().device }
     }
 
     /// Seconds since 1970.

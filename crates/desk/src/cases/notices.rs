@@ -1,16 +1,11 @@
 //! What one camp writes on another camp's entry for it to read: a message, or a verdict of "Same person".
 
 use floodline_api::{DeviceId, Edit, EntryId, Kind, Place, RecordView, SAME, UpdateId, ValueView};
-use floodline_fleet::Fleet;
+pub use floodline_api::{MESSAGE, READ};
 
 use super::history::author;
 use super::marks;
 use crate::fields::{setting, text};
-
-/// Followed by the message's id: a list that holds its text. Each camp that it is for has a copy, on one of its entries.
-pub const MESSAGE: &str = "message/";
-/// Followed by the update that wrote a message or a verdict: the name of a camp whose staff have read it.
-pub const READ: &str = "read/";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Content {
@@ -26,8 +21,8 @@ pub struct Signature {
     pub device: String,
     pub staff: Option<String>,
     pub revoked: bool,
-    /// Only a read receipt says this.
-    camp: Option<String>,
+    /// The camp of the device, if that is known.
+    pub camp: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -64,11 +59,18 @@ impl Notice {
     pub fn on(view: &RecordView, entry: &EntryId) -> Vec<Self> {
         let signature = |value: &ValueView| {
             let (device, staff) = (value.device.clone().unwrap_or_default(), author(view, entry, value.by));
-            Some(Signature { by: value.by?, at: value.at, device, staff, revoked: value.revoked, camp: None })
+            Some(Signature {
+                by: value.by?,
+                at: value.at,
+                device,
+                staff,
+                revoked: value.revoked,
+                camp: value.camp.clone(),
+            })
         };
         let receipt = |value: &ValueView| {
             let camp = value.value.as_str().filter(|camp| !camp.is_empty()).map(String::from);
-            Some(Signature { camp, ..signature(value)? })
+            Some(Signature { camp: camp.or(value.camp.clone()), ..signature(value)? })
         };
         let messages = marks(view, entry, MESSAGE).into_iter().map(|(id, value)| {
             (Content::Message { id: id.into(), text: text(value.value.get(0).unwrap_or(&value.value)) }, value)
@@ -92,12 +94,13 @@ impl Notice {
         let is_ours = |camp: &String| is_same_camp(camp, reader.camp);
         let is_for_us = self.to.as_ref().is_none_or(is_ours) || view.camp.as_ref().is_some_and(is_ours);
         let is_known_here = self.reads.iter().chain([&self.from]).any(|it| reader.is_local(it));
-        is_for_us && !is_known_here && !self.is_delivered(reader)
+        is_for_us && !is_known_here && !self.is_delivered()
     }
 
     /// Whether the camp that it is for has read it. A device whose camp is not known is taken to be there.
-    pub fn is_delivered(&self, reader: &Reader) -> bool {
-        let is_there = |read| reader.camp_of(read).zip(self.to.as_ref()).is_none_or(|(its, to)| is_same_camp(its, to));
+    pub fn is_delivered(&self) -> bool {
+        let is_there =
+            |read: &Signature| read.camp.as_ref().zip(self.to.as_ref()).is_none_or(|(its, to)| is_same_camp(its, to));
         self.reads.iter().any(is_there)
     }
 
@@ -110,19 +113,12 @@ impl Notice {
 pub struct Reader<'a> {
     pub camp: &'a str,
     pub device: DeviceId,
-    pub fleet: &'a Fleet,
 }
 
 impl Reader<'_> {
-    /// The camp of the device that wrote something. If that was enrolled after this one, only a receipt gives it.
-    pub fn camp_of<'a>(&'a self, signature: &'a Signature) -> Option<&'a str> {
-        let enrolled = || self.fleet.camp_name(self.fleet.members.get(&signature.by.writer.device)?.claims.camp?);
-        signature.camp.as_ref().or_else(enrolled).map(String::as_str)
-    }
-
     /// Whether something was written on this device, or on another of its camp.
     fn is_local(&self, signature: &Signature) -> bool {
-        signature.by.writer.device == self.device || self.camp_of(signature) == Some(self.camp)
+        signature.by.writer.device == self.device || signature.camp.as_deref() == Some(self.camp)
     }
 }
 

@@ -61,11 +61,11 @@ impl Case {
                     @for (copy, view) in copies {
                         @let camp = copy.to.clone().unwrap_or_else(|| say!("case.any_camp"));
                         @for read in &copy.reads {
-                            @let camp = reader.camp_of(read).unwrap_or(&camp);
+                            @let camp = read.camp.as_deref().unwrap_or(&camp);
                             p.aside.read { (icon("tick")) (say!("case.read_by", camp = camp, who = who(read), when = since(read.at, now))) }
                         }
                         @if copy.is_unread_at(&reader, view) { (read_button(copy, false)) }
-                        @else if !copy.is_delivered(&reader) && !is_same_camp(&camp, reader.camp) {
+                        @else if !copy.is_delivered() && !is_same_camp(&camp, reader.camp) {
                             p.aside { (say!("case.unread_at", camp = camp)) }
                         }
                     }

@@ -87,8 +87,7 @@ fn a_guest_whom_two_shelters_imported_is_one_person_in_the_staffs_search() {
 }
 
 #[test]
-#[should_panic(expected = "announced as another camp's")]
-fn known_bug_a_note_from_a_phone_that_was_enrolled_later_is_not_announced_in_its_own_camp() {
+fn a_note_from_a_phone_that_was_enrolled_later_is_not_announced_in_its_own_camp() {
     let (laptop, phone) = Laptop::with_phone();
     let report = phone.report(&[("name", "Ana Ruiz")]);
     phone.record(report).send("/message", &[("message", "Ask again at noon")]);
