@@ -25,8 +25,7 @@ impl Connection {
             (Some(url), None, Err(_)) => (url.clone(), String::new()),
             (url, token, folder) => {
                 let folder = folder?;
-                let api = folder.addresses().and_then(|addresses| addresses.api).unwrap_or(folder.config()?.api);
-                let url = url.clone().unwrap_or_else(|| format!("http://{}", from_here(api)));
+                let url = url.clone().unwrap_or(local_url(&folder)?);
                 (url, token.clone().map_or_else(|| folder.token(), Ok)?)
             }
         };
@@ -87,6 +86,12 @@ impl Connection {
         file.sync_all()?;
         fs::rename(draft, &self.session_file)
     }
+}
+
+/// Where this computer reaches the API of the device in that folder.
+pub fn local_url(folder: &Folder) -> Result<String> {
+    let api = folder.addresses().and_then(|addresses| addresses.api).unwrap_or(folder.config()?.api);
+    Ok(format!("http://{}", from_here(api)))
 }
 
 fn from_here(address: SocketAddr) -> SocketAddr {

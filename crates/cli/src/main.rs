@@ -3,6 +3,7 @@
 mod cautions;
 mod connection;
 mod desk;
+mod devices;
 mod districts;
 mod drive;
 mod enrol;

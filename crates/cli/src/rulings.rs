@@ -8,20 +8,22 @@ use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
 use floodline_api::{DeviceId, RESTORED, RecordId, Refusal, Request};
 use floodline_fleet::Role;
-use floodline_node::{Annulment, Enrolled, Ruled, Undone, wall_clock};
+use floodline_node::{Annulment, Enrolled, KnownDevice, Ruled, Undone, wall_clock};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::Global;
 use crate::connection::Connection;
 use crate::fleet::KeyFile;
 use crate::output::{count, table};
+use crate::{Global, devices};
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// List the devices that this one knows of, and which are lost or revoked
-    Devices,
+    /// List the devices that this one knows of, with each one's camp, version and state, and when it was last heard of
+    ///
+    /// A device knows the version only of those that it has met. A shelter also hears of any device whose writes reach it.
+    Devices(devices::Filter),
     /// At a shelter: a device has been destroyed, so have the copies that it held made again
     Lost {
         #[command(flatten)]
@@ -91,9 +93,10 @@ struct Roll<'a> {
 impl Command {
     pub fn run(self, global: &Global) -> Result<()> {
         let mut roll = Roll { global, connection: Connection::open(global)?, devices: Vec::new() };
-        roll.devices = roll.call("devices", &())?;
+        let known: Vec<KnownDevice> = roll.call("devices", &())?;
+        roll.devices = known.iter().map(|known| known.enrolled.clone()).collect();
         match self {
-            Self::Devices => roll.list(),
+            Self::Devices(filter) => devices::list(&known, filter, global.output()),
             Self::Lost { subject, restore } => roll.rule(&subject, false, restore.then_some(i64::MIN)),
             Self::Revoke { subject, undo_since } => roll.rule(&subject, true, undo_since),
             Self::Reinstate { subject, its_victims, key } => roll.reinstate(&subject, its_victims, &key),
@@ -108,26 +111,6 @@ impl Roll<'_> {
             result: T,
         }
         Ok(self.connection.client.post::<Reply<T>>(&format!("/v1/roll/{route}"), body)?.result)
-    }
-
-    fn list(&self) -> Result<()> {
-        self.global.output().show(&self.devices, || {
-            table(self.devices.iter().map(|it| {
-                let state = match (it.revoked, it.lost) {
-                    (true, _) => "revoked",
-                    (_, true) => "lost",
-                    _ => "",
-                };
-                let sponsor = it.sponsor.map(|shelter| format!("enrolled by {}", self.describe(shelter)));
-                [
-                    it.device.to_string(),
-                    it.name.clone(),
-                    it.role.name().into(),
-                    state.into(),
-                    sponsor.unwrap_or_default(),
-                ]
-            }))
-        })
     }
 
     fn known(&self, device: DeviceId) -> impl Iterator<Item = &Enrolled> {

@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
@@ -12,6 +13,7 @@ use floodline_node::{Folder, Node, Setup};
 use floodline_platform::{StopSignals, stdin_socket};
 use tracing::Level;
 
+use crate::drive::DeskDrives;
 use crate::logging::{Flusher, Log};
 
 const MAX_OPEN_FILES: u64 = 8192;
@@ -54,7 +56,7 @@ impl Serve {
         setup.config.links = self.links.unwrap_or(setup.config.links);
         crate::desk::load_wording(data)?;
         let admission = if self.driven.is_some() { Admission::Demonstration } else { Admission::Staff };
-        let host = Host { folder, config: setup.config.clone() };
+        let host = Host { drives: Arc::new(DeskDrives(folder.clone())), folder, config: setup.config.clone() };
         setup = setup.with_pages(move |handle| floodline_desk::router(handle, admission, host));
         if let Some(policy) = self.driven {
             setup = setup.driven(stdin_socket()?, serde_json::from_value(policy.into())?);

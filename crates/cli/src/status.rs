@@ -144,7 +144,10 @@ fn failed_links(status: &Status) -> String {
             }
             LinkFailure::Refused => "it answers, and then hangs up. Its own log says why",
             LinkFailure::Dropped => "this device hangs up on it",
-            LinkFailure::OtherVersion => "it runs another release. Upgrade the older of the two",
+            LinkFailure::OtherVersion => {
+                "it runs another release. Upgrade the older of the two. Until then, fill a drive at the older one, and \
+                 take it in at the newer"
+            }
         };
         let detail = detail.as_ref().map(|detail| format!(" ({detail})")).unwrap_or_default();
         let unnamed = if cause.is_local() { "this device" } else { "a device in range" };

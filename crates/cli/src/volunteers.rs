@@ -16,8 +16,14 @@ use crate::output::span;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// At a delegated shelter: show a code, and its QR code, with which one volunteer's handheld can join
+    /// At a delegated shelter: show a code, and its QR code, with which volunteers' handhelds can join
     Invite {
+        /// How many handhelds the code admits. Each gets a number of its own, and can be revoked alone
+        #[arg(long, default_value_t = 1, value_name = "COUNT", visible_alias = "devices")]
+        phones: u32,
+        /// Make no new code, and stop this one from admitting any more
+        #[arg(long, value_name = "CODE", conflicts_with_all = ["phones", "lasts"])]
+        end: Option<Code>,
         /// How long the code lasts, up to an hour
         #[arg(long, default_value = "10m", value_name = "TIME", value_parser = humantime::parse_duration)]
         lasts: Duration,
@@ -40,28 +46,36 @@ pub enum Command {
 impl Command {
     pub fn run(self, global: &Global) -> Result<()> {
         match self {
-            Self::Invite { lasts } => invite(global, lasts),
+            Self::Invite { end: Some(code), .. } => end_invitation(global, code),
+            Self::Invite { phones, lasts, .. } => invite(global, lasts, phones),
             Self::Join { code, name, at } => join(global, code, &name, at),
         }
     }
 }
 
-fn invite(global: &Global, lasts: Duration) -> Result<()> {
+fn end_invitation(global: &Global, code: Code) -> Result<()> {
+    let (shelter, code) = (Connection::open(global)?.client, code.to_string());
+    shelter.post::<serde::de::IgnoredAny>("/v1/roll/end-invitation", &code)?;
+    global.output().show(&json!({"ended": code}), || "That code admits nobody else. Those who have joined stay.".into())
+}
+
+fn invite(global: &Global, lasts: Duration, phones: u32) -> Result<()> {
     let shelter = Connection::open(global)?.client;
-    let invitation: Invitation = shelter.post("/v1/invitations", &json!({"seconds": lasts.as_secs()}))?;
+    let invitation: Invitation =
+        shelter.post("/v1/invitations", &json!({"seconds": lasts.as_secs(), "devices": phones}))?;
     // Most terminals are light on dark.
     let picture =
         QrCode::new(&invitation.link)?.render().dark_color(Dense1x2::Light).light_color(Dense1x2::Dark).build();
     global.output().show(&invitation, || {
         let (code, lasts) = (&invitation.code, span(invitation.expires_in_s));
-        format!(
-            "{picture}\n\nOn the volunteer's device, within {lasts}:\n  floodline join {code} --name \"THEIR NAME\""
-        )
+        let whose =
+            if phones == 1 { "the volunteer's device".into() } else { format!("each of up to {phones} devices") };
+        format!("{picture}\n\nOn {whose}, within {lasts}:\n  floodline join {code} --name \"THEIR NAME\"")
     })
 }
 
 fn join(global: &Global, code: Code, name: &str, at: Option<String>) -> Result<()> {
-    // A code works once, so anything that is wrong with the folder must come out first.
+    // Joining uses up one of the code's places, so anything that is wrong with the folder must come out first.
     let path = global.data();
     let volunteer = match Folder::open(&path) {
         Ok(folder) => Some((folder.enrolment()?, folder)).filter(|(it, _)| it.certificate.sponsor().is_some()),

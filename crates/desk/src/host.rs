@@ -1,13 +1,17 @@
 //! What the desk needs from the program that runs it, beyond the device's records.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use floodline_node::{Config, Folder};
+
+use crate::Drives;
 
 pub struct Host {
     pub folder: Folder,
     /// As the device was started with it.
     pub config: Config,
+    pub drives: Arc<dyn Drives>,
 }
 
 impl Host {

@@ -11,6 +11,7 @@ mod age;
 mod appearance;
 mod cases;
 mod device;
+mod drives;
 mod entry;
 mod exchange;
 mod fields;
@@ -25,6 +26,7 @@ mod photo;
 mod privacy;
 mod problem;
 mod ration;
+mod releases;
 mod rows;
 mod seen;
 mod sent;
@@ -41,6 +43,7 @@ use axum::Router;
 use axum::middleware::from_fn_with_state;
 use floodline_node::Handle;
 
+pub use drives::Drives;
 pub use entry::{check_in_note, settlement_notes};
 pub use exchange::{BadRow, Exported, Layout, Progress};
 pub use host::Host;
@@ -66,6 +69,8 @@ struct Desk {
     handle: Handle,
     admission: Admission,
     host: Host,
+    releases: releases::Releases,
+    transfer: drives::LatestTransfer,
     /// The standing searches.
     cards: Arc<watches::Cards>,
     inbox: cases::Inbox,
@@ -91,6 +96,8 @@ pub fn router(handle: Handle, admission: Admission, host: Host) -> Router {
     let desk = Arc::new(Desk {
         handle,
         admission,
+        releases: releases::Releases::in_folder(host.config.releases.clone()),
+        transfer: Default::default(),
         host,
         cards: Default::default(),
         inbox: Default::default(),

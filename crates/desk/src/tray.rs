@@ -100,9 +100,8 @@ pub fn add(rows: &mut Rows, draft: &str, sender: IpAddr, submission: &Submission
     rows.put(COUNT, &number)
 }
 
-/// On a small disk, the public must not take the room that sign-ins and standing searches need.
 pub fn is_full(rows: &Rows, waiting: usize) -> bool {
-    waiting >= MAX_WAITING || rows.0.room() < rows.0.share() / 2
+    waiting >= MAX_WAITING || !rows.0.has_room_to_spare()
 }
 
 /// Gives the submission with its first acceptance, or nothing if it has left the tray.

@@ -30,6 +30,8 @@ pub struct Config {
     /// Slow links to other shelters that are always up. Only a shelter may have them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub thin_links: Vec<ThinLink>,
+    /// The folder from which a shelter serves the app and the programs. It must have a `SHA256SUMS`.
+    pub releases: Option<PathBuf>,
 }
 
 /// At this rate a link takes about ten minutes to open, and five to carry a sighting.
@@ -93,6 +95,7 @@ impl Default for Config {
             interfaces: Vec::new(),
             peers: Vec::new(),
             thin_links: Vec::new(),
+            releases: None,
         }
     }
 }
@@ -130,6 +133,9 @@ impl Config {
         if let Some(peer) = config.peers.iter().chain(thin_peers).find(|peer| !has_port(peer)) {
             return Err(format!("the peer {peer:?} has no port: write it as \"{peer}:7351\""));
         }
+        if config.releases.as_ref().is_some_and(|folder| !folder.is_absolute()) {
+            return Err("`releases` must be a folder's whole path, as in \"/srv/floodline-releases\"".into());
+        }
         Ok(config)
     }
 }
@@ -158,6 +164,9 @@ capacity = {capacity}
 
 # Slow links between shelters, over TCP or a radio modem: see docs/radio-links.md.
 # thin_links = [{{ serial = "/dev/ttyUSB0", baud = 9600, bits_per_s = 1200, daily_budget = "5 MB" }}]
+
+# A folder from which a shelter serves the app and the programs to its camp: see docs/roll-out.md.
+# releases = "/srv/floodline-releases"
 "#
     )
 }

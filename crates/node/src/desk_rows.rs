@@ -33,13 +33,18 @@ impl<'a> DeskRows<'a> {
     }
 
     /// The desk may have a sixteenth of the device, so that it never crowds out a write.
-    pub fn share(&self) -> u64 {
+    fn share(&self) -> u64 {
         self.0.capacity() / 16
     }
 
     /// How many more bytes the desk can store.
-    pub fn room(&self) -> u64 {
+    fn room(&self) -> u64 {
         self.share().saturating_sub(self.0.bytes(Table::Desk)).min(self.0.room())
+    }
+
+    /// Rows that can wait are stored only while this holds, which leaves room for sign-ins and standing searches.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.room() >= self.share() / 2
     }
 
     pub fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {

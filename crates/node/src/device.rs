@@ -13,9 +13,10 @@ use tokio::sync::{broadcast, mpsc};
 
 use crate::group_commit::GroupCommit;
 use crate::handle::{AfterSync, Answer, Errand};
+use crate::last_heard::LastHeard;
 use crate::recovery::StoreFolder;
 use crate::unsaved::{Unsaved, restore_notices};
-use crate::{Bell, Changes, Event, Surroundings};
+use crate::{Bell, Changes, DeskRows, Event, Surroundings};
 
 /// How many clients may wait for the next turn, and so how many one sync can serve.
 pub const MAX_ERRANDS: usize = 256;
@@ -37,6 +38,7 @@ pub struct Device {
     pub errands: mpsc::Receiver<Errand>,
     pub events: broadcast::Sender<Event>,
     pub changes: broadcast::Sender<Changes>,
+    pub last_heard: LastHeard,
     /// Reads that one replica did not answer, for the next.
     pub carried_over: Vec<Errand>,
     pub unrepaired: Option<Unrepaired>,
@@ -191,7 +193,9 @@ impl Device {
 
     fn open_replica(&mut self, disk: Box<dyn Disk>, is_read_only: bool) -> Result<Replica, DiskError> {
         let (options, now) = (Options { is_read_only, ..self.options.clone() }, self.surroundings.now());
-        Replica::open(self.folder.enrolment.clone(), disk, options, crate::random(), now)
+        let mut replica = Replica::open(self.folder.enrolment.clone(), disk, options, crate::random(), now)?;
+        self.last_heard.open(&DeskRows(replica.disk()));
+        Ok(replica)
     }
 
     fn serve(&mut self, mut store: Store, unsaved: &mut Unsaved) -> Result<(), DiskError> {
@@ -325,6 +329,7 @@ impl Device {
             }
         }
 
+        self.last_heard.save(&mut DeskRows(replica.disk()), crate::wall_clock(), self.is_stopping);
         let actions = if self.surroundings.ignores_events() {
             let mut actions = commits.putting_off(|| replica.poll())?;
             actions.retain(|action| self.has_an_audience(action));
@@ -351,6 +356,7 @@ impl Device {
     fn act(&mut self, actions: Vec<Action>, clients: &mut Clients) {
         clients.work.drain(..).for_each(|tell| tell(Ok(())));
         for action in actions {
+            self.last_heard.note(&action, crate::wall_clock());
             match action {
                 Action::Respond { ticket, response } => {
                     if let Some(Client { answer, call, .. }) = clients.requests.remove(&ticket) {

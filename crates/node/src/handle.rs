@@ -12,7 +12,8 @@ use floodline_replica::{Replica, SearchAhead};
 use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 
 use crate::field::Reachability;
-use crate::joining::{Invitation, InviteError, Reception};
+use crate::joining::{Code, Invitation, InviteError, OpenInvitation, Reception};
+use crate::last_heard::LastHeard;
 use crate::{Bell, DeskRows};
 
 /// Why a device could give no answer at all. A write that gets this may or may not have been made: retry it with
@@ -58,6 +59,7 @@ pub struct Handle {
     pub(crate) enrolment: Arc<Enrolment>,
     pub(crate) token: Arc<str>,
     pub(crate) reception: Arc<Reception>,
+    pub(crate) last_heard: LastHeard,
     pub(crate) reachability: Reachability,
     pub(crate) runtime: tokio::runtime::Handle,
     pub(crate) search_ahead: SearchAhead,
@@ -128,9 +130,22 @@ impl Handle {
         answered.await.unwrap_or(Err(Unavailable::Stopped))
     }
 
-    /// At a shelter that has been delegated: a code with which one volunteer's handheld can [`crate::join`].
-    pub fn invite(&self, lifetime: Duration) -> Result<Invitation, InviteError> {
-        self.reception.invite(self, lifetime)
+    /// At a shelter that has been delegated: a code with which that many volunteers' handhelds can [`crate::join`].
+    pub fn invite(&self, lifetime: Duration, devices: u32) -> Result<Invitation, InviteError> {
+        self.reception.invite(self, lifetime, devices)
+    }
+
+    pub fn may_invite(&self) -> Result<(), InviteError> {
+        self.reception.delegation(self).map(drop)
+    }
+
+    pub fn open_invitations(&self) -> Vec<OpenInvitation> {
+        self.reception.open_invitations()
+    }
+
+    /// The code admits nobody from now on. Returns whether this shelter knows it.
+    pub fn end_invitation(&self, code: Code) -> bool {
+        self.reception.end(code)
     }
 
     /// What the clock that stamps this device's writes says.

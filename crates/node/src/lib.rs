@@ -17,6 +17,8 @@ mod group_commit;
 mod handle;
 mod http;
 mod joining;
+mod known_devices;
+mod last_heard;
 mod node;
 mod recovery;
 pub mod stamped;
@@ -35,7 +37,8 @@ pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};
 pub use handle::{Event, Handle, Unavailable};
 pub use http::openapi;
-pub use joining::{Code, Invitation, InviteError, JoinError, join, rejoin};
+pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join, rejoin};
+pub use known_devices::{DeviceFilter, KnownDevice};
 pub use node::{Node, Setup, StartError};
 pub use surroundings::{Bell, Surroundings};
 

@@ -19,6 +19,7 @@ use crate::driven::Driven;
 use crate::field::Field;
 use crate::handle::Errand;
 use crate::joining::Reception;
+use crate::last_heard::LastHeard;
 use crate::recovery::StoreFolder;
 use crate::{Addresses, Bell, Config, Folder, FolderError, Handle, Surroundings, http};
 
@@ -139,6 +140,7 @@ impl Setup {
             enrolment: Arc::new(enrolment.clone()),
             token,
             clock_ahead: Arc::default(),
+            last_heard: LastHeard::new(&enrolment.certificate.claims),
             reachability: Default::default(),
             runtime: sockets.runtime().handle().clone(),
             search_ahead: self.options.search_ahead.clone(),
@@ -174,6 +176,7 @@ impl Setup {
             errands: errands_to_run,
             events,
             changes: handle.changes.clone(),
+            last_heard: handle.last_heard.clone(),
             carried_over: Vec::new(),
             unrepaired,
             is_stopping: false,

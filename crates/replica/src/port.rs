@@ -103,6 +103,13 @@ pub enum Action {
         update: UpdateId,
         stage: Stage,
     },
+    /// A device has linked to this one, or is heard but is of another wire version. It may be present in several ways at once.
+    Present {
+        device: floodline_record::DeviceId,
+        release: crate::Release,
+    },
+    /// Ends one `Present`.
+    Absent(floodline_record::DeviceId),
     /// A search may find more than before. The list has what the device's log has gained, if that is why.
     News(Vec<std::sync::Arc<floodline_record::Update>>),
 }

@@ -1,17 +1,17 @@
 //! `floodline drive fill`.
 
 use std::collections::HashSet;
+use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
 use floodline_client::Client;
 use floodline_fleet::Certificate;
 use floodline_node::{Bookmark, DeskBackup, Loaded};
 use indicatif::{ProgressBar, ProgressIterator, ProgressStyle};
-use serde_json::json;
+use serde::Serialize;
 
 use super::boxes::{Boxes, Found, PieceId, encode, id_of};
 use super::standing;
-use crate::Global;
 use crate::output::{count, size};
 
 const BOX_BYTES: usize = 4 << 20;
@@ -47,7 +47,7 @@ fn survey(boxes: &Boxes, device: &Client, me: &Certificate) -> Result<Survey> {
     Ok(survey)
 }
 
-pub fn run(boxes: &mut Boxes, device: &Client, me: &Certificate, global: &Global) -> Result<()> {
+pub fn run(boxes: &mut Boxes, device: &Client, me: &Certificate, data_folder: &Path) -> Result<Report> {
     let Survey { mut pieces, desk: last_desk, damaged } = survey(boxes, device, me)?;
     boxes.lock_out_revoked(device.post_packed("/v1/freight/readers", &())?);
     let progress =
@@ -91,17 +91,28 @@ pub fn run(boxes: &mut Boxes, device: &Client, me: &Certificate, global: &Global
         anyhow!("cannot finish with {}: {error}. Plug it in again, and repeat the command", boxes.folder.path.display())
     })?;
 
-    let is_same_disk = boxes.folder.shares_a_disk_with(&global.data());
-    let added = progress.position();
-    global.output().show(&json!({"added_bytes": added, "damaged_files": damaged, "same_disk": is_same_disk}), || {
-        let mut text = format!("Added {}. The drive has all that this device has, and can be unplugged.", size(added));
-        if damaged > 0 {
-            let files = count(damaged, "damaged file");
+    let same_disk = boxes.folder.shares_a_disk_with(data_folder);
+    Ok(Report { added_bytes: progress.position(), damaged_files: damaged, same_disk })
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    added_bytes: u64,
+    damaged_files: u64,
+    same_disk: bool,
+}
+
+impl Report {
+    pub fn describe(&self) -> String {
+        let added = size(self.added_bytes);
+        let mut text = format!("Added {added}. The drive has all that this device has, and can be unplugged.");
+        if self.damaged_files > 0 {
+            let files = count(self.damaged_files, "damaged file");
             text += &format!("\nIt has {files}, so other devices' backups on it may not be whole. Replace the drive.");
         }
-        if is_same_disk {
+        if self.same_disk {
             text += "\nThat folder is on the same disk as this device's own data. Is the drive plugged in?";
         }
         text
-    })
+    }
 }

@@ -6,6 +6,7 @@
 mod boxes;
 mod fill;
 mod folder;
+mod from_desk;
 mod lock;
 mod take;
 
@@ -18,6 +19,7 @@ use floodline_fleet::Certificate;
 use floodline_node::{Enrolled, Folder};
 
 use self::boxes::Boxes;
+pub use self::from_desk::DeskDrives;
 use crate::Global;
 use crate::connection::Connection;
 use crate::fleet::KeyFile;
@@ -50,7 +52,10 @@ impl Command {
         let mut boxes = Boxes::on(drive, enrolment, matches!(self, Self::Fill { .. }))?;
         let device = Connection::open(global)?.client;
         match self {
-            Self::Fill { .. } => fill::run(&mut boxes, &device, &me, global),
+            Self::Fill { .. } => {
+                let report = fill::run(&mut boxes, &device, &me, &global.data())?;
+                global.output().show(&report, || report.describe())
+            }
             Self::Take { trust_revoked, key, .. } => {
                 // Most drives need no key, and `take` says so if this one does.
                 match key.read() {
@@ -58,7 +63,9 @@ impl Command {
                     Err(error) if key.is_there() => eprintln!("warning: {error}"),
                     Err(_) => {}
                 }
-                take::run(&boxes, &device, &me, trust_revoked, global.output())
+                let report = take::run(&boxes, &device, &me, trust_revoked)?;
+                global.output().show(&report, || report.describe())?;
+                report.check_whole()
             }
         }
     }

@@ -13,13 +13,13 @@ use serde::Serialize;
 
 use super::boxes::{Boxes, Contents, Found, PieceId, desk_id, id_of};
 use super::standing;
-use crate::output::{Output, count};
+use crate::output::count;
 
 /// The device serves nobody else while it takes in one helping.
 const HELPING_BYTES: usize = 64 << 10;
 
 #[derive(Default, Serialize)]
-struct Report {
+pub struct Report {
     #[serde(flatten)]
     pieces: Unloaded,
     damaged_files: u64,
@@ -77,7 +77,7 @@ struct Taking<'a> {
     report: Report,
 }
 
-pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool, output: Output) -> Result<()> {
+pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool) -> Result<Report> {
     let (unopened, locked_out, put_off, pieces, desks, report) = Default::default();
     let ids = boxes.ids();
     let last_box = ids.last().copied().unwrap_or_default();
@@ -90,11 +90,8 @@ pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool
     let (locked, damaged): (Vec<_>, Vec<_>) = taking.lacking().partition(|number| taking.unopened[number]);
     let damaged_files = damaged.len() as u64 + boxes.missing_before(last_sound.unwrap_or(0));
     let report = Report { damaged_files, locked_files: locked.len() as u64, ..taking.report };
-    let left_out = report.left_out();
-    device.post_packed::<()>("/v1/freight/finish", &left_out.is_empty().then_some(ids))?;
-    output.show(&report, || report.describe())?;
-    ensure!(left_out.is_empty(), "not everything was taken in:\n  {}", left_out.join("\n  "));
-    Ok(())
+    device.post_packed::<()>("/v1/freight/finish", &report.left_out().is_empty().then_some(ids))?;
+    Ok(report)
 }
 
 impl Taking<'_> {
@@ -271,7 +268,13 @@ impl Taking<'_> {
 }
 
 impl Report {
-    fn describe(&self) -> String {
+    pub fn check_whole(&self) -> Result<()> {
+        let left_out = self.left_out();
+        ensure!(left_out.is_empty(), "not everything was taken in:\n  {}", left_out.join("\n  "));
+        Ok(())
+    }
+
+    pub fn describe(&self) -> String {
         let mut text = format!("Took in {} of freight.", count(self.pieces.new, "new piece"));
         if self.standing_searches + self.staff > 0 {
             text +=

@@ -10,6 +10,7 @@ mod enrolment;
 mod keys;
 mod links;
 mod records;
+mod roll_out;
 mod rulings;
 mod running;
 mod site;

@@ -103,13 +103,14 @@ fn the_fleets_key_undoes_a_stolen_shelters_rulings() {
 
 #[test]
 fn a_device_can_be_revoked_before_it_has_been_met() {
-    let mut site = Site::with(&["north,shelter,North"]);
-    site.run("", "delegate north");
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
+    site.run("", "delegate south");
     site.tune(&["north"], radio());
     let late = site.json("", "enrol late --camp North")[0]["device"].clone();
     site.serve("north");
+    site.serve("south");
     site.configure("ana", "");
-    let volunteer = site.json("ana", &format!("{} --name Ana", site.invite("north")))["device"].clone();
+    let volunteer = site.json("ana", &format!("{} --name Ana", site.invite("south")))["device"].clone();
     for (folder, number) in [("late", late), ("ana", volunteer)] {
         site.shows("north", &format!("revoke {number} --yes"), &["check the number"]);
         site.configure(folder, &format!("discovery = false\npeers = ['{}']", site.addresses("north").links.unwrap()));

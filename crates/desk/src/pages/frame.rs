@@ -19,12 +19,12 @@ use crate::words::term;
 use crate::{sent, tray};
 
 /// Each is its page's address, icon and wording.
-const SECTIONS: [&str; 14] = [
+const SECTIONS: [&str; 15] = [
     "find", "waiting", "report", "sighting", "rosters", "supplies", "missing", "messages", "tray", "overview", "sent",
-    "exchange", "status", "staff",
+    "exchange", "status", "devices", "staff",
 ];
 /// The sections that other devices do not have.
-const AT_SHELTERS: [&str; 1] = ["tray"];
+const AT_SHELTERS: [&str; 2] = ["tray", "devices"];
 /// How many sections fit along the bottom of a phone.
 const AT_HAND: usize = 4;
 

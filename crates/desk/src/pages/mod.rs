@@ -5,10 +5,12 @@ mod case;
 mod coverage;
 mod describe;
 mod dispute;
+mod downloads;
 mod driver;
 mod editing;
 mod exchange;
 mod find;
+mod fleet;
 mod form;
 mod frame;
 mod icons;
@@ -56,6 +58,12 @@ pub fn routes() -> Router {
         .route("/tray/{ticket}/accept", post(tray::accept))
         .route("/tray/{ticket}/discard", post(tray::discard))
         .route("/tray/{ticket}/discard-all", post(tray::discard_all))
+        .merge(fleet::routes())
+        .route_layer(from_fn(shelters_only));
+    let for_a_shelters_public = Router::new()
+        .route(visitors::ADDRESS, get(visitors::show).post(visitors::submit))
+        .route(downloads::ADDRESS, get(downloads::page))
+        .route("/get/{name}", get(downloads::file))
         .route_layer(from_fn(shelters_only));
     let for_staff = Router::new()
         .route("/news", get(frame::news))
@@ -108,7 +116,7 @@ pub fn routes() -> Router {
     Router::new()
         .route("/", get(driver::or_find).post(find::submit))
         .route("/sign-in", get(sign_in::form).post(sign_in::submit))
-        .route(visitors::ADDRESS, get(visitors::show).post(visitors::submit).route_layer(from_fn(shelters_only)))
+        .merge(for_a_shelters_public)
         .layer(DefaultBodyLimit::max(MAX_PUBLIC_FORM_BYTES))
         .route("/sign-out", post(sign_in::sign_out))
         .merge(for_staff)

@@ -9,7 +9,7 @@ use super::frame::Page;
 use super::sign_in::{credentials, password};
 use crate::problem::Outcome;
 use crate::staff;
-use crate::visit::Visitor;
+use crate::visit::{Visit, Visitor};
 
 const OWN_PASSWORD: &str = "own_password";
 
@@ -24,12 +24,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                 h2 { (say!("staff.add_title")) }
                 (form::post("/staff", typed, html! {
                     (credentials(typed, true))
-                    @if visit.token.is_some() {
-                        div.fields { label.field {
-                            span.label { (say!("staff.own_password")) }
-                            input type="password" name=(OWN_PASSWORD) required autocomplete="off";
-                        } }
-                    }
+                    (own_password(&visit))
                     button.primary { (say!("form.save")) }
                 }))
             }
@@ -46,14 +41,31 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     Ok(visit.show(Page::new("staff", say!("section.staff"), body)).await)
 }
 
-pub async fn add(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
-    // A desk that was left signed in must not give whoever finds it a lasting way in.
+/// The input that `check_own_password` reads.
+pub fn own_password(visit: &Visit) -> Markup {
+    html! {
+        @if visit.token.is_some() {
+            div.fields { label.field {
+                span.label { (say!("staff.own_password")) }
+                input type="password" name=(OWN_PASSWORD) required autocomplete="off";
+            } }
+        }
+    }
+}
+
+/// A desk that was left signed in must not give whoever finds it a lasting way in, or a way to shut others out.
+pub async fn check_own_password(visit: &Visit, typed: &Typed) -> Outcome<()> {
     if let (Some(_), Some(name)) = (&visit.token, &visit.staff) {
         let own_password = typed.0.get(OWN_PASSWORD).map_or("", String::as_str);
         visit.desk.wrong_passwords.take(visit.address)?;
         staff::check_password(&visit.desk, &visit.device, name, own_password).await?;
         visit.desk.wrong_passwords.give_back(visit.address);
     }
+    Ok(())
+}
+
+pub async fn add(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
+    check_own_password(&visit, &typed).await?;
     staff::add(&visit.desk, &visit.device, typed.get("name"), password(&typed)).await?;
     Ok(Redirect::to("/staff"))
 }

@@ -222,6 +222,12 @@ impl Laptop {
         self.serve(&api);
     }
 
+    /// With this line in its `floodline.toml`, and no peers.
+    pub fn start_again_with(&mut self, setting: &str) {
+        self.peers = setting.into();
+        self.start_again();
+    }
+
     /// A laptop listens for links on another port after each start.
     pub fn start_again_near(&mut self, laptop: &Self) {
         let links = Folder::open(laptop.folder()).unwrap().addresses().unwrap().links.unwrap();

@@ -19,6 +19,7 @@ mod plain;
 mod ports;
 mod protecting;
 mod reuniting;
+mod roll_out;
 mod seen;
 mod sheets;
 mod telling;

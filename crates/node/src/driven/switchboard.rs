@@ -105,7 +105,7 @@ impl Switchboard {
             Action::Close(link) => self.close(link).map(Output::Close),
             Action::Staged { update, stage } => Some(Output::Staged { update, stage }),
             Action::News(_) => Some(Output::News),
-            Action::Respond { .. } => None,
+            Action::Respond { .. } | Action::Present { .. } | Action::Absent(_) => None,
         };
         self.outputs.extend(output);
     }

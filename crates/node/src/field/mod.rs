@@ -246,6 +246,7 @@ impl Surroundings for Field {
             }
             Action::Close(id) => self.close(id),
             Action::Respond { .. } | Action::Staged { .. } | Action::News(_) => {}
+            Action::Present { .. } | Action::Absent(_) => {}
         }
     }
 

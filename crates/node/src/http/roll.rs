@@ -1,5 +1,5 @@
-//! The routes that `floodline devices`, `revoke` and `reinstate` use. They are not a stable interface, so they are
-//! left out of the OpenAPI description.
+//! The routes that `floodline devices`, `revoke`, `reinstate` and `invite --end` use. They are not a stable interface,
+//! so they are left out of the OpenAPI description.
 
 use axum::extract::State;
 use axum::response::IntoResponse;
@@ -17,6 +17,7 @@ use crate::Handle;
 pub fn routes() -> Router<Handle> {
     Router::new()
         .route("/devices", post(devices))
+        .route("/end-invitation", post(end_invitation))
         .route("/rulings", post(rulings))
         .route("/readmit", post(readmit))
         .route("/annul", post(annul))
@@ -30,7 +31,13 @@ fn reply(result: Result<impl Serialize, Refusal>) -> Outcome {
 }
 
 async fn devices(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {
-    reply(Ok(handle.with_replica(|replica| replica.devices()).await?))
+    reply(Ok(handle.devices().await?))
+}
+
+async fn end_invitation(State(handle): State<Handle>, Body(code): Body<String>) -> Outcome {
+    let is_known = code.parse().is_ok_and(|code| handle.end_invitation(code));
+    let advice = "this shelter has not given out that code since it was started: check how it is typed";
+    reply(if is_known { Ok(()) } else { Err(Refusal::Invalid(advice.into())) })
 }
 
 async fn rulings(State(handle): State<Handle>, _: IgnoredBody) -> Outcome {

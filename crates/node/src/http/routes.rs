@@ -203,18 +203,22 @@ struct Invite {
     /// How long the code lasts.
     #[schema(minimum = 1, maximum = 3600)]
     seconds: u64,
+    /// How many devices it admits. The default is 1.
+    #[schema(minimum = 1, maximum = 1000)]
+    devices: Option<u32>,
 }
 
-/// At a shelter that has been delegated: get a code with which one volunteer's handheld can join the fleet
+/// At a shelter that has been delegated: get a code with which volunteers' handhelds can join the fleet
 #[utoipa::path(post, path = "/v1/invitations", request_body = Invite, responses((status = OK, body = Answer<Invitation>)))]
 async fn invite(State(handle): State<Handle>, client: Client, Body(invite): Body<Invite>) -> Outcome {
     let (_, session) = client.reply(Request::Status).await?;
-    handle.invite(Duration::from_secs(invite.seconds)).map(|invitation| answer(invitation, session)).map_err(|error| {
-        match error {
-            InviteError::Lifetime => Problem::new(StatusCode::BAD_REQUEST, "invalid", error),
+    handle
+        .invite(Duration::from_secs(invite.seconds), invite.devices.unwrap_or(1))
+        .map(|invitation| answer(invitation, session))
+        .map_err(|error| match error {
+            InviteError::Lifetime | InviteError::Devices => Problem::new(StatusCode::BAD_REQUEST, "invalid", error),
             _ => Problem::new(StatusCode::FORBIDDEN, "not_delegated", error),
-        }
-    })
+        })
 }
 
 /// Ask what the device has heard of the camps, and of the vehicles that pass them

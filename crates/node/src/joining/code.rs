@@ -1,11 +1,11 @@
-//! A code that is read out or scanned, and admits one device.
+//! A code that is read out or scanned, and admits a stated number of devices.
 
 use std::fmt;
 use std::str::FromStr;
 
 /// Crockford's base 32, which has no letters that look like digits.
 const ALPHABET: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
-const LINK_PREFIX: &str = "FLOODLINE:";
+const LINK_PREFIX: &str = "floodline://join/";
 
 /// Sixty bits. An eavesdropper can test guesses at leisure, so it must be too many to try before the code expires.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,7 +20,7 @@ impl Code {
         Self(crate::random().map(|byte: u8| ALPHABET[usize::from(byte % 32)]))
     }
 
-    /// What a QR code says.
+    /// What a QR code says. The Android app opens such links.
     pub fn link(self) -> String {
         format!("{LINK_PREFIX}{self}")
     }
@@ -45,8 +45,8 @@ impl FromStr for Code {
     type Err = BadCode;
 
     fn from_str(text: &str) -> Result<Self, BadCode> {
-        let text = text.to_ascii_uppercase();
-        let meant = text.trim().trim_start_matches(LINK_PREFIX).bytes().filter_map(|typed| match typed {
+        let text = text.to_ascii_lowercase().trim().trim_start_matches(LINK_PREFIX).to_ascii_uppercase();
+        let meant = text.bytes().filter_map(|typed| match typed {
             b'-' | b' ' => None,
             b'O' => Some(b'0'),
             b'I' | b'L' => Some(b'1'),

@@ -16,7 +16,7 @@ use floodline_fleet::{Certificate, Signature, Volunteer};
 use serde::{Deserialize, Serialize};
 
 pub use self::code::Code;
-pub use self::reception::{Invitation, InviteError, Reception};
+pub use self::reception::{Invitation, InviteError, OpenInvitation, Reception, enrolled_here};
 pub use self::volunteer::{JoinError, join, rejoin};
 
 /// The first byte of a connection that is for joining. Links start with their wire version, which is far below it.

@@ -14,12 +14,13 @@ use utoipa::ToSchema;
 
 use super::talk::Talk;
 use super::{Application, Code, RETURNING, Verdict};
-use crate::{Folder, FolderError, Handle};
+use crate::{DeskRows, Folder, FolderError, Handle};
 
 const MAX_LIFETIME: Duration = Duration::from_secs(3600);
 /// Old codes are remembered only so that their holders can be told what is wrong.
 const MAX_CODES: usize = 1024;
-/// Of the desk's rows. A key is this and a device number that has been given out.
+/// Of the desk's rows. A key is this and a device number that has been given out. The value is that device's
+/// certificate, so that staff can find and revoke a volunteer who has never linked to this shelter.
 const NUMBERS_GIVEN: &[u8] = b"\0volunteer/";
 
 #[derive(Debug, thiserror::Error)]
@@ -28,17 +29,33 @@ pub enum InviteError {
     NotDelegated,
     #[error("a code lasts from 1 second to 1 hour")]
     Lifetime,
+    #[error("a code admits from 1 to {} devices", Invitation::MAX_DEVICES)]
+    Devices,
     #[error(transparent)]
     Folder(#[from] FolderError),
 }
 
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct Invitation {
-    /// For `floodline join`. It admits one device.
+    /// For `floodline join`.
     pub code: String,
     /// The same, for a QR code.
     pub link: String,
     pub expires_in_s: u64,
+    /// How many devices it admits. Each gets a key and a number of its own.
+    pub devices: u32,
+}
+
+impl Invitation {
+    /// About as many as one hub can link to.
+    pub const MAX_DEVICES: u32 = 1000;
+}
+
+/// An invitation that has neither expired nor been ended.
+pub struct OpenInvitation {
+    pub invitation: Invitation,
+    pub places_left: u32,
+    pub joined: Vec<(DeviceId, String)>,
 }
 
 struct Issued {
@@ -46,7 +63,9 @@ struct Issued {
     delegation: Delegation,
     /// By both clocks: the steady one stands still while a laptop sleeps, and the other can be set back.
     expires: (Instant, SystemTime),
-    used: bool,
+    devices: u32,
+    places_left: u32,
+    joined: Vec<(DeviceId, String)>,
 }
 
 fn is_ahead((steady, wall): (Instant, SystemTime)) -> bool {
@@ -54,8 +73,13 @@ fn is_ahead((steady, wall): (Instant, SystemTime)) -> bool {
 }
 
 impl Issued {
+    fn invitation(&self, lasts: Duration) -> Invitation {
+        let Self { code, devices, .. } = *self;
+        Invitation { code: code.to_string(), link: code.link(), expires_in_s: lasts.as_secs(), devices }
+    }
+
     fn verdict(&self) -> Verdict {
-        match (self.used, is_ahead(self.expires)) {
+        match (self.places_left == 0, is_ahead(self.expires)) {
             (true, _) => Verdict::Used,
             (_, false) => Verdict::Expired,
             _ => Verdict::Open,
@@ -74,21 +98,52 @@ impl Reception {
         Self { folder, codes: Mutex::default() }
     }
 
-    pub fn invite(&self, handle: &Handle, lifetime: Duration) -> Result<Invitation, InviteError> {
+    pub fn delegation(&self, handle: &Handle) -> Result<Delegation, InviteError> {
         let ours = |delegation: &Delegation| delegation.is_for(handle.claims(), &handle.fleet().root);
-        let delegation = self.folder.delegation()?.filter(ours).ok_or(InviteError::NotDelegated)?;
+        self.folder.delegation()?.filter(ours).ok_or(InviteError::NotDelegated)
+    }
+
+    pub fn invite(&self, handle: &Handle, lifetime: Duration, devices: u32) -> Result<Invitation, InviteError> {
+        let delegation = self.delegation(handle)?;
         if lifetime.is_zero() || lifetime > MAX_LIFETIME {
             return Err(InviteError::Lifetime);
         }
-        let (code, mut codes) = (Code::draw(), self.codes());
+        if !(1..=Invitation::MAX_DEVICES).contains(&devices) {
+            return Err(InviteError::Devices);
+        }
+        let mut codes = self.codes();
         codes.push_front(Issued {
-            code,
+            code: Code::draw(),
             delegation,
             expires: (Instant::now() + lifetime, SystemTime::now() + lifetime),
-            used: false,
+            devices,
+            places_left: devices,
+            joined: Vec::new(),
         });
         codes.truncate(MAX_CODES);
-        Ok(Invitation { code: code.to_string(), link: code.link(), expires_in_s: lifetime.as_secs() })
+        Ok(codes[0].invitation(lifetime))
+    }
+
+    /// The newest comes first.
+    pub fn open_invitations(&self) -> Vec<OpenInvitation> {
+        let describe = |issued: &Issued| {
+            let (steady, wall) = issued.expires;
+            let lasts = (steady - Instant::now()).min(wall.duration_since(SystemTime::now()).unwrap_or_default());
+            OpenInvitation {
+                invitation: issued.invitation(lasts),
+                places_left: issued.places_left,
+                joined: issued.joined.clone(),
+            }
+        };
+        self.codes().iter().filter(|issued| is_ahead(issued.expires)).map(describe).collect()
+    }
+
+    /// Makes a code expire now. Returns whether this shelter knows it.
+    pub fn end(&self, code: Code) -> bool {
+        let mut codes = self.codes();
+        let Some(issued) = codes.iter_mut().find(|issued| issued.code == code) else { return false };
+        issued.expires.0 = Instant::now();
+        true
     }
 
     pub fn answers_knocks(&self) -> bool {
@@ -128,12 +183,13 @@ impl Reception {
         if let Err(verdict) = self.redeem(code) {
             return Ok(verdict);
         }
-        let device = certificate.claims.device;
+        let (device, name) = (certificate.claims.device, certificate.claims.name.clone());
         let outcome = handle.with_replica(move |replica| replica.readmit(&certificate)).await;
         if outcome.map_err(io::Error::other)?.is_err() {
             return Ok(Verdict::Revoked);
         }
         tracing::info!(device = device.0, "a volunteer's handheld has been readmitted");
+        self.note_joined(code, device, name);
         Ok(Verdict::Open)
     }
 
@@ -149,18 +205,26 @@ impl Reception {
             Ok(delegation) => delegation,
             Err(verdict) => return talk.say(&verdict).await,
         };
-        let device = fresh_number(&delegation, handle).await?;
+        let certificate = certify(volunteer, delegation, handle).await?;
+        let device = certificate.claims.device;
+        self.note_joined(code, device, certificate.claims.name.clone());
         tracing::info!(device = device.0, "a volunteer's handheld has joined");
         talk.say(&Verdict::Open).await?;
-        talk.say(&(delegation.enrol(volunteer, device, &handle.enrolment.secret), handle.fleet())).await
+        talk.say(&(certificate, handle.fleet())).await
     }
 
-    /// Of two handhelds that race with one code, only one gets past this.
+    fn note_joined(&self, code: Code, device: DeviceId, name: String) {
+        if let Some(issued) = self.codes().iter_mut().find(|issued| issued.code == code) {
+            issued.joined.push((device, name));
+        }
+    }
+
+    /// Of two handhelds that race for a code's last place, only one gets past this.
     fn redeem(&self, code: Code) -> Result<Delegation, Verdict> {
         let mut codes = self.codes();
         let issued = codes.iter_mut().find(|issued| issued.code == code).ok_or(Verdict::Unknown)?;
         match issued.verdict() {
-            Verdict::Open => issued.used = true,
+            Verdict::Open => issued.places_left -= 1,
             verdict => return Err(verdict),
         }
         Ok(issued.delegation.clone())
@@ -171,14 +235,27 @@ impl Reception {
     }
 }
 
-async fn fresh_number(delegation: &Delegation, handle: &Handle) -> io::Result<DeviceId> {
-    let delegation = delegation.clone();
+/// The volunteers that have joined at this shelter. Rows of earlier releases have only a number, and are left out.
+pub fn enrolled_here(rows: &DeskRows) -> Vec<Certificate> {
+    let mut certificates = Vec::new();
+    rows.scan(NUMBERS_GIVEN, |_, value| {
+        certificates.extend(postcard::from_bytes::<Certificate>(value));
+        true
+    });
+    certificates
+}
+
+/// Gives a volunteer a number that is not in use, and returns once that is on disk.
+async fn certify(volunteer: Volunteer, delegation: Delegation, handle: &Handle) -> io::Result<Certificate> {
+    let shelter = handle.enrolment.clone();
     let noted = handle.desk(move |rows| {
         loop {
             let device = delegation.number(u32::from_le_bytes(crate::random()));
             let key = [NUMBERS_GIVEN, &device.0.to_be_bytes()].concat();
             if rows.get(&key).is_none() {
-                break rows.put(&key, &[]).map(|()| device);
+                let certificate = delegation.enrol(volunteer, device, &shelter.secret);
+                let value = postcard::to_stdvec(&certificate).expect("a certificate always encodes");
+                break rows.put(&key, &value).map(|()| certificate);
             }
         }
     });

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::HubTag;
 use crate::link::WIRE_VERSION;
-use crate::link::fault::Fault;
 use crate::storage::rows::{decode, encode};
 
 const TAG_BYTES: usize = 12;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Beacon {
+    /// It must stay first in every wire version, so that any release can name the sender.
     pub device: DeviceId,
     pub role: Role,
     pub camp: Option<CampId>,
@@ -29,6 +29,13 @@ pub(crate) struct Beacon {
     pub linked: Vec<DeviceId>,
     /// How many repeaters it has come through. Whoever dials the sender reaches `device` through them all.
     pub hops: u8,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Unreadable {
+    Noise,
+    /// It is from this device of the fleet, which speaks this wire version.
+    OtherVersion(DeviceId, u8),
 }
 
 fn tag(fleet: &Fleet, plain: &[u8]) -> [u8; TAG_BYTES] {
@@ -60,17 +67,18 @@ impl Beacon {
         [&[WIRE_VERSION][..], &tag, &mask(fleet, &tag, &plain)].concat()
     }
 
-    pub fn open(fleet: &Fleet, bytes: &[u8]) -> Result<Self, Fault> {
-        let (&version, rest) = bytes.split_first().ok_or(Fault::Stranger)?;
-        let (given, masked) = rest.split_at_checked(TAG_BYTES).ok_or(Fault::Stranger)?;
+    pub fn open(fleet: &Fleet, bytes: &[u8]) -> Result<Self, Unreadable> {
+        let (&version, rest) = bytes.split_first().ok_or(Unreadable::Noise)?;
+        let (given, masked) = rest.split_at_checked(TAG_BYTES).ok_or(Unreadable::Noise)?;
         let plain = mask(fleet, given, masked);
         if tag(fleet, &plain) != given {
-            return Err(Fault::Stranger);
+            return Err(Unreadable::Noise);
         }
         if version != WIRE_VERSION {
-            return Err(Fault::Version(version));
+            let (device, _) = postcard::take_from_bytes(&plain).map_err(|_| Unreadable::Noise)?;
+            return Err(Unreadable::OtherVersion(device, version));
         }
-        decode(&plain).ok_or(Fault::Garbled)
+        decode(&plain).ok_or(Unreadable::Noise)
     }
 
     /// Whether it says of its device what the certificate does.

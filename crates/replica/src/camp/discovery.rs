@@ -9,16 +9,16 @@ use floodline_api::{FailedLink, LinkFailure};
 use floodline_fleet::Claims;
 use floodline_record::DeviceId;
 
-use crate::camp::beacon::Beacon;
+use crate::camp::beacon::{Beacon, Unreadable};
 use crate::camp::election;
 use crate::camp::election::Duty;
 use crate::camp::repeater::Call;
 use crate::context::Context;
 use crate::link::fault::Fault;
-use crate::link::{Link, Links, WIRE_VERSION};
+use crate::link::{Link, Links, Release, WIRE_VERSION};
 use crate::membership::Membership;
 use crate::timers::Timer;
-use crate::{Address, Heard, HubTag, LinkId, Millis};
+use crate::{Action, Address, Heard, HubTag, LinkId, Millis};
 
 const MAX_HEARD: usize = 256;
 /// An address that has failed this often in a row is doubted.
@@ -70,8 +70,8 @@ impl Neighbour {
 #[derive(Default)]
 pub(crate) struct Hearing {
     pub neighbours: BTreeMap<Address, Neighbour>,
-    /// The wire versions of the beacons in range that this program cannot read.
-    other_versions: BTreeSet<u8>,
+    /// The devices in range that this program cannot link to, each with its wire version.
+    other_versions: BTreeSet<(DeviceId, u8)>,
     pub announced: Option<Beacon>,
     /// Those that devices in range have announced.
     pub memberships: BTreeSet<HubTag>,
@@ -128,10 +128,13 @@ impl Hearing {
             };
             FailedLink { peer: Some(membership.name(device)), cause, detail }
         });
-        let unreadable = self.other_versions.iter().map(|version| FailedLink {
-            peer: None,
+        let unreadable = self.other_versions.iter().map(|&(device, version)| FailedLink {
+            peer: Some(membership.name(device)),
             cause: LinkFailure::OtherVersion,
-            detail: Some(format!("it speaks wire version {version}, and this device {WIRE_VERSION}")),
+            detail: Some(format!(
+                "it speaks wire version {version} and this device {WIRE_VERSION}, so {} is the older",
+                if version < WIRE_VERSION { "it" } else { "this device" }
+            )),
         });
         dialled.chain(unreadable).collect()
     }
@@ -193,12 +196,14 @@ impl Hearing {
         for Heard { address, beacon } in heard {
             match Beacon::open(&membership.fleet, &beacon) {
                 Ok(beacon) if beacon.device != me => beacons.push((address, beacon)),
-                Err(Fault::Version(version)) => _ = self.other_versions.insert(version),
+                Err(Unreadable::OtherVersion(device, version)) => _ = self.other_versions.insert((device, version)),
                 _ => {}
             }
         }
-        for &version in self.other_versions.difference(&versions_before) {
-            tracing::warn!("ignored a device in range: {}", Fault::Version(version));
+        cx.actions.extend(versions_before.difference(&self.other_versions).map(|&(device, _)| Action::Absent(device)));
+        for &(device, version) in self.other_versions.difference(&versions_before) {
+            tracing::warn!(device = device.0, "ignored a device in range: {}", Fault::Version(version));
+            cx.actions.push(Action::Present { device, release: Release::OtherWire(version) });
         }
         // If there are too many, those in use stay, and repeaters are the first to go.
         beacons.sort_by_key(|(address, beacon)| (!links.is_dialling(*address), beacon.hops));

@@ -10,7 +10,7 @@
 use floodline_fleet::Role;
 
 use super::message::{Bond, Credential, Fingerprints, Hello, Introduction, Message};
-use super::{Link, Peer, refusal};
+use super::{Link, Peer, refusal, release};
 use crate::bodies::score::Reach;
 use crate::camp::election;
 use crate::districts::Affiliation;
@@ -115,6 +115,7 @@ impl Replica {
             free_mb: (self.cx.disk.room() >> 20).try_into().unwrap_or(u32::MAX),
         };
         self.send(id, Message::Hello(hello));
+        self.send(id, Message::Release(release::own_number()));
         // A member may become the hub, and have to ask before it has met a vehicle.
         if self.districts.is_divided() && (bond == Bond::Far || (bond == Bond::Camp && !dialled)) {
             self.send(id, Message::Routes(self.scoping.routes(&self.districts, self.cx.now)));

@@ -59,6 +59,8 @@ pub(crate) enum Message {
     District(Affiliation),
     Encounters(Gossip),
     Routes(Routes),
+    /// After the hello: the major, minor and patch numbers of the sender's program.
+    Release([u16; 3]),
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.

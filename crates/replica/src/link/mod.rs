@@ -6,6 +6,7 @@ mod greeting;
 mod liveness;
 pub(crate) mod message;
 pub(crate) mod refusal;
+mod release;
 mod table;
 mod tunnel;
 
@@ -22,6 +23,7 @@ use self::channel::{Channel, Event};
 pub(crate) use self::greeting::Shared;
 pub(crate) use self::liveness::PONG_WITHIN;
 use self::message::{Bond, Hello, Message, SyncMessage};
+pub use self::release::Release;
 pub(crate) use self::table::Links;
 pub(crate) use self::tunnel::Tunnels;
 use self::tunnel::{Tunnel, Window};
@@ -72,6 +74,7 @@ pub(crate) struct Link {
     pub fault: Option<Fault>,
     /// The peer has said hello.
     pub greeted: bool,
+    has_given_release: bool,
     /// Once both ends have proved who they are, and this one has said hello.
     pub peer: Option<Peer>,
     pub opened: Millis,
@@ -192,6 +195,7 @@ impl Replica {
             is_refused: false,
             fault: None,
             greeted: false,
+            has_given_release: false,
             peer: None,
             opened: self.cx.now,
             last_heard: self.cx.now,
@@ -330,6 +334,10 @@ impl Replica {
                 Ok(())
             }
             Message::Pong => Ok(()),
+            Message::Release(number) => {
+                self.cx.actions.extend(self.links.get_mut(&id).and_then(|link| link.take_release(number)));
+                Ok(())
+            }
             Message::Encounters(gossip) => {
                 let around = Surroundings {
                     membership: &self.membership,
@@ -393,7 +401,7 @@ impl Replica {
             Message::Ping | Message::Pong | Message::Received(_) | Message::TurnedAway => traffic.bookkeeping += bytes,
             Message::Handover(_) | Message::Copying(Copying::BodyStore { .. }) => traffic.bodies += bytes,
             Message::Copying(_) => traffic.lookups += bytes,
-            Message::District(_) => traffic.handshakes += bytes,
+            Message::District(_) | Message::Release(_) => traffic.handshakes += bytes,
             Message::Routes(_) => traffic.scores += bytes,
             // Its bytes are counted on the link that they make.
             Message::Tunnel(_) => {}
@@ -447,6 +455,7 @@ impl Replica {
             self.tally.contacts.truncate(MAX_RECENT_CONTACTS - 1);
             self.tally.contacts.push_front((self.cx.now, contact));
         }
+        self.cx.actions.extend(link.departure());
         self.link_ended(id, &link);
     }
 }

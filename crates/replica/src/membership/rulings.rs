@@ -195,6 +195,8 @@ pub struct Enrolled {
     pub device: DeviceId,
     pub name: String,
     pub role: Role,
+    /// The camp in which it was enrolled.
+    pub camp: Option<String>,
     /// The shelter that enrolled it, if it is a volunteer's.
     pub sponsor: Option<DeviceId>,
     /// The shelters, other than revoked ones, that have enrolled or readmitted it. A volunteer needs one.
@@ -226,6 +228,7 @@ impl Replica {
             self.membership.all_numbered(known.device).map(move |it| Enrolled {
                 name: it.name.clone(),
                 role: it.role,
+                camp: it.camp.map(|camp| self.membership.camp_name(camp)),
                 ..known.clone()
             })
         });
@@ -249,7 +252,17 @@ impl Replica {
         let (name, sponsor) = (certificate.claims.name.clone(), certificate.sponsor());
         let revoked = self.membership.verdicts.is_revoked(device) || self.membership.is_cut_off(certificate);
         let vouched_by = self.membership.verdicts.vouchers(certificate).collect();
-        Enrolled { device, name, role, sponsor, vouched_by, lost: revoked || self.membership.is_lost(device), revoked }
+        let camp = certificate.claims.camp.map(|camp| self.membership.camp_name(camp));
+        Enrolled {
+            device,
+            name,
+            role,
+            camp,
+            sponsor,
+            vouched_by,
+            lost: revoked || self.membership.is_lost(device),
+            revoked,
+        }
     }
 
     /// Those that have not been annulled.

@@ -1,0 +1,167 @@
+//! When this device last heard of each other one, and which release that one runs.
+//!
+//! It is all first-hand, so it costs no gossip. Any device notes those that it meets. A shelter also notes the writer of
+//! each update that reaches it, and keeps its notes on disk. They are advice for people: no decision rests on them.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use floodline_fleet::{Claims, Role};
+use floodline_record::{DeviceId, Timestamp};
+use floodline_replica::{Action, Release};
+
+use crate::DeskRows;
+
+/// Of the desk's rows. A key is this and a device's number.
+const ROWS: &[u8] = b"\0last heard/";
+/// A crash forgets this much. In a large fleet each save rewrites most of the rows' pages, so it must be rare.
+const SAVE_EVERY_S: u64 = 15 * 60;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Note {
+    pub at: Timestamp,
+    pub release: Option<Release>,
+    /// How many links and beacons show that it is in range now.
+    presences: u32,
+    is_unsaved: bool,
+}
+
+impl Note {
+    pub fn is_in_range(&self) -> bool {
+        self.presences > 0
+    }
+}
+
+#[derive(Default)]
+struct State {
+    notes: HashMap<DeviceId, Note>,
+    saved_at: Option<Timestamp>,
+}
+
+/// Clones share their notes.
+#[derive(Clone)]
+pub struct LastHeard {
+    me: DeviceId,
+    is_shelter: bool,
+    state: Arc<Mutex<State>>,
+}
+
+impl LastHeard {
+    pub fn new(me: &Claims) -> Self {
+        Self { me: me.device, is_shelter: me.role == Role::Shelter, state: Arc::default() }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn of(&self, device: DeviceId) -> Option<Note> {
+        self.state().notes.get(&device).copied()
+    }
+
+    /// A replica has been opened, so any links of the last one are gone.
+    pub fn open(&self, rows: &DeskRows) {
+        let notes = &mut self.state().notes;
+        notes.values_mut().for_each(|note| note.presences = 0);
+        if !self.is_shelter {
+            return;
+        }
+        rows.scan(ROWS, |key, value| {
+            if let (Ok(number), Ok((at, release))) = (key[ROWS.len()..].try_into(), postcard::from_bytes(value)) {
+                notes.entry(DeviceId(u32::from_be_bytes(number))).or_insert(Note { at, release, ..Note::default() });
+            }
+            true
+        });
+    }
+
+    pub fn note(&self, action: &Action, now: Timestamp) {
+        match *action {
+            Action::Present { device, release } => {
+                let mut state = self.state();
+                let note = state.notes.entry(device).or_default();
+                *note = Note { at: now, release: Some(release), presences: note.presences + 1, is_unsaved: true };
+            }
+            Action::Absent(device) => {
+                if let Some(note) = self.state().notes.get_mut(&device) {
+                    *note = Note { at: now, presences: note.presences.saturating_sub(1), is_unsaved: true, ..*note };
+                }
+            }
+            Action::News(ref updates) if self.is_shelter => {
+                let mut state = self.state();
+                for update in updates.iter().filter(|update| update.id.writer.device != self.me) {
+                    state.note_write(update.id.writer.device, update.at, now);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Adds the notes that have changed to the commit that is about to be made, if they are due.
+    pub fn save(&self, rows: &mut DeskRows, now: Timestamp, is_stopping: bool) {
+        let mut state = self.state();
+        let is_due = is_stopping || state.saved_at.get_or_insert(now).0.abs_diff(now.0) >= SAVE_EVERY_S;
+        if !self.is_shelter || !is_due {
+            return;
+        }
+        state.saved_at = Some(now);
+        for (device, note) in state.notes.iter_mut().filter(|(_, note)| note.is_unsaved || note.is_in_range()) {
+            if !rows.has_room_to_spare() {
+                return;
+            }
+            if note.is_in_range() {
+                note.at = now;
+            }
+            let value = postcard::to_stdvec(&(note.at, note.release)).expect("a note always encodes");
+            note.is_unsaved = rows.put(&[ROWS, &device.0.to_be_bytes()].concat(), &value).is_err();
+        }
+    }
+}
+
+impl State {
+    /// A write is dated by its writer's clock, but cannot have been made after it arrived.
+    fn note_write(&mut self, writer: DeviceId, at: Timestamp, now: Timestamp) {
+        let note = self.notes.entry(writer).or_default();
+        if at.min(now) > note.at {
+            (note.at, note.is_unsaved) = (at.min(now), true);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+
+    use super::*;
+
+    const PHONE: DeviceId = DeviceId(2);
+    const RELEASE: Release = Release::Numbered([0, 2, 1]);
+
+    fn shelter() -> LastHeard {
+        LastHeard { me: DeviceId(1), is_shelter: true, state: Arc::default() }
+    }
+
+    #[test]
+    fn a_crash_during_a_long_link_forgets_only_the_time_since_the_last_save() {
+        let (heard, mut disk) = (shelter(), MemoryDisk::new(1 << 20));
+        let rows = &mut DeskRows::on(&mut disk);
+        for _link in 0..2 {
+            heard.note(&Action::Present { device: PHONE, release: RELEASE }, Timestamp(0));
+        }
+        heard.note(&Action::Absent(PHONE), Timestamp(5));
+        assert!(heard.of(PHONE).unwrap().is_in_range());
+        (0..2000).for_each(|second| heard.save(rows, Timestamp(second), false));
+
+        let restarted = shelter();
+        restarted.open(rows);
+        assert_eq!(restarted.of(PHONE), Some(Note { at: Timestamp(1800), release: Some(RELEASE), ..Note::default() }));
+    }
+
+    #[test]
+    fn neither_a_late_write_nor_a_fast_clock_gives_a_wrong_time() {
+        let mut state = State::default();
+        for (written, arrived, expected) in [(50, 100, 50), (10, 200, 50), (9999, 300, 300)] {
+            state.note_write(PHONE, Timestamp(written), Timestamp(arrived));
+            assert_eq!(state.notes[&PHONE].at, Timestamp(expected));
+        }
+    }
+}
