@@ -26,7 +26,7 @@ pub(crate) struct WriterProof {
 impl WriterProof {
     /// The update, if its writer signed it.
     pub fn verify(&self, membership: &Membership) -> Option<Update> {
-        let updates = unpack(&self.packed).ok()?;
+        let updates = membership.checks.once(&[b"run", &self.packed], || unpack(&self.packed)).ok()?;
         let ((first, rest), last) = (updates.split_first()?, updates.last()?.id);
         let head = rest.iter().fold(self.run.before.written(first), |head, update| head.as_previous().written(update));
         let certified = self.certificate.as_ref().filter(|it| it.is_issued_by(&membership.fleet.root));
