@@ -1,12 +1,14 @@
 //! How alike two whole names are.
 
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::{Population, weigh};
 use crate::linkage::Linkage;
 use crate::name::{Agreement, Name};
 use crate::person::Person;
-use crate::spelling::{Word, resemblance, slips, sound, words};
+use crate::spelling::{MAX_WORDS, Word, at_most, letters, resemblance, slips, sound, words, words_of_part};
 
 /// Below this, two names are no match. One part in common out of two or three is just above it.
 pub const THRESHOLD: f32 = 0.3;
@@ -26,6 +28,7 @@ const AGREEING_RANK: f32 = 0.56;
 
 /// How much of a score is for accounting for the query. The rest is for accounting for the name.
 pub(crate) const QUERY_SHARE: f32 = 0.6;
+const MAX_SLIPS_IGNORING_SPACES: usize = 3;
 
 /// How alike two names are: 1 for the same name, and below `THRESHOLD` for no match.
 pub fn similarity(query: &str, name: &str) -> f32 {
@@ -52,6 +55,27 @@ pub(crate) struct Sought {
     /// How much each word says about who is meant.
     weights: Vec<f32>,
     run_together: Word,
+}
+
+/// The most that some words can add to a name's spelling, which is if each pairs with its best word of the query.
+#[derive(Clone, Copy, Default)]
+struct Ceiling {
+    of_query: f32,
+    of_name: f32,
+    words: usize,
+    /// Of the words run together.
+    length: usize,
+    letters: u64,
+}
+
+impl Ceiling {
+    fn add(&mut self, more: Self) {
+        self.of_query += more.of_query;
+        self.of_name += more.of_name;
+        self.words += more.words;
+        self.length += more.length;
+        self.letters |= more.letters | (self.letters & more.letters) << 32;
+    }
 }
 
 impl Sought {
@@ -111,16 +135,45 @@ impl Sought {
         if written == self.as_written {
             return 1.0;
         }
-        let in_plain_letters = self.in_plain_letters(name);
+        let theirs = words(name);
+        let in_plain_letters = self.part_by_part(&theirs).max(self.ignoring_spaces(&theirs));
         // Plain letters lose accents, and make one of many Chinese characters. Those break ties.
         let shared = self.as_written.iter().filter(|letter| written.contains(letter)).count();
         in_plain_letters * (0.97 + 0.02 * shared as f32 / self.as_written.len().max(written.len()) as f32)
     }
 
-    /// The spelling's score before accents and scripts lower it, which is quicker to find.
-    pub fn in_plain_letters(&self, name: &str) -> f32 {
-        let theirs = words(name);
-        self.part_by_part(&theirs).max(self.ignoring_spaces(&theirs))
+    /// A quick test that passes every name whose spelling reaches [`THRESHOLD`], and few others. It weighs each distinct
+    /// part only once, however many of the names have it.
+    pub fn sieve<'a>(&'a self) -> impl FnMut(&'a str) -> bool {
+        let (mut weighed, ours) = (HashMap::<_, _, FixedState>::default(), letters(&self.run_together));
+        move |name| {
+            let mut sum = Ceiling::default();
+            for part in name.split_whitespace() {
+                let Some(part) = *weighed.entry(part).or_insert_with(|| self.ceiling(part)) else { return true };
+                sum.add(part);
+            }
+            let may_be_respaced = sum.length.abs_diff(self.run_together.len()) <= MAX_SLIPS_IGNORING_SPACES
+                && at_most(ours & !sum.letters, MAX_SLIPS_IGNORING_SPACES)
+                && at_most(sum.letters & !ours, MAX_SLIPS_IGNORING_SPACES);
+            let most = QUERY_SHARE * sum.of_query + (1.0 - QUERY_SHARE) * sum.of_name / sum.words as f32;
+            may_be_respaced || !(1..=MAX_WORDS).contains(&sum.words) || most >= THRESHOLD
+        }
+    }
+
+    /// Nothing if the part's words depend on the rest of the name.
+    fn ceiling(&self, part: &str) -> Option<Ceiling> {
+        let (mut sum, all_weights) = (Ceiling::default(), self.weights.iter().sum::<f32>());
+        for word in words_of_part(part)? {
+            let (mut best, its_sound) =
+                (Ceiling { words: 1, length: word.len(), letters: letters(&word), ..Ceiling::default() }, sound(&word));
+            for ((ours, &our_sound), weight) in self.words.iter().zip(&self.sounds).zip(&self.weights) {
+                let alike = resemblance(ours, &word, its_sound == our_sound);
+                (best.of_query, best.of_name) =
+                    (best.of_query.max(alike * weight / all_weights), best.of_name.max(alike));
+            }
+            sum.add(best);
+        }
+        Some(sum)
     }
 
     /// Pairs off the words, the most alike first.
@@ -152,7 +205,7 @@ impl Sought {
     fn ignoring_spaces(&self, theirs: &[Word]) -> f32 {
         let together = theirs.concat();
         let length = together.len().max(self.run_together.len());
-        let slips = slips(&self.run_together, &together, (length / 3).min(3));
+        let slips = slips(&self.run_together, &together, (length / 3).min(MAX_SLIPS_IGNORING_SPACES));
         slips.map_or(0.0, |slips| 0.98 - 1.2 * slips as f32 / length as f32)
     }
 }
@@ -176,4 +229,27 @@ fn as_written(name: &str) -> Vec<char> {
 /// Within a tenth of the logarithm, and the same on every processor.
 fn rough_log2(number: f64) -> f32 {
     (number.to_bits() >> 40) as f32 / 4096.0 - 1023.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sieve_passes_every_name_that_is_spelt_alike_and_stops_most_others() {
+        let parts =
+            "Ana Anna Annamaria maria J. José O'Neil al-Rashid Rashid - Иван Ivan 王 王小明 xiao ming राम Okafor";
+        let parts = || parts.split(' ').chain([""]);
+        let names: Vec<_> = parts().flat_map(|first| parts().map(move |last| format!("{first} {last}"))).collect();
+        let mut stopped = 0;
+        for query in &names {
+            let sought = Sought::alone(query);
+            let mut sieve = sought.sieve();
+            for name in names.iter().filter(|name| !sieve(name)) {
+                assert!(sought.spelling(name) < THRESHOLD, "{query} would miss {name}");
+                stopped += 1;
+            }
+        }
+        assert!(stopped > names.len().pow(2) / 3, "it stopped only {stopped}");
+    }
 }

@@ -34,7 +34,8 @@ impl NameList {
         let (sought, name) = (letter_pairs(query), Sought::alone(query));
         let is_near = |pairs: u128| 3 * (pairs & sought).count_ones() >= pairs.count_ones().min(sought.count_ones());
         let near = self.pairs.iter().filter(|&(_, &pairs)| is_near(pairs)).map(|(key, _)| key);
-        let near = near.filter(|key| name.in_plain_letters(&key.2) >= THRESHOLD && name.spelling(&key.2) >= THRESHOLD);
+        let mut sieve = name.sieve();
+        let near = near.filter(|&key| sieve(&key.2) && name.spelling(&key.2) >= THRESHOLD);
         let near = near.map(|key| (key, name.likeness(&key.2, &Population::UNKNOWN).0));
         near.filter(|(_, likeness)| likeness.score >= THRESHOLD)
             .map(|(key, it)| (Mention { record: key.0, field: key.1.clone(), name: key.2.clone() }, it))

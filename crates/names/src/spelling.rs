@@ -6,7 +6,7 @@ use crate::writing::Writing;
 
 /// Longer words and names are cut, which bounds the cost of comparing them.
 const MAX_LETTERS: usize = 48;
-const MAX_WORDS: usize = 12;
+pub(crate) const MAX_WORDS: usize = 12;
 
 /// A word is ASCII letters and digits. It is in capitals if its script leaves vowels unwritten.
 pub(crate) type Word = Vec<u8>;
@@ -14,6 +14,11 @@ pub(crate) type Word = Vec<u8>;
 /// A name's words. There is always at least one.
 pub(crate) fn words(name: &str) -> Vec<Word> {
     written_words(name).into_iter().map(|(word, _)| word).collect()
+}
+
+/// The words that a part without spaces gives in any name, unless that depends on whether it stands alone.
+pub(crate) fn words_of_part(part: &str) -> Option<Vec<Word>> {
+    Some(words(part)).filter(|words| words[0] != b"0" && !part.chars().all(is_syllable))
 }
 
 /// As `words`, with the writing that each was in.
