@@ -213,17 +213,8 @@ pub(crate) fn name_in(field: &str, json: &Json) -> Option<String> {
     if field != "name" && !field.starts_with(ALIAS) && !field.starts_with(GUEST) {
         return None;
     }
-    // Every log finds each name several times, so the usual forms are read without building the whole value.
-    #[derive(Deserialize)]
-    struct Guest {
-        name: String,
-    }
-    let is_flat_object = json
-        .0
-        .strip_prefix('{')
-        .is_some_and(|members| !members.bytes().any(|byte| matches!(byte, b'{' | b'[' | b'$' | b'\\')));
-    if is_flat_object && let Ok(Guest { name }) = serde_json::from_str(&json.0) {
-        return Some(name);
+    if let Some(name) = plain_name(&json.0) {
+        return Some(name.into());
     }
     match json.parse() {
         serde_json::Value::String(name) => Some(name),
@@ -231,6 +222,44 @@ pub(crate) fn name_in(field: &str, json: &Json) -> Option<String> {
     }
 }
 
+/// The name in a string or in a flat object, if there are no escapes. Every log finds each name several times, so these
+/// usual forms are read without building the whole value.
+fn plain_name(json: &str) -> Option<&str> {
+    if json.bytes().skip(1).fold(false, |found, byte| found | matches!(byte, b'{' | b'[' | b'$' | b'\\')) {
+        return None;
+    }
+    let mut pieces = json.split('"');
+    if json.starts_with('{') {
+        // With no escapes, the pieces are outside and inside strings in turn.
+        while !(pieces.next()?.ends_with(['{', ',']) & (pieces.next()? == "name")) {}
+    }
+    let (before, name, _) = (pieces.next()?, pieces.next()?, pieces.next()?);
+    matches!(before, "" | ":").then_some(name)
+}
+
 pub(crate) fn is_field_name(name: &str) -> bool {
     (1..=MAX_FIELD_NAME_BYTES).contains(&name.len()) && !name.chars().any(char::is_control)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_name_is_found_only_under_its_own_key() {
+        for (value, name) in [
+            (json!("Ana, {the elder}"), Some("Ana, {the elder}")),
+            (json!("name"), Some("name")),
+            (json!({"age": 3, "alias": "name", "bed": "1,", "name": "Ana", "note": ":"}), Some("Ana")),
+            (json!({"kin": {"name": "Bo"}, "name": "Ana \"Nita\""}), Some("Ana \"Nita\"")),
+            (json!({"name": 7, "note": "Ana"}), None),
+            (json!({"alias": "name", "note": "Ana"}), None),
+            (json!(["Ana"]), None),
+            (json!(7), None),
+        ] {
+            assert_eq!(name_in("guest/1", &Json::new(&value)).as_deref(), name, "{value}");
+        }
+    }
 }
