@@ -391,6 +391,24 @@ fn a_blind_edit_must_be_readable_after_two_minutes_beside_a_shelter() {
 }
 
 #[test]
+fn in_a_sample_a_newcomers_copy_is_due_once_the_shelter_has_later_news_of_its_last_camp() {
+    for (one_record_in, has_news, is_broken) in [(1, false, true), (6, false, false), (6, true, true)] {
+        let mut tale = Tale::new();
+        tale.history.one_record_in = one_record_in;
+        for (device, camp) in [(SHELTER, "north"), (BEN, "south"), (ANA, "south"), (ANA, "north")] {
+            tale.tell(device, What::Befell(Fate::Moved(Some(camp.into()))));
+        }
+        tale.wait(1);
+        let (report, news) = (tale.write(SHELTER, None), tale.write(BEN, None));
+        let edit = tale.write_blind(ANA, report);
+        [edit].into_iter().chain(has_news.then_some(news)).for_each(|write| tale.store(SHELTER, write));
+        tale.wait(130);
+        tale.say_unavailable(ANA, report, true);
+        assert_eq!(tale.broken().contains(&Clause::OwnWrites), is_broken, "{one_record_in} {has_news}");
+    }
+}
+
+#[test]
 fn only_a_full_handheld_that_lacks_a_write_may_call_its_copy_outdated() {
     for (device, bytes, lacks_one, broken) in
         [(ANA, 900, true, false), (ANA, 1, true, true), (ANA, 900, false, true), (SHELTER, 900, true, true)]

@@ -95,11 +95,18 @@ impl Judge<'_> {
             let is_beside = ours.camp.is_some() && ours.camp == theirs.camp && !theirs.down;
             let is_due = |&number: &WriteNo| number == create || self.is_owed(device, number);
             let has_it = |number: WriteNo| self.copies.has_summary_since(number, shelter, self.now - COPY_DUE);
+            // A sample hides most of the past that a device brings from another camp. Any later write there has it all.
+            let has_news_after = |(&camp, &left): (&&str, &Duration)| {
+                let mut later =
+                    (0..).zip(&self.ledger.entries).filter(|(_, it)| it.camp == Some(camp) && it.asked > left);
+                Some(camp) == ours.camp || later.any(|(number, _)| has_it(number))
+            };
             is_beside
                 && self.now - edited.max(ours.steady_since).max(theirs.steady_since) >= COPY_DUE
                 && !self.is_ruled_out(device)
                 && !self.is_ruled_out(shelter)
                 && (0..self.ledger.entries.len()).filter(is_due).all(has_it)
+                && (self.history.one_record_in == 1 || ours.departures.iter().all(has_news_after))
         };
         self.shelters.iter().any(|&shelter| could_send(shelter)) || self.is_showable_in_the_end(device, create)
     }

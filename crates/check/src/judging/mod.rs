@@ -80,6 +80,8 @@ struct Judge<'h> {
 #[derive(Clone, Default)]
 struct Standing<'h> {
     camp: Option<&'h str>,
+    /// When it last left each camp.
+    departures: HashMap<&'h str, Duration>,
     down: bool,
     destroyed: bool,
     /// It has been up, and in the same place, since then.
@@ -201,7 +203,10 @@ impl<'h> Judge<'h> {
         match fate {
             Fate::Down => standing.down = true,
             Fate::Up => (standing.down, standing.steady_since) = (false, now),
-            Fate::Moved(camp) => (standing.camp, standing.steady_since) = (camp.as_deref(), now),
+            Fate::Moved(camp) => {
+                standing.departures.extend(standing.camp.map(|left| (left, now)));
+                (standing.camp, standing.steady_since) = (camp.as_deref(), now);
+            }
             Fate::Skew(seconds) => (standing.skew, standing.ever_skewed) = (*seconds, true),
             Fate::Stopped(why) => {
                 verdict.broken(Clause::Running, || vec![self.line(now, device, format!("stops: {why}"))])
