@@ -91,6 +91,10 @@ pub enum What {
     DroppedFromTransit(Vec<u32>),
     /// On being told to carry on, the device made this write again, without the part of its past that is gone.
     WroteAgain(UpdateId),
+    /// It was asked to send for the whole of this record. Its answer is a `Read`.
+    Fetched(RecordId),
+    /// Its status named this many devices whose news some held-back write waits for.
+    NamedAwaited(usize),
 }
 
 /// What the world does to a device.

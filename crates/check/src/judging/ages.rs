@@ -9,7 +9,7 @@ use crate::history::View;
 use crate::{Clause, Verdict};
 
 /// A round trip to a neighbour, and rounding.
-const SLACK_SECONDS: i64 = 5;
+pub(super) const SLACK_SECONDS: i64 = 5;
 /// A clock is evidently wrong if it stamps a write this far in the reader's future,
 const FUTURE_SECONDS: i64 = 3600;
 /// or this long before the run began.
@@ -43,6 +43,7 @@ impl Judge<'_> {
         bounds: &Bounds,
         verdict: &mut Verdict,
     ) {
+        self.check_news_age(device, view, verdict);
         let Some((earliest, latest)) = bounds.latest_stamp else { return };
         let perhaps = || self.ledger.entries_of(record).map(|(_, entry)| entry).filter(|it| bounds.perhaps[it.slot]);
         let readers = [device, view.copy_of.unwrap_or(device)];

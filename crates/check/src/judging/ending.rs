@@ -321,6 +321,18 @@ impl<'h> Judge<'h> {
                     .filter(|(device, (view, _))| self.is_shelter(*device) && is_whole(view))
                     .map(|(device, _)| device)
             };
+            for (shelter, answer) in at_shelters.iter().copied().filter(|&(shelter, _)| self.is_owed_whole(shelter, id))
+            {
+                verdict.expect(Clause::Running, answer.as_ref().is_some_and(|(view, _)| is_whole(view)), || {
+                    let mut story: Vec<_> = record.writes.iter().map(|number| self.tell_write(*number)).collect();
+                    story.push(self.line(
+                        self.standing(shelter).fetched[&id],
+                        shelter,
+                        "sends for it, and it never comes",
+                    ));
+                    story
+                });
+            }
             verdict.expect(Clause::WholeAtThree, whole().count() >= self.whole_copies_due(group), || {
                 let mut story: Vec<_> = record.writes.iter().map(|number| self.tell_write(*number)).collect();
                 story.push(format!("in the end {id} reads as whole only at {}", self.names(whole())));

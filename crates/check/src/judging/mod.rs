@@ -2,6 +2,7 @@
 
 mod ages;
 mod copies;
+mod districts;
 mod ending;
 mod exceptions;
 mod holders;
@@ -110,6 +111,8 @@ struct Standing<'h> {
     /// Each record that it edited with no copy that it must have had, and when, until it shows a copy from its own disk.
     uncopied: HashMap<RecordId, Duration>,
     released: HashSet<RecordId>,
+    /// When it was first asked to send for each record.
+    fetched: HashMap<RecordId, Duration>,
 }
 
 struct Ruling {
@@ -188,6 +191,11 @@ impl<'h> Judge<'h> {
             What::Befell(fate) => self.befell(device, fate, verdict),
             What::Disk { gained, dropped, bytes } => self.disk_changed(device, gained, dropped, *bytes, verdict),
             What::DroppedFromTransit(rows) => self.dropped_from_transit(device, rows, verdict),
+            What::Fetched(record) => {
+                let now = self.now;
+                self.standing_mut(device).fetched.entry(*record).or_insert(now);
+            }
+            What::NamedAwaited(devices) => self.named_awaited(device, *devices, verdict),
             What::Closing => self.closing = Some(self.begin_closing()),
             What::NewSession | What::Unanswered(_) | What::Census => {}
         }

@@ -51,6 +51,11 @@ impl Recorder {
         if matches!(asked.request, Request::CarryOn) && !is_behind_token {
             self.note(at, device, What::ToldToCarryOn);
         }
+        if let (&Request::Fetch(record), Ok(_)) = (&asked.request, &response.result)
+            && self.follows(record)
+        {
+            self.note(at, device, What::Fetched(record));
+        }
         let what = match &response.result {
             Ok(reply) => self.reply(&asked, reply),
             Err(Refusal::Full) => Some(What::RefusedAsFull(match &asked.request {
@@ -131,6 +136,9 @@ impl Recorder {
                 self.follows_update(*update).then_some(What::Reached(*update, *stage))
             }
             (Request::Release(record), _) => self.follows(*record).then_some(What::Released(*record)),
+            (Request::Status, Reply::Status(status)) if status.uncustodied > 0 => {
+                Some(What::NamedAwaited(status.held_back.as_ref().map_or(0, |notice| notice.waits_for.len())))
+            }
             (Request::DeclareLost(on), _) => Some(What::Ruled { on: *on, revoked: false }),
             (Request::Revoke(on), _) => Some(What::Ruled { on: *on, revoked: true }),
             _ => None,

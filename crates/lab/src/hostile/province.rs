@@ -5,7 +5,7 @@
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::world::{World, tell};
+use super::world::{Draw, World, tell};
 
 /// It is twice the longest timer, after which a segment that has no edition goes to every district.
 const HEALING: &str = "20d";
@@ -54,7 +54,8 @@ struct Province {
     latecomers: Vec<(String, Option<String>)>,
 }
 
-pub(super) fn story(mut world: World, only: Option<Trouble>, is_large: bool, tiny_disks: bool) -> String {
+pub(super) fn story(mut world: World, draw: Draw) -> String {
+    let Draw { trouble: only, large: is_large, tiny_disks, thin_links, .. } = draw;
     let all = <Trouble as clap::ValueEnum>::value_variants();
     let mut troubles = vec![world.pick(all)];
     for &other in all {
@@ -73,7 +74,11 @@ pub(super) fn story(mut world: World, only: Option<Trouble>, is_large: bool, tin
     }
     province.world.declare_losses();
     province.plan_routes();
+    province.send_for_records();
     tell!(province.world, "heal {HEALING}");
+    if thin_links {
+        province.lay_thin_links();
+    }
     province.world.story
 }
 
@@ -184,6 +189,32 @@ impl Province {
             for _ in 0..self.world.pick(&[0, 1, 1, 2, 4]) {
                 tell!(self.world, "round\nwait {}m", self.world.between(10.0, 900.0));
             }
+            for phone in self.present('h') {
+                tell!(self.world, "status {phone}");
+            }
+        }
+    }
+
+    fn present(&self, letter: char) -> Vec<String> {
+        self.world.devices.iter().map(|(name, _)| name.clone()).filter(|name| name.starts_with(letter)).collect()
+    }
+
+    /// Each shelter sends for two records, which the healing must bring.
+    fn send_for_records(&mut self) {
+        let records = Vec::from_iter(0..self.world.records.len());
+        for shelter in self.present('s') {
+            for record in records.choose_multiple(&mut self.world.rng, 2) {
+                tell!(self.world, "fetch {shelter} r{record}");
+            }
+        }
+    }
+
+    /// They are drawn last, so that the rest of the world is the same with them and without.
+    fn lay_thin_links(&mut self) {
+        let mut shelters = self.present('s');
+        shelters.shuffle(&mut self.world.rng);
+        for pair in shelters.windows(2).take(self.world.rng.gen_range(1..=3)) {
+            tell!(self.world, "uplink {} {} {}B", pair[0], pair[1], self.world.pick(&[40, 150, 1200]));
         }
     }
 

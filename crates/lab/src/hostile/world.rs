@@ -67,6 +67,11 @@ pub struct Draw {
     // that a seed keeps its world. Try both after a change to editions. See journal/hostile-districts.md.
     #[arg(long, requires = "districts")]
     pub large: bool,
+    /// Join one to three pairs of shelters by thin links, within a district or across a border.
+    // Nothing else tests thin links under faults. It is off because each world takes longer. Turn it on after a change to
+    // thin links or to editions. See journal/hostile-districts.md.
+    #[arg(long, requires = "districts")]
+    pub thin_links: bool,
 }
 
 pub(super) struct World {
@@ -82,7 +87,7 @@ pub(super) struct World {
     /// Destroyed, and not yet declared lost.
     pub missed: Vec<String>,
     /// Each record's kind and subject. The first few are hot.
-    records: Vec<(&'static str, Option<usize>)>,
+    pub records: Vec<(&'static str, Option<usize>)>,
     serial: u32,
     is_patchy: bool,
     /// In a patchy world, one handheld of each camp hears everyone, and comes to no harm. So each camp stays connected.
@@ -100,10 +105,8 @@ macro_rules! tell {
 pub(super) use tell;
 
 /// The story of the world that this seed draws.
-pub fn world(
-    seed: u64,
-    Draw { harm, tiny_disks, aftermath, crowded_radio, patchy, districts, trouble, large }: Draw,
-) -> String {
+pub fn world(seed: u64, draw: Draw) -> String {
+    let Draw { harm, tiny_disks, aftermath, crowded_radio, patchy, districts, .. } = draw;
     if crowded_radio {
         return super::crowded::world(seed, harm.unwrap_or(Harm::None));
     }
@@ -134,7 +137,7 @@ pub fn world(
         routes,
     };
     if districts {
-        return super::province::story(world, trouble, large, tiny_disks);
+        return super::province::story(world, draw);
     }
     world.settle(tiny_disks);
     for _ in 0..world.rng.gen_range(4..16) {

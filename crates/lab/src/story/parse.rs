@@ -31,6 +31,8 @@ struct Teller {
     healed: bool,
     /// The stops of each carrier that has a route. A walker goes to the first of its stops next.
     routes: BTreeMap<String, Vec<String>>,
+    /// The ends of each thin link, and its bits a second.
+    uplinks: Vec<(String, String, f64)>,
 }
 
 impl FromStr for Story {
@@ -42,11 +44,15 @@ impl FromStr for Story {
             let complain = |problem| LabError::Scenario(format!("line {number} ({line}): {problem}"));
             teller.step(&line).map_err(complain)?;
         }
-        let Teller { mut scenario, settings, mut events, expectations, now, healed, .. } = teller;
+        let Teller { mut scenario, settings, mut events, expectations, now, healed, uplinks, .. } = teller;
         scenario.heading.end = now + Time::seconds(10);
         if !healed {
             scenario.heading.writes_end = scenario.heading.end;
         }
+        let (start, end) = (Time::ZERO, scenario.heading.end);
+        scenario
+            .contacts
+            .splice(..0, uplinks.into_iter().map(|(a, b, bits_per_s)| Contact { start, end, a, b, bits_per_s }));
         events.sort_by_key(|event| event.t);
         scenario.events = Events::Listed(events);
         Ok(Self { scenario, settings, expectations })
@@ -118,6 +124,7 @@ impl Teller {
             ["wait", span] => self.now = self.now + words::span(span)?.max(Time::ZERO),
             ["pass", a, b] => self.pass(a, b),
             ["meet", a, b, span, size] => self.meet(a, b, words::span(span)?, words::size(size)?),
+            ["uplink", a, b, size] => self.uplinks.push((a.into(), b.into(), 8.0 * words::size(size)? as f64)),
             ["move", device, ref camp @ ..] if camp.len() <= 1 => {
                 let camp = camp.first().map(|camp| camp.to_string());
                 self.scenario.moves.push(Move { t: self.now, device: device.into(), camp });
@@ -185,6 +192,7 @@ impl Teller {
                 let create = Create { kind: Kind::Supply, about: None, fields, key: Some(format!("form {key}")) };
                 Op::Ask(Box::new(Request::Create(create)))
             }
+            ("status", []) => Op::Ask(Box::new(Request::Status)),
             ("carry-on", []) => Op::Ask(Box::new(Request::CarryOn)),
             ("declare-lost", [lost]) => {
                 self.gone.insert(lost.to_string());

@@ -30,6 +30,8 @@ expect s1 misses Mei Lin
 expect s1 holds-back
 expect s1 shows report status missing
 expect h0 saved note
+status h0
+wait 1s
 pass t0 a1
 pass t0 b1
 wait 5m

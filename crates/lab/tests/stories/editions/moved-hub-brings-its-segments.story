@@ -1,0 +1,24 @@
+# A camp is evacuated to another district before any vehicle has come, and the writer's phone is lost.
+camp a4 h5 h6 h7 h8
+camp a1 s0 h0 h1 h2  # The last is no keeper.
+camp a2 s1
+camp a3 s2
+camp b1 s3 h3 h4
+camp b2 s4
+camp b3 s5
+alone t0 t1 t2
+district north a1 a2 a3 t0
+district south b1 b2 b3 t1
+border t2
+route t0 a1 a2 a3
+route t1 b1 b2 b3
+route t2 a1 b1
+district north a4
+wait 1m
+create h8 note sighting name=Ana_Ruiz text=~900
+wait 1m
+lose h8
+move h5 b1
+move h6 b1
+move h7 b1
+heal 3d
