@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use floodline_api::DeviceId;
-use floodline_fleet::{Applicant, DistrictMap, Enrolment, Fleet, Role, is_good_name, later_camp_number};
+use floodline_fleet::{Applicant, DistrictMap, Enrolment, Fleet, Role, is_good_name};
 use floodline_node::stamped::FileError;
 use floodline_node::{Config, Folder, random};
 use floodline_sheets::{Answers, Column, Heading, Need, Row, Sheet, Usage, comparable, normalise};
@@ -143,7 +143,6 @@ struct Vetting<'a> {
     /// In the form that `comparable` gives, because neither people nor some file systems can tell more apart.
     names: BTreeSet<String>,
     camps: Vec<String>,
-    has_founders: bool,
     /// The devices that an interrupted run has enrolled, and whose folders are now in place.
     done: BTreeMap<String, DeviceId>,
 }
@@ -177,13 +176,7 @@ impl Vetting<'_> {
                     // The fleet may have it with invisible differences, which must not make a second camp.
                     camp.clone_from(known);
                 }
-                None => {
-                    let is_clash = |known: &&String| later_camp_number(known) == later_camp_number(camp);
-                    if let Some(known) = self.camps.iter().find(is_clash).filter(|_| self.has_founders) {
-                        bail!("the camp {camp:?} would get the same number as {known:?}: change its name a little");
-                    }
-                    self.camps.push(camp.clone());
-                }
+                None => self.camps.push(camp.clone()),
             }
         }
         Ok(newcomer)
@@ -319,8 +312,8 @@ impl Enrol {
         let staging = Staging::new(&out, &authority.fleet);
         let done = staging.resume(&authority.fleet)?;
         let names = authority.fleet.members.values().map(|member| comparable(&member.claims.name)).collect();
-        let (camps, has_founders) = (authority.fleet.camps.clone(), authority.fleet.founders > 0);
-        let mut vetting = Vetting { out: &out, names, camps, has_founders, done };
+        let camps = authority.fleet.camps.clone();
+        let mut vetting = Vetting { out: &out, names, camps, done };
         let listed = match csv {
             Some(path) => vetting.pass_file(&path)?,
             None => {

@@ -14,6 +14,9 @@ const PURPOSE: &str = "delegation";
 const VOLUNTEER: u32 = 1 << 31;
 const PICKED_BITS: u32 = 21;
 pub(crate) const SHARES: usize = 1 << (31 - PICKED_BITS);
+/// A province has more shelters than that, so the upper half of the shares can each be split into this many narrow ones,
+/// of 131,072 numbers. Narrow shares are numbered on from `SHARES`.
+pub(crate) const SPLIT: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delegation {
@@ -39,7 +42,7 @@ impl Terms {
 pub enum DelegationError {
     #[error("only one of the fleet's shelters can be delegated to enrol devices")]
     NotAShelter,
-    #[error("a fleet can delegate at most {} shelters of its first list, and as many others", SHARES / 2)]
+    #[error("the fleet has no device numbers left for another shelter to give out")]
     TooMany,
 }
 
@@ -56,7 +59,7 @@ impl Delegation {
         if shelter.role != Role::Shelter {
             return Err(DelegationError::NotAShelter);
         }
-        if share >= SHARES {
+        if share >= SHARES + SHARES * SPLIT {
             return Err(DelegationError::TooMany);
         }
         let terms =
@@ -75,7 +78,11 @@ impl Delegation {
 
     /// A device number within this shelter's share. Counting up would repeat numbers after a restore from backup.
     pub fn number(&self, random: u32) -> DeviceId {
-        DeviceId(VOLUNTEER | u32::from(self.terms.share) << PICKED_BITS | random & ((1 << PICKED_BITS) - 1))
+        let (share, picked_bits) = match self.terms.share.checked_sub(SHARES as u16) {
+            Some(narrow) => (narrow, PICKED_BITS - SPLIT.ilog2()),
+            None => (self.terms.share, PICKED_BITS),
+        };
+        DeviceId(VOLUNTEER | u32::from(share) << picked_bits | random & ((1 << picked_bits) - 1))
     }
 
     /// `device` is a `number` that has not been used, and `shelter` is the shelter's own key.
@@ -137,14 +144,17 @@ mod tests {
             let seed = *blake3::hash(&n.to_le_bytes()).as_bytes();
             Applicant { name: n.to_string(), role: Role::Shelter, camp: None, seed }
         };
-        let mut authority = Authority::found("valley", Timestamp(0), [1; 32]);
-        authority.enrol([shelter(0)]);
-        let later = authority.enrol((1..=SHARES / 2 + 1).map(shelter));
-        let mut delegate = |it: &crate::Enrolment| authority.delegate(it.certificate.claims.device);
-        let shares: Vec<_> = later[1..].iter().map(|it| delegate(it).unwrap().terms.share).collect();
-        assert_eq!(std::collections::BTreeSet::from_iter(&shares).len(), SHARES / 2);
-        assert_eq!(delegate(&later[0]), Err(DelegationError::TooMany));
-        assert_eq!(delegate(&later[9]).unwrap().terms.share, shares[8]);
+        for founders in [1, 256, 1600] {
+            let mut authority = Authority::found("province", Timestamp(0), [1; 32]);
+            let mut shelters = authority.enrol((0..founders).map(shelter));
+            shelters.extend(authority.enrol((founders..2200).map(shelter)));
+            let mut delegate = |it: &crate::Enrolment| authority.delegate(it.certificate.claims.device).unwrap();
+            let delegations: Vec<_> = shelters.iter().map(&mut delegate).collect();
+            let mut ranges: Vec<_> = delegations.iter().map(|it| (it.number(0), it.number(u32::MAX))).collect();
+            ranges.sort();
+            assert!(ranges.windows(2).all(|pair| pair[0].1 < pair[1].0), "two shelters share a number");
+            assert!([9, 2199].into_iter().all(|again| delegate(&shelters[again]) == delegations[again]));
+        }
     }
 
     #[test]

@@ -19,6 +19,13 @@ const EARTH_RADIUS_KM: f64 = 6371.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DistrictId(pub u8);
 
+/// The number under which a publisher names its streams of editions. It lies between the founders' numbers and those of
+/// later devices, so no device has it, and nobody can sign an ordinary segment in such a stream.
+pub fn edition_alias(publisher: DeviceId) -> DeviceId {
+    const FIRST: u32 = 1 << 19;
+    DeviceId(FIRST + publisher.0 % FIRST)
+}
+
 /// A point on the earth, in millionths of a degree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
@@ -60,6 +67,14 @@ pub struct District {
     pub publishers: Vec<DeviceId>,
     /// Publishers under earlier maps, whose editions remain valid.
     pub former_publishers: BTreeSet<DeviceId>,
+}
+
+impl District {
+    /// The present or former publisher that has this number or this [`edition_alias`].
+    pub fn publisher_numbered(&self, number: DeviceId) -> Option<DeviceId> {
+        let mut certified = self.publishers.iter().chain(&self.former_publishers).copied();
+        certified.find(|&publisher| publisher == number || edition_alias(publisher) == number)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

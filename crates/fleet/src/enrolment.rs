@@ -1,19 +1,20 @@
 //! Founding a fleet, and what each device is given when it joins.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use floodline_record::{DeviceId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::delegation::SHARES;
+use crate::delegation::{SHARES, SPLIT};
 use crate::{
     CampId, Certificate, Claims, Delegation, DelegationError, DistrictMap, Members, PublicKey, Role, SecretKey,
     Signature, SignedMap,
 };
 
 /// The numbers of devices that are enrolled after the founders. Volunteers have the numbers above these.
-const LATER_NUMBERS: std::ops::Range<u32> = 1 << 20..1 << 31;
+const LATER_NUMBERS: Range<u32> = 1 << 20..1 << 31;
 /// The least number of a camp that is added after the founders' camps.
 const FIRST_LATER_CAMP: u16 = 1 << 12;
 /// Marks a share that is free. No device has this number.
@@ -67,15 +68,34 @@ impl Fleet {
     }
 
     pub fn camp_name(&self, camp: CampId) -> Option<&String> {
-        self.camps.get(usize::from(camp.0)).or_else(|| self.camps.iter().rfind(|name| later_camp_number(name) == camp))
+        let drawn = || drawn_camp_numbers(&self.camps).find(|&(number, _)| number == camp).map(|(_, name)| name);
+        self.camps.get(usize::from(camp.0)).or_else(drawn)
     }
 }
 
 /// The number of a camp that is added after the first enrolment. It is drawn from the name, so that every copy of the
 /// fleet's key gives the same one, whichever other camps it knows of.
 pub fn later_camp_number(name: &str) -> CampId {
-    let [a, b, c, d, ..] = blake3::derive_key("floodline 1 camp number", name.to_lowercase().as_bytes());
-    CampId(FIRST_LATER_CAMP + (u32::from_le_bytes([a, b, c, d]) % u32::from(u16::MAX - FIRST_LATER_CAMP)) as u16)
+    later_camp_numbers(name)[0]
+}
+
+/// That number, and then the others that the name falls back on if it is taken.
+pub fn later_camp_numbers(name: &str) -> [CampId; 8] {
+    let hash = blake3::derive_key("floodline 1 camp number", name.to_lowercase().as_bytes());
+    let (draws, _) = hash.as_chunks();
+    std::array::from_fn(|at| {
+        CampId(FIRST_LATER_CAMP + (u32::from_le_bytes(draws[at]) % u32::from(u16::MAX - FIRST_LATER_CAMP)) as u16)
+    })
+}
+
+/// Gives each name the first of its numbers that no earlier name in the list has. Founding camps take part, though they
+/// use their positions, so that the result depends on nothing but the list.
+fn drawn_camp_numbers(camps: &[String]) -> impl Iterator<Item = (CampId, &String)> {
+    let mut taken = BTreeSet::new();
+    camps.iter().map(move |name| {
+        let draws = later_camp_numbers(name);
+        (draws.into_iter().find(|&draw| taken.insert(draw)).unwrap_or(draws[0]), name)
+    })
 }
 
 /// All that a device needs to take part.
@@ -152,13 +172,20 @@ impl Authority {
         let known = self.delegates.iter().position(|delegate| *delegate == shelter);
         // Every copy of this key knows the founders, so it gives them the same shares, counting down from the last.
         let shelters = self.fleet.members.values().filter(|it| it.claims.role == Role::Shelter);
-        let mut founders =
-            shelters.map(|it| it.claims.device).filter(|it| it.0 <= self.fleet.founders).take(SHARES / 2);
-        if let Some(rank) = founders.position(|it| it == shelter).filter(|_| known.is_none()) {
-            return Delegation::grant(claims, SHARES - 1 - rank, &self.secret);
+        let founders: Vec<_> =
+            shelters.map(|it| it.claims.device).take_while(|it| it.0 <= self.fleet.founders).collect();
+        let (are_narrow, narrow) = (founders.len() > SHARES / 4, SHARES + SHARES / 2 * SPLIT..SHARES + SHARES * SPLIT);
+        if let Some(rank) = founders.iter().position(|&it| it == shelter).filter(|_| known.is_none()) {
+            let share = if are_narrow { narrow } else { SHARES / 2..SHARES }.nth_back(rank);
+            return Delegation::grant(claims, share.ok_or(DelegationError::TooMany)?, &self.secret);
         }
         // No copy knows whom another has enrolled, so any other shelter's share is drawn from its own random number.
-        let candidates = (0..SHARES / 2).map(|step| (shelter.0 as usize + step) % (SHARES / 2));
+        let drawn = |shares: Range<usize>| {
+            (0..shares.len()).map(move |step| shares.start + (shelter.0 as usize + step) % shares.len())
+        };
+        let left_by_founders =
+            narrow.start..narrow.end.saturating_sub(founders.len() * if are_narrow { 1 } else { SPLIT });
+        let candidates = drawn(0..SHARES / 2).chain(drawn(left_by_founders));
         let mut free = candidates.filter(|&share| self.delegates.get(share).is_none_or(|&holder| holder == NOBODY));
         let share = known.or_else(|| free.next()).ok_or(DelegationError::TooMany)?;
         let delegation = Delegation::grant(claims, share, &self.secret)?;
@@ -170,13 +197,16 @@ impl Authority {
     /// Learns of the devices and camps that a later copy of this key has enrolled. Returns how many devices were new.
     pub fn catch_up(&mut self, later: &Fleet) -> usize {
         let before = self.fleet.members.len();
-        let mut camps = BTreeMap::new();
+        // Drawn numbers depend on the order of the list, so those camps stay in the order in which they were added.
+        let (mut by_position, mut drawn) = (BTreeMap::new(), Vec::new());
         for fleet in [later, &self.fleet] {
-            let named =
-                fleet.camp_numbers().into_iter().filter_map(|camp| Some((camp, fleet.camp_name(camp)?.clone())));
-            camps.extend(named);
+            let (numbers, names) = (fleet.camp_numbers(), (0..).map(CampId).zip(&fleet.camps));
+            by_position.extend(names.filter(|(position, _)| numbers.contains(position)));
+            for (_, name) in drawn_camp_numbers(&fleet.camps).filter(|(number, _)| numbers.contains(number)) {
+                drawn.extend((!drawn.contains(&name)).then_some(name));
+            }
         }
-        self.fleet.camps = camps.into_values().collect();
+        self.fleet.camps = by_position.into_values().chain(drawn).cloned().collect();
         for certificate in later.members.values().filter(|it| it.is_issued_by(&self.fleet.root)) {
             if !self.fleet.members.contains_key(&certificate.claims.device) {
                 self.fleet.members.insert(certificate.clone());
@@ -229,7 +259,7 @@ impl Authority {
     }
 
     fn camp(&mut self, name: String) -> CampId {
-        let (camps, later_number) = (&mut self.fleet.camps, later_camp_number(&name));
+        let camps = &mut self.fleet.camps;
         let index = camps.iter().position(|camp| *camp == name).unwrap_or_else(|| {
             camps.push(name);
             camps.len() - 1
@@ -237,6 +267,10 @@ impl Authority {
         // Earlier releases numbered later camps by their positions too.
         let position = CampId(index as u16);
         let is_in_use = || self.fleet.members.values().any(|member| member.claims.camp == Some(position));
-        if self.fleet.founders == 0 || is_in_use() { position } else { later_number }
+        if self.fleet.founders == 0 || is_in_use() {
+            position
+        } else {
+            drawn_camp_numbers(&self.fleet.camps).nth(index).expect("the camp is in the list").0
+        }
     }
 }

@@ -9,7 +9,9 @@ mod members;
 
 pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, are_alike, is_good_name, letters};
 pub use delegation::{Delegation, DelegationError, Volunteer};
-pub use districts::{District, DistrictId, DistrictMap, MappedCamp, PUBLISHERS, Position, SignedMap, TooManyDistricts};
-pub use enrolment::{Applicant, Authority, Enrolment, Fleet, later_camp_number};
+pub use districts::{
+    District, DistrictId, DistrictMap, MappedCamp, PUBLISHERS, Position, SignedMap, TooManyDistricts, edition_alias,
+};
+pub use enrolment::{Applicant, Authority, Enrolment, Fleet, later_camp_number, later_camp_numbers};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use members::Members;

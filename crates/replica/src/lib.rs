@@ -609,6 +609,9 @@ impl Replica {
                 scoping.tell_peers(cx, districts, gossip, membership, links, exchanges);
                 scoping.complete_records(cx, membership, &self.log, body_store, &mut self.fetch_requests);
             }
+            Timer::HeldBack => self.hub.tell_of_held_back(&mut self.cx, &mut self.links, |member| {
+                self.waiting.held_back_from(member, &self.log, &self.stand_ins, &self.membership)
+            }),
             Timer::District => {
                 let to_hubs = self.links.values().filter(|link| link.is_joining() || self.me.role.is_vehicle());
                 self.districts.meet_all(&mut self.cx, &self.membership, to_hubs);
@@ -622,6 +625,9 @@ impl Replica {
     fn log_grew(&mut self, growth: Growth) {
         let new = &Vec::from_iter(&growth.updates);
         self.scoping.note_updates(&mut self.cx, &self.districts, &self.membership, &self.log, growth.edition_of, new);
+        if growth.edition_of.is_some() && !self.waiting.is_empty() {
+            self.districts.tell_of_held_back_soon(&mut self.cx);
+        }
         self.stand_ins.note_rulings(&mut *self.cx.disk, &self.membership, new);
         if !self.has_cache() {
             self.recent_changes.note(self.log.frontier(), &growth.updates, &[]);

@@ -81,6 +81,7 @@ pub(crate) enum Timer {
     District,
     /// See what must cross the borders of this device's district.
     Scoping,
+    HeldBack,
 }
 
 #[derive(Default)]

@@ -106,13 +106,28 @@ fn a_founder_learns_the_names_of_camps_that_were_added_later() {
 }
 
 #[test]
-fn a_camp_whose_name_draws_anothers_number_is_refused() {
-    let (site, mut drawn) = (Site::with(&["north,shelter,North"]), BTreeMap::new());
+fn a_camp_whose_name_draws_anothers_number_gets_one_of_its_own() {
+    let (mut site, mut drawn) = (Site::with(&["north,shelter,North"]), BTreeMap::new());
     let mut names = (0..).map(|n| format!("camp-{n}"));
     let clash = names.find_map(|name| drawn.insert(later_camp_number(&name), name.clone()).zip(Some(name)));
     let (first, second) = clash.unwrap();
+    fs::copy(site.path("fleet.key"), site.path("old.key")).unwrap();
     site.run("", &format!("enrol one --camp {first}"));
-    site.refuses("", &format!("enrol other --camp {second}"), "change its name");
+    site.run("", &format!("enrol other --camp {second}"));
+    site.run("", "fleet catch-up devices/other --fleet old.key");
+    site.run("", &format!("enrol third --camp {second} --fleet old.key"));
+
+    let devices = ["north", "one", "other", "third"];
+    site.tune(&devices, radio());
+    devices.into_iter().for_each(|device| site.serve(device));
+    for device in ["north", "third"] {
+        until("it names both camps", || {
+            let news = site.json(device, "status")["news"].clone();
+            let is_named = |camp: &String| news.to_string().contains(&format!("{camp:?}"));
+            news.as_array().unwrap().len() == 3 && is_named(&first) && is_named(&second)
+        });
+    }
+    assert_eq!(site.json("third", "status")["camp"], second);
 }
 
 #[test]

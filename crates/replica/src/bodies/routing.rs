@@ -269,10 +269,10 @@ impl Replica {
         // summaries have gone, since a copy in transit abroad would never hear that it can be dropped.
         let has_summaries = |span| exchange.is_some_and(|exchange| exchange.peer_has(&self.log, span));
         let is_local = |span| is_home && exchange.is_none_or(|exchange| exchange.shares_segment(&self.log, span));
-        let is_adrift = |body_range, manifest: &Manifest| {
+        let is_adrift = |manifest: &Manifest| {
             let travels =
                 peer.bond != Bond::Camp || self.links.upstream == Some(id) || peer.reach.iter().nth(1).is_some();
-            self.districts.is_adrift(body_range, manifest, self.cx.now) && travels
+            self.districts.is_adrift(manifest, self.cx.now) && travels
         };
         let is_open = |body_range: BodyRange, manifest: &Manifest| {
             let is_its_business = || {
@@ -280,9 +280,9 @@ impl Replica {
                     && 1 + self.hub.members_holding(&self.membership, body_range).count() < COPIES
             };
             !only_reads
-                && (!only_native || is_its_business() || is_adrift(body_range, manifest))
+                && (!only_native || is_its_business() || is_adrift(manifest))
                 && (is_local(body_range.span)
-                    || (self.districts.exports(body_range, manifest, self.cx.now) && has_summaries(body_range.span)))
+                    || (self.districts.exports(manifest, self.cx.now) && has_summaries(body_range.span)))
                 && !self.exchanges.has_offered(id, Load::Bundle(body_range))
         };
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
@@ -341,8 +341,7 @@ impl Replica {
                     // A member counts only itself: its hub declines what the camp has enough of.
                     let in_camp = 1 + self.hub.members_holding(&self.membership, body_range).count();
                     let urgency = encounter.urgency(&case, in_camp, self.body_store.is_set_back(manifest));
-                    let anywhere =
-                        (!case.holders.is_spread() && is_adrift(body_range, manifest)).then_some(Urgency::Spread);
+                    let anywhere = (!case.holders.is_spread() && is_adrift(manifest)).then_some(Urgency::Spread);
                     (urgency.or(next_door).or(anywhere), manifest.age(self.cx.now))
                 }
                 _ => {

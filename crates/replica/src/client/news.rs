@@ -35,7 +35,7 @@ impl<'a> News<'a> {
             (at != UNDATED && !is_in_the_future(at, self.wall)).then(|| self.wall.0.saturating_sub(at.0).max(0) as u64)
         };
         let dated = self.written.iter().filter(|(_, at)| **at != Timestamp::default());
-        dated.map(move |(stream, &at)| (stream.0.device, age(at)))
+        dated.map(move |(stream, &at)| (self.membership.signer_of(*stream), age(at)))
     }
 
     /// The age of the latest news from a device or from its camp, and the name of the hub that it came from. Outside

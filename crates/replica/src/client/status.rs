@@ -99,7 +99,11 @@ impl Replica {
             oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| view::age_of(self.cx.wall, own.at)).max(),
             not_lasting: short_of(Standing::Lasting).count() as u64,
             stranded: self.stranded().numbers().difference(rewritten).count() as u64,
-            held_back: self.waiting.held_back(&self.log, &self.stand_ins, &self.membership),
+            held_back: self
+                .outbox
+                .held_back
+                .clone()
+                .or_else(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.membership)),
             lost_writes: self.local().count_lost(&lost),
             may_have_lost_more: lost.are_uncounted,
             refused_writes: self.tally.refused_writes,

@@ -36,13 +36,11 @@ impl Districts {
         self.is_short || (!self.me.role.is_vehicle() && self.learner.is_cut_off(now))
     }
 
-    /// Whether the district in which this device took a bundle cannot be counted on to make it lasting. A keeper that has
-    /// moved has left other holders behind, but a hub or a vehicle may have the only copy that would have travelled.
-    pub fn exports(&self, body_range: BodyRange, manifest: &Manifest, now: Millis) -> bool {
-        let is_counted_on = self.me.role != Role::Handheld || body_range.span.stream.0.device == self.me.device;
+    /// Whether the district in which this device took a bundle cannot be counted on to make it lasting.
+    pub fn exports(&self, manifest: &Manifest, now: Millis) -> bool {
         self.needs_neighbours(now)
             || self.own().is_none()
-            || (is_counted_on && self.has_moved_with(manifest))
+            || self.has_moved_with(manifest)
             || age(manifest, now) >= STRANDED_AFTER
     }
 
@@ -52,8 +50,8 @@ impl Districts {
 
     /// Whether an export is offered to every peer that has room to spare. Scores fade within a few hand-overs and stay in
     /// their district, so they may show no way to another district's shelters.
-    pub fn is_adrift(&self, body_range: BodyRange, manifest: &Manifest, now: Millis) -> bool {
-        self.is_divided() && age(manifest, now) >= ADRIFT_AFTER && self.exports(body_range, manifest, now)
+    pub fn is_adrift(&self, manifest: &Manifest, now: Millis) -> bool {
+        self.is_divided() && age(manifest, now) >= ADRIFT_AFTER && self.exports(manifest, now)
     }
 
     /// Whether a bundle that is meant for every shelter goes to the peer even when it is lasting.
@@ -96,7 +94,7 @@ pub(super) fn unsettled(
     for (&body_range, manifest) in
         body_store.bundles.iter().filter(|(body_range, it)| !it.is_lasting && body_range.lane != Lane::Remains)
     {
-        if districts.exports(body_range, manifest, now)
+        if districts.exports(manifest, now)
             && Holders::sufficient(membership, census.holders(body_range)).standing() < Standing::Settled
         {
             body_ranges.push(body_range);

@@ -25,6 +25,7 @@ pub(crate) use self::audience::{Addressed, Audience, Audiences};
 pub(crate) use self::exports::proofs;
 pub(crate) use self::routes::Routes;
 pub(crate) use self::scoping::Scoping;
+use crate::Millis;
 use crate::context::Context;
 use crate::link::message::{Bond, Message};
 use crate::link::{Link, Links, Peer};
@@ -164,6 +165,13 @@ impl Districts {
     pub fn review_scoping_soon(&self, cx: &mut Context) {
         if self.is_divided() {
             cx.timers.set(Timer::Scoping, cx.now);
+        }
+    }
+
+    /// A phone hands in its writes in a burst, and one notice will do for them all.
+    pub fn tell_of_held_back_soon(&self, cx: &mut Context) {
+        if self.is_divided() {
+            cx.timers.set(Timer::HeldBack, cx.now + Millis(200));
         }
     }
 

@@ -8,6 +8,7 @@ mod publisher;
 mod scope;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::cmp::Reverse;
 
@@ -16,10 +17,10 @@ use floodline_fleet::{DistrictId, Role, SecretKey, Signature};
 use floodline_record::DeviceId;
 
 use self::border_calls::BorderCalls;
-pub(crate) use self::publisher::countersign;
 use self::publisher::{Publisher, unpublished};
 pub(crate) use self::scope::Scope;
 use self::scope::{Arrivals, OVERDUE_AFTER};
+pub(crate) use self::witness::countersign;
 use crate::context::Context;
 use crate::custody::COPIES;
 use crate::districts::Districts;
@@ -177,7 +178,9 @@ impl Editions {
         }
         let latest_by = |publishers: &[DeviceId]| {
             let mut editions = log.items_from(0).filter(|(_, item)| log.cuts().is_of_editions(item.span.stream));
-            editions.rfind(|(_, item)| publishers.contains(&item.span.stream.0.device)).map(|(offset, _)| offset)
+            editions
+                .rfind(|(_, item)| publishers.contains(&around.membership.signer_of(item.span.stream)))
+                .map(|(offset, _)| offset)
         };
         let older_than = |hours| self.arrivals.older_than(Millis::hours(hours + 24 * (seniors.len() as u64 - 1)), now);
         let latest_senior = latest_by(&seniors);
@@ -207,13 +210,17 @@ impl Editions {
         };
         let mut able: Vec<_> = exchanges
             .iter()
-            .filter(|&(&id, _)| links.peer(id).is_some_and(|peer| may_witness(membership, peer.device, self.me)))
-            .filter(|(_, it)| it.confirmed.has(first.span) && it.confirmed.covers(log.cuts().frontier()))
+            .filter_map(|(&id, exchange)| Some((id, links.peer(id)?.device, exchange)))
+            .filter(|&(_, device, _)| may_witness(membership, device, self.me))
+            .filter(|(.., it)| it.confirmed.has(first.span) && it.confirmed.covers(log.cuts().frontier()))
             .collect();
-        // A camp's own radio has time to spare.
-        able.sort_by_key(|(_, exchange)| exchange.bond != Bond::Camp);
-        if let Some((&id, exchange)) = able.into_iter().find(|&(&id, _)| self.publisher.may_ask(cx, id))
-            && let Some(draft) = self.publisher.propose(cx, log, (self.me, district), from, (id, &exchange.confirmed))
+        // A camp's own radio has time to spare, and each new witness adds a stream to every log in the province.
+        able.sort_by_key(|&(_, device, exchange)| {
+            (exchange.bond != Bond::Camp, !self.publisher.has_stream_with(device))
+        });
+        if let Some((id, device, exchange)) = able.into_iter().find(|&(id, ..)| self.publisher.may_ask(cx, id))
+            && let Some(draft) =
+                self.publisher.propose(cx, log, (self.me, district), from, (id, device, &exchange.confirmed))
         {
             links.send(cx, id, SyncMessage::Draft(Box::new(draft)));
         }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use floodline_disk::Disk;
 use floodline_fleet::{DistrictId, SecretKey, Signature};
-use floodline_record::{DeviceId, MAX_PACKED, MAX_PACKED_WEIGHT, Writer};
+use floodline_record::{DeviceId, MAX_PACKED, MAX_PACKED_WEIGHT};
 use rand_chacha::rand_core::RngCore;
 
+use super::witness::stream_for;
 use crate::context::Context;
 use crate::log::{Chain, Draft, Item, Log, MAX_CUT_SPANS, Offset};
 use crate::membership::Membership;
@@ -53,18 +54,12 @@ fn next_cut(disk: &dyn Disk, log: &Log, from: Offset, common: &VersionVector, th
     cut
 }
 
-/// A witness's answer to a draft from `publisher`: its signature, if its own log gives a sound edition.
-pub(crate) fn countersign(
-    disk: &dyn Disk,
-    log: &Log,
-    membership: &Membership,
-    secret: &SecretKey,
-    publisher: DeviceId,
-    draft: &Draft,
-) -> Option<Signature> {
-    let is_sound =
-        draft.span.stream.0.device == publisher && draft.is_certified(membership) && log.is_causally_closed(draft);
-    is_sound.then(|| log.pack_edition(disk, draft))?.map(|packed| draft.countersign(&packed, secret))
+/// A stream of this publisher's, the last position that it has signed there, and that edition's hash.
+#[derive(Clone, Copy)]
+struct Tip {
+    stream: Stream,
+    last: u32,
+    hash: Chain,
 }
 
 struct Proposal {
@@ -76,9 +71,9 @@ struct Proposal {
 /// Nothing here is stored: a publisher cannot tell a restart from an old disk, so each run begins a new stream.
 #[derive(Default)]
 pub(super) struct Publisher {
-    stream: Option<Stream>,
-    /// The last position that it has signed in that stream, and that edition's hash.
-    signed: (u32, Chain),
+    /// The stream that each witness signs. It is taken out while a draft is with the witness, and is not put back unless
+    /// an answer comes: the witness may have signed, and would then sign no other draft for that position.
+    tips: BTreeMap<DeviceId, Tip>,
     proposal: Option<Proposal>,
     /// Witnesses that have declined or kept silent: when each may be asked again, and how long that wait is.
     passed_over: BTreeMap<LinkId, (Millis, Millis)>,
@@ -106,6 +101,10 @@ impl Publisher {
         until.inspect(|&until| cx.timers.set(Timer::Editions, until)).is_none()
     }
 
+    pub fn has_stream_with(&self, witness: DeviceId) -> bool {
+        self.tips.contains_key(&witness)
+    }
+
     /// Drafts the next edition for a witness that has `theirs`. The items before `divided_from` are not published: every
     /// district has them as segments, and the edition depends on them.
     pub fn propose(
@@ -114,7 +113,7 @@ impl Publisher {
         log: &Log,
         (me, district): (DeviceId, DistrictId),
         divided_from: Offset,
-        (witness, theirs): (LinkId, &VersionVector),
+        (link, witness, theirs): (LinkId, DeviceId, &VersionVector),
     ) -> Option<Draft> {
         let mut needs = VersionVector::default();
         for (_, item) in unpublished(log, 0).take_while(|&(offset, _)| offset < divided_from) {
@@ -125,18 +124,19 @@ impl Publisher {
             return None;
         }
         // An edition that was signed and never reached the log must not be signed again with other contents.
-        if self.stream.is_none_or(|stream| log.vector().get(stream) != self.signed.0) {
-            self.stream = Some(Stream(Writer { device: me, incarnation: cx.rng.next_u32() }));
-            self.signed = Default::default();
-        }
-        let (stream, (last, before)) = (self.stream?, self.signed);
+        let tip = self.tips.remove(&witness).filter(|tip| log.vector().get(tip.stream) == tip.last);
+        let Tip { stream, last, hash: before } = tip.unwrap_or_else(|| Tip {
+            stream: stream_for(me, witness, cx.rng.next_u32()),
+            last: 0,
+            hash: Chain::default(),
+        });
         needs.merge(log.cuts().frontier());
         needs.retain(|other, _| other != stream);
         let count: u32 = cut.iter().map(|span| span.last - span.first + 1).sum();
         let draft = Draft { span: Span { stream, first: last + 1, last: last + count }, needs, before, district, cut };
         let expires = cx.now + WITNESS_ANSWERS_WITHIN;
         cx.timers.set(Timer::Editions, expires);
-        self.proposal = Some(Proposal { witness, draft: draft.clone(), expires });
+        self.proposal = Some(Proposal { witness: link, draft: draft.clone(), expires });
         Some(draft)
     }
 
@@ -151,18 +151,21 @@ impl Publisher {
         signature: Option<Signature>,
     ) -> Option<Vec<u8>> {
         let Proposal { draft, .. } = self.proposal.take_if(|proposal| proposal.witness == link)?;
+        let Span { stream, first, last } = draft.span;
         let agreed = signature.and_then(|signature| {
             let packed = log.pack_edition(&*cx.disk, &draft)?;
             draft.is_countersigned(membership, &packed, witness, &signature).then_some((packed, signature))
         });
         let Some((packed, signature)) = agreed else {
+            if signature.is_none() && first > 1 {
+                self.tips.insert(witness, Tip { stream, last: first - 1, hash: draft.before });
+            }
             self.pass_over(cx, link, ASK_AGAIN_AFTER.0);
             return None;
         };
         self.passed_over.remove(&link);
-        let last = draft.span.last;
-        let (edition, head) = draft.seal(packed, (witness, signature), secret);
-        self.signed = (last, head);
+        let (edition, hash) = draft.seal(packed, (witness, signature), secret);
+        self.tips.insert(witness, Tip { stream, last, hash });
         Some(edition)
     }
 }

@@ -7,9 +7,9 @@ use serde_json::json;
 
 use super::*;
 use crate::link::fault::Fault;
-use crate::log::{Chain, Draft, Segment};
+use crate::log::{Chain, Draft, Entry, Segment};
 use crate::testbed::Testbed;
-use crate::version::{Span, Stream, VersionVector};
+use crate::version::{Span, VersionVector};
 use crate::{Consignment, Source};
 
 const TOWN: [usize; 3] = [0, 1, 2];
@@ -40,7 +40,9 @@ fn has(bed: &Testbed, device: usize, update: RecordId) -> bool {
 fn publishers(bed: &Testbed, device: usize) -> Vec<usize> {
     let log = &bed.devices[device].log;
     let streams = log.items_from(0).map(|(_, item)| item.span.stream).filter(|&it| log.cuts().is_of_editions(it));
-    streams.filter_map(|stream| bed.devices.iter().position(|it| it.me.device == stream.0.device)).collect()
+    streams
+        .filter_map(|stream| bed.devices.iter().position(|it| it.me.device == it.membership.signer_of(stream)))
+        .collect()
 }
 
 /// A sighting is logged at the camp, and brought to its town.
@@ -301,7 +303,9 @@ fn a_posted_phones_waiting_write_goes_to_two_carriers_until_it_is_overdue() {
 
 /// The town's draft of an edition of these spans, in a stream that it has not used.
 fn draft_of(bed: &Testbed, cut: &[Span]) -> Draft {
-    let stream = Stream(floodline_record::Writer { device: bed.devices[TOWN[0]].me.device, incarnation: 1 });
+    let [town, truck] = [TOWN[0], LOCAL_TRUCK].map(|it| bed.devices[it].me.device);
+    let [a, b, c, d, ..] = crate::storage::rows::fingerprint(&cut);
+    let stream = witness::stream_for(town, truck, u32::from_le_bytes([a, b, c, d]));
     let span = Span { stream, first: 1, last: cut.len() as u32 };
     Draft {
         span,
@@ -316,16 +320,19 @@ fn first_position(bed: &Testbed, hub: usize) -> Span {
     Span { stream: bed.devices[hub].stream, first: 1, last: 1 }
 }
 
-fn witness(bed: &Testbed, device: usize, draft: &Draft) -> Option<(DeviceId, Signature)> {
-    let (it, publisher) = (&bed.devices[device], draft.span.stream.0.device);
-    Some((it.me.device, countersign(&*it.cx.disk, &it.log, &it.membership, &it.enrolment.secret, publisher, draft)?))
+fn witness(bed: &mut Testbed, device: usize, draft: &Draft) -> Option<(DeviceId, Signature)> {
+    let it = &mut bed.devices[device];
+    let (me, publisher) = ((it.me.device, &it.enrolment.secret), it.membership.signer_of(draft.span.stream));
+    Some((it.me.device, countersign(&mut *it.cx.disk, &it.log, &it.membership, me, publisher, draft)?))
 }
 
 #[test]
 fn a_publisher_alone_cannot_forge_an_update() {
     let mut bed = province();
     sighting_in_town(&mut bed);
-    let (town, draft) = (&bed.devices[TOWN[0]], draft_of(&bed, &[first_position(&bed, CAMP)]));
+    let draft = draft_of(&bed, &[first_position(&bed, CAMP)]);
+    let witnessed = witness(&mut bed, LOCAL_TRUCK, &draft).unwrap();
+    let town = &bed.devices[TOWN[0]];
     let verdict = |packed: &[u8], witnessed| {
         let (edition, _) = draft.clone().seal(packed.into(), witnessed, &town.enrolment.secret);
         Segment::verify(&edition, &bed.devices[TOWN[1]].membership).map(drop)
@@ -333,7 +340,7 @@ fn a_publisher_alone_cannot_forge_an_update() {
     let genuine = town.log.pack_edition(&*town.cx.disk, &draft).unwrap();
     let mut update = floodline_record::unpack(&genuine).unwrap().remove(0);
     update.changes.pop();
-    let (forged, witnessed) = (pack([&update].into_iter()), witness(&bed, LOCAL_TRUCK, &draft).unwrap());
+    let forged = pack([&update].into_iter());
 
     assert_eq!(verdict(&genuine, witnessed), Ok(()));
     assert_eq!(verdict(&forged, witnessed), Err(Fault::Forged));
@@ -352,16 +359,20 @@ fn a_witness_refuses_a_draft_that_leaves_out_an_updates_past() {
     bed.meet(LOCAL_TRUCK, CAMP);
     let (create, edit) = (first_position(&bed, TOWN[0]), first_position(&bed, CAMP));
     let second_edit = Span { first: 2, last: 2, ..edit };
-    let is_signed = |cut: &[Span]| witness(&bed, LOCAL_TRUCK, &draft_of(&bed, cut)).is_some();
+    let mut is_signed = |cut: &[Span]| {
+        let draft = draft_of(&bed, cut);
+        witness(&mut bed, LOCAL_TRUCK, &draft).is_some()
+    };
     assert!(is_signed(&[create, edit, second_edit]));
     assert!(!is_signed(&[edit]) && !is_signed(&[edit, create]) && !is_signed(&[create, second_edit]));
 }
 
-/// The town has the truck witness a draft, and gives the edition to these devices alone. Returns its hash.
+/// The town has a truck that was stolen with it sign a draft, and gives the edition to these devices alone. Returns its hash.
 fn slip_to(bed: &mut Testbed, draft: Draft, receivers: &[usize]) -> Chain {
-    let town = &bed.devices[TOWN[0]];
-    let (packed, witnessed) = (town.log.pack_edition(&*town.cx.disk, &draft), witness(bed, LOCAL_TRUCK, &draft));
-    let (bytes, head) = draft.seal(packed.unwrap(), witnessed.unwrap(), &town.enrolment.secret);
+    let (town, truck) = (&bed.devices[TOWN[0]], &bed.devices[LOCAL_TRUCK]);
+    let packed = town.log.pack_edition(&*town.cx.disk, &draft).unwrap();
+    let witnessed = (truck.me.device, draft.countersign(&packed, &truck.enrolment.secret));
+    let (bytes, head) = draft.seal(packed, witnessed, &town.enrolment.secret);
     for &receiver in receivers {
         let it = &mut bed.devices[receiver];
         drop(
@@ -373,33 +384,53 @@ fn slip_to(bed: &mut Testbed, draft: Draft, receivers: &[usize]) -> Chain {
     head
 }
 
-/// Like any hub, a modified publisher can give one position of its own stream two contents. The third town gets the one
-/// without the sighting, and then the edition that follows the other.
-fn hide_a_sighting() -> (Testbed, RecordId) {
+/// Two drafts for one position, of which only the second has the camp's sighting.
+fn rival_drafts() -> (Testbed, Draft, Draft) {
     let mut bed = province();
-    let sighting = bed.create(CAMP, json!({"name": "Grace Achebe"}));
+    bed.create(CAMP, json!({"name": "Grace Achebe"}));
     bed.create(TOWN[0], json!({"name": "Xiu Zhou"}));
     tour(&mut bed, LOCAL_TRUCK, &[CAMP, TOWN[0]]);
-    let (hiding, hidden) =
-        (draft_of(&bed, &[first_position(&bed, TOWN[0])]), draft_of(&bed, &[first_position(&bed, CAMP)]));
-    slip_to(&mut bed, hiding.clone(), &[TOWN[2]]);
-    let before = slip_to(&mut bed, hidden, &[LOCAL_TRUCK, TOWN[1]]);
-    slip_to(&mut bed, Draft { span: Span { first: 2, last: 2, ..hiding.span }, before, ..hiding }, &[TOWN[1]]);
-    tour(&mut bed, TRUNK[0], &[TOWN[1], TOWN[2]]);
-    (bed, sighting)
+    let hidden = draft_of(&bed, &[first_position(&bed, CAMP)]);
+    let hiding = Draft { cut: vec![first_position(&bed, TOWN[0])], ..hidden.clone() };
+    (bed, hiding, hidden)
 }
 
 #[test]
 fn a_shelter_names_a_publisher_that_signed_two_editions_for_one_place() {
-    let (bed, _) = hide_a_sighting();
+    let (mut bed, hiding, hidden) = rival_drafts();
+    slip_to(&mut bed, hiding.clone(), &[TOWN[2]]);
+    let before = slip_to(&mut bed, hidden, &[LOCAL_TRUCK, TOWN[1]]);
+    slip_to(&mut bed, Draft { span: Span { first: 2, last: 2, ..hiding.span }, before, ..hiding }, &[TOWN[1]]);
+    tour(&mut bed, TRUNK[0], &[TOWN[1], TOWN[2]]);
     let named = |town: usize| crate::log::forks::known(&*bed.devices[town].cx.disk, &bed.devices[town].membership);
     assert_eq!(Vec::from_iter(named(TOWN[2]).into_iter().map(|fork| fork.name)), ["shelter-0"]);
     assert!(named(TOWN[1]).is_empty());
 }
 
 #[test]
-#[should_panic(expected = "the update is suppressed")]
-fn known_bug_a_publisher_cannot_hide_an_edition_behind_another_with_the_same_place() {
-    let (bed, sighting) = hide_a_sighting();
-    assert!(has(&bed, TOWN[2], sighting), "the update is suppressed");
+fn a_publisher_cannot_hide_an_edition_behind_another_with_the_same_place() {
+    let (mut bed, hiding, hidden) = rival_drafts();
+    bed.meet(LOCAL_TRUCK, CAMP);
+    assert!(witness(&mut bed, LOCAL_TRUCK, &hidden).is_some());
+    bed.restart(LOCAL_TRUCK, false);
+    for device in [LOCAL_TRUCK, CAMP] {
+        assert!(bed.devices[device].log.is_causally_closed(&hiding));
+        assert!(witness(&mut bed, device, &hiding).is_none());
+    }
+}
+
+#[test]
+fn a_publisher_cannot_hide_an_edition_behind_a_segment_of_its_own() {
+    let (mut bed, _, hidden) = rival_drafts();
+    let write = bed.create(TOWN[0], json!({"name": "Nobody"}));
+    let town = &bed.devices[TOWN[0]];
+    let handed = town.outbox.handed(&*town.cx.disk, write).unwrap();
+    let entry =
+        Entry::sign(&town.enrolment.secret, Chain::default(), hidden.span.end(), VersionVector::default(), handed);
+    let (_, segment) = Segment::seal_next(&[entry]);
+    assert_eq!(Segment::verify(&segment, &bed.devices[TOWN[2]].membership).map(drop), Err(Fault::UnknownSigner));
+
+    let mut in_own_name = hidden;
+    in_own_name.span.stream.0.device = town.me.device;
+    assert!(witness(&mut bed, LOCAL_TRUCK, &in_own_name).is_none());
 }

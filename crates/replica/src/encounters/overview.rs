@@ -78,7 +78,7 @@ impl Encounters {
         }
         // A publisher's editions have a stream too, but they are not its camp's writes.
         for (stream, length) in log.vector().iter().filter(|&(stream, _)| !log.cuts().is_of_editions(stream)) {
-            let camp = membership.home_camp(stream.0.device).and_then(|name| camps.get_mut(&name));
+            let camp = membership.home_camp(membership.signer_of(stream)).and_then(|name| camps.get_mut(&name));
             if let Some(count) = camp.and_then(|camp| camp.not_lasting.as_mut()) {
                 *count += not_lasting(stream, length, gossip, membership);
             }

@@ -12,7 +12,10 @@ use floodline_record::{DeviceId, Update, UpdateId};
 
 use super::waiting::Wait;
 use crate::client::authority::is_trusted_shelter;
-use crate::hub::{Waiting, intake};
+use crate::context::Context;
+use crate::hub::{Hub, Waiting, intake};
+use crate::link::Links;
+use crate::link::message::ToMember;
 use crate::log::Handed;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
@@ -57,9 +60,29 @@ impl StandIns {
     }
 }
 
+fn is_held_back(log: &IndexedLog, id: UpdateId, wait: &Wait) -> bool {
+    !log.heads().has(id) && !intake::has_past_of(log, id, wait)
+}
+
+impl Hub {
+    /// A phone that has come from another district may wait days, and cannot tell what its new camp lacks.
+    pub(crate) fn tell_of_held_back(
+        &self,
+        cx: &mut Context,
+        links: &mut Links,
+        notice_for: impl Fn(DeviceId) -> Option<HeldBack>,
+    ) {
+        for (link, member) in self.neighbours() {
+            if let Some(notice) = notice_for(member.device) {
+                links.send(cx, link, ToMember::HeldBack(notice));
+            }
+        }
+    }
+}
+
 impl Waiting {
     fn held_back_waits(&self, log: &IndexedLog) -> impl Iterator<Item = (UpdateId, &Wait)> {
-        self.unplaced().filter(|&(id, wait)| !log.heads().has(id) && !intake::has_past_of(log, id, wait))
+        self.unplaced().filter(|&(id, wait)| is_held_back(log, id, wait))
     }
 
     /// In the order of their writers, and then their own.
@@ -101,12 +124,18 @@ impl Waiting {
     }
 
     /// The devices that wrote or placed what a write lacks, apart from other writes that are held back here.
-    fn awaited_by(&self, log: &IndexedLog, id: UpdateId, wait: &Wait) -> impl Iterator<Item = DeviceId> {
+    fn awaited_by(
+        &self,
+        log: &IndexedLog,
+        membership: &Membership,
+        id: UpdateId,
+        wait: &Wait,
+    ) -> impl Iterator<Item = DeviceId> {
         let previous = (!wait.is_first).then(|| UpdateId { seq: id.seq - 1, ..id });
         let updates = wait.seen.updates.lasts().chain(wait.after).chain(previous).chain(wait.replaces.iter().copied());
         let missing = updates.filter(|&id| !log.heads().has(id) && !self.has_unplaced(id));
         let streams = wait.seen.base.iter().filter(|&(stream, n)| log.known(stream) < n);
-        missing.map(|id| id.writer.device).chain(streams.map(|(stream, _)| stream.0.device))
+        missing.map(|id| id.writer.device).chain(streams.map(|(stream, _)| membership.signer_of(stream)))
     }
 
     /// It leaves out the writes that have been written again, since what they said is now shown.
@@ -116,10 +145,32 @@ impl Waiting {
         stand_ins: &StandIns,
         membership: &Membership,
     ) -> Option<HeldBack> {
+        self.notice(self.held_back_waits(log), log, stand_ins, membership)
+    }
+
+    /// The same notice, of one device's writes alone.
+    pub(crate) fn held_back_from(
+        &self,
+        writer: DeviceId,
+        log: &IndexedLog,
+        stand_ins: &StandIns,
+        membership: &Membership,
+    ) -> Option<HeldBack> {
+        let waits = self.unplaced_from(writer).filter(|&(id, wait)| is_held_back(log, id, wait));
+        self.notice(waits, log, stand_ins, membership)
+    }
+
+    fn notice<'a>(
+        &self,
+        waits: impl Iterator<Item = (UpdateId, &'a Wait)>,
+        log: &IndexedLog,
+        stand_ins: &StandIns,
+        membership: &Membership,
+    ) -> Option<HeldBack> {
         let (mut writes, mut awaited) = (0, BTreeSet::new());
-        for (id, wait) in self.held_back_waits(log) {
+        for (id, wait) in waits {
             writes += u64::from(stand_ins.get(id).is_none());
-            awaited.extend(self.awaited_by(log, id, wait));
+            awaited.extend(self.awaited_by(log, membership, id, wait));
         }
         let waits_for = awaited.into_iter().take(MAX_NAMED).map(|device| membership.name(device));
         (writes > 0).then(|| HeldBack { writes, waits_for: waits_for.collect() })

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::UpdateId;
+use floodline_record::{DeviceId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use crate::bodies::{BodyStore, Bundle, Provenance};
@@ -138,6 +138,12 @@ impl Waiting {
 
     pub(super) fn unplaced(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
         self.writes.iter().filter(|(_, wait)| wait.position.is_none()).map(|(&id, wait)| (id, wait))
+    }
+
+    pub(super) fn unplaced_from(&self, device: DeviceId) -> impl Iterator<Item = (UpdateId, &Wait)> {
+        let from = self.writes.range(UpdateId { writer: Writer { device, incarnation: 0 }, seq: 0 }..);
+        let its = from.take_while(move |(id, _)| id.writer.device == device);
+        its.filter(|(_, wait)| wait.position.is_none()).map(|(&id, wait)| (id, wait))
     }
 
     pub fn unplaced_ids(&self) -> impl Iterator<Item = UpdateId> {

@@ -57,10 +57,6 @@ fn length(span: Span) -> Option<usize> {
 }
 
 impl Draft {
-    fn publisher(&self) -> DeviceId {
-        self.span.stream.0.device
-    }
-
     fn is_well_formed(&self) -> bool {
         let count = length(self.span).filter(|&count| count <= MAX_PACKED);
         count.is_some()
@@ -68,8 +64,9 @@ impl Draft {
             && self.cut.iter().map(|&span| length(span)).sum::<Option<usize>>() == count
     }
 
-    pub fn is_certified(&self, membership: &Membership) -> bool {
-        membership.map.as_ref().is_some_and(|map| map.is_certified(self.publisher(), self.district))
+    /// Nothing, unless the map certifies the stream's owner as a publisher of the draft's district.
+    pub fn publisher(&self, membership: &Membership) -> Option<DeviceId> {
+        membership.map.as_ref()?.district(self.district)?.publisher_numbered(self.span.stream.0.device)
     }
 
     pub fn hash(&self, packed: &[u8]) -> EditionHash {
@@ -112,13 +109,11 @@ impl Sealed {
     fn verify_signers(&self, membership: &Membership) -> Result<(), Fault> {
         let (draft, imprint) = self.draft().zip(self.imprint.0.as_ref()).ok_or(Fault::Garbled)?;
         let hash = draft.hash(&self.packed);
-        self.proof.verify_positions(membership, self.span.end(), Chain::of(&(hash, imprint.witness)))?;
-        membership.verify(imprint.witness, WITNESS, &hash, &imprint.countersignature)?;
-        if !may_witness(membership, imprint.witness, draft.publisher()) {
-            return Err(Fault::Forged);
-        }
         // The map that certifies it may still be on its way.
-        if draft.is_certified(membership) { Ok(()) } else { Err(Fault::UnknownSigner) }
+        let publisher = draft.publisher(membership).ok_or(Fault::UnknownSigner)?;
+        self.proof.verify_positions_by(publisher, membership, self.span.end(), Chain::of(&(hash, imprint.witness)))?;
+        membership.verify(imprint.witness, WITNESS, &hash, &imprint.countersignature)?;
+        if may_witness(membership, imprint.witness, publisher) { Ok(()) } else { Err(Fault::Forged) }
     }
 
     /// Opens an edition from a peer. Nothing is decoded until both signatures have passed.

@@ -80,7 +80,17 @@ impl Proof<Chain> {
     }
 
     pub fn verify_positions(&self, membership: &Membership, last: Position, head: Chain) -> Result<(), Fault> {
-        membership.verify(last.stream.0.device, PLACE, &encode(&(last, head)), &self.signature)
+        self.verify_positions_by(last.stream.0.device, membership, last, head)
+    }
+
+    pub fn verify_positions_by(
+        &self,
+        signer: DeviceId,
+        membership: &Membership,
+        last: Position,
+        head: Chain,
+    ) -> Result<(), Fault> {
+        membership.verify(signer, PLACE, &encode(&(last, head)), &self.signature)
     }
 }
 

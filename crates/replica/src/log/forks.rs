@@ -95,11 +95,12 @@ pub(crate) fn check_continuity(
         return;
     }
     let previous = Position { stream: span.stream, n: span.first - 1 };
+    let signer = membership.signer_of(span.stream);
     // The hub's signature on that entry is over the hash that this segment must start from.
     if let Some(earlier) = log.proof_at(disk, previous)
-        && earlier.verify_positions(membership, previous, proof.before) == Err(Fault::Forged)
+        && earlier.verify_positions_by(signer, membership, previous, proof.before) == Err(Fault::Forged)
     {
-        note_fork(disk, span.stream.0.device, &[]);
+        note_fork(disk, signer, &[]);
     }
 }
 

@@ -115,7 +115,8 @@ impl IndexedLog {
     ) -> Result<Growth, Fault> {
         assert!(self.log.admits(segment.span, &segment.needs), "a slice came before its dependencies");
         let new = self.log.add_segment(&mut *cx.disk, segment, bytes, Some(membership))?;
-        let edition_of = membership.first_district(segment.span.stream.0.device).filter(|_| !segment.cut.is_empty());
+        let edition_of =
+            membership.first_district(membership.signer_of(segment.span.stream)).filter(|_| !segment.cut.is_empty());
         let placed = segment.camp_positions().zip(&segment.updates);
         let persons = placed.filter_map(|(position, update)| placed_person(position, update)).collect();
         Ok(Growth { edition_of, persons, ..self.merge(cx, new.into_iter().cloned().collect()) })

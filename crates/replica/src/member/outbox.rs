@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use floodline_api::HeldBack;
 use floodline_disk::{Disk, Table};
 use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
@@ -80,6 +81,8 @@ pub(crate) struct Outbox {
     pub chain: PreviousHash,
     pub parity: Parity,
     pub backlog: Backlog,
+    /// What the present hub last said of the writes that it cannot place yet.
+    pub held_back: Option<HeldBack>,
     writes: BTreeMap<UpdateId, Own>,
     /// Writes whose bodies may be on two disks only, but whose summaries are known to be on three with all their past.
     pub anchored: HighWaterMarks,
@@ -356,6 +359,7 @@ impl Outbox {
     /// Starts afresh with another hub. Returns the writes that some hub has placed before.
     pub fn change_hub(&mut self, now: Millis) -> Vec<Awaited> {
         self.unanswered.clear();
+        self.held_back = None;
         self.backlog.change_hub(now);
         let unplaced =
             self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled && own.mark.position.is_none());
@@ -410,6 +414,7 @@ impl Outbox {
         if let Some(own) = self.writes.get(&id).filter(|_| position.is_some()) {
             self.unplaced.remove(&own.number);
             self.parity.uncover(disk, own.number);
+            self.held_back.take_if(|_| self.unplaced.is_empty());
         }
         if let Some(own) = self.writes.get_mut(&id).filter(|own| position.is_some() && own.mark.position != position) {
             (own.mark.position, own.placed) = (position, now);
@@ -429,6 +434,7 @@ impl Outbox {
         self.unplaced.remove(&own.number);
         self.parity.uncover(disk, own.number);
         self.backlog.remove(own.number);
+        self.held_back.take_if(|_| self.unplaced.is_empty());
         let further = std::mem::replace(&mut own.mark.standing, standing).stage() < standing.stage();
         disk.save(Table::State, &mark_key(own.number), &own.mark);
         if standing == Standing::Settled && (included.has(id) || own.number < self.write_cursor.salvaged) {

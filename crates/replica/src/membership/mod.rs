@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use floodline_fleet::{
     CampId, Certificate, Claims, DistrictId, Enrolment, Fleet, PublicKey, Role, Signature, SignedMap, are_alike,
-    is_good_name, later_camp_number, letters,
+    edition_alias, is_good_name, later_camp_number, later_camp_numbers, letters,
 };
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::Checks;
 use crate::link::fault::Fault;
 use crate::membership::rulings::{Annulment, Ruled, Ruling, Verdicts};
+use crate::version::Stream;
 
 /// Where one flood could take everything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -190,7 +191,7 @@ impl Membership {
         let Some(&Claims { camp: Some(camp), role, .. }) = self.get(author).filter(|_| is_good_name(&name)) else {
             return false;
         };
-        if later_camp_number(&name) == camp {
+        if later_camp_numbers(&name).contains(&camp) {
             self.announced_camps.entry(camp).or_insert(name);
             return false;
         }
@@ -253,6 +254,13 @@ impl Membership {
     /// The device's district on the map. It may since have joined another.
     pub fn first_district(&self, device: DeviceId) -> Option<DistrictId> {
         self.map.as_ref()?.first_district(self.get(device)?)
+    }
+
+    /// The hub of a camp's stream, or the publisher of a stream of editions.
+    pub fn signer_of(&self, stream: Stream) -> DeviceId {
+        let number = stream.0.device;
+        let mut districts = self.map.iter().filter(|_| edition_alias(number) == number).flat_map(|map| &map.districts);
+        districts.find_map(|district| district.publisher_numbered(number)).unwrap_or(number)
     }
 
     /// The shelters that are not lost.

@@ -92,10 +92,10 @@ enum Piece {
 
 impl Piece {
     /// The device whose signature is on the outside of it.
-    fn signer(&self) -> Option<DeviceId> {
+    fn signer(&self, membership: &Membership) -> Option<DeviceId> {
         match self {
             Self::Notice(notice) => Some(notice.pin.1),
-            Self::Segment(span, _) | Self::Bundle(BodyRange { span, .. }, _) => Some(span.stream.0.device),
+            Self::Segment(span, _) | Self::Bundle(BodyRange { span, .. }, _) => Some(membership.signer_of(span.stream)),
             Self::Write(handed) => Some(handed.write.update.id.writer.device),
             Self::Body(..) => None,
         }
@@ -254,7 +254,7 @@ fn is_from_revoked(log: &IndexedLog, membership: &Membership, piece: &Piece) -> 
         Piece::Bundle(body_range, _) if log.vector().has(body_range.span) => false,
         // It has the coordinator's own signature.
         Piece::Notice(notice) if matches!(notice.pin.0, Topic::Ruling(Ruling::Annulled(_))) => false,
-        _ => piece.signer().is_some_and(|signer| membership.is_revoked(signer)),
+        _ => piece.signer(membership).is_some_and(|signer| membership.is_revoked(signer)),
     }
 }
 

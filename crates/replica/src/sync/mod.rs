@@ -554,9 +554,10 @@ impl Replica {
             }
             SyncMessage::Base(base, holes, cuts) => self.take_base(id, Base::with_cuts((*base, cuts)), &holes)?,
             SyncMessage::Draft(draft) => {
-                let (publisher, secret) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, &self.enrolment.secret);
+                let publisher = self.links.peer(id).ok_or(Fault::OutOfTurn)?.device;
+                let me = (self.me.device, &self.enrolment.secret);
                 let signature =
-                    editions::countersign(&*self.cx.disk, &self.log, &self.membership, secret, publisher, &draft);
+                    editions::countersign(&mut *self.cx.disk, &self.log, &self.membership, me, publisher, &draft);
                 self.send(id, SyncMessage::Countersigned(signature));
             }
             SyncMessage::Countersigned(signature) => {
