@@ -1,0 +1,25 @@
+# The standby publishes the summary, and the ask must find the text in that district.
+camp a4 s6
+camp a1 s0 h0 h1 h2  # The last is no keeper.
+camp a2 s1
+camp a3 s2
+camp b1 s3 h3 h4
+camp b2 s4
+camp b3 s5
+alone t0 t1 t2
+district north a1 a2 a3 t0
+district south b1 b2 b3 t1
+border t2
+route t0 a1 a2 a3
+route t1 b1 b2 b3
+route t2 a1 b1
+district north a4
+publishers s0 s1 s2
+route t0 a2 a3 a4
+route t2 a2 b1
+wait 1m
+lose s0
+create s2 note sighting name=Ana_Ruiz text=~900
+wait 1m
+fetch s5 note
+heal 11d
