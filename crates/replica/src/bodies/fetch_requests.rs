@@ -155,6 +155,7 @@ impl Replica {
                 continue;
             };
             let mut lacking = record.bodies();
+            lacking.keys().for_each(|&body| self.pushes.keep(&mut self.cx, body));
             lacking.retain(|&id, &mut digest| self.bodies().get(id, digest).is_none());
             fulfilled.extend((lacking.is_empty() && record.origin.is_some()).then_some(id));
             bodies.extend(lacking);

@@ -117,6 +117,8 @@ impl Replica {
                     |record: &Record| record.bodies().keys().any(|id| !bodies.contains_key(id) && !except.contains(id));
                 if *fetch && record.as_ref().is_none_or(|record| record.origin.is_none() || lacks(record)) {
                     self.fetch_requests.request_fetch(&mut self.cx, *id);
+                } else if *fetch {
+                    bodies.keys().for_each(|&body| self.pushes.keep(&mut self.cx, body));
                 }
                 Answer::Copy { record: record.filter(|_| kept_with.is_none()).map(|record| (*id, record)), bodies }
             }

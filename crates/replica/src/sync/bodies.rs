@@ -372,8 +372,9 @@ impl Replica {
             // A bundle is checked against its segment, and pledged with it. An edition will not do for either.
             let segment = match offer.load {
                 Load::Bundle(body_range) if takes_segments && self.log.has_only_in_editions(body_range.span) => {
-                    let has_let_go = self.log.floor().has(body_range.span)
-                        && self.gossip.holders_of(&self.membership, body_range).relieve(self.me.role);
+                    let holders = self.gossip.holders_of(&self.membership, body_range);
+                    let has_let_go =
+                        self.log.floor().has(body_range.span) && holders.relieve(self.me.role) && holders.is_spread();
                     (!has_let_go && !self.is_full() && !self.body_store.held().covers(body_range))
                         .then_some(body_range.span)
                 }

@@ -226,6 +226,11 @@ impl Pushes {
         self.labels.of(id).is_some_and(|it| it.is_kept || it.is_under_way())
     }
 
+    /// Somebody here has sent for the body, so it outlasts any labels for other camps.
+    pub fn keep(&mut self, cx: &mut Context, id: UpdateId) {
+        self.labels.keep(&mut *cx.disk, id);
+    }
+
     /// Drops the labels that have expired, or all of them if room is `low`. Returns the bodies that were here only for them.
     pub fn expire(&mut self, cx: &mut Context, low: bool) -> Vec<UpdateId> {
         let by = if low { Millis(u64::MAX) } else { cx.now };

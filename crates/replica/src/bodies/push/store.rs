@@ -134,6 +134,13 @@ impl Labels {
         self.bodies.entry(id).and_modify(|addressed| addressed.position = position);
     }
 
+    pub fn keep(&mut self, disk: &mut dyn Disk, id: UpdateId) {
+        if let Some(addressed) = self.bodies.get_mut(&id).filter(|it| !it.is_kept) {
+            addressed.is_kept = true;
+            disk.save(Table::Answers, &key(id), addressed);
+        }
+    }
+
     pub fn last_change(&self) -> u64 {
         self.last_change
     }
