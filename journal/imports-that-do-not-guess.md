@@ -61,6 +61,18 @@ is a development build, so the gains in CPU are understated. CPU time and bytes 
 The cost is memory, because a sheet is now read whole. Importing 10,000 supplies peaked at 50 MB, against 37 MB. Importing 100,000
 rows a second time peaked at 755 MB while all their records were held at once. Planning 5,000 rows at a time brought that to 244 MB.
 
+### The cost of a row
+
+Two later changes, for 1,000 rows in development builds on a busy machine:
+
+| change | before | after |
+| --- | --- | --- |
+| Every row is tried as a row of headings, and now only by first words. ASCII text skips Unicode normalisation | 161 to 264 µs a guest | 81 to 104 |
+| PFIF ids are looked up, and written, 128 at a time | 267 to 412 µs and 3.8 to 4.2 KB a person | 211 to 226 µs and 2.8 KB |
+
+In release builds, against SQLite with 128 rows to a commit, guests take 15 to 24 times the CPU, and people 36 to 58 times.
+Each person is a write of its own, with two signatures, and starts a standing search.
+
 ## Size
 
 Lines without tests, when this was written:

@@ -17,7 +17,7 @@ use super::backlog::Backlog;
 use super::network::Network;
 use super::plain::{POLL, Plain, until};
 use super::uses::Uses;
-use crate::scenario::{Contact, DeviceSpec, Event, Events, Op, Recipe, words};
+use crate::scenario::{Contact, DeviceSpec, Event, Events, Op, Recipe};
 use crate::{LabError, Processes, Scenario, Settings, Time};
 
 const NOTE_LETTERS: usize = 3000;
@@ -195,7 +195,7 @@ impl Pass {
                 _ => format!("far-{}", rng.gen_range(0..far_writers)),
             };
             let text: String = (0..NOTE_LETTERS).map(|_| rng.gen_range('a'..='z')).collect();
-            let fields = [("name", words::name(rng).into()), ("text", text.into())].into_iter().collect();
+            let fields = [("name", format!("Guest {number}").into()), ("text", text.into())].into_iter().collect();
             let t = writing_starts + Time::millis(WRITING.0 / 1000 * number as i64 / (2 * sightings as i64));
             let op = Op::Create { record: format!("new {number}"), kind: Kind::Sighting, about: None, fields };
             events.push(Event { t, device, op });
