@@ -8,6 +8,7 @@ use floodline_disk::Table;
 use floodline_fleet::Role;
 
 use super::pieces::Outgoing;
+use super::rate::Rate;
 use super::turns::LOOK_AGAIN;
 use super::{Exchange, Exchanges};
 use crate::bodies::push::{Phase, PushLink, parts};
@@ -25,8 +26,6 @@ use crate::version::Span;
 use crate::{LinkId, Millis, Replica};
 
 const MAX_OFFERS: usize = 256;
-/// How much is offered ahead. More would spend a short contact on lists.
-const OFFER_BYTES: u64 = 2 << 20;
 /// What may go ahead of summaries: in any contact, and once bodies have waited several contacts for them.
 const EARLY_BYTES: u64 = 96 << 10;
 const OVERDUE_BYTES: u64 = 512 << 10;
@@ -74,6 +73,7 @@ pub(super) struct Loading {
     invited: Option<Millis>,
     expected: BTreeMap<Load, Offer>,
     pub pushing: PushLink,
+    rate: Rate,
 }
 
 impl Loading {
@@ -166,9 +166,15 @@ impl Loading {
         // Pushed bodies are ranked against bundles, so they wait until the peer has said which of those it wants.
         let pushed = self.pushing.next_batch().filter(|_| self.is_early() || self.unanswered.is_none());
         let offer = self.wanted.front().map(|&(offer, _)| offer).into_iter().chain(pushed).min_by_key(Offer::rank)?;
-        let mut coming = self.expected.values().copied().chain(self.pushing.expected());
+        let pushes = self.pushing.expected().filter(|_| !self.rate.has_room_beside_pushes());
+        let mut coming = self.expected.values().copied().chain(pushes);
         let its_turn = self.has_answered && coming.all(|coming| coming.rank() >= offer.rank());
         (its_turn || self.is_early()).then_some(offer)
+    }
+
+    /// How much to offer ahead. Small loads are not let pile up, since the peer expects only so many.
+    fn offer_bytes(&self) -> u64 {
+        if self.wanted.len() < 4 * MAX_OFFERS { self.rate } else { Rate::default() }.offer_bytes()
     }
 
     fn queued_bytes(&self) -> u64 {
@@ -259,6 +265,9 @@ impl Replica {
     }
 
     pub(super) fn offer(&mut self, id: LinkId) {
+        if let Some((exchange, link)) = self.exchanges.get_mut(&id).zip(self.links.get(&id)) {
+            exchange.loading.rate = Rate::of(link.received + link.sent, self.cx.now - link.opened);
+        }
         let (exchange, now) = (&self.exchanges[&id], self.cx.now);
         let phase = match self.links.get(&id).filter(|_| exchange.loading.is_early()) {
             // In a divided fleet a full pass delays news for whole districts, so pushed bodies get a quarter of their share.
@@ -280,7 +289,7 @@ impl Replica {
         }
         let pause = if exchange.bond == Bond::Camp { Millis(5 * OFFER_EVERY.0) } else { OFFER_EVERY };
         let running_out =
-            !early && (!loading.has_offered || (loading.more && loading.queued_bytes() < OFFER_BYTES / 4));
+            !early && (!loading.has_offered || (loading.more && loading.queued_bytes() < loading.offer_bytes() / 4));
         match loading.last_offer.map(|last| last + pause) {
             Some(_) if !running_out && !loading.stale => return,
             Some(due) if !running_out && self.cx.now < due => return self.cx.timers.set(Timer::Offer, due),
@@ -331,11 +340,12 @@ impl Replica {
 
     fn next_offers(&mut self, id: LinkId) -> Vec<Offer> {
         // With plenty queued, only what somebody is waiting for is worth looking for.
-        let queued = self.exchanges[&id].loading.queued_bytes() >= OFFER_BYTES / 4;
+        let loading = &self.exchanges[&id].loading;
+        let queued = loading.queued_bytes() >= loading.offer_bytes() / 4;
         let mut offers = if queued { self.answers_for(id) } else { self.offers_for(id, MAX_OFFERS + 1) };
         let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return Vec::new() };
         offers.retain(|offer| !loading.offered.contains(&offer.load));
-        let mut room = OFFER_BYTES.saturating_sub(loading.queued_bytes());
+        let mut room = loading.offer_bytes().saturating_sub(loading.queued_bytes());
         let fit = offers.iter().take(MAX_OFFERS).take_while(|offer| {
             let fits = room > 0 || offer.urgency <= Urgency::Asked;
             room = room.saturating_sub(offer.bytes.into());

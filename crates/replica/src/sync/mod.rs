@@ -11,6 +11,7 @@ pub(crate) mod handover;
 mod overtaking;
 mod pieces;
 pub(crate) mod placed;
+mod rate;
 mod ration;
 mod summaries;
 mod table;
