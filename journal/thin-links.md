@@ -52,3 +52,8 @@ Stop-and-wait was chosen over a sliding window because most radio modems are hal
 
 The first trial over TCP carried nothing, because both shelters broadcast their beacons on the radio's network interface.
 The end that is dialled cannot know beforehand which interface that is, so for now the operator sets `interfaces`.
+
+## A headquarters that holds everything
+
+A body stops spreading once three shelters have it, so a headquarters had to ask for most records one at a time. With `hold_everything`, a shelter tells each peer to offer every bundle that it lacks, at the lowest urgency.
+We did not have it send an ask for each missing body: asks flood a district, and their answers would take the room in passes that waiting families need. So it gets only what its own peers hold. Its cost has not been measured.

@@ -27,6 +27,10 @@ pub struct Config {
     pub interfaces: Vec<String>,
     /// The `links` of devices that a broadcast cannot reach, as `host:port`.
     pub peers: Vec<String>,
+    /// Whether this shelter takes every body that its peers hold, so that it can open those records without waiting.
+    /// It is off because bodies are most of the data, and would fill every pass. Turn it on at a headquarters that has a
+    /// good link. See journal/thin-links.md.
+    pub hold_everything: bool,
     /// Slow links to other shelters that are always up. Only a shelter may have them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub thin_links: Vec<ThinLink>,
@@ -94,6 +98,7 @@ impl Default for Config {
             discovery_port: 7352,
             interfaces: Vec::new(),
             peers: Vec::new(),
+            hold_everything: false,
             thin_links: Vec::new(),
             releases: None,
         }

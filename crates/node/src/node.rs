@@ -169,7 +169,7 @@ impl Setup {
 
         let device = Device {
             folder: store_folder,
-            options: self.options,
+            options: Options { holds_everything: config.hold_everything, ..self.options },
             surroundings,
             bell,
             clock_ahead: handle.clock_ahead.clone(),

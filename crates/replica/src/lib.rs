@@ -118,6 +118,7 @@ pub struct Replica {
     stream: Stream,
     policy: Policy,
     is_read_only: bool,
+    holds_everything: bool,
 
     cx: Context,
     /// The running time, and the host's steady clock, at this start.
@@ -232,6 +233,7 @@ impl Replica {
             log_reset: LogReset::default(),
             policy: options.policy,
             is_read_only: options.is_read_only,
+            holds_everything: options.holds_everything && me.role == floodline_fleet::Role::Shelter,
             started,
             host_started: now.steady,
             clock_saved: started,

@@ -95,3 +95,26 @@ fn a_request_is_read_whole_before_it_is_answered_even_if_its_body_is_not_needed(
         assert!(String::from_utf8_lossy(&rest).contains("HTTP/1.1 200"), "{route}");
     }
 }
+
+#[test]
+fn a_headquarters_is_given_bodies_that_are_lasting_without_it_only_if_it_asks() {
+    let mut site =
+        Site::with(&["north,shelter,North", "south,shelter,South", "east,shelter,East", "base,shelter,Base"]);
+    site.serve("north");
+    let settings = format!("discovery = false\npeers = ['{}']", site.addresses("north").links.unwrap());
+    ["south", "east", "base"].into_iter().for_each(|shelter| site.configure(shelter, &settings));
+    site.serve("south");
+    site.serve("east");
+    let notes = "She was seen at the bridge with her two sons. ".repeat(10);
+    let record = site.write("north", &format!("sighting 'Ana Ruiz' --text '{notes}'"));
+    site.run("north", &format!("stage {record} --until lasting --wait 90"));
+    let is_whole = |site: &Site| site.run("base", &format!("read {record} --json")).contains("her two sons");
+
+    site.serve("base");
+    until("it has the summary", || site.finds("base", "Ana Ruiz"));
+    assert!(!is_whole(&site));
+    site.signal("base", "TERM");
+    site.configure("base", &format!("{settings}\nhold_everything = true"));
+    site.serve("base");
+    until("it has the body", || is_whole(&site));
+}

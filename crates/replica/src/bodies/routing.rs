@@ -287,6 +287,7 @@ impl Replica {
         };
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
         let firms_up = peer.role >= Role::Truck && self.membership.has_few_shelters();
+        let wants_everything = exchange.is_some_and(|exchange| exchange.wants_everything);
         let bridged = receipts_at(&self.gossip, &self.membership, sites_beyond(&self.membership, peer, &own_reach));
         let encounter = Encounter {
             now: self.cx.now,
@@ -315,7 +316,7 @@ impl Replica {
             let known_lasting = body_range.lane == Lane::Remains || (manifest.is_lasting && !firms_up);
             let spreads = manifest.spreads(body_range)
                 && (peer.role != Role::Handheld || is_due_at(self.cx.now, &bridged, body_range, manifest));
-            let spreads = spreads && self.districts.spreads_to(peer, manifest);
+            let spreads = wants_everything || (spreads && self.districts.spreads_to(peer, manifest));
             if (known_lasting && !spreads) || theirs.is_some_and(|theirs| theirs.covers(body_range)) {
                 continue;
             }
@@ -337,7 +338,8 @@ impl Replica {
             let (urgency, age) = match case {
                 Some(case) if case.holders.standing() < crate::custody::Standing::Settled => {
                     // A camp's other laptop may have the record's create, and an absent shelter can put lasting off for good.
-                    let next_door = (spreads && peer.bond == Bond::Camp).then_some(Urgency::Spread);
+                    let next_door =
+                        (wants_everything || (spreads && peer.bond == Bond::Camp)).then_some(Urgency::Spread);
                     // A member counts only itself: its hub declines what the camp has enough of.
                     let in_camp = 1 + self.hub.members_holding(&self.membership, body_range).count();
                     let urgency = encounter.urgency(&case, in_camp, self.body_store.is_set_back(manifest));

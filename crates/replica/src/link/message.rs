@@ -235,6 +235,8 @@ pub(crate) enum SyncMessage {
     WantWhole(Span),
     /// Send me the receipts for these bundles, whichever district they are from. I have these versions of them.
     Unsettled(Vec<BodyRange>, Versions),
+    /// Offer me every bundle that I lack, even those that are lasting without me.
+    WantEverything,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

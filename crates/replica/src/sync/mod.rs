@@ -99,6 +99,8 @@ pub(crate) struct Exchange {
     class: Option<LinkClass>,
     /// The devices whose asks have gone to the peer over a thin link. They are on this side of it, so their answers stay.
     pub askers_behind: BTreeSet<DeviceId>,
+    /// The peer is a shelter that has asked for every bundle.
+    pub wants_everything: bool,
     shared: Shared,
     /// The items of the log that go to this peer.
     pub scope: Scope,
@@ -332,6 +334,7 @@ impl Replica {
             bond,
             class: self.links.class(id),
             askers_behind: BTreeSet::new(),
+            wants_everything: false,
             shared,
             scope: self.editions.scope(self.cx.now, around, &self.links, id),
             wanted_whole: None,
@@ -399,6 +402,9 @@ impl Replica {
         let omitted = follow.as_mut().and_then(|follow| self.log.abridge(follow.vector.as_mut()?, self.cx.wall));
         let answers = self.list_answers(id);
         let overdue = self.exchanges[&id].overdue;
+        if self.holds_everything && bond != Bond::Thin {
+            self.send(id, SyncMessage::WantEverything);
+        }
         self.send(
             id,
             SyncMessage::Join { follow, omitted, versions: (!same_gossip).then_some(versions), answers, overdue },
@@ -495,6 +501,10 @@ impl Replica {
                     Some(follow) => self.start_feeding(id, follow)?,
                     None => {}
                 }
+            }
+            // It comes before the peer joins, and so before any bundle has been weighed for it.
+            SyncMessage::WantEverything => {
+                exchange.wants_everything = self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
             }
             SyncMessage::Recall(versions) => {
                 exchange.their_notices = Some(versions);
