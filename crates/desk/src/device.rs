@@ -14,7 +14,6 @@ use floodline_node::Handle;
 use serde_json::Value;
 use tokio::time::Instant;
 
-use crate::Desk;
 use crate::cases::history;
 use crate::cases::notices::Reader;
 use crate::problem::{Outcome, Problem};
@@ -33,7 +32,7 @@ const LOOK_DOWN_TO: f32 = 0.55;
 const MAX_NAME_CHARS: usize = 256;
 
 /// The last list of marks that the device gave, with its version, so that it need not be sent again.
-pub type KnownMarks = Arc<Mutex<Option<(u32, Arc<Vec<MarkedEntry>>)>>>;
+type KnownMarks = Arc<Mutex<Option<(u32, Arc<Vec<MarkedEntry>>)>>>;
 
 /// The lists of a reply of `Marks`.
 #[derive(Default, PartialEq)]
@@ -73,13 +72,13 @@ macro_rules! ask {
 }
 
 impl Device {
-    pub(crate) fn new(desk: &Desk) -> Self {
-        Self {
-            handle: desk.handle.clone(),
-            session: Arc::default(),
-            known_marks: desk.known_marks.clone(),
-            author: None,
-        }
+    pub(crate) fn new(handle: Handle) -> Self {
+        Self { handle, session: Arc::default(), known_marks: Arc::default(), author: None }
+    }
+
+    /// The same device, for somebody who has been shown nothing yet.
+    pub(crate) fn new_session(&self) -> Self {
+        Self { session: Arc::default(), author: None, ..self.clone() }
     }
 
     pub fn session(&self) -> MutexGuard<'_, Option<Session>> {

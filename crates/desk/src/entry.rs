@@ -14,13 +14,11 @@ use serde_json::{Value, json};
 
 use crate::age::Age;
 use crate::appearance::{Appearance, is_unaccompanied};
-use crate::device::Device;
 use crate::fields::{distinct, is_disputed, text};
 use crate::imported::{
     AS_FILED, BORN, FOREIGN_REST, FOREIGN_SEEN, Imported, NEWS, as_last_imported, has_copied_expiry, imports_of,
     is_from_a_superseded_import,
 };
-use crate::problem::{Outcome, Problem};
 use crate::seen::{CLOCKS_AGREE_WITHIN_S, Seen};
 
 /// The time, in RFC 3339, after which a record is hidden.
@@ -425,18 +423,6 @@ impl Entry {
         ids.filter_map(|id| Self::new(id, view, now)).collect()
     }
 
-    pub async fn read(device: &Device, id: &EntryId, now: i64) -> Outcome<Option<Self>> {
-        Ok(device.read(id.record).await?.and_then(|view| Self::new(id.clone(), &view, now)))
-    }
-
-    /// With the record that it is in, for a page that can do nothing without it.
-    pub async fn open(device: &Device, id: &EntryId) -> Outcome<(RecordView, Self)> {
-        let view = device.read(id.record).await?.ok_or_else(Problem::not_here)?;
-        let entry = Self::new(id.clone(), &view, device.now()).ok_or_else(Problem::not_here)?;
-        let shown = crate::people::without_hidden_notes(device, vec![entry]).await?.pop();
-        Ok((view, shown.ok_or_else(Problem::not_here)?))
-    }
-
     /// A sighting may have no name, and neither has a record whose create is still on its way.
     pub fn title(&self) -> String {
         if self.name.is_empty() { say!("person.name_unknown") } else { self.name.clone() }
@@ -473,7 +459,7 @@ impl Entry {
 
     /// Stands for what it says has become of its person, for comparing with what it or another said.
     pub fn news(&self) -> String {
-        crate::fingerprint([&*self.statuses.join(OR), &self.place.name])
+        crate::ids::fingerprint([&*self.statuses.join(OR), &self.place.name])
     }
 
     /// Whether any of its concurrent statuses is this one.

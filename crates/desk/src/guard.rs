@@ -9,10 +9,10 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use floodline_api::{SESSION_HEADER, Session};
 
-use crate::device::Device;
 use crate::problem::{Outcome, Problem};
+use crate::staff;
+use crate::state::Desk;
 use crate::visit::{KEY_PREFIX, LOCKED, SEEN, Visit};
-use crate::{Desk, staff};
 
 /// No script or style but our own files, and no framing: even markup that slipped through could do nothing.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
@@ -74,7 +74,7 @@ pub async fn admit(
     next: Next,
 ) -> Response {
     let (method, headers, address) = (request.method().clone(), request.headers().clone(), peer.ip().to_canonical());
-    let device = Device::new(&desk);
+    let device = desk.device.new_session();
     let (is_local, uri) = (is_local(address, &headers), request.uri().clone());
     let has_own_name = is_own_name(text(&headers, header::HOST));
     let mut visit = Visit { desk, device, staff: None, token: None, address, is_local, has_own_name, uri };

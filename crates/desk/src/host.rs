@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use floodline_node::{Config, Folder};
 
-use crate::Drives;
+use crate::drives::Drives;
 
 pub struct Host {
     pub folder: Folder,

@@ -157,7 +157,7 @@ pub fn has_copied_expiry(view: &RecordView) -> bool {
 
 /// The `IMPORT_KEY` of the person or the note with this id.
 pub fn import_key(is_note: bool, id: &str) -> String {
-    crate::fingerprint([if is_note { "note" } else { "person" }, id])
+    crate::ids::fingerprint([if is_note { "note" } else { "person" }, id])
 }
 
 /// Whether an import wrote this value while a shelter that had not heard of it imported a later version.

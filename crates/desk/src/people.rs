@@ -11,7 +11,7 @@ use crate::entry::{Entry, EntryId, Link, SAME, Source, Verdict, check_in_note};
 use crate::fields::setting;
 use crate::imported::Imported;
 use crate::news::Person;
-use crate::problem::Outcome;
+use crate::problem::{Outcome, Problem};
 
 /// A match is offered to a volunteer with ages this far apart, since a responder can only guess at one.
 pub const YEARS_OUT_FOR_A_STRANGER: u32 = 12;
@@ -310,7 +310,7 @@ pub async fn link(
 ) -> Outcome<Written> {
     keep_check_in(device, one).await?;
     let field = one.mark(&format!("{SAME}{other}"));
-    let key = crate::fingerprint([key, &one.record.to_string(), &field]);
+    let key = crate::ids::fingerprint([key, &one.record.to_string(), &field]);
     device.edit(one.record, setting(field, same), seen.to_vec(), key).await
 }
 
@@ -320,8 +320,22 @@ pub async fn keep_check_in(device: &Device, entry: &EntryId) -> Outcome<()> {
         && let Some(view) = device.read(entry.record).await?
         && let Some((field, check_in)) = check_in_note(&view, entry)
     {
-        let key = crate::fingerprint([&*entry.to_string(), &check_in.by.to_string()]);
+        let key = crate::ids::fingerprint([&*entry.to_string(), &check_in.by.to_string()]);
         device.edit(entry.record, setting(field, serde_json::json!(check_in)), Vec::new(), key).await?;
     }
     Ok(())
+}
+
+impl Entry {
+    pub async fn read(device: &Device, id: &EntryId, now: i64) -> Outcome<Option<Self>> {
+        Ok(device.read(id.record).await?.and_then(|view| Self::new(id.clone(), &view, now)))
+    }
+
+    /// With the record that it is in, for a page that can do nothing without it.
+    pub async fn open(device: &Device, id: &EntryId) -> Outcome<(RecordView, Self)> {
+        let view = device.read(id.record).await?.ok_or_else(Problem::not_here)?;
+        let entry = Self::new(id.clone(), &view, device.now()).ok_or_else(Problem::not_here)?;
+        let shown = without_hidden_notes(device, vec![entry]).await?.pop();
+        Ok((view, shown.ok_or_else(Problem::not_here)?))
+    }
 }

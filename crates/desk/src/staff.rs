@@ -5,8 +5,8 @@ use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 
 use crate::device::Device;
+use crate::ids::{fingerprint, random_text};
 use crate::problem::{Outcome, Problem};
-use crate::{Desk, fingerprint, random_text};
 
 pub const MIN_PASSWORD: usize = 8;
 const MAX_NAME: usize = 60;
@@ -43,8 +43,12 @@ fn sign_in_key(token: &str) -> String {
     format!("{SIGN_IN}{}", fingerprint([token]))
 }
 
-async fn hash(desk: &Desk, password: &str, salt: &str) -> [u8; 32] {
-    let _turn = desk.hashing.lock().await;
+/// Held while a password is hashed, which takes much of a handheld's memory.
+#[derive(Default)]
+pub struct Hashing(tokio::sync::Mutex<()>);
+
+async fn hash(hashing: &Hashing, password: &str, salt: &str) -> [u8; 32] {
+    let _turn = hashing.0.lock().await;
     let (password, salt) = (password.to_owned(), format!("floodline {salt}"));
     let work = tokio::task::spawn_blocking(move || {
         // Little memory and more passes, so that it fits in a handheld.
@@ -67,7 +71,7 @@ pub async fn is_new_desk(device: &Device) -> Outcome<bool> {
 }
 
 /// For someone who has an account, this sets a new password and signs them out everywhere.
-pub async fn add(desk: &Desk, device: &Device, name: &str, password: &str) -> Outcome<()> {
+pub async fn add(hashing: &Hashing, device: &Device, name: &str, password: &str) -> Outcome<()> {
     if !(1..=MAX_NAME).contains(&name.chars().count()) {
         return Err(Problem::invalid(say!("problem.required", field = say!("field.staff_name"))));
     }
@@ -75,7 +79,7 @@ pub async fn add(desk: &Desk, device: &Device, name: &str, password: &str) -> Ou
         return Err(Problem::invalid(say!("staff.too_short", least = MIN_PASSWORD)));
     }
     let salt = random_text();
-    let account = Account { name: name.into(), hash: hash(desk, password, &salt).await, salt };
+    let account = Account { name: name.into(), hash: hash(hashing, password, &salt).await, salt };
     replace(device, name, Some(account)).await
 }
 
@@ -101,18 +105,18 @@ async fn replace(device: &Device, name: &str, account: Option<Account>) -> Outco
 }
 
 /// Gives the account's name as it was spelt when it was made.
-pub async fn check_password(desk: &Desk, device: &Device, name: &str, password: &str) -> Outcome<String> {
+pub async fn check_password(hashing: &Hashing, device: &Device, name: &str, password: &str) -> Outcome<String> {
     let key = account_key(name);
     let account: Account = device.rows(move |rows| Ok(rows.get(&key).unwrap_or_default())).await?;
-    if blake3::Hash::from(hash(desk, password, &account.salt).await) != account.hash {
+    if blake3::Hash::from(hash(hashing, password, &account.salt).await) != account.hash {
         return Err(Problem::new(StatusCode::UNAUTHORIZED, say!("staff.wrong")));
     }
     Ok(account.name)
 }
 
 /// Gives the token for the browser to keep.
-pub async fn sign_in(desk: &Desk, device: &Device, name: &str, password: &str) -> Outcome<String> {
-    let name = check_password(desk, device, name, password).await?;
+pub async fn sign_in(hashing: &Hashing, device: &Device, name: &str, password: &str) -> Outcome<String> {
+    let name = check_password(hashing, device, name, password).await?;
     let token = random_text();
     let key = sign_in_key(&token);
     let work = device.rows(move |rows| {

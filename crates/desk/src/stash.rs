@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::{fingerprint, random_text};
+use crate::ids::{fingerprint, random_text};
 
 /// The name of the token in an address.
 pub const TOKEN: &str = "s";

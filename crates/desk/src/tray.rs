@@ -11,7 +11,7 @@ use floodline_api::Kind;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::fingerprint;
+use crate::ids::fingerprint;
 use crate::problem::{Outcome, Problem};
 use crate::rows::Rows;
 

@@ -14,8 +14,9 @@ use percent_encoding::percent_decode_str;
 
 use crate::address::escaped;
 use crate::device::Device;
+use crate::ids::fingerprint;
 use crate::problem::Problem;
-use crate::{Admission, Desk, fingerprint};
+use crate::state::{Admission, Desk};
 
 /// The cookie that holds the session of a browser's staff.
 pub const SEEN: &str = "seen";

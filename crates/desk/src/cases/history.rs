@@ -11,7 +11,7 @@ use serde_json::Value;
 use super::marks;
 use super::notices::{MESSAGE, READ};
 use crate::fields::text;
-use crate::fingerprint;
+use crate::ids::fingerprint;
 
 /// Followed by a part of the write's key: a list of the member of staff, what they did, and the fields that they changed.
 pub const HISTORY: &str = "history/";

@@ -17,7 +17,7 @@ use super::notices::{Notice, concerns};
 use crate::device::Device;
 use crate::entry::has_expired;
 use crate::problem::Outcome;
-use crate::{Desk, sent};
+use crate::sent;
 
 /// How often a phone looks, and how soon a look that failed is made again.
 const LOOK_EVERY: Duration = Duration::from_secs(20);
@@ -54,7 +54,8 @@ impl Inbox {
 }
 
 struct Collector {
-    desk: Arc<Desk>,
+    device: Device,
+    inbox: Arc<Inbox>,
     changed: BTreeSet<RecordId>,
     /// Changes may have been missed.
     must_read_all: bool,
@@ -62,11 +63,11 @@ struct Collector {
 }
 
 /// Runs until the device stops.
-pub async fn collect(desk: Arc<Desk>) {
-    let handle = desk.handle.clone();
+pub async fn collect(device: Device, inbox: Arc<Inbox>) {
+    let handle = device.handle.clone();
     let (mut feed, mut looks) = (handle.follow_changes(), interval(LOOK_EVERY));
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut collector = Collector { desk, changed: BTreeSet::new(), must_read_all: true, stored: Vec::new() };
+    let mut collector = Collector { device, inbox, changed: BTreeSet::new(), must_read_all: true, stored: Vec::new() };
     loop {
         let is_routine = tokio::select! {
             biased;
@@ -102,7 +103,7 @@ impl Collector {
     }
 
     async fn look(&mut self, is_routine: bool) -> Outcome<()> {
-        let (device, inbox) = (&Device::new(&self.desk), &self.desk.inbox);
+        let (device, inbox) = (&self.device.new_session(), &self.inbox);
         let is_shelter = device.handle.claims().role == Role::Shelter;
         if is_routine && self.must_read_all {
             self.stored = device.rows(|rows| Ok(rows.get(ROW).unwrap_or_default())).await?;

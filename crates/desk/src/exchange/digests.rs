@@ -4,7 +4,7 @@ use floodline_api::RecordView;
 use serde_json::Value;
 
 use crate::fields::text;
-use crate::fingerprint;
+use crate::ids::fingerprint;
 
 /// A cell this short stands for itself. Any other has a longer digest.
 const MAX_PLAIN_BYTES: usize = 8;

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::{ROWS_AHEAD, Subject, pfif_out, sheets};
-use crate::Desk;
 use crate::device::{Device, Gaps};
 use crate::problem::{Outcome, Problem};
 
@@ -110,7 +109,7 @@ impl Download {
 }
 
 /// A failure breaks the download off, so that half a file is not taken for a whole one.
-pub(crate) async fn export(desk: Arc<Desk>, device: Device, subject: Subject, ticket: String) -> Outcome<Body> {
+pub(crate) async fn export(exports: Arc<Exports>, device: Device, subject: Subject, ticket: String) -> Outcome<Body> {
     let (sender, mut pieces) = mpsc::channel(ROWS_AHEAD);
     tokio::spawn(async move {
         let mut download = Download::new(sender);
@@ -123,7 +122,7 @@ pub(crate) async fn export(desk: Arc<Desk>, device: Device, subject: Subject, ti
             download.lacks = vec![say!("exchange.broken_off", reason = problem)];
             let _ = download.pieces.send(Err(problem)).await;
         }
-        let mut exports = desk.exports.all();
+        let mut exports = exports.all();
         exports.push_front((
             ticket,
             Exported { lacks: download.lacks, withheld: download.withheld, session: device.session().clone() },

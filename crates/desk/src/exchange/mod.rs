@@ -27,7 +27,6 @@ pub use self::download::Exported;
 pub(crate) use self::download::{Exports, export};
 pub use self::sheets::Layout;
 pub(crate) use self::sheets::{IMPORTED, Options, Twins};
-use crate::Desk;
 use crate::device::Device;
 use crate::problem::{Outcome, Problem};
 
@@ -117,7 +116,7 @@ enum Parsed<T> {
 type Parser<T> = fn(&mut dyn BufRead, &mut dyn FnMut(Parsed<T>) -> bool) -> Outcome<()>;
 
 struct Import {
-    desk: Arc<Desk>,
+    latest: LatestImport,
     device: Device,
     dry_run: bool,
     now: i64,
@@ -125,11 +124,11 @@ struct Import {
 
 impl Import {
     fn progress(&self) -> MutexGuard<'_, Progress> {
-        progress(&self.desk)
+        self.latest.progress()
     }
 
     fn remark(&self, line: u64, reason: String) {
-        remark(&self.desk, line, reason);
+        remark(&self.latest, line, reason);
     }
 
     fn list_addition(&self, line: u64, reason: String) {
@@ -159,9 +158,9 @@ impl Import {
 
     /// Reads a file as PFIF if it is XML, and otherwise as a sheet.
     async fn read(&self, subject: Subject, options: Options, body: Body) -> Outcome<()> {
-        let desk = self.desk.clone();
+        let latest = self.latest.clone();
         let chunks = upload::bounded(body.into_data_stream(), upload::LIMITS);
-        let mut chunks = Box::pin(chunks.inspect_ok(move |chunk| progress(&desk).bytes_read += chunk.len() as u64));
+        let mut chunks = Box::pin(chunks.inspect_ok(move |chunk| latest.progress().bytes_read += chunk.len() as u64));
         let (mut file, mut is_xml) = (Vec::new(), None);
         while let Some(chunk) = chunks.try_next().await.map_err(|error| Problem::invalid(error.to_string()))? {
             // A file that is too large is still read to its end, because a browser reads no answer until it has sent it all.
@@ -184,13 +183,13 @@ impl Import {
         parse: Parser<T>,
     ) -> mpsc::Receiver<Outcome<T>> {
         let mut file = BufReader::new(SyncIoBridge::new(StreamReader::new(chunks)));
-        let ((sender, rows), desk) = (mpsc::channel(ROWS_AHEAD), self.desk.clone());
+        let ((sender, rows), latest) = (mpsc::channel(ROWS_AHEAD), self.latest.clone());
         tokio::task::spawn_blocking(move || {
             let parsed = parse(&mut file, &mut |parsed| match parsed {
                 Parsed::Row(row) => sender.blocking_send(Ok(row)).is_ok(),
                 Parsed::Remark(..) if sender.is_closed() => false,
                 Parsed::Remark(line, reason) => {
-                    remark(&desk, line, reason);
+                    remark(&latest, line, reason);
                     true
                 }
             });
@@ -214,8 +213,8 @@ fn stopped_at(line: u64, reason: impl std::fmt::Display) -> Problem {
     Problem::new(StatusCode::BAD_REQUEST, say!("exchange.stopped_at", line = line, reason = reason))
 }
 
-fn remark(desk: &Desk, line: u64, reason: String) {
-    let remarks = &mut progress(desk).remarks;
+fn remark(latest: &LatestImport, line: u64, reason: String) {
+    let remarks = &mut latest.progress().remarks;
     match remarks.len() {
         ..MAX_BAD_ROWS => remarks.push(BadRow { line, reason }),
         MAX_BAD_ROWS => remarks.push(BadRow { line, reason: say!("exchange.more_remarks") }),
@@ -223,13 +222,19 @@ fn remark(desk: &Desk, line: u64, reason: String) {
     }
 }
 
-pub(crate) fn progress(desk: &Desk) -> MutexGuard<'_, Progress> {
-    desk.import.lock().unwrap_or_else(PoisonError::into_inner)
+/// The import that is under way, or else the last one.
+#[derive(Clone, Default)]
+pub(crate) struct LatestImport(Arc<std::sync::Mutex<Progress>>);
+
+impl LatestImport {
+    pub fn progress(&self) -> MutexGuard<'_, Progress> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 /// One at a time: two at once could each add what the other was about to.
 pub(crate) async fn import(
-    desk: Arc<Desk>,
+    latest: LatestImport,
     device: Device,
     subject: Subject,
     dry_run: bool,
@@ -237,11 +242,11 @@ pub(crate) async fn import(
     body: Body,
 ) -> Outcome<Progress> {
     let now = device.now();
-    match progress(&desk) {
+    match latest.progress() {
         progress if progress.running => return Err(Problem::new(StatusCode::CONFLICT, say!("exchange.one_at_a_time"))),
         mut progress => *progress = Progress { running: true, dry_run, ..Progress::default() },
     }
-    let import = Import { desk, device, dry_run, now };
+    let import = Import { latest, device, dry_run, now };
     let outcome = import.read(subject, options, body).await;
     let mut progress = import.progress();
     progress.stopped = outcome.err().map(|problem| problem.advice);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Parsed, stopped_at};
 use crate::device::Device;
 use crate::entry::{CHECKED_OUT, OR};
-use crate::fingerprint;
+use crate::ids::fingerprint;
 use crate::imported::Edition;
 use crate::problem::{Outcome, Problem};
 

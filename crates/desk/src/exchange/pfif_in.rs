@@ -17,7 +17,7 @@ use super::pfif::{Element, FOREIGN_ID, SEXES, fleet_mark, our_status, source_of,
 use super::{BATCH, Fate, Import};
 use crate::entry::{EXPIRES, SAME, SOURCE_DATE, has_expired, instant, rfc_3339};
 use crate::fields::{field, is_disputed, seen, text, values_here};
-use crate::fingerprint;
+use crate::ids::fingerprint;
 use crate::imported::{
     AS_FILED, BORN, CAME_LATER, COPY_OF, CORRECTABLE, DIGESTS, EDITION, FOREIGN_PERSON, FOREIGN_REST, FOREIGN_SEEN,
     LATEST_DATE, NEWS, REVISED, Version, import_key, imports_of, is_as_imported,

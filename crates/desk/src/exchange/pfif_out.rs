@@ -19,7 +19,7 @@ use crate::age::Age;
 use crate::device::Device;
 use crate::entry::{CHECKED_OUT, DISPUTED, EXPIRES, Entry, OR, Source, instant, rfc_3339};
 use crate::fields::{field, text};
-use crate::fingerprint;
+use crate::ids::fingerprint;
 use crate::imported::{Edition, FOREIGN_PERSON, FOREIGN_REST, Version, imports_of, is_as_imported};
 use crate::news::Person;
 use crate::people::Graph;

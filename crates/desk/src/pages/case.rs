@@ -17,7 +17,7 @@ use crate::cases::notices::{Content, MESSAGE, Notice, Signature, camp_of, is_sam
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, Source};
 use crate::fields::setting;
-use crate::fingerprint;
+use crate::ids::fingerprint;
 use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::cautions;

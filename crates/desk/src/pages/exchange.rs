@@ -15,7 +15,7 @@ use super::frame::Page;
 use super::icons::icon;
 use crate::address::Path;
 use crate::exchange::{self, BadRow, Exported, Layout, Options, Progress, Subject};
-use crate::fingerprint;
+use crate::ids::fingerprint;
 use crate::problem::{Outcome, Problem};
 use crate::visit::{Visit, Visitor};
 use crate::words::term;
@@ -69,7 +69,7 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
 
 pub async fn progress(Extension(visit): Visitor) -> Json<Progress> {
     let (bad_rows, remarks, additions, layout) = Default::default();
-    Json(Progress { bad_rows, remarks, additions, layout, ..exchange::progress(&visit.desk).clone() })
+    Json(Progress { bad_rows, remarks, additions, layout, ..visit.desk.import.progress().clone() })
 }
 
 pub async fn import(
@@ -80,7 +80,8 @@ pub async fn import(
     file: Body,
 ) -> Outcome<Response> {
     let (dry_run, options) = (visit.query().get("dry_run") == "true", options(query)?);
-    let progress = exchange::import(visit.desk, visit.device, subject, dry_run, options.clone(), file).await?;
+    let progress =
+        exchange::import(visit.desk.import.clone(), visit.device, subject, dry_run, options.clone(), file).await?;
     let wants_html = headers.get(header::ACCEPT).is_some_and(|accept| accept == "text/html");
     Ok(if wants_html { outcome(&progress, subject, &options).into_response() } else { Json(progress).into_response() })
 }
@@ -231,6 +232,6 @@ pub async fn export(Extension(visit): Visitor, Path(subject): Path<Subject>) -> 
         Subject::Rosters => ("text/csv; charset=utf-8", "attachment; filename=rosters.csv"),
         Subject::Supplies => ("text/csv; charset=utf-8", "attachment; filename=supplies.csv"),
     };
-    let body = exchange::export(visit.desk.clone(), visit.device.clone(), subject, ticket(&visit)).await?;
+    let body = exchange::export(visit.desk.exports.clone(), visit.device.clone(), subject, ticket(&visit)).await?;
     Ok(([(header::CONTENT_TYPE, kind), (header::CONTENT_DISPOSITION, file)], body))
 }

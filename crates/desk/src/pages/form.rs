@@ -11,13 +11,13 @@ use serde_json::{Value, json};
 use super::icons::icon;
 use crate::age::Age;
 use crate::entry::{FOLLOWS, WITHHELD};
+use crate::ids::{fingerprint, random_text};
 use crate::news::Person;
 use crate::photo::{self, PHOTO};
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
 use crate::visit::KEY_PREFIX;
 use crate::words::term;
-use crate::{fingerprint, random_text};
 
 /// A longer name or place would not travel with its summary.
 pub const MAX_LINE: usize = 120;

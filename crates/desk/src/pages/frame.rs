@@ -25,6 +25,7 @@ const SECTIONS: [&str; 15] = [
 ];
 /// The sections that other devices do not have.
 const AT_SHELTERS: [&str; 2] = ["tray", "devices"];
+pub const TRAY: &str = "/tray";
 /// How many sections fit along the bottom of a phone.
 const AT_HAND: usize = 4;
 
@@ -177,7 +178,7 @@ impl Visit {
                     @if section != "waiting" { (banner(&self.desk.cards)) }
                     @let unread = self.desk.inbox.count();
                     @if section != "messages" && unread > 0 { (notice("/messages", say!("case.alert", n = unread))) }
-                    @if in_tray > 0 { (notice(super::tray::ADDRESS, say!("tray.alert", n = in_tray))) }
+                    @if in_tray > 0 { (notice(TRAY, say!("tray.alert", n = in_tray))) }
                 }
             }
             div #just-sent data-live role="status" {

@@ -16,7 +16,7 @@ use crate::address::{Path, address};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, FOLLOWS, WITHHELD};
 use crate::fields::{seen, setting};
-use crate::fingerprint;
+use crate::ids::fingerprint;
 use crate::news::Person;
 use crate::people::{self, Graph, verdicts_seen};
 use crate::privacy::{self, Caution};

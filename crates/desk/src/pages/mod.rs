@@ -53,7 +53,7 @@ const MAX_PUBLIC_FORM_BYTES: usize = 16 << 10;
 
 pub fn routes() -> Router {
     let for_a_shelters_staff = Router::new()
-        .route(tray::ADDRESS, get(tray::page))
+        .route(frame::TRAY, get(tray::page))
         .route("/tray/poster", get(poster::page))
         .route("/tray/{ticket}/accept", post(tray::accept))
         .route("/tray/{ticket}/discard", post(tray::discard))
@@ -130,7 +130,7 @@ pub fn assets() -> Router {
         ("/desk.svg", "image/svg+xml", include_str!("../../assets/desk.svg")),
     ];
     files.into_iter().fold(Router::new(), |router, (path, kind, text)| {
-        let version = format!("\"{}\"", crate::fingerprint([text]));
+        let version = format!("\"{}\"", crate::ids::fingerprint([text]));
         let serve = async move |asked: HeaderMap| {
             let is_current = asked.get(header::IF_NONE_MATCH).is_some_and(|theirs| *theirs == version);
             let headers = [(header::CONTENT_TYPE, kind), (header::CACHE_CONTROL, "no-cache"), (header::ETAG, &version)];

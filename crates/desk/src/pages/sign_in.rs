@@ -89,9 +89,9 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
         }
         desk.wrong_passwords.take(visit.address)?;
         if may_make_first_account(&visit).await? {
-            staff::add(desk, device, name, password(&typed)).await?;
+            staff::add(&desk.hashing, device, name, password(&typed)).await?;
         }
-        staff::sign_in(desk, device, name, password(&typed))
+        staff::sign_in(&desk.hashing, device, name, password(&typed))
             .await
             .inspect(|_| desk.wrong_passwords.give_back(visit.address))
     };

@@ -58,7 +58,7 @@ pub async fn check_own_password(visit: &Visit, typed: &Typed) -> Outcome<()> {
     if let (Some(_), Some(name)) = (&visit.token, &visit.staff) {
         let own_password = typed.0.get(OWN_PASSWORD).map_or("", String::as_str);
         visit.desk.wrong_passwords.take(visit.address)?;
-        staff::check_password(&visit.desk, &visit.device, name, own_password).await?;
+        staff::check_password(&visit.desk.hashing, &visit.device, name, own_password).await?;
         visit.desk.wrong_passwords.give_back(visit.address);
     }
     Ok(())
@@ -66,7 +66,7 @@ pub async fn check_own_password(visit: &Visit, typed: &Typed) -> Outcome<()> {
 
 pub async fn add(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
     check_own_password(&visit, &typed).await?;
-    staff::add(&visit.desk, &visit.device, typed.get("name"), password(&typed)).await?;
+    staff::add(&visit.desk.hashing, &visit.device, typed.get("name"), password(&typed)).await?;
     Ok(Redirect::to("/staff"))
 }
 

@@ -16,10 +16,10 @@ use crate::device::Device;
 use crate::exchange::IMPORTED;
 use crate::fields::{accounts, field, is_disputed};
 use crate::problem::Outcome;
+use crate::stock::{QUANTITY, in_stock, item_key};
 use crate::visit::{Visit, Visitor};
 use crate::words::ago;
 
-const QUANTITY: &str = "quantity";
 const MOST: u32 = 100_000_000;
 const AMOUNT: Input = Input::new("amount", Shape::Number(MOST)).required();
 const INPUTS: &[Input] = &[
@@ -65,11 +65,6 @@ fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup 
             tbody { @for (_, supply) in stock { (row(supply, query)) } }
         }
     }
-}
-
-/// The lowest of a supply's counts, which differ only in a dispute.
-pub fn in_stock(supply: &RecordView) -> Option<i64> {
-    supply.values(QUANTITY).filter_map(|count| count.value.as_i64()).min()
 }
 
 /// Reads any record. An imported supply gets the quantity that the list gives it, which includes its twins' amounts.
@@ -131,11 +126,6 @@ fn new_supply(typed: &Typed) -> Markup {
 /// The page that lists a place's stock.
 fn address_of(place: &Place) -> String {
     format!("/supplies?q={}", escaped(&format!("{} {}", place.name, place.camp)))
-}
-
-/// An item's name without differences of case, accents, spacing or an English plural.
-pub fn item_key(item: &str) -> String {
-    fold(item).split(' ').map(|word| word.trim_end_matches('s').trim_end_matches('e')).collect::<Vec<_>>().join(" ")
 }
 
 /// Asks before a place is given a second count of one item, since neither count would then be its stock.

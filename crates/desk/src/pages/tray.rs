@@ -5,7 +5,7 @@ use axum::response::Redirect;
 use floodline_api::{Kind, LOOKS, PLACE, RELATIVES, SEEN_AT};
 use maud::{Markup, html};
 
-use super::frame::Page;
+use super::frame::{Page, TRAY};
 use super::icons::icon;
 use super::parts::{self, field_label, field_value};
 use super::visitors::{Language, TOLD_BY};
@@ -13,14 +13,13 @@ use super::{form, person};
 use crate::address::Path;
 use crate::entry::WITHHELD;
 use crate::fields::text;
+use crate::ids::random_text;
 use crate::problem::{Outcome, Problem};
-use crate::random_text;
 use crate::seen::Seen;
 use crate::tray::{self, Acceptance, Submission, Ticket};
 use crate::visit::Visitor;
 use crate::words::since;
 
-pub const ADDRESS: &str = "/tray";
 /// The oldest are shown, so that a new arrival does not move the buttons.
 const SHOWN: usize = 50;
 /// A phone that has more than this many waiting gets a button that discards them all.
@@ -54,7 +53,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
 fn card(ticket: &Ticket, submission: &Submission, all: &[Ticket], now: i64) -> Markup {
     let field = |name: &str| submission.fields.get(name).map(text);
     let from_sender: Vec<_> = all.iter().filter(|other| other.has_sender_of(ticket)).collect();
-    let action = |ticket: &Ticket, verb: &str, button| form::action(&format!("{ADDRESS}/{}/{verb}", ticket.0), button);
+    let action = |ticket: &Ticket, verb: &str, button| form::action(&format!("{TRAY}/{}/{verb}", ticket.0), button);
     let language = Language::of(&submission.language).text("language-name");
     html! {
         article.card.watch {
@@ -111,8 +110,8 @@ pub async fn accept(Extension(mut visit): Visitor, Path(ticket): Path<Ticket>) -
     removal.await?;
     let entry = written.record.into();
     let (what, next) = match name {
-        Some(name) if kind == Kind::Person => (say!("sent.report", name = name), ADDRESS.into()),
-        Some(name) => (say!("sent.sighting", name = name), ADDRESS.into()),
+        Some(name) if kind == Kind::Person => (say!("sent.report", name = name), TRAY.into()),
+        Some(name) => (say!("sent.sighting", name = name), TRAY.into()),
         None => person::after_unnamed_sighting(&entry),
     };
     Ok(visit.wrote(&written, entry, what, &next).await)
@@ -123,7 +122,7 @@ pub async fn discard(Extension(visit): Visitor, Path(ticket): Path<Ticket>) -> O
         // Staff must not be left to think that they have stopped something which a colleague has accepted.
         tray::get(rows, &ticket).ok_or_else(|| Problem::invalid(say!("tray.gone")))?;
         tray::remove(rows, &ticket);
-        Ok(Redirect::to(ADDRESS))
+        Ok(Redirect::to(TRAY))
     });
     removal.await
 }
@@ -131,7 +130,7 @@ pub async fn discard(Extension(visit): Visitor, Path(ticket): Path<Ticket>) -> O
 pub async fn discard_all(Extension(visit): Visitor, Path(last): Path<Ticket>) -> Outcome<Redirect> {
     let removal = visit.device.rows(move |rows| {
         tray::remove_up_to(rows, &last);
-        Ok(Redirect::to(ADDRESS))
+        Ok(Redirect::to(TRAY))
     });
     removal.await
 }

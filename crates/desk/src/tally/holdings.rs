@@ -10,8 +10,8 @@ use futures_util::future::try_join_all;
 use crate::device::Device;
 use crate::exchange::Twins;
 use crate::fields::field;
-use crate::pages::supplies::{in_stock, item_key};
 use crate::problem::Outcome;
+use crate::stock::{in_stock, item_key};
 
 /// A roster may have hundreds of guests, so few are read in one step.
 const READS_A_STEP: usize = 16;

@@ -20,7 +20,6 @@ use self::holdings::Holdings;
 pub use self::holdings::Stock;
 pub use self::reports::Fates;
 use self::reports::Reports;
-use crate::Desk;
 use crate::device::Device;
 use crate::problem::Outcome;
 
@@ -65,10 +64,10 @@ struct Asker {
 #[derive(Default)]
 pub struct Tally(OnceLock<mpsc::UnboundedSender<Asker>>);
 
-pub async fn sums(desk: &Arc<Desk>, wait: Wait) -> Outcome<Sums> {
-    let askers = desk.tally.0.get_or_init(|| {
+pub async fn sums(tally: &Tally, device: &Device, wait: Wait) -> Outcome<Sums> {
+    let askers = tally.0.get_or_init(|| {
         let (askers, asked) = mpsc::unbounded_channel();
-        desk.handle.spawn_vital(count(desk.clone(), asked));
+        device.handle.spawn_vital(count(device.new_session(), asked));
         askers
     });
     let (answer, answered) = oneshot::channel();
@@ -77,15 +76,15 @@ pub async fn sums(desk: &Arc<Desk>, wait: Wait) -> Outcome<Sums> {
 }
 
 /// Runs until the device stops.
-async fn count(desk: Arc<Desk>, mut asked: mpsc::UnboundedReceiver<Asker>) {
-    let (mut feed, mut askers) = (desk.handle.follow_changes(), Vec::new());
+async fn count(device: Device, mut asked: mpsc::UnboundedReceiver<Asker>) {
+    let (mut feed, mut askers) = (device.handle.follow_changes(), Vec::new());
     // There is none after a failure, until somebody asks again.
     let mut running: Option<Counter> = None;
     loop {
         let has_work = running.as_ref().is_some_and(|it| it.sweep.is_some() || it.is_behind());
         tokio::select! {
             biased;
-            () = desk.handle.stopped() => return,
+            () = device.handle.stopped() => return,
             Some(asker) = asked.recv() => {
                 askers.push(asker);
                 running.get_or_insert_default().refresh();
@@ -104,7 +103,7 @@ async fn count(desk: Arc<Desk>, mut asked: mpsc::UnboundedReceiver<Asker>) {
                 received => counter.take(received.as_ref().ok()),
             }
         }
-        if let Err(problem) = counter.step(&Device::new(&desk)).await {
+        if let Err(problem) = counter.step(&device.new_session()).await {
             askers.drain(..).for_each(|asker| _ = asker.answer.send(Err(problem.clone())));
             running = None;
             continue;

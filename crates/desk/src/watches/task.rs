@@ -14,8 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use super::schedule::{Schedule, Urgency};
 use super::search::{is_searched_for, stands_here};
 use super::sweep::{Progress, Sweep};
-use super::{Search, Sought, WATCH, Watch, arrivals};
-use crate::Desk;
+use super::{Cards, Search, Sought, WATCH, Watch, arrivals};
 use crate::device::Device;
 use crate::entry::Entry;
 use crate::problem::Outcome;
@@ -40,7 +39,8 @@ const MATCHED_FIELDS: [&str; 5] = ["name", "status", "age", "sex", RELATIVES];
 const READS_A_STEP: usize = 32;
 
 struct Task {
-    desk: Arc<Desk>,
+    device: Device,
+    cards: Arc<Cards>,
     is_shelter: bool,
     schedule: Schedule,
     changes: VecDeque<Change>,
@@ -64,13 +64,14 @@ struct Task {
 }
 
 /// Runs until the device stops.
-pub async fn stand(desk: Arc<Desk>) {
-    let (handle, cards) = (desk.handle.clone(), desk.cards.clone());
+pub async fn stand(device: Device, cards: Arc<Cards>) {
+    let handle = device.handle.clone();
     let (mut feed, mut asks_at) = (handle.follow_changes(), Instant::now() + ASK_ANYWAY);
     let mut looked_at = handle.now().0;
     let mut task = Task {
         is_shelter: handle.claims().role == Role::Shelter,
-        desk,
+        device,
+        cards: cards.clone(),
         schedule: Schedule::default(),
         changes: VecDeque::new(),
         is_local: BTreeMap::new(),
@@ -110,7 +111,7 @@ pub async fn stand(desk: Arc<Desk>) {
             std::mem::take(&mut task.unfinished).iter().for_each(|id| task.schedule.queue(id, Urgency::New));
         }
         // A session would outlive a repair of the disk, and nobody is here to give up one that is left ahead of it.
-        task.step(&Device::new(&task.desk)).await;
+        task.step(&task.device.new_session()).await;
         tokio::task::yield_now().await;
     }
 }
@@ -121,7 +122,7 @@ impl Task {
         match changes {
             // Such a device has few searches, and its feed does not tell of every record that it can read.
             Some(Changes::Written(_)) if !self.is_shelter => {
-                self.desk.cards.ids().iter().for_each(|id| self.schedule.queue(id, Urgency::HasNews));
+                self.cards.ids().iter().for_each(|id| self.schedule.queue(id, Urgency::HasNews));
             }
             Some(Changes::Written(changes))
                 if self.changes.len() + self.unmatched.len() + changes.len() <= MAX_CHANGES =>
@@ -177,14 +178,14 @@ impl Task {
             && !self.schedule.has_urgent_news()
             && let Some(mut sweep) = self.sweep.take()
         {
-            match sweep.step(device, &self.desk.cards, &mut self.schedule).await {
+            match sweep.step(device, &self.cards, &mut self.schedule).await {
                 Ok(Progress::Going) => self.sweep = Some(sweep),
                 Ok(Progress::Finished) => {}
                 Ok(Progress::Incomplete) | Err(_) => self.has_sweep_failed = true,
             }
             self.swept_for += began.elapsed();
         } else if let Some((id, urgency)) = self.schedule.next() {
-            let search = Search { cards: &self.desk.cards, device, id: &id };
+            let search = Search { cards: &self.cards, device, id: &id };
             let is_finished = match search.run(urgency).await {
                 Ok(interests) => {
                     let sends_for_matches = !interests.is_imported && !interests.person.names.is_empty();
@@ -243,13 +244,13 @@ impl Task {
 
     /// Makes a card for every row and every open report that stands here, and queues them all.
     async fn read_all(&mut self, device: &Device) -> Outcome<()> {
-        let cards = self.desk.cards.clone();
+        let cards = self.cards.clone();
         let read_rows = device.rows(move |rows| {
             rows.all::<Watch>(WATCH).iter().for_each(|(id, watch)| cards.follow_row(id, Some(watch)));
             Ok(())
         });
         read_rows.await?;
-        let (cards, me, schedule) = (&self.desk.cards, device.handle.claims().device, &mut self.schedule);
+        let (cards, me, schedule) = (&self.cards, device.handle.claims().device, &mut self.schedule);
         let mut unlisted = BTreeSet::from_iter(cards.ids());
         let take = |view: &RecordView| {
             let Some(report) = Entry::even_if_expired(view.id.into(), view, device.now()) else { return };

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::{Index, IndexMut};
 
-use crate::fingerprint;
+use crate::ids::fingerprint;
 
 /// New ones go last, because their digests are stored in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

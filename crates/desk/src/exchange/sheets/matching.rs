@@ -14,7 +14,7 @@ use super::rows::Row;
 use super::stored::Stored;
 use super::twins::Twins;
 use super::{Context, Namesakes};
-use crate::fingerprint;
+use crate::ids::fingerprint;
 
 /// Of the rows in one file that have the same name and age, this many are known again by their field's name alone.
 const NAMESAKES_KNOWN_BY_FIELD: usize = 4;

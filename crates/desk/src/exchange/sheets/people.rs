@@ -14,7 +14,7 @@ use crate::entry::rfc_3339;
 use crate::exchange::Fate;
 use crate::exchange::pfif::{Element, our_status};
 use crate::fields::{field, seen, text, values_here};
-use crate::fingerprint;
+use crate::ids::fingerprint;
 use crate::problem::{Outcome, Problem};
 
 /// The desk's statuses, and what sheets call them. "Found" does not say whether somebody is alive, so it is not here.

@@ -10,8 +10,9 @@ use super::cells::Cell::*;
 use super::cells::{Cells, Digests, Version, digest};
 use super::columns::ARRIVED;
 use super::wording;
+use crate::age;
 use crate::entry::NOTES;
-use crate::{age, fingerprint};
+use crate::ids::fingerprint;
 
 /// Lists of what a cell may say, with bars between the texts.
 const YES: &str = "yes|y|true|1|x|si|sí|oui";

@@ -15,7 +15,6 @@ use floodline_api::{Coordinates, Locate, Overview};
 use floodline_fleet::Role;
 use maud::{Markup, html};
 
-pub use self::plan::Plans;
 use super::form::{self, Typed};
 use super::frame::Page;
 use crate::address::Path;

@@ -1,64 +1,24 @@
 //! The ferry planner's page, and its exports.
 
-use std::collections::VecDeque;
 use std::str::FromStr;
-use std::sync::Arc;
 
 use axum::Extension;
 use axum::response::Response;
 use floodline_ferry::export::{clock, routes_gpx, timetable_csv};
-use floodline_ferry::{Network, Plan, PlanError, Route, Spare};
+use floodline_ferry::{Network, Plan, Route, Spare};
 use maud::{Markup, html};
-use tokio::sync::Mutex;
 
 use super::{chart, csv_download, download, framed, map, require_shelter};
 use crate::address::Path;
 use crate::pages::form::Typed;
 use crate::pages::icons::icon;
+use crate::plans::Planned;
 use crate::problem::{Outcome, Problem};
-use crate::random_text;
 use crate::visit::Visitor;
 use crate::words::term;
 
-/// Enough for a few people to compare a few plans each.
-const PLANS_KEPT: usize = 16;
 /// The boxes for unreachable camps have this before the camp's name.
 const UNREACHABLE: &str = "unreachable/";
-
-/// The latest plans. An export is of the plan that was shown, though more reports may have arrived since.
-#[derive(Default)]
-pub struct Plans(Arc<Mutex<VecDeque<Arc<Planned>>>>);
-
-struct Planned {
-    token: String,
-    network: Network,
-    plan: Plan,
-    /// Seconds since 1970.
-    start: i64,
-}
-
-impl Plans {
-    /// Makes one plan at a time, since each keeps several cores busy.
-    async fn make(&self, network: Network, spare: Spare, start: i64) -> Outcome<Arc<Planned>> {
-        let mut kept = self.0.clone().lock_owned().await;
-        let work = tokio::task::spawn_blocking(move || {
-            let plan = floodline_ferry::plan(&network, &spare).map_err(refusal)?;
-            let planned = Arc::new(Planned { token: random_text(), network, plan, start });
-            kept.truncate(PLANS_KEPT - 1);
-            kept.push_front(planned.clone());
-            Ok(planned)
-        });
-        work.await.map_err(|error| Problem::invalid(say!("problem.refused", reason = error)))?
-    }
-}
-
-fn refusal(error: PlanError) -> Problem {
-    Problem::invalid(match error {
-        PlanError::TooFewPositions => say!("ferry.too_few_positions"),
-        PlanError::RangeTooShort => say!("ferry.range_too_short"),
-        other => say!("ferry.refused", reason = other),
-    })
-}
 
 fn read_spare(typed: &Typed) -> Outcome<Spare> {
     fn number<T: FromStr>(typed: &Typed, name: &str, usual: T) -> Outcome<T> {
@@ -92,7 +52,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Response> {
 }
 
 pub async fn export(Extension(visit): Visitor, Path((token, file)): Path<(String, String)>) -> Outcome<Response> {
-    let kept = visit.desk.plans.0.lock().await.iter().find(|it| it.token == token).cloned();
+    let kept = visit.desk.plans.get(&token).await;
     let Planned { network, plan, start, .. } = &*kept.ok_or_else(|| Problem::invalid(say!("ferry.forgotten")))?;
     let start = jiff::Timestamp::from_second(*start).unwrap_or_default();
     match &*file {

@@ -134,14 +134,14 @@ fn camp_key(camp: &str) -> String {
 pub async fn tables(visit: &Visit, overview: &Overview) -> Outcome<Vec<Table>> {
     super::require_shelter(visit)?;
     visit.device.gaps().await?;
-    let sums = tally::sums(&visit.desk, Wait::UntilCounted).await?;
+    let sums = tally::sums(&visit.desk.tally, &visit.desk.device, Wait::UntilCounted).await?;
     Ok(Areas::new(overview).tables(&sums, visit.device.now()))
 }
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     super::require_shelter(&visit)?;
     let (overview, gaps) = (visit.device.overview().await?, visit.device.gaps().await?);
-    let sums = tally::sums(&visit.desk, Wait::Briefly).await?;
+    let sums = tally::sums(&visit.desk.tally, &visit.desk.device, Wait::Briefly).await?;
     let body = html! {
         @if sums.is_counting { p.notice.warning { (say!("overview.counting")) } }
         @if sums.is_incomplete || gaps.is_narrow || gaps.has_held_back { p.notice.warning { (say!("overview.incomplete")) } }

@@ -16,7 +16,7 @@ use serde::Serialize;
 pub use self::forms::TOLD_BY;
 pub use self::languages::{LANGUAGES, Language};
 use super::form::Typed;
-use crate::fingerprint;
+use crate::ids::fingerprint;
 use crate::tray::{self, Submission};
 use crate::visit::{Visit, Visitor};
 
