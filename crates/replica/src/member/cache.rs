@@ -348,7 +348,15 @@ impl Cache {
             let count = names.count();
             (names, count)
         });
-        self.names.insert(names).0.search(query)
+        let mut found = self.names.insert(names).0.search(query);
+        // Nothing here could show that a name has been corrected since its record left the cache.
+        found.retain(|(Mention { record, field, name }, _)| match self.pinning(*record) {
+            Some(Pinning::Blind) => {
+                self.get(disk, *record).is_some_and(|copy| copy.names_in(field).any(|it| it == *name))
+            }
+            pinning => pinning.is_some(),
+        });
+        found
     }
 
     /// Folds the journal in, if it has grown long. `is_beyond` tells own writes that the cut does not include yet.
