@@ -116,11 +116,14 @@ impl Answers {
         sent: SentBody,
         most_bytes: u32,
     ) -> bool {
+        if self.has_body(id) {
+            return false;
+        }
         let row = compress(&sent);
         let announced = log.index().get(disk, id).and_then(|record| record.bodies().get(&id).copied());
         // Another build's compressor may have done a little better.
         let fits = row.len() <= 2 * most_bytes as usize;
-        let keeps = fits && !self.has_body(id) && sent.verify(disk, log, membership, id, announced).is_some();
+        let keeps = fits && sent.verify(disk, log, membership, id, announced).is_some();
         if keeps {
             self.put(disk, Load::Body(id), &row);
         }
