@@ -34,11 +34,49 @@ These figures are from development builds on a machine with three times as many 
 
 The handheld's certificates take another 4.4 MB. Two thirds of the shelter's time went to its desk, which pages through the records for its standing searches.
 
-## A question for more machines
+## The CPU and memory for each update
 
-Do 2,000 camps keep every promise, and how late are their sightings? On the 32-core machine that all other work shares, `province-light` got two cores,
-had 21 GB, and was still in its first simulated hour after 150 seconds. Two of its twenty districts take 900 CPU seconds, so the whole needs at least 15,000, and
-perhaps more than 64 GB. The smallest split that leaves room is four machines of 8 cores and 32 GB.
+After those changes `basin` took 11,000 CPU seconds and 36 GB, its check never finished, and nothing larger ran. We sampled stacks for both CPU and live memory.
+The machine had three to five times as many busy threads as cores, so most changes were not timed alone. **A share below is what the cause had before its change**, which
+is the most that the change can have gained. The digests of 72 hostile worlds were the same after the changes marked "same".
+
+| run | share | cause | change | digests |
+| --- | --- | --- | --- | --- |
+| Two districts of `province-light` | 63% of memory, 12% of CPU | Each device kept each receipt as two trees, and decoded it twice | Flat sorted runs, which copies share. Simulated devices share each notice and its decoding | same |
+| The same | 7% of CPU | A bundle's standing looked up all 150 holders | It stops at three sites, and a census resumes each search where the last ended | same |
+| `province-light`, first hour | 4% of CPU | A certificate was found in a tree of the whole fleet | Founders are found by index | same |
+| The same | 15% of memory | A log's items, each with a tree for a vector of one entry | Vectors are pages that copies share. The memory did not fall: the items themselves take most of it | same |
+| `province-light` | 6% of CPU | Folding one check-in decoded and encoded the whole roster | Only the fields that the updates can touch are decoded | same |
+| The same | 4 to 7% of CPU | An offer to a handheld hub asked every receipt about every bundle | It asks only the receipts of the sites beyond that hub | same |
+| The same | 42% of memory | Simulated disks: half-empty tree nodes, and an allocation for each value | Pages with no slack, and short values in their rows | model test |
+| The same, closing searches | 60% of CPU | A phone scored thousands of cached names in full | Each distinct part of a name is weighed once, for an upper bound | model test |
+| 30,000 devices | 9% of CPU | A JSON parser found each name four times | Plain values are split at their quotes | unit test |
+| Four of the slowest stories | 29 to 75% of CPU | A stream with few but bulky updates decoded all its earlier deltas for each new one | The model is kept once the deltas pass 16 KB | not compared |
+| `check` of two districts | 48% of CPU | A list of holders for each write, updated for each row on each disk | Holders are kept for each row. With snapshots of pasts, 33 CPU seconds became 12, with the same count of cases in every clause | |
+
+**Wrong guesses.** We expected indexes to fill the memory of `province-light`, and receipts did. We blamed a new thread for each spell when split runs took half as much
+memory again as they had allocated. Threads are now reused, and the ratio is still 1.45.
+
+**No shared index was built.** It would spare only the 1,600 shelters, and 4,400 handheld hubs and keepers index every update too. So every device of every run has its real index.
+
+**What is left is flat.** In a valley, matching sightings to reports takes up to 29%, and other name searches 12%. In the full province, indexing editions takes about
+40% and matching 12 to 17%. Each tidying still walks all of a device's bundles, which with the scrub is a fifth of `province-light` once the writes have arrived.
+
+**The checker's sample is larger again.** Every camp has a lookout, handhelds search again at the end, and the number of shelters no longer limits the writes that are followed.
+The memory for search hits does: at most about 24 million are kept.
+
+**A sample can raise a false alarm.** The first `province-light` broke `OwnWrites` 8 times, each by a phone that had changed district and waited for a copy of a record that it had edited.
+A copy is due only once the shelter has the phone's whole past, and the checker saw a sixth of that past. We took a history of two districts that passes in full, and sampled it
+in six ways: two samples broke the same rule. So on a sample, a phone from another district is now owed its copy once the shelter has a later write of the camp that it left.
+That the 8 had this cause is inferred, and not shown.
+
+## Two questions for more machines
+
+Do 2,000 camps keep every promise, and how late are their sightings? On a 32-core machine that other work shared, `province-light` got two cores,
+had 21 GB, and was still in its first simulated hour after two minutes. The smallest split that leaves room is four machines of 8 cores and 32 GB.
 
 The second question is the same for 30,000 devices and two days at a million updates a day. Its 6,000 indexes each take in 2 million updates. At the 50 to 90 bytes
-for each that `province-light` showed, and with the phones' caps, that is 450 to 600 GB, so it takes 24 such machines.
+for each that `province-light` suggested, and with the phones' caps, that is 450 to 600 GB, so it takes 24 such machines.
+
+Both estimates of memory were low. The machines of both runs filled up, and were given swap files. The larger run used only a third of its cores, because one pass can bring
+half a million updates to three indexes, on one thread, while the rest of that vehicle's route waits.
