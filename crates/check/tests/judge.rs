@@ -391,8 +391,10 @@ fn a_blind_edit_must_be_readable_after_two_minutes_beside_a_shelter() {
 }
 
 #[test]
-fn in_a_sample_a_newcomers_copy_is_due_once_the_shelter_has_later_news_of_its_last_camp() {
-    for (one_record_in, has_news, is_broken) in [(1, false, true), (6, false, false), (6, true, true)] {
+fn only_a_sample_of_a_past_from_abroad_excuses_a_newcomers_copy() {
+    for (one_record_in, in_edition, has_later_news, is_broken) in
+        [(6, true, false, false), (1, true, false, true), (6, false, false, true), (6, true, true, true)]
+    {
         let mut tale = Tale::new();
         tale.history.one_record_in = one_record_in;
         for (device, camp) in [(SHELTER, "north"), (BEN, "south"), (ANA, "south"), (ANA, "north")] {
@@ -401,10 +403,13 @@ fn in_a_sample_a_newcomers_copy_is_due_once_the_shelter_has_later_news_of_its_la
         tale.wait(1);
         let (report, news) = (tale.write(SHELTER, None), tale.write(BEN, None));
         let edit = tale.write_blind(ANA, report);
-        [edit].into_iter().chain(has_news.then_some(news)).for_each(|write| tale.store(SHELTER, write));
+        tale.store(SHELTER, edit);
+        tale.history.rows.push(vec![Piece { in_edition, ..tale.history.rows[news][0] }]);
+        tale.store(if has_later_news { SHELTER } else { CHE }, tale.history.rows.len() - 1);
         tale.wait(130);
         tale.say_unavailable(ANA, report, true);
-        assert_eq!(tale.broken().contains(&Clause::OwnWrites), is_broken, "{one_record_in} {has_news}");
+        let is_found = tale.broken().contains(&Clause::OwnWrites);
+        assert_eq!(is_found, is_broken, "{one_record_in} {in_edition} {has_later_news}");
     }
 }
 

@@ -95,20 +95,33 @@ impl Judge<'_> {
             let is_beside = ours.camp.is_some() && ours.camp == theirs.camp && !theirs.down;
             let is_due = |&number: &WriteNo| number == create || self.is_owed(device, number);
             let has_it = |number: WriteNo| self.copies.has_summary_since(number, shelter, self.now - COPY_DUE);
-            // A sample hides most of the past that a device brings from another camp. Any later write there has it all.
-            let has_news_after = |(&camp, &left): (&&str, &Duration)| {
-                let mut later =
-                    (0..).zip(&self.ledger.entries).filter(|(_, it)| it.camp == Some(camp) && it.asked > left);
-                Some(camp) == ours.camp || later.any(|(number, _)| has_it(number))
-            };
             is_beside
                 && self.now - edited.max(ours.steady_since).max(theirs.steady_since) >= COPY_DUE
                 && !self.is_ruled_out(device)
                 && !self.is_ruled_out(shelter)
                 && (0..self.ledger.entries.len()).filter(is_due).all(has_it)
-                && (self.history.one_record_in == 1 || ours.departures.iter().all(has_news_after))
+                && !self.may_lack_a_hidden_past(shelter, device)
         };
         self.shelters.iter().any(|&shelter| could_send(shelter)) || self.is_showable_in_the_end(device, create)
+    }
+
+    /// A sample hides most of the past that a device brings from another district. Any later write in the camp that it
+    /// left depends on all of that. A camp is abroad if the shelter has its residents' writes only in editions.
+    fn may_lack_a_hidden_past(&self, shelter: DeviceId, device: DeviceId) -> bool {
+        let is_still_to_come = |(&camp, &left): (&&str, &Duration)| {
+            let written =
+                (0..).zip(&self.ledger.entries).filter(|(_, it)| it.camp == Some(camp) && it.write.asked.is_some());
+            let mut known =
+                written.filter(|&(number, _)| self.copies.has_summary_since(number, shelter, self.now - COPY_DUE));
+            let is_at_home = |number, writer| {
+                self.standing(writer).camp == Some(camp) && self.copies.hold(number, shelter).has_signed_summary()
+            };
+            Some(camp) != self.standing(shelter).camp
+                && !known.any(|(number, it)| it.asked > left || is_at_home(number, it.device))
+        };
+        self.history.one_record_in > 1
+            && self.standing(device).departures.iter().any(is_still_to_come)
+            && self.history.rows.iter().flatten().any(|piece| piece.in_edition)
     }
 
     /// A view may be called outdated only by a handheld that lacks another's write to it, and has no room for the news.
