@@ -443,3 +443,42 @@ These are their author's notes, and no review.
 | P55 | It has its old wording. A name that `compare` finds to be another spelling now always raises an alert, however common it is. In one script, the share of searches with a false alert rose from 0.106 to 0.132, and true alerts from 0.897 to 0.899. We tried the same across scripts, where false alerts rose from 0.055 to 0.193 and true ones from 0.809 to 0.830, and kept the threshold there. `d0c3401` alerted for 0.296 of those. Its "like name" was a score of spelling, so the two sets of names are not identical |
 | The test of a namesake's report | It is back under its old name, and goes through the code that now decides |
 | `drop-from-transit-early` had no story | `carried-text-waits-for-custody` breaks `Eviction` with the bug planted, and passes without it |
+
+## A sixteenth review: those replacements, and the changes since `d7f49f2`
+
+A model that wrote none of these changes reviewed them, up to `78cbcabc`. No existing seed or time limit changed, and no passing test became an expected failure.
+The verdicts come from reading, except where they name a run. Every planted bug still applies, but none was built or played for this review.
+
+### The five that were weaker
+
+| what was weaker | is it made good? |
+| --- | --- |
+| The excuse for a repaired phone's unmarked write | **Yes.** It covers only what that disk had shown, and ends at `carry-on`. Hostile worlds carry on only in their closing requests, where the excuse stays. So one story, which passes, is all that demands the arrival of such writes |
+| `carry-on` was skipped | **Yes.** Every device that waits is told again. A write that is made again loses its stranded dependencies, and so also any surviving update that it depended on only through them |
+| P55 | **In part.** The wording is back, and the system changed to fit it within one script. Across scripts a like name must still reach a probability of 0.25. A sighting that comes after its report must also pass a quicker matcher, which [misses some](../docs/matching.md). P55 states neither limit |
+| The test of a namesake's report | **Yes.** It calls the code that decides, though it does the reading of the answered report itself |
+| Sampling in large runs | **Yes for probes.** Every camp has a lookout again, and searches again at the end. The bound by shelters is gone too, but a new bound of 24 million search hits can still shrink a very large run's sample |
+
+### Weaker
+
+| change | verdict |
+| --- | --- |
+| In a sampled history, a phone from another district is owed a copy of what it edited only once the shelter has a later write from the camp that it left | The old rule was wrong, since its author saw a history pass in full and fail in samples. But the new one is **not as strict**, and it followed a failure of `OwnWrites` in a province run. If that camp makes no later sampled write, the two-minute limit never applies, and only the check at the end is left. That run's own complaints were not shown to be false. Full histories, and fleets with no editions, are judged as before |
+| The real-time pass has three shelters in place of two, and a simulated backlog | **The workload changed after a failure:** with the new backlog and two shelters, the truck had three links with the camp. Its author reads that as keepers seeking a third holder. The lab of `d0c3401`, with its two shelters, gave one link with today's program in one run, so we saw no regression hidden. But this test no longer covers a fleet of two shelters |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| Worlds of districts now ask for each phone's status, and each shelter fetches two records before the healing | It is a new workload for the same seeds, and a fetch could bring a body that routing would not. We played all 20 seeds of `worlds_that_once_stranded_a_write_at_a_border_heal` at `def3e9f8`, which has no such fetches, and all pass. So they did not pass by that help. New sweeps can no longer play a world without it |
+| Holders are kept by row, and pasts have snapshots | The same judgements. Counts stop at three, which is the most that a clause asks for. Rows are now known by a 64-bit hash of their keys |
+| Checks of news ages, fetches and a posted phone's status | New, so stricter |
+| Two stories moved to `mended`, and 19 seeds left the expected failure | Stricter. The stories' steps are unchanged |
+| `full-camp-makes-no-second-copy` fails at a new last line | Stricter. Its old demand comes first, and must now pass |
+| A repaired shelter on a full drive | As strict. The two old cases keep their assertions once the list of recent changes is removed. In the two new cases, only the untouched record may be shown |
+| A publisher cannot hide an edition | The expected failure asked that the sighting arrive. Its successor asks that no honest witness sign the second draft, which prevents the old set-up. A publisher that is stolen with its witness can still do it, and is tested only for being detected |
+| Revoking a device before it has been met | As strict. The volunteer joins elsewhere, because a shelter now knows its own at once. No assertion changed |
+| The catalogue's test asks up to ten times for a page | It changed after it failed, but was wrong: an empty page with a `next` means "ask again", as the desk does. The final page must still be exact |
+| A shelter searches again for a probe only when it has news | There are fewer repeated answers to judge. A find can only be reported later, never sooner |
+| Two camps that draw one number, and the limit on delegations | The refusals that they tested were lifted |
+| Older planted bugs | They follow code that moved. `unpublished-slices-stay-home` lost the patch for code that was deleted, and `never-finish-catching-up` patches another condition, so both should be played again |
