@@ -37,8 +37,6 @@ pub(crate) enum Message {
     /// The versions of the sender's notices about the membership, when its fingerprint differs.
     MembershipVersions(Versions),
     Notice(Arc<Notice>),
-    /// Several receipts, which name the same streams and so compress well together.
-    Notices(Vec<Arc<Notice>>),
     Exchange(SyncMessage),
     ToHub(ToHub),
     ToMember(ToMember),
@@ -61,6 +59,8 @@ pub(crate) enum Message {
     Routes(Routes),
     /// After the hello: the major, minor and patch numbers of the sender's program.
     Release([u16; 3]),
+    /// Several receipts, which name the same streams and so compress well together.
+    Notices(Vec<Arc<Notice>>),
 }
 
 /// A shorter message gains too little from packing. A longer one has more than a write in it.
