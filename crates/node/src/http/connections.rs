@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::ConnectInfo;
+use http_body_util::BodyExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -31,6 +32,26 @@ struct Connection {
     /// A request is being answered.
     is_busy: Arc<AtomicBool>,
     task: JoinHandle<()>,
+}
+
+/// Marks a connection as busy until this is dropped. A response's body owns it, so a download is busy to its end.
+struct Busy(Arc<AtomicBool>);
+
+impl Busy {
+    fn begin(is_busy: &Arc<AtomicBool>) -> Self {
+        is_busy.store(true, Ordering::Relaxed);
+        Self(is_busy.clone())
+    }
+
+    fn pass<T>(&self, value: T) -> T {
+        value
+    }
+}
+
+impl Drop for Busy {
+    fn drop(&mut self) {
+        self.0.store(false, Ordering::Relaxed);
+    }
 }
 
 pub async fn accept(listener: TcpListener, router: Router) {
@@ -71,13 +92,8 @@ async fn serve(mut stream: TcpStream, peer: SocketAddr, router: Router, is_busy:
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request| {
         request.extensions_mut().insert(ConnectInfo(peer));
-        is_busy.store(true, Ordering::Relaxed);
-        let (response, is_busy) = (router.call(request), &is_busy);
-        async move {
-            let response = response.await;
-            is_busy.store(false, Ordering::Relaxed);
-            response
-        }
+        let (busy, response) = (Busy::begin(&is_busy), router.call(request));
+        async move { response.await.map(|response| response.map(|body| body.map_err(move |error| busy.pass(error)))) }
     });
     let mut http = http1::Builder::new();
     let deadline = (!peer.ip().to_canonical().is_loopback()).then_some(HEADERS_WITHIN);
@@ -86,4 +102,25 @@ async fn serve(mut stream: TcpStream, peer: SocketAddr, router: Router, is_busy:
     // Closing a socket that has unread input resets it, which discards whatever is left of the last reply.
     let _ = stream.shutdown().await;
     let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_is_busy_until_its_download_has_ended() {
+        use tokio::io::AsyncReadExt;
+
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (stream, peer) = listener.accept().await.unwrap();
+        let endless =
+            || async { axum::body::Body::from_stream(futures_util::stream::pending::<std::io::Result<Vec<u8>>>()) };
+        let is_busy = Arc::default();
+        tokio::spawn(serve(stream, peer, Router::new().fallback(endless), Arc::clone(&is_busy)));
+        client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        client.read_u8().await.unwrap();
+        assert!(is_busy.load(Ordering::Relaxed));
+    }
 }
