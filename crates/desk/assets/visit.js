@@ -72,8 +72,9 @@ const isInForm = (item) => inForm.has(item.form) && inForm.get(item.form).key ==
 let isShelterBusy = false;
 
 // Gives the shelter's receipt, or {} if there is none. The shelter counts a draft once, however often it is sent.
-async function send({ key, values, writtenAt }) {
+async function send({ key, firstKey, values, writtenAt }) {
   const body = new URLSearchParams({ ...values, key, waited: Math.floor((Date.now() - writtenAt) / 1000) });
+  if (firstKey && firstKey !== key) body.set("first-key", firstKey);
   const patience = new AbortController();
   setTimeout(() => patience.abort(), ANSWER_WITHIN_MS);
   const options = { method: "POST", body, headers: { Accept: "application/json" }, signal: patience.signal };
@@ -176,7 +177,9 @@ async function submit(form) {
   // A changed draft gets a new key, so that a late receipt for its earlier words cannot be taken for its own.
   const isUnchanged = earlier && JSON.stringify(earlier.values) === JSON.stringify(values);
   const key = isUnchanged ? earlier.key : crypto.getRandomValues(new Uint32Array(4)).join("-");
-  const draft = { key, form: values.form, writtenAt: earlier ? earlier.writtenAt : Date.now(), values };
+  // The shelter may have an earlier version whose receipt was lost, and finds it by the first key.
+  const firstKey = earlier ? earlier.firstKey || earlier.key : key;
+  const draft = { key, firstKey, form: values.form, writtenAt: earlier ? earlier.writtenAt : Date.now(), values };
   byId("problem").hidden = true;
   try {
     await transact("items", "readwrite", (items) => {

@@ -39,6 +39,9 @@ pub struct Submission {
     pub language: String,
     pub written_at: i64,
     pub acceptance: Option<Acceptance>,
+    /// The fingerprint of its draft's first key, which a changed draft still names.
+    #[serde(default)]
+    pub first_key: Option<String>,
 }
 
 /// Stored before the record is written, so that after a crash any member of staff repeats exactly the same write.
@@ -100,6 +103,21 @@ pub fn add(rows: &mut Rows, draft: &str, sender: IpAddr, submission: &Submission
     rows.put(COUNT, &number)
 }
 
+/// As `add`, for a draft that its visitor has changed. An earlier version may have arrived though its receipt did not, and
+/// staff must not accept that one: it may lack a mark of "do not disclose".
+pub fn replace(rows: &mut Rows, draft: &str, sender: IpAddr, submission: &Submission) -> Outcome<()> {
+    let before = tickets(rows);
+    add(rows, draft, sender, submission)?;
+    if tickets(rows).len() > before.len() {
+        for ticket in before {
+            if get(rows, &ticket).is_some_and(|earlier| earlier.first_key == submission.first_key) {
+                discard(rows, &ticket);
+            }
+        }
+    }
+    Ok(())
+}
+
 pub fn is_full(rows: &Rows, waiting: usize) -> bool {
     waiting >= MAX_WAITING || !rows.0.has_room_to_spare()
 }
@@ -120,10 +138,19 @@ pub fn remove(rows: &mut Rows, ticket: &Ticket) {
     rows.delete(&ticket.row());
 }
 
-/// Removes `last`, and all that its sender sent before it. Staff have not been told of anything later.
-pub fn remove_up_to(rows: &mut Rows, last: &Ticket) {
-    for ticket in tickets(rows).iter().filter(|ticket| ticket.has_sender_of(last) && ticket.0 <= last.0) {
+/// Returns false if it is too late, because the submission has gone or somebody has begun to accept it.
+pub fn discard(rows: &mut Rows, ticket: &Ticket) -> bool {
+    let is_waiting = get(rows, ticket).is_some_and(|submission| submission.acceptance.is_none());
+    if is_waiting {
         remove(rows, ticket);
+    }
+    is_waiting
+}
+
+/// Discards `last`, and all that its sender sent before it. Staff have not been told of anything later.
+pub fn discard_up_to(rows: &mut Rows, last: &Ticket) {
+    for ticket in tickets(rows).iter().filter(|ticket| ticket.has_sender_of(last) && ticket.0 <= last.0) {
+        discard(rows, ticket);
     }
 }
 
@@ -142,8 +169,14 @@ mod tests {
 
     fn send(rows: &mut Rows, draft: usize, phone: usize) -> bool {
         let fields = [("name".into(), format!("Person {draft}").into())].into();
-        let submission =
-            Submission { kind: Kind::Person, fields, language: "en".into(), written_at: 0, acceptance: None };
+        let submission = Submission {
+            kind: Kind::Person,
+            fields,
+            language: "en".into(),
+            written_at: 0,
+            acceptance: None,
+            first_key: Some(draft.to_string()),
+        };
         add(rows, &draft.to_string(), Ipv4Addr::from_bits(phone as u32).into(), &submission).is_ok()
     }
 
@@ -157,7 +190,7 @@ mod tests {
             assert_eq!(get(rows, &waiting[0]).unwrap().fields["name"], "Person 0");
             assert!(send(rows, 0, 0), "a draft that has arrived is acknowledged even now");
 
-            remove_up_to(rows, &waiting[MAX_FROM_ONE_SENDER - 2]);
+            discard_up_to(rows, &waiting[MAX_FROM_ONE_SENDER - 2]);
             assert_eq!(tickets(rows), waiting[MAX_FROM_ONE_SENDER - 1..]);
             assert!(send(rows, 1999, 1999));
         });
@@ -186,6 +219,21 @@ mod tests {
     }
 
     #[test]
+    fn a_changed_draft_takes_the_place_of_its_earlier_version() {
+        with_rows(1 << 30, |rows| {
+            (0..2).for_each(|draft| assert!(send(rows, draft, 0)));
+            let mut changed = get(rows, &tickets(rows)[0]).unwrap();
+            changed.fields.insert("withheld".into(), true.into());
+            for _ in 0..2 {
+                replace(rows, "changed", Ipv4Addr::LOCALHOST.into(), &changed).unwrap();
+                let waiting: Vec<_> = tickets(rows).iter().map(|ticket| get(rows, ticket).unwrap()).collect();
+                assert_eq!(waiting[0].fields["name"], "Person 1");
+                assert_eq!(waiting[1..], *std::slice::from_ref(&changed));
+            }
+        });
+    }
+
+    #[test]
     fn a_second_acceptance_repeats_the_first() {
         with_rows(1 << 30, |rows| {
             send(rows, 0, 0);
@@ -194,6 +242,7 @@ mod tests {
             for staff in ["Ana", "Bo"] {
                 assert_eq!(begin_accepting(rows, ticket, by(staff)).unwrap().unwrap().1, by("Ana"));
             }
+            assert!(!discard(rows, ticket), "its record may have been written");
             remove(rows, ticket);
             assert_eq!(begin_accepting(rows, ticket, by("Bo")).unwrap(), None);
         });

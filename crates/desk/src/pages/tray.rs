@@ -120,16 +120,14 @@ pub async fn accept(Extension(mut visit): Visitor, Path(ticket): Path<Ticket>) -
 pub async fn discard(Extension(visit): Visitor, Path(ticket): Path<Ticket>) -> Outcome<Redirect> {
     let removal = visit.device.rows(move |rows| {
         // Staff must not be left to think that they have stopped something which a colleague has accepted.
-        tray::get(rows, &ticket).ok_or_else(|| Problem::invalid(say!("tray.gone")))?;
-        tray::remove(rows, &ticket);
-        Ok(Redirect::to(TRAY))
+        tray::discard(rows, &ticket).then(|| Redirect::to(TRAY)).ok_or_else(|| Problem::invalid(say!("tray.gone")))
     });
     removal.await
 }
 
 pub async fn discard_all(Extension(visit): Visitor, Path(last): Path<Ticket>) -> Outcome<Redirect> {
     let removal = visit.device.rows(move |rows| {
-        tray::remove_up_to(rows, &last);
+        tray::discard_up_to(rows, &last);
         Ok(Redirect::to(TRAY))
     });
     removal.await

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use floodline_api::{Kind, SEEN_AT};
 use serde_json::Value;
 
-use crate::entry::WITHHELD;
+use crate::entry::{SOURCE_DATE, WITHHELD, rfc_3339};
 use crate::pages::form::{
     AGE, CONTACT, DESCRIPTION, Input, LOOKS, NAME, NAME_IF_KNOWN, NOTES, PLACE, RELATIVES, SEEN_AS, SEEN_DAY, SEX,
     Typed,
@@ -97,14 +97,28 @@ impl Form {
         if !fields.contains_key(NAME.field) && !fields.contains_key(LOOKS.field) {
             return Err(NAME.field);
         }
+        // A draft can be days old by the time that staff accept it, and must not then outrank later news.
         if self.kind == Kind::Sighting {
-            // A draft can be days old by the time that staff accept it, and must not then outrank later news.
             let given = typed.seen_at(now).map_err(|_| SEEN_DAY)?;
             fields.insert(SEEN_AT.into(), given.unwrap_or_else(|| Seen::stored_time(written_at)).into());
+        } else {
+            fields.insert(SOURCE_DATE.into(), rfc_3339(written_at).into());
         }
         fields.extend(self.status.map(|status| ("status".into(), status.into())));
         fields.extend(typed.withholds().then(|| (WITHHELD.into(), true.into())));
         fields.insert(TOLD_BY.into(), if self.is_about_self { "self" } else { "visitor" }.into());
         Ok(fields)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_report_is_dated_when_it_was_written() {
+        let typed = Typed([("name".into(), "Ana Ruiz".into())].into());
+        let form = FORMS.iter().find(|form| form.kind == Kind::Person).unwrap();
+        assert_eq!(form.read(&typed, 86_400, 4 * 86_400).unwrap()[SOURCE_DATE], "1970-01-02T00:00:00Z");
     }
 }

@@ -11,6 +11,7 @@ use axum::extract::Query;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Form, Json};
+use floodline_api::{CAMP, SOURCE_DATE};
 use serde::Serialize;
 
 pub use self::forms::TOLD_BY;
@@ -25,6 +26,8 @@ pub const ADDRESS: &str = "/visit";
 const KEEP_A_COPY: &str = "max-age=31536000";
 /// The input in which the script says how many seconds a draft has waited. A phone's time of day is not trusted.
 const WAITED: &str = "waited";
+/// The input in which a changed draft names the key that it had at first.
+const FIRST_KEY: &str = "first-key";
 /// A draft that seems older than a year was written on a phone whose clock has been set since.
 const MAX_WAIT_S: i64 = 365 * 86_400;
 
@@ -75,16 +78,23 @@ async fn receive(visit: &Visit, mut typed: Typed) -> Receipt {
     let waited = typed.0.remove(WAITED).and_then(|seconds| seconds.parse::<i64>().ok()).unwrap_or(0);
     let now = visit.device.now();
     let written_at = now - waited.clamp(0, MAX_WAIT_S);
-    let fields = match form.read(&typed, written_at, now) {
+    let mut fields = match form.read(&typed, written_at, now) {
         Ok(fields) => fields,
         Err(input) => return Receipt::Invalid { input },
     };
+    if fields.contains_key(SOURCE_DATE) {
+        // A record that has a date of its own does not take its camp from its writer.
+        fields.insert(CAMP.into(), visit.device.camp().into());
+    }
     let language = Language::of(typed.get("language")).code.into();
-    let submission = Submission { kind: form.kind, fields, language, written_at, acceptance: None };
     // The script gives each draft a random key. Without it, the same words from the same phone count once a day.
     typed.0.entry("key".into()).or_insert_with(|| format!("{} {}", visit.address, now / 86_400));
+    let is_changed = !typed.get(FIRST_KEY).is_empty();
+    let first_key = Some(fingerprint([typed.get(if is_changed { FIRST_KEY } else { "key" })]));
+    let submission = Submission { kind: form.kind, fields, language, written_at, acceptance: None, first_key };
+    let add = if is_changed { tray::replace } else { tray::add };
     let (draft, sender) = (typed.fingerprint(), visit.address);
-    match visit.device.rows(move |rows| tray::add(rows, &draft, sender, &submission)).await {
+    match visit.device.rows(move |rows| add(rows, &draft, sender, &submission)).await {
         Ok(()) => Receipt::Received,
         Err(_) => Receipt::Busy,
     }
