@@ -36,7 +36,7 @@ fn status_says_that_the_device_is_on_no_network_until_it_joins_one() {
     let mut site = Site::with(&["desk,shelter,North"]);
     std::fs::write(site.path("devices/desk/floodline.toml"), "").unwrap();
     site.serve("desk");
-    site.shows("desk", "status", &["this device: it is on no local network"]);
+    until("discovery has failed", || site.run("desk", "status").contains("this device: it is on no local network"));
     let joining = "ip link set router up && ip link set wlan0 up && ip address add 10.0.0.1/24 dev wlan0";
     assert!(std::process::Command::new("sh").args(["-c", joining]).status().unwrap().success());
     until("the failure is gone", || site.json("desk", "status")["failed_links"] == json!([]));
