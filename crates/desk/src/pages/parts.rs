@@ -185,7 +185,31 @@ pub fn field_value(field: &str, value: &Value) -> Markup {
             _ if [LOOKS, RELATIVES].contains(&field) => div.prose dir="auto" { (brief_text(value)) },
             Value::String(url) if url.starts_with("data:image/") => (say!("field.photo")),
             Value::Object(parts) => @for (name, part) in parts { div { (field_label(name)) ": " bdi { (text(part)) } } },
-            other => div.prose dir="auto" { (text(other)) },
+            other => div.prose dir="auto" { (with_numbers_in_order(&text(other))) },
         }
+    }
+}
+
+/// After right-to-left words, a browser shows the groups of a phone number in reverse order unless the number is isolated.
+pub fn with_numbers_in_order(text: &str) -> Markup {
+    let (mut pieces, mut rest) = (Vec::new(), text);
+    while let Some(start) = rest.find(|it: char| it == '+' || it.is_numeric()).filter(|_| !text.is_ascii()) {
+        let (words, tail) = rest.split_at(start);
+        let length = tail.find(|it: char| !it.is_numeric() && !"+-.,:/ ".contains(it)).unwrap_or(tail.len());
+        let number = tail[..length].trim_end_matches(|it| "-.,:/ ".contains(it));
+        pieces.push((words, number));
+        rest = &tail[number.len()..];
+    }
+    html! { @for (words, number) in pieces { (words) bdi dir="ltr" { (number) } } (rest) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_phone_number_keeps_its_order_after_arabic() {
+        let shown = field_value("contact", &"أخوه <b>: +963 944 123 456.".into()).0;
+        assert!(shown.contains("&lt;b&gt;: <bdi dir=\"ltr\">+963 944 123 456</bdi>."), "{shown}");
     }
 }

@@ -140,7 +140,7 @@ impl Family {
                 @if self.watch.report.is_some() && self.report.is_none() { (say!("waiting.report_not_here")) }
                 @else { (say!("waiting.since", when = since(sought.since, now))) }
                 @if sought.is_imported { " " (say!("waiting.imported")) }
-                @if !family.is_empty() { " " strong { (say!("waiting.family", family = family)) } }
+                @if !family.is_empty() { " " strong { (parts::with_numbers_in_order(&say!("waiting.family", family = family))) } }
             }
         }
     }
