@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodline_api::LinkFailure;
+use floodline_platform::Interface;
 use floodline_replica::{Address, HubTag};
 use tokio::net::UdpSocket;
 use tokio::sync::{oneshot, watch};
@@ -62,9 +63,21 @@ impl Announcer {
 
     /// Returns whether the datagram was sent. If it was not, `status` says why.
     fn broadcast(&self, datagram: &[u8]) -> bool {
-        let outcome = broadcast::send_to_everyone(&self.socket, datagram, &self.config, &self.thin_networks);
+        let outcome = broadcast::send_to_everyone(&self.socket, datagram, &self.config, |it, _| self.is_thin(it));
         self.reachability.note_broadcast(outcome.as_ref().err().cloned());
         outcome.is_ok()
+    }
+
+    /// Leaves out IPv6 on each interface that has IPv4. The next full broadcast reports any failure.
+    fn broadcast_by_one_family(&self, datagram: &[u8]) {
+        let _ = broadcast::send_to_everyone(&self.socket, datagram, &self.config, |network, all| {
+            let has_ipv4 = all.iter().any(|other| other.index == network.index && other.address.is_ipv4());
+            self.is_thin(network) || (network.address.is_ipv6() && has_ipv4)
+        });
+    }
+
+    fn is_thin(&self, network: &Interface) -> bool {
+        self.config.interfaces.is_empty() && self.thin_networks.is_thin(network)
     }
 
     /// Asks resting hubs for their beacons, so that this device does not take their silence for absence.
@@ -83,7 +96,7 @@ impl Announcer {
 
     pub async fn broadcast_beacon(mut self, mut in_range: watch::Receiver<InEarshot>) {
         let (mut interruptions, mut announced) = (self.cadence.interruptions(), None);
-        loop {
+        for number in 0.. {
             let beacon = self.beacon.borrow_and_update().clone();
             if beacon != announced {
                 self.cadence.note(Event::BeaconChanged, Instant::now());
@@ -91,7 +104,12 @@ impl Announcer {
             interruptions.mark_unchanged();
             // A beacon that has been withdrawn is announced once, as empty.
             if beacon.is_some() || announced.is_some() {
-                self.broadcast(&self.announcement(Query::None));
+                let datagram = self.announcement(Query::None);
+                if self.cadence.uses_both_families(number, Instant::now()) {
+                    self.broadcast(&datagram);
+                } else {
+                    self.broadcast_by_one_family(&datagram);
+                }
             }
             announced = beacon;
             let is_alone = in_range.borrow_and_update().is_empty();
@@ -114,6 +132,10 @@ impl Announcer {
             tokio::select! {
                 () = sleep(memberships::next_interval()), if hub_tag.is_some() => {}
                 changed = own.changed() => if changed.is_err() { return },
+            }
+            // A member that has lost its hub may claim its place sooner than a resting hub would be heard again.
+            if hub_tag.is_some() && own.borrow().is_none() {
+                self.broadcast(&self.announcement(Query::Probe));
             }
         }
     }

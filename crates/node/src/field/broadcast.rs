@@ -13,7 +13,6 @@ use tokio::time::timeout;
 
 use super::announcement::MAX_BYTES;
 use super::ports;
-use super::thin::ThinNetworks;
 use crate::Config;
 use crate::joining::{ANSWER, KNOCK};
 
@@ -25,11 +24,12 @@ fn networks(allowed: &[String]) -> io::Result<Vec<Interface>> {
 }
 
 /// Fails unless the datagram was sent on some network. Loopback counts as one only if the settings name it.
+/// `is_spared` is given each network, with all the others, and says whether to leave it out on purpose.
 pub fn send_to_everyone(
     socket: &UdpSocket,
     datagram: &[u8],
     config: &Config,
-    thin_networks: &ThinNetworks,
+    is_spared: impl Fn(&Interface, &[Interface]) -> bool,
 ) -> Result<(), FailedLink> {
     let refused = |interface: Option<&Interface>, error: io::Error| FailedLink {
         peer: interface.map(|interface| interface.name.clone()),
@@ -41,13 +41,14 @@ pub fn send_to_everyone(
         true => FailedLink { peer: Some(config.interfaces.join(", ")), cause: LinkFailure::NoInterface, detail: None },
         false => FailedLink { peer: None, cause: LinkFailure::NoNetwork, detail: None },
     });
-    for network in networks(&config.interfaces).map_err(|error| refused(None, error))? {
-        let sent = match !are_named && thin_networks.is_thin(&network) {
+    let networks = networks(&config.interfaces).map_err(|error| refused(None, error))?;
+    for network in &networks {
+        let sent = match is_spared(network, &networks) {
             true => Ok(()),
             false => without_blocking(socket, |socket| network.broadcast(socket, datagram, config.discovery_port)),
         };
         if are_named || !network.address.is_loopback() {
-            outcome = outcome.or(sent.map_err(|error| refused(Some(&network), error)));
+            outcome = outcome.or(sent.map_err(|error| refused(Some(network), error)));
         }
     }
     outcome
@@ -94,7 +95,7 @@ impl<'a> Knocker<'a> {
     /// Returns those that answer within `patience`.
     pub async fn knock(&self, patience: Duration) -> BTreeSet<SocketAddr> {
         // If this fails, no shelter answers, and the caller says so.
-        let _ = send_to_everyone(&self.socket, KNOCK, self.config, &ThinNetworks::default());
+        let _ = send_to_everyone(&self.socket, KNOCK, self.config, |_, _| false);
         let mut shelters = BTreeSet::new();
         let listen = async {
             loop {

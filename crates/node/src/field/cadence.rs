@@ -12,15 +12,20 @@ use super::announcement::Pace;
 
 /// Often enough that a device is heard within a second even if an announcement is lost.
 pub const QUICK_INTERVAL: Duration = Duration::from_millis(400);
-/// Over IPv4 and IPv6 together, this is half of the 60 packets a minute that an idle handheld may get.
-pub const RESTING_INTERVAL: Duration = Duration::from_secs(4);
+/// A third of the 60 packets a minute that an idle handheld may get. With a longer one, a camp could not both notice
+/// that its hub has failed and elect another within 10 seconds.
+pub const RESTING_INTERVAL: Duration = Duration::from_secs(3);
+/// On an interface that has IPv4, one resting beacon in this many is sent by IPv6 too, which keeps that route known.
+const IPV6_EVERY: u64 = 3;
+/// After a probe by IPv6, every beacon is sent that way for this long. Its sender probably has no IPv4.
+const IPV6_NEEDED_FOR: Duration = Duration::from_secs(300);
 /// A vehicle that hears nobody is in nobody's way, and its next pass may be only seconds long.
 const SEEKING_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a quick beacon may go unheard. Radios lose broadcasts in runs, and a hub that seems to vanish costs its
 /// camp an election.
 pub const QUICK_SILENCE: Duration = Duration::from_secs(4);
 /// Links that carry this much within one resting interval, which is 64 kbit/s, may be crowding a slow radio.
-const BUSY_BYTES: usize = 32 << 10;
+const BUSY_BYTES: usize = 24 << 10;
 
 /// A reason to repeat the beacon quickly.
 #[derive(Clone, Copy)]
@@ -49,11 +54,12 @@ pub struct Cadence {
     /// A vehicle never rests, because it cannot tell that it is about to pass a camp.
     is_vehicle: bool,
     quick_until: watch::Sender<Instant>,
+    ipv6_needed_until: watch::Sender<Instant>,
 }
 
 impl Cadence {
     pub fn new(is_vehicle: bool, now: Instant) -> Self {
-        Self { is_vehicle, quick_until: watch::Sender::new(now) }
+        Self { is_vehicle, quick_until: watch::Sender::new(now), ipv6_needed_until: watch::Sender::new(now) }
     }
 
     pub fn note(&self, event: Event, now: Instant) {
@@ -62,6 +68,19 @@ impl Cadence {
             *until = (*until).max(now + event.quick_for());
             was_resting
         });
+    }
+
+    pub fn note_ipv6_probe(&self, now: Instant) {
+        self.ipv6_needed_until.send_replace(now + IPV6_NEEDED_FOR);
+    }
+
+    /// Whether the announcement with that number is sent by IPv6 even where it is sent by IPv4.
+    pub fn uses_both_families(&self, number: u64, now: Instant) -> bool {
+        number.is_multiple_of(IPV6_EVERY) || !self.is_resting(now) || now < *self.ipv6_needed_until.borrow()
+    }
+
+    fn is_resting(&self, now: Instant) -> bool {
+        !self.is_vehicle && *self.quick_until.borrow() <= now
     }
 
     /// Changes whenever a rest is cut short.
@@ -73,7 +92,7 @@ impl Cadence {
     pub fn interval(&self, is_alone: bool, now: Instant) -> Duration {
         match self.is_vehicle {
             true if is_alone => SEEKING_INTERVAL,
-            false if *self.quick_until.borrow() <= now => RESTING_INTERVAL,
+            false if self.is_resting(now) => RESTING_INTERVAL,
             _ => QUICK_INTERVAL,
         }
     }
@@ -144,6 +163,16 @@ mod tests {
             interruptions.borrow_and_update().has_changed()
         };
         assert_eq!((0..200).filter(interrupts).count(), 1);
+    }
+
+    #[test]
+    fn a_resting_hub_sends_few_beacons_by_both_families_unless_it_is_probed_by_ipv6() {
+        let now = Instant::now();
+        let cadence = Cadence::new(false, now);
+        let doubled = |now| (0..9).filter(|&number| cadence.uses_both_families(number, now)).count();
+        assert_eq!(doubled(now), 3);
+        cadence.note_ipv6_probe(now);
+        assert_eq!((doubled(now), doubled(now + IPV6_NEEDED_FOR)), (9, 3));
     }
 
     #[test]

@@ -22,8 +22,9 @@ use super::reachability::FIXED_SILENCE;
 use crate::Handle;
 use crate::joining::{ANSWER, KNOCK};
 
-/// How long a resting beacon may go unheard: three in a row may be lost. `Earshot` probes a dialled device sooner.
-const RESTING_SILENCE: Duration = Duration::from_secs(17);
+/// How long a resting beacon may go unheard. One may be lost even by IPv6, which it takes only every 9 seconds.
+/// `Earshot` probes a dialled device sooner.
+const RESTING_SILENCE: Duration = Duration::from_secs(19);
 /// With more devices than this in earshot, a newcomer waits for the next broadcast. If every device in a crowd answered
 /// every other, 200 of them would send 40,000 datagrams.
 const MAX_ANSWERED_DEVICES: usize = 4;
@@ -158,6 +159,9 @@ impl Discovery {
         let (is_newcomer, is_probe) = (is_news && has_beacon, query == Query::Probe);
         if is_newcomer || (is_probe && is_broadcast) {
             self.announcer.cadence.note(Event::Newcomer, now);
+        }
+        if is_probe && !is_broadcast && from.is_ipv6() {
+            self.announcer.cadence.note_ipv6_probe(now);
         }
         // A newcomer need not wait for the next broadcast. And whoever this device dials will have heard its beacon,
         // and so will notice when it has gone.

@@ -14,8 +14,10 @@ const MAX_DEVICES: usize = 1024;
 const MAX_ROUTES: usize = 6;
 /// A resting beacon is overdue after this long.
 const OVERDUE_AFTER: Duration = RESTING_INTERVAL.saturating_add(Duration::from_millis(200));
-/// A device that answers none of this many probes has gone. That is 7 seconds after it was last heard.
-const MAX_PROBES: usize = 7;
+/// A device that answers none of this many probes has gone. That is 5.6 seconds after it was last heard.
+const MAX_PROBES: usize = 6;
+/// So many go by each route in turn, IPv4 first. A probe by IPv6 makes the device send more beacons.
+const PROBES_A_ROUTE: usize = 3;
 
 pub type InEarshot = BTreeMap<Address, InRange>;
 
@@ -85,7 +87,7 @@ impl Earshot {
             match device.probe_due().filter(|&(due, _)| due <= now) {
                 Some((_, MAX_PROBES..)) => device.routes.values_mut().for_each(|expiry| *expiry = now),
                 Some((_, sent)) => {
-                    probes.extend(device.routes.keys().cycle().nth(sent));
+                    probes.extend(device.routes.keys().cycle().nth(sent / PROBES_A_ROUTE));
                     device.next_probe = Some((now + QUICK_INTERVAL, sent + 1));
                 }
                 None => {}
@@ -168,7 +170,7 @@ mod tests {
     }
 
     #[test]
-    fn a_dialled_hub_is_probed_on_each_route_and_given_up_after_seven_silent_seconds() {
+    fn a_dialled_hub_is_probed_on_each_route_and_given_up_within_six_silent_seconds() {
         let (mut earshot, start) = (Earshot::default(), Instant::now());
         hear_resting_hub(&mut earshot, start);
         earshot.note_dialled(HUB);
@@ -178,8 +180,8 @@ mod tests {
         hear_resting_hub(&mut earshot, answered);
 
         let (probes, given_up) = wait_in_silence(&mut earshot);
-        assert_eq!((probes.len(), given_up - answered), (MAX_PROBES, Duration::from_secs(7)));
-        assert!(probes[0].is_ipv4() && probes[1].is_ipv6());
+        assert_eq!((probes.len(), given_up - answered), (MAX_PROBES, Duration::from_millis(5600)));
+        assert!(probes[0].is_ipv4() && probes[PROBES_A_ROUTE].is_ipv6());
     }
 
     #[test]

@@ -13,7 +13,7 @@ const ANNOUNCE_EVERY: Duration = Duration::from_secs(60);
 const SPREAD: Duration = Duration::from_secs(10);
 /// A member stays silent if it has heard this many datagrams of its own membership in the last interval. Otherwise each
 /// phone in a camp of 200 would be woken 400 times a minute.
-const ENOUGH_DATAGRAMS: usize = 10;
+const ENOUGH_DATAGRAMS: usize = 8;
 /// One announcement may be lost.
 const SILENCE: Duration = Duration::from_secs(130);
 /// There is one for each hub in the neighbourhood, unless somebody is sending old ones again.
