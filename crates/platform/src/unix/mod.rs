@@ -43,7 +43,8 @@ impl StopSignals {
 
 /// Lets several processes bind one UDP port, and each receive the broadcasts to it.
 pub fn share_udp_port(socket: &Socket) -> io::Result<()> {
-    socket.set_reuse_port(true)
+    // macOS needs the second option. On Linux, that one alone would admit only processes of the same user.
+    socket.set_reuse_address(true).and(socket.set_reuse_port(true))
 }
 
 /// Lets a TCP listener bind a port that an earlier process's connections still linger on.
