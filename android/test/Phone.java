@@ -19,6 +19,7 @@ public final class Phone {
     private static final Handler MAIN_THREAD = new Handler(null);
     private static final Map<String, View> VIEWS = new TreeMap<>();
     private static NodeService service;
+    private static MainActivity activity;
 
     public static void main(String[] arguments) {
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
@@ -62,7 +63,7 @@ public final class Phone {
             service = new NodeService() {
                 @Override
                 public String getString(int id) {
-                    return nameOf(R.string.class, id);
+                    return nameOf(R$string.class, id);
                 }
             };
             service.onCreate();
@@ -72,7 +73,11 @@ public final class Phone {
     }
 
     private static void launch(Intent intent) {
-        MainActivity activity = new MainActivity() {
+        if (activity != null) {
+            activity.onNewIntent(intent);
+            return;
+        }
+        activity = new MainActivity() {
             @Override
             public Intent getIntent() {
                 return intent;
@@ -80,7 +85,7 @@ public final class Phone {
 
             @Override
             public View findViewById(int id) {
-                return view(nameOf(R.id.class, id));
+                return view(nameOf(R$id.class, id));
             }
 
             @Override
@@ -100,6 +105,7 @@ public final class Phone {
         return VIEWS.computeIfAbsent(name, absent -> name.equals("desk") ? new WebView() : new TextView());
     }
 
+    /** Classes that have been through a dex file are no longer nested, hence names such as `R$id`. */
     private static String nameOf(Class<?> resources, int id) {
         try {
             for (Field field : resources.getFields()) {
