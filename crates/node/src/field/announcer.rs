@@ -81,16 +81,20 @@ impl Announcer {
     }
 
     /// Asks resting hubs for their beacons, so that this device does not take their silence for absence.
-    pub async fn probe_at_start(self) {
-        for _ in 0..STARTING_PROBES {
-            while !self.broadcast(&self.announcement(Query::Probe)) {
+    pub fn probe(&self) -> bool {
+        self.broadcast(&self.announcement(Query::Probe))
+    }
+
+    pub async fn repeat_first_probe(self) {
+        for _ in 1..STARTING_PROBES {
+            sleep(QUICK_INTERVAL).await;
+            while !self.probe() {
                 // A beacon makes them answer too.
                 if self.beacon.borrow().is_some() {
                     return;
                 }
                 sleep(RESTING_INTERVAL).await;
             }
-            sleep(QUICK_INTERVAL).await;
         }
     }
 
@@ -135,7 +139,7 @@ impl Announcer {
             }
             // A member that has lost its hub may claim its place sooner than a resting hub would be heard again.
             if hub_tag.is_some() && own.borrow().is_none() {
-                self.broadcast(&self.announcement(Query::Probe));
+                self.probe();
             }
         }
     }

@@ -54,7 +54,9 @@ impl Discovery {
     ) -> Self {
         let (in_range, recent_memberships) = (watch::Sender::default(), RecentMemberships::default());
         if announcer.config.discovery {
-            tokio::spawn(announcer.clone().probe_at_start());
+            // Sent before any request is served, so that even the first `status` says if broadcasts fail.
+            announcer.probe();
+            tokio::spawn(announcer.clone().repeat_first_probe());
             handle.spawn_vital(announcer.clone().broadcast_beacon(in_range.subscribe()));
             handle.spawn_vital(announcer.clone().broadcast_membership(hub_tag, recent_memberships.clone()));
         }
