@@ -55,7 +55,8 @@ is the most that the change can have gained. The digests of 72 hostile worlds we
 | `check` of two districts | 48% of CPU | A list of holders for each write, updated for each row on each disk | Holders are kept for each row. With snapshots of pasts, 33 CPU seconds became 12, with the same count of cases in every clause | |
 
 **Wrong guesses.** We expected indexes to fill the memory of `province-light`, and receipts did. We blamed a new thread for each spell when split runs took half as much
-memory again as they had allocated. Threads are now reused, and the ratio is still 1.45.
+memory again as they had allocated. With threads reused, the ratio was still 1.45, and each host of `province-light` had 17 GB after a minute in place of 11.
+That build had other changes too, but each of its 860 idle threads keeps a heap of its own, so we went back to new threads.
 
 **No shared index was built.** It would spare only the 1,600 shelters, and 4,400 handheld hubs and keepers index every update too. So every device of every run has its real index.
 

@@ -5,8 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::channel;
 
-use parking_lot::Mutex;
-
 use super::{Split, guest};
 use crate::LabError;
 use crate::engine::island::Island;
@@ -28,18 +26,7 @@ pub(in crate::engine) fn play(
     let mut gathering: BTreeMap<usize, Vec<Station>> = BTreeMap::new();
     let mut playing: Vec<usize> = Vec::new();
     let (finished, finishes) = channel();
-    // Threads are used again, because one that ends leaves its half-used pages of memory behind.
-    let (parties, ready) = channel::<(usize, _)>();
-    let ready = Mutex::new(ready);
-    let work = || {
-        for (index, party) in std::iter::from_fn(|| ready.lock().recv().ok()) {
-            let played = catch_unwind(AssertUnwindSafe(|| take_part(shared, split, &spells[index], party)));
-            _ = finished.send((index, played.unwrap_or(Err(LabError::Setup("a device panicked".into())))));
-        }
-    };
     std::thread::scope(|scope| {
-        // The threads end when this sender is dropped.
-        let (parties, mut threads) = (parties, 0);
         loop {
             for station in idle.drain(..) {
                 let Some(index) = itineraries[station.index].pop_front() else {
@@ -50,12 +37,12 @@ pub(in crate::engine) fn play(
                 party.push(station);
                 let expected = spell.devices.iter().filter(|&&(device, _)| split.owns(device)).count();
                 if party.len() == expected || split.conductor(spell) != split.number {
+                    let (party, finished) = (gathering.remove(&index).unwrap_or_default(), finished.clone());
                     playing.push(index);
-                    if threads < playing.len() {
-                        scope.spawn(work);
-                        threads += 1;
-                    }
-                    _ = parties.send((index, gathering.remove(&index).unwrap_or_default()));
+                    scope.spawn(move || {
+                        let played = catch_unwind(AssertUnwindSafe(|| take_part(shared, split, spell, party)));
+                        _ = finished.send((index, played.unwrap_or(Err(LabError::Setup("a device panicked".into())))));
+                    });
                 }
             }
             let Some(&slowest) = playing.iter().min() else { return Ok(()) };
