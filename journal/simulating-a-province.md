@@ -52,6 +52,7 @@ is the most that the change can have gained. The digests of 72 hostile worlds we
 | The same, closing searches | 60% of CPU | A phone scored thousands of cached names in full | Each distinct part of a name is weighed once, for an upper bound | model test |
 | 30,000 devices | 9% of CPU | A JSON parser found each name four times | Plain values are split at their quotes | unit test |
 | Four of the slowest stories | 29 to 75% of CPU | A stream with few but bulky updates decoded all its earlier deltas for each new one | The model is kept once the deltas pass 16 KB | not compared |
+| The same, afterwards | 68 to 88% of CPU | Sealing coded up to 4 MB of bulky entries for each 64 KB segment | It codes a few first. In a release build, two of the stories fell from 38 CPU seconds to 20, and from over 100 to 70. The other two gained a tenth | bulky segments end elsewhere |
 | `check` of two districts | 48% of CPU | A list of holders for each write, updated for each row on each disk | Holders are kept for each row. With snapshots of pasts, 33 CPU seconds became 12, with the same count of cases in every clause | |
 
 **Wrong guesses.** We expected indexes to fill the memory of `province-light`, and receipts did. We blamed a new thread for each spell when split runs took half as much

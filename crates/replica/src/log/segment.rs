@@ -15,6 +15,10 @@ use crate::version::{Span, VersionVector};
 
 /// Ordinary summaries stay far below this. Bulky ones are split, so that a nearly full device can take some.
 const MAX_SEGMENT_BYTES: usize = 64 << 10;
+/// An ordinary summary weighs well under this.
+const BULKY_WEIGHT: usize = 1 << 10;
+/// Coding this much of a bulky batch shows about how many of its entries will overfill a segment.
+const TRIAL_WEIGHT: usize = MAX_SEGMENT_BYTES;
 /// Even an update that adds nothing to the index adds about this much to the shelf.
 const LEAST_BYTES: u64 = 48;
 
@@ -103,13 +107,24 @@ impl Segment {
 
     /// Seals the first of `entries`, and says how many. Any device that holds them makes the same bytes.
     pub fn seal_next(entries: &[Entry]) -> (usize, Vec<u8>) {
+        let shrunk = |count: usize, bytes: usize| (count * MAX_SEGMENT_BYTES / bytes * 3 / 4).max(1);
         let mut count = next_segment(entries);
+        // Bulky entries may fill dozens of segments, and coding them all for each one would take quadratic time.
+        let weight: usize = entries[..count].iter().map(|entry| entry.write.update.weight()).sum();
+        let mut few = (count * TRIAL_WEIGHT).div_ceil(weight);
+        while weight > count * BULKY_WEIGHT && 2 * few < count {
+            let bytes = Self::seal(&entries[..few]).len();
+            if bytes > MAX_SEGMENT_BYTES {
+                count = shrunk(few, bytes);
+            }
+            few = (few * MAX_SEGMENT_BYTES * 5 / 4).div_ceil(bytes);
+        }
         loop {
             let bytes = Self::seal(&entries[..count]);
             if bytes.len() <= MAX_SEGMENT_BYTES || count == 1 {
                 return (count, bytes);
             }
-            count = (count * MAX_SEGMENT_BYTES / bytes.len() * 3 / 4).max(1);
+            count = shrunk(count, bytes.len());
         }
     }
 
