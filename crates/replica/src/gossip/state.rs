@@ -24,7 +24,12 @@ use crate::storage::rows::{Rows, decode, encode, fingerprint};
 use crate::version::Position;
 
 const NOTICE: &str = "notice";
-const FORGOTTEN: &[u8] = b"forgotten ";
+/// One row for each author lists its forgotten volumes. They add up week by week, so each must take few bytes.
+const FORGOTTEN_OF: &[u8] = b"forgotten:";
+/// An older folder has a row for each volume, until the volumes are next recalled.
+const FORGOTTEN_ONE: &[u8] = b"forgotten ";
+/// The start of both kinds of key.
+const FORGOTTEN: &[u8] = b"forgotten";
 pub(crate) const MAX_NOTICE_BYTES: usize = 512 << 10;
 
 /// In the order in which they are passed on.
@@ -247,8 +252,14 @@ pub(crate) struct GossipState {
 impl GossipState {
     pub fn open(disk: &dyn Disk, membership: &mut Membership) -> Self {
         let mut gossip = Self { checks: membership.checks.clone(), ..Self::default() };
-        disk.each(Table::State, FORGOTTEN, |key, version: u64| {
+        disk.each(Table::State, FORGOTTEN_ONE, |key, version: u64| {
             gossip.forgotten.extend(decode(key).map(|pin| (pin, version)))
+        });
+        disk.each(Table::State, FORGOTTEN_OF, |key, volumes: BTreeMap<Volume, u64>| {
+            let Some(author) = decode(key) else { return };
+            gossip
+                .forgotten
+                .extend(volumes.into_iter().map(|(volume, version)| ((Topic::Holdings(volume), author), version)));
         });
         disk.each(Table::Notices, &[], |_, notice: Notice| {
             let notice = Arc::new(notice).shared(&membership.checks);
@@ -413,7 +424,10 @@ impl GossipState {
     pub fn forget_volume(&mut self, disk: &mut dyn Disk, author: DeviceId, volume: Volume) {
         let pin = (Topic::Holdings(volume), author);
         self.forgotten.insert(pin, self.version(pin));
-        disk.save(Table::State, &[FORGOTTEN, &encode(&pin)].concat(), &self.version(pin));
+        let key = [FORGOTTEN_OF, &encode(&author)].concat();
+        let mut volumes: BTreeMap<Volume, u64> = disk.load(Table::State, &key).unwrap_or_default();
+        volumes.insert(volume, self.version(pin));
+        disk.save(Table::State, &key, &volumes);
         disk.delete(Table::Notices, &encode(&pin));
         self.notices.remove(&pin);
         self.replace_volume(author, volume, None);
