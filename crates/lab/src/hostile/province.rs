@@ -55,7 +55,7 @@ struct Province {
 }
 
 pub(super) fn story(mut world: World, draw: Draw) -> String {
-    let Draw { trouble: only, large: is_large, tiny_disks, thin_links, .. } = draw;
+    let Draw { trouble: only, large: is_large, tiny_disks, thin_links, fetches, .. } = draw;
     let all = <Trouble as clap::ValueEnum>::value_variants();
     let mut troubles = vec![world.pick(all)];
     for &other in all {
@@ -74,7 +74,9 @@ pub(super) fn story(mut world: World, draw: Draw) -> String {
     }
     province.world.declare_losses();
     province.plan_routes();
-    province.send_for_records();
+    if fetches {
+        province.send_for_records();
+    }
     tell!(province.world, "heal {HEALING}");
     if thin_links {
         province.lay_thin_links();

@@ -72,6 +72,11 @@ pub struct Draw {
     // thin links or to editions. See journal/hostile-districts.md.
     #[arg(long, requires = "districts")]
     pub thin_links: bool,
+    /// Have each shelter send for two records before the healing.
+    // It tests asks across borders. It is off because a fetched body can hide one that routing failed to deliver. Try both
+    // after a change to districts. See journal/hostile-districts.md.
+    #[arg(long, requires = "districts")]
+    pub fetches: bool,
 }
 
 pub(super) struct World {

@@ -21,24 +21,32 @@ fn broken_in(small: &[u64], large: &[u64]) -> Vec<(u64, Clause)> {
     broken.collect()
 }
 
-/// These are the seeds before the first that fails. The failing ones are in the next test.
+/// In these worlds, the only way between two districts is through phones that have no room for what must cross.
+const LINKED_BY_FULL_PHONES: [u64; 2] = [13, 23];
+
 #[test]
-fn the_first_worlds_of_several_districts_keep_every_promise() {
-    assert_eq!(broken_in(&[0, 1, 2, 3, 4, 5, 6, 7], &[1000, 1001]), []);
+fn worlds_of_several_districts_keep_every_promise() {
+    let small: Vec<_> = (0..16).filter(|seed| !LINKED_BY_FULL_PHONES.contains(seed)).collect();
+    assert_eq!(broken_in(&small, &Vec::from_iter(1000..1008)), []);
 }
 
 #[test]
 fn worlds_that_once_stranded_a_write_at_a_border_heal() {
-    let (small, large) =
-        ([8, 29, 34, 35, 42, 51, 56, 62, 74, 85, 96], [1002, 1010, 1013, 1017, 1024, 1032, 1033, 1079, 1095]);
+    let (small, large) = ([29, 34, 35, 42, 51, 56, 62, 74, 85, 96], [1010, 1013, 1017, 1024, 1032, 1033, 1079, 1095]);
     assert_eq!(broken_in(&small, &large), []);
+}
+
+#[test]
+fn worlds_with_thin_links_and_fetches_keep_every_promise() {
+    let draw = Draw { districts: true, thin_links: true, fetches: true, ..Draw::default() };
+    assert_eq!(hostile::trial(0..4, draw, || {}).unwrap().failures, Default::default());
 }
 
 /// Order, custody and eviction must hold even in these.
 #[test]
 #[should_panic(expected = "never healed")]
-fn known_bug_some_writes_never_become_lasting_across_borders() {
-    let broken = broken_in(&[13, 23], &[]);
+fn known_bug_news_crosses_a_border_that_only_full_phones_cross() {
+    let broken = broken_in(&LINKED_BY_FULL_PHONES, &[]);
     assert!(broken.iter().all(|(_, clause)| OF_THE_ENDING.contains(clause)), "{broken:?}");
     assert!(broken.is_empty(), "these never healed: {broken:?}");
 }

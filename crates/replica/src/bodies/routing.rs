@@ -279,10 +279,13 @@ impl Replica {
                 manifest.provenance == Provenance::Native
                     && 1 + self.hub.members_holding(&self.membership, body_range).count() < COPIES
             };
+            // A camp that cannot make three copies takes the help of any vehicle.
+            let lacks_copies =
+                || is_its_business() && !self.gossip.holders_of(&self.membership, body_range).is_custodied();
+            let goes_abroad = || self.districts.exports(manifest, self.cx.now) || lacks_copies();
             !only_reads
                 && (!only_native || is_its_business() || is_adrift(manifest))
-                && (is_local(body_range.span)
-                    || (self.districts.exports(manifest, self.cx.now) && has_summaries(body_range.span)))
+                && (is_local(body_range.span) || (goes_abroad() && has_summaries(body_range.span)))
                 && !self.exchanges.has_offered(id, Load::Bundle(body_range))
         };
         // A drone may have let go before a truck lost its copy, and be destroyed before it can say so.
@@ -343,8 +346,14 @@ impl Replica {
                     // A member counts only itself: its hub declines what the camp has enough of.
                     let in_camp = 1 + self.hub.members_holding(&self.membership, body_range).count();
                     let urgency = encounter.urgency(&case, in_camp, self.body_store.is_set_back(manifest));
-                    let anywhere = (!case.holders.is_spread() && is_adrift(manifest)).then_some(Urgency::Spread);
-                    (urgency.or(next_door).or(anywhere), manifest.age(self.cx.now))
+                    let urgency = match urgency.or(next_door) {
+                        // A busy phone has no room for spare copies, but keeps some for what is passing through.
+                        None | Some(Urgency::Spare) if !case.holders.is_spread() && is_adrift(manifest) => {
+                            Some(Urgency::Spread)
+                        }
+                        urgency => urgency,
+                    };
+                    (urgency, manifest.age(self.cx.now))
                 }
                 _ => {
                     lasting.push(body_range);

@@ -152,7 +152,8 @@ impl Districts {
         link: &mut Link,
         theirs: Affiliation,
     ) {
-        link.affiliation = Some(theirs);
+        let before = link.affiliation.replace(theirs).and_then(Affiliation::district);
+        link.has_moved |= before.is_some() && before != theirs.district();
         if let Some(peer) = &mut link.peer {
             peer.district = theirs.district();
         }

@@ -203,11 +203,16 @@ impl Replica {
         });
         let (mut chosen, mut steady, mut walkers) =
             (BTreeSet::new(), usize::from(!self.membership.is_lost(self.me.device)), 0);
+        // Phones that were posted here and have stayed must not keep out the one that links two districts.
+        let mut arrivals: Vec<_> =
+            candidates.iter().filter(|(_, it)| it.walker && !it.is_full()).map(|&(id, _)| id).collect();
+        arrivals.sort_unstable();
+        let earliest = arrivals.into_iter().nth_back(MAX_WALKERS - 1).filter(|_| self.districts.is_divided());
         for (id, member) in candidates {
             // A shelter that is catching up may be days from being of any use.
             let counts = member.role != Role::Shelter
                 || self.exchanges.get(&id).is_some_and(|e| self.log.peer_meets(&e.confirmed, self.log.floor()));
-            let walks = member.walker && !member.is_full() && walkers < MAX_WALKERS;
+            let walks = member.walker && !member.is_full() && walkers < MAX_WALKERS && Some(id) >= earliest;
             if member.role == Role::Shelter || steady < COPIES || walks {
                 chosen.insert(id);
                 steady += usize::from(

@@ -216,7 +216,11 @@ impl Replica {
     pub(crate) fn admit_member(&mut self, id: LinkId, laden: bool, room: Room, free_mb: u32) {
         let Some(peer) = self.links.peer(id) else { return };
         let (device, role, own, reach) = (peer.device, peer.role, self.scores.reach(self.cx.now), peer.reach.clone());
-        let walker = reach.iter().any(|(camp, score)| Some(camp) != self.me.camp && score > own.to(camp));
+        // A phone with a log from another district may be the only link to it, even if its scores do not show that.
+        let is_from_abroad =
+            laden && (self.links[&id].has_moved || peer.district.is_some_and(|its| Some(its) != self.districts.own()));
+        let walker =
+            is_from_abroad || reach.iter().any(|(camp, score)| Some(camp) != self.me.camp && score > own.to(camp));
         // A device that has started again may be heard from before its old link is known to be dead.
         let stale = self.hub.neighbours().find(|(_, member)| member.device == device).map(|(id, _)| id);
         stale.into_iter().for_each(|id| self.hang_up(id));

@@ -66,6 +66,8 @@ pub(crate) struct Link {
     /// What the peer last said of its district, and what this device last said of its own.
     pub affiliation: Option<Affiliation>,
     pub announced: Option<Affiliation>,
+    /// The peer has changed district since the link opened, as a phone does on joining a hub in another one.
+    pub has_moved: bool,
     /// What this device's introduction gave the fingerprints of, and later, what the peer's matched.
     shared: Shared,
     /// The peer has been told that it is refused. The link stays only so that the message can leave.
@@ -191,6 +193,7 @@ impl Replica {
             certified: None,
             affiliation: None,
             announced: introduction.affiliation,
+            has_moved: false,
             shared,
             is_refused: false,
             fault: None,

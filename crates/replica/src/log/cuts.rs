@@ -142,10 +142,10 @@ impl Log {
         self.vector.get(stream).max(self.cuts.covered(stream))
     }
 
-    /// Whether editions cover the span, and its segments are not all here. The vector may count them all the same, since
-    /// a cut can admit a later segment of their stream.
-    pub fn has_only_in_editions(&self, span: Span) -> bool {
-        self.cuts.covered(span.stream) >= span.first && self.known(span.stream) >= span.last && !self.retains(span)
+    /// Whether a log with editions has had these updates, and lacks some of their segments. The vector may count those all
+    /// the same, since a cut can admit a later segment of their stream.
+    pub fn lacks_segments_of(&self, span: Span) -> bool {
+        !self.cuts.is_empty() && self.known(span.stream) >= span.last && !self.retains(span)
     }
 
     /// Whether the log has had the updates at all these positions, from segments or from editions.

@@ -381,7 +381,7 @@ impl Replica {
                 in_camp && matches!(offer.load, Load::Bundle(body_range) if self.leaves_to_members(body_range, offer));
             // A bundle is checked against its segment, and pledged with it. An edition will not do for either.
             let segment = match offer.load {
-                Load::Bundle(body_range) if takes_segments && self.log.has_only_in_editions(body_range.span) => {
+                Load::Bundle(body_range) if takes_segments && self.log.lacks_segments_of(body_range.span) => {
                     let holders = self.gossip.holders_of(&self.membership, body_range);
                     let has_let_go =
                         self.log.floor().has(body_range.span) && holders.relieve(self.me.role) && holders.is_spread();

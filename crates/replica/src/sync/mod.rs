@@ -325,7 +325,10 @@ impl Replica {
             return;
         };
         let is_stop = self.me.role.is_vehicle() && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
-        let is_on_route = is_stop || (bond == Bond::Far && !self.links.is_on_foot(self.me.role, id));
+        // A phone drops editions without knowing who has them, so one that links two districts must fetch them again.
+        let walks = || self.links.upstream == Some(id) && self.scores.reach(self.cx.now).iter().nth(1).is_some();
+        let is_walk = self.districts.is_divided() && (self.hub.is_carrier(id) || walks());
+        let is_on_route = is_stop || is_walk || (bond == Bond::Far && !self.links.is_on_foot(self.me.role, id));
         let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
         let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
         let overdue = bond == Bond::Far && self.starved_contacts >= MAX_STARVED_CONTACTS;

@@ -254,7 +254,7 @@ impl Replica {
     pub(super) fn has_no_use_for(&self, segment: Span) -> bool {
         self.log.vector().has(segment)
             && !log_holes::wants_again(self.me.role, &self.membership, &self.gossip, &self.log, self.room, segment)
-            && !(self.log.has_only_in_editions(segment) && self.exchanges.expects_bundle_in(segment))
+            && !(self.log.lacks_segments_of(segment) && self.exchanges.expects_bundle_in(segment))
     }
 }
 

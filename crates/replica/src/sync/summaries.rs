@@ -236,6 +236,8 @@ impl Exchanges {
     pub(crate) fn set_scope(&mut self, id: LinkId, scope: Scope) {
         let Some(exchange) = self.get_mut(&id).filter(|exchange| exchange.scope != scope) else { return };
         exchange.scope = scope;
+        // Bundles go abroad only after their summaries.
+        exchange.loading.start_afresh();
         if let Some(feeding) = &mut exchange.feeding {
             (feeding.from, feeding.idle_at) = (0, None);
         }

@@ -80,7 +80,9 @@ impl Relaying {
             let (Need { has, .. }, room) = wants.last_mut()?;
             let mut from: Offset = 0;
             while *room > 0 {
-                let mut items = log.items_from(from);
+                // An edition is smaller than its segments, and serves a peer of any district.
+                let mut items =
+                    log.items_from(from).filter(|(_, it)| log.cuts().covered(it.span.stream) < it.span.last);
                 let logged = items.find(|(_, it)| it.sealed && !has.has(it.span) && has.admits(it.span, &it.needs));
                 let Some(span) = logged.map(|(_, it)| it.span).or_else(|| transit.next_segment(has)) else { break };
                 let is_there = self.logged.has(span) && floor.get(span.stream) < span.first;
