@@ -123,7 +123,11 @@ impl Districts {
         let (before, district_before) = (self.learner.clone(), self.own());
         match (peer.bond, theirs) {
             (Bond::Far | Bond::Camp, Affiliation::In(district)) if self.me.role.is_vehicle() => {
-                if let Some(hub) = membership.get(peer.device).filter(|it| !it.role.is_vehicle()) {
+                // Phones that were posted here could otherwise outvote a small district's shelter, and take it with them.
+                let is_at_home = membership.camp_served_by(peer.device).is_some()
+                    && membership.first_district(peer.device) == Some(district);
+                let has_a_say = |hub: &&Claims| hub.role == Role::Shelter || (hub.role == Role::Handheld && is_at_home);
+                if let Some(hub) = membership.get(peer.device).filter(has_a_say) {
                     self.learner.vehicle_visits(membership.site_of(hub), district, cx.now);
                 }
             }
