@@ -1,0 +1,33 @@
+# Moving the replica's methods onto its parts
+
+## The problem
+
+After the replica's files had been sorted into folders, `Replica` still had 543 methods in 77 files. Any of them could touch any of about 70 fields, so a reader could not tell from a signature what a call might change.
+
+We followed each method's calls, and counted the fields that it could reach. About 320 methods reached nine or fewer. About 120 reached over 60, because they can end a link, evict something or append to the log.
+
+## What we did
+
+| step | methods | files |
+| --- | --- | --- |
+| Before | 543 | 77 |
+| Read-only questions moved to five views, such as `LocalView`, each of which borrows five or six parts | 494 | 76 |
+| Methods that change one part moved onto that part, with what they read as arguments | 391 | 57 |
+
+Where a method ended by calling something with a long reach, it now returns what happened, and its caller reacts. For example, `Links::review_hub_silence` returns the hub to leave.
+
+A build from just before the last corrections gave the same digests as its parent in 150 hostile worlds. The comparison of the stories was stopped before it finished, so those and the corrections rest on the tests.
+
+## What went wrong
+
+- Turning a field into an argument let a local variable named `role` hide the device's own role. The compiler's warning about an unused argument caught it.
+- A `Budget` is a snapshot. Passing one to a function that stores several rows would have let it overfill the disk, so that loop stayed with its caller.
+- Five functions would have needed eight arguments or more. They were split, or given a computed value in place of two parts.
+
+## What is left
+
+The target is 40 files. About 20 files have one to three methods that store something, and so may evict. Merging those files would meet the number and mix their subjects, so we have not.
+
+## The desk
+
+Every part of the desk took the whole `Desk`, which holds every part, so nearly all its modules formed one cycle. Each part is now handed only its own state. What remains is mostly between a folder's root and its own files. The largest such group is the importer's, of about ten.
