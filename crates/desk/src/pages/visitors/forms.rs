@@ -117,7 +117,7 @@ mod tests {
 
     #[test]
     fn a_report_is_dated_when_it_was_written() {
-        let typed = Typed([("name".into(), "Ana Ruiz".into())].into());
+        let typed = Typed([("name".into(), "Ana Ruiz".into()), ("contact".into(), "Tent 4".into())].into());
         let form = FORMS.iter().find(|form| form.kind == Kind::Person).unwrap();
         assert_eq!(form.read(&typed, 86_400, 4 * 86_400).unwrap()[SOURCE_DATE], "1970-01-02T00:00:00Z");
     }
