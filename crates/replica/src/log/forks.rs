@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::Fork;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, RecordId, Update};
+use floodline_record::{DeviceId, MAX_PACKED, RecordId, Update};
 
 use crate::Millis;
 use crate::context::Context;
@@ -18,7 +18,7 @@ use crate::log::{Chain, Sealed};
 use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::timers::Timer;
-use crate::version::{Position, VersionVector};
+use crate::version::{Position, Span, VersionVector};
 
 /// Begins the key of each such device's row, which lists the records that are known to be affected.
 const FORKED: &[u8] = b"forked ";
@@ -46,14 +46,20 @@ pub(crate) fn compare_repeats(cx: &mut Context, role: Role, log: &IndexedLog) {
     }
     let mut compared: VersionVector = cx.disk.load(Table::State, COMPARED).unwrap_or_default();
     let due = log.repeats().map(|(position, _)| position).filter(|position| position.n > compared.get(position.stream));
-    let due: Vec<_> = due.take(REPEATS_A_STEP).collect();
+    // When two publishers overlap, thousands of repeats have their originals in a few editions. Each step reads every
+    // item's row to find those, so such repeats are compared an edition at a time.
+    let is_cheap = |position: &Position| log.cuts().is_of_editions(position.stream);
+    let due =
+        due.take(MAX_PACKED).enumerate().take_while(|(nth, position)| *nth < REPEATS_A_STEP || is_cheap(position));
+    let due: Vec<_> = due.map(|(_, position)| position).collect();
     if due.is_empty() {
         return;
     }
     let mut repeats: BTreeMap<_, Vec<Update>> = BTreeMap::new();
-    for &position in &due {
-        log.visit(&*cx.disk, position.into(), |_, it| repeats.entry(it.id).or_default().push(it.clone()));
-        compared.raise(position.stream, position.n);
+    for run in due.chunk_by(|one, next| one.stream == next.stream && one.n + 1 == next.n) {
+        let span = Span { last: run[run.len() - 1].n, ..run[0].into() };
+        log.visit(&*cx.disk, span, |_, it| repeats.entry(it.id).or_default().push(it.clone()));
+        compared.raise(span.stream, span.last);
     }
     let mut forks = Vec::new();
     log.visit_originals(&*cx.disk, repeats.keys().copied().collect(), |original| {
@@ -65,7 +71,7 @@ pub(crate) fn compare_repeats(cx: &mut Context, role: Role, log: &IndexedLog) {
         note_fork(&mut *cx.disk, device, &records);
     }
     cx.disk.save(Table::State, COMPARED, &compared);
-    if due.len() == REPEATS_A_STEP {
+    if due.len() >= REPEATS_A_STEP {
         cx.timers.set(Timer::CompareRepeats, cx.now + BETWEEN_STEPS);
     }
 }
