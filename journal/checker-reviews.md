@@ -446,7 +446,7 @@ These are their author's notes, and no review.
 
 ## A sixteenth review: those replacements, and the changes since `d7f49f2`
 
-A model that wrote none of these changes reviewed them, up to `78cbcabc`. No existing seed or time limit changed, and no passing test became an expected failure.
+A model that wrote none of these changes reviewed them, up to `216f761d`. No existing seed or time limit changed, and no passing test became an expected failure.
 The verdicts come from reading, except where they name a run. Every planted bug still applies, but none was built or played for this review.
 
 ### The five that were weaker
@@ -470,10 +470,10 @@ The verdicts come from reading, except where they name a run. Every planted bug 
 
 | change | verdict |
 | --- | --- |
-| Worlds of districts now ask for each phone's status, and each shelter fetches two records before the healing | It is a new workload for the same seeds, and a fetch could bring a body that routing would not. We played all 20 seeds of `worlds_that_once_stranded_a_write_at_a_border_heal` at `def3e9f8`, which has no such fetches, and all pass. So they did not pass by that help. New sweeps can no longer play a world without it |
+| Worlds of districts gained requests for each phone's status, and two fetches at each shelter before the healing | It was a new workload for the same seeds, and a fetch could bring a body that routing would not. We played all 20 seeds of `worlds_that_once_stranded_a_write_at_a_border_heal` at `def3e9f8`, which has no such fetches, and all pass. So they did not pass by that help. The fetches have since been put behind `--fetches` |
 | Holders are kept by row, and pasts have snapshots | The same judgements. Counts stop at three, which is the most that a clause asks for. Rows are now known by a 64-bit hash of their keys |
 | Checks of news ages, fetches and a posted phone's status | New, so stricter |
-| Two stories moved to `mended`, and 19 seeds left the expected failure | Stricter. The stories' steps are unchanged |
+| Two stories moved to `mended`, and all 21 seeds left the expected failure | Stricter. The stories' steps are unchanged, and each seed must now pass |
 | `full-camp-makes-no-second-copy` fails at a new last line | Stricter. Its old demand comes first, and must now pass |
 | A repaired shelter on a full drive | As strict. The two old cases keep their assertions once the list of recent changes is removed. In the two new cases, only the untouched record may be shown |
 | A publisher cannot hide an edition | The expected failure asked that the sighting arrive. Its successor asks that no honest witness sign the second draft, which prevents the old set-up. A publisher that is stolen with its witness can still do it, and is tested only for being detected |
@@ -482,3 +482,5 @@ The verdicts come from reading, except where they name a run. Every planted bug 
 | A shelter searches again for a probe only when it has news | There are fewer repeated answers to judge. A find can only be reported later, never sooner |
 | Two camps that draw one number, and the limit on delegations | The refusals that they tested were lifted |
 | Older planted bugs | They follow code that moved. `unpublished-slices-stay-home` lost the patch for code that was deleted, and `never-finish-catching-up` patches another condition, so both should be played again |
+| The test of a device with no network waits for its message | It raced with the start of discovery, and no promise says how soon the message comes. The same text is required |
+| The new test of worlds with thin links and fetches lets world 1 break `Remade` | It replaces nothing. But the allowance covers any break of that clause in that world, and will not notice when the known bug is fixed. That bug has a story of its own |
