@@ -163,7 +163,7 @@ impl Lookup<'_> {
         self.counts.iter().copied()
     }
 
-    /// Offers every mention that has any of the spellings.
+    /// Offers every mention that has any of the spellings, and may be among the best.
     pub fn offer(&self, best: &mut Best) {
         let parts = self.reading.parts.len();
         let total = self.weights[..parts].iter().sum::<f32>() * SAME as f32;
@@ -172,33 +172,47 @@ impl Lookup<'_> {
             std::array::from_fn(|words| (1.0 - QUERY_SHARE) / (words.max(1) as f32 * SAME as f32));
         let all_same: [u8; MAX_PARTS] = std::array::from_fn(|at| if at < parts { SAME } else { 0 });
 
+        // The bits of positive floats sort as the floats do.
+        let estimate = |alike: [u8; MAX_PARTS], words: usize| {
+            let per_word = per_word[words % 16];
+            let sum: f32 = alike.iter().zip(shares).map(|(&alike, share)| alike as f32 * (share + per_word)).sum();
+            match self.reading.guessed {
+                true if alike[..parts].contains(&0) => 0,
+                true => (sum * 0.97).to_bits(),
+                false if alike == all_same && words.min(MAX_PARTS) == parts => SAME_WORDS,
+                false => sum.to_bits(),
+            }
+        };
+        let mut postings = [0; MAX_PARTS];
+        self.found.iter().flat_map(|found| &found.1).for_each(|&(part, _, members)| postings[part] += members.len());
+        let commonest = (0..parts).max_by_key(|&part| postings[part]).unwrap_or(0);
+
         let longest = self.found.iter().map(|found| found.0.lengths.len()).max().unwrap_or(0);
-        let mut matched = vec![[0u8; MAX_PARTS]; longest];
+        let (mut matched, mut touched) = (vec![[0u8; MAX_PARTS]; longest], Vec::new());
         for (block, runs) in &self.found {
-            for &(part, alike, members) in runs {
+            for &(part, alike, members) in runs.iter().filter(|run| run.0 != commonest) {
+                touched.extend_from_slice(members);
                 for &member in members {
                     let best = &mut matched[u16::from_le_bytes(member) as usize][part];
                     *best = alike.max(*best);
                 }
             }
-            for &member in runs.iter().flat_map(|run| run.2) {
-                let member = u16::from_le_bytes(member) as usize;
-                let alike = std::mem::take(&mut matched[member]);
-                let words = block.lengths[member] as usize;
-                let per_word = per_word[words % 16];
-                let estimate: f32 =
-                    alike.iter().zip(shares).map(|(&alike, share)| alike as f32 * (share + per_word)).sum();
-                let number = block.start + member as u32;
-                if self.reading.guessed {
-                    if !alike[..parts].contains(&0) {
-                        best.offer(((estimate * 0.97).to_bits(), number));
+            // Most postings are of the commonest part. One that shares no other part can count only if its name is short.
+            for &(part, alike, members) in runs.iter().filter(|run| run.0 == commonest) {
+                let alone = std::array::from_fn(|at| if at == part { alike } else { 0 });
+                let most_words =
+                    (1..16).take_while(|&words| (estimate(alone, words), block.end()) > best.floor).count();
+                for &member in members {
+                    let at = u16::from_le_bytes(member) as usize;
+                    if matched[at] != [0; MAX_PARTS] || (most_words > 0 && block.lengths[at] as usize <= most_words) {
+                        matched[at][part] = alike.max(matched[at][part]);
+                        touched.push(member);
                     }
-                } else if alike == all_same && words.min(MAX_PARTS) == parts {
-                    best.offer((SAME_WORDS, number));
-                } else {
-                    // The bits of positive floats sort as the floats do.
-                    best.offer((estimate.to_bits(), number));
                 }
+            }
+            for member in touched.drain(..).map(u16::from_le_bytes) {
+                let (alike, words) = (std::mem::take(&mut matched[member as usize]), block.lengths[member as usize]);
+                best.offer((estimate(alike, words as usize), block.start + u32::from(member)));
             }
         }
     }

@@ -142,3 +142,23 @@ impl Shortlister {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_list_which_skips_most_postings_is_the_start_of_a_list_with_room_for_all() {
+        let words = ["Maria", "Maria", "Maria", "Marie", "Mario", "Silva", "Silvia", "Ruiz", "Ana", "Anna", "", ""];
+        let name = |number: usize| [1, 12, 144].map(|place| words[number * 7919 / place % 12]).join(" ");
+        let (vocabulary, blocks, tail) = Default::default();
+        let mut inverted = InvertedIndex { vocabulary, blocks, tail, block_mentions: 100, first: 0 };
+        (0..2050).for_each(|number| inverted.post(&name(number)));
+        for query in (0..100).map(name).chain(["Maria Zxq".into(), "Mariasilva".into()]) {
+            let all = inverted.shortlist(&query, 100_000).candidates;
+            for room in [3, 40, 300] {
+                assert_eq!(inverted.shortlist(&query, room).candidates, all[..room.min(all.len())], "{query}");
+            }
+        }
+    }
+}
