@@ -132,8 +132,7 @@ impl Recorder<'_> {
     pub fn note_past(&mut self, base: &VersionVector, updates: Option<impl IntoIterator<Item = UpdateId>>) {
         let mut seen = self.sights.seen().clone();
         seen.base.merge(base);
-        let most = self.from.cache.map_or(0, |_| (self.disk.capacity() / DISK_A_WRITER).min(MAX_LONG_WRITERS));
-        let seen = self.extended(seen, updates, MAX_WRITERS.max(most as usize));
+        let seen = self.extended(seen, updates, self.most_writers());
         if seen != *self.sights.seen() {
             self.replace(seen);
         }
@@ -144,7 +143,29 @@ impl Recorder<'_> {
     }
 
     pub fn note_version(&mut self, id: RecordId, record: &Record) {
-        self.note_updates(record.newest().map(|newest| newest.chain(record.founder(id))));
+        self.note_versions([(id, record)]);
+    }
+
+    /// As `note_version` for each in turn, but the past is saved only once.
+    pub fn note_versions<'r>(&mut self, records: impl IntoIterator<Item = (RecordId, &'r Record)>) {
+        let mut has_grown = false;
+        for (id, record) in records {
+            let updates = record.newest().map(|newest| newest.chain(record.founder(id)));
+            let seen = self.extended(self.sights.seen().clone(), updates, self.most_writers());
+            if seen != *self.sights.seen() {
+                self.sights.advance(self.disk, seen, self.from.run);
+                has_grown = true;
+            }
+        }
+        if has_grown {
+            self.sights.save(self.disk, &self.from.frontier);
+        }
+    }
+
+    /// How many writers' updates the past may name.
+    fn most_writers(&self) -> usize {
+        MAX_WRITERS
+            .max(self.from.cache.map_or(0, |_| (self.disk.capacity() / DISK_A_WRITER).min(MAX_LONG_WRITERS)) as usize)
     }
 
     /// It has shown this record, and may not keep it.

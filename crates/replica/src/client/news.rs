@@ -24,34 +24,61 @@ pub(super) struct News<'a> {
     written: &'a BTreeMap<Stream, Timestamp>,
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Hub(DeviceId),
+    Camp(CampId),
+    /// Any but this device's own.
+    District(DistrictId),
+}
+
+/// The age of the latest news from each source, and its hub. It is worked out once for all the records of a reply.
+pub(super) struct Latest(BTreeMap<Source, (u64, DeviceId)>);
+
+impl Latest {
+    /// The age of the latest news from a device or from its camp, and the name of the hub that it came from. Outside
+    /// this device's own district, the news of the writer's district counts too.
+    pub fn near(&self, membership: &Membership, writer: DeviceId) -> Option<(u64, String)> {
+        let (camp, district) = (membership.camp_of(writer), membership.first_district(writer));
+        let sources = [Some(Source::Hub(writer)), camp.map(Source::Camp), district.map(Source::District)];
+        let &(age, hub) = sources.iter().flatten().filter_map(|source| self.0.get(source)).min()?;
+        Some((age, membership.name(hub)))
+    }
+}
+
 impl<'a> News<'a> {
     pub fn new(membership: &'a Membership, wall: Timestamp, written: &'a BTreeMap<Stream, Timestamp>) -> Self {
         Self { membership, wall, written }
     }
 
-    /// Each stream's hub and its age in seconds. There is no age if the clock that dated it is evidently wrong.
-    fn ages(&self) -> impl Iterator<Item = (DeviceId, Option<u64>)> {
-        let age = |at: Timestamp| {
-            (at != UNDATED && !is_in_the_future(at, self.wall)).then(|| self.wall.0.saturating_sub(at.0).max(0) as u64)
-        };
-        let dated = self.written.iter().filter(|(_, at)| **at != Timestamp::default());
-        dated.map(move |(stream, &at)| (self.membership.signer_of(*stream), age(at)))
+    /// Each hub with the age in seconds of its latest stream. It comes with no age too, if the clock that dated any of its
+    /// streams is evidently wrong.
+    fn ages(&self) -> Vec<(DeviceId, Option<u64>)> {
+        let (mut ages, mut undated) = (Vec::<(DeviceId, Option<u64>)>::new(), Vec::new());
+        for (stream, &at) in self.written.iter().filter(|(_, at)| **at != Timestamp::default()) {
+            let (hub, age) = (self.membership.signer_of(*stream), Some(self.wall.0.saturating_sub(at.0).max(0) as u64));
+            match ages.last_mut() {
+                _ if at == UNDATED || is_in_the_future(at, self.wall) => undated.push((hub, None)),
+                Some((last, least)) if *last == hub => *least = age.min(*least),
+                _ => ages.push((hub, age)),
+            }
+        }
+        ages.append(&mut undated);
+        ages
     }
 
-    /// The age of the latest news from a device or from its camp, and the name of the hub that it came from. Outside
-    /// this device's `own` district, the news of the writer's district counts too.
-    pub fn latest_near(&self, writer: DeviceId, own: Option<DistrictId>) -> Option<(u64, String)> {
-        let camp = self.membership.camp_of(writer);
-        let abroad =
-            self.membership.first_district(writer).filter(|&its| self.membership.is_divided() && Some(its) != own);
-        let is_near = |hub| {
-            hub == writer
-                || (camp.is_some() && self.membership.camp_served_by(hub) == camp)
-                || abroad.is_some_and(|district| self.speaks_for(hub) == Some(district))
-        };
-        let (age, hub) =
-            self.ages().filter(|&(hub, _)| is_near(hub)).filter_map(|(hub, age)| Some((age?, hub))).min()?;
-        Some((age, self.membership.name(hub)))
+    /// For a device in the district `own`.
+    pub fn latest(&self, own: Option<DistrictId>) -> Latest {
+        let mut latest = BTreeMap::new();
+        for (hub, age) in self.ages() {
+            let Some(news) = age.map(|age| (age, hub)) else { continue };
+            let camp = self.membership.camp_served_by(hub).map(Source::Camp);
+            let abroad = self.speaks_for(hub).filter(|&its| self.membership.is_divided() && Some(its) != own);
+            for source in [Some(Source::Hub(hub)), camp, abroad.map(Source::District)].into_iter().flatten() {
+                latest.entry(source).and_modify(|least| *least = news.min(*least)).or_insert(news);
+            }
+        }
+        Latest(latest)
     }
 
     /// Every camp of the fleet, whether or not it has been heard from.
@@ -135,7 +162,7 @@ mod tests {
         let said: BTreeMap<_, _> = news.by_camp().into_iter().map(|it| (it.camp, it.age_s.zip(it.device))).collect();
         assert_eq!(said["North"], Some((900, "desk".into())), "a phone that is its own hub has left its camp's laptop");
         assert_eq!(said["Isle"], Some((60, "che".into())));
-        assert_eq!(news.latest_near(id(2), None), Some((60, "che".into())));
-        assert_eq!(news.latest_near(id(1), None), Some((5, "ana".into())));
+        assert_eq!(news.latest(None).near(&membership, id(2)), Some((60, "che".into())));
+        assert_eq!(news.latest(None).near(&membership, id(1)), Some((5, "ana".into())));
     }
 }

@@ -151,7 +151,8 @@ impl Replica {
         if recovering && self.recovery.awaits(id) && record.bodies().keys().any(is_own_and_missing) {
             return Err(Refusal::CatchingUp);
         }
-        let mut view = self.view(id, &record, &bodies, copy_of);
+        self.recorder().note_version(id, &record);
+        let mut view = self.view(&self.news().latest(self.districts.own()), id, &record, &bodies, copy_of);
         view.pending_values =
             pending::pending_values(&self.membership, &self.outdated, self.me.device, id, &record, &bodies);
         let is_whole = view.kind.is_some() && view.pending.is_empty() && !view.outdated;
@@ -240,6 +241,7 @@ impl Replica {
         });
 
         let (mut hits, mut given, mut next) = (Vec::new(), self.clients.paging.given_before(search), search.skip);
+        let (latest, mut shown) = (self.news().latest(self.districts.own()), Vec::new());
         for (Match { record, field, name, likeness, copy, .. }, own_count) in merged {
             let chosen = self.choose(record, copy);
             let is_current = match &chosen {
@@ -257,10 +259,16 @@ impl Replica {
                 continue;
             }
             given.insert(hit);
-            let summary = chosen.map(|(copy, of)| self.view(record, &headline(copy, &field), &BTreeMap::new(), of));
+            let summary = chosen.map(|(copy, of)| {
+                let copy = headline(copy, &field);
+                let summary = self.view(&latest, record, &copy, &BTreeMap::new(), of);
+                shown.push((record, copy));
+                summary
+            });
             let Likeness { score, probability, is_likely: likely } = likeness;
             hits.push(Hit { record, field, name, score, probability, likely, summary });
         }
+        self.recorder().note_versions(shown.iter().map(|(id, record)| (*id, record)));
         hits.sort_by(|a, b| b.score.total_cmp(&a.score));
         if more && next != search.skip && self.has_cache() {
             self.clients.paging.note(search, next, given);
@@ -301,7 +309,10 @@ impl Replica {
         if copies.next().is_some() {
             next = listed.last().map(|&(id, ..)| id);
         }
-        let records = listed.into_iter().map(|(id, record, of)| self.view(id, &record, &BTreeMap::new(), of)).collect();
+        self.recorder().note_versions(listed.iter().map(|(id, record, _)| (*id, record)));
+        let latest = self.news().latest(self.districts.own());
+        let records =
+            listed.into_iter().map(|(id, record, of)| self.view(&latest, id, &record, &BTreeMap::new(), of)).collect();
         Ok(Listing { records, next, coverage: self.coverage(scope, self.source()) })
     }
 }

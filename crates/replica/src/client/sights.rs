@@ -112,12 +112,18 @@ impl Sights {
 
     /// Counts a moment of `run`, and returns what was seen before. `frontier` is the view's.
     pub fn replace(&mut self, disk: &mut dyn Disk, seen: Seen, run: Option<Writer>, frontier: &VersionVector) -> Seen {
+        let before = self.advance(disk, seen, run);
+        self.save(disk, frontier);
+        before
+    }
+
+    /// As `replace`, but the caller must `save` before the next commit.
+    pub fn advance(&mut self, disk: &mut dyn Disk, seen: Seen, run: Option<Writer>) -> Seen {
         if let Some(run) = run {
             self.count_a_moment(disk, run);
         }
         let before = std::mem::replace(&mut self.seen, seen);
         self.is_long_row_due |= before.is_long() || self.seen.is_long();
-        self.save(disk, frontier);
         before
     }
 

@@ -7,7 +7,7 @@ use floodline_record::{Body, Field, Record, RecordId, Slot, Timestamp, UpdateId,
 
 use super::authority::{bears_on_revoked, created_again, is_in_force};
 use super::counts::Counts;
-use super::news::News;
+use super::news::{Latest, News};
 use super::values;
 use crate::Replica;
 use crate::log::indexed::IndexedLog;
@@ -63,14 +63,15 @@ pub(super) fn heard(log: &IndexedLog, cache: &Cache) -> BTreeMap<Stream, Timesta
 }
 
 impl Replica {
+    /// The caller must have noted the version as shown.
     pub(super) fn view(
         &mut self,
+        latest: &Latest,
         id: RecordId,
         record: &Record,
         bodies: &BTreeMap<UpdateId, Body>,
         copy_of: Option<String>,
     ) -> RecordView {
-        self.recorder().note_version(id, record);
         if self.has_cache() {
             Counts::note_shown(&mut *self.cx.disk, id, record);
         }
@@ -106,7 +107,7 @@ impl Replica {
         let not_before = record.origin.map_or(founded, |origin| origin.at.max(founded));
         let clock_suspect =
             is_in_the_future(written, self.cx.wall) || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
-        let (news_age_s, news_from) = self.news().latest_near(by.writer.device, self.districts.own()).unzip();
+        let (news_age_s, news_from) = latest.near(&self.membership, by.writer.device).unzip();
         RecordView {
             id,
             kind: record.origin.map(|origin| origin.kind),
@@ -131,7 +132,7 @@ impl Replica {
     }
 
     /// As of this device's view, and so of what it shows.
-    fn news(&self) -> News<'_> {
+    pub(super) fn news(&self) -> News<'_> {
         News::new(
             &self.membership,
             self.cx.wall,

@@ -70,10 +70,13 @@ impl Encounters {
         };
         let mut camps: BTreeMap<_, _> =
             membership.camps().into_iter().map(describe).map(|it| (it.name.clone(), it)).collect();
-        for device in membership.certificates().map(|it| &it.claims).filter(|it| !membership.is_lost(it.device)) {
-            if let Some(camp) = device.camp.and_then(|camp| camps.get_mut(&membership.camp_name(camp))) {
-                camp.shelters += u32::from(device.role == Role::Shelter);
-                camp.handhelds += u32::from(device.role == Role::Handheld);
+        let devices = membership.certificates().map(|it| &it.claims).filter(|it| !membership.is_lost(it.device));
+        let mut roles = Vec::from_iter(devices.filter_map(|device| Some((device.camp?, device.role))));
+        roles.sort_by_key(|&(camp, _)| camp);
+        for roles in roles.chunk_by(|one, next| one.0 == next.0) {
+            if let Some(camp) = camps.get_mut(&membership.camp_name(roles[0].0)) {
+                camp.shelters += roles.iter().filter(|it| it.1 == Role::Shelter).count() as u32;
+                camp.handhelds += roles.iter().filter(|it| it.1 == Role::Handheld).count() as u32;
             }
         }
         // A publisher's editions have a stream too, but they are not its camp's writes.

@@ -96,32 +96,41 @@ impl Table {
     pub fn first(&mut self, window: &Window, after: Option<RecordId>, count: usize) -> Vec<SortKey> {
         let evidence = window.description().map(|description| (description, self.evidence(description)));
         let needles = Vec::from_iter(window.filter_words().take(MAX_NEEDLES).map(Needle::new));
-        let found_in = |place| {
-            let found = needles.iter().enumerate().filter(|(_, needle)| self.places.contains(place, needle));
-            found.fold(0, |bits, (at, _)| bits | 1 << at)
+        // The words that a row at each place must have itself, and their signature.
+        let lacking = |place| {
+            let lacking = needles.iter().enumerate().filter(|(_, needle)| !self.places.contains(place, needle));
+            lacking.fold((0u8, 0), |(bits, signature), (at, needle)| (bits | 1 << at, signature | needle.signature))
         };
-        let in_places: Vec<u8> = (0..self.places.len()).map(found_in).collect();
-        let passes = |number: usize, row: &Row| {
-            let in_place = in_places[row.place as usize];
-            let has = |(at, needle)| in_place >> at & 1u8 == 1 || self.texts.contains(number, needle);
-            (row.is_unnamed || needles.iter().enumerate().all(has)) && Some(row.record) > after
+        let lacking = Vec::from_iter((0..self.places.len()).map(lacking));
+        let has_words = |number, words: u8| {
+            needles.iter().enumerate().all(|(at, needle)| words >> at & 1 == 0 || self.texts.contains(number, needle))
         };
+        let passing = self.rows.iter().enumerate().filter(|&(number, row)| {
+            let (words, signature) = lacking[row.place as usize];
+            let passes = words == 0 || (self.texts.may_contain(number, signature) && has_words(number, words));
+            (passes || row.is_unnamed) && Some(row.record) > after
+        });
         match evidence {
-            Some((description, evidence)) => self.best_fits(description, &evidence, passes, count),
-            None => self.first_by_key(window, passes, count),
+            Some((description, evidence)) => self.best_fits(description, &evidence, passing, count),
+            None => self.first_by_key(window, passing, count),
         }
     }
 
-    fn first_by_key(&self, window: &Window, passes: impl Fn(usize, &Row) -> bool, count: usize) -> Vec<SortKey> {
+    fn first_by_key<'a>(
+        &self,
+        window: &Window,
+        passing: impl Iterator<Item = (usize, &'a Row)>,
+        count: usize,
+    ) -> Vec<SortKey> {
         let is_at_home = Vec::from_iter(self.camps.iter().map(|camp| window.is_home_camp(camp)));
         let [after, before] =
             [&window.after, &window.before].map(|key| key.as_ref().map(|it| rank(it.text.as_bytes(), it.record)));
         let mut least = Least { bound: before, ..Least::new(count) };
-        for (number, row) in self.rows.iter().enumerate() {
+        for (number, row) in passing {
             let key = &self.texts.get(number)[..usize::from(row.key_bytes)];
             let key = if is_at_home[row.place as usize] { &key[SortKey::camp_bytes(key)..] } else { key };
             let rank = rank(key, row.record);
-            if least.bound.is_none_or(|bound| rank < bound) && Some(rank) > after && passes(number, row) {
+            if least.bound.is_none_or(|bound| rank < bound) && Some(rank) > after {
                 least.insert(rank);
             }
         }
@@ -129,11 +138,11 @@ impl Table {
         least.kept.into_iter().map(key).collect()
     }
 
-    fn best_fits(
+    fn best_fits<'a>(
         &self,
         description: &Description,
         evidence: &Evidence,
-        passes: impl Fn(usize, &Row) -> bool,
+        passing: impl Iterator<Item = (usize, &'a Row)>,
         count: usize,
     ) -> Vec<SortKey> {
         let mut years_apart = vec![None; self.traits_numbers.len()];
@@ -141,13 +150,12 @@ impl Table {
             years_apart[number as usize] = description.years_from(age, sex);
         }
         let mut least = Least::new(count);
-        for (number, row) in self.rows.iter().enumerate() {
+        for (number, row) in passing {
             let words = usize::from(evidence.in_rows[number]) + usize::from(evidence.in_places[row.place as usize]);
             let order = years_apart[row.traits as usize]
                 .and_then(|years| description.order(years, words, evidence.shares_a_relative[number]));
             if let Some(rank) = order.map(|order| (order, row.record))
                 && least.bound.is_none_or(|bound| rank < bound)
-                && passes(number, row)
             {
                 least.insert(rank);
             }

@@ -14,7 +14,7 @@ fn signature(text: &str) -> u64 {
 /// One word of a filter.
 pub(super) struct Needle<'a> {
     word: &'a [u8],
-    signature: u64,
+    pub signature: u64,
 }
 
 impl<'a> Needle<'a> {
@@ -64,8 +64,12 @@ impl Texts {
     }
 
     #[inline]
+    pub fn may_contain(&self, number: usize, signature: u64) -> bool {
+        self.signatures[number] & signature == signature
+    }
+
     pub fn contains(&self, number: usize, needle: &Needle) -> bool {
-        self.signatures[number] & needle.signature == needle.signature && needle.is_in(self.get(number))
+        self.may_contain(number, needle.signature) && needle.is_in(self.get(number))
     }
 
     pub fn with_stem(&self, stem: Stem) -> &[u32] {
