@@ -46,6 +46,9 @@ pub struct MarkLists {
 #[derive(Clone, Copy)]
 pub enum Depth {
     Thorough,
+    /// As thorough among the best 250 hits, and beyond those it reads only exact namesakes. It is for a page that offers
+    /// a few suggestions: among millions of people, a common name has thousands of near misses.
+    Best,
     /// It stops after a page that ends in different names. It is for searching for thousands of people at once, and it
     /// may miss a name in a very different form among many near misses.
     Quick,
@@ -101,6 +104,10 @@ impl Device {
     /// The name of the camp in which this device is enrolled. A vehicle's may be empty.
     pub fn camp(&self) -> &str {
         self.handle.claims().camp.and_then(|camp| self.handle.fleet().camp_name(camp)).map_or("", String::as_str)
+    }
+
+    pub fn is_shelter(&self) -> bool {
+        self.handle.claims().role == Role::Shelter
     }
 
     pub fn reader(&self) -> Reader<'_> {
@@ -188,10 +195,10 @@ impl Device {
     pub async fn alike(&self, name: &str, depth: Depth) -> Outcome<Found> {
         let floor = match depth {
             Depth::Quick => LIKELY,
-            Depth::Thorough if Name::new(name).is_one_word() => THRESHOLD,
-            Depth::Thorough => LOOK_DOWN_TO,
+            _ if Name::new(name).is_one_word() => THRESHOLD,
+            _ => LOOK_DOWN_TO,
         };
-        self.search_pages(name, floor, true).await
+        self.search_pages(name, [floor, if matches!(depth, Depth::Best) { 1.0 } else { floor }], true).await
     }
 
     /// Fails if the device has lost some of what this visitor was shown. Every request for records does so anyway.
@@ -201,28 +208,28 @@ impl Device {
 
     /// Every hit that scores at least `floor`, however many pages that takes. `more` says if it could not get them all.
     pub async fn search_all(&self, name: &str, floor: f32) -> Outcome<Found> {
-        let mut found = self.search_pages(name, floor, false).await?;
+        let mut found = self.search_pages(name, [floor; 2], false).await?;
         found.hits.retain(|hit| hit.score >= floor);
         Ok(found)
     }
 
-    /// It stops after a page that ends below `floor`.
-    async fn search_pages(&self, name: &str, floor: f32, departed: bool) -> Outcome<Found> {
+    /// It stops after a page that ends below its floor. The first floor is for the first page.
+    async fn search_pages(&self, name: &str, [first_floor, floor]: [f32; 2], departed: bool) -> Outcome<Found> {
         let page = |skip, limit| self.search_for(Search { name: name.into(), limit, send_out: false, skip, departed });
-        let goes_on = |page: &Found| page.more && page.hits.last().is_none_or(|last| last.score >= floor);
+        let goes_on = |page: &Found, floor| page.more && page.hits.last().is_none_or(|last| last.score >= floor);
         let mut found = page(0, FIRST_TRIES[0]).await?;
-        if goes_on(&found) {
+        if goes_on(&found, first_floor) {
             let larger = page(0, FIRST_TRIES[1]).await?;
             found = if larger.coverage.scope == found.coverage.scope { larger } else { found };
         }
-        let (mut more, mut skip, mut pages) = (goes_on(&found), 0, 0);
+        let (mut more, mut skip, mut pages) = (goes_on(&found, floor), 0, 0);
         while more && pages < MAX_PAGES_OF_HITS {
             let page = page(skip, MAX_RESULTS).await?;
             if page.coverage.scope != found.coverage.scope {
                 // The hub did not answer in time.
                 break;
             }
-            (more, pages) = (goes_on(&page), pages + 1);
+            (more, pages) = (goes_on(&page, floor), pages + 1);
             found.hits.extend(page.hits);
             match overlapping(page.next) {
                 next if next > skip => skip = next,
@@ -280,7 +287,7 @@ impl Device {
     pub async fn prepare_lists(self) {
         let mut nothing = Window::default();
         nothing.before = Some(SortKey { text: String::new(), record: RecordId::default() });
-        while self.handle.claims().role == Role::Shelter {
+        while self.is_shelter() {
             let began = Instant::now();
             if !self.list_sorted(Kind::Supply, None, &nothing, 1).await.is_ok_and(|listing| listing.next.is_some()) {
                 return;

@@ -228,8 +228,9 @@ impl Entry {
             Some(Kind::Roster | Kind::Supply) => return None,
         };
         let (own_marks, guest) = (id.mark(""), id.guest_field());
-        let is_own = |field: &str| field == "place" || field.starts_with(&own_marks) || Some(field) == guest.as_deref();
-        let own_values = view.fields.iter().filter(|(field, _)| is_own(field)).flat_map(|(_, values)| values);
+        let marks = view.fields.range(own_marks.clone()..).take_while(|(field, _)| field.starts_with(&own_marks));
+        let others = ["place"].into_iter().chain(guest.as_deref()).filter_map(|field| view.fields.get(field));
+        let own_values = marks.map(|(_, values)| values).chain(others).flatten();
         let mark = id.mark(WITHHELD);
         let mut entry = Self {
             source,

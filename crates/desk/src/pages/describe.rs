@@ -6,6 +6,7 @@ use axum::response::Redirect;
 use axum::{Extension, Form};
 use floodline_api::{Description, Fit, Kind, Window};
 use floodline_names::parse_age;
+use futures_util::future::try_join_all;
 use maud::{Markup, html};
 
 use super::form::{self, AGE, Input, PLACE, RELATIVES, SEX, Shape, Typed, hidden};
@@ -29,6 +30,8 @@ const AMONG: Input = Input::new("among", Shape::Choice(&["reports", "sightings"]
 const INPUTS: &[Input] = &[AMONG, AGE.labelled("about_age"), SEX, WORDS, RELATIVES, PLACE];
 /// This many summaries are opened and ranked again, with whatever long text is here.
 const CANDIDATES: usize = 200;
+/// Reads that are made together share one sync. A phone makes one at a time, since each may bring long text over its radio.
+const READ_TOGETHER: usize = 100;
 const SHOWN: usize = 20;
 
 /// The entry that staff are finding a match for, if they are.
@@ -124,9 +127,10 @@ async fn results(visit: &Visit, query: &Typed, subject: Option<&Entry>) -> Outco
     let window = Window::new(query.get(PLACE.field), device.camp()).best_fits(description.clone());
     let list = List::read(device, kind, window, CANDIDATES).await?;
     let mut fits = Vec::new();
-    for (_, summary) in &list.rows {
-        let view = device.filled_in(summary.clone(), |_| true).await?;
-        fits.extend(Entry::new(view.id.into(), &view, now).zip(description.fit(&view)));
+    for rows in list.rows.chunks(if device.is_shelter() { READ_TOGETHER } else { 1 }) {
+        for view in try_join_all(rows.iter().map(|(_, summary)| device.filled_in(summary.clone(), |_| true))).await? {
+            fits.extend(Entry::new(view.id.into(), &view, now).zip(description.fit(&view)));
+        }
     }
     let mut graph = Graph::around(device, fits.iter().map(|(entry, _)| entry.clone()).collect(), now).await?;
     let is_judged = |entry: &Entry| {

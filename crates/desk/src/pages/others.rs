@@ -52,7 +52,7 @@ impl Others {
         }
         let (mut alike, mut probabilities) = (Vec::new(), BTreeMap::new());
         for Candidate { entry: other, linkage, .. } in
-            matching::candidates(device, &entry.person(), Depth::Thorough).await?
+            matching::candidates(device, &entry.person(), Depth::Best).await?
         {
             let is_shown = |other: &Entry| !other.expired && (linkage.is_likely || entry.verdict_on(other).is_some());
             if let Some(other) = other.filter(is_shown) {
