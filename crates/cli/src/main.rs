@@ -1,5 +1,7 @@
 //! The `floodline` program: it runs a device, sets up a fleet, and is a client of a running device.
 
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod allocator;
 mod cautions;
 mod connection;
 mod desk;

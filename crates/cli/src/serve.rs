@@ -8,7 +8,6 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use clap::{Args, ValueEnum};
 use floodline_desk::{Admission, Host};
-use floodline_fleet::Role;
 use floodline_node::{Folder, Node, Setup};
 use floodline_platform::{StopSignals, stdin_socket};
 use tracing::Level;
@@ -34,6 +33,9 @@ pub struct Serve {
     /// For floodline-lab, which gives the clock and the links over a socket on standard input
     #[arg(long, hide = true, value_name = "POLICY")]
     driven: Option<String>,
+    /// For floodline-lab: do not hold unsynced writes in memory, where a kill would lose them
+    #[arg(long, hide = true, requires = "driven")]
+    no_power_cuts: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -45,9 +47,8 @@ enum LogFormat {
 impl Serve {
     pub fn run(self, data: &Path) -> Result<()> {
         let folder = Folder::open(data)?;
-        if folder.enrolment()?.certificate.claims.role == Role::Handheld {
-            give_memory_back();
-        }
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        crate::allocator::choose_for(folder.role()?);
         let _flusher = self.start_logging()?;
         // A hub has a socket for each device of its camp, and the usual allowance would leave little for anything else.
         let _ = rlimit::increase_nofile_limit(MAX_OPEN_FILES);
@@ -60,6 +61,9 @@ impl Serve {
         setup = setup.with_pages(move |handle| floodline_desk::router(handle, admission, host));
         if let Some(policy) = self.driven {
             setup = setup.driven(stdin_socket()?, serde_json::from_value(policy.into())?);
+        }
+        if self.no_power_cuts {
+            setup.syncing = floodline_store::Syncing::Skipped;
         }
         let node = setup.start()?;
         node.block_on(until_told_to_stop(&node))?;
@@ -76,17 +80,6 @@ impl Serve {
             LogFormat::Json => logs.json().flatten_event(true).init(),
         }
         Ok(flusher)
-    }
-}
-
-/// glibc keeps a heap for each thread, and once it has freed one large block, it keeps all later ones of that size.
-/// That costs a handheld several megabytes. Setting the threshold, even to the usual figure, stops the second.
-fn give_memory_back() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: each takes two numbers, and no other thread has started.
-    unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1);
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 128 << 10);
     }
 }
 

@@ -134,12 +134,7 @@ impl Folder {
 
     pub fn enrolment(&self) -> Result<Enrolment, FolderError> {
         let mut fleet: Fleet = stamped::read(&self.0.join(FLEET), "fleet")?;
-        let (certificate, secret): (Certificate, SecretKey) = match self.key(KEY) {
-            Err(error @ (FileError::Damaged { .. } | FileError::Io { .. })) => {
-                self.key(SPARE_KEY).map_err(|_| error)?
-            }
-            key => key?,
-        };
+        let (certificate, secret) = self.either_key()?;
         if !certificate.is_issued_by(&fleet.root) {
             return Err(FolderError::Mismatched(self.0.clone()));
         }
@@ -153,6 +148,18 @@ impl Folder {
             }
         };
         Ok(Enrolment { fleet: Arc::new(fleet), certificate, secret })
+    }
+
+    /// Unlike `enrolment`, it does not read the whole fleet's certificates.
+    pub fn role(&self) -> Result<floodline_fleet::Role, FolderError> {
+        Ok(self.either_key()?.0.claims.role)
+    }
+
+    fn either_key(&self) -> Result<(Certificate, SecretKey), FileError> {
+        match self.key(KEY) {
+            Err(error @ (FileError::Damaged { .. } | FileError::Io { .. })) => self.key(SPARE_KEY).map_err(|_| error),
+            key => key,
+        }
     }
 
     fn key(&self, name: &str) -> Result<(Certificate, SecretKey), FileError> {

@@ -81,7 +81,7 @@ impl Drive {
             syncing: self.syncing,
             base: Base { file, layout: None },
             length,
-            held: (self.syncing != Some(Syncing::Real)).then(|| Held::over(length)),
+            held: matches!(self.syncing, None | Some(Syncing::Simulated)).then(|| Held::over(length)),
             is_name_synced: false,
             lost: BTreeSet::new(),
         })));

@@ -64,6 +64,8 @@ pub enum Syncing {
     /// For the lab. Writes stay in this process's memory until SQLite syncs them, and then go only as far as
     /// the operating system. Killing the process is thus a power cut, and a real power cut is not survived.
     Simulated,
+    /// For the lab, when it measures memory. Writes go straight to the operating system, and no further.
+    Skipped,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -12,9 +12,9 @@ use std::time::{Duration, Instant};
 use floodline_api::{DeviceId, Kind, MAX_RESULTS, Reply, Request, Search, Status};
 use floodline_fleet::Role;
 use floodline_record::Timestamp;
-use floodline_replica::Freight;
 use floodline_replica::press::Press;
 use floodline_replica::staging::Staging;
+use floodline_replica::{Freight, PushPolicy};
 use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -107,7 +107,9 @@ struct Cast<'a> {
 impl Host for Cast<'_> {
     fn devices(&self, _: &Founding, settings: &Settings) -> Result<Vec<Box<dyn Device>>, LabError> {
         let mut devices = Vec::new();
-        for (host, range) in [(self.measured, 0..2), (&self.others, 2..RUNNING)] {
+        // The other shelters are there only for their receipts, so they need not match every report.
+        let idle = Settings { push: PushPolicy::Off, ..settings.clone() };
+        for (host, range, settings) in [(self.measured, 0..2, settings), (&self.others, 2..RUNNING, &idle)] {
             let (specs, members) = (self.province.specs[range.clone()].to_vec(), self.province.members[range].to_vec());
             let staging = Staging::new(&members, Vec::new());
             devices.extend(host.devices(&Founding { specs, members, staging }, settings)?);

@@ -28,6 +28,7 @@ pub struct Processes {
 struct Site {
     program: PathBuf,
     scratch: TempDir,
+    has_power_cuts: bool,
 }
 
 impl Processes {
@@ -41,7 +42,14 @@ impl Processes {
         let program = if fs::hard_link(program, &pinned).is_ok() { pinned } else { program.into() };
         // Each device takes a few sockets. If the limit stays low, starting one will say so.
         let _ = rlimit::increase_nofile_limit(u64::MAX);
-        Ok(Self { site: Arc::new(Site { program, scratch }) })
+        Ok(Self { site: Arc::new(Site { program, scratch, has_power_cuts: true }) })
+    }
+
+    /// A kill is as bad as a power cut only because a process keeps its unsynced writes in memory. That adds up to 13 MB
+    /// to a handheld's peak, so a measurement of memory does without it.
+    pub fn without_power_cuts(mut self) -> Self {
+        Arc::get_mut(&mut self.site).expect("no device has been made yet").has_power_cuts = false;
+        self
     }
 
     pub fn program(&self) -> &Path {

@@ -68,6 +68,7 @@ impl Process {
         let child = Command::new(&self.site.program)
             .args(["serve", "--log", "warn", "--driven", policy.as_str().unwrap_or_default(), "--data"])
             .arg(self.folder.path())
+            .args((!self.site.has_power_cuts).then_some("--no-power-cuts"))
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
             .stderr(File::options().create(true).append(true).open(self.beside("log"))?)

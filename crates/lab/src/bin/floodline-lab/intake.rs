@@ -49,7 +49,7 @@ pub fn measure(arguments: Arguments) -> Result<(), LabError> {
     println!(
         "day   updates    rows  memory   count missed    p50    p99     updates    rows metadata enrolment  memory"
     );
-    intake.play(&arguments.site.processes()?, &settings, |it| {
+    intake.play(&arguments.site.processes()?.without_power_cuts(), &settings, |it| {
         let mb = |bytes: u64| bytes as f64 / 1e6;
         print!("{:3}{:10}{:8.0}{:8.0}", it.day, it.shelter_updates, mb(it.shelter_rows), mb(it.shelter_memory));
         print!("{:8}{:7}{:7.1}{:7.1}", it.searches, it.missed, it.search_p50_ms, it.search_p99_ms);
