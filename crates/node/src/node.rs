@@ -103,7 +103,7 @@ impl Setup {
     }
 
     /// Blocks while the store is opened, and repaired if need be.
-    pub fn start(self) -> Result<Node, StartError> {
+    pub fn start(mut self) -> Result<Node, StartError> {
         let (folder, config) = (&self.folder, &self.config);
         let enrolment = folder.enrolment()?;
         let settings = Settings { cap: config.capacity_for(enrolment.certificate.claims.role), syncing: self.syncing };
@@ -154,6 +154,7 @@ impl Setup {
             None => {
                 let field = Field::start(config, &handle)?;
                 addresses.links = Some(field.address());
+                self.options.workers = field.workers.clone();
                 Box::new(field)
             }
         };

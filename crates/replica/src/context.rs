@@ -8,6 +8,7 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::port::{Action, Millis};
 use crate::timers::Timers;
+use crate::workers::Workers;
 
 pub(crate) struct Context {
     pub disk: Box<dyn Disk>,
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     pub timers: Timers,
     /// What the next poll will return.
     pub actions: Vec<Action>,
+    pub workers: Workers,
 }
 
 #[cfg(test)]
@@ -29,6 +31,14 @@ impl Context {
             Box::new(floodline_disk::MemoryDisk::new(1 << 20)),
             rand_chacha::rand_core::SeedableRng::from_seed([0; 32]),
         );
-        Self { disk, wall: Timestamp(0), now: Millis(0), rng, timers: Timers::default(), actions: Vec::new() }
+        Self {
+            disk,
+            wall: Timestamp(0),
+            now: Millis(0),
+            rng,
+            timers: Timers::default(),
+            actions: Vec::new(),
+            workers: Workers::default(),
+        }
     }
 }

@@ -33,6 +33,7 @@ mod thin;
 mod timers;
 mod version;
 mod views;
+mod workers;
 
 use std::collections::BTreeSet;
 
@@ -87,6 +88,7 @@ use crate::thin::Batch;
 pub use crate::thin::LinkClass;
 use crate::timers::{Timer, Timers};
 use crate::version::Stream;
+pub use crate::workers::{Work, Workers};
 
 /// The row with the scores, and the steady clock when they were saved.
 const SCORES: &[u8] = b"scores";
@@ -297,7 +299,15 @@ impl Replica {
             tally: Tally::default(),
             enrolment,
             me,
-            cx: Context { disk, wall: now.wall, now: started, rng, timers: Timers::default(), actions: Vec::new() },
+            cx: Context {
+                disk,
+                wall: now.wall,
+                now: started,
+                rng,
+                timers: Timers::default(),
+                actions: Vec::new(),
+                workers: options.workers,
+            },
             membership,
             scores,
             log,

@@ -140,6 +140,7 @@ pub struct Options {
     /// Replicas in one process may share this, to check each signature once between them.
     pub checks: Checks,
     pub search_ahead: crate::SearchAhead,
+    pub workers: crate::Workers,
     /// For a disk whose commits save nothing. The replica shows what the disk has and hands it over to its neighbours,
     /// but takes in no data and pledges nothing. The host must give it only requests that read.
     pub is_read_only: bool,

@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use floodline_disk::DiskError;
 use floodline_fleet::Role;
-use floodline_replica::{Action, Address, Heard, HubTag, LinkId, Millis, Now, Replica};
+use floodline_replica::{Action, Address, Heard, HubTag, LinkId, Millis, Now, Replica, Workers};
 use tokio::net::TcpStream;
 use tokio::runtime;
 use tokio::sync::{mpsc, watch};
@@ -72,6 +72,8 @@ impl Reporter {
 }
 
 pub struct Field {
+    /// For the replica's options.
+    pub workers: Workers,
     started: Instant,
     /// When the replica's clock was set, unless clients have had a turn to themselves since.
     ticked: Option<Instant>,
@@ -129,6 +131,7 @@ impl Field {
         Ok(Self {
             started: Instant::now(),
             ticked: None,
+            workers: workers_for(handle.claims().role, handle.bell.clone()),
             address,
             runtime: runtime::Handle::current(),
             reporter,
@@ -189,6 +192,20 @@ impl Field {
     }
 }
 
+/// A thread for each piece of work. A handheld has no memory to spare for them.
+fn workers_for(role: Role, bell: Bell) -> Workers {
+    if role == Role::Handheld {
+        return Workers::default();
+    }
+    Workers::new(move |work| {
+        let bell = bell.clone();
+        std::thread::spawn(move || {
+            work();
+            bell.ring();
+        });
+    })
+}
+
 impl Surroundings for Field {
     fn now(&mut self) -> Now {
         Now { wall: crate::wall_clock(), steady: Millis(self.started.elapsed().as_millis() as u64) }
@@ -208,10 +225,14 @@ impl Surroundings for Field {
             replica.hear_members(self.members_in_range.borrow_and_update().clone());
         }
         let began = Instant::now();
+        self.workers.take_awaited();
         while began.elapsed() < if self.reports.len() < MAX_REPORTS / 2 { RECEIVE_FOR.0 } else { RECEIVE_FOR.1 } {
             if !replica.go_on_receiving() {
                 let Ok(report) = self.reports.try_recv() else { return };
                 self.take(report, replica);
+            } else if self.workers.take_awaited() {
+                // The worker rings when it has finished.
+                return;
             }
         }
         self.reporter.bell.ring();

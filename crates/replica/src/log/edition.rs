@@ -106,7 +106,7 @@ impl Sealed {
         (draft.is_well_formed() && self.runs.is_empty()).then_some(draft)
     }
 
-    fn verify_signers(&self, membership: &Membership) -> Result<(), Fault> {
+    pub(super) fn verify_signers(&self, membership: &Membership) -> Result<(), Fault> {
         let (draft, imprint) = self.draft().zip(self.imprint.0.as_ref()).ok_or(Fault::Garbled)?;
         let hash = draft.hash(&self.packed);
         // The map that certifies it may still be on its way.
@@ -114,12 +114,6 @@ impl Sealed {
         self.proof.verify_positions_by(publisher, membership, self.span.end(), Chain::of(&(hash, imprint.witness)))?;
         membership.verify(imprint.witness, WITNESS, &hash, &imprint.countersignature)?;
         if may_witness(membership, imprint.witness, publisher) { Ok(()) } else { Err(Fault::Forged) }
-    }
-
-    /// Opens an edition from a peer. Nothing is decoded until both signatures have passed.
-    pub(super) fn verify_edition(self, membership: &Membership) -> Result<Segment, Fault> {
-        self.verify_signers(membership)?;
-        self.open_edition().ok_or(Fault::Garbled)
     }
 
     /// The only position where an edition is decoded.

@@ -16,11 +16,11 @@ use crate::Checks;
 use crate::context::Context;
 use crate::index::{Index, MAX_ABOUT_DEPTH};
 use crate::link::fault::Fault;
-use crate::log::{Base, Deltas, Entry, Log, Offset, Segment, needing_advice};
+use crate::log::{Base, Deltas, Entry, Log, Offset, Opened, Opening, Segment, needing_advice};
 use crate::membership::Membership;
 use crate::port::Millis;
 use crate::timers::Timer;
-use crate::version::{Position, Span};
+use crate::version::Position;
 
 /// The rest between segments that are learnt again after a restart, in which clients and links are served.
 const RELEARN_EVERY: Millis = Millis(10);
@@ -137,14 +137,20 @@ impl IndexedLog {
         Growth { updates, has_dropped_records: !doubted.is_empty(), ..Growth::default() }
     }
 
-    /// See [`Deltas::restore`].
-    pub fn restore_delta(&mut self, span: Span, delta: &[u8]) -> Option<Vec<u8>> {
-        self.log.deltas.restore(&self.log.checks, span, delta)
+    /// See [`Opening::step`].
+    pub fn open_some(
+        &mut self,
+        cx: &Context,
+        opening: Opening,
+        bytes: &mut Vec<u8>,
+        membership: &Membership,
+    ) -> Result<Opened, Fault> {
+        opening.step(bytes, &mut self.log.deltas, membership, &cx.workers)
     }
 
     /// Rebuilds some more of the models that deltas need, which are lost in a restart.
     pub fn relearn_deltas(&mut self, cx: &mut Context) {
-        self.log.relearn_segment(&*cx.disk);
+        self.log.relearn_segment(&*cx.disk, &cx.workers);
         self.relearn_deltas_soon(cx);
     }
 

@@ -10,6 +10,7 @@ use crate::Checks;
 use crate::link::fault::Fault;
 use crate::membership::Membership;
 use crate::version::{Position, VersionVector};
+use crate::workers::{Job, Workers};
 
 /// Each is two or three milliseconds' work.
 const HASHES_A_STEP: usize = 1024;
@@ -41,7 +42,10 @@ impl Segment {
 
     /// Opens a segment from a peer, all at once.
     pub fn verify(bytes: &[u8], membership: &Membership) -> Result<Arc<Self>, Fault> {
-        let mut verification = Verifying::begin(bytes, membership)?;
+        let Job::Done(begun) = Verifying::begin(bytes, membership, &Workers::default()) else {
+            unreachable!("work is done at once by default")
+        };
+        let mut verification = begun?;
         loop {
             match verification {
                 Verification::Unfinished(verifying) => verification = verifying.step(bytes, membership)?,
@@ -52,16 +56,29 @@ impl Segment {
 }
 
 impl Verifying {
-    pub fn begin(bytes: &[u8], membership: &Membership) -> Result<Verification, Fault> {
+    /// The first step, which decodes the updates.
+    pub fn begin(bytes: &[u8], membership: &Membership, workers: &Workers) -> Job<Result<Verification, Fault>> {
         if let Some(segment) = Segment::recall(bytes, &membership.checks) {
-            return Ok(Verification::Passed(segment));
+            return Job::Done(Ok(Verification::Passed(segment)));
         }
-        let Ok((sealed, [])) = postcard::take_from_bytes::<Sealed>(bytes) else { return Err(Fault::Garbled) };
-        if sealed.imprint.0.is_some() {
-            return Ok(Verification::Passed(
-                membership.checks.remember(&[b"slice", bytes], sealed.verify_edition(membership)?),
-            ));
+        let Ok((sealed, [])) = postcard::take_from_bytes::<Sealed>(bytes) else {
+            return Job::Done(Err(Fault::Garbled));
+        };
+        if sealed.imprint.0.is_none() {
+            return workers.start(sealed.span, move || Self::unpack(sealed));
         }
+        // Nothing of an edition is decoded until both signatures have passed.
+        if let Err(fault) = sealed.verify_signers(membership) {
+            return Job::Done(Err(fault));
+        }
+        let (checks, bytes) = (membership.checks.clone(), bytes.to_vec());
+        workers.start(sealed.span, move || {
+            let edition = sealed.open_edition().ok_or(Fault::Garbled)?;
+            Ok(Verification::Passed(checks.remember(&[b"slice", &bytes], edition)))
+        })
+    }
+
+    fn unpack(sealed: Sealed) -> Result<Verification, Fault> {
         let (updates, span) = (unpack(&sealed.packed)?, sealed.span);
         if span.first == 0 || span.last.checked_sub(span.first).map(|gap| gap as usize + 1) != Some(updates.len()) {
             return Err(Fault::Garbled);

@@ -40,7 +40,7 @@ use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, SyncMessage, Urgency};
 use crate::link::{Links, Shared};
 use crate::log::write_proofs::{Need, Pasts};
-use crate::log::{Base, Handed, Log, Segment, Verifying};
+use crate::log::{Base, Handed, Log, Opening, Segment};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::storage::eviction::Use;
 use crate::sync::transit::{Elsewhere, Relaying, Transit};
@@ -180,7 +180,7 @@ pub(crate) struct Exchange {
     pub pieces_sent: u64,
     incoming: Option<Incoming>,
     /// A segment that has all come.
-    verifying: Option<(Incoming, Box<Verifying>)>,
+    verifying: Option<(Incoming, Opening)>,
     /// Bytes of pieces that are not yet counted as useful or not.
     pub uncharged: u64,
 }

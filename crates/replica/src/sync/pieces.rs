@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use crate::link::FRAME_BYTES;
 use crate::link::fault::Fault;
 use crate::link::message::{Load, Message, Piece, SyncMessage};
-use crate::log::{Segment, Verification, Verifying, delta_header};
+use crate::log::{Opened, Opening, Segment, delta_header};
 use crate::storage::log_holes;
 use crate::sync::Exchanges;
 use crate::sync::transit::Elsewhere;
@@ -132,18 +132,19 @@ impl Replica {
                 self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
                 // What was on its way when this device followed again will be sent again.
                 if self.exchanges[&id].expects_deltas(span.stream) && self.log.admits(span, &needs) {
-                    if let Some(bytes) = self.log.restore_delta(span, &incoming.bytes) {
-                        let verification = Verifying::begin(&bytes, &self.membership);
-                        return self.take_if_verified(id, Incoming { bytes, ..incoming }, verification);
-                    }
-                    self.exchanges.entry(id).and_modify(|exchange| exchange.failed_deltas += 1);
-                    return self.ask_again_if_blameless(id, &Incoming { may_differ: true, ..incoming }, Fault::Garbled);
+                    let opening =
+                        Opening::of_delta(span, &incoming.bytes, &self.log.deltas, &self.membership, &self.cx.workers);
+                    return self.take_if_verified(
+                        id,
+                        incoming,
+                        Ok(opening.map_or(Opened::Unrestorable, Opened::NotYet)),
+                    );
                 }
                 false
             }
             Load::Segment(_) => {
-                let verification = Verifying::begin(&incoming.bytes, &self.membership);
-                return self.take_if_verified(id, incoming, verification);
+                let opening = Opening::of_segment(&incoming.bytes, &self.membership, &self.cx.workers);
+                return self.take_if_verified(id, incoming, Ok(Opened::NotYet(opening)));
             }
             Load::Relayed(span) => {
                 let is_asked_for = self.exchanges[&id].has_asked_to_relay;
@@ -179,23 +180,22 @@ impl Replica {
 
     pub(crate) fn verify_some(&mut self, id: LinkId) -> Result<(), Fault> {
         let unfinished = self.exchanges.get_mut(&id).and_then(|exchange| exchange.verifying.take());
-        let Some((incoming, verifying)) = unfinished else { return Ok(()) };
-        let verification = verifying.step(&incoming.bytes, &self.membership);
-        self.take_if_verified(id, incoming, verification)
+        let Some((mut incoming, opening)) = unfinished else { return Ok(()) };
+        let opened = self.log.open_some(&self.cx, opening, &mut incoming.bytes, &self.membership);
+        self.take_if_verified(id, incoming, opened)
     }
 
-    fn take_if_verified(
-        &mut self,
-        id: LinkId,
-        incoming: Incoming,
-        verification: Result<Verification, Fault>,
-    ) -> Result<(), Fault> {
-        match verification {
+    fn take_if_verified(&mut self, id: LinkId, incoming: Incoming, opened: Result<Opened, Fault>) -> Result<(), Fault> {
+        match opened {
             Err(fault) => self.ask_again_if_blameless(id, &incoming, fault)?,
-            Ok(Verification::Unfinished(verifying)) => {
-                self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, verifying));
+            Ok(Opened::Unrestorable) => {
+                self.exchanges.entry(id).and_modify(|exchange| exchange.failed_deltas += 1);
+                self.ask_again_if_blameless(id, &Incoming { may_differ: true, ..incoming }, Fault::Garbled)?;
             }
-            Ok(Verification::Passed(segment)) => {
+            Ok(Opened::NotYet(opening)) => {
+                self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, opening));
+            }
+            Ok(Opened::Segment(segment)) => {
                 let useful = self.take_segment(id, &segment, &incoming.bytes)?;
                 self.count_load(id, &incoming, useful);
             }

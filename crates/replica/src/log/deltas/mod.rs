@@ -15,11 +15,12 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 
 use self::codec::Delta;
-use self::window::{Form, Window};
+use self::window::{Form, Prepared, Window};
 use super::{Log, Offset};
 use crate::Checks;
 use crate::storage::rows::decode;
 use crate::version::{Position, Span, Stream, VersionVector};
+use crate::workers::{Job, Workers};
 
 /// A stream's model starts afresh with the segment that holds each multiple of this many places. That is five days of a
 /// district of 100 camps, and the most of one stream that a restart must code again.
@@ -43,6 +44,23 @@ pub(crate) struct Deltas {
     refused: VecDeque<Stream>,
     /// The offset from which the log is still to be learnt after a restart.
     unlearnt: Option<Offset>,
+    /// The segment before that, while it is being learnt.
+    relearning: Option<Job<Conversion>>,
+}
+
+/// A segment on its way from one form to the other.
+pub(crate) struct Conversion {
+    span: Span,
+    bytes: Vec<u8>,
+    is_delta: bool,
+    /// Missing unless another thread has done the work.
+    prepared: Option<Prepared>,
+}
+
+impl Conversion {
+    fn form(&self) -> Form<'_> {
+        if self.is_delta { Form::Delta(&self.bytes) } else { Form::Stored(&self.bytes) }
+    }
 }
 
 /// The position at which the model of the segment that ends at `end` starts.
@@ -82,17 +100,53 @@ impl Deltas {
     /// Learns from a segment that has entered the log.
     pub fn note(&mut self, checks: &Checks, span: Span, segment: &[u8]) {
         if self.noted(span).is_none() {
-            self.add(checks, span, Form::Stored(segment));
+            self.add(checks, span, Form::Stored(segment), None);
         }
     }
 
-    /// The stored bytes of a peer's delta. If they cannot be made, the stream is refused until its model works again.
-    pub fn restore(&mut self, checks: &Checks, span: Span, delta: &[u8]) -> Option<Vec<u8>> {
-        if self.refused.contains(&span.stream) {
-            return None;
+    /// As `note`, up to `finish`. Nothing if the segment has been learnt already.
+    pub fn begin_learning(
+        &self,
+        checks: &Checks,
+        workers: &Workers,
+        span: Span,
+        segment: &[u8],
+    ) -> Option<Job<Conversion>> {
+        self.noted(span).is_none().then(|| self.begin(checks, workers, span, Form::Stored(segment)))
+    }
+
+    /// Starts on a peer's delta, unless its stream is refused.
+    pub fn begin_restoring(
+        &self,
+        checks: &Checks,
+        workers: &Workers,
+        span: Span,
+        delta: &[u8],
+    ) -> Option<Job<Conversion>> {
+        (!self.refused.contains(&span.stream)).then(|| self.begin(checks, workers, span, Form::Delta(delta)))
+    }
+
+    fn begin(&self, checks: &Checks, workers: &Workers, span: Span, form: Form) -> Job<Conversion> {
+        let (Form::Stored(bytes) | Form::Delta(bytes)) = form;
+        let conversion =
+            Conversion { span, bytes: bytes.to_vec(), is_delta: matches!(form, Form::Delta(_)), prepared: None };
+        let Some(kept) = self.steps_before(span).filter(|_| workers.take_on(span)) else {
+            return Job::Done(conversion);
+        };
+        let (checks, empty) = (checks.clone(), Window::default());
+        let prepare = self.windows.get(&window_of(span.end())).map_or(&empty, |(_, window)| window).prepare(kept);
+        workers
+            .start(span, move || Conversion { prepared: Some(prepare(&checks, span, conversion.form())), ..conversion })
+    }
+
+    /// Returns the stored bytes of a peer's delta. If they cannot be made, the stream is refused until its model works again.
+    pub fn finish(&mut self, checks: &Checks, mut conversion: Conversion) -> Option<Vec<u8>> {
+        let (span, prepared) = (conversion.span, conversion.prepared.take());
+        if !conversion.is_delta && self.noted(span).is_some() {
+            return Some(conversion.bytes);
         }
-        let segment = self.add(checks, span, Form::Delta(delta));
-        if segment.is_none() {
+        let segment = self.add(checks, span, conversion.form(), prepared);
+        if segment.is_none() && conversion.is_delta {
             if self.refused.len() == MAX_REFUSED {
                 self.refused.pop_front();
             }
@@ -113,11 +167,11 @@ impl Deltas {
         }
     }
 
-    fn add(&mut self, checks: &Checks, span: Span, form: Form) -> Option<Vec<u8>> {
+    fn add(&mut self, checks: &Checks, span: Span, form: Form, prepared: Option<Prepared>) -> Option<Vec<u8>> {
         let (kept, start) = (self.steps_before(span)?, window_of(span.end()));
         let (_, mut window) = self.windows.remove(&start).unwrap_or_default();
         self.bytes -= window.bytes();
-        let segment = window.add(checks, kept, span, form);
+        let segment = window.add(checks, kept, span, form, prepared);
         if segment.is_some() {
             self.refused.retain(|&stream| stream != span.stream);
         }
@@ -138,8 +192,17 @@ impl Deltas {
 
 impl Log {
     /// Learns one more of the segments that were in the log at the start.
-    pub fn relearn_segment(&mut self, disk: &dyn Disk) {
-        let Some(from) = self.deltas.unlearnt else { return };
+    pub fn relearn_segment(&mut self, disk: &dyn Disk, workers: &Workers) {
+        let job = self.deltas.relearning.take().or_else(|| self.begin_relearning(disk, workers));
+        match job.map(Job::finish) {
+            Some(Ok(conversion)) => _ = self.deltas.finish(&self.checks, conversion),
+            Some(Err(job)) => self.deltas.relearning = Some(job),
+            None => {}
+        }
+    }
+
+    fn begin_relearning(&mut self, disk: &dyn Disk, workers: &Workers) -> Option<Job<Conversion>> {
+        let from = self.deltas.unlearnt?;
         let silent_since = self.wall.unwrap_or_default().0.saturating_sub(SILENT_FOR_S);
         let is_useful = |span: Span| {
             let end = Position { stream: span.stream, n: self.vector.get(span.stream) };
@@ -150,10 +213,7 @@ impl Log {
         let next = self.items_from(from).find(|(_, item)| item.sealed && is_useful(item.span));
         let next = next.map(|(offset, item)| (offset, item.span));
         self.deltas.unlearnt = next.map(|(offset, _)| offset + 1);
-        if let Some((offset, span)) = next
-            && let Some(segment) = disk.get(Table::Segments, &offset.to_be_bytes())
-        {
-            self.deltas.note(&self.checks, span, &segment);
-        }
+        let (offset, span) = next?;
+        self.deltas.begin_learning(&self.checks, workers, span, &disk.get(Table::Segments, &offset.to_be_bytes())?)
     }
 }

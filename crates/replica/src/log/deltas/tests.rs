@@ -4,7 +4,7 @@ use serde_json::json;
 
 use super::*;
 use crate::Millis;
-use crate::log::Sealed;
+use crate::log::{Opened, Opening, Sealed};
 use crate::storage::rows::encode;
 use crate::testbed::{Testbed, noise};
 
@@ -30,6 +30,13 @@ fn knowing(checks: &Checks, segments: &[(Span, Vec<u8>)]) -> Deltas {
     let mut deltas = Deltas::new(Shelter, 1 << 30, false);
     segments.iter().for_each(|(span, segment)| deltas.note(checks, *span, segment));
     deltas
+}
+
+impl Deltas {
+    fn restore(&mut self, checks: &Checks, span: Span, delta: &[u8]) -> Option<Vec<u8>> {
+        let conversion = self.begin_restoring(checks, &Workers::default(), span, delta)?.finish().ok().unwrap();
+        self.finish(checks, conversion)
+    }
 }
 
 /// The bytes of summaries that `device` takes in a pass with `peer`.
@@ -90,6 +97,37 @@ fn a_segment_that_is_packed_as_columns_does_not_end_its_streams_deltas() {
     let (span, segment) = &segments[2];
     for _ in 0..2 {
         assert_eq!(receiver.restore(&checks, *span, sender.get(*span).unwrap()).as_ref(), Some(segment));
+    }
+}
+
+#[test]
+fn workers_do_all_the_coding_of_a_large_segment_and_of_the_delta_after_it() {
+    let mut bed = Testbed::new(&[Shelter]);
+    for _ in 0..2 {
+        (0..520).for_each(|age| _ = bed.create(0, json!({"age": age})));
+        bed.devices[0].seal_all();
+    }
+    let (queue, queued) = std::sync::mpsc::channel();
+    let (sender, workers) = (&bed.devices[0], Workers::new(move |work| queue.send(work).unwrap()));
+    let (membership, mut receiver) = (&sender.membership, Deltas::new(Shelter, 1 << 30, false));
+    for (offset, item) in sender.log.items_from(0) {
+        let (stored, delta) =
+            (sender.cx.disk.get(Table::Segments, &offset.to_be_bytes()).unwrap(), sender.log.deltas.get(item.span));
+        let (mut bytes, mut opening) = match delta.filter(|_| item.span.first > 1) {
+            Some(delta) => {
+                (delta.to_vec(), Opening::of_delta(item.span, delta, &receiver, membership, &workers).unwrap())
+            }
+            None => (stored.clone(), Opening::of_segment(&stored, membership, &workers)),
+        };
+        let mut jobs = 0;
+        while let Opened::NotYet(rest) = opening.step(&mut bytes, &mut receiver, membership, &workers).unwrap() {
+            opening = rest;
+            if workers.take_awaited() {
+                queued.try_recv().unwrap()();
+                jobs += 1;
+            }
+        }
+        assert_eq!((jobs, bytes, receiver.get(item.span)), (2, stored, delta));
     }
 }
 

@@ -32,6 +32,12 @@ impl Step {
 /// A segment's stored bytes, and its step.
 type Converted = (Vec<u8>, Arc<Step>);
 
+/// A conversion that was made ahead. It counts only if the steps before it are still the same.
+pub(super) struct Prepared {
+    after: [u8; 32],
+    converted: Option<Arc<Converted>>,
+}
+
 #[derive(Clone, Copy)]
 pub(super) enum Form<'a> {
     Stored(&'a [u8]),
@@ -61,9 +67,28 @@ impl Window {
         (step.span == span).then_some(&step.delta)
     }
 
+    /// The work of converting a segment that follows the first `kept` steps, for any thread to do.
+    pub fn prepare(&self, kept: usize) -> impl FnOnce(&Checks, Span, Form) -> Prepared + use<> {
+        let earlier = self.steps[..kept].to_vec();
+        move |checks, span, form| Prepared {
+            after: key_after(&earlier),
+            converted: convert(checks, &earlier, span, form),
+        }
+    }
+
     /// Adds a segment after the first `kept` steps, in place of any later ones. Returns its stored bytes.
-    pub fn add(&mut self, checks: &Checks, kept: usize, span: Span, form: Form) -> Option<Vec<u8>> {
-        let (segment, step) = Arc::unwrap_or_clone(convert(checks, &self.steps[..kept], span, form)?);
+    pub fn add(
+        &mut self,
+        checks: &Checks,
+        kept: usize,
+        span: Span,
+        form: Form,
+        prepared: Option<Prepared>,
+    ) -> Option<Vec<u8>> {
+        let earlier = &self.steps[..kept];
+        let prepared = prepared.filter(|it| it.after == key_after(earlier));
+        let converted = prepared.map_or_else(|| convert(checks, earlier, span, form), |it| it.converted);
+        let (segment, step) = Arc::unwrap_or_clone(converted?);
         self.delta_bytes -= self.steps.drain(kept..).map(|step| step.delta.len()).sum::<usize>();
         self.delta_bytes += step.delta.len();
         self.steps.push(step);
@@ -78,8 +103,12 @@ impl Window {
     }
 }
 
+fn key_after(steps: &[Arc<Step>]) -> [u8; 32] {
+    steps.last().map_or([0; 32], |step| step.key)
+}
+
 fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Option<Arc<Converted>> {
-    let key = earlier.last().map_or([0; 32], |step| step.key);
+    let key = key_after(earlier);
     // The lock is held to the end, so that simulated devices do not make the same step at once.
     let mut cached = earlier.last().map(|step| step.codec());
     let known = match form {
