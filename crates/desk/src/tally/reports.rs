@@ -90,8 +90,10 @@ impl Reports {
 
     fn count(&mut self, report: RecordId, graph: &Graph, now: i64) {
         let id = EntryId::from(report);
-        for entry in graph.possibly(&id).into_iter().filter_map(|id| graph.get(id)) {
-            let times = entry.expires.into_iter().chain([entry.at.saturating_sub(FUTURE_S)]);
+        let linked = graph.possibly(&id);
+        for entry in linked.iter().filter_map(|id| graph.get(id)) {
+            // A date matters only against another entry's.
+            let times = entry.expires.into_iter().chain((linked.len() > 1).then(|| entry.at.saturating_sub(FUTURE_S)));
             self.due.extend(times.filter(|&at| at > now).map(|at| (at, entry.id.clone())));
         }
         _ = if graph.cut_short { self.unsure.insert(report) } else { self.unsure.remove(&report) };
