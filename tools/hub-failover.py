@@ -6,8 +6,10 @@ one finds a name that it has never been shown. docs/results.md has the results.
 """
 
 import argparse
+import ctypes
 import http.client
 import json
+import os
 import random
 import signal
 import string
@@ -19,7 +21,9 @@ from pathlib import Path
 from typing import Any
 
 # A crash closes the hub's links. A freeze leaves them open and silent, as a flat battery does.
-FAILURES = {"crash": signal.SIGKILL, "freeze": signal.SIGSTOP}
+# A hang stops only the replica's thread, as a drive that does not answer would.
+FAILURES = ["crash", "freeze", "hang"]
+PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 BEFORE_S = 10
 
 
@@ -27,7 +31,7 @@ class Device:
     def __init__(self, program: Path, folder: Path, port: int) -> None:
         settings = f'api = "127.0.0.1:0"\nlinks = "127.0.0.1:0"\ninterfaces = ["lo"]\ndiscovery_port = {port}\n'
         (folder / "floodline.toml").write_text(settings)
-        self.folder = folder
+        self.folder, self.traced = folder, 0
         self.process = subprocess.Popen(
             [program, "serve", "--data", folder, "--log", "error"]
         )
@@ -59,6 +63,22 @@ class Device:
         except (OSError, ValueError, AttributeError):
             return "starting"
 
+    def fail(self, failure: str) -> None:
+        if failure != "hang":
+            self.process.send_signal(signal.SIGKILL if failure == "crash" else signal.SIGSTOP)
+            return
+        threads = Path(f"/proc/{self.process.pid}/task").iterdir()
+        thread = min(int(it.name) for it in threads if (it / "comm").read_text() == "replica\n")
+        if any(ctypes.CDLL(None).ptrace(request, thread, None, None) for request in (PTRACE_SEIZE, PTRACE_INTERRUPT)):
+            raise RuntimeError("this system does not let a process trace its child")
+        self.traced = thread
+
+    def end(self) -> None:
+        self.process.kill()
+        while self.traced and os.WIFSTOPPED(os.waitpid(self.traced, 0)[1]):
+            pass
+        self.process.wait()
+
     def log(self) -> tuple[str, str]:
         name = " ".join(
             "".join(random.choices(string.ascii_lowercase, k=8)) for _ in range(2)
@@ -84,7 +104,7 @@ class Device:
 
 
 def trial(
-    devices: list[Device], failure: signal.Signals, pause: float, seconds: float
+    devices: list[Device], failure: str, pause: float, seconds: float
 ) -> None:
     while (duties := [device.duty() for device in devices]).count("hub") != 1 or {
         "starting",
@@ -105,7 +125,7 @@ def trial(
             phones,
         )
         time.sleep(BEFORE_S)
-        hub.process.send_signal(failure)
+        hub.fail(failure)
         back = sorted(max(0, at - fails_at) for at in working)
     print(
         f"searches were back after {back[len(back) // 2]:.1f} s on the median phone, and {back[-1]:.1f} s on the last"
@@ -162,11 +182,10 @@ def main() -> None:
             if folder.is_dir()
         ]
         try:
-            trial(devices, FAILURES[options.failure], options.pause, options.seconds)
+            trial(devices, options.failure, options.pause, options.seconds)
         finally:
             for device in devices:
-                device.process.kill()
-                device.process.wait()
+                device.end()
 
 
 if __name__ == "__main__":
