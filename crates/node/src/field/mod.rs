@@ -15,6 +15,7 @@ mod patience;
 mod ports;
 mod reachability;
 mod thin;
+mod watchdog;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
@@ -38,6 +39,7 @@ use self::link::Link;
 pub use self::lookahead::CHUNK;
 use self::ports::Ports;
 pub use self::reachability::Reachability;
+use self::watchdog::Watchdog;
 use crate::{Bell, Config, Handle, StartError, Surroundings};
 
 /// Bounds the bytes that have been read and not yet given to the replica, at this many chunks.
@@ -81,7 +83,7 @@ pub struct Field {
     runtime: runtime::Handle,
     reporter: Reporter,
     reports: mpsc::Receiver<Report>,
-    beacon: watch::Sender<Option<Vec<u8>>>,
+    watchdog: Watchdog,
     in_range: watch::Receiver<BTreeMap<Address, InRange>>,
     hub_tag: watch::Sender<Option<HubTag>>,
     members_in_range: watch::Receiver<BTreeSet<HubTag>>,
@@ -128,6 +130,8 @@ impl Field {
         for link in &config.thin_links {
             handle.spawn_vital(thin::maintain(link.clone(), reporter.clone(), thin_networks.clone()));
         }
+        let (watchdog, watching) = Watchdog::new(beacon);
+        handle.spawn_vital(watching);
         Ok(Self {
             started: Instant::now(),
             ticked: None,
@@ -136,7 +140,7 @@ impl Field {
             runtime: runtime::Handle::current(),
             reporter,
             reports,
-            beacon,
+            watchdog,
             in_range,
             hub_tag,
             members_in_range,
@@ -212,6 +216,7 @@ impl Surroundings for Field {
     }
 
     fn deliver(&mut self, replica: &mut Replica) {
+        self.watchdog.begin_turn();
         replica.tick(self.now());
         self.ticked = Some(Instant::now());
         self.stillborn.drain(..).for_each(|id| replica.closed(id));
@@ -243,6 +248,7 @@ impl Surroundings for Field {
     }
 
     fn gives_way(&mut self) -> bool {
+        self.watchdog.begin_turn();
         // Whatever rang for this turn still needs one.
         self.reporter.bell.ring();
         self.ticked.take().is_some_and(|ticked| ticked.elapsed() < CLOCK_MAY_STAND)
@@ -250,7 +256,7 @@ impl Surroundings for Field {
 
     fn act(&mut self, action: Action) {
         match action {
-            Action::Beacon(beacon) => drop(self.beacon.send_replace(beacon)),
+            Action::Beacon(beacon) => self.watchdog.announce(beacon),
             Action::HubTag(hub_tag) => _ = self.hub_tag.send_replace(hub_tag),
             Action::Dial { link, address } => {
                 let _ = self.dialled.send(address);
@@ -286,6 +292,7 @@ impl Surroundings for Field {
     }
 
     fn patience(&mut self, wake: Option<Millis>) -> Option<Duration> {
+        self.watchdog.end_turn();
         if !self.stillborn.is_empty() {
             return Some(Duration::ZERO);
         }
@@ -297,7 +304,7 @@ impl Surroundings for Field {
         self.links.clear();
         self.serials.clear();
         self.stillborn.clear();
-        self.beacon.send_replace(None);
+        self.watchdog.announce(None);
         self.in_range.mark_changed();
     }
 }

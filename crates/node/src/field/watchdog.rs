@@ -1,0 +1,93 @@
+//! Withdraws the beacon of a device whose replica hangs, as it does on a drive that has stopped answering.
+//!
+//! Members cannot tell such a hub from a crowded radio, so they would wait over 20 seconds for it. The hub itself can tell.
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+/// With the election that follows, a camp's searches are then back within 10 seconds.
+const LONGEST_TURN: Duration = Duration::from_secs(5);
+
+pub type Beacon = Option<Vec<u8>>;
+
+pub struct Watchdog {
+    announced: watch::Sender<Beacon>,
+    /// What the replica has asked to be announced.
+    wanted: Beacon,
+    /// When the present turn began.
+    turn: watch::Sender<Option<Instant>>,
+}
+
+/// Returns whether the turn that `began` then is still going on, and there was a beacon to withdraw.
+fn withdraw_during(
+    began: Instant,
+    turns: &watch::Receiver<Option<Instant>>,
+    announced: &watch::Sender<Beacon>,
+) -> bool {
+    // The turn cannot end while this is borrowed.
+    let present = turns.borrow();
+    *present == Some(began) && announced.send_replace(None).is_some()
+}
+
+impl Watchdog {
+    /// Also returns its task, which must run on another thread than the replica's.
+    pub fn new(announced: watch::Sender<Beacon>) -> (Self, impl Future<Output = ()>) {
+        let (turn, mut turns) = watch::channel(None::<Instant>);
+        let watchdog = Self { announced: announced.clone(), wanted: None, turn };
+        let task = async move {
+            while let Ok(Some(began)) = turns.wait_for(Option::is_some).await.map(|began| *began) {
+                sleep_until(began + LONGEST_TURN).await;
+                if withdraw_during(began, &turns, &announced) {
+                    tracing::warn!("this device has been busy for {LONGEST_TURN:?}, and its drive may be failing");
+                }
+                _ = turns.wait_for(|&turn| turn != Some(began)).await;
+            }
+        };
+        (watchdog, task)
+    }
+
+    pub fn announce(&mut self, beacon: Beacon) {
+        self.announced.send_replace(beacon.clone());
+        self.wanted = beacon;
+    }
+
+    /// A device with no beacon, as most phones are, is spared the wake-up.
+    pub fn begin_turn(&self) {
+        if self.wanted.is_some() {
+            self.turn.send_replace(Some(Instant::now()));
+        }
+    }
+
+    pub fn end_turn(&self) {
+        self.turn.send_if_modified(|turn| turn.take().is_some());
+        if *self.announced.borrow() != self.wanted {
+            self.announced.send_replace(self.wanted.clone());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_beacon_is_withdrawn_only_while_one_turn_lasts_too_long() {
+        let (sender, announced) = watch::channel(None);
+        let (mut watchdog, task) = Watchdog::new(sender);
+        tokio::spawn(task);
+        watchdog.announce(Some(vec![7]));
+        for seconds in [3, 3, 60, 3, 6] {
+            watchdog.begin_turn();
+            sleep(Duration::from_secs(seconds)).await;
+            assert_eq!(announced.borrow().is_some(), seconds == 3);
+            watchdog.end_turn();
+            assert_eq!(*announced.borrow(), Some(vec![7]));
+        }
+        sleep(Duration::from_secs(60)).await;
+        assert!(announced.borrow().is_some(), "an idle device has gone silent");
+    }
+}
