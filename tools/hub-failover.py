@@ -2,7 +2,7 @@
 """Fails the hub of a busy camp of real processes on loopback, and times its phones' requests. Linux only.
 
 Each phone logs a sighting, searches for another phone's and reads one, over and over. Its searches are back once every
-one finds a name that it has never been shown. docs/results.md has the results.
+one finds a name that it has never been shown. docs/scale.md has the results.
 """
 
 import argparse
@@ -32,23 +32,14 @@ class Device:
         settings = f'api = "127.0.0.1:0"\nlinks = "127.0.0.1:0"\ninterfaces = ["lo"]\ndiscovery_port = {port}\n'
         (folder / "floodline.toml").write_text(settings)
         self.folder, self.traced = folder, 0
-        self.process = subprocess.Popen(
-            [program, "serve", "--data", folder, "--log", "error"]
-        )
+        self.process = subprocess.Popen([program, "serve", "--data", folder, "--log", "error"])
         self.waits: list[tuple[str, float, float]] = []
 
     def ask(self, sort: str, path: str, body: object = None) -> Any:
-        connection = http.client.HTTPConnection(
-            json.loads((self.folder / "addresses.json").read_text())["api"]
-        )
+        connection = http.client.HTTPConnection(json.loads((self.folder / "addresses.json").read_text())["api"])
         token = (self.folder / "token").read_text().strip()
-        headers, began = (
-            {"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
-            time.monotonic(),
-        )
-        connection.request(
-            "POST" if body else "GET", path, json.dumps(body) if body else None, headers
-        )
+        headers, began = ({"Authorization": f"Bearer {token}", "Content-Type": "application/json"}, time.monotonic())
+        connection.request("POST" if body else "GET", path, json.dumps(body) if body else None, headers)
         response = connection.getresponse()
         answer = json.load(response)
         connection.close()
@@ -80,13 +71,8 @@ class Device:
         self.process.wait()
 
     def log(self) -> tuple[str, str]:
-        name = " ".join(
-            "".join(random.choices(string.ascii_lowercase, k=8)) for _ in range(2)
-        )
-        sighting = {
-            "kind": "sighting",
-            "fields": {"name": name, "status": "alive", "text": name * 20},
-        }
+        name = " ".join("".join(random.choices(string.ascii_lowercase, k=8)) for _ in range(2))
+        sighting = {"kind": "sighting", "fields": {"name": name, "status": "alive", "text": name * 20}}
         return name, self.ask("write", "/v1/records", sighting)["record"]
 
     def work(self, unseen: list[tuple[str, str]], pause: float, end: float) -> float:
@@ -103,27 +89,14 @@ class Device:
         return float("inf") if has_missed else back_at
 
 
-def trial(
-    devices: list[Device], failure: str, pause: float, seconds: float
-) -> None:
-    while (duties := [device.duty() for device in devices]).count("hub") != 1 or {
-        "starting",
-        "searching",
-    } & {*duties}:
+def trial(devices: list[Device], failure: str, pause: float, seconds: float) -> None:
+    while (duties := [device.duty() for device in devices]).count("hub") != 1 or {"starting", "searching"} & {*duties}:
         time.sleep(0.5)
     hub = devices[duties.index("hub")]
     people = [hub.log() for _ in range(int(3 * (BEFORE_S + seconds) / pause))]
-    phones, fails_at = (
-        [device for device in devices if device is not hub],
-        time.monotonic() + BEFORE_S,
-    )
+    phones, fails_at = ([device for device in devices if device is not hub], time.monotonic() + BEFORE_S)
     with ThreadPoolExecutor(len(phones)) as pool:
-        working = pool.map(
-            lambda it: it.work(
-                random.sample(people, len(people)), pause, fails_at + seconds
-            ),
-            phones,
-        )
+        working = pool.map(lambda it: it.work(random.sample(people, len(people)), pause, fails_at + seconds), phones)
         time.sleep(BEFORE_S)
         hub.fail(failure)
         back = sorted(max(0, at - fails_at) for at in working)
@@ -131,20 +104,10 @@ def trial(
         f"searches were back after {back[len(back) // 2]:.1f} s on the median phone, and {back[-1]:.1f} s on the last"
     )
     for sort in ("search", "read", "write"):
-        own = [
-            (began + wait, wait)
-            for phone in phones
-            for kind, began, wait in phone.waits
-            if kind == sort
-        ]
-        spans = [
-            sorted(wait for ended, wait in own if (ended > fails_at) == after)
-            for after in (False, True)
-        ]
+        own = [(began + wait, wait) for phone in phones for kind, began, wait in phone.waits if kind == sort]
+        spans = [sorted(wait for ended, wait in own if (ended > fails_at) == after) for after in (False, True)]
         before, after = (span[len(span) * 99 // 100] * 1000 for span in spans)
-        print(
-            f"  {sort:7}p99 {before:6.0f} ms before, and {after:6.0f} ms in the {seconds:.0f} s after"
-        )
+        print(f"  {sort:7}p99 {before:6.0f} ms before, and {after:6.0f} ms in the {seconds:.0f} s after")
 
 
 def main() -> None:
@@ -153,12 +116,7 @@ def main() -> None:
     parser.add_argument("--failure", choices=FAILURES, default="freeze")
     parser.add_argument("--phones", type=int, default=14)
     parser.add_argument("--no-laptop", action="store_true")
-    parser.add_argument(
-        "--pause",
-        type=float,
-        default=0.5,
-        help="each phone's mean rest between rounds, in seconds",
-    )
+    parser.add_argument("--pause", type=float, default=0.5, help="each phone's mean rest between rounds, in seconds")
     parser.add_argument("--seconds", type=float, default=45)
     parser.add_argument("--port", type=int, default=7393, help="for the camp's beacons")
     options = parser.parse_args()
@@ -166,20 +124,11 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         rows = [f"phone{number},handheld,North\n" for number in range(options.phones)]
         first = "handheld" if options.no_laptop else "shelter"
-        Path(name, "devices.csv").write_text(
-            f"name,role,camp\nfirst,{first},North\n" + "".join(rows)
-        )
-        for words in (
-            ["fleet", "create", "Failover"],
-            ["enrol", "--csv", "devices.csv"],
-        ):
-            subprocess.run(
-                [program, *words], cwd=name, check=True, capture_output=True, input=b""
-            )
+        Path(name, "devices.csv").write_text(f"name,role,camp\nfirst,{first},North\n" + "".join(rows))
+        for words in (["fleet", "create", "Failover"], ["enrol", "--csv", "devices.csv"]):
+            subprocess.run([program, *words], cwd=name, check=True, capture_output=True, input=b"")
         devices = [
-            Device(program, folder, options.port)
-            for folder in Path(name, "devices").iterdir()
-            if folder.is_dir()
+            Device(program, folder, options.port) for folder in Path(name, "devices").iterdir() if folder.is_dir()
         ]
         try:
             trial(devices, options.failure, options.pause, options.seconds)
