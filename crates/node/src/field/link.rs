@@ -244,7 +244,12 @@ mod tests {
         let phone = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (end, silenced) = (End::Accepted(listener.accept().await.unwrap().0), broadcast::Sender::new(1));
         let (reports, mut reported) = mpsc::channel(1);
-        let mut link = Link::spawn(end, Serial(1), Reporter { reports, bell: Bell::default() }, silenced.subscribe());
+        let mut link = Link::spawn(
+            end,
+            Serial(1),
+            Reporter { reports, bell: Bell::default(), stopwatch: Default::default() },
+            silenced.subscribe(),
+        );
         lose_data(&phone);
         link.send(vec![0; 500]);
 
@@ -270,7 +275,12 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (reports, _reported) = mpsc::channel(1);
         let (end, silenced) = (End::Dial(vec![listener.local_addr().unwrap()]), broadcast::Sender::new(1));
-        let _link = Link::spawn(end, Serial(1), Reporter { reports, bell: Bell::default() }, silenced.subscribe());
+        let _link = Link::spawn(
+            end,
+            Serial(1),
+            Reporter { reports, bell: Bell::default(), stopwatch: Default::default() },
+            silenced.subscribe(),
+        );
         let (_accepted, dialler) = listener.accept().await.unwrap();
         let set = async {
             loop {

@@ -39,7 +39,7 @@ use self::link::Link;
 pub use self::lookahead::CHUNK;
 use self::ports::Ports;
 pub use self::reachability::Reachability;
-use self::watchdog::Watchdog;
+use self::watchdog::{Stopwatch, Watchdog};
 use crate::{Bell, Config, Handle, StartError, Surroundings};
 
 /// Bounds the bytes that have been read and not yet given to the replica, at this many chunks.
@@ -64,11 +64,13 @@ struct Serial(u64);
 struct Reporter {
     reports: mpsc::Sender<Report>,
     bell: Bell,
+    stopwatch: Stopwatch,
 }
 
 impl Reporter {
     async fn report(&self, report: Report) {
         let _ = self.reports.send(report).await;
+        self.stopwatch.start();
         self.bell.ring();
     }
 }
@@ -106,8 +108,9 @@ impl Field {
         }
         let Ports { address, listener, own, shared } = Ports::bind(config)?;
         let (sender, reports) = mpsc::channel(MAX_REPORTS);
-        let reporter = Reporter { reports: sender, bell: handle.bell.clone() };
         let (beacon, silenced) = (watch::Sender::new(None), tokio::sync::broadcast::Sender::new(64));
+        let (watchdog, watching) = Watchdog::new(beacon.clone());
+        let reporter = Reporter { reports: sender, bell: handle.bell.clone(), stopwatch: watchdog.stopwatch().clone() };
         let hub_tag = watch::Sender::new(None);
         let cadence = Cadence::new(handle.claims().role.is_vehicle(), Instant::now().into());
         let thin_networks = thin::ThinNetworks::of(config);
@@ -130,7 +133,6 @@ impl Field {
         for link in &config.thin_links {
             handle.spawn_vital(thin::maintain(link.clone(), reporter.clone(), thin_networks.clone()));
         }
-        let (watchdog, watching) = Watchdog::new(beacon);
         handle.spawn_vital(watching);
         Ok(Self {
             started: Instant::now(),
@@ -216,7 +218,7 @@ impl Surroundings for Field {
     }
 
     fn deliver(&mut self, replica: &mut Replica) {
-        self.watchdog.begin_turn();
+        self.watchdog.stopwatch().start();
         replica.tick(self.now());
         self.ticked = Some(Instant::now());
         self.stillborn.drain(..).for_each(|id| replica.closed(id));
@@ -248,7 +250,7 @@ impl Surroundings for Field {
     }
 
     fn gives_way(&mut self) -> bool {
-        self.watchdog.begin_turn();
+        self.watchdog.stopwatch().start();
         // Whatever rang for this turn still needs one.
         self.reporter.bell.ring();
         self.ticked.take().is_some_and(|ticked| ticked.elapsed() < CLOCK_MAY_STAND)

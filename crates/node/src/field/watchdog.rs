@@ -13,11 +13,26 @@ const LONGEST_TURN: Duration = Duration::from_secs(5);
 pub type Beacon = Option<Vec<u8>>;
 
 pub struct Watchdog {
-    announced: watch::Sender<Beacon>,
+    stopwatch: Stopwatch,
     /// What the replica has asked to be announced.
     wanted: Beacon,
-    /// When the present turn began.
+}
+
+/// Any thread that has work for the replica starts it, so a turn that never begins is noticed too.
+#[derive(Clone, Default)]
+pub struct Stopwatch {
+    announced: watch::Sender<Beacon>,
+    /// Since when the present turn has been due.
     turn: watch::Sender<Option<Instant>>,
+}
+
+impl Stopwatch {
+    /// A turn must follow. A device with no beacon, as most phones are, is spared the wake-up.
+    pub fn start(&self) {
+        if self.announced.borrow().is_some() {
+            self.turn.send_if_modified(|turn| turn.replace(turn.unwrap_or_else(Instant::now)).is_none());
+        }
+    }
 }
 
 /// Returns whether the turn that `began` then is still going on, and there was a beacon to withdraw.
@@ -35,7 +50,7 @@ impl Watchdog {
     /// Also returns its task, which must run on another thread than the replica's.
     pub fn new(announced: watch::Sender<Beacon>) -> (Self, impl Future<Output = ()>) {
         let (turn, mut turns) = watch::channel(None::<Instant>);
-        let watchdog = Self { announced: announced.clone(), wanted: None, turn };
+        let watchdog = Self { stopwatch: Stopwatch { announced: announced.clone(), turn }, wanted: None };
         let task = async move {
             while let Ok(Some(began)) = turns.wait_for(Option::is_some).await.map(|began| *began) {
                 sleep_until(began + LONGEST_TURN).await;
@@ -49,21 +64,18 @@ impl Watchdog {
     }
 
     pub fn announce(&mut self, beacon: Beacon) {
-        self.announced.send_replace(beacon.clone());
+        self.stopwatch.announced.send_replace(beacon.clone());
         self.wanted = beacon;
     }
 
-    /// A device with no beacon, as most phones are, is spared the wake-up.
-    pub fn begin_turn(&self) {
-        if self.wanted.is_some() {
-            self.turn.send_replace(Some(Instant::now()));
-        }
+    pub fn stopwatch(&self) -> &Stopwatch {
+        &self.stopwatch
     }
 
     pub fn end_turn(&self) {
-        self.turn.send_if_modified(|turn| turn.take().is_some());
-        if *self.announced.borrow() != self.wanted {
-            self.announced.send_replace(self.wanted.clone());
+        self.stopwatch.turn.send_if_modified(|turn| turn.take().is_some());
+        if *self.stopwatch.announced.borrow() != self.wanted {
+            self.stopwatch.announced.send_replace(self.wanted.clone());
         }
     }
 }
@@ -81,7 +93,7 @@ mod tests {
         tokio::spawn(task);
         watchdog.announce(Some(vec![7]));
         for seconds in [3, 3, 60, 3, 6] {
-            watchdog.begin_turn();
+            watchdog.stopwatch().start();
             sleep(Duration::from_secs(seconds)).await;
             assert_eq!(announced.borrow().is_some(), seconds == 3);
             watchdog.end_turn();
