@@ -23,7 +23,7 @@ They now share one starting image, as shelters did, and receipts stay in their d
 It had 37 GB by hour 50 of 384, where the run was stopped. About two fifths of the growth then was in notices, and little was in indexes,
 so one table of updates for all shelters was not built.
 
-**One shelter under the full load.** `floodline-lab intake` makes the other districts' editions directly. It has not yet been run for all 21 days.
+**One shelter under the full load.** `floodline-lab intake` makes the other districts' editions directly. Its first run reached day 3.
 These figures are from development builds on a machine with three times as many busy threads as cores.
 
 | day | updates | shelter's memory | search p50 and p99 | handheld's metadata | handheld's memory |
@@ -82,3 +82,43 @@ for each that `province-light` suggested, and with the phones' caps, that is 450
 
 Both estimates of memory were low. The machines of both runs filled up, and were given swap files. The larger run used only a third of its cores, because one pass can bring
 half a million updates to three indexes, on one thread, while the rest of that vehicle's route waits.
+
+## Carrying all 21 days
+
+The figures of the full run are in [docs/scale.md](../docs/scale.md).
+
+**The limit.** By estimate, 8.5 million mentions need about 100 MB of postings in memory, and a common name's million postings can be scanned in a few
+milliseconds. So the name index kept its layout. Twenty districts' coder models are allowed 384 MB, and are the largest part of a shelter's memory.
+
+Two guesses above were wrong.
+
+- **The standing searches were not what took the CPU.** After each start the desk lists its own camp's records, and it skipped a foreign device only after a whole page of that device's
+  records. Few devices have so many, so it read nearly everything. The index now seeks past foreign devices.
+- **Certificates were not most of the handheld's memory.** Under heaptrack, 12.6 MB of a 26.8 MB heap was the lab's own doing: a driven process holds its unsynced writes in memory, so that a kill is a power cut.
+  Without that the heap peaked at 18.6 MB: certificates 5.5, postings 2.6, the list of rows to trim 2.6, one decoded edition 3.3, and a batch of deletions 1.1. The program's pages were 23 MB more.
+  Dropping the certificates' signatures would save 2 MB, and was not done. With `--profile handheld` the peak was 38.5 MB after 400,000 records, in a run whose shelter was of a different commit from the lab and stalled.
+
+| change, at 2 million records on the busy computer | CPU after a start | a search | the find page | a person's page | by description |
+| --- | --- | --- | --- | --- | --- |
+| Before | 205 s | | | | |
+| Seeking past foreign devices, and building the catalogue too | 110 s | 12.7 ms | 36.9 ms | 64.7 ms | 124 ms |
+| The five below, together | 65 s | 8.2 ms | 21.2 ms | 26.5 ms | 35 ms |
+
+The five were not timed one by one. Their shares of the profiles before were:
+
+| share | cause | change |
+| --- | --- | --- |
+| 20 to 41% of intake and of building the catalogue | glibc's allocator | A shelter uses mimalloc. Its peak after a start rose from 371 to 424 MB |
+| Half of the name index's time | Scoring every posting of a common word | One that shares no other word is scored only if it can reach the shortlist |
+| 14 to 17% | Saving the device's past, and dating the news, for each record shown | Once for each reply |
+| Not measured | A person's page read up to 32,000 near misses | Past the best 250 it reads only exact namesakes, which can change the suggestions for a very common name |
+| Not measured | A search by description made 200 reads in turn, each with a sync | They share two syncs |
+
+**Cores.** The half of a search that needs only memory now runs on other threads first. Sharing the replica or SQLite would have broken the rule that nothing is shown before a sync.
+On an idle computer, 16 clients on 4 cores went from 122 and 156 searches a second to between 478 and 520. Pages gain only twofold, probably because their records are still read on the replica's thread.
+
+**A pass.** An edition was coded three times in one step. That work now goes to another thread. On an idle computer, the p99 of search, read and write during a pass fell from 71 to 76, 69 to 83 and 60 to 62 ms,
+to 30 to 31, 21 to 35 and 28 to 32 ms, in two runs each. A third run of each gave no result within its time limit. We kept the last decoding, although the first has the same updates, because an edition's signatures cover only its stored bytes.
+
+**A hub that fails.** We expected to shorten the election. But a frozen hub already cost only 8 s, and 9 s with 60 phones. The slow case, at 28 s, was a hub whose replica hung while its beacon went on.
+Members cannot tell that from a crowded radio, so the hub now withdraws its own beacon. The first watchdog timed only turns that had begun, and missed a thread that stopped between two.

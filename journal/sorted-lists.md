@@ -28,3 +28,19 @@ The time grows with the number of records, since every page reads them all. At m
 
 **A page's position** is a sort key, which holds a name. So the address carries a token for it, as it does for a search. A token that a restart has
 forgotten leads to the first page, where no row can be skipped.
+
+## Millions of records
+
+At the 8 microseconds a record measured above, a page of 2.5 million reports would take 20 s. The next step was not a stored index after all.
+
+| option | why not, or why |
+| --- | --- |
+| A stored index on the name | Not built. Each new person would dirty a random page, and a filter would still read everything |
+| Only a Bloom filter for each record | Not built. By estimate, 1% of false positives would be 25,000 reads a page |
+| **A catalogue in memory, with each record's folded name** | Chosen. A scan of about 80 MB finds a page's records. Nothing is stored, so no format changes, and simulated devices never build one |
+
+Rows are only added, and each candidate is checked against its record. With a million reports, a filter that fits nothing took 11.6 ms of CPU, and 3.2 ms once all its words were tested against one signature.
+The catalogue takes about 65 bytes a record. Its cost is that it is built again after each start, and a list that is asked for meanwhile waits. Storing it is the next step.
+
+**Totals** need the desk's rules for links, so they are kept there, and follow the feed of changes. Counting a million reports once took 44 s of CPU, and each later visit 10 ms.
+The count starts only at the first visit, since most shelters never open that page.
