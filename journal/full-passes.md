@@ -72,3 +72,20 @@ Each row is one simulated run of `fork`, seed 2, and has the changes above it.
 | Before | 1.266 | 39.9 h | 1.398 | 0.90 | 103.9 h |
 | The ration | 1.208 | 34.6 h | 1.300 | 0.87 | 102.0 h |
 | Fewer repeats, members wait for both directions, no proofs at home, and compressed receipts | 1.200 | 34.6 h | 1.281 | 0.90 | 95.2 h |
+| Foreign editions first, and bundles at no shelter exempt, in a later build | 1.176 | 34.6 h | 1.243 | 0.90 | 95.2 h |
+
+These are single runs of a dev build at `587432a6`. Seed 3 ran the same changes before a rebase. Seeds 1 and 3 were used in the model, but no constant was tuned on their simulations.
+
+| | find p95 | p95 of lateness | worst district | open p95 | `check` |
+| --- | --- | --- | --- | --- | --- |
+| `fork` 1, which gave 1.102 and 26.6 h earlier | 1.060 | 16.5 h | 1.068 | 0.86 | passes |
+| `fork` 2 | 1.176 | 34.6 h | 1.243 | 0.90 | passes |
+| `fork` 3, which gave 1.132 and 40.9 h earlier | 1.060 | 33.0 h | 1.057 | 0.92 | passes |
+| `fork` 1, with each trunk town listed last of the three publishers | 1.071 | 20.2 h | 1.072 | 0.87 | not run |
+
+Seed 2 still misses the ratio of 1.15, and seeds 2 and 3 miss 24 hours. On seed 3, one probe was found 73 hours late, and was still unopened when the run ended. `basin` has not been run with these changes.
+The ration has one cost on seed 2: the p99 time until a writer hears of custody rose from 38 to 53 hours, probably because receipts wait.
+
+On `fork --waiting --hours 260`, a waiting family opens the record at 1.85 times the limit for finding it (p95), against an aim of 1.5. That scenario was not run before, so the ration's effect on it is unknown.
+
+On `valley` with 24 hours of writes and 4,000 old records, cut at 110 hours, find p95 is 1.000 and a flooded update costs 15.8 bytes, against a target of 15. Segments take 14.0 of them, and everything else 1.8.
