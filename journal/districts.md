@@ -57,8 +57,6 @@ Lists of notices' versions take 2.0 MB. Those are the next things to shrink.
 A later run had the adaptive coder, pushed bodies and editions without digests too. Find p95 was 1.10 times the limit and 8.5 hours late, open p95 was 0.92 times the reference, and every probe was opened.
 Receipts took 8.4 MB and bookkeeping 32.0 MB: 12.4% of all bytes, and 14.6 KB of the average contact, which is 3.9% of a pass.
 
-## What still fails
+## What failed at first
 
-Of 100 hostile worlds with districts, from seed 1000, none broke order, custody or eviction. In seven a write was never marked lasting, in five of those it lacked its lasting copies, and in three a record was whole
-at under three shelters. In the one that was read, the other shelters had the write's edition and never took its slice. The likely cause is that a log can take a later slice of a stream on the strength of a cut,
-after which its vector counts the earlier slice and no peer sends it. `exported-write-reaches-only-two-shelters.story` is that world.
+With these rules, about one hostile world in ten left a write without its lasting copies. [Lasting copies across a border](lasting-across-borders.md) has the causes, and the rules that replaced the export of slices.

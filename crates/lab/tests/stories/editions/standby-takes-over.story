@@ -16,7 +16,7 @@ route t2 a1 b1
 district north a4
 publishers s0 s1 s2
 route t0 a2 a3 a4
-route t2 a2 b1
+route t2 a4 b1
 wait 1m
 lose s0
 create s2 note sighting name=Ana_Ruiz
