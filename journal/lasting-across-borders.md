@@ -29,7 +29,7 @@ Dropping the export of segments altogether also left a lone publisher with no wi
 | build | new worlds | failed |
 | --- | --- | --- |
 | The first six rules, with builds changing during the sweep (from seeds 2000 and 3000, with fetches) | 366 | 10 |
-| All the rules (from seeds 4000 and 5000) | 399 | 2 |
+| All the rules (from seeds 4000 and 5000) | 402 | 2 |
 
 Two kinds are still open, and each has a story in `stories/open`.
 
