@@ -13,3 +13,4 @@ Status: fixed
 **A second cause.** The smaller valley, with its reads left out, now passes. The full one passes `Remade`, and breaks `WholeAtThree` for 1 record of 12,580, down from 210. One edit's text left that camp at hour 112,
 at the fourth pass after its shelter was lost. It reached the next route at hour 176, and that route's truck had made its last call there at hour 169. A later write from that camp left at the first pass, because no shelter had it, and so it was urgent.
 A phone whose hub is no shelter now routes a bundle in the same way if only its own camp's shelter has pledged it. The test is `text-leaves-at-once-when-its-only-shelter-is-gone`.
+The full valley then passed `check` in one run. That build also had other changes to routing, so the run does not show which of them was needed.
