@@ -7,6 +7,7 @@ Entries use the words and the file names of their time. The code now says *segme
 
 - [A handheld's memory, and how far back it remembers names](a-handhelds-memory.md)
 - [The baseline](baseline.md)
+- [What an idle handheld hears](battery.md)
 - [Slices behind a lost place](blocked-slices.md)
 - [Bugs in the protocol](bugs.md)
 - [Build and test times](build-and-test-times.md)
@@ -25,15 +26,19 @@ Entries use the words and the file names of their time. The code now says *segme
 - [An edit to a record of which the device has no copy](edits-with-no-copy.md)
 - [Streams that have ended](ended-streams.md)
 - [Enrolling volunteers far from the coordinator](enrolment.md)
+- [Passes on fast radios](fast-radios.md)
 - [Planning ferries](ferry-planning.md)
 - [Fixing in place](fixing-in-place.md)
+- [Flash wear](flash-wear.md)
 - [In what order summaries flood](flood-order.md)
 - [Forgetting old writers and old receipts](forgetting.md)
 - [Draining a camp that has filled](full-camps.md)
+- [What belongs on a full pass](full-passes.md)
 - [Hostile worlds of several districts](hostile-districts.md)
 - [What a handheld holds](hubs-keepers-and-pockets.md)
 - [Imports that do not guess](imports-that-do-not-guess.md)
 - [Folding summaries into the index](index-in-steps.md)
+- [Lasting copies across a border](lasting-across-borders.md)
 - [Reading back an edit, with no hub](loans.md)
 - [One scenario on many machines](many-machines.md)
 - [Mending a store in place](mending-in-place.md)
@@ -46,24 +51,29 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Putting other stores in lockstep](peers.md)
 - [Phones that return together](phones-that-return-together.md)
 - [A place's camp, and the time of a sighting](places-and-times.md)
+- [Running on phones and on Windows](platforms.md)
 - [What we took from earlier systems](prior-work.md)
 - [The promises, again](promises-again.md)
 - [Sending a body ahead to a waiting family](pushing-bodies.md)
 - [A probability that two entries are one person](record-linkage.md)
 - [Repairing in little room](repairing-in-little-room.md)
 - [Repeaters](repeaters.md)
+- [Moving the replica's methods onto its parts](replica-parts.md)
 - [A pocket that stands still](rescuing-pockets.md)
+- [Rolling out to a camp](roll-out.md)
 - [Where bodies go, and whether the score earns its place](routing-bodies.md)
 - [The first and last bytes of a pass](short-contacts.md)
 - [Simulating a province](simulating-a-province.md)
 - [Sorting a list as a whole](sorted-lists.md)
 - [Deriving standing searches from the reports](standing-searches.md)
+- [A stolen publisher cannot hide an edition](stolen-publisher.md)
 - [The storage engine](storage-engine.md)
 - [The log: streams of hubs, sealed into slices](streams-and-slices.md)
 - [The lab: one engine, with a clock for each camp](the-lab.md)
 - [Thin links](thin-links.md)
 - [Three disks in two minutes](three-disks-in-two-minutes.md)
 - [Copies in transit](transit.md)
+- [Writing from a stranger's phone](visitors.md)
 - [What a device waits for after a repair or a wipe](waiting-after-a-repair.md)
 - [Where the processor's time goes](where-the-time-goes.md)
 - [Each writer answers for its own copies](writers-own-their-copies.md)
