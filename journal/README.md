@@ -21,6 +21,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Finding each other, and noticing silence](discovery.md)
 - [Districts: what stays at home](districts.md)
 - [What a USB drive is](drives.md)
+- [Earlier results in one valley](earlier-results.md)
 - [The bytes of an edition](edition-coding.md)
 - [Districts and editions](editions.md)
 - [An edit to a record of which the device has no copy](edits-with-no-copy.md)

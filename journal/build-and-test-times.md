@@ -35,4 +35,4 @@ The build and then the unit tests account for 391 of the 418 seconds.
 
 ## What it may have cost
 
-More code generation units can make a program slower, and that was not measured by itself. The simulator is [slower on `valley-1000`](../docs/results.md#one-valley) at `7277fd5`, which also has many other changes.
+More code generation units can make a program slower, and that was not measured by itself. The simulator is [slower on `valley-1000`](earlier-results.md#one-valley) at `7277fd5`, which also has many other changes.

@@ -122,3 +122,8 @@ to 30 to 31, 21 to 35 and 28 to 32 ms, in two runs each. A third run of each gav
 
 **A hub that fails.** We expected to shorten the election. But a frozen hub already cost only 8 s, and 9 s with 60 phones. The slow case, at 28 s, was a hub whose replica hung while its beacon went on.
 Members cannot tell that from a crowded radio, so the hub now withdraws its own beacon. The first watchdog timed only turns that had begun, and missed a thread that stopped between two.
+
+## The largest runs
+
+`province-light` finished twice, in 31 and 26 minutes, with a find p95 of 1.002 times the limit. The second run passed `check`, with the looser rule for samples. We did not keep its files, so only the first was scored independently.
+The run of 30,005 devices was stopped at hour 211 of 384, after 84 minutes, 284,000 CPU seconds and 574 GB, so it has no result. By then, comparing repeated updates took two thirds of its CPU. Where so many repeats came from is not known.

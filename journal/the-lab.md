@@ -51,7 +51,7 @@ On `fork --write-hours 48 --hours 168 --probe-hours 24 48`, with 12 threads and 
 | Find with no laptop, p50 | 60.5 h | 60.3 h |
 
 The comparison includes every other fix between those commits, and a change to the release profile, so it does not show what this change gained by itself.
-[The results](../docs/results.md#one-valley) have the machine and the other figures.
+[The results](earlier-results.md#one-valley) have the machine and the other figures.
 
 **One socket for a process, not one for each link.** With a socket a link, the lab could never be sure that a device had
 gone quiet. With all links, beacons and the clock on one, a step is one round trip. Requests still go through HTTP:

@@ -45,3 +45,9 @@ fn editions_keep_their_ordering_rules() {
     assert!(!files.is_empty());
     files.par_iter().for_each(|file| assert_ends_well(&std::fs::read_to_string(file).unwrap(), &Simulator));
 }
+
+#[test]
+#[should_panic(expected = "news stalls at a border")]
+fn known_bug_some_worlds_of_several_districts_still_stall() {
+    assert_eq!(broken_in(&[135, 2173, 940_050, 940_100], &[]), [], "news stalls at a border");
+}
