@@ -38,6 +38,8 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     visit.device.check_session().await?;
     let (now, cards, are_open) = (visit.device.now(), &visit.desk.cards, !query.0.contains_key("ended"));
     let from = query.get("from").parse().unwrap_or(0usize);
+    // The cards may become complete while this page is being made from fewer.
+    let is_complete = cards.is_complete();
     let (listed, mut families) = (cards.list(are_open, from, WATCHES_SHOWN), Vec::new());
     for (id, card) in listed.cards {
         families.extend(Family::read(&visit, id, card, now).await?);
@@ -70,7 +72,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         }
         div #watches data-live {
             @if are_open && unread_endings > 0 { (notice(ENDED, say!("waiting.ended_unread", n = unread_endings))) }
-            @if !cards.is_complete() { p.notice.warning { (icon("warning")) (say!("waiting.reading")) } }
+            @if !is_complete { p.notice.warning { (icon("warning")) (say!("waiting.reading")) } }
             @else if listed.total == 0 { p.empty { @if are_open { (say!("waiting.none")) } @else { (say!("waiting.ended_none")) } } }
             @for card in shown { (card) }
             div.actions {

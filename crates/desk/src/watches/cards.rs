@@ -177,6 +177,14 @@ impl Cards {
         self.state().cards.entry(id.into()).or_default().sought = sought;
     }
 
+    /// Pages run on other threads, and see all of these or none.
+    pub(super) fn describe_all(&self, reports: Vec<(String, Sought)>) {
+        let mut state = self.state();
+        for (id, sought) in reports {
+            state.cards.entry(id).or_default().sought = sought;
+        }
+    }
+
     pub(super) fn follow_row(&self, id: &str, watch: Option<&Watch>) {
         let mut state = self.state();
         if let Some(watch) = watch {

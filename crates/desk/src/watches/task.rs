@@ -252,6 +252,7 @@ impl Task {
         read_rows.await?;
         let (cards, me, schedule) = (&self.cards, device.handle.claims().device, &mut self.schedule);
         let mut unlisted = BTreeSet::from_iter(cards.ids());
+        let mut described = Vec::new();
         let take = |view: &RecordView| {
             let Some(report) = Entry::even_if_expired(view.id.into(), view, device.now()) else { return };
             // Only a run or a sweep can tell whether an imported person is still missing.
@@ -259,7 +260,7 @@ impl Task {
                 schedule.add_report(view.id, report.person(), Urgency::Imported);
                 unlisted.remove(&view.id.to_string());
             } else if is_searched_for(view, &report) {
-                cards.describe(&view.id.to_string(), Sought::of_report(view, &report, me));
+                described.push((view.id.to_string(), Sought::of_report(view, &report, me)));
                 schedule.add_report(view.id, report.person(), Urgency::Restarted);
             }
         };
@@ -267,6 +268,7 @@ impl Task {
             device.each_of_this_camp(Kind::Person, take).await?;
         }
         unlisted.iter().for_each(|id| schedule.queue(id, Urgency::Restarted));
+        cards.describe_all(described);
         cards.set_complete();
         Ok(())
     }

@@ -116,7 +116,11 @@ fn a_reunion_on_another_device_is_announced_until_staff_have_noted_it() {
     is_announced(&laptop, "Helen Brandt has been marked as reunited");
     comes_to_say(&laptop, "/waiting", "1 search has ended");
     let ended = laptop.page(ENDED);
-    assert!(["Marked on phone", "Her son, tent 4", "Ana Ruiz"].iter().all(|words| ended.text().contains(words)));
+    assert!(
+        ["Marked on phone", "Her son, tent 4", "Ana Ruiz"].iter().all(|words| ended.text().contains(words)),
+        "{}",
+        ended.text()
+    );
     ended.send("/noted", &[]);
     assert!(!laptop.page("/news").source.contains("Helen Brandt"));
 }
