@@ -53,9 +53,10 @@ fn the_promises_hold_for_real_clients_while_devices_are_killed_and_wiped() {
     let place = |name: &str| names.iter().position(|it| *it == name).unwrap();
     // It holds the last port of its range throughout. Otherwise a drill that starts on this machine at the same moment
     // would choose the same range, and each one's clients would write to the other's devices.
+    // The ranges are below those that `ports.rs` gives to other tests.
     let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
     let reserve = |first| bind(first + 99).filter(|_| (first..first + 99).all(|port| bind(port).is_some()));
-    let (port, _reserved) = (21_000..30_000).step_by(100).find_map(|first| Some((first, reserve(first)?))).unwrap();
+    let (port, _reserved) = (11_000..20_000).step_by(100).find_map(|first| Some((first, reserve(first)?))).unwrap();
     let site = format!("scenario --hosts 127.0.0.1 --port {port}");
     let serve = |name: &str| {
         let mut serve = Command::new(find_program().unwrap());
