@@ -75,7 +75,7 @@ pub use crate::membership::rulings::{Annulment, Enrolled, Readers, Ruled, is_key
 pub use crate::membership::undoing::{Undoing, Undone};
 pub use crate::port::*;
 use crate::repair::catch_up::CatchUp;
-use crate::repair::{RepairWait, Strays};
+use crate::repair::{Orphans, RepairWait};
 pub use crate::repair::{is_another_devices, salvage, tables_to_salvage};
 use crate::storage::eviction::Room;
 use crate::storage::log_holes::Holes;
@@ -144,7 +144,7 @@ pub struct Replica {
     waiting: Waiting,
     /// Bytes, since the last commit.
     placed_from_waiting: u64,
-    strays: Strays,
+    orphans: Orphans,
     repair_wait: RepairWait,
     pasts: Pasts,
     stand_ins: StandIns,
@@ -223,8 +223,8 @@ impl Replica {
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
         let mut membership = Membership::new(&enrolment, options.checks);
-        let strays = Strays::open(&*disk);
-        let log = IndexedLog::open(&*disk, &me, membership.checks.clone(), now.wall, strays.end());
+        let orphans = Orphans::open(&*disk);
+        let log = IndexedLog::open(&*disk, &me, membership.checks.clone(), now.wall, orphans.end());
         options.search_ahead.attach(log.index());
         let cache = Cache::open(&*disk, me.device);
         let included = if me.role == floodline_fleet::Role::Shelter { log.heads() } else { &cache.cut.heads };
@@ -311,7 +311,7 @@ impl Replica {
             membership,
             scores,
             log,
-            strays,
+            orphans,
             cache,
         };
         replica.start();
@@ -351,7 +351,7 @@ impl Replica {
         self.mark_old_stand_ins();
         self.trim_parity(0);
         self.outbox.clear_soon(&mut self.cx);
-        self.review_strays();
+        self.review_orphans();
         self.districts.review_scoping_soon(&mut self.cx);
         self.announce_self();
         self.fold_soon();
@@ -580,10 +580,10 @@ impl Replica {
             Timer::RecoveryRound => self.start_recovery_round(),
             Timer::ClearOutbox => self.clear_outbox(),
             Timer::Parked => self.retry_parked(true),
-            Timer::Reclaim => self.reclaim_strays(),
+            Timer::Reclaim => self.reclaim_orphans(),
             Timer::Review => {
-                self.review_strays();
-                self.stow_waiting();
+                self.review_orphans();
+                self.store_waiting();
                 self.place_waiting();
                 self.retry_parked(false);
                 self.note_view_moved();
@@ -690,8 +690,8 @@ impl Replica {
         self.question_empty_pledgers();
         self.fetch_requests.review_soon(&mut self.cx);
         self.review_remains();
-        self.review_strays();
-        self.hand_in_strays();
+        self.review_orphans();
+        self.hand_in_orphans();
         self.exchanges.list_blocked_afresh();
         self.exchanges.list_unplaced_afresh();
         self.await_the_rest();
@@ -701,7 +701,7 @@ impl Replica {
             &self.gossip,
             &self.log,
             &mut self.sheltered,
-            &self.strays,
+            &self.orphans,
         );
         log::forks::compare_repeats(&mut self.cx, self.me.role, &self.log);
         self.waiting.note_time(self.cx.now);

@@ -326,7 +326,7 @@ impl Staging {
                     && update.body.is_some()
             };
             let bodies: Vec<_> = part.segment.entries().filter(inside).map(|(n, update)| (n, update.id)).collect();
-            body_store.stow(disk, *body_range, bytes, &bodies, Provenance::Charge, Millis(0));
+            body_store.store_bundle(disk, *body_range, bytes, &bodies, Provenance::Charge, Millis(0));
             if number % 64 == 63 {
                 commit(disk);
             }

@@ -319,7 +319,7 @@ impl Replica {
             && self.make_room_for(Use::Carry, bytes.len() as u64)
             && self.take_answer(load, &bytes).is_ok()
         {
-            self.exchanges.cargo_changed();
+            self.exchanges.invalidate_offers();
             self.fetch_requests.review_soon(&mut self.cx);
         }
     }

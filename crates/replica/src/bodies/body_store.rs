@@ -198,7 +198,7 @@ impl BodyStore {
     /// Takes over the bodies of entries that the log has just sealed.
     pub fn wrap(&mut self, disk: &mut dyn Disk, entries: &[Entry], now: Millis) {
         for bundle in Bundle::wrap_entries(entries) {
-            self.stow(disk, bundle.body_range, &encode(&bundle), &[], Provenance::Native, now);
+            self.store_bundle(disk, bundle.body_range, &encode(&bundle), &[], Provenance::Native, now);
         }
     }
 
@@ -235,7 +235,7 @@ impl BodyStore {
     }
 
     /// `bodies` are those in it that are not yet indexed.
-    pub fn stow(
+    pub fn store_bundle(
         &mut self,
         disk: &mut dyn Disk,
         body_range: BodyRange,
@@ -305,7 +305,7 @@ impl BodyStore {
     }
 
     /// Pledges the updates of a lot that have no body, and so are whole in the log. Returns whether there were any.
-    pub fn stow_bodiless(&mut self, disk: &mut dyn Disk, log: &Log, body_range: BodyRange, now: Millis) -> bool {
+    pub fn store_bodiless(&mut self, disk: &mut dyn Disk, log: &Log, body_range: BodyRange, now: Millis) -> bool {
         let (mut runs, mut is_open) = (Vec::<Span>::new(), false);
         log.visit(disk, body_range.span, |n, update| {
             match (Lane::of(update) == body_range.lane, &update.body, runs.last_mut()) {
@@ -321,7 +321,7 @@ impl BodyStore {
         runs.retain(|&span| !self.held.covers(BodyRange { span, ..body_range }));
         for &span in &runs {
             let body_range = BodyRange { span, ..body_range };
-            self.stow(disk, body_range, &encode(&Bundle::new(body_range, &[])), &[], Provenance::Spare, now);
+            self.store_bundle(disk, body_range, &encode(&Bundle::new(body_range, &[])), &[], Provenance::Spare, now);
         }
         !runs.is_empty()
     }

@@ -69,7 +69,14 @@ impl Replica {
             (part, count, encode(&Bundle::new(part, &bodies[..count])))
         });
         if let Some((part, count, bytes)) = parts.find(|(.., bytes)| self.fits(Use::Carry, bytes.len() as u64)) {
-            self.body_store.stow(&mut *self.cx.disk, part, &bytes, &positions[..count], Provenance::Spare, self.cx.now);
+            self.body_store.store_bundle(
+                &mut *self.cx.disk,
+                part,
+                &bytes,
+                &positions[..count],
+                Provenance::Spare,
+                self.cx.now,
+            );
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
         Ok(())
@@ -89,7 +96,7 @@ impl Replica {
             self.log.items_from(0).filter(|(_, item)| item.sealed).flat_map(|(_, item)| BodyRange::both(item.span));
         for body_range in body_ranges.filter(is_short).collect::<Vec<_>>() {
             if self.fits(Use::Notice, 0) {
-                self.body_store.stow_bodiless(&mut *self.cx.disk, &self.log, body_range, self.cx.now);
+                self.body_store.store_bodiless(&mut *self.cx.disk, &self.log, body_range, self.cx.now);
             }
         }
     }

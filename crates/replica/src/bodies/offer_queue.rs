@@ -102,16 +102,23 @@ mod tests {
     fn only_the_bundles_that_have_changed_are_weighed_again() {
         let (mut body_store, mut disk, mut queue) =
             (BodyStore::default(), MemoryDisk::new(1 << 30), OfferQueue::default());
-        let mut stow = |body_store: &mut BodyStore, n: u32| {
-            body_store.stow(&mut disk, body_range(10 * n + 1, 10 * n + 10), &[], &[], Provenance::Native, Millis(0))
+        let mut store_bundle = |body_store: &mut BodyStore, n: u32| {
+            body_store.store_bundle(
+                &mut disk,
+                body_range(10 * n + 1, 10 * n + 10),
+                &[],
+                &[],
+                Provenance::Native,
+                Millis(0),
+            )
         };
-        (0..1000).for_each(|n| stow(&mut body_store, n));
+        (0..1000).for_each(|n| store_bundle(&mut body_store, n));
         let receipt = Holdings::from_iter([body_range(1, 505)]);
         body_store.note_receipt(&Holdings::default(), &receipt);
         assert_eq!(queue.take_outdated(&body_store, MEMBER).count(), 1000);
         assert_eq!(queue.take_outdated(&body_store, MEMBER).count(), 0);
 
-        stow(&mut body_store, 1000);
+        store_bundle(&mut body_store, 1000);
         body_store.note_receipt(&receipt, &Holdings::from_iter([body_range(11, 520)]));
         let outdated: Vec<_> = queue.take_outdated(&body_store, MEMBER).map(|(body_range, _)| body_range).collect();
         assert_eq!(

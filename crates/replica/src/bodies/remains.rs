@@ -100,8 +100,15 @@ impl Replica {
         bodies.retain(|(id, _)| current.contains(id));
         let bytes = encode(&Bundle::remains(body_range.span, &bodies, self.me.device, &self.enrolment.secret));
         (known && self.make_room_for(Use::Spare, bytes.len() as u64)).then(|| {
-            self.body_store.stow(&mut *self.cx.disk, body_range.remains(), &bytes, &[], Provenance::Spare, self.cx.now);
-            self.exchanges.cargo_changed();
+            self.body_store.store_bundle(
+                &mut *self.cx.disk,
+                body_range.remains(),
+                &bytes,
+                &[],
+                Provenance::Spare,
+                self.cx.now,
+            );
+            self.exchanges.invalidate_offers();
         })
     }
 }

@@ -37,14 +37,14 @@ impl Replica {
         }
         let bare = self.bare_summaries();
         let mut astray = BTreeMap::new();
-        if bare.iter().any(|(_, update)| !self.strays.lacked.contains(&update.id)) {
+        if bare.iter().any(|(_, update)| !self.orphans.lacked.contains(&update.id)) {
             let bundles = self
-                .strays
+                .orphans
                 .bundles()
                 .filter_map(|body_range| self.cx.disk.load::<Bundle>(Table::Bundles, &encode(body_range)));
             let bodies = bundles.filter_map(|bundle| bundle.open()).flatten();
             astray.extend(bodies.filter(|(id, _)| bare.iter().any(|(_, update)| update.id == *id)));
-            self.strays.lacked =
+            self.orphans.lacked =
                 bare.iter().map(|(_, update)| update.id).filter(|id| !astray.contains_key(id)).collect();
         }
         for (span, update) in bare {
@@ -58,7 +58,7 @@ impl Replica {
             }
             for bundle in Bundle::wrap(span, &[(span.first, lane, id, &body)]) {
                 let bodies = Vec::from_iter((bundle.body_range.lane == lane).then_some((span.first, id)));
-                self.body_store.stow(
+                self.body_store.store_bundle(
                     &mut *self.cx.disk,
                     bundle.body_range,
                     &encode(&bundle),
@@ -67,7 +67,7 @@ impl Replica {
                     self.cx.now,
                 );
             }
-            self.exchanges.cargo_changed();
+            self.exchanges.invalidate_offers();
         }
     }
 }

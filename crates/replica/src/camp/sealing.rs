@@ -115,7 +115,7 @@ impl Replica {
         segments.iter().for_each(|entries| self.pasts.keep(&mut *self.cx.disk, entries));
         self.exchanges.rewind_feeds();
         remains::review_remains_soon(&mut self.cx, self.me.role);
-        self.exchanges.cargo_changed();
+        self.exchanges.invalidate_offers();
         if self.exchanges.has_contact() {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }

@@ -29,7 +29,7 @@ pub(crate) struct Anchor {
     /// Writes whose summaries are on three disks with all their past, as the custodied ones are. They are its own,
     /// unless it is a shelter.
     pub marked: HighWaterMarks,
-    /// What it holds whole. Its receipts leave out what comes after a hole, strays, and writes that it keeps waiting.
+    /// What it holds whole. Its receipts leave out what comes after a hole, orphans, and writes that it keeps waiting.
     pub held: Holdings,
 }
 
@@ -75,9 +75,9 @@ impl Replica {
             .items_from(0)
             .map(|(_, item)| item.span)
             .filter(|&span| !self.log_holes.sound_vector(&self.log).has(span));
-        let aside = self.waiting.placed().map(|(_, body_range)| body_range).chain(self.strays.whole());
+        let aside = self.waiting.placed().map(|(_, body_range)| body_range).chain(self.orphans.whole());
         Anchor {
-            further: further.chain(self.strays.spans()).flat_map(BodyRange::both).collect(),
+            further: further.chain(self.orphans.spans()).flat_map(BodyRange::both).collect(),
             vector: self.log_holes.sound_vector(&self.log).clone(),
             heads: self.log_holes.sound_heads(&self.log).clone(),
             marked,

@@ -246,7 +246,7 @@ impl Replica {
             // A device that has been ignored until now may be in range.
             election::reconsider(&mut self.cx);
         }
-        self.exchanges.cargo_changed();
+        self.exchanges.invalidate_offers();
         if pin.0 == Topic::Asks {
             asking_writers::ask_writers_soon(&mut self.cx, &self.gossip);
         } else {

@@ -196,7 +196,7 @@ impl Replica {
                     self.cx.timers.set(Timer::Roundup, self.cx.now + FRESH_FOR);
                 }
                 // A holder needs the notices, to know when it may let go.
-                member.laden = true;
+                member.holds_data = true;
                 self.start_exchange(to, Shared::default());
             }
             self.send_packed(to, message);
@@ -226,7 +226,7 @@ impl Replica {
         // A keeper that has stalled may be gone, or may only be unable to follow this log.
         members.sort_by_key(|&(id, it)| {
             let is_absent = self.membership.is_lost(it.device) || self.links.is_silent(self.cx.now, id, PONG_WITHIN);
-            (is_absent, hub.health_check.stalled.contains(&id), !hub.is_keeper(id), !it.laden, it.room)
+            (is_absent, hub.health_check.stalled.contains(&id), !hub.is_keeper(id), !it.holds_data, it.room)
         });
         let has_stayed = |id| self.links.get(id).is_some_and(|link| self.cx.now - link.opened >= STAYS_AFTER);
         let others = self.exchanges.iter().filter(|&(id, other)| other.bond == Bond::Far && has_stayed(id));

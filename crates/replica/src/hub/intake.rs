@@ -188,7 +188,7 @@ impl Replica {
         }
         // A keeper is sent the entry, unless it takes segments only. One that has waited may be sealed before that.
         let gets_entry = |link| self.hub.is_keeper(link) && self.exchanges.follows_lean(link) == Some(false);
-        let holders = self.hub.neighbours().filter(|(_, member)| member.laden).map(|(link, _)| link);
+        let holders = self.hub.neighbours().filter(|(_, member)| member.holds_data).map(|(link, _)| link);
         let holders =
             holders.filter(|&link| Some(link) != writer && from.is_none_or(|from| from == link && !gets_entry(link)));
         for holder in holders.collect::<Vec<_>>() {

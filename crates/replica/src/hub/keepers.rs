@@ -182,7 +182,7 @@ impl Replica {
     pub(crate) fn appoint(&mut self, anyone: bool) {
         let hub = &self.hub;
         let mut candidates: Vec<_> = hub.neighbours().collect();
-        candidates.retain(|(_, member)| member.laden || member.walker || member.role == Role::Shelter || anyone);
+        candidates.retain(|(_, member)| member.holds_data || member.walker || member.role == Role::Shelter || anyone);
         candidates.sort_by_key(|&(id, member)| {
             let doubted = hub.health_check.doubts(member.device, self.cx.now);
             let is_far_off = self.links.get(&id).is_some_and(Link::is_relayed);
@@ -193,7 +193,7 @@ impl Replica {
                 member.is_full(),
                 doubted,
                 !hub.is_keeper(id),
-                !member.laden,
+                !member.holds_data,
                 is_far_off,
                 member.walker,
                 // A small phone that fills with others' writes soon has no room for its own.
@@ -225,13 +225,13 @@ impl Replica {
         let is_ample = |member: &Member| member.room == Room::Ample && member.role != Role::Shelter;
         if self.membership.has_few_shelters() && anyone && !chosen.iter().any(|id| is_ample(&hub.members[id])) {
             let ample = hub.neighbours().filter(|(_, member)| is_ample(member));
-            chosen.extend(ample.max_by_key(|&(id, member)| (hub.is_keeper(id), member.laden)).map(|(id, _)| id));
+            chosen.extend(ample.max_by_key(|&(id, member)| (hub.is_keeper(id), member.holds_data)).map(|(id, _)| id));
         }
         if self.hub.depend_on_one_shelter(&self.membership, self.me.device, &chosen) {
             let others = hub.neighbours().filter(|(_, it)| {
                 is_independent(&self.membership, self.me.device, it) && !self.membership.is_lost(it.device)
             });
-            let best = others.max_by_key(|&(id, member)| (!member.is_full(), hub.is_keeper(id), member.laden));
+            let best = others.max_by_key(|&(id, member)| (!member.is_full(), hub.is_keeper(id), member.holds_data));
             chosen.extend(best.map(|(id, _)| id));
         }
         let before = std::mem::replace(&mut self.hub.keepers, chosen.clone());
@@ -239,9 +239,9 @@ impl Replica {
             self.send(id, ToMember::Appoint(chosen.contains(&id)));
             self.start_exchange(id, Shared::default());
             if let Some(member) = self.hub.members.get_mut(&id) {
-                member.laden = true;
+                member.holds_data = true;
             }
-            self.exchanges.cargo_changed();
+            self.exchanges.invalidate_offers();
             self.hub.health_check_soon(&mut self.cx, self.me.role, &self.exchanges);
         }
         self.pass_on_waiting();

@@ -90,7 +90,7 @@ pub(crate) struct Hub {
 struct Member {
     device: DeviceId,
     role: Role,
-    laden: bool,
+    holds_data: bool,
     room: Room,
     /// What was free on its disk when it joined.
     free_mb: u32,
@@ -123,7 +123,7 @@ impl Member {
         Self {
             device,
             role,
-            laden: false,
+            holds_data: false,
             room: Room::default(),
             free_mb: 0,
             refuses_summaries: false,
@@ -188,7 +188,7 @@ impl Hub {
         self.holding_back.remove(&id);
         self.parked.remove(&id);
         self.ledger.forget(id, member.device);
-        if member.laden {
+        if member.holds_data {
             // The camp may be a copy short now.
             cx.timers.set(Timer::Recount, cx.now + evidence::ROUNDUP_DELAY);
         }
@@ -213,30 +213,30 @@ impl Replica {
         self.cx.timers.set(Timer::Tidy, self.cx.now + crate::TIDY_EVERY);
     }
 
-    pub(crate) fn admit_member(&mut self, id: LinkId, laden: bool, room: Room, free_mb: u32) {
+    pub(crate) fn admit_member(&mut self, id: LinkId, holds_data: bool, room: Room, free_mb: u32) {
         let Some(peer) = self.links.peer(id) else { return };
         let (device, role, own, reach) = (peer.device, peer.role, self.scores.reach(self.cx.now), peer.reach.clone());
         // A phone with a log from another district may be the only link to it, even if its scores do not show that.
-        let is_from_abroad =
-            laden && (self.links[&id].has_moved || peer.district.is_some_and(|its| Some(its) != self.districts.own()));
+        let is_from_abroad = holds_data
+            && (self.links[&id].has_moved || peer.district.is_some_and(|its| Some(its) != self.districts.own()));
         let walker =
             is_from_abroad || reach.iter().any(|(camp, score)| Some(camp) != self.me.camp && score > own.to(camp));
         // A device that has started again may be heard from before its old link is known to be dead.
         let stale = self.hub.neighbours().find(|(_, member)| member.device == device).map(|(id, _)| id);
         stale.into_iter().for_each(|id| self.hang_up(id));
-        self.hub.members.insert(id, Member { laden, room, free_mb, walker, ..Member::new(device, role) });
+        self.hub.members.insert(id, Member { holds_data, room, free_mb, walker, ..Member::new(device, role) });
         self.send(id, ToMember::Remember(self.log.heads().of(device)));
         if walker {
             self.scores.learn(&reach, self.cx.now);
         }
-        if laden
+        if holds_data
             || walker
             || role == Role::Shelter
             || self.hub.depend_on_one_shelter(&self.membership, self.me.device, &self.hub.keepers)
         {
             self.appoint(false);
         }
-        if laden {
+        if holds_data {
             self.start_exchange(id, Shared::default());
         }
         self.question_empty_pledgers();
@@ -254,9 +254,9 @@ impl Replica {
     /// the member takes it back, and only an exchange would remind it to.
     pub(crate) fn question_empty_pledgers(&mut self) {
         let has_pledged = |device| self.gossip.holdings().get(&device).is_some_and(|it| it.streams().next().is_some());
-        let empty = self.hub.neighbours().filter(|(_, member)| !member.laden && has_pledged(member.device));
+        let empty = self.hub.neighbours().filter(|(_, member)| !member.holds_data && has_pledged(member.device));
         for id in empty.map(|(id, _)| id).collect::<Vec<_>>() {
-            self.hub.members.entry(id).and_modify(|member| member.laden = true);
+            self.hub.members.entry(id).and_modify(|member| member.holds_data = true);
             self.start_exchange(id, Shared::default());
         }
     }

@@ -16,7 +16,7 @@ use crate::version::Span;
 
 impl Waiting {
     /// Moves the carried writes that are in `segment`, which the log has just taken, into bundles.
-    pub(crate) fn stow_carried(
+    pub(crate) fn store_carried(
         &mut self,
         cx: &mut Context,
         (log, membership): (&Log, &Membership),
@@ -50,7 +50,7 @@ impl Waiting {
             let Some(bundles) = verified.collect::<Option<Vec<_>>>() else { continue };
             for (range, bodies, bytes) in bundles {
                 if !body_store.held().covers(range) {
-                    body_store.stow(&mut *cx.disk, range, &bytes, &bodies, Provenance::Spare, cx.now);
+                    body_store.store_bundle(&mut *cx.disk, range, &bytes, &bodies, Provenance::Spare, cx.now);
                 }
             }
             for (_, write) in run {

@@ -351,7 +351,7 @@ impl Replica {
 
     /// A keeper makes its own bundles of the writes that it was passed, once it has their summaries. Were they sent
     /// again, a camp that had once fallen behind on a busy radio would never catch up.
-    pub(crate) fn stow_waiting(&mut self) {
+    pub(crate) fn store_waiting(&mut self) {
         let is_due = |&(_, body_range): &(_, BodyRange)| {
             self.keeper && self.log.retains(body_range.span) && !self.body_store.held().covers(body_range)
         };
@@ -370,7 +370,7 @@ impl Replica {
                     && let Ok(bodies) =
                         BodyStore::verify(&*self.cx.disk, &self.log, &self.membership, body_range, &bytes)
                 {
-                    self.body_store.stow(
+                    self.body_store.store_bundle(
                         &mut *self.cx.disk,
                         body_range,
                         &bytes,
@@ -382,7 +382,7 @@ impl Replica {
                         self.waiting.remove(&mut *self.cx.disk, id);
                         moved += write.bytes();
                     }
-                    self.exchanges.cargo_changed();
+                    self.exchanges.invalidate_offers();
                 }
             }
         }

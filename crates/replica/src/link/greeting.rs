@@ -110,7 +110,7 @@ impl Replica {
         let hello = Hello {
             bond,
             reach: if bond == Bond::Camp && !dialled { Reach::default() } else { self.scores.reach(self.cx.now) },
-            laden: !self.log.vector().is_empty() || !self.waiting.is_empty() || !self.strays.is_empty(),
+            holds_data: !self.log.vector().is_empty() || !self.waiting.is_empty() || !self.orphans.is_empty(),
             room: self.room,
             free_mb: (self.cx.disk.room() >> 20).try_into().unwrap_or(u32::MAX),
         };
@@ -180,7 +180,7 @@ impl Replica {
     pub(super) fn greet(
         &mut self,
         id: LinkId,
-        Hello { bond, reach, laden, room, free_mb }: Hello,
+        Hello { bond, reach, holds_data, room, free_mb }: Hello,
     ) -> Result<(), Fault> {
         let link = self.links.get(&id).filter(|link| !link.greeted).ok_or(Fault::OutOfTurn)?;
         let ((_, role), dialled) = (link.certified.ok_or(Fault::OutOfTurn)?, link.address.is_some());
@@ -205,7 +205,7 @@ impl Replica {
         self.note_encounter(id);
         match (bond, dialled) {
             (Bond::Camp, true) => self.attach(Some(id)),
-            (Bond::Camp, false) => self.admit_member(id, laden, room, free_mb),
+            (Bond::Camp, false) => self.admit_member(id, holds_data, room, free_mb),
             (_, true) => {}
             (Bond::Handover, false) => self.invite_handover(id),
             (_, false) => self.open_exchange(id, shared),

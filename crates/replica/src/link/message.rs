@@ -134,7 +134,7 @@ pub(crate) struct Hello {
     pub bond: Bond,
     pub reach: Reach,
     /// It has a log, or others' writes.
-    pub laden: bool,
+    pub holds_data: bool,
     pub room: Room,
     /// The megabytes that are free on its disk.
     pub free_mb: u32,

@@ -23,7 +23,7 @@ use crate::link::fault::Fault;
 use crate::log::indexed::IndexedLog;
 use crate::log::{Entry, Handed, Offset, Proof, Segment, Write};
 use crate::membership::Membership;
-use crate::repair::Strays;
+use crate::repair::Orphans;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::version::Span;
@@ -108,11 +108,11 @@ impl Pasts {
         gossip: &GossipState,
         log: &IndexedLog,
         sheltered: &mut Sheltered,
-        strays: &Strays,
+        orphans: &Orphans,
     ) {
         if disk.bytes(Table::Pasts) > room_for_pasts(disk) / 2 {
             sheltered.find(gossip, membership, log);
-            let is_here = |span| log.retains(span) || !strays.is_empty();
+            let is_here = |span| log.retains(span) || !orphans.is_empty();
             let spare = self
                 .spans
                 .iter()
@@ -128,7 +128,7 @@ impl Pasts {
         disk: &dyn Disk,
         membership: &Membership,
         body_store: &BodyStore,
-        strays: &Strays,
+        orphans: &Orphans,
         Segment { span, mut needs, updates, .. }: Segment,
         is_wanted: impl Fn(&Update) -> bool,
     ) -> impl Iterator<Item = Handed> {
@@ -139,7 +139,7 @@ impl Pasts {
                 && body_range.span.first <= span.last
                 && body_range.span.last >= span.first
         };
-        let body_ranges = body_store.bundles.keys().chain(strays.bundles()).filter(overlaps);
+        let body_ranges = body_store.bundles.keys().chain(orphans.bundles()).filter(overlaps);
         let bundles =
             body_ranges.filter_map(|body_range| disk.load::<Bundle>(Table::Bundles, &encode(body_range))?.open());
         let mut bodies: BTreeMap<_, _> = bundles.flatten().collect();
@@ -161,10 +161,10 @@ impl Pasts {
         disk: &dyn Disk,
         membership: &Membership,
         body_store: &BodyStore,
-        strays: &Strays,
+        orphans: &Orphans,
         segment: Segment,
     ) -> Vec<Handed> {
-        self.unseal_only(disk, membership, body_store, strays, segment, |_| true).collect()
+        self.unseal_only(disk, membership, body_store, orphans, segment, |_| true).collect()
     }
 }
 

@@ -267,7 +267,7 @@ impl Cache {
         self.keep(disk, id, pinning, record);
     }
 
-    pub fn regrip(&mut self, disk: &mut dyn Disk, id: RecordId, pinning: Pinning) {
+    pub fn repin(&mut self, disk: &mut dyn Disk, id: RecordId, pinning: Pinning) {
         if let Some(record) = self.get(disk, id) {
             self.replace(disk, id, pinning, &record);
         }

@@ -71,7 +71,7 @@ impl Replica {
     }
 
     fn await_copy(&mut self, id: RecordId) {
-        self.cache.regrip(&mut *self.cx.disk, id, Pinning::Blind);
+        self.cache.repin(&mut *self.cx.disk, id, Pinning::Blind);
         self.recorder().note_unkept(id);
     }
 }

@@ -186,7 +186,7 @@ impl Cache {
     pub(crate) fn keep_lease(&mut self, cx: &mut Context, links: &mut Links, id: RecordId) {
         let (records, complete) = self.with_subjects(&*cx.disk, id);
         for id in records.into_iter().filter(|&id| self.pinning(id) == Some(Pinning::Lent)).collect::<Vec<_>>() {
-            self.regrip(&mut *cx.disk, id, if complete { Pinning::Exact } else { Pinning::Unconfirmed });
+            self.repin(&mut *cx.disk, id, if complete { Pinning::Exact } else { Pinning::Unconfirmed });
             if !complete {
                 // A hub sends a record with its subjects.
                 links.tell_hub(cx, ToHub::Watch(id));
@@ -261,7 +261,7 @@ impl Replica {
             return self.cache.release(&mut *self.cx.disk, vec![id]);
         }
         Cache::drop_bodies(&mut *self.cx.disk, id);
-        self.cache.regrip(&mut *self.cx.disk, id, Pinning::Lent);
+        self.cache.repin(&mut *self.cx.disk, id, Pinning::Lent);
         self.cache.renew_lease(&mut self.cx, id);
         self.cache.leases.save(&mut *self.cx.disk);
         self.return_overdue_leases();

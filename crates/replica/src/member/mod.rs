@@ -219,7 +219,7 @@ impl Replica {
             ToMember::Recall(count) => self.cache.take_recall(self.budget(), &mut self.cx, &mut self.links, count),
             ToMember::Confirmed(id) => {
                 if self.subscribed && self.cache.pinning(id) == Some(Pinning::Unconfirmed) {
-                    self.cache.regrip(&mut *self.cx.disk, id, Pinning::Exact);
+                    self.cache.repin(&mut *self.cx.disk, id, Pinning::Exact);
                 }
             }
             ToMember::WantReceipts(streams) => {

@@ -243,7 +243,7 @@ impl Replica {
                     || self.cache.with_subjects(&*self.cx.disk, subject).1
             };
             if self.cache.keeps(id) && !is_here() {
-                self.cache.regrip(&mut *self.cx.disk, id, Pinning::Blind);
+                self.cache.repin(&mut *self.cx.disk, id, Pinning::Blind);
                 self.links.tell_hub(&mut self.cx, ToHub::Watch(id));
             }
         }
@@ -257,7 +257,7 @@ impl Replica {
         }
         let bytes = room_for(&*self.cx.disk, refresh);
         if !self.make_room_for(Use::Refresh, bytes) {
-            self.drop_lasting_strays();
+            self.drop_lasting_orphans();
         }
         let fits = self.fits(Use::Refresh, bytes);
         if !fits || !self.is_between_hubs() {

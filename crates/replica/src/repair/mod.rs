@@ -1,6 +1,6 @@
 //! Starting again from the intact rows of a damaged disk.
 //!
-//! Nothing intact is thrown away. Segments and bundles become *strays*, and each is taken back as soon as
+//! Nothing intact is thrown away. Segments and bundles become *orphans*, and each is taken back as soon as
 //! the log has all that it needs: at once up to the first gap, and the rest when others have refilled it.
 //! Nobody else may have the camp's latest writes, so those are handed in again if the gap stays.
 
@@ -47,10 +47,10 @@ use crate::timers::Timer;
 use crate::version::{Span, Stream, VersionVector};
 use crate::{Checks, Millis, Replica};
 
-const STRAY_SEGMENT: &[u8] = b"stray slice ";
-const STRAY_BUNDLE: &[u8] = b"stray parcel ";
+const ORPHAN_SEGMENT: &[u8] = b"stray slice ";
+const ORPHAN_BUNDLE: &[u8] = b"stray parcel ";
 /// For a segment whose entries were loose when the disk was damaged.
-const STRAY_FRESH: &[u8] = b"stray fresh ";
+const ORPHAN_FRESH: &[u8] = b"stray fresh ";
 /// About this much is taken back in one poll, so that clients are served meanwhile.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -123,7 +123,7 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
         clear_derived_tables(disk);
         GossipState::salvage(disk);
         seal_loose(disk);
-        Strays::set_aside(disk);
+        Orphans::set_aside(disk);
         raise_doubt(disk, Doubt::Repaired);
     } else if has_lost(&[Table::Notices]) {
         GossipState::salvage(disk);
@@ -160,7 +160,7 @@ fn empty_cache(disk: &mut dyn Disk, mut own_records: BTreeSet<RecordId>) {
     }
 }
 
-/// Entries, segments and bundles say what they are, so they can do without their keys. As strays, they need no offset
+/// Entries, segments and bundles say what they are, so they can do without their keys. As orphans, they need no offset
 /// in particular.
 fn place_keyless(disk: &mut dyn Disk) {
     fn exactly<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
@@ -213,7 +213,7 @@ fn seal_loose(disk: &mut dyn Disk) {
             let (count, segment) = Segment::seal_next(&entries[from..]);
             let run = &entries[from..][..count];
             disk.put(Table::Segments, &keys[from], &segment);
-            disk.put(Table::State, &[STRAY_FRESH, &keys[from]].concat(), &[0]);
+            disk.put(Table::State, &[ORPHAN_FRESH, &keys[from]].concat(), &[0]);
             Pasts::of(run).for_each(|(span, row)| pasts.put(disk, span, &row, u64::MAX));
             Bundle::wrap_entries(run)
                 .iter()
@@ -226,29 +226,29 @@ fn seal_loose(disk: &mut dyn Disk) {
 
 /// Rows that are on the disk, but not yet in the log or the hold.
 #[derive(Default)]
-pub(crate) struct Strays {
+pub(crate) struct Orphans {
     segments: BTreeMap<Offset, (Span, VersionVector)>,
     bundles: BTreeSet<BodyRange>,
     /// Bodies that have been looked for in those, in vain.
     pub lacked: BTreeSet<UpdateId>,
 }
 
-impl Strays {
-    /// Makes strays of all the segments and bundles on a disk.
+impl Orphans {
+    /// Makes orphans of all the segments and bundles on a disk.
     pub fn set_aside(disk: &mut dyn Disk) {
         let mut rows = Vec::new();
         disk.each(Table::Segments, &[], |key, Sealed { span, needs, .. }| {
-            rows.push(([STRAY_SEGMENT, key].concat(), encode(&(span, needs))));
+            rows.push(([ORPHAN_SEGMENT, key].concat(), encode(&(span, needs))));
         });
-        rows.extend(disk.keys(Table::Bundles, &[]).iter().map(|key| ([STRAY_BUNDLE, key].concat(), vec![0])));
+        rows.extend(disk.keys(Table::Bundles, &[]).iter().map(|key| ([ORPHAN_BUNDLE, key].concat(), vec![0])));
         rows.iter().for_each(|(key, value)| disk.put(Table::State, key, value));
     }
 
     pub fn open(disk: &dyn Disk) -> Self {
-        let mut strays = Self::default();
-        disk.each(Table::State, STRAY_SEGMENT, |key, segment| _ = strays.segments.insert(number_in(key), segment));
-        disk.each(Table::State, STRAY_BUNDLE, |key, ()| strays.bundles.extend(decode::<BodyRange>(key)));
-        strays
+        let mut orphans = Self::default();
+        disk.each(Table::State, ORPHAN_SEGMENT, |key, segment| _ = orphans.segments.insert(number_in(key), segment));
+        disk.each(Table::State, ORPHAN_BUNDLE, |key, ()| orphans.bundles.extend(decode::<BodyRange>(key)));
+        orphans
     }
 
     pub fn is_empty(&self) -> bool {
@@ -308,8 +308,8 @@ impl Strays {
     fn forget_segment(&mut self, disk: &mut dyn Disk, offset: Offset) {
         let key = offset.to_be_bytes();
         disk.delete(Table::Segments, &key);
-        disk.delete(Table::State, &[STRAY_SEGMENT, &key].concat());
-        disk.delete(Table::State, &[STRAY_FRESH, &key].concat());
+        disk.delete(Table::State, &[ORPHAN_SEGMENT, &key].concat());
+        disk.delete(Table::State, &[ORPHAN_FRESH, &key].concat());
         self.segments.remove(&offset);
     }
 }
@@ -322,44 +322,44 @@ impl Replica {
         }
     }
 
-    /// Takes back at once the strays that fit in, for as long as the disk `has_memory`. It is for a read-only replica,
+    /// Takes back at once the orphans that fit in, for as long as the disk `has_memory`. It is for a read-only replica,
     /// which runs no timers to do so.
     pub fn reclaim_while(&mut self, has_memory: impl Fn() -> bool) -> Result<(), DiskError> {
         let mut before = None;
-        while before != Some(self.strays.count()) && has_memory() {
-            before = Some(self.strays.count());
-            self.reclaim_strays();
+        while before != Some(self.orphans.count()) && has_memory() {
+            before = Some(self.orphans.count());
+            self.reclaim_orphans();
             self.log.fold_all(&mut self.cx);
             self.cx.disk.commit()?;
         }
         Ok(())
     }
 
-    pub(crate) fn review_strays(&mut self) {
-        if !self.strays.is_empty() {
+    pub(crate) fn review_orphans(&mut self) {
+        if !self.orphans.is_empty() {
             self.cx.timers.set(Timer::Reclaim, self.cx.now + Millis(1));
         } else if !self.has_cache() {
             self.repair_wait.note_log_rebuilt(&mut *self.cx.disk, &self.log, self.cx.wall);
         }
     }
 
-    /// Takes back the strays that fit in now, and lets go of those that are no longer needed.
-    pub(crate) fn reclaim_strays(&mut self) {
+    /// Takes back the orphans that fit in now, and lets go of those that are no longer needed.
+    pub(crate) fn reclaim_orphans(&mut self) {
         let mut bytes = 0;
-        for offset in self.strays.segments.keys().copied().collect::<Vec<_>>() {
+        for offset in self.orphans.segments.keys().copied().collect::<Vec<_>>() {
             bytes += if bytes < BATCH_BYTES { self.reclaim_segment(offset).unwrap_or(0) } else { 0 };
         }
         if bytes == 0 && !self.has_cache() {
             self.repair_wait.note_log_rebuilt(&mut *self.cx.disk, &self.log, self.cx.wall);
         }
-        let strays = self.strays.bundles.clone();
-        for &body_range in &strays {
+        let orphans = self.orphans.bundles.clone();
+        for &body_range in &orphans {
             bytes += if bytes < BATCH_BYTES { self.reclaim_bundle(body_range).unwrap_or(0) } else { 0 };
         }
         if bytes > 0 {
-            self.exchanges.cargo_changed();
-            self.review_strays();
-            if self.strays.is_empty() {
+            self.exchanges.invalidate_offers();
+            self.review_orphans();
+            if self.orphans.is_empty() {
                 self.review_keeping();
             }
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now + Millis::seconds(1));
@@ -368,16 +368,16 @@ impl Replica {
 
     /// A write behind a gap may depend on nothing in it, or only on updates that have been given other positions.
     /// Others may have what was sealed, and the gap will likely be refilled, so that waits until it plainly will not.
-    pub(crate) fn hand_in_strays(&mut self) {
-        for (offset, span) in self.strays.segments().collect::<Vec<_>>() {
+    pub(crate) fn hand_in_orphans(&mut self) {
+        for (offset, span) in self.orphans.segments().collect::<Vec<_>>() {
             let rows: Vec<_> = self.pasts.within(span).collect();
-            let is_fresh = || self.cx.disk.get(Table::State, &[STRAY_FRESH, &offset.to_be_bytes()].concat()).is_some();
+            let is_fresh = || self.cx.disk.get(Table::State, &[ORPHAN_FRESH, &offset.to_be_bytes()].concat()).is_some();
             if rows.is_empty() || !(self.log_reset.is_blocked(self.cx.now) || is_fresh()) {
                 continue;
             }
             let mut writes = write_proofs::segment_at(&*self.cx.disk, offset)
                 .map(|segment| {
-                    self.pasts.unseal(&*self.cx.disk, &self.membership, &self.body_store, &self.strays, segment)
+                    self.pasts.unseal(&*self.cx.disk, &self.membership, &self.body_store, &self.orphans, segment)
                 })
                 .unwrap_or_default();
             writes.retain(|handed| !self.log.heads().has(handed.write.update.id));
@@ -395,18 +395,18 @@ impl Replica {
         }
     }
 
-    /// Lets go of the strays that hold nothing but this handheld's own lasting writes. Its outbox has those too, and
-    /// until the cache has found room for them as well, the log takes nothing, and no stray is ever reclaimed.
-    pub(crate) fn drop_lasting_strays(&mut self) {
+    /// Lets go of the orphans that hold nothing but this handheld's own lasting writes. Its outbox has those too, and
+    /// until the cache has found room for them as well, the log takes nothing, and no orphan is ever reclaimed.
+    pub(crate) fn drop_lasting_orphans(&mut self) {
         if self.me.role != Role::Handheld {
             return;
         }
-        for (offset, _) in self.strays.segments().collect::<Vec<_>>() {
+        for (offset, _) in self.orphans.segments().collect::<Vec<_>>() {
             let is_lasting = |id| self.outbox.get(id).is_some_and(|own| own.standing() == Standing::Lasting);
             let segment =
                 self.cx.disk.get(Table::Segments, &offset.to_be_bytes()).and_then(|bytes| Segment::reopen(&bytes));
             if segment.is_some_and(|segment| segment.updates.iter().all(|update| is_lasting(update.id))) {
-                self.strays.forget_segment(&mut *self.cx.disk, offset);
+                self.orphans.forget_segment(&mut *self.cx.disk, offset);
             }
         }
     }
@@ -418,9 +418,9 @@ impl Replica {
             && self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role)
     }
 
-    /// Returns its size, if it is a stray no longer.
+    /// Returns its size, if it is an orphan no longer.
     fn reclaim_segment(&mut self, offset: Offset) -> Option<usize> {
-        let (span, needs) = self.strays.segments.get(&offset)?;
+        let (span, needs) = self.orphans.segments.get(&offset)?;
         let (span, key) = (*span, offset.to_be_bytes());
         let (is_skipped, is_needed) = (self.log.vector().has(span), !self.log.retains(span) && !self.has_passed(span));
         if is_needed && !is_skipped && !self.log.admits(span, needs) {
@@ -437,7 +437,7 @@ impl Replica {
                 self.log_grew(growth);
             }
         }
-        self.strays.forget_segment(&mut *self.cx.disk, offset);
+        self.orphans.forget_segment(&mut *self.cx.disk, offset);
         Some(bytes.len())
     }
 
@@ -452,13 +452,20 @@ impl Replica {
         match &bytes {
             Some(bytes) if self.log.retains(body_range.span) => {
                 let bodies = BodyStore::verify(&*self.cx.disk, &self.log, &self.membership, body_range, bytes).ok()?;
-                self.body_store.stow(&mut *self.cx.disk, body_range, bytes, &bodies, Provenance::Native, self.cx.now);
+                self.body_store.store_bundle(
+                    &mut *self.cx.disk,
+                    body_range,
+                    bytes,
+                    &bodies,
+                    Provenance::Native,
+                    self.cx.now,
+                );
             }
             Some(_) => self.cx.disk.delete(Table::Bundles, &key),
             None => {}
         }
-        self.cx.disk.delete(Table::State, &[STRAY_BUNDLE, &key].concat());
-        self.strays.bundles.remove(&body_range);
+        self.cx.disk.delete(Table::State, &[ORPHAN_BUNDLE, &key].concat());
+        self.orphans.bundles.remove(&body_range);
         Some(bytes.map_or(0, |bytes| bytes.len()))
     }
 }

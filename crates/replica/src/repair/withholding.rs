@@ -118,7 +118,7 @@ impl Replica {
     pub(crate) fn note_caught_up_after_repair(&mut self, peer: LinkId) {
         if self.repair_wait.past().is_some() {
             // Segments that were behind a gap may still be on their way back into the log.
-            let within_reach = Seen::everything_in(&self.strays.reach_from(self.log.vector()));
+            let within_reach = Seen::everything_in(&self.orphans.reach_from(self.log.vector()));
             self.note_neighbour_after_repair(peer, within_reach);
         }
     }
@@ -163,7 +163,7 @@ impl Replica {
     pub(crate) fn settle_past(&mut self, id: LinkId) {
         if self.exchanges.has_caught_up_with(&self.log, id) {
             self.note_caught_up_after_repair(id);
-            if self.strays.spans().next().is_none() {
+            if self.orphans.spans().next().is_none() {
                 // The peer has made good what it could of any marks of "do not disclose" that were lost.
                 client::settle_doubt(&mut *self.cx.disk, Doubt::PartOfADrive);
                 if !self.withholding().is_rolled_back() {

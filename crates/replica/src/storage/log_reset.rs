@@ -1,7 +1,7 @@
 //! Starting a small device's log again, when its floor has given way.
 //!
 //! A floor stands for positions that others keep. If those others are lost, all that the device places afterwards
-//! needs what no log has, and nobody can take it. So it sets its segments aside as strays, begins a new stream,
+//! needs what no log has, and nobody can take it. So it sets its segments aside as orphans, begins a new stream,
 //! and is filled again like a new keeper. Its camp's writers hand in whatever then has no holder.
 
 use floodline_disk::Table;
@@ -14,7 +14,7 @@ use crate::gossip::state::GossipState;
 use crate::link::LOCAL;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
-use crate::repair::Strays;
+use crate::repair::Orphans;
 use crate::storage::log_holes::Holes;
 use crate::storage::rows::Rows;
 use crate::version::{Position, Span, Stream, VersionVector};
@@ -110,7 +110,7 @@ impl Replica {
         if let Some(exchange) = self.exchanges.get(&id).filter(|it| {
             it.peer_drained && !it.scope.is_foreign() && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id)
         }) {
-            let mut needed = self.strays.needs();
+            let mut needed = self.orphans.needs();
             needed.merge(self.log.floor());
             let lacks = |positions: &VersionVector| out_of_reach(&self.log, positions, &exchange.confirmed);
             self.log_reset.blockage = self.log_reset.blockage.sounded(self.cx.now, &needed, lacks);
@@ -128,16 +128,16 @@ impl Replica {
         self.hang_up_all();
         self.log.fold_all(&mut self.cx);
         let disk = &mut *self.cx.disk;
-        Strays::set_aside(disk);
+        Orphans::set_aside(disk);
         [Table::Manifest, Table::BodyIndex].into_iter().for_each(|table| disk.clear(table, &[]));
         disk.delete(Table::State, crate::storage::log_holes::KEY);
-        (self.strays, self.log_holes) = (Strays::open(disk), Holes::default());
+        (self.orphans, self.log_holes) = (Orphans::open(disk), Holes::default());
         self.log.clear(disk);
         self.body_store = BodyStore::open(disk, &self.log);
         self.stream = Stream(Writer { incarnation: self.cx.rng.next_u32(), ..self.writer });
         self.hub = Default::default();
         self.attach(Some(LOCAL));
         self.took_office();
-        self.review_strays();
+        self.review_orphans();
     }
 }

@@ -103,7 +103,7 @@ impl Replica {
         let Some(sent) = self.exchanges[&id].feeding.as_ref().map(|feeding| feeding.sent().clone()) else { return };
         self.seal(&self.log.vector().beyond(&sent));
         self.sheltered.find(&self.gossip, &self.membership, &self.log);
-        let segments = self.strays.segments().chain(self.log.items_from(0).map(|(offset, item)| (offset, item.span)));
+        let segments = self.orphans.segments().chain(self.log.items_from(0).map(|(offset, item)| (offset, item.span)));
         let blocked = segments.filter(|&(_, span)| {
             !sent.has(span)
                 && self.pasts.within(span).next().is_some()
@@ -131,7 +131,7 @@ impl Replica {
             let (offset, wanted) = unblocking.wanted.pop_first()?;
             let mut writes = write_proofs::segment_at(&*self.cx.disk, offset)
                 .map(|segment| {
-                    self.pasts.unseal(&*self.cx.disk, &self.membership, &self.body_store, &self.strays, segment)
+                    self.pasts.unseal(&*self.cx.disk, &self.membership, &self.body_store, &self.orphans, segment)
                 })
                 .unwrap_or_default();
             let is_last_chance = self.log_reset.is_long_blocked(self.cx.now);

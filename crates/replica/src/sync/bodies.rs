@@ -197,7 +197,7 @@ fn is_from_crew(links: &Links, id: LinkId, body_range: BodyRange) -> bool {
 
 impl Exchanges {
     /// What is held, asked for or known to be held elsewhere has changed, so offers may have too.
-    pub(crate) fn cargo_changed(&mut self) {
+    pub(crate) fn invalidate_offers(&mut self) {
         self.values_mut().for_each(|exchange| exchange.loading.stale = true);
     }
 
@@ -491,7 +491,7 @@ impl Replica {
             && self.membership.has_few_shelters()
             && !self.gossip.holders_of(&self.membership, body_range).is_custodied()
             && self.fits(Use::Notice, 0)
-            && self.body_store.stow_bodiless(&mut *self.cx.disk, &self.log, body_range, self.cx.now)
+            && self.body_store.store_bodiless(&mut *self.cx.disk, &self.log, body_range, self.cx.now)
         {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
@@ -593,7 +593,7 @@ impl Replica {
                 Urgency::Race | Urgency::Spare | Urgency::Spread => Provenance::Spare,
                 _ => Provenance::Charge,
             };
-            self.body_store.stow(&mut *self.cx.disk, body_range, bytes, &bodies, provenance, self.cx.now);
+            self.body_store.store_bundle(&mut *self.cx.disk, body_range, bytes, &bodies, provenance, self.cx.now);
             for &(_, record) in bodies.iter().filter(|_| body_range.lane == Lane::Creates) {
                 self.pushes.note_body(&mut self.cx, &self.membership, self.me.device, record);
             }
@@ -611,7 +611,7 @@ impl Replica {
         } else {
             self.take_answer(load, bytes)?;
         }
-        self.exchanges.cargo_changed();
+        self.exchanges.invalidate_offers();
         self.fetch_requests.review_soon(&mut self.cx);
         self.cx
             .timers

@@ -121,8 +121,8 @@ enum Next {
     /// From this key on.
     Outbox(Vec<u8>),
     Waiting(Vec<u8>),
-    StraySegmentFrom(Offset),
-    StrayBundleAfter(Option<BodyRange>),
+    OrphanSegmentFrom(Offset),
+    OrphanBundleAfter(Option<BodyRange>),
     SegmentFrom(Offset),
     /// Only the bundles whose summaries have been loaded, which are those within the vector.
     BundleAfter(Option<BodyRange>, VersionVector),
@@ -293,7 +293,7 @@ impl Replica {
             }
             Next::Waiting(from) => {
                 let Some((key, row)) = row_from(&*self.cx.disk, Table::Waiting, &from) else {
-                    return Some(Next::StraySegmentFrom(0));
+                    return Some(Next::OrphanSegmentFrom(0));
                 };
                 freight.extend(
                     Waiting::decode(&row).and_then(|handed| {
@@ -302,29 +302,29 @@ impl Replica {
                 );
                 Next::Waiting(successor(key))
             }
-            Next::StraySegmentFrom(from) => {
-                let Some((offset, span)) = self.strays.segments().find(|&(offset, _)| offset >= from) else {
-                    return Some(Next::StrayBundleAfter(None));
+            Next::OrphanSegmentFrom(from) => {
+                let Some((offset, span)) = self.orphans.segments().find(|&(offset, _)| offset >= from) else {
+                    return Some(Next::OrphanBundleAfter(None));
                 };
                 freight.extend(load_segment(&*self.cx.disk, offset, span));
                 // The gap before the segment may never be filled.
                 let writes = write_proofs::segment_at(&*self.cx.disk, offset)
                     .map(|segment| {
-                        self.pasts.unseal(&*self.cx.disk, &self.membership, &self.body_store, &self.strays, segment)
+                        self.pasts.unseal(&*self.cx.disk, &self.membership, &self.body_store, &self.orphans, segment)
                     })
                     .unwrap_or_default();
                 let whole = writes.into_iter().filter(|handed| !handed.write.lacks_its_body());
                 freight.extend(whole.filter_map(|handed| {
                     load_write(&*self.cx.disk, self.me.role, &self.log, &self.body_store, handed)
                 }));
-                Next::StraySegmentFrom(offset + 1)
+                Next::OrphanSegmentFrom(offset + 1)
             }
-            Next::StrayBundleAfter(last) => {
-                let Some(&body_range) = self.strays.bundles().find(|&&body_range| Some(body_range) > last) else {
+            Next::OrphanBundleAfter(last) => {
+                let Some(&body_range) = self.orphans.bundles().find(|&&body_range| Some(body_range) > last) else {
                     return Some(Next::SegmentFrom(0));
                 };
                 freight.extend(load_bundle(&*self.cx.disk, body_range));
-                Next::StrayBundleAfter(Some(body_range))
+                Next::OrphanBundleAfter(Some(body_range))
             }
             Next::SegmentFrom(from) => {
                 if !self.is_read_only && self.log.items_from(from).next().is_some_and(|(_, item)| !item.sealed) {
@@ -425,7 +425,7 @@ impl Replica {
     }
 
     fn note_unloaded(&mut self) {
-        self.exchanges.cargo_changed();
+        self.exchanges.invalidate_offers();
         self.fetch_requests.review_soon(&mut self.cx);
         self.cx.timers.set(Timer::PublishHoldings, self.cx.now + Millis::seconds(1));
     }
@@ -509,7 +509,7 @@ impl Replica {
         }
         let bodies = BodyStore::verify(&*self.cx.disk, &self.log, &self.membership, body_range, bytes)?;
         // Every other holder may be gone, so this device sees to its copies as if it had been written here.
-        self.body_store.stow(&mut *self.cx.disk, body_range, bytes, &bodies, Provenance::Native, self.cx.now);
+        self.body_store.store_bundle(&mut *self.cx.disk, body_range, bytes, &bodies, Provenance::Native, self.cx.now);
         Ok(Outcome::New)
     }
 

@@ -422,8 +422,8 @@ impl Replica {
     fn should_follow(&self, id: LinkId) -> bool {
         match self.exchanges.get(&id).map(|exchange| exchange.bond) {
             Some(Bond::Far | Bond::Thin) => true,
-            // A stray may be the last copy, and cannot be offered until the log has caught up with it.
-            Some(Bond::Camp) => self.links.upstream != Some(id) || self.keeper || !self.strays.is_empty(),
+            // An orphan may be the last copy, and cannot be offered until the log has caught up with it.
+            Some(Bond::Camp) => self.links.upstream != Some(id) || self.keeper || !self.orphans.is_empty(),
             Some(Bond::Aside) if self.me.role.is_vehicle() => {
                 !self.exchanges.is_busy_with_a_hub(self.cx.now, &self.links)
                     || self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= HUB_FIRST)
@@ -474,7 +474,7 @@ impl Replica {
             self.starved_contacts = if starved { self.starved_contacts + 1 } else { 0 };
             self.cx.timers.set(Timer::MakeRoom, self.cx.now + Millis::seconds(1));
         }
-        self.exchanges.cargo_changed();
+        self.exchanges.invalidate_offers();
         exchange.is_drained() && exchange.loading.backlog_bytes() == 0
     }
 

@@ -70,7 +70,7 @@ impl Replica {
             let is_wanted = |update: &Update| !flooders.contains(&update.id.writer.device);
             for handed in self
                 .pasts
-                .unseal_only(&*self.cx.disk, &self.membership, &self.body_store, &self.strays, segment, is_wanted)
+                .unseal_only(&*self.cx.disk, &self.membership, &self.body_store, &self.orphans, segment, is_wanted)
                 .filter(|handed| !handed.write.lacks_its_body())
             {
                 let share = shares.entry(handed.write.update.id.writer.device).or_default();

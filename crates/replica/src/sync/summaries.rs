@@ -558,7 +558,7 @@ impl Replica {
         self.log_grew(growth);
         if !passing && !self.waiting.is_empty() {
             let budget = self.budget();
-            self.waiting.stow_carried(
+            self.waiting.store_carried(
                 &mut self.cx,
                 (&self.log, &self.membership),
                 &mut self.body_store,
