@@ -13,6 +13,7 @@ We followed each method's calls, and counted the fields that it could reach. Abo
 | Before | 543 | 77 |
 | Read-only questions moved to five views, such as `LocalView`, each of which borrows five or six parts | 494 | 76 |
 | Methods that change one part moved onto that part, with what they read as arguments | 391 | 57 |
+| In 17 files, the logic moved onto its part, and the step that stores or evicts moved to the file that coordinates that work | 381 | 40 |
 
 Where a method ended by calling something with a long reach, it now returns what happened, and its caller reacts. For example, `Links::review_hub_silence` returns the hub to leave.
 
@@ -24,9 +25,11 @@ A build from just before the last corrections gave the same digests as its paren
 - A `Budget` is a snapshot. Passing one to a function that stores several rows would have let it overfill the disk, so that loop stayed with its caller.
 - Five functions would have needed eight arguments or more. They were split, or given a computed value in place of two parts.
 
-## What is left
+## The last 17 files
 
-The target is 40 files. About 20 files have one to three methods that store something, and so may evict. Merging those files would meet the number and mix their subjects, so we have not.
+Each had one to four methods that store something, and so may evict. We split most of them in two: the part decides or computes, and returns a value, and a short method stores it. `LateMarker` and `BodyStore::take_remains` are examples.
+About a dozen methods were nearly all coordination, and moved almost unchanged, so `sync/handover.rs` and `bodies/gaps.rs` now cover more than they did. That is why the files fell by 17 and the methods by only 10.
+The digests of 80 hostile worlds were the same before and after.
 
 ## The desk
 

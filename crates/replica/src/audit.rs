@@ -5,7 +5,6 @@ use std::sync::Arc;
 use floodline_disk::Table;
 use floodline_record::{Body, Update, UpdateId};
 
-use crate::Replica;
 use crate::bodies::Bundle;
 use crate::custody::holdings::Lane;
 use crate::hub::Waiting;
@@ -26,11 +25,6 @@ pub const HOLDING: [Table; 5] = [Table::Outbox, Table::Waiting, Table::Loose, Ta
 /// If the row with that key is a segment or a bundle in transit, the table to decode it as. No receipt speaks of such a copy.
 pub fn in_transit(table: Table, key: &[u8]) -> Option<Table> {
     (table == Table::Answers).then(|| crate::sync::transit::layout_of(key))?
-}
-
-/// False only if the device's log has certainly never had that update.
-pub fn log_may_have(replica: &Replica, id: UpdateId) -> bool {
-    replica.log.writers().may_have(id)
 }
 
 /// Decodes one row. A device holds an update if it has its summary and, where that names one, its body.

@@ -40,7 +40,7 @@ use std::collections::BTreeSet;
 use floodline_api::{Request, Session};
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_fleet::{Claims, Enrolment};
-use floodline_record::Writer;
+use floodline_record::{UpdateId, Writer};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
@@ -536,6 +536,11 @@ impl Replica {
         self.cx.disk.commit().map(|()| bytes)
     }
 
+    /// False only if the device's log has certainly never had that update.
+    pub fn log_may_have(&self, id: UpdateId) -> bool {
+        self.log.writers().may_have(id)
+    }
+
     /// For rows of `Table::Desk`. The next `poll` syncs them.
     pub fn disk(&mut self) -> &mut dyn Disk {
         &mut *self.cx.disk
@@ -595,7 +600,7 @@ impl Replica {
                 self.fold_soon();
             }
             Timer::Remains => self.review_remains(),
-            Timer::Thin => self.thin_next(),
+            Timer::Thin => self.store_next_remains(),
             Timer::Seal => self.seal_all(),
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),

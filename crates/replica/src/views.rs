@@ -2,9 +2,24 @@
 
 use crate::Replica;
 use crate::bodies::BodyReader;
-use crate::client::{Sessions, StrandedWrites};
+use crate::client::{Presenter, Sessions, StrandedWrites};
 use crate::member::LocalView;
 use crate::repair::withholding::Withholding;
+use crate::sync::SealedWrites;
+
+/// `Replica::bodies`, for a caller that changes another part meanwhile.
+macro_rules! body_reader {
+    ($replica:expr) => {
+        $crate::bodies::BodyReader {
+            disk: &*$replica.cx.disk,
+            log: &$replica.log,
+            membership: &$replica.membership,
+            body_store: &$replica.body_store,
+            answers: &$replica.answers,
+        }
+    };
+}
+pub(crate) use body_reader;
 
 impl Replica {
     pub(crate) fn local(&self) -> LocalView<'_> {
@@ -17,8 +32,7 @@ impl Replica {
     }
 
     pub(crate) fn bodies(&self) -> BodyReader<'_> {
-        let Self { cx, log, membership, body_store, answers, .. } = self;
-        BodyReader { disk: &*cx.disk, log, membership, body_store, answers }
+        body_reader!(self)
     }
 
     pub(crate) fn sessions(&self) -> Sessions<'_> {
@@ -34,5 +48,15 @@ impl Replica {
     pub(crate) fn withholding(&self) -> Withholding<'_> {
         let Self { repair_wait, loss, .. } = self;
         Withholding { local: self.local(), stranded: self.stranded(), repair_wait, loss }
+    }
+
+    pub(crate) fn presenter(&self) -> Presenter<'_> {
+        let Self { cx, membership, outdated, .. } = self;
+        Presenter { local: self.local(), wall: cx.wall, membership, outdated }
+    }
+
+    pub(crate) fn sealed_writes(&self) -> SealedWrites<'_> {
+        let Self { cx, log, membership, gossip, sheltered, pasts, body_store, orphans, .. } = self;
+        SealedWrites { disk: &*cx.disk, log, membership, gossip, sheltered, pasts, body_store, orphans }
     }
 }

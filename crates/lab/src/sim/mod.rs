@@ -15,7 +15,7 @@ use floodline_api::RecordId;
 use floodline_disk::Disk;
 use floodline_fleet::{Enrolment, Role};
 use floodline_node::driven::{SEND_BUFFER_BYTES, Switchboard};
-use floodline_replica::{Action, Checks, Consignment, Now, Options, Replica, Ticket, audit};
+use floodline_replica::{Action, Checks, Consignment, Now, Options, Replica, Ticket};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -163,7 +163,7 @@ impl Device for Simulated {
     }
 
     fn may_have(&self, record: RecordId) -> bool {
-        self.running.as_ref().is_some_and(|running| audit::log_may_have(&running.replica, record))
+        self.running.as_ref().is_some_and(|running| running.replica.log_may_have(record))
     }
 
     fn disk_use(&mut self) -> DiskUse {

@@ -13,7 +13,7 @@ use super::fetch_requests::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
 use super::sent_body::SentBody;
 use crate::bodies::{BodyStore, FetchRequests};
 use crate::context::Context;
-use crate::gossip::state::{GossipState, Inquiry, Topic};
+use crate::gossip::state::{Asks, GossipState, Inquiry, Topic};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::log::indexed::IndexedLog;
@@ -22,6 +22,7 @@ use crate::storage::eviction::Use;
 use crate::storage::rows::{decode, encode};
 use crate::sync::Exchange;
 use crate::version::VersionVector;
+use crate::views::body_reader;
 use crate::{LinkId, Millis, Replica};
 
 const REPORT: &str = "report";
@@ -432,6 +433,34 @@ impl Replica {
         let spare = |load: &Load| is_done_with(load) && !is_awaited(load);
         for load in self.answers.0.keys().copied().filter(spare).collect::<Vec<_>>() {
             self.answers.remove(&mut *self.cx.disk, load);
+        }
+    }
+
+    /// A contact has begun, and takes the draft with it.
+    pub(crate) fn close_inquiry(&mut self) {
+        self.inquire_for_members();
+        if self.fetch_requests.close_draft(&mut self.cx) {
+            self.publish_asks();
+        }
+    }
+
+    pub(crate) fn publish_asks(&mut self) {
+        self.adopt_reports_for_others();
+        self.adopt_reports();
+        for (id, message) in self.hub.take_arrived_bodies(body_reader!(self)) {
+            self.send(id, message);
+        }
+        for body in self.fetch_requests.review(body_reader!(self), self.cx.now) {
+            self.pushes.keep(&mut self.cx, body);
+        }
+        self.fetch_requests.save_if_changed(&mut *self.cx.disk);
+        let asks = self.fetch_requests.asks();
+        self.scoping.address_asks(&mut self.cx, &self.districts, &self.membership, &asks);
+        if asks != Asks::default() && self.membership.is_lost(self.me.device) {
+            self.publish(Topic::Found, &());
+        }
+        if asks != Asks::default() || self.gossip.version((Topic::Asks, self.me.device)) > 0 {
+            self.publish(Topic::Asks, &asks);
         }
     }
 }

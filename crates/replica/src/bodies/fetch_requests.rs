@@ -8,12 +8,13 @@ use rand_chacha::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 
 use super::answers::OUTLASTS_NEWS_FOR;
+use crate::Millis;
+use crate::bodies::BodyReader;
 use crate::context::Context;
-use crate::gossip::state::{Asks, Inquiry, Topic};
+use crate::gossip::state::{Asks, Inquiry};
 use crate::link::message::Load;
-use crate::storage::rows::Rows;
+use crate::storage::rows::{Rows, encode};
 use crate::timers::Timer;
-use crate::{Millis, Replica};
 
 const KEY: &[u8] = b"wishes";
 /// A body may be gone for good, with a writer lost before custody, so nothing is asked for for ever.
@@ -97,7 +98,7 @@ impl FetchRequests {
         cx.timers.set(Timer::PublishAsks, cx.now);
     }
 
-    fn close_draft(&mut self, cx: &mut Context) -> bool {
+    pub(super) fn close_draft(&mut self, cx: &mut Context) -> bool {
         let closes = self.draft != Inquiry::default() && self.inquiries.len() < MAX_INQUIRIES;
         if closes {
             // A random number, so that a device with an old disk does not take an old report for a new one.
@@ -129,54 +130,37 @@ impl FetchRequests {
             cx.timers.set(Timer::PublishAsks, cx.now + Millis(500));
         }
     }
-}
 
-impl Replica {
-    /// A contact has begun, and takes the draft with it.
-    pub(crate) fn close_inquiry(&mut self) {
-        self.inquire_for_members();
-        if self.fetch_requests.close_draft(&mut self.cx) {
-            self.publish_asks();
-        }
-    }
-
-    pub(crate) fn publish_asks(&mut self) {
-        self.adopt_reports_for_others();
-        self.adopt_reports();
-        self.announce_bodies();
-        let (now, mut bodies, mut fulfilled) = (self.cx.now, BTreeMap::new(), BTreeSet::new());
-        self.fetch_requests.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
-        self.fetch_requests.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
-        for id in self.fetch_requests.whole.keys().copied().collect::<Vec<_>>() {
-            let Some(record) = self.log.index().showable(&*self.cx.disk, id) else {
-                if !self.log.index().is_complete() && self.log.writers().may_have(id) {
-                    self.fetch_requests.inquire_after_record(id);
+    /// Drops the requests that are fulfilled or too old. Returns all the bodies of the records that were requested.
+    pub(crate) fn review(&mut self, held: BodyReader, now: Millis) -> Vec<UpdateId> {
+        let (mut needed, mut bodies, mut fulfilled) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
+        self.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
+        self.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
+        for id in self.whole.keys().copied().collect::<Vec<_>>() {
+            let Some(record) = held.log.index().showable(held.disk, id) else {
+                if !held.log.index().is_complete() && held.log.writers().may_have(id) {
+                    self.inquire_after_record(id);
                 }
                 continue;
             };
             let mut lacking = record.bodies();
-            lacking.keys().for_each(|&body| self.pushes.keep(&mut self.cx, body));
-            lacking.retain(|&id, &mut digest| self.bodies().get(id, digest).is_none());
+            needed.extend(lacking.keys());
+            lacking.retain(|&id, &mut digest| held.get(id, digest).is_none());
             fulfilled.extend((lacking.is_empty() && record.origin.is_some()).then_some(id));
             bodies.extend(lacking);
         }
-        self.fetch_requests.whole.retain(|id, _| !fulfilled.contains(id));
-        let FetchRequests { bodies: wished, granted, .. } = &mut self.fetch_requests;
-        granted.retain(|&(id, when)| now - when < OUTLASTS_NEWS_FOR && self.answers.has_body(id));
-        let come = wished.keys().filter(|&&id| !bodies.contains_key(&id) && self.answers.has_body(id));
+        self.whole.retain(|id, _| !fulfilled.contains(id));
+        let Self { bodies: wished, granted, .. } = self;
+        granted.retain(|&(id, when)| now - when < OUTLASTS_NEWS_FOR && held.answers.has_body(id));
+        let come = wished.keys().filter(|&&id| !bodies.contains_key(&id) && held.answers.has_body(id));
         granted.extend(come.map(|&id| (id, now)));
         *wished = bodies;
+        needed
+    }
 
-        if self.cx.disk.get(Table::State, KEY) != Some(crate::storage::rows::encode(&self.fetch_requests)) {
-            self.cx.disk.save(Table::State, KEY, &self.fetch_requests);
-        }
-        let asks = self.fetch_requests.asks();
-        self.scoping.address_asks(&mut self.cx, &self.districts, &self.membership, &asks);
-        if asks != Asks::default() && self.membership.is_lost(self.me.device) {
-            self.publish(Topic::Found, &());
-        }
-        if asks != Asks::default() || self.gossip.version((Topic::Asks, self.me.device)) > 0 {
-            self.publish(Topic::Asks, &asks);
+    pub(crate) fn save_if_changed(&self, disk: &mut dyn Disk) {
+        if disk.get(Table::State, KEY) != Some(encode(self)) {
+            disk.save(Table::State, KEY, self);
         }
     }
 }

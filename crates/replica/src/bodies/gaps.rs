@@ -1,17 +1,24 @@
-//! Third copies that fall to small devices, in a fleet with too few shelters and trucks to make them.
+//! Filling the gaps in what a device holds, each of which may need an eviction first: holes in its log, bodies that
+//! have been parted from their summaries, the remains of bundles, and third copies that no shelter or truck can make.
+
+use std::collections::BTreeSet;
 
 use floodline_fleet::Role;
 
 use super::{BodyStore, Bundle, Provenance};
 use crate::Replica;
+use crate::bodies::{remains, reuniting};
 use crate::custody::COPIES;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
+use crate::hub::signer;
 use crate::link::fault::Fault;
 use crate::link::message::Load;
+use crate::log::Segment;
 use crate::storage::eviction::{Room, Use};
+use crate::storage::log_holes::{may_forget, on_three_other_disks, wants_again};
 use crate::storage::rows::encode;
 use crate::timers::Timer;
-use crate::version::Span;
+use crate::version::{Position, Span};
 
 impl Replica {
     /// The runs of positions that have too few holders, if this keeper or vehicle has room to be one more.
@@ -104,5 +111,94 @@ impl Replica {
     /// Then it deals with vehicles itself, since its hub may have no room.
     pub(crate) fn could_stop_a_gap(&self) -> bool {
         self.gaps().next().is_some()
+    }
+
+    pub(crate) fn review_remains(&mut self) {
+        if self.me.role == Role::Shelter && !self.past.is_behind(self.log.vector()) {
+            self.body_store.list_rested(&mut self.cx, &self.membership);
+        }
+    }
+
+    pub(crate) fn store_next_remains(&mut self) {
+        if let Some((remains, bodies)) = self.body_store.take_remains(&*self.cx.disk, &self.log) {
+            let bytes = encode(&Bundle::remains(remains.span, &bodies, self.me.device, &self.enrolment.secret));
+            if self.make_room_for(Use::Spare, bytes.len() as u64) {
+                self.body_store.store_bundle(&mut *self.cx.disk, remains, &bytes, &[], Provenance::Spare, self.cx.now);
+                self.exchanges.invalidate_offers();
+            }
+        }
+        remains::thin_soon(&mut self.cx, &self.body_store);
+    }
+
+    pub(crate) fn reunite_bodies(&mut self) {
+        if !self.log_reset.is_blocked(self.cx.now) {
+            return;
+        }
+        let bare = reuniting::bare_summaries(self.bodies(), &self.gossip);
+        let mut orphaned = reuniting::orphaned_bodies(&*self.cx.disk, &mut self.orphans, &bare);
+        for (span, update) in bare {
+            let (id, lane) = (update.id, Lane::of(&update));
+            let body = orphaned.remove(&id).or_else(|| self.body_store.body(&*self.cx.disk, &self.log, id));
+            let Some(body) = body.filter(|body| update.matches(Some(body))) else { continue };
+            if self.body_store.held().covers(BodyRange { lane, span })
+                || !self.make_room_for(Use::Carry, body.bytes() as u64)
+            {
+                continue;
+            }
+            for bundle in Bundle::wrap(span, &[(span.first, lane, id, &body)]) {
+                let bodies = Vec::from_iter((bundle.body_range.lane == lane).then_some((span.first, id)));
+                self.body_store.store_bundle(
+                    &mut *self.cx.disk,
+                    bundle.body_range,
+                    &encode(&bundle),
+                    &bodies,
+                    Provenance::Native,
+                    self.cx.now,
+                );
+            }
+            self.exchanges.invalidate_offers();
+        }
+    }
+
+    pub(crate) fn review_holes(&mut self) {
+        if !self.log_holes.has_any() {
+            return;
+        }
+        self.sheltered.find(&self.gossip, &self.membership, &self.log);
+        let elsewhere = on_three_other_disks(&self.gossip, self.me.device, &self.membership, &self.log);
+        let is_safe = |span| {
+            elsewhere.has(span) || may_forget(self.me.role, &self.membership, &self.gossip, &self.sheltered, span)
+        };
+        if self.log_holes.close(&mut *self.cx.disk, &self.log, is_safe) {
+            signer!(self).give_latest_receipts(&mut self.cx, &mut self.links, &self.exchanges);
+            self.hub.review_all_awaited(&mut self.cx, &mut self.links, &mut self.exchanges);
+            self.publish_holdings();
+        }
+    }
+
+    /// The first position in each stream whose segment it wants again.
+    pub(crate) fn wanted_again(&self) -> Vec<Position> {
+        let gaps = self.gaps().filter_map(|gap| self.log.first_missing(gap)).map(Span::from);
+        let wanted: BTreeSet<_> = self
+            .log_holes
+            .spans()
+            .chain(gaps)
+            .filter(|&span| wants_again(self.me.role, &self.membership, &self.gossip, &self.log, self.room, span))
+            .collect();
+        let mut firsts: Vec<_> =
+            wanted.into_iter().map(|span| Position { stream: span.stream, n: span.first }).collect();
+        firsts.dedup_by_key(|position| position.stream);
+        firsts
+    }
+
+    /// Returns whether there was room.
+    pub(crate) fn keep_again(&mut self, segment: &Segment, bytes: &[u8]) -> bool {
+        let length = bytes.len() as u64;
+        let fits = self.make_room_for(Use::Summaries, length);
+        if fits {
+            self.log.put_back(&mut *self.cx.disk, segment, bytes);
+            self.review_holes();
+        }
+        fits
     }
 }

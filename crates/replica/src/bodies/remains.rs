@@ -6,18 +6,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_disk::Table;
+use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
+use floodline_record::{Body, UpdateId};
 
-use super::body_store::{Manifest, Provenance};
+use super::body_store::Manifest;
 use super::bundle::Bundle;
+use crate::Millis;
 use crate::bodies::BodyStore;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
-use crate::storage::eviction::Use;
+use crate::log::indexed::IndexedLog;
+use crate::membership::Membership;
 use crate::storage::rows::{Rows, encode};
 use crate::timers::Timer;
-use crate::{Millis, Replica};
 
 /// A bundle is light if it is no more than this, and about as much again as its summaries, which go everywhere anyway.
 const LIGHT_BYTES: u64 = 1024;
@@ -50,65 +52,44 @@ pub(crate) fn review_remains_soon(cx: &mut Context, role: Role) {
 }
 
 /// The pause between bundles is when the host serves its clients.
-fn thin_soon(cx: &mut Context, body_store: &BodyStore) {
+pub(super) fn thin_soon(cx: &mut Context, body_store: &BodyStore) {
     if !body_store.rested.is_empty() {
         cx.timers.set(Timer::Thin, cx.now + Millis(1));
     }
 }
 
-impl Replica {
+impl BodyStore {
     /// Lists the heavy bundles that have rested, and whose remains no other shelter has sent.
-    pub(crate) fn review_remains(&mut self) {
-        if self.me.role != Role::Shelter || self.past.is_behind(self.log.vector()) {
-            return;
-        }
-        let heavy = self
-            .body_store
-            .bundles
-            .iter()
-            .filter(|&(&body_range, it)| body_range.lane == Lane::Edits && !it.spreads(body_range));
-        let recent = heavy.clone().filter(|(_, it)| self.cx.now - it.arrived < LONGEST_REST);
-        let bytes =
-            recent.map(|(_, it)| u64::from(it.bytes)).sum::<u64>() * self.membership.shelter_sites().len() as u64;
+    pub(crate) fn list_rested(&mut self, cx: &mut Context, membership: &Membership) {
+        let heavy =
+            self.bundles.iter().filter(|&(&body_range, it)| body_range.lane == Lane::Edits && !it.spreads(body_range));
+        let recent = heavy.clone().filter(|(_, it)| cx.now - it.arrived < LONGEST_REST);
+        let bytes = recent.map(|(_, it)| u64::from(it.bytes)).sum::<u64>() * membership.shelter_sites().len() as u64;
         let rest = LONGEST_REST.min(Millis::hours(bytes.saturating_sub(FREE_BYTES) / REST_AN_HOUR_FOR_BYTES));
-        let rested = heavy.filter(|(_, it)| self.cx.now - it.arrived >= rest).map(|(&body_range, _)| body_range);
-        self.body_store.rested =
-            rested.filter(|body_range| !self.body_store.held().covers(body_range.remains())).collect();
-        thin_soon(&mut self.cx, &self.body_store);
+        let rested = heavy.filter(|(_, it)| cx.now - it.arrived >= rest).map(|(&body_range, _)| body_range);
+        self.rested = rested.filter(|body_range| !self.held().covers(body_range.remains())).collect();
+        thin_soon(cx, self);
     }
 
-    pub(crate) fn thin_next(&mut self) {
-        if let Some(body_range) = self.body_store.rested.pop() {
-            self.thin(body_range);
-        }
-        thin_soon(&mut self.cx, &self.body_store);
-    }
-
-    fn thin(&mut self, body_range: BodyRange) -> Option<()> {
-        let disk = &*self.cx.disk;
+    /// The range and the bodies of the next rested bundle's remains.
+    pub(super) fn take_remains(
+        &mut self,
+        disk: &dyn Disk,
+        log: &IndexedLog,
+    ) -> Option<(BodyRange, Vec<(UpdateId, Body)>)> {
+        let body_range = self.rested.pop()?;
         let (mut bodies, mut records) =
             (disk.load::<Bundle>(Table::Bundles, &encode(&body_range))?.open()?, BTreeMap::new());
         let mut current = BTreeSet::new();
-        let known = self.log.visit(disk, body_range.span, |_, update| {
+        let known = log.visit(disk, body_range.span, |_, update| {
             if body_range.lane.carries(update) {
                 let needed = records.entry(update.record()).or_insert_with(|| {
-                    self.log.index().get(disk, update.record()).map(|record| record.bodies()).unwrap_or_default()
+                    log.index().get(disk, update.record()).map(|record| record.bodies()).unwrap_or_default()
                 });
                 current.extend(needed.contains_key(&update.id).then_some(update.id));
             }
         });
         bodies.retain(|(id, _)| current.contains(id));
-        let bytes = encode(&Bundle::remains(body_range.span, &bodies, self.me.device, &self.enrolment.secret));
-        (known && self.make_room_for(Use::Spare, bytes.len() as u64)).then(|| {
-            self.body_store.store_bundle(
-                &mut *self.cx.disk,
-                body_range.remains(),
-                &bytes,
-                &[],
-                Provenance::Spare,
-                self.cx.now,
-            );
-            self.exchanges.invalidate_offers();
-        })
+        known.then_some((body_range.remains(), bodies))
     }
 }

@@ -1,15 +1,22 @@
 //! Appending whole entries to the log, on a hub, a keeper or a vehicle alike, and sealing them into segments.
+//! A log whose floor has given way is sealed for the last time here, and started again.
 
 use floodline_disk::Table;
+use floodline_record::Writer;
+use rand_chacha::rand_core::RngCore;
 
-use crate::bodies::remains;
+use crate::bodies::{BodyStore, remains};
 use crate::custody::holdings::Lane;
+use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, SyncMessage};
 use crate::log::{Entry, Segment, forks};
+use crate::repair::Orphans;
 use crate::storage::eviction::Use;
+use crate::storage::log_holes::Holes;
+use crate::storage::rows::Rows;
 use crate::timers::Timer;
-use crate::version::{Position, VersionVector};
+use crate::version::{Position, Stream, VersionVector};
 use crate::{Millis, Replica};
 
 /// Loose entries are sealed at this size even with no contact in sight, which bounds the memory that sealing takes.
@@ -119,5 +126,28 @@ impl Replica {
         if self.exchanges.has_contact() {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
         }
+    }
+
+    pub(crate) fn review_floor(&mut self) {
+        self.links.upstream.into_iter().for_each(|hub| self.sound_blockage(hub));
+        if !self.duty.is_sequencing() || !self.log_reset.take_due(self.cx.now) {
+            return;
+        }
+        tracing::warn!("started the log again, since what it had let go of is no longer safe elsewhere");
+        self.seal_all();
+        self.hang_up_all();
+        self.log.fold_all(&mut self.cx);
+        let disk = &mut *self.cx.disk;
+        Orphans::set_aside(disk);
+        [Table::Manifest, Table::BodyIndex].into_iter().for_each(|table| disk.clear(table, &[]));
+        disk.delete(Table::State, crate::storage::log_holes::KEY);
+        (self.orphans, self.log_holes) = (Orphans::open(disk), Holes::default());
+        self.log.clear(disk);
+        self.body_store = BodyStore::open(disk, &self.log);
+        self.stream = Stream(Writer { incarnation: self.cx.rng.next_u32(), ..self.writer });
+        self.hub = Default::default();
+        self.attach(Some(LOCAL));
+        self.took_office();
+        self.review_orphans();
     }
 }

@@ -19,6 +19,7 @@ use crate::member::{LostEdits, Outbox, refresh};
 use crate::membership::Membership;
 use crate::repair::awaits_lost_positions;
 use crate::storage::eviction::Use;
+use crate::storage::migrations::LateMarker;
 use crate::storage::rows::encode;
 use crate::version::{HighWaterMarks, Span, VersionVector};
 
@@ -295,5 +296,16 @@ impl Replica {
             Some((by, read::own_body(self.bodies(), &*self.cx.disk, &self.outbox, id, by, digest)?))
         });
         LastCopy { id, bodies: bodies.collect(), record, lost }
+    }
+
+    pub(crate) fn mark_old_stand_ins(&mut self) {
+        for marker in LateMarker::all(&*self.cx.disk) {
+            let Some((record, edit)) = marker.edit(self.local(), &self.stand_ins) else { continue };
+            match self.edit(record, edit, &Answer::Nothing) {
+                Ok(written) => marker.note_written(&mut *self.cx.disk, &mut self.stand_ins, written.update),
+                // The next start tries again.
+                Err(refusal) => tracing::warn!(%record, %refusal, "could not mark a write as written again"),
+            }
+        }
     }
 }

@@ -45,6 +45,7 @@ use self::shown_copies::ShownCopies;
 pub(crate) use self::sights::Moment;
 pub(crate) use self::status::Tally;
 pub(crate) use self::stranded::StrandedWrites;
+pub(crate) use self::view::Presenter;
 use crate::custody::Standing;
 use crate::encounters::overview::Sources;
 use crate::encounters::positions::Positions;
@@ -421,7 +422,9 @@ impl Replica {
         } else if self.cache.owns(record) {
             self.recorder().note_unkept(record);
             crate::repair::RecentChanges::note_release(&mut *self.cx.disk);
-            self.give_up(record);
+            if self.cache.give_up(&mut self.cx, record) {
+                self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
+            }
         } else if self.local().own_copy(record).is_none() && !self.has_known(record) {
             return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));
         }

@@ -154,7 +154,9 @@ mod tests {
                 !super::pending_values(&desk.membership, &desk.outdated, desk.me.device, report, &record, &bodies)
                     .is_empty();
             assert_eq!(
-                desk.view(&desk.news().latest(None), report, &record, &bodies, None).fields.contains_key("text"),
+                desk.view(&desk.presenter().news().latest(None), report, &record, &bodies, None)
+                    .fields
+                    .contains_key("text"),
                 !is_pending
             );
             !is_pending
@@ -180,7 +182,7 @@ mod tests {
         let record = desk.local().own_copy(report).unwrap();
         for here in [&[id, ruling][..], &[ruling], &[id]] {
             let bodies = here.iter().map(|&id| (id, desk.bodies().get(id, record.bodies()[&id]).unwrap())).collect();
-            let view = desk.view(&desk.news().latest(None), report, &record, &bodies, None);
+            let view = desk.view(&desk.presenter().news().latest(None), report, &record, &bodies, None);
             assert_eq!(texts(&view.fields["text"]), [noise(0, 100), json!("East")], "with the bodies of {here:?}");
         }
     }

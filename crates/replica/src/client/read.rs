@@ -3,15 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{
-    Age, Edit, Found, Hit, List, Listing, MAX_RESULTS, OWN_STEP, OwnWrite, Reading, Refusal, Scope, Search,
+    Age, Coverage, Edit, Found, Hit, List, Listing, MAX_RESULTS, OWN_STEP, OwnWrite, Reading, RecordView, Refusal,
+    Scope, Search,
 };
 use floodline_disk::Disk;
 use floodline_names::{Likeness, Mention, NameList};
 use floodline_record::{Action, Body, Change, DeviceId, Digest, Record, RecordId, Update, UpdateId, is_note};
 
+use super::news::Latest;
 use super::{pending, values, view};
 use crate::Replica;
 use crate::bodies::BodyReader;
+use crate::client::counts::Counts;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
@@ -152,7 +155,7 @@ impl Replica {
             return Err(Refusal::CatchingUp);
         }
         self.recorder().note_version(id, &record);
-        let mut view = self.view(&self.news().latest(self.districts.own()), id, &record, &bodies, copy_of);
+        let mut view = self.view(&self.presenter().news().latest(self.districts.own()), id, &record, &bodies, copy_of);
         view.pending_values =
             pending::pending_values(&self.membership, &self.outdated, self.me.device, id, &record, &bodies);
         let is_whole = view.kind.is_some() && view.pending.is_empty() && !view.outdated;
@@ -241,7 +244,7 @@ impl Replica {
         });
 
         let (mut hits, mut given, mut next) = (Vec::new(), self.clients.paging.given_before(search), search.skip);
-        let (latest, mut shown) = (self.news().latest(self.districts.own()), Vec::new());
+        let (latest, mut shown) = (self.presenter().news().latest(self.districts.own()), Vec::new());
         for (Match { record, field, name, likeness, copy, .. }, own_count) in merged {
             let chosen = self.choose(record, copy);
             let is_current = match &chosen {
@@ -310,10 +313,41 @@ impl Replica {
             next = listed.last().map(|&(id, ..)| id);
         }
         self.recorder().note_versions(listed.iter().map(|(id, record, _)| (*id, record)));
-        let latest = self.news().latest(self.districts.own());
+        let latest = self.presenter().news().latest(self.districts.own());
         let records =
             listed.into_iter().map(|(id, record, of)| self.view(&latest, id, &record, &BTreeMap::new(), of)).collect();
         Ok(Listing { records, next, coverage: self.coverage(scope, self.source()) })
+    }
+
+    fn coverage(&self, scope: Scope, source: Option<String>) -> Coverage {
+        let held_back = self
+            .clients
+            .held_back_at_hub
+            .clone()
+            .or_else(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.membership));
+        let scope =
+            if scope == Scope::AllArrived && self.withholding().is_rolled_back() { Scope::Recent } else { scope };
+        Coverage {
+            scope,
+            copy_of: source.filter(|_| scope != Scope::OwnRecords),
+            held_back,
+            news: self.presenter().news().by_camp_or_district(self.districts.own()),
+        }
+    }
+
+    /// The caller must have noted the version as shown.
+    pub(super) fn view(
+        &mut self,
+        latest: &Latest,
+        id: RecordId,
+        record: &Record,
+        bodies: &BTreeMap<UpdateId, Body>,
+        copy_of: Option<String>,
+    ) -> RecordView {
+        if self.has_cache() {
+            Counts::note_shown(&mut *self.cx.disk, id, record);
+        }
+        self.presenter().record(latest, id, record, bodies, copy_of)
     }
 }
 

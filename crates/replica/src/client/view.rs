@@ -2,17 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Age, Coverage, EntryId, GUEST, RecordView, Scope, Stamp, ValueView, VersionView, WITHHELD};
+use floodline_api::{Age, EntryId, GUEST, RecordView, Stamp, ValueView, VersionView, WITHHELD};
 use floodline_record::{Body, Field, Record, RecordId, Slot, Timestamp, UpdateId, is_note};
 
 use super::authority::{bears_on_revoked, created_again, is_in_force};
-use super::counts::Counts;
 use super::news::{Latest, News};
 use super::values;
-use crate::Replica;
 use crate::log::indexed::IndexedLog;
 use crate::log::{CLOCK_SLACK_S, is_in_the_future};
-use crate::member::Cache;
+use crate::member::{Cache, LocalView, Outdated};
 use crate::membership::Membership;
 use crate::membership::undoing::credit_first_writer;
 use crate::version::Stream;
@@ -62,29 +60,32 @@ pub(super) fn heard(log: &IndexedLog, cache: &Cache) -> BTreeMap<Stream, Timesta
     written
 }
 
-impl Replica {
-    /// The caller must have noted the version as shown.
-    pub(super) fn view(
-        &mut self,
+pub(crate) struct Presenter<'a> {
+    pub local: LocalView<'a>,
+    pub wall: Timestamp,
+    pub membership: &'a Membership,
+    pub outdated: &'a Outdated,
+}
+
+impl<'a> Presenter<'a> {
+    pub(super) fn record(
+        &self,
         latest: &Latest,
         id: RecordId,
         record: &Record,
         bodies: &BTreeMap<UpdateId, Body>,
         copy_of: Option<String>,
     ) -> RecordView {
-        if self.has_cache() {
-            Counts::note_shown(&mut *self.cx.disk, id, record);
-        }
         let (mut fields, mut pending) = (BTreeMap::new(), Vec::new());
         let outdated = self.outdated.fields(id);
         for (name, field) in record.fields.iter().filter(|(name, field)| !field.is_gone() && !is_note(name)) {
             // What this device wrote itself stays readable, however old it is.
             let is_stale = outdated.is_some_and(|fields| fields.contains(name))
                 && field.values.iter().any(|value| value.slot != Slot::Removed)
-                && !field.values.iter().any(|value| value.by.writer.device == self.me.device);
-            match values::values(&self.membership, record, field, bodies).filter(|_| !is_stale) {
+                && !field.values.iter().any(|value| value.by.writer.device == self.local.me.device);
+            match values::values(self.membership, record, field, bodies).filter(|_| !is_stale) {
                 Some(mut values) => {
-                    values.iter_mut().for_each(|value| credit_first_writer(&self.membership, record, name, value));
+                    values.iter_mut().for_each(|value| credit_first_writer(self.membership, record, name, value));
                     fields.insert(name.to_string(), without_twins(record, values));
                 }
                 None => pending.push(name.to_string()),
@@ -92,7 +93,7 @@ impl Replica {
         }
         let marks = record.fields.iter().filter(|(name, _)| EntryId::with_mark(id, name, WITHHELD).is_some());
         let withheld = marks
-            .filter(|(_, field)| is_in_force(&self.membership, id, record, field))
+            .filter(|(_, field)| is_in_force(self.membership, id, record, field))
             .map(|(name, field)| (name.to_string(), field.values.iter().map(|value| value.by).collect()))
             .collect();
         let gone = record.fields.iter().filter(|(name, field)| name.starts_with(GUEST) && field.is_gone());
@@ -106,15 +107,15 @@ impl Replica {
         let founded = Timestamp(self.membership.fleet.founded.0.saturating_sub(FOUNDING_SLACK_S));
         let not_before = record.origin.map_or(founded, |origin| origin.at.max(founded));
         let clock_suspect =
-            is_in_the_future(written, self.cx.wall) || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
-        let (news_age_s, news_from) = latest.near(&self.membership, by.writer.device).unzip();
+            is_in_the_future(written, self.wall) || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
+        let (news_age_s, news_from) = latest.near(self.membership, by.writer.device).unzip();
         RecordView {
             id,
             kind: record.origin.map(|origin| origin.kind),
             about: record.origin.and_then(|origin| origin.about).map(|about| about.record),
             camp: self.membership.camp_of(id.writer.device).map(|camp| self.membership.camp_name(camp)),
             version: VersionView { updates: record.version.updates, digest: record.version.digest },
-            age: Age { seconds: age_of(self.cx.wall, written), at: written.0, clock_suspect },
+            age: Age { seconds: age_of(self.wall, written), at: written.0, clock_suspect },
             news_age_s,
             news_from,
             copy_of,
@@ -124,36 +125,20 @@ impl Replica {
             withheld,
             departed,
             left_as,
-            created_again: created_again(&self.membership, id, record),
+            created_again: created_again(self.membership, id, record),
             outdated: outdated.is_some(),
-            revoked: bears_on_revoked(&self.membership, record),
+            revoked: bears_on_revoked(self.membership, record),
         }
         .with_camps(|device| self.membership.home_camp(device))
     }
 
     /// As of this device's view, and so of what it shows.
-    pub(super) fn news(&self) -> News<'_> {
+    pub(super) fn news(&self) -> News<'a> {
         News::new(
-            &self.membership,
-            self.cx.wall,
-            if self.has_cache() { &self.cache.cut.written } else { self.log.written() },
+            self.membership,
+            self.wall,
+            if self.local.has_cache() { &self.local.cache.cut.written } else { self.local.log.written() },
         )
-    }
-
-    pub(super) fn coverage(&self, scope: Scope, source: Option<String>) -> Coverage {
-        let held_back = self
-            .clients
-            .held_back_at_hub
-            .clone()
-            .or_else(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.membership));
-        let scope =
-            if scope == Scope::AllArrived && self.withholding().is_rolled_back() { Scope::Recent } else { scope };
-        Coverage {
-            scope,
-            copy_of: source.filter(|_| scope != Scope::OwnRecords),
-            held_back,
-            news: self.news().by_camp_or_district(self.districts.own()),
-        }
     }
 }
 

@@ -171,7 +171,7 @@ impl Replica {
         self.note_edited(&update, &current);
         let write = Write::sign(&self.enrolment.secret, chain, update, body);
         rests_on.into_iter().for_each(|record| self.cache.renew_lease(&mut self.cx, record));
-        self.return_overdue_leases();
+        self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
         let long_past = if self.history.seen().is_long() { encode(self.history.seen()).len() } else { 0 };
         let record = write.update.record();
         // A hub's copy of a record that it has never heard of is exact, and is still no more than this device's edits.

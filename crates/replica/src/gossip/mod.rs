@@ -10,13 +10,14 @@ use rand_chacha::rand_core::RngCore;
 use serde::Serialize;
 
 use crate::camp::election;
-use crate::custody::COPIES;
 use crate::custody::holdings::Holdings;
+use crate::custody::volumes::Volume;
+use crate::custody::{COPIES, volumes};
 use crate::districts::Addressed;
 use crate::gossip::state::{Content, GossipState, MAP, Notice, NoticeKey, Topic, Versions};
 use crate::hub::asking_writers;
 use crate::link::fault::Fault;
-use crate::link::message::Message;
+use crate::link::message::{Message, SyncMessage};
 use crate::link::refusal;
 use crate::membership::Membership;
 use crate::membership::rulings::Ruling;
@@ -146,7 +147,17 @@ impl Replica {
                 self.outbid(topic, version, content);
             }
         } else if topic.is_about_the_membership()
-            || (!self.membership.is_revoked(author) && self.has_use_for(pin, &content) && self.has_room_to_pin(&notice))
+            || (!self.membership.is_revoked(author)
+                && volumes::has_use_for(
+                    &self.membership,
+                    &self.gossip,
+                    &self.log,
+                    self.duty,
+                    self.keeper,
+                    pin,
+                    &content,
+                )
+                && self.has_room_to_pin(&notice))
         {
             self.pin(notice, content);
         }
@@ -308,6 +319,23 @@ impl Replica {
         if let Some(versions) = versions.filter(|_| pin == MAP || self.membership.get(pin.1).is_some()) {
             let known = versions.entry(pin).or_default();
             *known = version.max(*known);
+        }
+    }
+
+    /// Has peers send what they believe this device to have, and it does not.
+    pub(crate) fn ask_for_volumes(&mut self) {
+        let lacks = |theirs: &Versions| theirs.keys().any(|&pin| self.gossip.version(pin) == 0);
+        let ahead = self.exchanges.iter().filter(|(_, it)| it.their_notices.as_ref().is_some_and(lacks));
+        for id in ahead.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.send(id, SyncMessage::Recall(self.districts.versions(&self.gossip, self.links.peer(id))));
+        }
+    }
+
+    /// What this device pledges to the whole valley.
+    pub(crate) fn pledged_volumes(&self) -> BTreeMap<Volume, Holdings> {
+        match self.me.role {
+            Role::Handheld => volumes::bounded([(Volume::default(), self.stopgaps())].into()),
+            _ => volumes::of_all_held(self.cx.now, &self.log, &self.body_store),
         }
     }
 }

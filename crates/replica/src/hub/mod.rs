@@ -52,6 +52,7 @@ use crate::member::RecentEdits;
 use crate::storage::eviction::Room;
 use crate::timers::Timer;
 use crate::version::{HighWaterMarks, VersionVector};
+use crate::views::body_reader;
 use crate::{LinkId, Millis, Replica};
 
 /// How long a hub waits for devices that already have a log, before it appoints others.
@@ -281,7 +282,11 @@ impl Replica {
             ToHub::ListWritten(listed) => {
                 self.hub.list_written(&mut self.cx, self.me.device, &self.log, &mut self.links, id, &listed)
             }
-            ToHub::SendBodies(wanted) => self.send_bodies(id, &wanted)?,
+            ToHub::SendBodies(wanted) => {
+                let (answer, to_fetch) = self.hub.find_own_bodies(body_reader!(self), id, &wanted)?;
+                to_fetch.into_iter().for_each(|record| self.fetch_requests.request_fetch(&mut self.cx, record));
+                self.send(id, answer);
+            }
             ToHub::Bodies(mut bodies) => {
                 self.hub.sift_asked_bodies(id, &mut bodies);
                 for (write, body) in bodies {

@@ -4,49 +4,53 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_record::{Digest, RecordId, UpdateId};
 
+use crate::LinkId;
+use crate::bodies::BodyReader;
+use crate::hub::Hub;
 use crate::link::fault::Fault;
 use crate::link::message::ToMember;
 use crate::member::BODIES_A_REQUEST;
-use crate::{LinkId, Replica};
 
 /// The most that are remembered for one member. It asks for any others in its next round.
 const MAX_AWAITED: usize = 1024;
 
 pub(super) type AwaitedBodies = BTreeMap<UpdateId, (RecordId, Digest)>;
 
-impl Replica {
-    pub(super) fn send_bodies(&mut self, id: LinkId, wanted: &[(RecordId, UpdateId, Digest)]) -> Result<(), Fault> {
+impl Hub {
+    /// The answer to a member's request, and the records to fetch for the bodies that are not held here.
+    pub(super) fn find_own_bodies(
+        &mut self,
+        held: BodyReader,
+        id: LinkId,
+        wanted: &[(RecordId, UpdateId, Digest)],
+    ) -> Result<(ToMember, Vec<RecordId>), Fault> {
         if wanted.len() > BODIES_A_REQUEST {
             return Err(Fault::Overloaded);
         }
-        let mut bodies = Vec::new();
+        let (mut bodies, mut to_fetch) = (Vec::new(), Vec::new());
         for &(record, by, digest) in wanted {
-            if let Some(body) = self.bodies().get(by, digest) {
+            if let Some(body) = held.get(by, digest) {
                 bodies.push((record, by, body));
                 continue;
             }
-            self.fetch_requests.request_fetch(&mut self.cx, record);
-            if let Some(member) = self.hub.members.get_mut(&id).filter(|it| it.awaited_bodies.len() < MAX_AWAITED) {
+            to_fetch.push(record);
+            if let Some(member) = self.members.get_mut(&id).filter(|it| it.awaited_bodies.len() < MAX_AWAITED) {
                 member.awaited_bodies.insert(by, (record, digest));
             }
         }
-        self.send(id, ToMember::Bodies(bodies));
-        Ok(())
+        Ok((ToMember::Bodies(bodies), to_fetch))
     }
 
-    /// Tells each member which of the bodies that it awaits have come, since it may walk off at any moment.
-    pub(crate) fn announce_bodies(&mut self) {
-        let waiting = self.hub.members.iter().filter(|(_, member)| !member.awaited_bodies.is_empty());
-        for id in waiting.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let awaited = self.hub.members[&id].awaited_bodies.iter();
-            let (come, rest): (AwaitedBodies, _) = awaited
-                .map(|(&by, &wanted)| (by, wanted))
-                .partition(|&(by, (_, digest))| self.bodies().get(by, digest).is_some());
-            self.hub.members.entry(id).and_modify(|member| member.awaited_bodies = rest);
-            let records: BTreeSet<_> = come.into_values().map(|(record, _)| record).collect();
+    /// A message for each member whose awaited bodies have come, since it may walk off at any moment.
+    pub(crate) fn take_arrived_bodies(&mut self, held: BodyReader) -> Vec<(LinkId, ToMember)> {
+        let mut messages = Vec::new();
+        for (&id, member) in &mut self.members {
+            let come = member.awaited_bodies.extract_if(.., |&by, (_, digest)| held.get(by, *digest).is_some());
+            let records: BTreeSet<_> = come.map(|(_, (record, _))| record).collect();
             if !records.is_empty() {
-                self.send(id, ToMember::BodiesCame(records.into_iter().collect()));
+                messages.push((id, ToMember::BodiesCame(records.into_iter().collect())));
             }
         }
+        messages
     }
 }

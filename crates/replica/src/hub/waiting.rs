@@ -14,9 +14,10 @@ use crate::client::Seen;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Standing};
-use crate::hub::Hub;
+use crate::hub::{Hub, intake};
 use crate::index::Mentions;
 use crate::link::Links;
+use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond, Message, SyncMessage};
 use crate::log::Handed;
 use crate::log::indexed::IndexedLog;
@@ -397,6 +398,27 @@ impl Replica {
         for (id, _) in self.waiting.placed().filter(relieved).collect::<Vec<_>>() {
             self.waiting.remove(&mut *self.cx.disk, id);
         }
+    }
+
+    /// One that cannot be placed yet is not kept, since it will come in its segment after all that it depends on.
+    pub(crate) fn take_overtaker(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
+        if self.log.heads().has(handed.write.update.id) || !intake::can_place_now(&self.duty, &self.log, &handed) {
+            return Ok(());
+        }
+        self.take_waiting(from, handed)
+    }
+
+    pub(crate) fn take_carried(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
+        let write = handed.write.update.id;
+        if !self.waiting.has_unplaced(write) {
+            self.take_waiting(from, handed)?;
+            // A write that a vehicle's own crew made has no copies in another camp.
+            let is_from_writer = self.links.peer(from).is_some_and(|peer| peer.device == write.writer.device);
+            if !is_from_writer || self.me.role.is_vehicle() {
+                self.waiting.note_carried(write);
+            }
+        }
+        Ok(())
     }
 }
 

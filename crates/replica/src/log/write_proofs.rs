@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::bodies::{BodyStore, Bundle};
 use crate::client::Seen;
-use crate::custody::COPIES;
 use crate::custody::holdings::BodyRange;
 use crate::custody::sheltered::Sheltered;
 use crate::gossip::state::GossipState;
@@ -24,10 +23,8 @@ use crate::log::indexed::IndexedLog;
 use crate::log::{Entry, Handed, Offset, Proof, Segment, Write};
 use crate::membership::Membership;
 use crate::repair::Orphans;
-use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::version::Span;
-use crate::{LinkId, Replica};
 
 /// Each row is one message.
 const MAX_ROW_WRITES: u32 = 128;
@@ -166,6 +163,20 @@ impl Pasts {
     ) -> Vec<Handed> {
         self.unseal_only(disk, membership, body_store, orphans, segment, |_| true).collect()
     }
+
+    /// Whether the camp that sent these still has them.
+    pub fn is_spare(&self, span: Span) -> bool {
+        self.spare.contains(&span)
+    }
+
+    /// Stores a peer's row, if the pasts' share of the disk has room.
+    pub fn receive(&mut self, disk: &mut dyn Disk, span: Span, row: &Row, is_spare: bool) {
+        let limit = room_for_pasts(disk);
+        self.put(disk, span, row, limit);
+        if is_spare && self.spans.contains(&span) {
+            self.spare.insert(span);
+        }
+    }
 }
 
 fn room_for_pasts(disk: &dyn Disk) -> u64 {
@@ -182,42 +193,8 @@ pub(crate) fn has_got_out(sheltered: &Sheltered, gossip: &GossipState, membershi
     sheltered.has(span) || gossip.is_safe_elsewhere(membership, span, Role::Handheld)
 }
 
-impl Replica {
-    /// Whether a peer that is sent these positions should have their pasts too, and how soon. The first to take a segment out
-    /// of a camp may be left with the only copy. Damage to its own disk could then block it.
-    pub(crate) fn needs_pasts(&self, peer: LinkId, span: Span) -> Option<Need> {
-        let keepers = self.hub.keepers.iter().filter_map(|keeper| self.exchanges.get(keeper));
-        let is_first = self.duty.is_sequencing() && !self.hub.exported.has(span);
-        let is_scarce = is_first && keepers.filter(|keeper| keeper.confirmed.has(span)).count() < COPIES - 1;
-        let need = if self.me.role.is_vehicle() && span.stream.0.device != self.me.device {
-            // The camps that a vehicle takes it to may be left with the only copies in their turn.
-            let is_next = is_scarce || self.links.peer(peer).is_some_and(|peer| !peer.role.is_vehicle());
-            (is_next && !self.pasts.spare.contains(&span)).then_some(Need::AfterBodies)
-        } else if self.links.is_on_foot(self.me.role, peer) || is_scarce {
-            Some(Need::AfterSegments)
-        } else {
-            (is_first && self.membership.camp_of(span.stream.0.device) == self.me.camp).then_some(Need::AfterBodies)
-        };
-        need.filter(|_| {
-            !self.exchanges.is_thin(peer) && !has_got_out(&self.sheltered, &self.gossip, &self.membership, span)
-        })
-    }
-
-    /// They follow a segment.
-    pub(crate) fn take_pasts(&mut self, from: LinkId, span: Span, row: &Row, need: Need) -> Result<(), Fault> {
-        let positions =
-            span.last.checked_sub(span.first).filter(|&gap| gap < MAX_ROW_WRITES).map(|gap| gap as usize + 1);
-        if positions != Some(row.len()) {
-            return Err(Fault::Garbled);
-        }
-        if self.log.retains(span) && self.fits(Use::Pasts, encode(row).len() as u64) {
-            let limit = room_for_pasts(&*self.cx.disk);
-            self.pasts.put(&mut *self.cx.disk, span, row, limit);
-            let is_from_its_camp = self.links.peer(from).is_some_and(|peer| !peer.role.is_vehicle());
-            if need == Need::AfterBodies && is_from_its_camp && self.pasts.spans.contains(&span) {
-                self.pasts.spare.insert(span);
-            }
-        }
-        Ok(())
-    }
+/// A peer's row must have one past for each position.
+pub(crate) fn check_row(span: Span, row: &Row) -> Result<(), Fault> {
+    let positions = span.last.checked_sub(span.first).filter(|&gap| gap < MAX_ROW_WRITES).map(|gap| gap as usize + 1);
+    if positions == Some(row.len()) { Ok(()) } else { Err(Fault::Garbled) }
 }

@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Record, RecordId};
+use floodline_record::{DeviceId, Record, RecordId};
 
 use super::{Cache, Pinning};
-use crate::Replica;
+use crate::context::Context;
+use crate::link::Links;
+use crate::member::Outbox;
 use crate::storage::rows::Rows;
 
 const DAMAGED: &[u8] = b"pocket is damaged";
@@ -20,59 +22,66 @@ impl Cache {
         let had_lost_state = disk.load(Table::State, DAMAGED) == Some(true);
         disk.save(Table::State, DAMAGED, &(has_lost_state || had_lost_state));
     }
-}
 
-impl Replica {
-    pub(crate) fn review_damaged_cache(&mut self) {
-        let Some(has_lost_state) = self.cx.disk.load(Table::State, DAMAGED) else { return };
+    /// If the cache is damaged, folds its journal, and says whether its state was lost too.
+    pub(super) fn fold_if_damaged(&mut self, disk: &mut dyn Disk, device: DeviceId) -> Option<bool> {
+        let has_lost_state = disk.load(Table::State, DAMAGED)?;
         // The journal's updates to a lost record must not be applied again to the copy that replaces it.
-        let (included, device) = (self.cache.cut.heads.clone(), self.me.device);
-        self.cache.fold(&mut *self.cx.disk, |id| id.writer.device == device && !included.has(id));
+        let included = self.cut.heads.clone();
+        self.fold(disk, |id| id.writer.device == device && !included.has(id));
 
+        Some(has_lost_state)
+    }
+
+    /// Gives up the copies that the damage has made unreliable. Returns the records that it can no longer show.
+    pub(super) fn give_up_damaged(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        outbox: &Outbox,
+        has_lost_state: bool,
+    ) -> Vec<RecordId> {
         if has_lost_state {
-            self.recorder().note_damage();
             // A copy whose lease is lost would get no more refreshes.
-            let leases = BTreeSet::from_iter(self.cache.leases.latest_first());
-            let orphans = self.cache.with_leases().filter(|id| !self.cache.owns(*id) && !leases.contains(id)).collect();
-            self.cache.release(&mut *self.cx.disk, orphans);
+            let leases = BTreeSet::from_iter(self.leases.latest_first());
+            let orphans = self.with_leases().filter(|id| !self.owns(*id) && !leases.contains(id)).collect();
+            self.release(&mut *cx.disk, orphans);
         }
 
-        let is_lost = |id: &RecordId| self.cache.pinning(*id).is_none();
-        let leases: Vec<_> = self.cache.leases.latest_first().into_iter().filter(is_lost).collect();
-        let own: BTreeSet<_> = self.outbox.writes().map(|own| own.record).filter(is_lost).collect();
-        leases.iter().for_each(|&id| self.recorder().note_unkept(id));
-        self.cache.return_leases(&mut self.cx, &mut self.links, leases);
-        // Only a hub can name the records whose writes have all left the outbox.
-        self.recovery.list_again(&mut *self.cx.disk, &self.outbox.write_cursor.written);
+        let is_lost = |id: &RecordId| self.pinning(*id).is_none();
+        let leases: Vec<_> = self.leases.latest_first().into_iter().filter(is_lost).collect();
+        let own: BTreeSet<_> = outbox.writes().map(|own| own.record).filter(is_lost).collect();
+        let mut unkept = leases.clone();
+        self.return_leases(cx, links, leases);
 
         // A record that the cut does not include yet had nothing in its row.
-        let creates = self.outbox.beyond().filter(|update| update.is_create());
+        let creates = outbox.beyond().filter(|update| update.is_create());
         let new: BTreeMap<_, _> = creates.map(|update| (update.id, update.subject())).collect();
         for id in own {
-            self.cache.keep(&mut *self.cx.disk, id, Pinning::Unconfirmed, &Record::default());
+            self.keep(&mut *cx.disk, id, Pinning::Unconfirmed, &Record::default());
             if !new.contains_key(&id) {
-                self.await_copy(id);
+                self.repin(&mut *cx.disk, id, Pinning::Blind);
+                unkept.push(id);
             }
         }
 
-        let mut subjects: BTreeMap<_, _> = (self.cache.records())
-            .filter(|&id| self.cache.keeps(id))
-            .filter_map(|id| Some((id, self.cache.get(&*self.cx.disk, id)?.subject().or_else(|| *new.get(&id)?)?)))
+        let mut subjects: BTreeMap<_, _> = (self.records())
+            .filter(|&id| self.keeps(id))
+            .filter_map(|id| Some((id, self.get(&*cx.disk, id)?.subject().or_else(|| *new.get(&id)?)?)))
             .collect();
         loop {
-            let is_hidden = |subject: RecordId| !self.cache.pinning(subject).is_some_and(Pinning::follows);
+            let is_hidden = |subject: RecordId| !self.pinning(subject).is_some_and(Pinning::follows);
             let hidden: Vec<_> = subjects.extract_if(.., |_, subject| is_hidden(*subject)).collect();
             if hidden.is_empty() {
                 break;
             }
-            hidden.into_iter().for_each(|(id, _)| self.await_copy(id));
+            for (id, _) in hidden {
+                self.repin(&mut *cx.disk, id, Pinning::Blind);
+                unkept.push(id);
+            }
         }
-        self.cx.disk.delete(Table::State, DAMAGED);
-    }
-
-    fn await_copy(&mut self, id: RecordId) {
-        self.cache.repin(&mut *self.cx.disk, id, Pinning::Blind);
-        self.recorder().note_unkept(id);
+        cx.disk.delete(Table::State, DAMAGED);
+        unkept
     }
 }
 

@@ -11,13 +11,13 @@ use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
 use super::{Cache, Pinning};
+use crate::Millis;
 use crate::context::Context;
 use crate::link::Links;
 use crate::link::message::ToHub;
 use crate::storage::budget::Budget;
-use crate::storage::eviction::Use;
+use crate::storage::eviction::Room;
 use crate::storage::rows::Rows;
-use crate::{Millis, Replica};
 
 const KEY: &[u8] = b"loan ";
 /// The latest leases, which a device keeps even when it is full or its hub is crowded.
@@ -200,70 +200,48 @@ impl Cache {
             self.keep_lease(cx, links, id);
         }
     }
+
+    /// Renews the leases that an answer has granted, so that the first is the last to be returned.
+    pub(super) fn renew_leases(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        answer: u64,
+        copies: &[(RecordId, &Record)],
+    ) {
+        for &(id, _) in copies.iter().rev() {
+            self.leases.leases.entry(id).and_modify(|lease| lease.answer = answer);
+            self.renew_lease(cx, id);
+            self.keep_subjects(cx, links, id);
+        }
+    }
+
+    /// A record that is released is like any other that was shown lately. Returns whether it is now leased.
+    pub(crate) fn give_up(&mut self, cx: &mut Context, id: RecordId) -> bool {
+        if self.pinning(id) != Some(Pinning::Exact) {
+            self.release(&mut *cx.disk, vec![id]);
+            return false;
+        }
+        Self::drop_bodies(&mut *cx.disk, id);
+        self.repin(&mut *cx.disk, id, Pinning::Lent);
+        self.renew_lease(cx, id);
+        self.leases.save(&mut *cx.disk);
+        true
+    }
+
+    pub(crate) fn return_overdue_leases(&mut self, budget: Budget, cx: &mut Context, room: Room, links: &mut Links) {
+        let allowance = if room == Room::Full { FIRM } else { USUAL };
+        self.return_leases_beyond(budget, cx, links, allowance);
+    }
 }
 
-fn tell_of_returns(cx: &mut Context, links: &mut Links, leases: Vec<(RecordId, u64)>) {
+pub(super) fn tell_of_returns(cx: &mut Context, links: &mut Links, leases: Vec<(RecordId, u64)>) {
     if !leases.is_empty() {
         links.tell_hub(cx, ToHub::Return(leases));
     }
 }
 
-impl Replica {
-    /// Takes in the copies that came with an answer, the most wanted first. They are exact as of the cache's cut.
-    pub(crate) fn borrow(&mut self, answer: u64, copies: Vec<(RecordId, &Record)>) {
-        let (mut declined, mut changed, mut share) = (Vec::new(), false, self.cx.disk.capacity() / FIRM.share);
-        // A record that was edited blind comes last. Its copy is kept for good, and may not be shown without its subject.
-        let is_blind = |id| self.cache.pinning(id).is_some_and(|pinning| !pinning.follows());
-        let (blind, others): (Vec<_>, Vec<_>) = copies.iter().copied().partition(|&(id, _)| is_blind(id));
-        for (id, record) in others.into_iter().chain(blind.into_iter().rev()) {
-            let pinning = self.cache.pinning(id);
-            let lacks_subject = || record.subject().is_some_and(|it| !self.cache.with_subjects(&*self.cx.disk, it).1);
-            if matches!(pinning, Some(Pinning::Exact | Pinning::Lent))
-                || (pinning.is_some_and(|it| !it.follows()) && lacks_subject())
-            {
-                continue;
-            }
-            let growth = Cache::growth(&*self.cx.disk, id, record);
-            // A page of large records is not worth letting anything else go.
-            let is_modest = growth <= share || copies.len() <= 2;
-            if self.subscribed && self.make_room_for(if is_modest { Use::Refresh } else { Use::Spare }, growth) {
-                self.cache.replace(
-                    &mut *self.cx.disk,
-                    id,
-                    if pinning.is_some() { Pinning::Exact } else { Pinning::Lent },
-                    record,
-                );
-                (changed, share) = (true, share.checked_sub(growth).unwrap_or(share));
-            } else if pinning.is_none() {
-                declined.push((id, answer));
-            }
-        }
-        for &(id, _) in copies.iter().rev() {
-            self.cache.leases.leases.entry(id).and_modify(|lease| lease.answer = answer);
-            self.cache.renew_lease(&mut self.cx, id);
-            self.cache.keep_subjects(&mut self.cx, &mut self.links, id);
-        }
-        tell_of_returns(&mut self.cx, &mut self.links, declined);
-        self.return_overdue_leases();
-        if changed {
-            self.cache.leases.save(&mut *self.cx.disk);
-        }
-    }
-
-    pub(crate) fn return_overdue_leases(&mut self) {
-        let allowance = if self.is_full() { FIRM } else { USUAL };
-        self.cache.return_leases_beyond(self.budget(), &mut self.cx, &mut self.links, allowance);
-    }
-
-    /// A record that is released is like any other that was shown lately.
-    pub(crate) fn give_up(&mut self, id: RecordId) {
-        if self.cache.pinning(id) != Some(Pinning::Exact) {
-            return self.cache.release(&mut *self.cx.disk, vec![id]);
-        }
-        Cache::drop_bodies(&mut *self.cx.disk, id);
-        self.cache.repin(&mut *self.cx.disk, id, Pinning::Lent);
-        self.cache.renew_lease(&mut self.cx, id);
-        self.cache.leases.save(&mut *self.cx.disk);
-        self.return_overdue_leases();
-    }
+/// The room that leased copies keep even on a full disk.
+pub(super) fn firm_bytes(disk: &dyn Disk) -> u64 {
+    disk.capacity() / FIRM.share
 }

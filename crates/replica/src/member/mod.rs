@@ -18,7 +18,7 @@ mod spares;
 mod stages;
 mod tail;
 
-use floodline_record::UpdateId;
+use floodline_record::{Record, RecordId, UpdateId};
 
 pub(crate) use self::amounts::LostEdits;
 pub(crate) use self::cache::{Cache, Cut, Pinning, cache_bytes, list};
@@ -39,6 +39,7 @@ use crate::hub::{asking_writers, signer};
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Query, ToHub, ToMember};
+use crate::storage::eviction::Use;
 use crate::storage::migrations::remerge;
 use crate::storage::rows::fingerprint;
 use crate::timers::Timer;
@@ -264,6 +265,43 @@ impl Replica {
         if !self.keeper && self.log.loose_spans().next().is_some() {
             // The hub may be about to think again, and sealing alone would make segments that overlap its own.
             self.cx.timers.set(Timer::Seal, self.cx.now + Millis::minutes(1));
+        }
+    }
+
+    /// Takes in the copies that came with an answer, the most wanted first. They are exact as of the cache's cut.
+    pub(crate) fn borrow(&mut self, answer: u64, copies: Vec<(RecordId, &Record)>) {
+        let (mut declined, mut changed, mut share) = (Vec::new(), false, leases::firm_bytes(&*self.cx.disk));
+        // A record that was edited blind comes last. Its copy is kept for good, and may not be shown without its subject.
+        let is_blind = |id| self.cache.pinning(id).is_some_and(|pinning| !pinning.follows());
+        let (blind, others): (Vec<_>, Vec<_>) = copies.iter().copied().partition(|&(id, _)| is_blind(id));
+        for (id, record) in others.into_iter().chain(blind.into_iter().rev()) {
+            let pinning = self.cache.pinning(id);
+            let lacks_subject = || record.subject().is_some_and(|it| !self.cache.with_subjects(&*self.cx.disk, it).1);
+            if matches!(pinning, Some(Pinning::Exact | Pinning::Lent))
+                || (pinning.is_some_and(|it| !it.follows()) && lacks_subject())
+            {
+                continue;
+            }
+            let growth = Cache::growth(&*self.cx.disk, id, record);
+            // A page of large records is not worth letting anything else go.
+            let is_modest = growth <= share || copies.len() <= 2;
+            if self.subscribed && self.make_room_for(if is_modest { Use::Refresh } else { Use::Spare }, growth) {
+                self.cache.replace(
+                    &mut *self.cx.disk,
+                    id,
+                    if pinning.is_some() { Pinning::Exact } else { Pinning::Lent },
+                    record,
+                );
+                (changed, share) = (true, share.checked_sub(growth).unwrap_or(share));
+            } else if pinning.is_none() {
+                declined.push((id, answer));
+            }
+        }
+        self.cache.renew_leases(&mut self.cx, &mut self.links, answer, &copies);
+        leases::tell_of_returns(&mut self.cx, &mut self.links, declined);
+        self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
+        if changed {
+            self.cache.leases.save(&mut *self.cx.disk);
         }
     }
 }

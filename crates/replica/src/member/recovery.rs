@@ -407,4 +407,16 @@ impl Replica {
         self.recovery.awaits_hub = false;
         self.cx.timers.set(Timer::Recover, self.cx.now + Millis(1));
     }
+
+    pub(crate) fn review_damaged_cache(&mut self) {
+        let Some(has_lost_state) = self.cache.fold_if_damaged(&mut *self.cx.disk, self.me.device) else { return };
+        if has_lost_state {
+            self.recorder().note_damage();
+        }
+        for id in self.cache.give_up_damaged(&mut self.cx, &mut self.links, &self.outbox, has_lost_state) {
+            self.recorder().note_unkept(id);
+        }
+        // Only a hub can name the records whose writes have all left the outbox.
+        self.recovery.list_again(&mut *self.cx.disk, &self.outbox.write_cursor.written);
+    }
 }

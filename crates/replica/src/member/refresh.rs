@@ -156,7 +156,7 @@ impl Replica {
                 self.cache.keep_subjects(&mut self.cx, &mut self.links, id);
                 self.recovery.note_copy(id);
             }
-            self.return_overdue_leases();
+            self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
             self.note_view_moved();
             // The hub has brought all that it remembers now, which may be less than it did.
             self.past.heads = HighWaterMarks::default();

@@ -5,7 +5,7 @@ use floodline_fleet::{Claims, Role};
 
 use crate::camp::election;
 use crate::custody::holdings::BodyRange;
-use crate::custody::{COPIES, Holders};
+use crate::custody::{COPIES, Holders, volumes};
 use crate::gossip::state::GossipState;
 use crate::link::message::{Load, Offer, ToHub, Urgency};
 use crate::membership::Membership;
@@ -188,7 +188,19 @@ impl Replica {
                 }
             }
             self.drop_relieved_waiting();
-            self.review_old_volumes();
+            if self.me.role == Role::Handheld
+                && volumes::review_old(
+                    &mut *self.cx.disk,
+                    &self.membership,
+                    &mut self.gossip,
+                    &self.log,
+                    &self.log_holes,
+                    &self.body_store,
+                    &self.hub,
+                )
+            {
+                self.ask_for_volumes();
+            }
         }
         self.last_eviction = low.then(|| Eviction { at: self.cx.now, load, free: self.cx.disk.room() });
     }

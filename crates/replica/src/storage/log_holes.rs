@@ -10,18 +10,16 @@ use floodline_fleet::Role;
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::Replica;
 use crate::custody::COPIES;
 use crate::custody::holdings::{BodyRange, Holdings};
 use crate::custody::sheltered::Sheltered;
 use crate::gossip::state::{Content, GossipState, Topic};
-use crate::hub::signer;
-use crate::log::Segment;
+use crate::log::Log;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
-use crate::storage::eviction::{Room, Use};
+use crate::storage::eviction::Room;
 use crate::storage::rows::Rows;
-use crate::version::{HighWaterMarks, Position, Span, VersionVector};
+use crate::version::{HighWaterMarks, Span, VersionVector};
 
 pub(crate) const KEY: &[u8] = b"hollow";
 
@@ -81,6 +79,27 @@ impl Holes {
         log_holes.holes.insert(span);
         disk.save(Table::State, KEY, log_holes);
     }
+
+    /// Forgets the holes that are filled, or that it `may_forget`. Returns whether its receipts can now cover more.
+    pub(crate) fn close(&mut self, disk: &mut dyn Disk, log: &Log, may_forget: impl Fn(Span) -> bool) -> bool {
+        let Some(mut log_holes) = self.0.take() else { return false };
+        let (holes, sound) = (log_holes.holes.len(), log_holes.sound.total());
+        log_holes.holes.retain(|&span| !log.retains(span) && !may_forget(span));
+        let now_sound = log.without(log_holes.holes.iter().copied());
+        if log_holes.holes.is_empty() {
+            disk.delete(Table::State, KEY);
+        } else {
+            log_holes.heads.merge(&log.heads_within(disk, &now_sound, &log_holes.sound));
+            log_holes.sound.merge(&now_sound.beyond(&log_holes.sound));
+            let is_same = log_holes.holes.len() == holes && log_holes.sound.total() == sound;
+            let log_holes = self.0.insert(log_holes);
+            if is_same {
+                return false;
+            }
+            disk.save(Table::State, KEY, log_holes);
+        }
+        true
+    }
 }
 
 /// A small device may keep a bundle after it has let go of the segment.
@@ -92,7 +111,7 @@ pub(crate) fn whole(log: &IndexedLog, held: &Holdings) -> Holdings {
 
 /// The summaries that three others have, with all their past. A receipt for a position says that much of the stream
 /// up to it, and so does an anchor. None of the three lets go until firmer holders have taken over.
-fn on_three_other_disks(
+pub(crate) fn on_three_other_disks(
     gossip: &GossipState,
     me: DeviceId,
     membership: &Membership,
@@ -131,60 +150,4 @@ pub(crate) fn wants_again(
     let is_short =
         || room == Room::Ample && membership.has_few_shelters() && !gossip.is_safe_elsewhere(membership, span, role);
     log.vector().has(span) && !log.retains(span) && is_short()
-}
-
-impl Replica {
-    pub(crate) fn review_holes(&mut self) {
-        let Some(mut log_holes) = self.log_holes.0.take() else { return };
-        let (holes, sound) = (log_holes.holes.len(), log_holes.sound.total());
-        self.sheltered.find(&self.gossip, &self.membership, &self.log);
-        let elsewhere = on_three_other_disks(&self.gossip, self.me.device, &self.membership, &self.log);
-        log_holes.holes.retain(|&span| {
-            !self.log.retains(span)
-                && !elsewhere.has(span)
-                && !may_forget(self.me.role, &self.membership, &self.gossip, &self.sheltered, span)
-        });
-        let now_sound = self.log.without(log_holes.holes.iter().copied());
-        if log_holes.holes.is_empty() {
-            self.cx.disk.delete(Table::State, KEY);
-        } else {
-            log_holes.heads.merge(&self.log.heads_within(&*self.cx.disk, &now_sound, &log_holes.sound));
-            log_holes.sound.merge(&now_sound.beyond(&log_holes.sound));
-            let is_same = log_holes.holes.len() == holes && log_holes.sound.total() == sound;
-            let log_holes = self.log_holes.0.insert(log_holes);
-            if is_same {
-                return;
-            }
-            self.cx.disk.save(Table::State, KEY, log_holes);
-        }
-        signer!(self).give_latest_receipts(&mut self.cx, &mut self.links, &self.exchanges);
-        self.hub.review_all_awaited(&mut self.cx, &mut self.links, &mut self.exchanges);
-        self.publish_holdings();
-    }
-
-    /// The first position in each stream whose segment it wants again.
-    pub(crate) fn wanted_again(&self) -> Vec<Position> {
-        let gaps = self.gaps().filter_map(|gap| self.log.first_missing(gap)).map(Span::from);
-        let wanted: BTreeSet<_> = self
-            .log_holes
-            .spans()
-            .chain(gaps)
-            .filter(|&span| wants_again(self.me.role, &self.membership, &self.gossip, &self.log, self.room, span))
-            .collect();
-        let mut firsts: Vec<_> =
-            wanted.into_iter().map(|span| Position { stream: span.stream, n: span.first }).collect();
-        firsts.dedup_by_key(|position| position.stream);
-        firsts
-    }
-
-    /// Returns whether there was room.
-    pub(crate) fn keep_again(&mut self, segment: &Segment, bytes: &[u8]) -> bool {
-        let length = bytes.len() as u64;
-        let fits = self.make_room_for(Use::Summaries, length);
-        if fits {
-            self.log.put_back(&mut *self.cx.disk, segment, bytes);
-            self.review_holes();
-        }
-        fits
-    }
 }

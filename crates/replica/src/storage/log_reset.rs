@@ -4,21 +4,15 @@
 //! needs what no log has, and nobody can take it. So it sets its segments aside as orphans, begins a new stream,
 //! and is filled again like a new keeper. Its camp's writers hand in whatever then has no holder.
 
-use floodline_disk::Table;
 use floodline_fleet::Role;
-use floodline_record::Writer;
-use rand_chacha::rand_core::RngCore;
 
-use crate::bodies::BodyStore;
+use crate::Millis;
 use crate::gossip::state::GossipState;
-use crate::link::LOCAL;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
 use crate::repair::Orphans;
-use crate::storage::log_holes::Holes;
-use crate::storage::rows::Rows;
-use crate::version::{Position, Span, Stream, VersionVector};
-use crate::{LinkId, Millis, Replica};
+use crate::sync::Exchange;
+use crate::version::{Position, Span, VersionVector};
 
 /// Carriers may only be out of date, and starting again costs some passes.
 const PATIENCE: Millis = Millis::hours(12);
@@ -84,6 +78,25 @@ impl LogReset {
             if lacked.is_empty() { lacked } else { unsupported(membership, gossip, &lacked) }
         });
     }
+
+    /// Whether the log must start again now.
+    pub(crate) fn take_due(&mut self, now: Millis) -> bool {
+        let is_due = self.floor.is_settled(now);
+        if is_due {
+            (self.floor, self.has_foundered) = (Doubt::default(), true);
+        }
+        is_due
+    }
+
+    /// Looks at what a firm hub has been unable to take, once it has been sent all that it can.
+    pub(crate) fn sound(&mut self, now: Millis, log: &IndexedLog, orphans: &Orphans, exchange: &Exchange) {
+        if exchange.peer_drained && !exchange.scope.is_foreign() {
+            let mut needed = orphans.needs();
+            needed.merge(log.floor());
+            let lacks = |positions: &VersionVector| out_of_reach(log, positions, &exchange.confirmed);
+            self.blockage = self.blockage.sounded(now, &needed, lacks);
+        }
+    }
 }
 
 /// Those of `positions` that a peer with `theirs` lacks, and cannot get from this log.
@@ -102,42 +115,4 @@ pub(crate) fn unsupported(membership: &Membership, gossip: &GossipState, floor: 
         pledged.merge(&holdings.ends());
     }
     floor.beyond(&pledged)
-}
-
-impl Replica {
-    /// A contact has ended, or a member has had its hub for another while.
-    pub(crate) fn sound_blockage(&mut self, id: LinkId) {
-        if let Some(exchange) = self.exchanges.get(&id).filter(|it| {
-            it.peer_drained && !it.scope.is_foreign() && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id)
-        }) {
-            let mut needed = self.orphans.needs();
-            needed.merge(self.log.floor());
-            let lacks = |positions: &VersionVector| out_of_reach(&self.log, positions, &exchange.confirmed);
-            self.log_reset.blockage = self.log_reset.blockage.sounded(self.cx.now, &needed, lacks);
-        }
-    }
-
-    pub(crate) fn review_floor(&mut self) {
-        self.links.upstream.into_iter().for_each(|hub| self.sound_blockage(hub));
-        if !self.duty.is_sequencing() || !self.log_reset.floor.is_settled(self.cx.now) {
-            return;
-        }
-        tracing::warn!("started the log again, since what it had let go of is no longer safe elsewhere");
-        (self.log_reset.floor, self.log_reset.has_foundered) = (Doubt::default(), true);
-        self.seal_all();
-        self.hang_up_all();
-        self.log.fold_all(&mut self.cx);
-        let disk = &mut *self.cx.disk;
-        Orphans::set_aside(disk);
-        [Table::Manifest, Table::BodyIndex].into_iter().for_each(|table| disk.clear(table, &[]));
-        disk.delete(Table::State, crate::storage::log_holes::KEY);
-        (self.orphans, self.log_holes) = (Orphans::open(disk), Holes::default());
-        self.log.clear(disk);
-        self.body_store = BodyStore::open(disk, &self.log);
-        self.stream = Stream(Writer { incarnation: self.cx.rng.next_u32(), ..self.writer });
-        self.hub = Default::default();
-        self.attach(Some(LOCAL));
-        self.took_office();
-        self.review_orphans();
-    }
 }

@@ -8,15 +8,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use floodline_fleet::Role;
 use floodline_record::UpdateId;
 
+use super::SealedWrites;
+use crate::LinkId;
 use crate::context::Context;
-use crate::custody::copies::{Copying, Progress, SummaryCopies};
+use crate::custody::copies::{Progress, SummaryCopies};
 use crate::hub::{Hub, Waiting};
 use crate::link::Links;
 use crate::link::message::SyncMessage;
 use crate::log::indexed::IndexedLog;
 use crate::log::{Handed, Offset, write_proofs};
 use crate::sync::Exchanges;
-use crate::{LinkId, Replica};
+use crate::version::VersionVector;
 
 /// So that the list is one message.
 const MAX_LISTED: usize = 1 << 15;
@@ -50,6 +52,35 @@ impl Unblocking {
             }
         }
     }
+
+    /// The next write that the peer wants. One that lacks its body goes only if it `is_last_chance`.
+    pub(super) fn next(
+        &mut self,
+        is_last_chance: bool,
+        unseal: impl Fn(Offset) -> Option<Vec<Handed>>,
+    ) -> Option<Handed> {
+        while self.unsealed.is_empty() {
+            let (offset, wanted) = self.wanted.pop_first()?;
+            self.unsealed = unseal(offset).unwrap_or_default().into();
+            self.unsealed.retain(|Handed { write, .. }| {
+                wanted.contains(&write.update.id) && (is_last_chance || !write.lacks_its_body())
+            });
+        }
+        self.unsealed.pop_front()
+    }
+
+    /// True until the copies of summaries have been listed once.
+    pub(super) fn take_summaries_due(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_listed_summaries, true)
+    }
+
+    pub(super) fn has_listed(&self) -> bool {
+        self.listed.is_some()
+    }
+
+    pub(super) fn note_listed(&mut self, listed: BTreeMap<UpdateId, Offset>) {
+        self.listed = Some(listed);
+    }
 }
 
 impl Exchanges {
@@ -81,64 +112,17 @@ pub(super) fn answer_blocked(
     }
 }
 
-impl Replica {
-    /// The peer has been sent all of the log that it can take.
-    pub(super) fn list_blocked(&mut self, id: LinkId) {
-        if !self.summary_copies.is_empty()
-            && self.links.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
-            && let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.is_drained())
-            && !std::mem::replace(&mut exchange.unblocking.has_listed_summaries, true)
-        {
-            self.send_packed(id, SyncMessage::SummaryCopies(self.summary_copies.ids()));
-            if let Some(hub) = self.links.upstream {
-                self.send(hub, Copying::WhoIsAbsent(self.summary_copies.writers()));
-            }
-        }
-        let is_due = self.me.role < Role::Truck
-            && self.log_reset.is_blocked(self.cx.now)
-            && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id);
-        if !is_due || self.exchanges[&id].scope.is_foreign() || self.exchanges[&id].unblocking.listed.is_some() {
-            return;
-        }
-        let Some(sent) = self.exchanges[&id].feeding.as_ref().map(|feeding| feeding.sent().clone()) else { return };
-        self.seal(&self.log.vector().beyond(&sent));
-        self.sheltered.find(&self.gossip, &self.membership, &self.log);
+impl SealedWrites<'_> {
+    /// The writes beyond `sent` that may exist nowhere else, each with its segment.
+    pub(super) fn blocked(&self, sent: &VersionVector) -> BTreeMap<UpdateId, Offset> {
         let segments = self.orphans.segments().chain(self.log.items_from(0).map(|(offset, item)| (offset, item.span)));
-        let blocked = segments.filter(|&(_, span)| {
-            !sent.has(span)
-                && self.pasts.within(span).next().is_some()
-                && !write_proofs::has_got_out(&self.sheltered, &self.gossip, &self.membership, span)
-        });
+        let blocked = segments.filter(|&(_, span)| !sent.has(span) && self.should_hand_over(span));
         let writes = blocked.flat_map(|(offset, _)| {
-            write_proofs::segment_at(&*self.cx.disk, offset)
+            write_proofs::segment_at(self.disk, offset)
                 .into_iter()
                 .flat_map(|segment| segment.updates)
                 .map(move |update| (update.id, offset))
         });
-        let listed: BTreeMap<_, _> = writes.take(MAX_LISTED).collect();
-        if !listed.is_empty() {
-            self.send(id, SyncMessage::Blocked(listed.keys().copied().collect()));
-        }
-        self.exchanges.entry(id).and_modify(|exchange| exchange.unblocking.listed = Some(listed));
-    }
-
-    pub(super) fn next_blocked(&mut self, id: LinkId) -> Option<Handed> {
-        loop {
-            let unblocking = &mut self.exchanges.get_mut(&id)?.unblocking;
-            if let Some(handed) = unblocking.unsealed.pop_front() {
-                return Some(handed);
-            }
-            let (offset, wanted) = unblocking.wanted.pop_first()?;
-            let mut writes = write_proofs::segment_at(&*self.cx.disk, offset)
-                .map(|segment| {
-                    self.pasts.unseal(&*self.cx.disk, &self.membership, &self.body_store, &self.orphans, segment)
-                })
-                .unwrap_or_default();
-            let is_last_chance = self.log_reset.is_long_blocked(self.cx.now);
-            writes.retain(|Handed { write, .. }| {
-                wanted.contains(&write.update.id) && (is_last_chance || !write.lacks_its_body())
-            });
-            self.exchanges.get_mut(&id)?.unblocking.unsealed = writes.into();
-        }
+        writes.take(MAX_LISTED).collect()
     }
 }

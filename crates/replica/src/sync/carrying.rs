@@ -12,13 +12,11 @@ use crate::context::Context;
 use crate::districts::Districts;
 use crate::hub::Waiting;
 use crate::link::Links;
-use crate::link::fault::Fault;
 use crate::link::message::{Bond, Message, SyncMessage};
-use crate::log::Handed;
 use crate::log::indexed::IndexedLog;
 use crate::storage::eviction::Room;
 use crate::sync::Exchanges;
-use crate::{LinkId, Millis, Replica};
+use crate::{LinkId, Millis};
 
 /// The peer's summaries may bring what the writes wait for, so they go first, but for no longer than this.
 const SUMMARIES_FIRST: Millis = Millis::seconds(10);
@@ -80,20 +78,5 @@ pub(super) fn answer_unplaced(
     writes.retain(|&write| !log.heads().has(write) && !waiting.has_unplaced(write));
     if !writes.is_empty() && room != Room::Full {
         links.send(cx, id, SyncMessage::WillCarry(writes));
-    }
-}
-
-impl Replica {
-    pub(super) fn take_carried(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
-        let write = handed.write.update.id;
-        if !self.waiting.has_unplaced(write) {
-            self.take_waiting(from, handed)?;
-            // A write that a vehicle's own crew made has no copies in another camp.
-            let is_from_writer = self.links.peer(from).is_some_and(|peer| peer.device == write.writer.device);
-            if !is_from_writer || self.me.role.is_vehicle() {
-                self.waiting.note_carried(write);
-            }
-        }
-        Ok(())
     }
 }

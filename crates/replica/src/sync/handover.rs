@@ -1,4 +1,5 @@
-//! Handing data over from a device whose disk takes no writes.
+//! Handing data over outside the usual flow of segments: writes whose segments are blocked (see `blocked`), and all
+//! the data of a device whose disk takes no writes.
 //!
 //! Such a device can pledge nothing and take nothing in, so it is no member, hub or carrier. But it may have the only
 //! copy of a write. So it dials every hub and vehicle that it hears, and gives each what that one lacks, in the pieces
@@ -24,17 +25,19 @@ use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::custody::Standing;
+use crate::custody::copies::Copying;
 use crate::custody::holdings::BodyRange;
 use crate::hub::Waiting;
 use crate::link::fault::Fault;
-use crate::link::message::{Bond, Message};
-use crate::log::{Handed, Offset};
+use crate::link::message::{Bond, Message, SyncMessage};
+use crate::log::{Handed, Offset, write_proofs};
 use crate::member::Outbox;
 use crate::repair::View;
 use crate::sync::drives;
 use crate::sync::drives::Freight;
+use crate::sync::placed::false_positions;
 use crate::timers::Timer;
-use crate::version::{Span, VersionVector};
+use crate::version::{Position, Span, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 const MAX_OFFERED: usize = 256;
@@ -256,6 +259,70 @@ impl Replica {
                 let is_logged = self.log.heads().has(id) && (!has_body || self.body_store.has_body(&*self.cx.disk, id));
                 !is_logged && !self.waiting.has_unplaced(id)
             }
+        }
+    }
+
+    /// The peer has been sent all of the log that it can take.
+    pub(super) fn list_blocked(&mut self, id: LinkId) {
+        if !self.summary_copies.is_empty()
+            && self.links.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
+            && let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.is_drained())
+            && exchange.unblocking.take_summaries_due()
+        {
+            self.send_packed(id, SyncMessage::SummaryCopies(self.summary_copies.ids()));
+            if let Some(hub) = self.links.upstream {
+                self.send(hub, Copying::WhoIsAbsent(self.summary_copies.writers()));
+            }
+        }
+        let is_due = self.me.role < Role::Truck
+            && self.log_reset.is_blocked(self.cx.now)
+            && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id);
+        if !is_due || self.exchanges[&id].scope.is_foreign() || self.exchanges[&id].unblocking.has_listed() {
+            return;
+        }
+        let Some(sent) = self.exchanges[&id].feeding.as_ref().map(|feeding| feeding.sent().clone()) else { return };
+        self.seal(&self.log.vector().beyond(&sent));
+        self.sheltered.find(&self.gossip, &self.membership, &self.log);
+        let listed = self.sealed_writes().blocked(&sent);
+        if !listed.is_empty() {
+            self.send(id, SyncMessage::Blocked(listed.keys().copied().collect()));
+        }
+        self.exchanges.entry(id).and_modify(|exchange| exchange.unblocking.note_listed(listed));
+    }
+
+    pub(super) fn next_blocked(&mut self, id: LinkId) -> Option<Handed> {
+        let (disk, is_last_chance) = (&*self.cx.disk, self.log_reset.is_long_blocked(self.cx.now));
+        self.exchanges.get_mut(&id)?.unblocking.next(is_last_chance, |offset| {
+            let segment = write_proofs::segment_at(disk, offset)?;
+            Some(self.pasts.unseal(disk, &self.membership, &self.body_store, &self.orphans, segment))
+        })
+    }
+
+    pub(super) fn take_placed(&mut self, link: LinkId, write: UpdateId, position: Position) -> Result<(), Fault> {
+        // Within a camp only the hub gives positions, and it has its own message for that.
+        if self.exchanges[&link].bond == Bond::Camp {
+            return Err(Fault::OutOfTurn);
+        }
+        let is_unmade = position.stream == self.stream && !self.log.vector().has(position.into());
+        if is_unmade || !false_positions(&*self.cx.disk, &self.log, [(write, position)].into_iter()).is_empty() {
+            return Err(Fault::Forged);
+        }
+        self.note_placed_afar(write, position);
+        self.transit.note_placed(&mut *self.cx.disk, write, position, self.cx.now);
+        if let Some(device) = self.links.peer(link).map(|peer| peer.device) {
+            self.hub.relay.note_held(link, device, write, true);
+            self.hub.relay.review_soon(&mut self.cx);
+        }
+        self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, link);
+        Ok(())
+    }
+
+    /// A contact has ended, or a member has had its hub for another while.
+    pub(crate) fn sound_blockage(&mut self, id: LinkId) {
+        if let Some(exchange) = self.exchanges.get(&id)
+            && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id)
+        {
+            self.log_reset.sound(self.cx.now, &self.log, &self.orphans, exchange);
         }
     }
 }

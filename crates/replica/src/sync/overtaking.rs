@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Update};
 
-use crate::hub::intake;
-use crate::link::fault::Fault;
+use super::SealedWrites;
+use crate::LinkId;
+use crate::link::Peer;
 use crate::link::message::{Bond, Message, SyncMessage};
 use crate::log::{Handed, Log, Offset, write_proofs};
-use crate::sync::Exchanges;
+use crate::sync::{Exchange, Exchanges};
 use crate::version::VersionVector;
-use crate::{LinkId, Replica};
 
 /// About a quarter of a pass. One device that has more summaries than this waiting for a peer is flooding it.
 const FLOOD_BYTES: u64 = 2 << 20;
@@ -30,31 +30,30 @@ impl Exchanges {
     }
 }
 
-impl Replica {
+impl SealedWrites<'_> {
     /// The writes that should go ahead of the segments, to a peer that has `theirs`.
-    pub(super) fn find_overtakers(&self, id: LinkId, theirs: &VersionVector) -> VecDeque<Handed> {
-        let is_due = |at, span| !theirs.has(span) && self.exchanges[&id].scope.includes(self.log.cuts(), at, span);
+    pub(super) fn find_overtakers(
+        &self,
+        peer: Option<&Peer>,
+        exchange: &Exchange,
+        theirs: &VersionVector,
+    ) -> VecDeque<Handed> {
+        let is_due = |at, span| !theirs.has(span) && exchange.scope.includes(self.log.cuts(), at, span);
         let lacked = || self.log.items_from(0).filter(|&(at, item)| item.sealed && is_due(at, item.span));
-        let positions = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
-        if !positions || lacked().map(|(_, item)| u64::from(item.bytes)).sum::<u64>() <= FLOOD_BYTES {
+        let can_place = peer.is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
+        if !can_place || lacked().map(|(_, item)| u64::from(item.bytes)).sum::<u64>() <= FLOOD_BYTES {
             return VecDeque::new();
         }
         let (mut shares, mut flooders, mut behind) = (BTreeMap::<DeviceId, u64>::new(), BTreeSet::new(), Vec::new());
         for (offset, item) in lacked() {
-            let writers = Log::writers_at(&*self.cx.disk, offset);
+            let writers = Log::writers_at(self.disk, offset);
             for &device in &writers {
                 let share = shares.entry(device).or_default();
                 *share += u64::from(item.bytes) / writers.len() as u64;
                 flooders.extend((*share > FLOOD_BYTES).then_some(device));
             }
             let is_held_up = !flooders.is_empty() && !writers.is_subset(&flooders);
-            let can_unseal = || self.pasts.within(item.span).next().is_some();
-            behind.extend(
-                (is_held_up
-                    && can_unseal()
-                    && !write_proofs::has_got_out(&self.sheltered, &self.gossip, &self.membership, item.span))
-                .then_some(offset),
-            );
+            behind.extend((is_held_up && self.should_hand_over(item.span)).then_some(offset));
         }
         self.first_writes(&behind, &flooders)
     }
@@ -62,15 +61,13 @@ impl Replica {
     /// Each device's first few writes in these segments. Its later ones could not be placed without them.
     fn first_writes(&self, segments: &[Offset], flooders: &BTreeSet<DeviceId>) -> VecDeque<Handed> {
         let (mut writes, mut bytes, mut shares) = (VecDeque::new(), 0, BTreeMap::<DeviceId, u64>::new());
-        for segment in segments
-            .iter()
-            .take(MAX_SEGMENTS_OPENED)
-            .filter_map(|&offset| write_proofs::segment_at(&*self.cx.disk, offset))
+        for segment in
+            segments.iter().take(MAX_SEGMENTS_OPENED).filter_map(|&offset| write_proofs::segment_at(self.disk, offset))
         {
             let is_wanted = |update: &Update| !flooders.contains(&update.id.writer.device);
             for handed in self
                 .pasts
-                .unseal_only(&*self.cx.disk, &self.membership, &self.body_store, &self.orphans, segment, is_wanted)
+                .unseal_only(self.disk, self.membership, self.body_store, self.orphans, segment, is_wanted)
                 .filter(|handed| !handed.write.lacks_its_body())
             {
                 let share = shares.entry(handed.write.update.id.writer.device).or_default();
@@ -85,14 +82,6 @@ impl Replica {
             }
         }
         writes
-    }
-
-    /// One that cannot be placed yet is not kept, since it will come in its segment after all that it depends on.
-    pub(super) fn take_overtaker(&mut self, from: LinkId, handed: Handed) -> Result<(), Fault> {
-        if self.log.heads().has(handed.write.update.id) || !intake::can_place_now(&self.duty, &self.log, &handed) {
-            return Ok(());
-        }
-        self.take_waiting(from, handed)
     }
 }
 

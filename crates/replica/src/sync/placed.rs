@@ -9,11 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_disk::Disk;
 use floodline_record::UpdateId;
 
-use crate::link::fault::Fault;
-use crate::link::message::Bond;
 use crate::log::indexed::IndexedLog;
 use crate::version::{Position, Span};
-use crate::{LinkId, Replica};
 
 /// Somebody's word that this write has this position.
 type Claim = (UpdateId, Position);
@@ -39,27 +36,6 @@ pub(crate) fn false_positions(
     false_positions
 }
 
-impl Replica {
-    pub(super) fn take_placed(&mut self, link: LinkId, write: UpdateId, position: Position) -> Result<(), Fault> {
-        // Within a camp only the hub gives positions, and it has its own message for that.
-        if self.exchanges[&link].bond == Bond::Camp {
-            return Err(Fault::OutOfTurn);
-        }
-        let is_unmade = position.stream == self.stream && !self.log.vector().has(position.into());
-        if is_unmade || !false_positions(&*self.cx.disk, &self.log, [(write, position)].into_iter()).is_empty() {
-            return Err(Fault::Forged);
-        }
-        self.note_placed_afar(write, position);
-        self.transit.note_placed(&mut *self.cx.disk, write, position, self.cx.now);
-        if let Some(device) = self.links.peer(link).map(|peer| peer.device) {
-            self.hub.relay.note_held(link, device, write, true);
-            self.hub.relay.review_soon(&mut self.cx);
-        }
-        self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, link);
-        Ok(())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use floodline_api::{Reply, Request, Stage};
@@ -68,7 +44,9 @@ mod tests {
 
     use super::*;
     use crate::Millis;
+    use crate::Replica;
     use crate::custody::Receipt;
+    use crate::link::fault::Fault;
     use crate::link::message::{Evidence, ToMember};
     use crate::testbed::Testbed;
 

@@ -7,14 +7,16 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 
 use crate::camp::sealing::LEAN_SEAL;
+use crate::custody::COPIES;
 use crate::editions::Scope;
 use crate::hub::Hub;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, DeltaTerms, Follow, Load, Message, SyncMessage};
 use crate::log::indexed::IndexedLog;
 use crate::log::write_proofs::Need;
-use crate::log::{Base, Deltas, Entry, Offset, Segment, forks, header_for};
+use crate::log::{Base, Deltas, Entry, Offset, Segment, forks, header_for, write_proofs};
 use crate::storage::eviction::Use;
+use crate::storage::rows::encode;
 use crate::storage::{log_holes, log_reset};
 use crate::sync::transit::Transit;
 use crate::sync::{Exchange, Exchanges};
@@ -388,7 +390,11 @@ impl Replica {
             }
         }
         let is_first = self.exchanges[&id].feeding.is_none();
-        let overtakers = if is_first { self.find_overtakers(id, &sent) } else { Default::default() };
+        let overtakers = if is_first {
+            self.sealed_writes().find_overtakers(self.links.peer(id), &self.exchanges[&id], &sent)
+        } else {
+            Default::default()
+        };
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.overtakers = overtakers;
             // A lean peer is full and may refuse the news, and with it all that follows.
@@ -603,6 +609,43 @@ impl Replica {
             });
             let growth = self.log.skip_to(&mut *self.cx.disk, base);
             self.log_grew(growth);
+        }
+        Ok(())
+    }
+
+    /// Whether a peer that is sent these positions should have their pasts too, and how soon. The first to take a segment out
+    /// of a camp may be left with the only copy. Damage to its own disk could then block it.
+    pub(crate) fn needs_pasts(&self, peer: LinkId, span: Span) -> Option<Need> {
+        let keepers = self.hub.keepers.iter().filter_map(|keeper| self.exchanges.get(keeper));
+        let is_first = self.duty.is_sequencing() && !self.hub.exported.has(span);
+        let is_scarce = is_first && keepers.filter(|keeper| keeper.confirmed.has(span)).count() < COPIES - 1;
+        let need = if self.me.role.is_vehicle() && span.stream.0.device != self.me.device {
+            // The camps that a vehicle takes it to may be left with the only copies in their turn.
+            let is_next = is_scarce || self.links.peer(peer).is_some_and(|peer| !peer.role.is_vehicle());
+            (is_next && !self.pasts.is_spare(span)).then_some(Need::AfterBodies)
+        } else if self.links.is_on_foot(self.me.role, peer) || is_scarce {
+            Some(Need::AfterSegments)
+        } else {
+            (is_first && self.membership.camp_of(span.stream.0.device) == self.me.camp).then_some(Need::AfterBodies)
+        };
+        need.filter(|_| {
+            !self.exchanges.is_thin(peer)
+                && !write_proofs::has_got_out(&self.sheltered, &self.gossip, &self.membership, span)
+        })
+    }
+
+    /// They follow a segment.
+    pub(super) fn take_pasts(
+        &mut self,
+        from: LinkId,
+        span: Span,
+        row: &write_proofs::Row,
+        need: Need,
+    ) -> Result<(), Fault> {
+        write_proofs::check_row(span, row)?;
+        if self.log.retains(span) && self.fits(Use::Pasts, encode(row).len() as u64) {
+            let is_from_its_camp = self.links.peer(from).is_some_and(|peer| !peer.role.is_vehicle());
+            self.pasts.receive(&mut *self.cx.disk, span, row, need == Need::AfterBodies && is_from_its_camp);
         }
         Ok(())
     }

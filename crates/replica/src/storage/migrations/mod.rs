@@ -24,6 +24,7 @@ mod unmarked_stand_ins;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Claims;
 
+pub(crate) use self::unmarked_stand_ins::LateMarker;
 pub(crate) use self::unmarked_stand_ins::check_not_written_again;
 use crate::storage::rows::Rows;
 

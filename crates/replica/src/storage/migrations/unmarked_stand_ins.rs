@@ -10,11 +10,9 @@ use floodline_fleet::{Claims, Role};
 use floodline_record::{RecordId, Update, UpdateId, late_marker};
 use serde::{Deserialize, Serialize};
 
-use crate::Replica;
-use crate::hub::Waiting;
-use crate::link::message::Answer;
+use crate::hub::{StandIns, Waiting};
 use crate::log::{Handed, Log};
-use crate::member::Settled;
+use crate::member::{LocalView, Settled};
 use crate::storage::rows::Rows;
 
 /// In `Table::Retries`, which outlives a repair, followed by the original's id. It has an `Unmarked`.
@@ -97,31 +95,37 @@ pub(crate) fn check_not_written_again(disk: &dyn Disk, original: UpdateId) -> Re
     }
 }
 
-impl Replica {
-    /// Writes the late markers that are due. They are signed writes, so this cannot be a step.
-    pub(crate) fn mark_old_stand_ins(&mut self) {
-        let mut rows = Vec::new();
-        self.cx
-            .disk
-            .each(Table::Retries, UNMARKED, |key, it: Unmarked| rows.extend(UpdateId::from_key(key).zip(Some(it))));
-        for (original, unmarked) in rows {
-            let disk = &*self.cx.disk;
-            let has_survived =
-                |id| self.local().heads().has(id) || self.outbox.get(id).is_some() || Settled::has(disk, id);
-            let is_marked = unmarked.marker.is_some_and(has_survived) || self.stand_ins.get(original).is_some();
-            // If later damage has taken the stand-in, a shelter's ruling is needed after all.
-            let is_due = !is_marked && has_survived(unmarked.stand_in) && !self.local().heads().has(original);
-            let Some(handed) = self.outbox.handed(disk, original).filter(|_| is_due) else { continue };
-            let edit = Edit { set: [late_marker(&handed.write.update, unmarked.stand_in)].into(), ..Edit::default() };
-            match self.edit(unmarked.record, edit, &Answer::Nothing) {
-                Ok(written) => {
-                    self.stand_ins.note(&mut *self.cx.disk, original, unmarked.stand_in);
-                    let marked = Unmarked { marker: Some(written.update), ..unmarked };
-                    self.cx.disk.save(Table::Retries, &key(UNMARKED, original), &marked);
-                }
-                // The next start tries again.
-                Err(refusal) => tracing::warn!(write = %original, %refusal, "could not mark it as written again"),
-            }
-        }
+/// A marker that is still to be written. It is a signed write, so it cannot be a step of the migration.
+pub(crate) struct LateMarker {
+    original: UpdateId,
+    unmarked: Unmarked,
+}
+
+impl LateMarker {
+    pub fn all(disk: &dyn Disk) -> Vec<Self> {
+        let mut all = Vec::new();
+        disk.each(Table::Retries, UNMARKED, |key, unmarked| {
+            all.extend(UpdateId::from_key(key).map(|original| Self { original, unmarked }))
+        });
+        all
+    }
+
+    /// The edit that writes it, if it is due.
+    pub fn edit(&self, local: LocalView, stand_ins: &StandIns) -> Option<(RecordId, Edit)> {
+        let (original, unmarked) = (self.original, &self.unmarked);
+        let has_survived = |id| local.heads().has(id) || local.outbox.get(id).is_some() || Settled::has(local.disk, id);
+        let is_marked = unmarked.marker.is_some_and(has_survived) || stand_ins.get(original).is_some();
+        // If later damage has taken the stand-in, a shelter's ruling is needed after all.
+        let is_due = !is_marked && has_survived(unmarked.stand_in) && !local.heads().has(original);
+        let handed = local.outbox.handed(local.disk, original).filter(|_| is_due)?;
+        Some((
+            unmarked.record,
+            Edit { set: [late_marker(&handed.write.update, unmarked.stand_in)].into(), ..Edit::default() },
+        ))
+    }
+
+    pub fn note_written(self, disk: &mut dyn Disk, stand_ins: &mut StandIns, marker: UpdateId) {
+        stand_ins.note(disk, self.original, self.unmarked.stand_in);
+        disk.save(Table::Retries, &key(UNMARKED, self.original), &Unmarked { marker: Some(marker), ..self.unmarked });
     }
 }
