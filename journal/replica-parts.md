@@ -34,3 +34,8 @@ The digests of 80 hostile worlds were the same before and after.
 ## The desk
 
 Every part of the desk took the whole `Desk`, which holds every part, so nearly all its modules formed one cycle. Each part is now handed only its own state. What remains is mostly between a folder's root and its own files. The largest such group is the importer's, of about ten.
+
+## Why there is no `config.rs`
+
+The plan was to gather every duration and bound in one file. We counted 288, and nearly all are private to the one file that uses them. One file of about 900 lines would make them all public to the crate, and part each from the code that gives it meaning.
+So each stays a named constant that is defined once, at the top of its part, and we wrote the reason for 37 that had none. `git grep -B1 'const .*: Millis' crates/replica` lists the durations with their reasons.

@@ -97,6 +97,7 @@ const CLOCK: &[u8] = b"clock";
 const SAVE_CLOCK_EVERY: Millis = Millis::minutes(15);
 /// The most running time that the last run can have forgotten. There is no row if that is `SAVE_CLOCK_EVERY`.
 const UNCOUNTED: &[u8] = b"uncounted";
+/// The reviews that no event sets off cost time in proportion to what is held, so they are rare.
 const TIDY_EVERY: Millis = Millis::minutes(30);
 /// The most timers in one poll. The rest stay due, so that no chain of them can keep the host waiting.
 const MAX_RINGS: usize = 4096;

@@ -26,6 +26,7 @@ use crate::views::body_reader;
 use crate::{LinkId, Millis, Replica};
 
 const REPORT: &str = "report";
+/// A peer's report is refused if it inflates to more. An honest one is cut at half of this.
 const MAX_REPORT_BYTES: usize = 2 << 20;
 /// Names that are less alike, other than a best match, get this much of a report.
 /// Their rosters could push the likely ones off a small disk.

@@ -18,6 +18,7 @@ use crate::storage::rows::{Rows, decode, encode};
 use crate::version::{Position, Span, Stream};
 
 const SETBACKS: &[u8] = b"setbacks";
+/// A camp is normally passed several times in this, so a bundle waits no longer for a particular carrier.
 const CARRIER_COMES_WITHIN: Millis = Millis::hours(48);
 
 /// A reader that is further behind than this weighs every bundle again, which then costs little more than the changes would.

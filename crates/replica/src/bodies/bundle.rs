@@ -15,6 +15,7 @@ use crate::version::Span;
 
 /// A bundle is closed at this size before compression. More compresses better, but is slower to read one body from.
 const FULL_BYTES: usize = 128 << 10;
+/// No honest bundle inflates to more, even with the largest writes in it.
 const MAX_BYTES: usize = 2 * FULL_BYTES + 4 * MAX_WRITE_BYTES;
 const REMAINS: &str = "remains";
 

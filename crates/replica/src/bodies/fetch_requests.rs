@@ -19,6 +19,7 @@ use crate::timers::Timer;
 const KEY: &[u8] = b"wishes";
 /// A body may be gone for good, with a writer lost before custody, so nothing is asked for for ever.
 pub(crate) const GIVE_UP_AFTER: Millis = Millis::hours(14 * 24);
+/// These bound the one notice in which a device's requests spread to every carrier.
 const MAX_FETCH_REQUESTS: usize = 1024;
 const MAX_INQUIRIES: usize = 16;
 /// With this many out, the rest are kept for what somebody is waiting for.

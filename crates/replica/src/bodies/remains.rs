@@ -28,7 +28,9 @@ const LIGHT_BYTES_A_POSITION: u64 = 24;
 /// for some of that to be replaced. A few passes' worth is not worth waiting for.
 const FREE_BYTES: u64 = 32 << 20;
 const REST_AN_HOUR_FOR_BYTES: u64 = 8 << 20;
+/// Bundles come in bursts, and are reviewed together.
 const REVIEW_DELAY: Millis = Millis::seconds(2);
+/// However busy the fleet is, remains are made after this long, so that records do become whole.
 const LONGEST_REST: Millis = Millis::hours(72);
 
 /// Whether a bundle of that size is a light one of edits.

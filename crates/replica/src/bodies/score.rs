@@ -15,6 +15,7 @@ const ENCOUNTER: f32 = 0.5;
 const TYPICAL_GAP: Millis = Millis::hours(2);
 /// How much a carrier's score counts for a device that can only hand things to it.
 const TRANSITIVE: f32 = 0.5;
+/// A score outlasts several rounds of a vehicle, and fades within days of a change of route.
 const HALF_LIFE: Millis = Millis::hours(36);
 const FORGOTTEN: f32 = 0.01;
 

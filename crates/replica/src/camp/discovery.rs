@@ -20,6 +20,7 @@ use crate::membership::Membership;
 use crate::timers::Timer;
 use crate::{Action, Address, Heard, HubTag, LinkId, Millis};
 
+/// Bounds the work and memory that a crowd of beacons can cause.
 const MAX_HEARD: usize = 256;
 /// An address that has failed this often in a row is doubted.
 const MAX_FAILURES: u32 = 4;

@@ -29,6 +29,7 @@ use crate::membership::Membership;
 use crate::timers::Timer;
 use crate::{Action, Address, HubTag, Millis};
 
+/// A relayed beacon goes no further, so that a loop of relays dies out.
 const MAX_HOPS: u8 = 16;
 /// A neighbour that can hear the hub is left to dial it for this long, and for a random part of the second span.
 const FIRST_CALL: (Millis, Millis) = (Millis(500), Millis(1000));

@@ -9,6 +9,7 @@ use floodline_record::{Body, Record, RecordId, UpdateId};
 
 /// A record with fewer bytes of bodies comes whole in one answer.
 const LONG_BYTES: usize = 128 << 10;
+/// These bound the memory of half-finished reads. The oldest is dropped first.
 const MAX_BYTES: usize = 16 << 20;
 const MAX_RECORDS: usize = 8;
 

@@ -65,7 +65,9 @@ pub(crate) const PATIENCE: Millis = Millis::seconds(3);
 const FIRST_WORD: Millis = Millis(1200);
 /// The number of a query that no client is waiting on. Tickets count from 1.
 pub(crate) const NO_REQUEST: u64 = 0;
+/// Further requests are refused as busy, so that clients cannot use up the memory.
 const MAX_PENDING: usize = 1024;
+/// Far more than any name needs. The cost of a search grows with its length.
 const MAX_NAME_BYTES: usize = 1024;
 
 #[derive(Default)]

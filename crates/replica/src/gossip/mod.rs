@@ -27,6 +27,7 @@ use crate::{LinkId, Millis, Replica};
 
 /// Receipts come in bursts, and are looked at together.
 const EVIDENCE_DELAY: Millis = Millis::seconds(5);
+/// A device with no room on its disk still takes notices up to this size in all, so that it can learn what to evict.
 const MAX_UNSAVED_BYTES: usize = 2 << 20;
 
 /// Shelters that were enrolled after the founders, as far as they bring the number of sites up to three. A founder

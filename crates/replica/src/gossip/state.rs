@@ -30,6 +30,7 @@ const FORGOTTEN_OF: &[u8] = b"forgotten:";
 const FORGOTTEN_ONE: &[u8] = b"forgotten ";
 /// The start of both kinds of key.
 const FORGOTTEN: &[u8] = b"forgotten";
+/// Every device stores each notice, so no author may make one larger.
 pub(crate) const MAX_NOTICE_BYTES: usize = 512 << 10;
 
 /// In the order in which they are passed on.

@@ -29,6 +29,7 @@ use crate::{LinkId, Millis, Replica};
 
 /// A new hub hears from its keepers before it concludes that nobody holds a write.
 pub(super) const ROUNDUP_DELAY: Millis = Millis::seconds(10);
+/// Bounds a hub's memory. Writes that are only saved may use twice this, since they are the ones at risk.
 const MAX_AWAITED: usize = 1 << 18;
 /// The most streams for which receipts are kept though the hub's log has nothing of them, and nobody awaits them.
 pub(super) const MAX_RECEIPTS: usize = 1 << 12;

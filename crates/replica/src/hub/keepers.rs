@@ -24,6 +24,7 @@ const MAX_WALKERS: usize = 4;
 const HEALTH_CHECK_AFTER: Millis = Millis::seconds(15);
 /// A keeper that has stalled or dropped its link is the last choice for this long.
 const DOUBT: Millis = Millis::minutes(10);
+/// A presence check costs a message to each member, so it is made at most this often.
 const CHECK_PRESENCE_EVERY: Millis = Millis::seconds(30);
 
 #[derive(Default)]

@@ -25,6 +25,7 @@ use crate::version::{Span, Stream, VersionVector};
 use crate::{LinkId, Millis};
 
 const KEY: &[u8] = b"forsaken";
+/// Time for a vehicle to bring positions that seem lost, before they are given up.
 const GRACE: Millis = Millis::hours(24);
 /// With fewer than three witnesses, one or two absences are enough, so they prove less.
 const LONG_GRACE: Millis = Millis::hours(7 * 24);

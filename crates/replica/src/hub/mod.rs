@@ -58,6 +58,7 @@ use crate::{LinkId, Millis, Replica};
 /// How long a hub waits for devices that already have a log, before it appoints others.
 const APPOINT_DELAY: Millis = Millis::seconds(2);
 
+/// A member that makes its hub queue more than this loses its link.
 const MAX_HELD_BACK: usize = 4096;
 
 #[derive(Default)]

@@ -30,6 +30,7 @@ const MAX_GATHERED_FOR_ALL: usize = 640 << 10;
 const IDLE_REFRESH: Millis = Millis::hours(6);
 /// A cache that is ahead of the log waits this long for keepers to bring the rest.
 const AFRESH_AFTER: Millis = Millis::minutes(2);
+/// Bounds the memory for the records that all members' caches follow.
 pub(super) const MAX_WATCHED: usize = 1 << 20;
 /// The leases that a shelter, or a smaller hub, feeds before it holds members to even shares. They take its memory, and
 /// all of them are named over the camp's radio when the hub changes.

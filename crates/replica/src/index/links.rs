@@ -24,6 +24,7 @@ const MARKED: &[u8] = b"m";
 /// mark found no room.
 const INDEXED: &[u8] = b"i";
 
+/// Marks are kept in memory and sent to phones, so each entry's names are bounded.
 const MAX_NAMES: usize = 16;
 const MAX_NAME_CHARS: usize = 256;
 /// A handheld keeps at most this much about marks, on its disk and in memory.

@@ -36,6 +36,7 @@ use crate::storage::rows::encode;
 const MAX_BACKLOG: (usize, usize) = (100_000, 1_000);
 /// A record is sent with what it is about, and so on, this far back. A handheld that is alone shows no longer trail.
 pub(crate) const MAX_ABOUT_DEPTH: usize = 64;
+/// A hit in a larger record, such as a long roster, comes with only its headline.
 const MAX_UNABRIDGED_FIELDS: usize = 24;
 /// A roster with more fields than this, besides its guests, shows only its headline fields with each of them.
 const MAX_HEADLINE_FIELDS: usize = 256;

@@ -22,6 +22,7 @@ use crate::timers::Timer;
 use crate::version::VersionVector;
 use crate::{LinkId, Replica};
 
+/// One peer cannot use up the links. Its oldest is dropped, since that is the likeliest to be dead.
 const MAX_LINKS_PER_PEER: usize = 3;
 
 /// What was the same on both sides when the link was opened, and so need not be sent.

@@ -47,14 +47,17 @@ pub(crate) const LOCAL: LinkId = LinkId(0);
 /// The host connects a thin link, so the end that speaks first has no beacon's address for it.
 pub(crate) const THIN_DIAL: (Address, Bond) = (Address(u64::MAX - 1), Bond::Thin);
 
+/// Well above the largest camp. Beyond it, links that have not proved who they are get dropped.
 const MAX_LINKS: usize = 1024;
 /// Links that have not yet proved who they are. The oldest makes way for a newer one.
 const MAX_UNPROVEN: usize = 300;
+/// A link that has not finished its handshake by then is dropped, so that a silent caller holds nothing.
 const GREETING_TIME: Millis = Millis::seconds(20);
 /// A peer that has proved who it is, and been asked for its log, has longer: a whole pass, however slow the link.
 const HELLO_WITH_BULK_TIME: Millis = Millis::seconds(40);
 /// The most that may be queued for a peer that is not reading.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
+/// As many as `status` lists.
 const MAX_RECENT_CONTACTS: usize = 16;
 
 pub(crate) struct Link {

@@ -21,6 +21,7 @@ use crate::{Action, Address, LinkId, Replica};
 /// Half a second of the radio. More would only queue at the repeater, ahead of whatever is more urgent.
 const WINDOW_BYTES: u64 = 128 << 10;
 const ACKNOWLEDGE_EVERY: u64 = 16 << 10;
+/// Bounds the links that go through one relay, each of which has buffers.
 const MAX_PIPES: usize = 256;
 /// The most that a repeater holds for all its pipes: the longest message, and some windows.
 const MAX_BUFFERED_BYTES: usize = MAX_QUEUED_BYTES + (4 << 20);

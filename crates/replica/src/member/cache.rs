@@ -21,6 +21,7 @@ use crate::version::{HighWaterMarks, Stream, VersionVector};
 pub(super) const CUT: &[u8] = b"pocket";
 /// The list of names is thrown away once it has doubled, and grown by this many, since most may be stale.
 const MAX_STALE_NAMES: usize = 1024;
+/// The journal spares the flash, but takes room until it is folded into the records at this size.
 const MAX_JOURNAL_BYTES: u64 = 48 << 10;
 
 /// How much of a record's past the cache's copy has.

@@ -24,6 +24,7 @@ const KEY: &[u8] = b"loan ";
 pub(crate) const FIRM_LEASES: usize = 256;
 const FIRM: Allowance = Allowance { count: FIRM_LEASES, share: 64 };
 const USUAL: Allowance = Allowance { count: 8192, share: 16 };
+/// A record that was shown this recently may stay beyond the allowance, since its reader may be about to edit it.
 const JUST_SHOWN: Millis = Millis::seconds(30);
 /// This long after it was last shown, a lease is no longer shown by itself. It is kept in case a write comes to rest on it.
 const TERM: Millis = Millis::hours(24);

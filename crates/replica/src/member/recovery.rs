@@ -31,6 +31,7 @@ pub(crate) const BODIES_A_REQUEST: usize = 16;
 const RECORDS_A_STEP: usize = 256;
 /// A round stops once the hub has had to send for this many bodies, so that other people's wishes are not crowded out.
 const MAX_SENT_FOR: usize = 256;
+/// Missing bodies come by vehicle, so asking more often would gain little.
 const ROUND_EVERY: Millis = Millis::minutes(30);
 /// While a client is waiting.
 const HURRIED_ROUND_EVERY: Millis = Millis::seconds(2);

@@ -25,6 +25,7 @@ use crate::timers::Timer;
 use crate::version::Span;
 use crate::{LinkId, Millis, Replica};
 
+/// Bounds one message of offers, and so what a peer can make this device look up at once.
 const MAX_OFFERS: usize = 256;
 /// What may go ahead of summaries: in any contact, and once bodies have waited several contacts for them.
 const EARLY_BYTES: u64 = 96 << 10;

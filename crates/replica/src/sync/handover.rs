@@ -40,6 +40,7 @@ use crate::timers::Timer;
 use crate::version::{Position, Span, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
+/// Bounds what a peer can make this device look up at once.
 const MAX_OFFERED: usize = 256;
 /// About this much is sent between one offer and the next.
 const ROUND_BYTES: usize = 128 << 10;

@@ -21,6 +21,7 @@ const FLOOD_BYTES: u64 = 2 << 20;
 /// The most that overtakes in one contact, in all and for one device. It crosses again later, in its segment.
 const MAX_BYTES: u64 = 512 << 10;
 const MAX_BYTES_A_DEVICE: u64 = 96 << 10;
+/// Each must be decoded at the start of a contact, when time is short.
 const MAX_SEGMENTS_OPENED: usize = 64;
 
 impl Exchanges {

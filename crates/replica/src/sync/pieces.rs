@@ -13,7 +13,9 @@ use crate::sync::transit::Elsewhere;
 use crate::version::Span;
 use crate::{LinkId, Replica};
 
+/// A load is gathered in memory, so a peer may announce none that is larger.
 const MAX_LOAD_BYTES: u32 = 4 << 20;
+/// These bound what is kept of transfers that were cut, for another carrier to finish.
 const MAX_PARTIALS: usize = 6;
 const MAX_PARTIAL_BYTES: usize = 1 << 20;
 /// Half a frame, so that a piece seldom straddles two.
