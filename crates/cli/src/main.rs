@@ -172,7 +172,8 @@ mod tests {
 
     #[test]
     fn every_command_that_the_guide_and_the_help_give_is_understood() {
-        let lines = include_str!("../../../docs/deploy.md").lines().chain(FIRST_STEPS.lines().map(str::trim));
+        let guide = concat!(include_str!("../../../docs/deploy.md"), include_str!("../../../docs/troubleshooting.md"));
+        let lines = guide.lines().chain(FIRST_STEPS.lines().map(str::trim));
         let commands: Vec<_> = lines.filter(|line| line.starts_with("floodline ")).collect();
         assert!(commands.len() > 20);
         for command in commands {
