@@ -1,0 +1,56 @@
+"""Checks the promises on real processes in three districts. It shares no code with the lab or its checker.
+
+    python3 tools/promise-check SCENE FLOODLINE FOLDER SEED    records a run of 5 to 10 minutes, and checks it
+    python3 tools/promise-check judge FOLDER                   checks a recorded run again, and lists every violation
+    python3 tools/promise-check doctor FOLDER                  falsifies a recorded run, and expects each lie to be caught
+    python3 tools/promise-check upgrade OLD NEW FOLDER SEED    interrupts the migration of an older program's folders
+
+The scenes are publisher, uplink, destroyed, stranded, flood, days, phones, attrition, small and volunteers. A seed fixes
+the choices, but not the timing. It needs Linux, root, loop devices, a C compiler, iproute2 and e2fsprogs.
+All traffic stays in private network namespaces.
+"""
+
+import os
+import sys
+from pathlib import Path
+
+from doctor import doctor
+from history import History
+from judge import judge
+from scenes import SCENES, Scene
+from upgrade import Upgrade
+from world import World
+
+
+def enter_namespaces() -> None:
+    """Runs this program again as the first process of new namespaces, so that nothing outlives it."""
+    if "PROMISE_CHECK_INSIDE" not in os.environ:
+        os.environ["PROMISE_CHECK_INSIDE"] = "1"
+        unshare = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
+        os.execvp("unshare", [*unshare, sys.executable, "-B", *sys.argv])
+
+
+def report(folder: Path, examples: int) -> bool:
+    verdict = judge(History.load(folder))
+    print(verdict.report(examples))
+    return not verdict.violations
+
+
+def main() -> bool:
+    match sys.argv[1:]:
+        case [scene, program, folder, seed] if scene in SCENES:
+            enter_namespaces()
+            Scene(World(Path(program).resolve(), Path(folder).resolve(), int(seed))).play(scene)
+            return report(Path(folder), examples=3)
+        case ["judge", folder]:
+            return report(Path(folder), examples=sys.maxsize)
+        case ["doctor", folder]:
+            return doctor(Path(folder))
+        case ["upgrade", old, new, folder, seed]:
+            enter_namespaces()
+            return Upgrade(Path(old).resolve(), Path(new).resolve(), Path(folder).resolve(), int(seed)).run()
+        case _:
+            sys.exit(__doc__)
+
+
+sys.exit(0 if main() else 1)
