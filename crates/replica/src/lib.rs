@@ -432,13 +432,17 @@ impl Replica {
     }
 
     pub fn receive(&mut self, link: LinkId, bytes: &[u8]) {
-        self.begin_receiving(link, bytes);
+        self.begin_receiving(link, bytes, 0);
         while self.go_on_receiving() {}
     }
 
     /// `receive`, for a host that serves its clients between the steps. Any earlier one is finished first.
-    pub fn begin_receiving(&mut self, link: LinkId, bytes: &[u8]) {
+    /// `unread` is how many later bytes of the link the host already has.
+    pub fn begin_receiving(&mut self, link: LinkId, bytes: &[u8], unread: usize) {
         while self.go_on_receiving() {}
+        if let Some(link) = self.links.get_mut(&link) {
+            link.unread = unread as u64;
+        }
         if let Err(fault) = self.take_bytes(link, bytes) {
             self.drop_link(link, fault);
         }

@@ -15,6 +15,7 @@ mod patience;
 mod ports;
 mod reachability;
 mod thin;
+mod unread;
 mod watchdog;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -39,10 +40,11 @@ use self::link::Link;
 pub use self::lookahead::CHUNK;
 use self::ports::Ports;
 pub use self::reachability::Reachability;
+use self::unread::{Arrival, Unread};
 use self::watchdog::{Stopwatch, Watchdog};
 use crate::{Bell, Config, Handle, StartError, Surroundings};
 
-/// Bounds the bytes that have been read and not yet given to the replica, at this many chunks.
+/// Bounds the bytes that have been read and not yet taken by the replica's thread, at this many chunks.
 const MAX_REPORTS: usize = 32;
 /// Clients wait while the replica digests what it has received, so it begins no further step after the first of
 /// these. The second is for when reports pile up, so that a disk that is slow to sync does not slow a pass.
@@ -85,6 +87,7 @@ pub struct Field {
     runtime: runtime::Handle,
     reporter: Reporter,
     reports: mpsc::Receiver<Report>,
+    unread: Unread,
     watchdog: Watchdog,
     in_range: watch::Receiver<BTreeMap<Address, InRange>>,
     hub_tag: watch::Sender<Option<HubTag>>,
@@ -142,6 +145,7 @@ impl Field {
             runtime: runtime::Handle::current(),
             reporter,
             reports,
+            unread: Unread::new(handle.claims().role),
             watchdog,
             in_range,
             hub_tag,
@@ -181,20 +185,36 @@ impl Field {
                 self.open(replica.open_thin(class, is_dialler), link::End::Thin(stream));
             }
             Report::Link(serial, report) => {
-                let Some(&mut (id, ref mut link)) = self.links.get_mut(&serial) else { return };
+                let Some((_, link)) = self.links.get_mut(&serial) else { return };
                 match report {
                     link::Report::Received(bytes) => {
                         self.traffic.count(bytes.len());
-                        replica.begin_receiving(id, &bytes);
+                        self.unread.push(serial, Arrival::Bytes(bytes));
                     }
                     link::Report::Room(room) => link.room = room,
-                    link::Report::Closed => {
-                        self.close(id);
-                        replica.closed(id);
-                    }
+                    link::Report::Closed => self.unread.push(serial, Arrival::Closed),
                 }
             }
         }
+    }
+
+    /// Returns whether anything was unread.
+    fn deliver_next_unread(&mut self, replica: &mut Replica) -> bool {
+        let Some((serial, arrival, behind)) = self.unread.pop() else { return false };
+        match (self.links.get(&serial), arrival) {
+            (Some(&(id, _)), Arrival::Bytes(bytes)) => replica.begin_receiving(id, &bytes, behind),
+            (Some(&(id, _)), Arrival::Closed) => {
+                self.close(id);
+                replica.closed(id);
+            }
+            (None, _) => {}
+        }
+        true
+    }
+
+    fn receiving_time(&self) -> Duration {
+        let chunks = self.reports.len() + self.unread.bytes() / CHUNK;
+        if chunks < MAX_REPORTS / 2 { RECEIVE_FOR.0 } else { RECEIVE_FOR.1 }
     }
 }
 
@@ -233,10 +253,18 @@ impl Surroundings for Field {
         }
         let began = Instant::now();
         self.workers.take_awaited();
-        while began.elapsed() < if self.reports.len() < MAX_REPORTS / 2 { RECEIVE_FOR.0 } else { RECEIVE_FOR.1 } {
+        while began.elapsed() < self.receiving_time() {
+            for _ in 0..self.reports.len() {
+                if self.unread.has_room()
+                    && let Ok(report) = self.reports.try_recv()
+                {
+                    self.take(report, replica);
+                }
+            }
             if !replica.go_on_receiving() {
-                let Ok(report) = self.reports.try_recv() else { return };
-                self.take(report, replica);
+                if !self.deliver_next_unread(replica) {
+                    return;
+                }
             } else if self.workers.take_awaited() {
                 // The worker rings when it has finished.
                 return;

@@ -237,6 +237,8 @@ pub(crate) enum SyncMessage {
     Unsettled(Vec<BodyRange>, Versions),
     /// Offer me every bundle that I lack, even those that are lasting without me.
     WantEverything,
+    /// This bundle comes next, though you have not asked for it. You have just been sent its summaries.
+    Unasked(Offer),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

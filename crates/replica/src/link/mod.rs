@@ -87,6 +87,8 @@ pub(crate) struct Link {
     /// When the peer was pinged, if nothing has come since.
     pinged: Option<Millis>,
     pub received: u64,
+    /// Later bytes that have reached the host, and are waiting there.
+    pub unread: u64,
     pub sent: u64,
     /// Since when bytes have kept coming, with no message sent back.
     listening_since: Option<Millis>,
@@ -207,6 +209,7 @@ impl Replica {
             last_heard: self.cx.now,
             pinged: None,
             received: 0,
+            unread: 0,
             sent: 0,
             listening_since: None,
             tunnel,

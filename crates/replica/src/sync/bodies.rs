@@ -10,6 +10,7 @@ use floodline_fleet::Role;
 use super::pieces::Outgoing;
 use super::rate::Rate;
 use super::turns::LOOK_AGAIN;
+use super::unasked::Unasked;
 use super::{Exchange, Exchanges};
 use crate::bodies::push::{Phase, PushLink, parts};
 use crate::bodies::{BodyStore, OfferQueue, Provenance, answers, remains};
@@ -27,6 +28,7 @@ use crate::{LinkId, Millis, Replica};
 
 /// Bounds one message of offers, and so what a peer can make this device look up at once.
 const MAX_OFFERS: usize = 256;
+const MAX_EXPECTED: usize = 16 * MAX_OFFERS;
 /// What may go ahead of summaries: in any contact, and once bodies have waited several contacts for them.
 const EARLY_BYTES: u64 = 96 << 10;
 const OVERDUE_BYTES: u64 = 512 << 10;
@@ -37,6 +39,8 @@ const OFFER_EVERY: Millis = Millis::seconds(2);
 const OFFER_AGAIN: Millis = Millis(250);
 /// What was put off is not put off again this soon. Making room for it may let go of what came, which would come again.
 const PUT_OFF_EVERY: Millis = Millis::seconds(10);
+/// With this much waiting to be verified, which is a third of a second's work, the peer's summaries can spare the air.
+const AMPLE_UNREAD_BYTES: u64 = 128 << 10;
 
 #[derive(Default)]
 pub(super) struct Loading {
@@ -74,6 +78,7 @@ pub(super) struct Loading {
     invited: Option<Millis>,
     expected: BTreeMap<Load, Offer>,
     pub pushing: PushLink,
+    pub unasked: Unasked,
     rate: Rate,
 }
 
@@ -86,8 +91,16 @@ impl Loading {
     }
 
     pub fn take_offer(&mut self, offers: Vec<Offer>, early: bool) -> Result<(), Fault> {
-        let flooding = offers.len() > MAX_OFFERS || self.expected.len() > 16 * MAX_OFFERS;
+        let flooding = offers.len() > MAX_OFFERS || self.expected.len() > MAX_EXPECTED;
         if flooding || self.their_offer.replace((offers, early)).is_some() { Err(Fault::Overloaded) } else { Ok(()) }
+    }
+
+    pub fn expect_unasked(&mut self, offer: Offer) -> Result<(), Fault> {
+        if !matches!(offer.load, Load::Bundle(_)) {
+            return Err(Fault::OutOfTurn);
+        }
+        self.expected.insert(offer.load, offer);
+        if self.expected.len() > MAX_EXPECTED { Err(Fault::Overloaded) } else { Ok(()) }
     }
 
     pub fn take_want(&mut self, wanted: &[(u16, u32)]) -> Result<(), Fault> {
@@ -210,6 +223,11 @@ impl Exchanges {
         self.get_mut(&id).map(|exchange| &mut exchange.loading.queue)
     }
 
+    pub(super) fn announce_unasked(&mut self, id: LinkId) -> Option<Message> {
+        let loading = &mut self.get_mut(&id)?.loading;
+        Some(SyncMessage::Unasked(loading.unasked.announce(&mut loading.offered)?).into())
+    }
+
     /// What a peer declined long ago, it may want now.
     pub(crate) fn offer_afresh(&mut self) {
         self.values_mut().for_each(|exchange| exchange.loading.start_afresh());
@@ -267,14 +285,29 @@ impl Replica {
 
     pub(super) fn offer(&mut self, id: LinkId) {
         if let Some((exchange, link)) = self.exchanges.get_mut(&id).zip(self.links.get(&id)) {
-            exchange.loading.rate = Rate::of(link.received + link.sent, self.cx.now - link.opened);
+            let loading = &mut exchange.loading;
+            loading.rate = Rate::of(link.received + link.unread + link.sent, self.cx.now - link.opened);
+            let has_spare_air =
+                loading.rate.outruns_verifying() && (exchange.peer_drained || link.unread >= AMPLE_UNREAD_BYTES);
+            let has_room = exchange.feeding.is_some() && link.peer.as_ref().is_some_and(|it| it.role >= Role::Truck);
+            if loading.has_offered && loading.has_answered && loading.unanswered.is_none() {
+                loading.unasked.end();
+            } else if !(has_spare_air && has_room) {
+                loading.unasked.pause();
+            } else if loading.unasked.needs_refill() && !self.exchanges.has_segments_due(&self.log, &self.transit, id) {
+                let offers = self.offers_for(id, MAX_OFFERS);
+                self.exchanges.entry(id).and_modify(|it| it.loading.unasked.refill(offers, &it.loading.offered));
+            }
         }
         let (exchange, now) = (&self.exchanges[&id], self.cx.now);
         let phase = match self.links.get(&id).filter(|_| exchange.loading.is_early()) {
             // In a divided fleet a full pass delays news for whole districts, so pushed bodies get a quarter of their share.
             Some(link) if self.districts.is_divided() => Phase::Summaries { crossed: (link.received + link.sent) / 4 },
             Some(link) => Phase::Summaries { crossed: link.received + link.sent },
-            None => Phase::Bodies,
+            None if self.links.peer(id).is_some_and(|peer| peer.role.min(self.me.role) > Role::Handheld) => {
+                Phase::Bodies { scale: exchange.loading.rate.push_scale() }
+            }
+            None => Phase::Bodies { scale: 1 },
         };
         if self.pushes.is_due(&exchange.loading.pushing, phase, now) {
             let parts = parts!(self);
@@ -298,7 +331,9 @@ impl Replica {
         }
         // An offer would overtake the asks or summaries that are still to go, and be declined for want of them.
         let sending_segment = exchange.outgoing.as_ref().is_some_and(Outgoing::is_segment);
-        if self.has_asks_due(id)
+        let age = self.links.get(&id).map_or(Millis(0), |link| now - link.opened);
+        if (!early && loading.unasked.delays_offer(&exchange.confirmed, age))
+            || self.has_asks_due(id)
             || (!early && (sending_segment || self.exchanges.has_segments_due(&self.log, &self.transit, id)))
         {
             return self.cx.timers.set(Timer::Offer, self.cx.now + OFFER_AGAIN);
@@ -522,7 +557,9 @@ impl Replica {
 
     pub(super) fn next_load(&mut self, id: LinkId) -> Option<Message> {
         let loading = &mut self.exchanges.get_mut(&id)?.loading;
-        if let load @ Load::Pushed(batch) = loading.next_wanted()?.load {
+        if let Some(offer) = loading.unasked.announced.take() {
+            loading.wanted.push_front((offer, 0));
+        } else if let load @ Load::Pushed(batch) = loading.next_wanted()?.load {
             loading.pushing.note_sent(batch);
             let (parts, exchange) = (parts!(self), &self.exchanges[&id]);
             let bytes = self.pushes.pack(parts, &exchange.loading.pushing, batch, |at| exchange.peer_has_segment(at));

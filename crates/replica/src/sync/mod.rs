@@ -18,6 +18,7 @@ mod summaries;
 mod table;
 pub(crate) mod transit;
 mod turns;
+mod unasked;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -663,6 +664,8 @@ impl Replica {
             SyncMessage::Placed(write, position) => self.take_placed(id, write, position)?,
             SyncMessage::Piece(piece) => self.take_piece(id, piece)?,
             SyncMessage::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
+            SyncMessage::Unasked(offer) if exchange.bond == Bond::Far => exchange.loading.expect_unasked(offer)?,
+            SyncMessage::Unasked(_) => return Err(Fault::OutOfTurn),
             SyncMessage::Push(message) => exchange.loading.pushing.receive(message)?,
             SyncMessage::Want(wanted) => exchange.loading.take_want(&wanted)?,
             SyncMessage::WantSegments(spans) => exchange.loading.enclose(&self.log, &spans)?,
@@ -758,6 +761,7 @@ impl Replica {
             } else if more
                 || exchange.outgoing.is_some()
                 || exchange.loading.next_wanted().is_some()
+                || exchange.loading.unasked.has_more()
                 || !exchange.carried_due.is_empty()
                 || exchange.has_pasts_due()
                 || exchange.relaying.as_ref().is_some_and(|relaying| !relaying.is_done())
@@ -777,6 +781,9 @@ impl Replica {
         }
         if exchange.outgoing.is_some() {
             return self.exchanges.next_piece(id);
+        }
+        if exchange.loading.unasked.announced.is_some() {
+            return self.next_load(id);
         }
         if exchange.bond == Bond::Thin {
             let wanted = exchange.loading.next_wanted();
@@ -820,7 +827,8 @@ impl Replica {
                     return Some(other);
                 }
             }
-            return self.next_summaries(id).or_else(|| self.exchanges.say_summaries_sent(id));
+            let summaries = self.next_summaries(id).or_else(|| self.exchanges.say_summaries_sent(id));
+            return summaries.or_else(|| self.exchanges.announce_unasked(id));
         }
         // Once the backlog is through, what is new is small, and a receipt should not wait behind it.
         let is_long = self.links.get(&id).is_some_and(|link| self.cx.now - link.opened >= NOTICES_AFTER);
@@ -845,7 +853,8 @@ impl Replica {
             let (span, bytes, offset) = relaying.next(&*self.cx.disk, &self.log, &self.transit)?;
             self.exchanges.start_load(id, Load::Relayed(span), bytes, offset)
         });
-        backlog.or_else(|| self.next_leftover(id)).or_else(|| self.next_load(id))
+        let wanted = backlog.or_else(|| self.next_leftover(id)).or_else(|| self.next_load(id));
+        wanted.or_else(|| self.exchanges.announce_unasked(id))
     }
 
     /// A write is stuck if it has no position, or one that a peer with room for it could not be brought up to.

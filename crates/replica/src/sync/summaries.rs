@@ -463,6 +463,9 @@ impl Replica {
         }
         let rows: Vec<_> = self.pasts.within(span).filter_map(|row| Some((row, self.needs_pasts(id, row)?))).collect();
         let exchange = self.exchanges.get_mut(&id)?;
+        if exchange.bond == Bond::Far && exchange.feeding.as_ref().is_some_and(|feeding| !feeding.lean) {
+            exchange.loading.unasked.note_segment(span);
+        }
         for (row, need) in rows {
             match need {
                 Need::AfterSegments => exchange.pasts_due.push_back(row),

@@ -29,6 +29,9 @@ use crate::version::Position;
 /// An offer is closed at this many labels, or bytes of bodies. A cut contact wastes the batch that was on its way.
 const BATCH_LABELS: usize = 64;
 const BATCH_BYTES: u64 = 64 << 10;
+/// A fast link may have batches of up to this many times that size, since only one is agreed in each round trip.
+const MAX_SCALE: u64 = 8;
+const MAX_LABELS: usize = MAX_SCALE as usize * BATCH_LABELS;
 /// Sizes are offered in this unit, so that a typical one takes one byte.
 const BLOCK_BYTES: u32 = 64;
 /// Pressing bodies may go ahead of summaries, in each direction, with one byte in this many of those that have crossed.
@@ -36,7 +39,7 @@ const BLOCK_BYTES: u32 = 64;
 const EARLY_SHARE: u64 = 10;
 /// A smaller batch would compress too badly to be worth sending early.
 const LEAST_EARLY_BYTES: u64 = 4 << 10;
-/// The most that a batch may be before compression. A body that would take it further is left for another contact.
+/// The most that a batch of the usual size may be before compression. A body that would take it further is left out.
 const MAX_UNPACKED_BYTES: usize = 16 * MAX_WRITE_BYTES;
 /// This many batches are agreed ahead, so that the link is not idle while the next offer is answered.
 const BATCHES_AHEAD: usize = 3;
@@ -113,6 +116,11 @@ impl Batch {
         self.labels.iter().map(|it| (it.id, it.bytes())).collect()
     }
 
+    fn max_unpacked_bytes(&self) -> usize {
+        let bytes: u64 = self.labels.iter().map(|it| u64::from(it.bytes())).sum();
+        MAX_UNPACKED_BYTES * (bytes / BATCH_BYTES).clamp(1, MAX_SCALE) as usize
+    }
+
     fn offer(&self, number: u32) -> Offer {
         let (urgency, age) =
             if self.is_pressing { (Urgency::Delivery, PRESSING_AS_OF_AGE) } else { (Urgency::Spare, 0) };
@@ -143,18 +151,26 @@ pub(crate) struct PushLink {
 #[derive(Clone, Copy)]
 pub(crate) enum Phase {
     /// About this many bytes have crossed, and there are summaries left.
-    Summaries {
-        crossed: u64,
-    },
-    Bodies,
+    Summaries { crossed: u64 },
+    /// The link has room for batches of this many times the usual size.
+    Bodies { scale: u64 },
+}
+
+impl Phase {
+    fn scale(self) -> u64 {
+        match self {
+            Self::Summaries { .. } => 1,
+            Self::Bodies { scale } => scale.min(MAX_SCALE),
+        }
+    }
 }
 
 impl PushLink {
     pub fn receive(&mut self, message: PushMessage) -> Result<(), Fault> {
         let is_too_long = match &message {
             PushMessage::Delays(advert) => advert.is_too_long(),
-            PushMessage::Offer { labels, .. } => labels.len() > BATCH_LABELS,
-            PushMessage::Replies(replies) => replies.len() > BATCH_LABELS,
+            PushMessage::Offer { labels, .. } => labels.len() > MAX_LABELS,
+            PushMessage::Replies(replies) => replies.len() > MAX_LABELS,
         };
         if is_too_long || self.inbox.len() + self.incoming.len() >= MAX_OUTSTANDING {
             return Err(Fault::Overloaded);
@@ -192,14 +208,15 @@ impl PushLink {
     fn allowance(&self, phase: Phase) -> u64 {
         match phase {
             Phase::Summaries { crossed } => (crossed / EARLY_SHARE).saturating_sub(self.wanted_bytes).min(BATCH_BYTES),
-            Phase::Bodies => BATCH_BYTES,
+            Phase::Bodies { .. } => BATCH_BYTES * phase.scale(),
         }
     }
 
     fn may_offer(&self, phase: Phase) -> bool {
         let Some(&(priority, ..)) = self.queue.peek() else { return false };
         let ahead = self.outgoing.values().filter(|it| it.is_pressing || priority <= 0).count();
-        let has_turn = matches!(phase, Phase::Bodies) || (priority > 0 && self.allowance(phase) >= LEAST_EARLY_BYTES);
+        let has_turn =
+            matches!(phase, Phase::Bodies { .. }) || (priority > 0 && self.allowance(phase) >= LEAST_EARLY_BYTES);
         self.unanswered.is_none() && ahead < BATCHES_AHEAD && has_turn
     }
 }
@@ -271,7 +288,8 @@ impl Pushes {
 
     fn next_offer(&self, parts: &Parts, link: &mut PushLink, phase: Phase) -> Option<PushMessage> {
         let (mut labels, mut listed, mut bytes, mut is_pressing) = (Vec::new(), BTreeSet::new(), 0, false);
-        while link.may_offer(phase) && labels.len() < BATCH_LABELS && bytes < link.allowance(phase) {
+        let most_labels = BATCH_LABELS * phase.scale() as usize;
+        while link.may_offer(phase) && labels.len() < most_labels && bytes < link.allowance(phase) {
             let &(priority, id, camp) = link.queue.peek()?;
             if !labels.is_empty() && is_pressing != (priority > 0) {
                 break;
@@ -387,7 +405,7 @@ impl Pushes {
     /// The bytes of a batch. A body that has been dropped since it was offered is left out. `peer_has` says whether the
     /// peer has the segment at a position.
     pub fn pack(&self, parts: &Parts, link: &PushLink, number: u32, peer_has: impl Fn(Position) -> bool) -> Vec<u8> {
-        let (disk, mut room) = (&*parts.cx.disk, MAX_UNPACKED_BYTES - 1);
+        let (disk, mut room) = (&*parts.cx.disk, link.outgoing[&number].max_unpacked_bytes() - 1);
         let bodies = link.outgoing[&number].bodies().into_keys().enumerate().filter_map(|(index, id)| {
             let position = || self.labels.of(id)?.position.or_else(|| BodyStore::place_of(disk, id));
             let (position, sent) =
@@ -405,7 +423,7 @@ impl Pushes {
 
     pub fn unpack(&mut self, parts: &mut Parts, link: &mut PushLink, number: u32, bytes: &[u8]) -> Result<(), Fault> {
         let batch = link.incoming.remove(&number).ok_or(Fault::OutOfTurn)?;
-        let unpacked = inflate(bytes, MAX_UNPACKED_BYTES).map_err(|_| Fault::Garbled)?;
+        let unpacked = inflate(bytes, batch.max_unpacked_bytes()).map_err(|_| Fault::Garbled)?;
         let bodies: Vec<PushedBody> = decode(&unpacked).ok_or(Fault::Garbled)?;
         let (mut agreed, mut taken) = (BTreeMap::from_iter(batch.bodies().into_iter().enumerate()), 0);
         for PushedBody { position, index, sent } in bodies {
