@@ -316,7 +316,7 @@ impl Log {
         if segment.cut.is_empty() {
             self.outline(disk, offset, segment.updates.iter().map(Arc::as_ref));
         }
-        self.deltas.note(&self.checks, segment.span, bytes);
+        self.deltas.note(&self.checks, segment.span, bytes, segment.updates.iter().map(Arc::as_ref));
         Ok(new)
     }
 
@@ -435,7 +435,7 @@ impl Log {
         item_row.item = Item { sealed: true, bytes: bytes.len() as u32, ..item_row.item };
         disk.put(Table::Segments, &offsets[0].to_be_bytes(), bytes);
         self.outline(disk, offsets[0], entries.iter().map(|entry| &entry.write.update));
-        self.deltas.note(&self.checks, item_row.item.span, bytes);
+        self.deltas.note(&self.checks, item_row.item.span, bytes, entries.iter().map(|entry| &entry.write.update));
         disk.save(Table::Items, &offsets[0].to_be_bytes(), &item_row);
         self.by_end.insert(Position { stream: item_row.item.span.stream, n: item_row.item.span.last }, offsets[0]);
         self.items.insert(offsets[0], item_row.item);

@@ -29,7 +29,7 @@ pub(crate) enum Opened {
 
 impl Opening {
     pub fn of_segment(bytes: &[u8], membership: &Membership, workers: &Workers) -> Self {
-        Self(Stage::Verifying(Verifying::begin(bytes, membership, workers)))
+        Self(Stage::Verifying(Verifying::begin(bytes, None, membership, workers)))
     }
 
     /// Nothing if this device cannot restore the delta.
@@ -57,8 +57,8 @@ impl Opening {
                 Err(job) => Stage::Restoring(job),
                 Ok(None) => return Ok(Opened::Unrestorable),
                 Ok(Some(restored)) => {
-                    *bytes = restored;
-                    Stage::Verifying(Verifying::begin(bytes, membership, workers))
+                    *bytes = restored.bytes;
+                    Stage::Verifying(Verifying::begin(bytes, restored.updates, membership, workers))
                 }
             },
             Stage::Verifying(job) => match job.finish() {
@@ -68,7 +68,8 @@ impl Opening {
                         Stage::Verifying(Job::Done(verifying.step(bytes, membership)))
                     }
                     Verification::Passed(segment) => {
-                        let learn = || deltas.begin_learning(&membership.checks, workers, segment.span, bytes);
+                        let updates = Some(&segment.updates[..]);
+                        let learn = || deltas.begin_learning(&membership.checks, workers, segment.span, bytes, updates);
                         match workers.take_on(segment.span).then(learn).flatten() {
                             Some(job) => Stage::Learning(segment, job),
                             None => return Ok(Opened::Segment(segment)),

@@ -42,7 +42,7 @@ impl Segment {
 
     /// Opens a segment from a peer, all at once.
     pub fn verify(bytes: &[u8], membership: &Membership) -> Result<Arc<Self>, Fault> {
-        let Job::Done(begun) = Verifying::begin(bytes, membership, &Workers::default()) else {
+        let Job::Done(begun) = Verifying::begin(bytes, None, membership, &Workers::default()) else {
             unreachable!("work is done at once by default")
         };
         let mut verification = begun?;
@@ -56,8 +56,13 @@ impl Segment {
 }
 
 impl Verifying {
-    /// The first step, which decodes the updates.
-    pub fn begin(bytes: &[u8], membership: &Membership, workers: &Workers) -> Job<Result<Verification, Fault>> {
+    /// The first step, which decodes the updates unless the caller has them.
+    pub fn begin(
+        bytes: &[u8],
+        updates: Option<Vec<Update>>,
+        membership: &Membership,
+        workers: &Workers,
+    ) -> Job<Result<Verification, Fault>> {
         if let Some(segment) = Segment::recall(bytes, &membership.checks) {
             return Job::Done(Ok(Verification::Passed(segment)));
         }
@@ -65,7 +70,10 @@ impl Verifying {
             return Job::Done(Err(Fault::Garbled));
         };
         if sealed.imprint.0.is_none() {
-            return workers.start(sealed.span, move || Self::unpack(sealed));
+            return match updates {
+                Some(updates) => Job::Done(Self::of_updates(updates, sealed)),
+                None => workers.start(sealed.span, move || Self::of_updates(unpack(&sealed.packed)?, sealed)),
+            };
         }
         // Nothing of an edition is decoded until both signatures have passed.
         if let Err(fault) = sealed.verify_signers(membership) {
@@ -78,8 +86,8 @@ impl Verifying {
         })
     }
 
-    fn unpack(sealed: Sealed) -> Result<Verification, Fault> {
-        let (updates, span) = (unpack(&sealed.packed)?, sealed.span);
+    fn of_updates(updates: Vec<Update>, sealed: Sealed) -> Result<Verification, Fault> {
+        let span = sealed.span;
         if span.first == 0 || span.last.checked_sub(span.first).map(|gap| gap as usize + 1) != Some(updates.len()) {
             return Err(Fault::Garbled);
         }

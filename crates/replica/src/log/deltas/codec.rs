@@ -22,6 +22,13 @@ pub(super) struct Delta {
     pub sealed: Sealed,
 }
 
+/// A segment's stored bytes, which are not verified yet.
+pub(crate) struct Restored {
+    pub bytes: Vec<u8>,
+    /// What those bytes decode to, if that is known already.
+    pub updates: Option<Vec<Update>>,
+}
+
 #[derive(Default)]
 pub(super) struct Codec {
     coder: Coder,
@@ -36,13 +43,17 @@ impl Codec {
     }
 
     /// A segment that is packed as columns has an empty delta, which is never sent, and leaves the codec as it was.
-    pub fn compress(&mut self, segment: &[u8]) -> Option<Vec<u8>> {
+    /// The segment is decoded only if its `updates` are not given.
+    pub fn compress(&mut self, segment: &[u8], updates: Option<&[&Update]>) -> Option<Vec<u8>> {
         let mut sealed: Sealed = decode(segment)?;
         let Some(digests) = Coder::digests_of(&sealed.packed) else { return Some(Vec::new()) };
-        let (updates, runs) = (unpack(&sealed.packed).ok()?, std::mem::take(&mut sealed.runs));
-        sealed.packed = self.coder.encode(&updates, digests);
+        let Some(updates) = updates else {
+            return self.compress(segment, Some(&Vec::from_iter(&unpack(&sealed.packed).ok()?)));
+        };
+        let runs = std::mem::take(&mut sealed.runs);
+        sealed.packed = self.coder.encode(updates.iter().copied(), digests);
         let mut ties = BTreeMap::new();
-        self.follow_runs(&updates, runs.len(), |run, expected| {
+        self.follow_runs(updates.iter().copied(), runs.len(), |run, expected| {
             if runs[run].before != expected {
                 ties.insert(run, runs[run].before);
             }
@@ -52,11 +63,13 @@ impl Codec {
         Some(encode(&Delta { restores: fingerprint(segment), signatures, ties, sealed }))
     }
 
-    /// Returns the segment's stored bytes, which are not verified yet. After a failure the codec is of no further use.
-    pub fn restore(&mut self, delta: &[u8]) -> Option<Vec<u8>> {
+    /// After a failure the codec is of no further use.
+    pub fn restore(&mut self, delta: &[u8]) -> Option<Restored> {
         let (Delta { restores, mut sealed, .. }, updates) = self.learn(delta)?;
         sealed.packed = Coder::default().encode(&updates, Coder::digests_of(&sealed.packed)?);
-        Some(encode(&sealed)).filter(|segment| fingerprint(&segment[..]) == restores)
+        let bytes = Some(encode(&sealed)).filter(|segment| fingerprint(&segment[..]) == restores)?;
+        // The adaptive coder checks that its bytes decode to just what it was given. Packing as columns does not.
+        Some(Restored { bytes, updates: Coder::digests_of(&sealed.packed).map(|_| updates) })
     }
 
     /// Decodes a delta, and puts back its segment's runs.
@@ -73,14 +86,14 @@ impl Codec {
 
     /// Extends each writer's hash chain. `start` is given each run's number and expected start, and returns the true one.
     /// An edition has no runs.
-    fn follow_runs(
+    fn follow_runs<'a>(
         &mut self,
-        updates: &[Update],
+        updates: impl IntoIterator<Item = &'a Update>,
         runs: usize,
         mut start: impl FnMut(usize, PreviousHash) -> PreviousHash,
     ) -> Option<()> {
         let (mut numbers, mut begun) = (Runs::default(), 0);
-        for update in updates.iter().filter(|_| runs > 0) {
+        for update in updates.into_iter().filter(|_| runs > 0) {
             let as_previous = self.ties.entry(update.id.writer).or_default();
             if numbers.of(update.id) == begun {
                 *as_previous = (begun < runs).then(|| start(begun, *as_previous))?;

@@ -10,11 +10,13 @@ mod tests;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
+use floodline_record::Update;
 
-use self::codec::Delta;
+use self::codec::{Delta, Restored};
 use self::window::{Form, Prepared, Window};
 use super::{Log, Offset};
 use crate::Checks;
@@ -58,8 +60,8 @@ pub(crate) struct Conversion {
 }
 
 impl Conversion {
-    fn form(&self) -> Form<'_> {
-        if self.is_delta { Form::Delta(&self.bytes) } else { Form::Stored(&self.bytes) }
+    fn form<'a>(&'a self, updates: Option<&'a [&'a Update]>) -> Form<'a> {
+        if self.is_delta { Form::Delta(&self.bytes) } else { Form::Stored(&self.bytes, updates) }
     }
 }
 
@@ -98,9 +100,9 @@ impl Deltas {
     }
 
     /// Learns from a segment that has entered the log.
-    pub fn note(&mut self, checks: &Checks, span: Span, segment: &[u8]) {
-        if self.noted(span).is_none() {
-            self.add(checks, span, Form::Stored(segment), None);
+    pub fn note<'a>(&mut self, checks: &Checks, span: Span, segment: &[u8], updates: impl Iterator<Item = &'a Update>) {
+        if self.budget > 0 && self.noted(span).is_none() {
+            self.add(checks, span, Form::Stored(segment, Some(&Vec::from_iter(updates))), None);
         }
     }
 
@@ -111,8 +113,9 @@ impl Deltas {
         workers: &Workers,
         span: Span,
         segment: &[u8],
+        updates: Option<&[Arc<Update>]>,
     ) -> Option<Job<Conversion>> {
-        self.noted(span).is_none().then(|| self.begin(checks, workers, span, Form::Stored(segment)))
+        self.noted(span).is_none().then(|| self.begin(checks, workers, span, Form::Stored(segment, None), updates))
     }
 
     /// Starts on a peer's delta, unless its stream is refused.
@@ -123,29 +126,38 @@ impl Deltas {
         span: Span,
         delta: &[u8],
     ) -> Option<Job<Conversion>> {
-        (!self.refused.contains(&span.stream)).then(|| self.begin(checks, workers, span, Form::Delta(delta)))
+        (!self.refused.contains(&span.stream)).then(|| self.begin(checks, workers, span, Form::Delta(delta), None))
     }
 
-    fn begin(&self, checks: &Checks, workers: &Workers, span: Span, form: Form) -> Job<Conversion> {
-        let (Form::Stored(bytes) | Form::Delta(bytes)) = form;
+    fn begin(
+        &self,
+        checks: &Checks,
+        workers: &Workers,
+        span: Span,
+        form: Form,
+        updates: Option<&[Arc<Update>]>,
+    ) -> Job<Conversion> {
+        let (Form::Stored(bytes, _) | Form::Delta(bytes)) = form;
         let conversion =
             Conversion { span, bytes: bytes.to_vec(), is_delta: matches!(form, Form::Delta(_)), prepared: None };
         let Some(kept) = self.steps_before(span).filter(|_| workers.take_on(span)) else {
             return Job::Done(conversion);
         };
-        let (checks, empty) = (checks.clone(), Window::default());
+        let (checks, updates, empty) = (checks.clone(), updates.map(<[_]>::to_vec), Window::default());
         let prepare = self.windows.get(&window_of(span.end())).map_or(&empty, |(_, window)| window).prepare(kept);
-        workers
-            .start(span, move || Conversion { prepared: Some(prepare(&checks, span, conversion.form())), ..conversion })
+        workers.start(span, move || {
+            let updates = updates.as_ref().map(|updates| Vec::from_iter(updates.iter().map(Arc::as_ref)));
+            Conversion { prepared: Some(prepare(&checks, span, conversion.form(updates.as_deref()))), ..conversion }
+        })
     }
 
     /// Returns the stored bytes of a peer's delta. If they cannot be made, the stream is refused until its model works again.
-    pub fn finish(&mut self, checks: &Checks, mut conversion: Conversion) -> Option<Vec<u8>> {
+    pub fn finish(&mut self, checks: &Checks, mut conversion: Conversion) -> Option<Restored> {
         let (span, prepared) = (conversion.span, conversion.prepared.take());
         if !conversion.is_delta && self.noted(span).is_some() {
-            return Some(conversion.bytes);
+            return Some(Restored { bytes: conversion.bytes, updates: None });
         }
-        let segment = self.add(checks, span, conversion.form(), prepared);
+        let segment = self.add(checks, span, conversion.form(None), prepared);
         if segment.is_none() && conversion.is_delta {
             if self.refused.len() == MAX_REFUSED {
                 self.refused.pop_front();
@@ -167,7 +179,7 @@ impl Deltas {
         }
     }
 
-    fn add(&mut self, checks: &Checks, span: Span, form: Form, prepared: Option<Prepared>) -> Option<Vec<u8>> {
+    fn add(&mut self, checks: &Checks, span: Span, form: Form, prepared: Option<Prepared>) -> Option<Restored> {
         let (kept, start) = (self.steps_before(span)?, window_of(span.end()));
         let (_, mut window) = self.windows.remove(&start).unwrap_or_default();
         self.bytes -= window.bytes();
@@ -214,6 +226,12 @@ impl Log {
         let next = next.map(|(offset, item)| (offset, item.span));
         self.deltas.unlearnt = next.map(|(offset, _)| offset + 1);
         let (offset, span) = next?;
-        self.deltas.begin_learning(&self.checks, workers, span, &disk.get(Table::Segments, &offset.to_be_bytes())?)
+        self.deltas.begin_learning(
+            &self.checks,
+            workers,
+            span,
+            &disk.get(Table::Segments, &offset.to_be_bytes())?,
+            None,
+        )
     }
 }

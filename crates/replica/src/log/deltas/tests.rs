@@ -28,14 +28,24 @@ fn segments() -> Vec<(Span, Vec<u8>)> {
 
 fn knowing(checks: &Checks, segments: &[(Span, Vec<u8>)]) -> Deltas {
     let mut deltas = Deltas::new(Shelter, 1 << 30, false);
-    segments.iter().for_each(|(span, segment)| deltas.note(checks, *span, segment));
+    segments.iter().for_each(|(span, segment)| deltas.note_stored(checks, *span, segment));
     deltas
+}
+
+fn updates_in(segment: &[u8]) -> Vec<Update> {
+    unpack(&decode::<Sealed>(segment).unwrap().packed).unwrap()
 }
 
 impl Deltas {
     fn restore(&mut self, checks: &Checks, span: Span, delta: &[u8]) -> Option<Vec<u8>> {
         let conversion = self.begin_restoring(checks, &Workers::default(), span, delta)?.finish().ok().unwrap();
-        self.finish(checks, conversion)
+        let Restored { bytes, updates } = self.finish(checks, conversion)?;
+        assert!(updates.is_none_or(|updates| updates == updates_in(&bytes)));
+        Some(bytes)
+    }
+
+    fn note_stored(&mut self, checks: &Checks, span: Span, segment: &[u8]) {
+        self.note(checks, span, segment, updates_in(segment).iter());
     }
 }
 
@@ -79,7 +89,7 @@ fn a_changed_delta_restores_nothing_else_and_a_whole_segment_mends_the_stream() 
             Some(restored) => assert_eq!(&restored, segment),
             None => assert_eq!(receiver.accepted_except(), Some(vec![span.stream])),
         }
-        receiver.note(&checks, *span, segment);
+        receiver.note_stored(&checks, *span, segment);
         let (span, segment) = &segments[2];
         assert_eq!(receiver.restore(&checks, *span, sender.get(*span).unwrap()).as_ref(), Some(segment));
     }
@@ -127,7 +137,9 @@ fn workers_do_all_the_coding_of_a_large_segment_and_of_the_delta_after_it() {
                 jobs += 1;
             }
         }
-        assert_eq!((jobs, bytes, receiver.get(item.span)), (2, stored, delta));
+        // Restoring a delta gives its updates, so its segment is not decoded again.
+        let expected_jobs = if item.span.first > 1 { 1 } else { 2 };
+        assert_eq!((jobs, bytes, receiver.get(item.span)), (expected_jobs, stored, delta));
     }
 }
 
@@ -135,7 +147,7 @@ fn workers_do_all_the_coding_of_a_large_segment_and_of_the_delta_after_it() {
 fn models_that_exceed_the_budget_are_dropped() {
     let mut deltas = Deltas::new(Truck, 200_000, false);
     for (span, segment) in segments() {
-        deltas.note(&Checks::default(), span, &segment);
+        deltas.note_stored(&Checks::default(), span, &segment);
         assert!(deltas.bytes <= 100_000);
     }
     assert!(deltas.windows.is_empty());

@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use super::codec::Codec;
+use floodline_record::Update;
+
+use super::codec::{Codec, Restored};
 use crate::Checks;
 use crate::storage::rows::encode;
 use crate::version::Span;
@@ -31,16 +33,19 @@ impl Step {
 
 /// A segment's stored bytes, and its step.
 type Converted = (Vec<u8>, Arc<Step>);
+/// That, and the segment's updates if they have just been decoded. They are too large to share through [`Checks`].
+type Outcome = (Arc<Converted>, Option<Vec<Update>>);
 
 /// A conversion that was made ahead. It counts only if the steps before it are still the same.
 pub(super) struct Prepared {
     after: [u8; 32],
-    converted: Option<Arc<Converted>>,
+    converted: Option<Outcome>,
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum Form<'a> {
-    Stored(&'a [u8]),
+    /// With its updates, if they are at hand.
+    Stored(&'a [u8], Option<&'a [&'a Update]>),
     Delta(&'a [u8]),
 }
 
@@ -76,7 +81,7 @@ impl Window {
         }
     }
 
-    /// Adds a segment after the first `kept` steps, in place of any later ones. Returns its stored bytes.
+    /// Adds a segment after the first `kept` steps, in place of any later ones.
     pub fn add(
         &mut self,
         checks: &Checks,
@@ -84,15 +89,15 @@ impl Window {
         span: Span,
         form: Form,
         prepared: Option<Prepared>,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<Restored> {
         let earlier = &self.steps[..kept];
         let prepared = prepared.filter(|it| it.after == key_after(earlier));
-        let converted = prepared.map_or_else(|| convert(checks, earlier, span, form), |it| it.converted);
-        let (segment, step) = Arc::unwrap_or_clone(converted?);
+        let (converted, updates) = prepared.map_or_else(|| convert(checks, earlier, span, form), |it| it.converted)?;
+        let (bytes, step) = Arc::unwrap_or_clone(converted);
         self.delta_bytes -= self.steps.drain(kept..).map(|step| step.delta.len()).sum::<usize>();
         self.delta_bytes += step.delta.len();
         self.steps.push(step);
-        Some(segment)
+        Some(Restored { bytes, updates })
     }
 
     /// Frees the model, which [`Checks`] would otherwise keep for a whole simulation.
@@ -107,21 +112,23 @@ fn key_after(steps: &[Arc<Step>]) -> [u8; 32] {
     steps.last().map_or([0; 32], |step| step.key)
 }
 
-fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Option<Arc<Converted>> {
+fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Option<Outcome> {
     let key = key_after(earlier);
     // The lock is held to the end, so that simulated devices do not make the same step at once.
     let mut cached = earlier.last().map(|step| step.codec());
     let known = match form {
-        Form::Stored(segment) => checks.recall::<Arc<Converted>>(&[b"delta of", &key, segment]),
+        Form::Stored(segment, _) => checks.recall::<Arc<Converted>>(&[b"delta of", &key, segment]),
         Form::Delta(delta) => checks.recall(&[b"slice of", &key, delta]),
     };
     if let Some(converted) = known {
-        return Some(Arc::clone(&converted));
+        return Some((Arc::clone(&converted), None));
     }
 
     let mut codec = cached.as_mut().and_then(|codec| codec.take()).or_else(|| replay(earlier))?;
-    let (segment, delta) = match form {
-        Form::Stored(segment) => (segment.to_vec(), codec.compress(segment)?),
+    let (Restored { bytes: segment, updates: decoded }, delta) = match form {
+        Form::Stored(segment, updates) => {
+            (Restored { bytes: segment.to_vec(), updates: None }, codec.compress(segment, updates)?)
+        }
         Form::Delta(delta) => (codec.restore(delta)?, delta.to_vec()),
     };
     let updates = span.last - earlier.first().map_or(span.first, |step| step.span.first);
@@ -137,10 +144,10 @@ fn convert(checks: &Checks, earlier: &[Arc<Step>], span: Span, form: Form) -> Op
     let converted = Arc::new((segment, Arc::new(step)));
     checks.remember(&[b"slice of", &key, &converted.1.delta], converted.clone());
     // A peer's delta may restore the segment and yet not be the one that `compress` would make.
-    if let Form::Stored(segment) = form {
+    if let Form::Stored(segment, _) = form {
         checks.remember(&[b"delta of", &key, segment], converted.clone());
     }
-    Some(converted)
+    Some((converted, decoded))
 }
 
 fn replay(steps: &[Arc<Step>]) -> Option<Codec> {
