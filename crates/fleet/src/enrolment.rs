@@ -274,3 +274,27 @@ impl Authority {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "two camps have one number")]
+    fn known_bug_two_copies_of_the_key_give_two_new_camps_different_numbers() {
+        let mut names = BTreeMap::new();
+        let clash = |name: String| Some([names.insert(later_camp_number(&name), name.clone())?, name]);
+        let [one, other] = (0..u16::MAX).map(|n| format!("Ford {n}")).find_map(clash).unwrap().map(|camp| {
+            let laptop = |camp: &str| Applicant {
+                name: camp.into(),
+                role: Role::Shelter,
+                camp: Some(camp.into()),
+                seed: [camp.len() as u8; 32],
+            };
+            let mut copy = Authority::found("valley", Timestamp(0), [255; 32]);
+            copy.enrol([laptop("Weir")]);
+            copy.enrol([laptop(&camp)])[0].certificate.claims.camp
+        });
+        assert_ne!(one, other, "two camps have one number");
+    }
+}

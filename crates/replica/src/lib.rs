@@ -58,7 +58,7 @@ use crate::client::{Clients, History, Loss, Moment, SentFor, Tally};
 use crate::context::Context;
 use crate::custody::anchor::OnThreeDisks;
 use crate::custody::sheltered::Sheltered;
-use crate::districts::{Districts, Scoping};
+use crate::districts::{Districts, Scoping, Unbundled};
 use crate::editions::{Editions, Surroundings};
 use crate::encounters::Encounters;
 use crate::gossip::state::GossipState;
@@ -83,7 +83,7 @@ use crate::storage::log_reset::LogReset;
 use crate::storage::rows::Rows;
 pub use crate::sync::drives::{Bookmark, BoxId, Consignment, Freight, Loaded, Source, Unloaded};
 use crate::sync::handover::Handovers;
-use crate::sync::{Exchanges, Partials};
+use crate::sync::{Exchanges, MemoryRelay, Partials};
 use crate::thin::Batch;
 pub use crate::thin::LinkClass;
 use crate::timers::{Timer, Timers};
@@ -134,6 +134,7 @@ pub struct Replica {
     gossip: GossipState,
     districts: Districts,
     scoping: Scoping,
+    unbundled: Unbundled,
     scores: Scores,
     encounters: Encounters,
     log: IndexedLog,
@@ -203,6 +204,7 @@ pub struct Replica {
     partials: Partials,
     batch: Batch,
     transit: sync::transit::Transit,
+    memory_relay: MemoryRelay,
     summary_copies: custody::copies::SummaryCopies,
     recent_changes: repair::RecentChanges,
     /// Contacts in a row that ended before their summaries did.
@@ -295,6 +297,8 @@ impl Replica {
             exchanges: Exchanges::default(),
             handovers: Handovers::default(),
             partials: Partials::default(),
+            memory_relay: MemoryRelay::default(),
+            unbundled: Unbundled::default(),
             batch: Batch::default(),
             starved_contacts: 0,
             tally: Tally::default(),
@@ -473,6 +477,7 @@ impl Replica {
 
     /// Acts on the inputs so far, syncs the disk, and only then says what to do. After an error, drop the replica.
     pub fn poll(&mut self) -> Result<Vec<Action>, DiskError> {
+        self.transit.allow_in_memory(sync::memory_allowance(&*self.cx.disk, &self.membership));
         let mut rung = 0;
         loop {
             while let Some(message) = self.links.loopback.pop_front() {
@@ -627,7 +632,8 @@ impl Replica {
             Timer::Tidy => self.tidy(),
             Timer::Scoping => {
                 let Self { cx, scoping, districts, gossip, membership, body_store, links, exchanges, .. } = self;
-                scoping.review(cx, districts, gossip, membership, body_store, self.hub.awaited());
+                let awaited = self.hub.awaited().chain(self.memory_relay.body_ranges());
+                scoping.review(cx, districts, gossip, membership, body_store, awaited);
                 scoping.tell_peers(cx, districts, gossip, membership, links, exchanges);
                 scoping.complete_records(cx, membership, &self.log, body_store, &mut self.fetch_requests);
             }
@@ -696,6 +702,10 @@ impl Replica {
         self.review_anchored();
         self.reunite_bodies();
         self.pledge_summaries();
+        if !self.is_full() {
+            let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
+            self.unbundled.review(&mut self.cx, around, &self.editions, &self.gossip, &mut self.body_store);
+        }
         self.publish_holdings();
         self.question_empty_pledgers();
         self.fetch_requests.review_soon(&mut self.cx);

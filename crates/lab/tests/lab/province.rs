@@ -32,10 +32,7 @@ fn worlds_that_once_stranded_a_write_at_a_border_heal() {
 #[test]
 fn worlds_with_thin_links_and_fetches_keep_every_promise() {
     let draw = Draw { districts: true, thin_links: true, fetches: true, ..Draw::default() };
-    let mut failures = hostile::trial(0..4, draw, || {}).unwrap().failures;
-    // World 1 can meet the known bug in `open/summary-without-its-bundle-stays-in-its-district.story`.
-    failures.retain(|clause, seeds| (*clause, &seeds[..]) != (Clause::Remade, &[1]));
-    assert_eq!(failures, Default::default());
+    assert_eq!(hostile::trial(0..4, draw, || {}).unwrap().failures, Default::default());
 }
 
 /// `scripts/planted-bugs` shows that each story fails without its rule.
@@ -47,7 +44,6 @@ fn editions_keep_their_ordering_rules() {
 }
 
 #[test]
-#[should_panic(expected = "news stalls at a border")]
-fn known_bug_some_worlds_of_several_districts_still_stall() {
-    assert_eq!(broken_in(&[135, 2173, 940_050, 940_100], &[]), [], "news stalls at a border");
+fn worlds_that_once_stalled_behind_a_small_phone_or_a_lost_bundle_heal() {
+    assert_eq!(broken_in(&[135, 2173, 940_050, 940_100], &[]), []);
 }

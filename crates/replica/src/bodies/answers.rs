@@ -142,6 +142,13 @@ impl Answers {
         self.0.remove(&load);
     }
 
+    /// A report can wait for days until the log has caught up with it. It is sent again while its inquiry stays up.
+    pub fn drop_reports(&mut self, disk: &mut dyn Disk) {
+        for load in Vec::from_iter(self.0.keys().copied().filter(|load| matches!(load, Load::Report(..)))) {
+            self.remove(disk, load);
+        }
+    }
+
     /// The latest of the bodies that this device sent for. Whoever asked may not have been back to read them.
     fn granted_lately(&self, cx: &Context, fetch_requests: &FetchRequests) -> BTreeSet<Load> {
         let lately = fetch_requests.granted.iter().rev().filter(|&&(_, when)| cx.now - when < OUTLASTS_NEWS_FOR);

@@ -283,7 +283,7 @@ impl Replica {
             let lacks_copies =
                 || is_its_business() && !self.gossip.holders_of(&self.membership, body_range).is_custodied();
             let goes_abroad = || self.districts.exports(manifest, self.cx.now) || lacks_copies();
-            !only_reads
+            (!only_reads || (self.hub.is_walker(id) && is_adrift(manifest)))
                 && (!only_native || is_its_business() || is_adrift(manifest))
                 && (is_local(body_range.span) || (goes_abroad() && has_summaries(body_range.span)))
                 && !self.exchanges.has_offered(id, Load::Bundle(body_range))

@@ -21,7 +21,7 @@ use crate::membership::Membership;
 /// the usual time, because every district that takes an export floods it.
 const STRANDED_AFTER: Millis = Millis::hours(10 * 24);
 /// Scores bring most exports to three shelters well within this time.
-const ADRIFT_AFTER: Millis = Millis::hours(3 * 24);
+pub(crate) const ADRIFT_AFTER: Millis = Millis::hours(3 * 24);
 /// The most bundles whose receipts are asked for at once, which takes about 3 KB.
 pub(super) const MAX_AWAITED: usize = 256;
 

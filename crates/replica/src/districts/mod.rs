@@ -12,6 +12,7 @@ mod scoping;
 mod scoping_tests;
 #[cfg(test)]
 mod tests;
+mod unbundled;
 
 use std::sync::Arc;
 
@@ -22,9 +23,10 @@ use floodline_record::DeviceId;
 pub(crate) use self::affiliation::Affiliation;
 use self::affiliation::Learner;
 pub(crate) use self::audience::{Addressed, Audience, Audiences};
-pub(crate) use self::exports::proofs;
+pub(crate) use self::exports::{ADRIFT_AFTER, proofs};
 pub(crate) use self::routes::Routes;
 pub(crate) use self::scoping::Scoping;
+pub(crate) use self::unbundled::Unbundled;
 use crate::Millis;
 use crate::context::Context;
 use crate::link::message::{Bond, Message};

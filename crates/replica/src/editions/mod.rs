@@ -92,6 +92,16 @@ impl Editions {
         self.border_calls.level()
     }
 
+    /// Whether this device was in that district when the item at this offset came.
+    pub fn was_taken_in(&self, district: DistrictId, offset: Offset) -> bool {
+        self.arrivals.was_taken_in(district, offset)
+    }
+
+    /// The items before this offset have been here for at least `age`, which is at most ten days.
+    pub fn older_than(&self, age: Millis, now: Millis) -> Offset {
+        self.arrivals.older_than(age, now)
+    }
+
     /// The log's last item came from a drive. If it is another district's, it is passed on as a border carrier would: only
     /// while no edition covers it. One drive would otherwise flood this district with the other's whole history.
     pub fn note_unloaded(&mut self, disk: &mut dyn Disk, Surroundings { log, membership, districts }: Surroundings) {

@@ -21,6 +21,10 @@ const WITNESS_ANSWERS_WITHIN: Millis = Millis::seconds(8);
 const ASK_AGAIN_AFTER: (Millis, Millis) = (Millis::seconds(1), Millis::minutes(30));
 /// An edition stands for at most this many bytes of segments, so that a small device that is nearly full can take it.
 const MAX_SEGMENT_BYTES: u32 = 256 << 10;
+/// Ordinary segments shrink by half or more in an edition. Those that take over this many bytes for each update do not.
+const BULKY_UPDATE_BYTES: u32 = 1 << 10;
+/// So they count this many times, and their edition is no larger than one full segment.
+const BULKY_FACTOR: u32 = 4;
 
 /// The items from `from` on that still need an edition, in log order.
 pub(super) fn unpublished(log: &Log, from: Offset) -> impl Iterator<Item = (Offset, &Item)> {
@@ -40,7 +44,8 @@ fn next_cut(disk: &dyn Disk, log: &Log, from: Offset, common: &VersionVector, th
             continue;
         }
         log.visit(disk, span, |_, update| (count, weight) = (count + 1, weight + update.weight()));
-        bytes += item.bytes;
+        let is_bulky = item.bytes / (item.span.last - item.span.first + 1) > BULKY_UPDATE_BYTES;
+        bytes += item.bytes * if is_bulky { BULKY_FACTOR } else { 1 };
         let fits = count <= MAX_PACKED && weight <= MAX_PACKED_WEIGHT && bytes <= MAX_SEGMENT_BYTES;
         if !cut.is_empty() && (!fits || cut.len() == MAX_CUT_SPANS) {
             break;

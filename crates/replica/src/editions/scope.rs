@@ -47,6 +47,11 @@ impl Arrivals {
         disk.save(Table::State, KEY, self);
     }
 
+    /// An item from before the division counts as taken in every district.
+    pub fn was_taken_in(&self, district: DistrictId, offset: Offset) -> bool {
+        self.stays.iter().rfind(|&&(from, _)| from <= offset).is_none_or(|&(_, then)| then == Some(district))
+    }
+
     /// The first offset that was filled after the fleet was divided.
     pub fn divided_from(&self) -> Offset {
         self.stays.first().map_or(Offset::MAX, |&(from, _)| from)

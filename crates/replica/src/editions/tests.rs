@@ -8,7 +8,7 @@ use serde_json::json;
 use super::*;
 use crate::link::fault::Fault;
 use crate::log::{Chain, Draft, Entry, Segment};
-use crate::testbed::Testbed;
+use crate::testbed::{Testbed, noise};
 use crate::version::{Span, VersionVector};
 use crate::{Consignment, Source};
 
@@ -369,8 +369,13 @@ fn a_witness_refuses_a_draft_that_leaves_out_an_updates_past() {
 
 /// The town has a truck that was stolen with it sign a draft, and gives the edition to these devices alone. Returns its hash.
 fn slip_to(bed: &mut Testbed, draft: Draft, receivers: &[usize]) -> Chain {
-    let (town, truck) = (&bed.devices[TOWN[0]], &bed.devices[LOCAL_TRUCK]);
+    let town = &bed.devices[TOWN[0]];
     let packed = town.log.pack_edition(&*town.cx.disk, &draft).unwrap();
+    slip_packed_to(bed, draft, packed, receivers)
+}
+
+fn slip_packed_to(bed: &mut Testbed, draft: Draft, packed: Vec<u8>, receivers: &[usize]) -> Chain {
+    let (town, truck) = (&bed.devices[TOWN[0]], &bed.devices[LOCAL_TRUCK]);
     let witnessed = (truck.me.device, draft.countersign(&packed, &truck.enrolment.secret));
     let (bytes, head) = draft.seal(packed, witnessed, &town.enrolment.secret);
     for &receiver in receivers {
@@ -433,4 +438,76 @@ fn a_publisher_cannot_hide_an_edition_behind_a_segment_of_its_own() {
     let mut in_own_name = hidden;
     in_own_name.span.stream.0.device = town.me.device;
     assert!(witness(&mut bed, LOCAL_TRUCK, &in_own_name).is_none());
+}
+
+#[test]
+fn an_edition_of_bulky_summaries_is_no_larger_than_a_full_segment() {
+    let mut bed = province();
+    let bulky = |record: usize| {
+        json!(serde_json::Map::from_iter((0..450).map(|n| (format!("f{n}"), noise(450 * record + n, 40)))))
+    };
+    let records = Vec::from_iter((0..12).map(|record| bed.create(TOWN[0], bulky(record))));
+    bed.meet(LOCAL_TRUCK, TOWN[0]);
+    bed.skip(PUBLISH_EVERY);
+    bed.meet(LOCAL_TRUCK, TOWN[0]);
+    tour(&mut bed, TRUNK[0], &[TOWN[0], TOWN[1]]);
+    assert!(records.iter().all(|&record| has(&bed, TOWN[1], record)));
+    assert!(bed.devices[TOWN[1]].log.items_from(0).all(|(_, edition)| edition.bytes <= 66 << 10));
+}
+
+#[test]
+#[should_panic(expected = "the forgery stands")]
+fn known_bug_a_ruling_undoes_what_a_publisher_and_its_witness_have_forged() {
+    let mut bed = province();
+    let sighting = sighting_in_town(&mut bed);
+    let draft = draft_of(&bed, &[first_position(&bed, CAMP)]);
+    let town = &bed.devices[TOWN[0]];
+    let mut updates = floodline_record::unpack(&town.log.pack_edition(&*town.cx.disk, &draft).unwrap()).unwrap();
+    updates[0].changes.pop();
+    slip_packed_to(&mut bed, draft, pack(updates.iter()), &[TOWN[1]]);
+
+    for thief in [TOWN[0], LOCAL_TRUCK].map(|it| bed.devices[it].me.device) {
+        bed.ask(CAMP, floodline_api::Request::Revoke(thief));
+    }
+    tour(&mut bed, TRUNK[0], &[CAMP, TOWN[1], CAMP, TOWN[1]]);
+    let [genuine, shown] = [CAMP, TOWN[1]].map(|shelter| bed.read(shelter, sighting).unwrap().fields.len());
+    assert_eq!(shown, genuine, "the forgery stands");
+}
+
+/// The publisher's two random numbers differ, but not in the 17 bits that a stream's name has room for.
+#[test]
+#[should_panic(expected = "the name was used again")]
+fn known_bug_a_publisher_and_a_witness_that_have_lost_their_disks_begin_a_new_stream() {
+    let (mut before, mut after) = (province(), province());
+    // The second fleet has the same keys, so its publisher and its truck stand for the first one's with new disks.
+    let publish = |bed: &mut Testbed, hub: usize, random: u32| {
+        let sighting = bed.create(hub, json!({"name": "Grace Achebe"}));
+        tour(bed, LOCAL_TRUCK, &[CAMP, TOWN[0]]);
+        let mut draft = draft_of(bed, &[first_position(bed, hub)]);
+        let [town, truck] = [TOWN[0], LOCAL_TRUCK].map(|it| bed.devices[it].me.device);
+        draft.span.stream = witness::stream_for(town, truck, random);
+        assert!(witness(bed, LOCAL_TRUCK, &draft).is_some());
+        slip_to(bed, draft, &[TOWN[0]]);
+        sighting
+    };
+    publish(&mut before, TOWN[0], 0);
+    tour(&mut before, TRUNK[0], &[TOWN[0], TOWN[1]]);
+    let sighting = publish(&mut after, CAMP, 1 << 17);
+    after.skip(Millis::hours(1));
+    std::mem::swap(&mut before.devices[TOWN[1]], &mut after.devices[TOWN[1]]);
+    tour(&mut after, TRUNK[0], &[TOWN[0], TOWN[1]]);
+    assert!(has(&after, TOWN[1], sighting), "the name was used again");
+}
+
+#[test]
+fn a_truck_that_has_a_write_whole_does_not_place_it_again() {
+    let mut bed = province();
+    let write = bed.create(PHONE, json!({"text": noise(1, 2000)}));
+    let handed = bed.devices[PHONE].outbox.handed(&*bed.devices[PHONE].cx.disk, write).unwrap();
+    let contact = bed.connect(LOCAL_TRUCK, PHONE);
+    bed.run(contact, Millis::seconds(20), |_| false);
+    let truck = &mut bed.devices[LOCAL_TRUCK];
+    truck.trade(contact.0[0].1, SyncMessage::Stuck(vec![handed])).unwrap();
+    assert_eq!(truck.log.repeats().count(), 0);
+    assert!(truck.body_store.has_body(&*truck.cx.disk, write));
 }

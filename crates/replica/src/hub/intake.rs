@@ -82,6 +82,17 @@ impl Replica {
             return Ok(true);
         }
         let known = self.waiting.has_unplaced(id);
+        // Receipts from another district take days. A new position at each pass would send the body there again each time.
+        let is_passing = self.exchanges.get(&from).is_some_and(|exchange| exchange.bond != Bond::Camp);
+        if self.districts.is_divided()
+            && is_passing
+            && !known
+            && !self.log_holes.has_any()
+            && let Some(position) = self.body_store.whole_at(&*self.cx.disk, &self.log, id)
+        {
+            self.report_placed(Some(from), id, lane, position);
+            return Ok(true);
+        }
         if !known && !self.make_room_for(Use::Carry, handed.write.bytes()) {
             self.refuse_carry();
             return Ok(false);

@@ -175,7 +175,12 @@ impl Hub {
     }
 
     pub fn is_carrier(&self, id: LinkId) -> bool {
-        self.is_keeper(id) && self.members.get(&id).is_some_and(|member| member.walker)
+        self.is_keeper(id) && self.is_walker(id)
+    }
+
+    /// Whether a member goes where this hub's other carriers do not. One that is full is no keeper.
+    pub fn is_walker(&self, id: LinkId) -> bool {
+        self.members.get(&id).is_some_and(|member| member.walker)
     }
 
     pub(crate) fn admit_self(&mut self, me: &Claims) {

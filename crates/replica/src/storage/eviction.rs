@@ -98,6 +98,9 @@ impl Replica {
                 }
             }
         }
+        if what == Use::OwnWrite && self.budget().is_too_full_to_write(bytes) {
+            self.answers.drop_reports(&mut *self.cx.disk);
+        }
         let fits = self.fits(what, bytes);
         if fits && what == Use::OwnWrite {
             // It counted on the room that parity takes.

@@ -11,7 +11,7 @@ use super::pieces::Outgoing;
 use super::rate::Rate;
 use super::turns::LOOK_AGAIN;
 use super::unasked::Unasked;
-use super::{Exchange, Exchanges};
+use super::{Exchange, Exchanges, MemoryRelay};
 use crate::bodies::push::{Phase, PushLink, parts};
 use crate::bodies::{BodyStore, OfferQueue, Provenance, answers, remains};
 use crate::context::Context;
@@ -57,8 +57,8 @@ pub(super) struct Loading {
     more: bool,
     /// What the peer wants, most urgent first, each with the offset to start from.
     wanted: VecDeque<(Offer, u32)>,
-    /// The segments that the peer wants ahead of their bundles.
-    enclosures: BTreeMap<Span, Offset>,
+    /// The segments that the peer wants ahead of their bundles, with their offsets unless they are only in memory.
+    enclosures: BTreeMap<Span, Option<Offset>>,
     /// A full offer has been made, after the summaries.
     has_offered: bool,
     /// What the peer wanted before that.
@@ -114,19 +114,20 @@ impl Loading {
         Ok(())
     }
 
-    pub fn enclose(&mut self, log: &Log, spans: &[Span]) -> Result<(), Fault> {
+    pub fn enclose(&mut self, log: &Log, relay: &MemoryRelay, spans: &[Span]) -> Result<(), Fault> {
         let offers = self.unanswered.as_ref().filter(|offers| spans.len() <= offers.len()).ok_or(Fault::OutOfTurn)?;
         for &span in spans {
             if !offers.iter().any(|offer| matches!(offer.load, Load::Bundle(offered) if offered.span == span)) {
                 return Err(Fault::Garbled);
             }
-            self.enclosures.extend(log.segments_in(span).map(|(offset, segment)| (segment, offset)));
+            self.enclosures.extend(relay.segments_in(span).map(|segment| (segment, None)));
+            self.enclosures.extend(log.segments_in(span).map(|(offset, segment)| (segment, Some(offset))));
         }
         Ok(())
     }
 
     /// A segment that must go ahead of the next load.
-    fn take_enclosure(&mut self) -> Option<(Span, Offset)> {
+    fn take_enclosure(&mut self) -> Option<(Span, Option<Offset>)> {
         let Load::Bundle(next) = self.wanted.front()?.0.load else { return None };
         let segment = *self.enclosures.keys().find(|segment| segment.overlaps(next.span))?;
         self.enclosures.remove_entry(&segment)
@@ -379,6 +380,9 @@ impl Replica {
         let loading = &self.exchanges[&id].loading;
         let queued = loading.queued_bytes() >= loading.offer_bytes() / 4;
         let mut offers = if queued { self.answers_for(id) } else { self.offers_for(id, MAX_OFFERS + 1) };
+        if let Some(peer) = self.links.peer(id) {
+            offers.extend(self.memory_relay.offers(&self.log, &self.body_store, &self.exchanges[&id], peer));
+        }
         let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return Vec::new() };
         offers.retain(|offer| !loading.offered.contains(&offer.load));
         let mut room = loading.offer_bytes().saturating_sub(loading.queued_bytes());
@@ -412,11 +416,18 @@ impl Replica {
         let Some((offers, early)) = their_offer else { return };
         let (mut wanted, mut expected, mut segments) = (Vec::new(), Vec::new(), BTreeSet::new());
         let takes_segments = self.exchanges[&id].following.is_some();
+        let is_on_route = self.exchanges[&id].is_on_route;
+        let is_expected = |segment| self.exchanges.expects_bundle_in(segment);
+        self.memory_relay.review(self.cx.now, (&self.gossip, &self.membership), is_expected);
         for (index, offer) in offers.into_iter().enumerate() {
+            let holders = (&self.gossip, &self.membership, &self.body_store);
+            let in_memory =
+                is_on_route && self.memory_relay.wants(&*self.cx.disk, holders, || self.budget(), offer, promised);
             let is_spread =
                 in_camp && matches!(offer.load, Load::Bundle(body_range) if self.leaves_to_members(body_range, offer));
             // A bundle is checked against its segment, and pledged with it. An edition will not do for either.
             let segment = match offer.load {
+                Load::Bundle(BodyRange { span, .. }) if in_memory => (!self.log.retains(span)).then_some(span),
                 Load::Bundle(body_range) if takes_segments && self.log.lacks_segments_of(body_range.span) => {
                     let holders = self.gossip.holders_of(&self.membership, body_range);
                     let has_let_go =
@@ -428,6 +439,7 @@ impl Replica {
             };
             let relays = segment.is_none()
                 && matches!(offer.load, Load::Bundle(body_range) if self.worth_in_transit(id, body_range, offer, promised).is_some());
+            let relays = relays || in_memory;
             if is_spread || !(relays || segment.is_some() || self.lacks(offer.load)) {
                 continue;
             }
@@ -566,7 +578,9 @@ impl Replica {
             return self.exchanges.start_load(id, load, bytes, 0);
         }
         if let Some((span, offset)) = loading.take_enclosure()
-            && let Some(bytes) = self.cx.disk.get(Table::Segments, &offset.to_be_bytes())
+            && let Some(bytes) = offset
+                .and_then(|offset| self.cx.disk.get(Table::Segments, &offset.to_be_bytes()))
+                .or_else(|| self.memory_relay.segment(span))
         {
             return self.exchanges.start_load(id, Load::Segment(span), bytes, 0);
         }
@@ -575,7 +589,9 @@ impl Replica {
             Load::Bundle(body_range) if self.transit.has_bundle(body_range) => {
                 self.transit.send_bundle(&*self.cx.disk, body_range)
             }
-            Load::Bundle(body_range) => self.cx.disk.get(Table::Bundles, &encode(&body_range)),
+            Load::Bundle(body_range) => {
+                self.cx.disk.get(Table::Bundles, &encode(&body_range)).or_else(|| self.memory_relay.send(body_range))
+            }
             _ => answers::answer_bytes(&*self.cx.disk, &self.body_store, &self.log, &self.membership, load),
         };
         match bytes {
@@ -605,6 +621,11 @@ impl Replica {
         let offer = exchange.loading.expected.remove(&load).ok_or(Fault::OutOfTurn)?;
         exchange.loading.offered.insert(load);
         let offer = Offer { bytes: bytes.len() as u32, ..offer };
+        let (is_on_route, holders) = (exchange.is_on_route, (&self.gossip, &self.membership, &self.body_store));
+        let in_memory = is_on_route && self.memory_relay.wants(&*self.cx.disk, holders, || self.budget(), offer, 0);
+        if let Some(peer) = self.links.peer(id).filter(|_| in_memory) {
+            self.memory_relay.put(&self.cx, &self.log, peer.device, offer, bytes);
+        }
         let has_no_room = self.lacks(load) && !self.make_room_for_offer(offer, 0);
         if has_no_room {
             self.keep_part(load, bytes)?;
@@ -615,7 +636,10 @@ impl Replica {
             let (Load::Bundle(body_range), Some(source)) = (load, self.links.peer(id).map(|peer| peer.device)) else {
                 return Ok(false);
             };
-            let Some((worth, retention)) = self.worth_in_transit(id, body_range, offer, 0) else { return Ok(false) };
+            let Some((worth, retention)) = self.worth_in_transit(id, body_range, offer, 0).filter(|_| !in_memory)
+            else {
+                return Ok(in_memory);
+            };
             self.transit.put_bundle(&mut self.cx, body_range, bytes, (source, worth), retention);
             return Ok(true);
         }

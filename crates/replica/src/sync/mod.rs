@@ -8,6 +8,7 @@ mod bodies;
 mod carrying;
 pub(crate) mod drives;
 pub(crate) mod handover;
+mod memory_relay;
 mod overtaking;
 mod pieces;
 pub(crate) mod placed;
@@ -28,6 +29,7 @@ use floodline_record::{DeviceId, UpdateId};
 
 use self::blocked::Unblocking;
 use self::bodies::Loading;
+pub(crate) use self::memory_relay::{MemoryRelay, memory_allowance};
 pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
 use self::ration::Ration;
@@ -330,7 +332,7 @@ impl Replica {
         let is_stop = self.me.role.is_vehicle() && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
         // A phone drops editions without knowing who has them, so one that links two districts must fetch them again.
         let walks = || self.links.upstream == Some(id) && self.scores.reach(self.cx.now).iter().nth(1).is_some();
-        let is_walk = self.districts.is_divided() && (self.hub.is_carrier(id) || walks());
+        let is_walk = self.districts.is_divided() && (self.hub.is_walker(id) || walks());
         let is_on_route = is_stop || is_walk || (bond == Bond::Far && !self.links.is_on_foot(self.me.role, id));
         let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
         let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
@@ -541,6 +543,11 @@ impl Replica {
                 exchange.loading.look_again();
                 // This device's own news has come first.
                 let is_on_route = exchange.is_on_route;
+                // A full phone that walks is not made a keeper, and a very small hub may be unable even to pass over news.
+                let may_block = exchange.is_with_a_walker() || memory_allowance(&*self.cx.disk, &self.membership) > 0;
+                if is_on_route && may_block && self.is_full() {
+                    self.transit.needs.note_stall(self.cx.now);
+                }
                 let source = self.links.peer(id).filter(|_| is_on_route).map(|peer| peer.device);
                 // The receipts that have just come may make room for more.
                 let elsewhere = Elsewhere::new(
@@ -668,7 +675,7 @@ impl Replica {
             SyncMessage::Unasked(_) => return Err(Fault::OutOfTurn),
             SyncMessage::Push(message) => exchange.loading.pushing.receive(message)?,
             SyncMessage::Want(wanted) => exchange.loading.take_want(&wanted)?,
-            SyncMessage::WantSegments(spans) => exchange.loading.enclose(&self.log, &spans)?,
+            SyncMessage::WantSegments(spans) => exchange.loading.enclose(&self.log, &self.memory_relay, &spans)?,
             SyncMessage::OfferAfresh => {
                 exchange.loading.start_afresh();
                 // A vehicle does not say how full it is, but asks for offers afresh when it has made room.

@@ -198,7 +198,10 @@ impl Replica {
                 self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?.verifying = Some((incoming, opening));
             }
             Ok(Opened::Segment(segment)) => {
-                let useful = self.take_segment(id, &segment, &incoming.bytes)?;
+                let is_relayed = !self.log.retains(segment.span)
+                    && self.exchanges.expects_bundle_in(segment.span)
+                    && self.memory_relay.put_segment(&*self.cx.disk, &self.membership, segment.span, &incoming.bytes);
+                let useful = (is_relayed && self.is_full()) || self.take_segment(id, &segment, &incoming.bytes)?;
                 self.count_load(id, &incoming, useful);
             }
         }

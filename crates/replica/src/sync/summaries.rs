@@ -147,6 +147,11 @@ impl Exchange {
         found.map(|(offset, _)| offset)
     }
 
+    /// Whether one end is a phone that walks between camps of a divided fleet, and the other is its hub.
+    pub(super) fn is_with_a_walker(&self) -> bool {
+        self.is_on_route && self.bond == Bond::Camp
+    }
+
     pub(super) fn expects_deltas(&self, stream: Stream) -> bool {
         let except = self.following.as_ref().and_then(|following| following.deltas_except.as_ref());
         except.is_some_and(|except| !except.contains(&stream))
@@ -326,7 +331,7 @@ impl Replica {
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             (exchange.following, exchange.paused) = (None, Some(bytes));
         }
-        if self.me.role.is_vehicle() {
+        if self.me.role.is_vehicle() || self.exchanges.get(&id).is_some_and(Exchange::is_with_a_walker) {
             self.transit.needs.note_stall(self.cx.now);
         }
         self.send(id, SyncMessage::Unfollow);
@@ -387,6 +392,9 @@ impl Replica {
                 self.exchanges.entry(id).and_modify(|exchange| exchange.has_holes |= !holes.is_empty());
                 let cuts = base.trailing_cuts();
                 self.send(id, SyncMessage::Base(Box::new(base), holes, cuts));
+            } else if must_skip && self.districts.is_divided() && self.exchanges[&id].is_with_a_walker() {
+                // The peer can neither follow this log nor skip, and may have no other source.
+                self.transit.needs.note_stall(self.cx.now);
             }
         }
         let is_first = self.exchanges[&id].feeding.is_none();

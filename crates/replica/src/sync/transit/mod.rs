@@ -8,6 +8,8 @@
 //! A copy is *pinned* until custody is confirmed elsewhere (`retention`). Pinned copies have a small allowance, beyond
 //! which the device refuses more. The others borrow idle room, and are dropped as soon as anything else needs it.
 //! A write with no position stays until a shelter or a truck has placed it.
+//!
+//! An edition can be larger than all the room on a small disk. A segment that does not fit is then carried in memory.
 
 #[cfg(test)]
 mod eviction_tests;
@@ -74,9 +76,22 @@ struct Row {
     worth: f32,
     source: Option<DeviceId>,
     sends: u8,
+    /// The segment itself, if it is not on the disk. Such a copy is always spare.
+    in_memory: Option<Vec<u8>>,
 }
 
 impl Row {
+    fn new(key: Key, value: &[u8], retention: Retention, since: Millis) -> Self {
+        let sealed = matches!(key, Key::Segment(_)).then(|| decode::<Sealed>(value)).flatten();
+        let (bytes, needs) = (value.len() as u64, sealed.map(|segment| segment.needs).unwrap_or_default());
+        Self { bytes, retention, is_due: true, since, needs, worth: 0.0, source: None, sends: 0, in_memory: None }
+    }
+
+    /// Whether dropping it is allowed, and would make room on the disk.
+    fn yields_room(&self) -> bool {
+        self.retention != Retention::Pinned && self.in_memory.is_none()
+    }
+
     fn pinned_bytes(&self) -> u64 {
         if self.retention == Retention::Pinned { self.bytes } else { 0 }
     }
@@ -90,6 +105,8 @@ pub(crate) struct Transit {
     write_bytes: u64,
     /// Of segments and bundles.
     pinned_bytes: u64,
+    /// How many bytes of segments may be in memory. The totals above leave those out.
+    memory_allowance: u64,
     shelters: ShelterLogs,
     pub needs: Needs,
 }
@@ -172,13 +189,11 @@ impl Transit {
     }
 
     fn remember(&mut self, key: Key, value: &[u8], since: Millis) -> &mut Row {
-        let sealed = matches!(key, Key::Segment(_)).then(|| decode::<Sealed>(value)).flatten();
-        let (bytes, needs) = (value.len() as u64, sealed.map(|segment| segment.needs).unwrap_or_default());
-        *self.total(key) += bytes;
         let retention =
             if matches!(key, Key::Segment(_) | Key::Bundle(_)) { Retention::Pinned } else { Retention::Spare };
-        self.pinned_bytes += if retention == Retention::Pinned { bytes } else { 0 };
-        let row = Row { bytes, retention, is_due: true, since, needs, worth: 0.0, source: None, sends: 0 };
+        let row = Row::new(key, value, retention, since);
+        *self.total(key) += row.bytes;
+        self.pinned_bytes += row.pinned_bytes();
         self.rows.entry(key).insert_entry(row).into_mut()
     }
 
@@ -188,8 +203,23 @@ impl Transit {
         self.remember(key, value, now)
     }
 
+    pub fn allow_in_memory(&mut self, bytes: u64) {
+        self.memory_allowance = bytes;
+    }
+
+    /// Returns whether there was room.
+    fn put_in_memory(&mut self, span: Span, bytes: &[u8], now: Millis) -> bool {
+        let used: u64 = self.rows.values().filter(|row| row.in_memory.is_some()).map(|row| row.bytes).sum();
+        let (key, fits) = (Key::Segment(span), used + bytes.len() as u64 <= self.memory_allowance);
+        if fits {
+            let row = Row { in_memory: Some(bytes.to_vec()), ..Row::new(key, bytes, Retention::Spare, now) };
+            assert!(self.rows.insert(key, row).is_none(), "a segment is in transit only once");
+        }
+        fits
+    }
+
     fn remove(&mut self, disk: &mut dyn Disk, key: Key) {
-        if let Some(row) = self.rows.remove(&key) {
+        if let Some(row) = self.rows.remove(&key).filter(|row| row.in_memory.is_none()) {
             *self.total(key) -= row.bytes;
             self.pinned_bytes -= row.pinned_bytes();
             disk.delete(Table::Answers, &key.bytes());
@@ -199,7 +229,7 @@ impl Transit {
     fn set_retention(&mut self, key: Key, retention: Retention) {
         let row = self.rows.get_mut(&key).expect("only a row that is here has a retention");
         self.pinned_bytes -= row.pinned_bytes();
-        row.retention = retention;
+        row.retention = if row.in_memory.is_some() { Retention::Spare } else { retention };
         self.pinned_bytes += row.pinned_bytes();
     }
 
@@ -210,7 +240,7 @@ impl Transit {
     }
 
     fn get(&self, disk: &dyn Disk, key: Key) -> Option<Vec<u8>> {
-        self.rows.get(&key).and_then(|_| disk.get(Table::Answers, &key.bytes()))
+        self.rows.get(&key)?.in_memory.clone().or_else(|| disk.get(Table::Answers, &key.bytes()))
     }
 
     /// Segments and the rest are each sure of half of the `allowance`, and may use what the other leaves.
@@ -241,10 +271,11 @@ impl Transit {
     /// the need.
     pub fn request(&self, source: DeviceId, log: &Log, allowance: u64) -> Option<Request> {
         let room = self.room_for_segments(allowance);
-        let is_kept = |row: &&Row| row.is_due || row.retention == Retention::Pinned;
+        let is_kept = |row: &&Row| (row.is_due && row.in_memory.is_none()) || row.retention == Retention::Pinned;
         let kept: u64 =
             self.segments().map(|(span, _)| &self.rows[&Key::Segment(span)]).filter(is_kept).map(|row| row.bytes).sum();
-        let (part, free) = (room / self.needs.active().count().max(1) as u64, room.saturating_sub(kept));
+        let part = (room + self.memory_allowance) / self.needs.active().count().max(1) as u64;
+        let free = room.saturating_sub(kept);
         let wants = self.needs.active().filter(|&(peer, _)| peer != source).map(|(_, need)| {
             let mut need = need.clone();
             let used: u64 = self.deliverable(&mut need.has, log).iter().map(|&(_, bytes)| bytes).sum();
@@ -253,7 +284,7 @@ impl Transit {
         let mut wants: Vec<_> = wants.collect();
         wants.sort_by_key(|&(used, _)| used);
         // However many peers there are, each may have one segment.
-        let first = |used| if used == 0 { room.min(LARGEST_SEGMENT_BYTES) } else { 0 };
+        let first = |used| if used == 0 { room.min(LARGEST_SEGMENT_BYTES).max(self.memory_allowance / 2) } else { 0 };
         let wants = wants.into_iter().map(|(used, need)| (need, free.max(part.saturating_sub(used)).max(first(used))));
         Request::new(wants, log.floor())
     }
@@ -278,11 +309,16 @@ impl Transit {
         let fits = retention != Retention::Pinned
             || self.rows.contains_key(&key)
             || self.may_pin(bytes.len() as u64, room, 4, |key, row| matches!(key, Key::Segment(_)) && row.is_due);
-        if fits {
+        let fits_on_disk = fits && self.segment_bytes + bytes.len() as u64 <= self.room_for_segments(room.total);
+        let is_in_memory = match self.rows.get(&key) {
+            Some(row) => row.in_memory.is_some(),
+            None => !fits_on_disk && self.put_in_memory(span, bytes, cx.now),
+        };
+        if fits && !is_in_memory {
             self.put(&mut *cx.disk, key, bytes, cx.now);
             self.set_retention(key, retention);
         }
-        fits
+        fits || is_in_memory
     }
 
     /// The next segment in transit for a peer that `has` those positions.
@@ -458,18 +494,24 @@ impl Transit {
                 }
             }
             let mut spans: Vec<_> = ranks.keys().copied().collect();
-            spans.retain(|&span| self.rows[&Key::Segment(span)].retention != Retention::Pinned);
+            spans.retain(|&span| self.rows[&Key::Segment(span)].yields_room());
             spans.sort_by_key(|span| (ranks[span], std::cmp::Reverse(self.rows[&Key::Segment(*span)].since)));
             while self.segment_bytes > self.room_for_segments(allowance)
                 && let Some(span) = spans.pop()
             {
+                let is_needed = self.memory_allowance > 0 && ranks[&span] < u64::MAX;
+                let bytes = is_needed.then(|| self.segment(disk, span)).flatten();
+                let since = self.rows[&Key::Segment(span)].since;
                 self.remove(disk, Key::Segment(span));
+                if let Some(bytes) = bytes {
+                    self.put_in_memory(span, &bytes, since);
+                }
             }
         }
         if self.bytes() > allowance {
             let worth = |key: &Key| if matches!(key, Key::Bundle(_)) { self.rows[key].worth } else { f32::MAX };
             // Segments are within their half by now, and give up more only for the sake of pinned bundles.
-            let may_go = |key: &Key| !matches!(key, Key::Write(_)) && self.rows[key].retention != Retention::Pinned;
+            let may_go = |key: &Key| !matches!(key, Key::Write(_)) && self.rows[key].yields_room();
             let mut others: Vec<_> = self.rows.keys().copied().filter(may_go).collect();
             others.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
             while self.bytes() > allowance

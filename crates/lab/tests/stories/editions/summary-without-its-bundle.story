@@ -1,6 +1,5 @@
-# fails: Broken (Remade)
 # A thin link makes the laptop seal at once, and it loses its disk between the segment and its empty bundle. Every shelter
-# shows the write, but only bundles are exported, so no other gets it with its writer's signature.
+# shows the write, and three must get it with its writer's signature.
 latency 3ms
 camp a1 s0 h0 h1 h2 h3
 camp a2 s1

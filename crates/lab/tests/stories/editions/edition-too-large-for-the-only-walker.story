@@ -1,5 +1,4 @@
-# fails: Broken (Arrives)
-# The phone that links the districts has dropped an edition, and has too little room in transit to fetch it again.
+# The phone that links the districts has dropped editions of bulky summaries, and has little room to fetch them again.
 camp a1 s0 h0 h1 h9
 camp a2 s1
 camp a3 s2
