@@ -65,3 +65,28 @@ No independent set measures the nicknames or the Indic scripts, which only model
 A tester found that the kiosk answered Daniel Pruitt with Danielle Pruitt's place. Two first parts that differ only by a feminine ending are now `Possible`
 at best, unless the lists give them as one name. Making their fit loose was rejected, because a name with two loose parts is `Different`, so a mark would have
 covered less. The rule leaves the mark and alert columns above as they are. It can lower the kiosk column, which was not measured again.
+
+## A mark also covers what is probable
+
+Once searches were ranked by [probability](record-linkage.md), they called names likely that `compare` finds different, such as Dolores Etxeberria and Lola Echeverria.
+A mark still used only `compare`, so the kiosk gave the place of somebody whom the desk itself took for the protected person.
+
+A mark now covers a name that passes either test. The probability is worked out with every word taken to be rare. A device's own counts of words were rejected without a trial,
+because kiosks would then differ, and a person would lose protection as their surname became common.
+
+These are the shares of pairs that a mark covers, on the tuning half. The transliteration model was fitted to the same Wikidata lists, so the gains across scripts may be overstated.
+
+| least probability | Russian | Chinese | Korean | two people with one surname | two people, in Chinese |
+| --- | --- | --- | --- | --- | --- |
+| `compare` alone | 0.827 | 0.427 | 0.779 | 0.004 | 0.024 |
+| 0.95 | 0.967 | 0.569 | 0.889 | 0.006 | 0.027 |
+| 0.5 | 0.974 | 0.643 | 0.912 | 0.010 | 0.032 |
+| 0.34 | 0.975 | 0.655 | 0.916 | 0.012 | 0.035 |
+| 0.1 | 0.980 | 0.675 | 0.918 | 0.017 | 0.048 |
+| 0.03 | 0.983 | 0.701 | 0.926 | 0.023 | 0.064 |
+
+We chose a third. Lower values gain little, and let a name qualify with one word in its favour, which the shortcut in `Lookalikes` would miss.
+A close age or a shared relative can still raise a family's alert for a name in another script that is below a third. The mark covers that entry once staff link it.
+
+The cost is time. Against 1,000 marks, a Latin name takes 0.67 ms of CPU where it took 0.12, and against 1,000 in other scripts 3.7 ms where it took 0.56.
+Weighing only words with near outlines of consonants gave 0.24 and 1.1 ms, but missed 232 of about 13,000 true pairs, so it was not kept.

@@ -57,7 +57,7 @@ impl Screen {
 
     fn new(source: MarkLists) -> Self {
         let all = || source.entries.iter().chain(&source.own).chain(&source.held_back);
-        let mut names = Lookalikes::default();
+        let mut names = Lookalikes::for_marks();
         for marked in all() {
             marked.names.iter().for_each(|name| names.add(name, marked.entry.clone()));
         }

@@ -5,19 +5,22 @@
 
 use std::collections::BTreeMap;
 
-use floodline_names::{Agreement, compare};
+use floodline_names::{Agreement, Name, compare, mark_covers};
 
 fn main() -> std::io::Result<()> {
     let text = std::fs::read_to_string(std::env::args().nth(1).expect("give a file of pairs"))?;
     let mut sets = BTreeMap::<_, Vec<_>>::new();
     for line in text.lines() {
         let [set, is_true, one, other] = line.split('\t').collect::<Vec<_>>()[..] else { panic!("not a pair: {line}") };
-        sets.entry((set, is_true)).or_default().push(compare(one, other));
+        sets.entry((set, is_true))
+            .or_default()
+            .push((compare(one, other), mark_covers(&Name::new(one), &Name::new(other))));
     }
     println!("| set | one person | pairs | mark | alert | kiosk |\n|{}", " --- |".repeat(6));
     for ((set, is_true), found) in sets {
-        let share = |least| found.iter().filter(|&&it| it >= least).count() as f64 / found.len() as f64;
-        let [mark, alert, kiosk] = [Agreement::OnePart, Agreement::Possible, Agreement::Likely].map(share);
+        let share = |least| found.iter().filter(|it| it.0 >= least).count() as f64 / found.len() as f64;
+        let mark = found.iter().filter(|it| it.1).count() as f64 / found.len() as f64;
+        let [alert, kiosk] = [Agreement::Possible, Agreement::Likely].map(share);
         println!("| {set} | {is_true} | {} | {mark:.3} | {alert:.3} | {kiosk:.3} |", found.len());
     }
     Ok(())

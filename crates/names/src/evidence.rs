@@ -88,9 +88,8 @@ pub(crate) fn weigh(names: [&Name; 2], population: &Population) -> Evidence {
     for ((ours, here), &our_share) in names[0].placed_pieces().iter().zip(&shares[0]) {
         for ((theirs, there), &their_share) in names[1].placed_pieces().iter().zip(&shares[1]) {
             let roles = [names[0].role(here), names[1].role(there)];
-            // A title, or parts that were joined, would agree with too much if guesses were allowed.
-            let may_guess =
-                roles == [Role::Own; 2] && (ours.writing != theirs.writing || here.len() + there.len() == 2);
+            // A title would agree with too much if guesses were allowed.
+            let may_guess = roles == [Role::Own; 2] && are_worth_a_guess(ours, theirs);
             let counts = roles.contains(&Role::Own) || roles == [Role::Relative; 2];
             if may_guess || (counts && ours.fit(theirs) >= Some(Fit::Close)) {
                 let ratio = ratio([ours, theirs], [our_share, their_share]);
@@ -136,6 +135,16 @@ pub(crate) fn weigh(names: [&Name; 2], population: &Population) -> Evidence {
         ratio / (ratio + (population.names as f64 + UNSEEN_STRANGERS + relatives) / IS_LISTED)
     };
     Evidence { ratio, probability: probability as f32 }
+}
+
+/// Within one writing, parts that were joined would agree with too much.
+fn are_worth_a_guess(one: &Part, other: &Part) -> bool {
+    one.writing != other.writing || !(one.is_joined || other.is_joined)
+}
+
+/// Whether one person's entries have these two words more often than two strangers do, however rare the words are.
+pub(crate) fn is_evidence(one: &Part, other: &Part) -> bool {
+    are_worth_a_guess(one, other) && !one.is_initial() && !other.is_initial() && ratio([one, other], [0.0; 2]) >= 1.0
 }
 
 /// `powi` may round differently on another processor.

@@ -5,8 +5,9 @@
 //! reads only the most promising mentions from the `pages` to give each its `likeness`.
 //! The options that were tried are in `journal/name-search.md`.
 //!
-//! A score only ranks. Whether two names could be one person's is decided by `compare`, in `name`, on which privacy
-//! rests. How probable it is comes from `evidence` for the names and `person` for the rest, which `linkage` combines.
+//! A score only ranks. Whether two names could be one person's is decided by `compare`, in `name`. How probable
+//! it is comes from `evidence` for the names and `person` for the rest, which `linkage` combines. Privacy rests on
+//! `mark_covers`, which accepts a name by either test.
 
 mod age;
 mod evidence;
@@ -42,7 +43,7 @@ pub use likeness::{LIKELY, Likeness, THRESHOLD, similarity};
 pub use linkage::Linkage;
 pub use linker::Linker;
 pub use list::NameList;
-pub use lookalikes::Lookalikes;
+pub use lookalikes::{Lookalikes, mark_covers};
 pub use name::{Agreement, Name, compare};
 pub use person::{Clue, Person, Sex};
 pub use shortlist::Shortlister;

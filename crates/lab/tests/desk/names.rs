@@ -27,6 +27,24 @@ fn a_mark_covers_short_forms_of_a_name_and_no_other_name() {
 }
 
 #[test]
+fn a_mark_covers_the_other_spellings_and_scripts_that_a_search_finds() {
+    let laptop = Laptop::start();
+    let pairs = [
+        ("Dolores Etxeberria", "Lola Echeverria"),
+        ("Wojciech Nowak", "Wojtek Nowak"),
+        ("Charles Hughes", "Чарльз Хьюз"),
+        ("이영희", "Lee Young-hee"),
+    ];
+    for (marked, seen_as) in pairs {
+        log_sighting(&laptop, seen_as, "Stadium");
+        assert!(laptop.kiosk(seen_as).contains("Stadium"), "{seen_as}");
+        laptop.create(Kind::Person, json!({ "name": marked, "status": "missing", "withheld": true }));
+        assert!(!laptop.kiosk(seen_as).contains("Stadium"), "{seen_as}");
+        assert!(!laptop.says(&["export", "people"]).contains(seen_as), "{seen_as}");
+    }
+}
+
+#[test]
 fn the_kiosk_forgives_a_spelling_or_a_short_form_and_never_answers_with_another_name() {
     let laptop = Laptop::start();
     log_sighting(&laptop, "Tariq Khan", "Stadium");
