@@ -34,7 +34,8 @@ function speak(tags) {
 }
 
 // ---- Storage. An item is { key, form, writtenAt }, with `values` while it is a draft and `sentAt` afterwards.
-// A draft that the shelter has refused names the input in `wrong`.
+// A draft that the shelter has refused names the input in `wrong`. One that has been deleted leaves an item that
+// `isWithdrawal`, until the shelter has been told: it may have the draft though its receipt was lost.
 
 // Resolves once the transaction is on disk. A connection is not kept, because a phone may close it in the background.
 function transact(store, mode, request) {
@@ -55,8 +56,16 @@ function transact(store, mode, request) {
   }));
 }
 
-const keep = (item) => transact("items", "readwrite", (items) => items.put(item));
 const forget = (item) => transact("items", "readwrite", (items) => items.delete(item.key));
+
+// Does nothing if the item has been deleted or changed meanwhile, since that takes its key away.
+const update = (item) => transact("items", "readwrite", (items) =>
+  Object.assign(items.get(item.key), { onsuccess: ({ target }) => target.result && items.put(item) }));
+
+const withdraw = ({ key, firstKey = key, writtenAt }) => transact("items", "readwrite", (items) => {
+  items.delete(key);
+  return items.put({ key: `${key}-deleted`, firstKey, writtenAt, isWithdrawal: true, values: { deleted: "yes" } });
+});
 
 // Oldest first.
 async function stored() {
@@ -69,12 +78,13 @@ async function stored() {
 // The draft that each form holds: one that is being changed, or that could not be stored. It waits meanwhile.
 const inForm = new Map();
 const isInForm = (item) => inForm.has(item.form) && inForm.get(item.form).key === item.key;
+const hasEarlierVersion = ({ key, firstKey = key }) => firstKey !== key;
 let isShelterBusy = false;
 
 // Gives the shelter's receipt, or {} if there is none. The shelter counts a draft once, however often it is sent.
 async function send({ key, firstKey, values, writtenAt }) {
   const body = new URLSearchParams({ ...values, key, waited: Math.floor((Date.now() - writtenAt) / 1000) });
-  if (firstKey && firstKey !== key) body.set("first-key", firstKey);
+  if (hasEarlierVersion({ key, firstKey })) body.set("first-key", firstKey);
   const patience = new AbortController();
   setTimeout(() => patience.abort(), ANSWER_WITHIN_MS);
   const options = { method: "POST", body, headers: { Accept: "application/json" }, signal: patience.signal };
@@ -85,12 +95,14 @@ const asSent = ({ key, form, writtenAt }) => ({ key, form, writtenAt, sentAt: Da
 
 async function sendDrafts() {
   for (;;) {
-    const draft = (await stored()).find((item) => item.values && !item.wrong && !isInForm(item));
+    const unsent = (await stored()).filter((item) => item.values && !item.wrong && !isInForm(item));
+    // A full tray refuses a new draft, which must not hold up one that takes an earlier version back.
+    const draft = unsent.find((item) => item.isWithdrawal) || unsent.find(hasEarlierVersion) || unsent[0];
     if (!draft) return;
     const { receipt, input } = await send(draft);
     isShelterBusy = receipt === "busy";
-    if (receipt === "received") await keep(asSent(draft));
-    else if (receipt === "invalid") await keep({ ...draft, wrong: input });
+    if (receipt === "received") await (draft.isWithdrawal ? forget(draft) : update(asSent(draft)));
+    else if (receipt === "invalid") await update({ ...draft, wrong: input });
     else return;
     await showOutbox();
   }
@@ -116,7 +128,7 @@ const unstoredReceipts = [];
 let shown;
 
 async function showOutbox() {
-  const items = [...(await stored()), ...unstoredReceipts].reverse();
+  const items = [...(await stored()), ...unstoredReceipts].filter((item) => !item.isWithdrawal).reverse();
   // A button must not be replaced under a finger unless something has changed.
   const state = JSON.stringify([items, items.map(isInForm), isShelterBusy, language.code]);
   if (state === shown) return;
@@ -137,7 +149,7 @@ function showReceipt({ form, sentAt }) {
 
 function showDraft(draft) {
   const why = isInForm(draft) ? "draft-open" : draft.wrong ? "draft-refused" : isShelterBusy ? "draft-busy" : "draft-waits";
-  const remove = () => confirm(say("delete-sure")) && forget(draft).then(showOutbox);
+  const remove = () => confirm(say("delete-sure")) && withdraw(draft).then(showOutbox).then(() => sendNow());
   return element("li", { className: "item" },
     element("strong", {}, say("draft")),
     element("p", {}, say(`form-${draft.form}`), " · ", element("bdi", {}, draft.values.name || draft.values.looks)),
@@ -172,7 +184,7 @@ function change(draft) {
 // The draft is stored before it is sent, and the form is cleared only once one of the two has succeeded.
 async function submit(form) {
   const values = Object.fromEntries(new FormData(form));
-  if (!(values.name + (values.looks || "")).trim()) return complain(form, "name", "name-or-looks");
+  if (!/[^\s\p{Cf}]/u.test(values.name + (values.looks || ""))) return complain(form, "name", "name-or-looks");
   const earlier = inForm.get(values.form);
   // A changed draft gets a new key, so that a late receipt for its earlier words cannot be taken for its own.
   const isUnchanged = earlier && JSON.stringify(earlier.values) === JSON.stringify(values);

@@ -80,8 +80,7 @@ pub fn get(rows: &Rows, ticket: &Ticket) -> Option<Submission> {
 
 /// Does nothing if the draft with this fingerprint has arrived before. A full tray refuses, and drops nothing.
 pub fn add(rows: &mut Rows, draft: &str, sender: IpAddr, submission: &Submission) -> Outcome<()> {
-    let arrived = format!("{ARRIVED}{draft}");
-    if rows.get::<bool>(&arrived).is_some() {
+    if has_arrived(rows, draft) {
         return Ok(());
     }
     let waiting = tickets(rows);
@@ -98,24 +97,27 @@ pub fn add(rows: &mut Rows, draft: &str, sender: IpAddr, submission: &Submission
         rows.delete(&format!("{ARRIVED}{oldest}"));
     }
     rows.put(&ticket.row(), submission)?;
-    rows.put(&arrived, &true)?;
+    rows.put(&format!("{ARRIVED}{draft}"), &true)?;
     rows.put(&slot, &draft)?;
     rows.put(COUNT, &number)
 }
 
-/// As `add`, for a draft that its visitor has changed. An earlier version may have arrived though its receipt did not, and
-/// staff must not accept that one: it may lack a mark of "do not disclose".
-pub fn replace(rows: &mut Rows, draft: &str, sender: IpAddr, submission: &Submission) -> Outcome<()> {
-    let before = tickets(rows);
-    add(rows, draft, sender, submission)?;
-    if tickets(rows).len() > before.len() {
-        for ticket in before {
-            if get(rows, &ticket).is_some_and(|earlier| earlier.first_key == submission.first_key) {
-                discard(rows, &ticket);
-            }
+fn has_arrived(rows: &Rows, draft: &str) -> bool {
+    rows.get::<bool>(&format!("{ARRIVED}{draft}")).is_some()
+}
+
+/// Discards the versions of a draft that its visitor has since changed or deleted. One may have arrived though its receipt
+/// did not, and staff must not accept it: it may lack a mark of "do not disclose".
+/// `successor` is the fingerprint of the request that says so. If it has arrived before, this is only a repeat.
+pub fn withdraw(rows: &mut Rows, first_key: &str, successor: &str) {
+    if has_arrived(rows, successor) {
+        return;
+    }
+    for ticket in tickets(rows) {
+        if get(rows, &ticket).is_some_and(|earlier| earlier.first_key.as_deref() == Some(first_key)) {
+            discard(rows, &ticket);
         }
     }
-    Ok(())
 }
 
 pub fn is_full(rows: &Rows, waiting: usize) -> bool {
@@ -225,11 +227,22 @@ mod tests {
             let mut changed = get(rows, &tickets(rows)[0]).unwrap();
             changed.fields.insert("withheld".into(), true.into());
             for _ in 0..2 {
-                replace(rows, "changed", Ipv4Addr::LOCALHOST.into(), &changed).unwrap();
+                withdraw(rows, "0", "changed");
+                add(rows, "changed", Ipv4Addr::LOCALHOST.into(), &changed).unwrap();
                 let waiting: Vec<_> = tickets(rows).iter().map(|ticket| get(rows, ticket).unwrap()).collect();
                 assert_eq!(waiting[0].fields["name"], "Person 1");
                 assert_eq!(waiting[1..], *std::slice::from_ref(&changed));
             }
+        });
+    }
+
+    #[test]
+    fn a_full_tray_has_room_for_a_changed_draft() {
+        with_rows(1 << 30, |rows| {
+            let refused = (0..).find(|&draft| !send(rows, draft, 0)).unwrap();
+            withdraw(rows, "0", &refused.to_string());
+            assert!(send(rows, refused, 0));
+            assert_eq!(get(rows, &tickets(rows)[0]).unwrap().fields["name"], "Person 1");
         });
     }
 

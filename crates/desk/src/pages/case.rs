@@ -144,6 +144,10 @@ pub fn message_form(entry: &EntryId) -> Markup {
 /// Writes a copy for each other camp that has an entry of the person. With none, it is a note on this entry.
 pub async fn send(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed): Form<Typed>) -> Outcome<Redirect> {
     let (device, text) = (&visit.device, TEXT.read(typed.get(TEXT.field))?.unwrap_or_default());
+    // Another camp is alerted only by what is in a summary.
+    if !form::fits_in_a_summary(typed.get(TEXT.field)) {
+        return Err(Problem::invalid(say!("problem.too_long", field = term("field", TEXT.field))));
+    }
     let entry = Entry::open(device, &id).await?.1;
     let person = Graph::around(device, vec![entry.clone()], device.now()).await?.person(&id);
     let case = Case::read(device, &person.ok_or_else(Problem::not_here)?).await?;

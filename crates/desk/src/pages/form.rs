@@ -136,6 +136,16 @@ pub struct Input {
     pub required: bool,
 }
 
+/// Whether a reader would see nothing. Pasted text can have zero-width spaces, joiners and direction marks.
+fn is_blank(text: &str) -> bool {
+    floodline_sheets::normalise(text).chars().all(|it| it.is_whitespace() || matches!(it, '\u{200c}' | '\u{200d}'))
+}
+
+/// Whether a `Shape::Brief` value travels in its record's summary. A quotation mark takes the room of two characters.
+pub fn fits_in_a_summary(text: &str) -> bool {
+    json!([text]).to_string().chars().count() <= SHORT_OBJECT_CHARS
+}
+
 impl Input {
     pub const fn new(field: &'static str, shape: Shape) -> Self {
         Self { field, label: field, shape, required: false }
@@ -153,16 +163,16 @@ impl Input {
         let field = term("field", self.label);
         let length = text.chars().count();
         Ok(Some(match self.shape {
-            _ if text.is_empty() && self.required => {
+            _ if is_blank(text) && self.required => {
                 return Err(Problem::invalid(say!("problem.required", field = field)));
             }
-            _ if text.is_empty() => return Ok(None),
+            _ if is_blank(text) => return Ok(None),
             Shape::Prose if length <= MAX_PROSE => text.replace("\r\n", "\n").into(),
             Shape::Line if length <= MAX_LINE => text.into(),
             Shape::Code if length <= MAX_LINE => {
                 text.parse::<u32>().ok().filter(|number| number.to_string() == text).map_or(text.into(), Value::from)
             }
-            Shape::Brief if json!([text]).to_string().chars().count() <= SHORT_OBJECT_CHARS => json!([text]),
+            Shape::Brief if length <= MAX_LINE || fits_in_a_summary(text) => json!([text]),
             Shape::Tick => true.into(),
             Shape::Age => match (parse_age(text), floodline_sheets::ascii_digits(text).parse::<u32>()) {
                 (Some(_), Ok(years)) => years.into(),

@@ -159,7 +159,7 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
     let subject = subject(&visit, &typed).await.unwrap_or_default();
     let log = async {
         let mut fields = new_fields(&typed, SIGHTING)?;
-        let name = Some(typed.get("name")).filter(|name| !name.is_empty());
+        let name = fields.contains_key(NAME.field).then(|| typed.get(NAME.field));
         if name.is_none() && !fields.contains_key(LOOKS.field) {
             return Err(Problem::invalid(say!("sighting.needs_name_or_looks")));
         }

@@ -206,3 +206,50 @@ fn a_phone_that_floods_the_tray_is_told_to_wait_and_staff_discard_it_all_at_once
     assert_eq!(in_tray(&shelter), 0);
     assert!(shelter.page("/tray/poster").text().contains("Phones cannot reach this desk yet"));
 }
+
+#[test]
+fn a_draft_that_is_deleted_out_of_range_leaves_the_tray_when_the_phone_is_back() {
+    let (mut shelter, phone) = (Laptop::start(), Browser::phone());
+    phone.go(&visitors_page(&shelter));
+    phone.run("const real = fetch; window.fetch = (...asked) => real(...asked).then(() => Promise.reject('lost'))");
+    write(&phone, "I am safe", &[("Your full name", "Ana Ruiz"), ("Where are you", "Gym")]);
+    until("the draft has arrived, though its receipt has not", || in_tray(&shelter) == 1);
+    send(&shelter, &[("form", "safe"), ("name", "Bo Chen"), ("place", "Gym")]);
+    shelter.kill();
+    phone.press("Delete");
+    phone.agree();
+    until("the draft has gone", || !phone.text().contains(DRAFT));
+
+    shelter.start_again();
+    phone.go(&visitors_page(&shelter));
+    until("the draft has been withdrawn", || in_tray(&shelter) == 1);
+    assert!(shelter.page("/tray").text().contains("Bo Chen") && !phone.text().contains(RECEIVED));
+}
+
+#[test]
+fn a_changed_draft_takes_its_earlier_version_back_even_if_it_is_refused() {
+    let shelter = Laptop::start();
+    let draft = [("form", "safe"), ("name", "Ana Ruiz"), ("place", "Gym")];
+    send(&shelter, &[&draft[..], &[("key", "1")]].concat());
+    let changed = |age| [&draft[..], &[("key", "2"), ("first-key", "1"), ("withheld", "yes"), ("age", age)]].concat();
+    assert!(send(&shelter, &changed("400")).contains("invalid"));
+    assert_eq!(in_tray(&shelter), 0);
+    for _ in 0..2 {
+        assert!(send(&shelter, &changed("40")).contains("received"));
+        assert_eq!(in_tray(&shelter), 1);
+    }
+}
+
+#[test]
+fn quotation_marks_count_as_one_character_and_an_invisible_name_as_none() {
+    let shelter = Laptop::start();
+    for name in ["\u{200b}", "\u{200f} \u{200d}\u{feff}"] {
+        let receipt = send(&shelter, &[("form", "safe"), ("name", name), ("place", "Gym")]);
+        assert_eq!(receipt, r#"{"receipt":"invalid","input":"name"}"#);
+    }
+    let looks = "\"a".repeat(60);
+    let receipt = send(&shelter, &[("form", "sighting"), ("looks", &looks), ("status", "alive"), ("place", "Gym")]);
+    assert!(receipt.contains("received"));
+    shelter.page("/tray").send("/accept", &[]);
+    assert!(shelter.record(records(&shelter, "sighting")[0]["id"].as_str().unwrap()).text().contains(&looks));
+}

@@ -26,8 +26,10 @@ pub const ADDRESS: &str = "/visit";
 const KEEP_A_COPY: &str = "max-age=31536000";
 /// The input in which the script says how many seconds a draft has waited. A phone's time of day is not trusted.
 const WAITED: &str = "waited";
-/// The input in which a changed draft names the key that it had at first.
+/// The input in which a changed or deleted draft names the key that it had at first.
 const FIRST_KEY: &str = "first-key";
+/// The input that says that the visitor has deleted the draft.
+const DELETED: &str = "deleted";
 /// A draft that seems older than a year was written on a phone whose clock has been set since.
 const MAX_WAIT_S: i64 = 365 * 86_400;
 
@@ -74,9 +76,28 @@ async fn receive(visit: &Visit, mut typed: Typed) -> Receipt {
     if !visit.has_own_name || visit.desk.submissions.take(visit.address).is_err() {
         return Receipt::Busy;
     }
-    let Some(form) = forms::Form::named(typed.get("form")) else { return Receipt::Invalid { input: "form" } };
     let waited = typed.0.remove(WAITED).and_then(|seconds| seconds.parse::<i64>().ok()).unwrap_or(0);
     let now = visit.device.now();
+    // The script gives each draft a random key. Only such a key, which no other visitor can guess, withdraws a draft.
+    let first_key = [FIRST_KEY, "key"].map(|input| typed.get(input)).into_iter().find(|key| !key.is_empty());
+    let first_key = first_key.map(|key| fingerprint([key]));
+    // Without the script, the same words from the same phone count once a day.
+    typed.0.entry("key".into()).or_insert_with(|| format!("{} {}", visit.address, now / 86_400));
+    let draft = typed.fingerprint();
+    // The earlier version goes even if this one is then refused, since the phone keeps a draft that has been refused.
+    if let Some(first_key) = first_key.clone().filter(|_| !typed.get(FIRST_KEY).is_empty()) {
+        let successor = draft.clone();
+        let withdrawal = visit.device.rows(move |rows| {
+            tray::withdraw(rows, &first_key, &successor);
+            Ok(())
+        });
+        if withdrawal.await.is_err() {
+            return Receipt::Busy;
+        } else if !typed.get(DELETED).is_empty() {
+            return Receipt::Received;
+        }
+    }
+    let Some(form) = forms::Form::named(typed.get("form")) else { return Receipt::Invalid { input: "form" } };
     let written_at = now - waited.clamp(0, MAX_WAIT_S);
     let mut fields = match form.read(&typed, written_at, now) {
         Ok(fields) => fields,
@@ -87,14 +108,9 @@ async fn receive(visit: &Visit, mut typed: Typed) -> Receipt {
         fields.insert(CAMP.into(), visit.device.camp().into());
     }
     let language = Language::of(typed.get("language")).code.into();
-    // The script gives each draft a random key. Without it, the same words from the same phone count once a day.
-    typed.0.entry("key".into()).or_insert_with(|| format!("{} {}", visit.address, now / 86_400));
-    let is_changed = !typed.get(FIRST_KEY).is_empty();
-    let first_key = Some(fingerprint([typed.get(if is_changed { FIRST_KEY } else { "key" })]));
     let submission = Submission { kind: form.kind, fields, language, written_at, acceptance: None, first_key };
-    let add = if is_changed { tray::replace } else { tray::add };
-    let (draft, sender) = (typed.fingerprint(), visit.address);
-    match visit.device.rows(move |rows| add(rows, &draft, sender, &submission)).await {
+    let sender = visit.address;
+    match visit.device.rows(move |rows| tray::add(rows, &draft, sender, &submission)).await {
         Ok(()) => Receipt::Received,
         Err(_) => Receipt::Busy,
     }
