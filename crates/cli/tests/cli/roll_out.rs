@@ -84,3 +84,16 @@ fn devices_gives_camps_versions_and_when_each_was_last_heard_of() {
     }
     site.shows("north", "devices", &["LAST HEARD OF", "South", env!("CARGO_PKG_VERSION"), " ago"]);
 }
+
+#[test]
+fn a_phone_that_joins_twice_uses_one_place() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    site.tune(&["desk", "a", "b", "c"], radio());
+    site.run("", "delegate desk");
+    site.serve("desk");
+    let code = site.json("desk", "invite --phones 2")["code"].as_str().unwrap().to_owned();
+    for phone in ["a", "a", "b"] {
+        site.run(phone, &format!("join {code} --name {phone}"));
+    }
+    site.refuses("c", &format!("join {code} --name c"), "already been used");
+}

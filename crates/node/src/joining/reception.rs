@@ -78,6 +78,10 @@ impl Issued {
         Invitation { code: code.to_string(), link: code.link(), expires_in_s: lasts.as_secs(), devices }
     }
 
+    fn has_admitted(&self, device: DeviceId) -> bool {
+        self.joined.iter().any(|(joined, _)| *joined == device)
+    }
+
     fn verdict(&self) -> Verdict {
         match (self.places_left == 0, is_ahead(self.expires)) {
             (true, _) => Verdict::Used,
@@ -180,10 +184,11 @@ impl Reception {
         if !is_its_own || !certificate.is_issued_by(&handle.fleet().root) {
             return Ok(Verdict::Foreign);
         }
-        if let Err(verdict) = self.redeem(code) {
+        let (device, name) = (certificate.claims.device, certificate.claims.name.clone());
+        let has_a_place = self.codes().iter().any(|issued| issued.code == code && issued.has_admitted(device));
+        if !has_a_place && let Err(verdict) = self.redeem(code) {
             return Ok(verdict);
         }
-        let (device, name) = (certificate.claims.device, certificate.claims.name.clone());
         let outcome = handle.with_replica(move |replica| replica.readmit(&certificate)).await;
         if outcome.map_err(io::Error::other)?.is_err() {
             return Ok(Verdict::Revoked);
@@ -214,7 +219,8 @@ impl Reception {
     }
 
     fn note_joined(&self, code: Code, device: DeviceId, name: String) {
-        if let Some(issued) = self.codes().iter_mut().find(|issued| issued.code == code) {
+        if let Some(issued) = self.codes().iter_mut().find(|issued| issued.code == code && !issued.has_admitted(device))
+        {
             issued.joined.push((device, name));
         }
     }
