@@ -11,8 +11,33 @@ use super::boxes::Boxes;
 use super::{fill, take};
 use crate::connection::local_url;
 
-/// Where desktops mount removable drives, and where people mount them by hand.
+/// Where desktops mount drives, and where people mount them by hand. Fixed disks and network shares are there too.
 const MOUNT_POINTS: [&str; 3] = ["/media", "/run/media", "/mnt"];
+
+/// The folders of the removable drives in a table of mounts. `block_devices` is the kernel's `/sys/class/block`.
+fn removable_mounts(mounts: &str, block_devices: &Path) -> Vec<PathBuf> {
+    let removable = mounts.lines().filter_map(|line| {
+        let mut columns = line.split(' ').map(|column| PathBuf::from(column.replace("\\040", " ")));
+        let (device, folder) = (columns.next()?, columns.next()?);
+        let is_a_drive = MOUNT_POINTS.iter().any(|point| folder.starts_with(point));
+        let device = device.canonicalize().unwrap_or(device);
+        (is_a_drive && is_removable(&block_devices.join(device.file_name()?))).then_some(folder)
+    });
+    removable.collect()
+}
+
+/// The kernel flags only some USB drives and memory cards as removable, so the bus counts too. An encrypted volume is
+/// removable if the disk under it is.
+fn is_removable(block_device: &Path) -> bool {
+    let Ok(device) = block_device.canonicalize() else { return false };
+    let says = |file: PathBuf, word| std::fs::read_to_string(file).is_ok_and(|text| text.trim() == word);
+    let can_be_unplugged = |part: &Path| {
+        let is_usb = part.join("subsystem").read_link().is_ok_and(|bus| bus.ends_with("usb"));
+        is_usb || says(part.join("removable"), "1") || says(part.join("type"), "SD")
+    };
+    let mut disks_under_it = device.join("slaves").read_dir().into_iter().flatten().flatten();
+    device.ancestors().any(can_be_unplugged) || disks_under_it.any(|disk| is_removable(&disk.path()))
+}
 
 pub struct DeskDrives(pub Folder);
 
@@ -28,11 +53,7 @@ impl floodline_desk::Drives for DeskDrives {
     /// Only Linux has this file. Elsewhere staff type the drive's path.
     fn plugged_in(&self) -> Vec<PathBuf> {
         let mounts = std::fs::read_to_string("/proc/self/mounts").unwrap_or_default();
-        let folders =
-            mounts.lines().filter_map(|line| Some(PathBuf::from(line.split(' ').nth(1)?.replace("\\040", " "))));
-        let is_removable =
-            |folder: &PathBuf| folder.parent().is_some_and(|it| MOUNT_POINTS.iter().any(|point| it.starts_with(point)));
-        folders.filter(is_removable).collect()
+        removable_mounts(&mounts, Path::new("/sys/class/block"))
     }
 
     fn fill(&self, drive: &Path) -> Result<String, String> {
@@ -46,5 +67,30 @@ impl floodline_desk::Drives for DeskDrives {
         let taken = self.open(drive, false).and_then(|(boxes, device, me)| take::run(&boxes, &device, &me, false));
         let report = taken.map_err(|error| error.to_string())?;
         report.check_whole().map(|()| report.describe()).map_err(|error| format!("{}\nBut {error}", report.describe()))
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn only_drives_that_can_be_unplugged_are_suggested() {
+        let sys = tempfile::TempDir::new().unwrap();
+        let path = |rest: &str| sys.path().join(rest);
+        for device in ["ata/sda/sda1", "port/sdb/sdb1", "reader/sdc/sdc1", "virtual/dm-0"].map(path) {
+            std::fs::create_dir_all(device.join("slaves")).unwrap();
+            symlink(&device, sys.path().join(device.file_name().unwrap())).unwrap();
+        }
+        std::fs::write(path("ata/sda/removable"), "0\n").unwrap();
+        std::fs::write(path("reader/sdc/removable"), "1\n").unwrap();
+        symlink("../bus/usb", path("port/subsystem")).unwrap();
+        symlink(path("sdb1"), path("virtual/dm-0/slaves/sdb1")).unwrap();
+        let mounts = "/dev/sda1 /mnt/data ext4\nserver:/share /mnt/share nfs\n/dev/sdb1 /media/noor/RED\\040STICK vfat\n\
+            /dev/sdc1 /mnt/card vfat\n/dev/dm-0 /mnt/sealed ext4\n/dev/sdc1 / ext4\n";
+        let expected = ["/media/noor/RED STICK", "/mnt/card", "/mnt/sealed"].map(PathBuf::from);
+        assert_eq!(removable_mounts(mounts, sys.path()), expected);
     }
 }
