@@ -12,7 +12,7 @@ use floodline_fleet::{Applicant, DistrictMap, Enrolment, Fleet, Role, is_good_na
 use floodline_node::stamped::FileError;
 use floodline_node::{Config, Folder, random};
 use floodline_sheets::{Answers, Column, Heading, Need, Row, Sheet, Usage, comparable, normalise};
-use indicatif::ProgressIterator;
+use indicatif::ProgressBar;
 use serde_json::json;
 
 use crate::districts::{self, Draft, Placement};
@@ -226,20 +226,39 @@ struct Staging<'a> {
     out: &'a Path,
 }
 
+/// A folder takes several syncs, and those of folders that are made at the same time share the file system's commits.
+const FOLDERS_AT_ONCE: usize = 16;
+
 impl<'a> Staging<'a> {
     fn new(out: &'a Path, fleet: &Fleet) -> Self {
         Self { path: out.join(format!(".enrolling-{:.8}", blake3::hash(&fleet.root.0).to_hex())), out }
     }
 
     fn fill(&self, newcomers: &[&Newcomer], enrolments: &[Enrolment]) -> Result<()> {
-        let mut previous = None::<Folder>;
-        for (newcomer, enrolment) in newcomers.iter().zip(enrolments).progress() {
+        let create = |at: usize, sibling: Option<&Folder>| {
+            let (newcomer, enrolment) = (newcomers[at], &enrolments[at]);
             let capacity = Config { capacity: newcomer.capacity, ..Config::default() }.capacity_for(newcomer.role);
             let path = self.path.join(&newcomer.name);
-            previous = Some(match previous {
-                Some(sibling) => sibling.create_sibling(&path, enrolment, capacity)?,
-                None => Folder::create(&path, enrolment, capacity)?,
-            });
+            match sibling {
+                Some(sibling) => sibling.create_sibling(&path, enrolment, capacity),
+                None => Folder::create(&path, enrolment, capacity),
+            }
+        };
+        if !newcomers.is_empty() {
+            let (first, progress) = (create(0, None)?, ProgressBar::new(newcomers.len() as u64 - 1));
+            let create_share = &|start| -> Result<()> {
+                let mut previous = None;
+                for at in (start..newcomers.len()).step_by(FOLDERS_AT_ONCE) {
+                    previous = Some(create(at, previous.as_ref().or(Some(&first)))?);
+                    progress.inc(1);
+                }
+                Ok(())
+            };
+            std::thread::scope(|scope| {
+                let starts = (1..newcomers.len()).take(FOLDERS_AT_ONCE);
+                let threads: Vec<_> = starts.map(|start| scope.spawn(move || create_share(start))).collect();
+                threads.into_iter().try_for_each(|thread| thread.join().expect("making a folder does not panic"))
+            })?;
         }
         self.sync()
     }
