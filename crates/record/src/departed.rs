@@ -30,11 +30,13 @@ pub fn departed_guest(note: &str) -> Option<&str> {
     Some(note.strip_prefix(DEPARTED)?.split_once('\0')?.0)
 }
 
-/// A long value is in its update's body, which is let go once it has been replaced. Only its name is in the summary, so
-/// its age is given as one that cannot be read, which clients take for a child's.
+/// A long value is in its update's body, which is let go once it has been replaced. Its summary has the name, the age
+/// and the sex. One from an earlier release has only the name, so the age is given as one that cannot be read, which
+/// clients take for a child's.
 fn kept(slot: &Slot) -> Option<Json> {
     match slot {
         Slot::Short(json) => Some(json.clone()),
+        Slot::Long { name: Some(headline), .. } if headline.parse().is_object() => Some(headline.clone()),
         Slot::Long { name, .. } => Some(Json::new(&json!({ "name": name.as_ref().map(Json::parse), "age": "?" }))),
         Slot::Removed | Slot::Restarted => None,
     }

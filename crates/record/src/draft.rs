@@ -136,9 +136,8 @@ impl Draft {
             if let Action::Set(json) = &action
                 && is_long(&field, json)
             {
-                let name = name_in(&field, json).map(|name| name.chars().take(HEADLINE_CHARS).collect::<String>());
                 long.push(json.clone());
-                action = Action::SetLong(name.map(|name| Json::new(&name.into())));
+                action = Action::SetLong(headline(&field, json));
             }
             changes.push(Change { field: field.into(), action, absorbed });
         }
@@ -216,6 +215,23 @@ fn check(actions: &[(String, Action)], current: &Record) -> Result<(), BadWrite>
         _ if bytes > MAX_WRITE_BYTES => Err(BadWrite::TooLarge(bytes)),
         _ => Ok(()),
     }
+}
+
+/// What a summary has of a long value: the name in it. For a guest, that is an object with their age and sex too, since
+/// the rest is let go when they are checked out.
+fn headline(field: &str, json: &Json) -> Option<Json> {
+    let name: String = name_in(field, json)?.chars().take(HEADLINE_CHARS).collect();
+    if !field.starts_with(GUEST) {
+        return Some(Json::new(&name.into()));
+    }
+    let (guest, mut headline) = (json.parse(), serde_json::json!({ "name": name }));
+    for part in ["age", "sex"] {
+        if let Some(value) = guest.get(part) {
+            let is_short = value.to_string().chars().count() <= SHORT_TEXT_CHARS;
+            headline[part] = if is_short { value.clone() } else { "?".into() };
+        }
+    }
+    Some(Json::new(&headline))
 }
 
 fn is_long(field: &str, json: &Json) -> bool {

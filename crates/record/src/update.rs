@@ -101,7 +101,7 @@ pub enum Target {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
     Set(Json),
-    /// The value is in the body. If it has a `name`, that stays here to be found.
+    /// The value is in the body. If it has a `name`, that stays here to be found, with a guest's age and sex.
     SetLong(Option<Json>),
     Unset,
     Add(i64),

@@ -146,7 +146,8 @@ fn edit_emptying(membership: &Membership, plan: &FieldPlan) -> Edit {
         _ => None,
     });
     if let Some((value, person)) = named {
-        let json = if name.starts_with(GUEST) { serde_json::json!({ "name": person }) } else { person };
+        let json =
+            if name.starts_with(GUEST) && person.is_string() { serde_json::json!({ "name": person }) } else { person };
         edit.set.insert(name.into(), json);
         let stamp = || (format!("{RESTORED}{name}"), first_writing(membership, plan, value));
         edit.set.extend((name.len() <= MAX_DATED_FIELD_BYTES).then(stamp));
