@@ -72,6 +72,14 @@ pub struct Status {
     pub news: Vec<CampNews>,
     /// The delivery score for each camp, from 0 to 1.
     pub scores: BTreeMap<String, f32>,
+    /// The camps of this device's district that have no shelter, or only lost ones. The desk uses it, and the HTTP API
+    /// does not carry it.
+    #[serde(skip)]
+    pub camps_without_a_shelter: Vec<String>,
+    /// It grows with each ruling and each camp's name that arrives, since those change how records read. It too is only
+    /// for the desk.
+    #[serde(skip)]
+    pub membership_revision: u64,
 }
 
 /// A device that has signed two different writes under one id, or as a hub for one place. Only a modified program does.

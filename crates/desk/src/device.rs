@@ -309,12 +309,13 @@ impl Device {
         Every { device: self, kind, page: Vec::new().into_iter(), after: None, ended: false, gaps: Gaps::default() }
     }
 
-    /// Visits the summary of every record of a kind that was made by a device of this camp, or of no camp.
-    pub async fn each_of_this_camp(&self, kind: Kind, mut visit: impl FnMut(&RecordView)) -> Outcome<()> {
-        let is_ours = |view: &&RecordView| view.camp.as_ref().is_none_or(|camp| camp == self.camp());
+    /// Visits the summary of every record of a kind that was made by a device of that camp. Those that were made by a
+    /// device with no camp count as this camp's.
+    pub async fn each_of_camp(&self, camp: &str, kind: Kind, mut visit: impl FnMut(&RecordView)) -> Outcome<()> {
+        let is_ours = |view: &&RecordView| view.camp.as_deref().unwrap_or(self.camp()) == camp;
         let mut next = Some(None);
         while let Some(after) = next {
-            let list = List { kind, after, limit: LIST_PAGE, window: None, camp: Some(self.camp().into()) };
+            let list = List { kind, after, limit: LIST_PAGE, window: None, camp: Some(camp.into()) };
             let listing: Outcome<Listing> = ask!(self, Request::List(list), Listing);
             let listing = listing?;
             listing.records.iter().filter(is_ours).for_each(&mut visit);

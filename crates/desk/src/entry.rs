@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use crate::age::Age;
 use crate::appearance::{Appearance, is_unaccompanied};
-use crate::fields::{distinct, is_disputed, text};
+use crate::fields::{distinct, is_disputed, says_where, text};
 use crate::imported::{
     AS_FILED, BORN, FOREIGN_REST, FOREIGN_SEEN, Imported, NEWS, as_last_imported, has_copied_expiry, imports_of,
     is_from_a_superseded_import,
@@ -32,6 +32,9 @@ pub const PLACE_FOLLOWS: &str = "follows/place";
 /// A guest's mark: the `Stamp` of their check-in. A correction or a check-out replaces the value that would otherwise tell.
 /// An import writes only the time, along with the guest.
 pub const SINCE: &str = "since";
+/// A guest's mark, written with a check-out that a sheet has made, so that it does so only once. It is the latest time at
+/// which they can have left, or `true` if the sheet gave no date.
+pub const LEFT_BY: &str = "imported/left";
 /// A guest's mark, and a supply's field: what a spreadsheet had in its other columns.
 pub const NOTES: &str = "notes";
 
@@ -99,6 +102,8 @@ pub struct Entry {
     /// A report's status has changed since its place was written. So the place is where the person went missing, and
     /// must not be given as where they are.
     pub place_is_stale: bool,
+    /// Its place or its camp is long, and is not in this view of its record.
+    pub awaits_place: bool,
     /// The lowest, where there is a range or a disagreement, so that a child is never taken for an adult.
     pub age: Option<u32>,
     pub ages: Age,
@@ -119,6 +124,8 @@ pub struct Entry {
     pub other_times: Vec<(i64, Clock)>,
     /// When a guest was checked out. `at` stays the time of the check-in, since a roster is often tidied long after.
     pub left: Option<Stamp>,
+    /// That time is from a sheet, and may be long before the check-out was written.
+    pub is_left_backdated: bool,
     /// A guest was checked out while somebody else changed their details, and nobody has said which is right.
     pub may_have_left: Option<Stamp>,
     /// A guest was checked out by an earlier release, and this copy of the roster no longer has their age.
@@ -242,6 +249,7 @@ impl Entry {
             place: Place::of(view),
             places: Place::all(view),
             place_is_stale: false,
+            awaits_place: view.pending.iter().any(|field| says_where(field)),
             age: None,
             ages: Age::Unknown,
             written_age: undisputed(view.values("age").map(|age| text(&age.value))),
@@ -254,6 +262,7 @@ impl Entry {
             clock: Clock::Unknown,
             other_times: Vec::new(),
             left: guest.as_ref().and_then(|guest| view.departed.get(guest).copied()),
+            is_left_backdated: false,
             may_have_left: None,
             has_lost_age: false,
             label: id.to_string(),
@@ -330,6 +339,12 @@ impl Entry {
             self.ages = Age::Unclear;
         }
         self.has_lost_age = guests.is_empty();
+        if let Some(left) = &mut self.left
+            && let Some(at) = written_by(view, &self.id.mark(LEFT_BY), left.by).find_map(|date| date.value.as_i64())
+            && at < left.at
+        {
+            (left.at, self.is_left_backdated) = (at, true);
+        }
         // The roster does not say who wrote what it has kept.
         self.has_trusted_traits = false;
     }

@@ -1,6 +1,6 @@
 //! Reading a record's fields as text, and editing them without overwriting anything unseen.
 
-use floodline_api::{Edit, RecordView, UpdateId, ValueView};
+use floodline_api::{CAMP, Edit, PLACE, RecordView, UpdateId, ValueView};
 use serde_json::Value;
 
 /// The updates that wrote what a view shows of these fields.
@@ -21,6 +21,11 @@ pub fn writers_of(view: &RecordView, field: &str, value: &Value) -> Vec<UpdateId
 pub fn values_here<'a>(view: &'a RecordView, field: &str) -> &'a [ValueView] {
     let arrived = || view.pending_values.get(field).map(|values| &values.here);
     view.fields.get(field).or_else(arrived).map_or(&[], Vec::as_slice)
+}
+
+/// Whether a field is one of those that make up a `Place`.
+pub fn says_where(field: &str) -> bool {
+    [PLACE, CAMP].contains(&field)
 }
 
 /// An edit that sets one field.

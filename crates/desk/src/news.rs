@@ -65,7 +65,7 @@ fn ends(guest: &Entry, other: &Entry) -> bool {
         return guest.status() == "sheltered" && other.is_as_filed;
     };
     let is_before_it = match other.clock {
-        _ if other.seen.is_some() => other.span().until <= left.at,
+        _ if other.seen.is_some() || guest.is_left_backdated => other.span().until <= left.at,
         _ if other.follows.contains(&left.by.to_string()) => false,
         Clock::Writer(by) if by.writer == left.by.writer => by.seq < left.by.seq,
         _ => other.at <= left.at || other.follows.contains(&guest.label),

@@ -109,7 +109,7 @@ impl Collector {
             self.stored = device.rows(|rows| Ok(rows.get(ROW).unwrap_or_default())).await?;
             self.changed.extend(&self.stored);
             for kind in [Kind::Person, Kind::Sighting, Kind::Roster].into_iter().filter(|_| is_shelter) {
-                device.each_of_this_camp(kind, |view| _ = inbox.review(device, view)).await?;
+                device.each_of_camp(device.camp(), kind, |view| _ = inbox.review(device, view)).await?;
             }
             self.must_read_all = false;
         }

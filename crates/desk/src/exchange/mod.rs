@@ -12,7 +12,7 @@ mod pfif_schema;
 mod sheets;
 mod upload;
 
-use std::io::{self, BufRead, BufReader};
+use std::io::{self, BufReader};
 use std::sync::{Arc, MutexGuard, PoisonError};
 
 use axum::body::{Body, Bytes};
@@ -50,27 +50,24 @@ pub enum Subject {
 
 /// How far an import has got. In a dry run, the counts are of what would have been done.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Progress {
     pub running: bool,
     pub dry_run: bool,
     pub bytes_read: u64,
     /// How many rows of data a sheet has, once it has been read.
-    #[serde(default)]
     pub rows: u64,
     pub added: u64,
     pub changed: u64,
     /// Those of the `changed` whose new value stands beside the old one, for a person to settle.
-    #[serde(default)]
     pub disputed: u64,
     pub already_here: u64,
     pub expired: u64,
     pub bad: u64,
     pub bad_rows: Vec<BadRow>,
     /// What the person should know of rows that were not left out, and of the file's columns.
-    #[serde(default)]
     pub remarks: Vec<BadRow>,
     /// The first few of the rows that are `added`, as they have been understood.
-    #[serde(default)]
     pub additions: Vec<BadRow>,
     /// How a sheet was read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -111,9 +108,6 @@ enum Parsed<T> {
     /// With its line.
     Remark(u64, String),
 }
-
-/// Hands over each row of a file, until it is answered with false.
-type Parser<T> = fn(&mut dyn BufRead, &mut dyn FnMut(Parsed<T>) -> bool) -> Outcome<()>;
 
 struct Import {
     latest: LatestImport,
@@ -170,22 +164,21 @@ impl Import {
             is_xml = is_xml.or_else(|| chunk.iter().find(|byte| byte.is_ascii_graphic()).map(|&first| first == b'<'));
             if subject == Subject::People && is_xml == Some(true) {
                 let whole = stream::iter([Ok(file.into())]).chain(chunks);
-                return pfif_in::import(self, self.rows(whole, pfif::parse)).await;
+                return pfif_in::import(self, self.parse_pfif(whole)).await;
             }
         }
         sheets::import(self, subject, file, options).await
     }
 
     /// Parses on another thread.
-    fn rows<T: Send + 'static>(
+    fn parse_pfif(
         &self,
         chunks: impl Stream<Item = io::Result<Bytes>> + Unpin + Send + 'static,
-        parse: Parser<T>,
-    ) -> mpsc::Receiver<Outcome<T>> {
+    ) -> mpsc::Receiver<Outcome<pfif::Element>> {
         let mut file = BufReader::new(SyncIoBridge::new(StreamReader::new(chunks)));
         let ((sender, rows), latest) = (mpsc::channel(ROWS_AHEAD), self.latest.clone());
         tokio::task::spawn_blocking(move || {
-            let parsed = parse(&mut file, &mut |parsed| match parsed {
+            let parsed = pfif::parse(&mut file, &mut |parsed| match parsed {
                 Parsed::Row(row) => sender.blocking_send(Ok(row)).is_ok(),
                 Parsed::Remark(..) if sender.is_closed() => false,
                 Parsed::Remark(line, reason) => {

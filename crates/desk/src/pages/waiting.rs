@@ -54,7 +54,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         shown.push(if family.card.is_open() {
             open_card(&visit, family, &cautions, now).await?
         } else {
-            ended_card(family, now)
+            ended_card(family, visit.device.camp(), now)
         });
     }
     let title = if are_open { say!("waiting.title") } else { say!("waiting.ended") };
@@ -127,7 +127,7 @@ impl Family {
     }
 
     /// Who is sought, and who is waiting for them.
-    fn heading(&self, is_withheld: bool, now: i64) -> Markup {
+    fn heading(&self, is_withheld: bool, own_camp: &str, now: i64) -> Markup {
         let (Watch { age, sex, family, .. }, sought) = (&self.watch, &self.card.sought);
         let (traits, family) = self.report.as_ref().map_or((traits(*age, sex), family.clone()), |(view, report)| {
             if report.expired && sought.is_imported {
@@ -136,12 +136,14 @@ impl Family {
             let contacts = values_here(view, "contact").iter().map(|contact| text(&contact.value));
             (traits_of(report), contacts.filter(|it| !it.is_empty()).collect::<Vec<_>>().join(" / "))
         });
+        let other_camp = self.report.as_ref().and_then(|(view, _)| view.camp.as_ref()).filter(|camp| *camp != own_camp);
         html! {
             div.who { h2 { bdi { (sought.name) } } p { (traits) } @if is_withheld { (parts::withheld()) } }
             p.aside {
                 @if self.watch.report.is_some() && self.report.is_none() { (say!("waiting.report_not_here")) }
                 @else { (say!("waiting.since", when = since(sought.since, now))) }
                 @if sought.is_imported { " " (say!("waiting.imported")) }
+                @if let Some(camp) = other_camp { " " (say!("waiting.other_camp", camp = camp)) }
                 @if !family.is_empty() { " " strong { (parts::with_numbers_in_order(&say!("waiting.family", family = family))) } }
             }
         }
@@ -156,12 +158,12 @@ impl Family {
     }
 }
 
-fn ended_card(family: &Family, now: i64) -> Markup {
+fn ended_card(family: &Family, own_camp: &str, now: i64) -> Markup {
     let (sought, report) = (&family.card.sought, family.report.as_ref());
     let reunited = report.filter(|_| matches!(sought.ending, Some(Ending::Reunited { .. })));
     html! {
         article.card.watch.alert[family.card.needs_attention()] {
-            (family.heading(report.is_some_and(|(_, report)| report.is_withheld()), now))
+            (family.heading(report.is_some_and(|(_, report)| report.is_withheld()), own_camp, now))
             section.candidate.confirmed[reunited.is_some()] {
                 p { strong { (why_it_ended(sought)) } }
                 @if let Some((view, report)) = reunited {
@@ -208,7 +210,7 @@ async fn open_card(visit: &Visit, family: &Family, cautions: &BTreeMap<EntryId, 
     let is_withheld = person.iter().flat_map(|person| &person.entries).any(Entry::is_withheld);
     Ok(html! {
         article.card.watch.alert[to_check > 0] {
-            (family.heading(is_withheld, now))
+            (family.heading(is_withheld, visit.device.camp(), now))
             @if let Some(person) = &person { (parts::unknown_order(person)) }
             @if matches.is_empty() && is_a_vehicle(visit) { p { (say!("waiting.ask_at_a_shelter")) } }
             @else if matches.is_empty() { p { (say!("waiting.still_looking")) } }

@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 
 use crate::device::Device;
 use crate::exchange::Twins;
-use crate::fields::field;
+use crate::fields::{field, says_where};
 use crate::problem::Outcome;
 use crate::stock::{in_stock, item_key};
 
@@ -55,7 +55,7 @@ pub struct Holdings {
     changed: BTreeSet<RecordId>,
     /// The groups in which twins must be looked for again.
     changed_groups: BTreeSet<Group>,
-    /// The supplies whose item or count is still on its way.
+    /// The records whose place, item or count is still on its way.
     pending: BTreeSet<RecordId>,
 }
 
@@ -91,7 +91,10 @@ impl Holdings {
 
     pub async fn count_listed(&mut self, device: &Device, summaries: Vec<RecordView>) -> Outcome<()> {
         for summary in summaries {
-            self.count_alone(device.filled_in(summary, |field| field == ITEM).await?, device.now());
+            self.count_alone(
+                device.filled_in(summary, |field| field == ITEM || says_where(field)).await?,
+                device.now(),
+            );
         }
         Ok(())
     }
@@ -128,13 +131,14 @@ impl Holdings {
     fn count_together(&mut self, group: &Group, views: Vec<RecordView>, now: i64) {
         let (twins, redundant) = Twins::among(views.iter(), now);
         for mut view in views {
+            self.pending.remove(&view.id);
+            self.pending.extend(view.pending.iter().any(|field| says_where(field)).then_some(view.id));
             let amount = if view.kind == Some(Kind::Roster) {
                 let repeated = redundant.iter().filter(|it| it.record == view.id && it.guest.is_some()).count();
                 Amount::Guests(view.guests().saturating_sub(repeated) as i64)
             } else {
                 twins.add_amounts(&mut view, now);
                 let stock = stock_of(&view);
-                self.pending.remove(&view.id);
                 self.pending.extend((stock.is_none() && !view.pending.is_empty()).then_some(view.id));
                 Amount::Stock(stock.filter(|_| !redundant.contains(&view.id.into())))
             };

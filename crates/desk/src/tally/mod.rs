@@ -31,7 +31,7 @@ const MAX_CHANGED: usize = 400_000;
 const RECORDS_WAITED_FOR: usize = 10_000;
 /// Beyond that it waits only for so many steps.
 const STEPS_WAITED_FOR: usize = 3;
-/// The feed does not tell when a camp's name or a long value arrives. So a request has every record counted again, in
+/// Nothing tells when a writer's certificate arrives after its records. So a request has every record counted again, in
 /// the background, if the last count ended this long ago, and this many times as long ago as it took.
 const RECOUNT_AFTER: (Duration, u32) = (Duration::from_secs(600), 20);
 
@@ -87,7 +87,7 @@ async fn count(device: Device, mut asked: mpsc::UnboundedReceiver<Asker>) {
             () = device.handle.stopped() => return,
             Some(asker) = asked.recv() => {
                 askers.push(asker);
-                running.get_or_insert_default().refresh();
+                running.get_or_insert_default();
             }
             received = feed.recv() => match received {
                 Err(RecvError::Closed) => return,
@@ -103,7 +103,8 @@ async fn count(device: Device, mut asked: mpsc::UnboundedReceiver<Asker>) {
                 received => counter.take(received.as_ref().ok()),
             }
         }
-        if let Err(problem) = counter.step(&device.new_session()).await {
+        let is_asked = askers.iter().any(|asker| asker.steps == 0);
+        if let Err(problem) = counter.step(&device.new_session(), is_asked).await {
             askers.drain(..).for_each(|asker| _ = asker.answer.send(Err(problem.clone())));
             running = None;
             continue;
@@ -142,15 +143,25 @@ struct Counter {
     sweep: Option<Sweep>,
     /// When the next sweep is due. Nothing if none has ended since changes were last missed.
     recount_at: Option<Instant>,
+    /// As of the last request.
+    membership_revision: u64,
+    /// No sweep has begun yet, or a ruling or a camp's name has arrived since the last one did.
+    is_outdated: bool,
 }
 
 impl Counter {
     /// Somebody has asked for the sums.
-    fn refresh(&mut self) {
-        if self.recount_at.is_none_or(|at| at <= Instant::now()) {
+    async fn refresh(&mut self, device: &Device) -> Outcome<()> {
+        let revision = device.status().await?.membership_revision;
+        self.is_outdated |= std::mem::replace(&mut self.membership_revision, revision) != revision;
+        self.is_outdated |= self.sweep.is_none() && self.recount_at.is_none();
+        if self.recount_at.is_some_and(|at| at <= Instant::now()) && !self.is_outdated {
             self.sweep.get_or_insert_with(Sweep::new);
         }
+        // The feed does not tell when a long value arrives.
         self.holdings.retry_pending();
+        self.changed.extend(self.reports.pending());
+        Ok(())
     }
 
     /// `changes` is missing if the feed has skipped some.
@@ -174,10 +185,17 @@ impl Counter {
     }
 
     fn is_behind(&self) -> bool {
-        self.recount_at.is_none() || !self.changed.is_empty() || self.holdings.has_work()
+        self.recount_at.is_none() || self.is_outdated || !self.changed.is_empty() || self.holdings.has_work()
     }
 
-    async fn step(&mut self, device: &Device) -> Outcome<()> {
+    async fn step(&mut self, device: &Device, is_asked: bool) -> Outcome<()> {
+        if is_asked {
+            self.refresh(device).await?;
+        }
+        // A sweep that is under way is left to end, so that frequent rulings cannot keep the last records from being read.
+        if self.is_outdated && self.sweep.is_none() {
+            (self.sweep, self.recount_at, self.is_outdated) = (Some(Sweep::new()), None, false);
+        }
         self.sweep_some(device).await?;
         self.changed.extend(self.reports.take_due(device.now()));
         let changed = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(CHANGES_A_STEP));
@@ -196,7 +214,7 @@ impl Counter {
         let kind = *sweep.kinds.last().expect("a sweep ends with its last kind");
         let listing = device.list(kind, sweep.after).await?;
         match kind {
-            Kind::Person => self.reports.count_listed(device, &listing.records).await?,
+            Kind::Person => self.reports.count_listed(device, listing.records).await?,
             _ => self.holdings.count_listed(device, listing.records).await?,
         }
         sweep.after = listing.next;

@@ -6,6 +6,7 @@ use floodline_api::{EntryId, RecordId, RecordView};
 
 use crate::device::Device;
 use crate::entry::{Entry, Source};
+use crate::fields::says_where;
 use crate::people::Graph;
 use crate::problem::Outcome;
 use crate::seen::FUTURE_S;
@@ -31,6 +32,8 @@ pub struct Reports {
     due: BTreeSet<(i64, EntryId)>,
     /// The reports of which some links could not be followed.
     unsure: BTreeSet<RecordId>,
+    /// The reports of whose person some place is still on its way.
+    pending: BTreeSet<RecordId>,
 }
 
 impl Reports {
@@ -49,7 +52,11 @@ impl Reports {
     }
 
     pub fn is_incomplete(&self) -> bool {
-        !self.unsure.is_empty()
+        !self.unsure.is_empty() || !self.pending.is_empty()
+    }
+
+    pub fn pending(&self) -> impl Iterator<Item = EntryId> {
+        self.pending.iter().map(|&report| report.into())
     }
 
     pub fn take_due(&mut self, now: i64) -> impl Iterator<Item = EntryId> {
@@ -59,11 +66,13 @@ impl Reports {
         })
     }
 
-    pub async fn count_listed(&mut self, device: &Device, reports: &[RecordView]) -> Outcome<()> {
-        let now = device.now();
-        let entries = reports.iter().filter_map(|view| Entry::new(view.id.into(), view, now));
-        let graph = Graph::around(device, entries.collect(), now).await?;
-        reports.iter().for_each(|report| self.count(report.id, &graph, now));
+    pub async fn count_listed(&mut self, device: &Device, reports: Vec<RecordView>) -> Outcome<()> {
+        let (now, ids, mut entries) = (device.now(), Vec::from_iter(reports.iter().map(|it| it.id)), Vec::new());
+        for summary in reports {
+            entries.extend(Entry::new(summary.id.into(), &device.filled_in(summary, says_where).await?, now));
+        }
+        let graph = Graph::around(device, entries, now).await?;
+        ids.into_iter().for_each(|report| self.count(report, &graph, now));
         Ok(())
     }
 
@@ -97,6 +106,8 @@ impl Reports {
             self.due.extend(times.filter(|&at| at > now).map(|at| (at, entry.id.clone())));
         }
         _ = if graph.cut_short { self.unsure.insert(report) } else { self.unsure.remove(&report) };
+        let is_pending = linked.iter().filter_map(|id| graph.get(id)).any(|entry| entry.awaits_place);
+        _ = if is_pending { self.pending.insert(report) } else { self.pending.remove(&report) };
         let new = latest_news(&id, graph).map(|(camp, fate)| {
             let at = *self.camps.entry(camp).or_insert(self.sums.len() as u32);
             self.sums.resize(self.camps.len(), Fates::default());

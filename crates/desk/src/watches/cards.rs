@@ -100,6 +100,7 @@ pub struct Alerts {
 #[derive(Default)]
 pub struct Cards {
     state: Mutex<State>,
+    adopted_camps: Mutex<Vec<String>>,
     /// Wakes the task when a page has asked for a run.
     pub(super) requested: Notify,
 }
@@ -114,6 +115,11 @@ struct State {
 impl Cards {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The other camps whose reports stand here, because they have no shelter.
+    pub(super) fn adopted_camps(&self) -> MutexGuard<'_, Vec<String>> {
+        self.adopted_camps.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Those that need attention come first, and then the latest.

@@ -1,6 +1,7 @@
 //! Standing searches: which families are waiting at this desk, and what has come for them.
 //!
-//! At a shelter, every open report of its camp, or of no camp, is a standing search. Nothing is stored to make it one.
+//! At a shelter, every open report of its camp, of no camp, or of a camp of its district that has no shelter, is a
+//! standing search. Nothing is stored to make it one.
 //! A `Watch` row holds only what this desk alone knows: the matches that it has offered, what staff have read, and the
 //! whole of a search that has no report. A phone or a vehicle has a row for each report that its own form filed.
 //!

@@ -7,7 +7,7 @@ use floodline_fleet::Role;
 use floodline_names::Person;
 
 use super::schedule::{Interests, Urgency};
-use super::{Match, Search, Sending, Sought, Watch};
+use super::{Cards, Match, Search, Sending, Sought, Watch};
 use crate::device::{Depth, Device};
 use crate::entry::{Entry, EntryId, Source, Verdict};
 use crate::matching::{Candidate, candidates};
@@ -16,10 +16,9 @@ use crate::problem::Outcome;
 
 /// Whether this is a shelter that searches for the reports of the record's writer. A writer with no camp, such as a
 /// vehicle, could have met the family anywhere, so every shelter searches for its reports.
-pub fn stands_here(device: &Device, view: &RecordView) -> bool {
-    let claims = device.handle.claims();
-    let camp = claims.camp.and_then(|camp| device.handle.fleet().camp_name(camp));
-    claims.role == Role::Shelter && (view.camp.is_none() || view.camp.as_ref() == camp)
+pub fn stands_here(device: &Device, cards: &Cards, view: &RecordView) -> bool {
+    let is_served = |camp: &String| camp == device.camp() || cards.adopted_camps().contains(camp);
+    device.is_shelter() && view.camp.as_ref().is_none_or(is_served)
 }
 
 /// Whether a record is a report of somebody who is missing, or was when it was filed. A report that was imported is
@@ -95,7 +94,9 @@ impl Search<'_> {
         let mut findings =
             Findings { looked_at: watch.report.map(EntryId::from).into_iter().collect(), ..Findings::default() };
         let sought = match view.as_ref().zip(report.as_ref()) {
-            Some((view, report)) if row.is_some() || (stands_here(device, view) && is_searched_for(view, report)) => {
+            Some((view, report))
+                if row.is_some() || (stands_here(device, self.cards, view) && is_searched_for(view, report)) =>
+            {
                 Some(Sought::of_report(view, report, device.handle.claims().device))
             }
             _ => row.as_ref().map(Sought::of_row),

@@ -89,7 +89,7 @@ impl Sweep {
         if is_linked || is_news(report) {
             self.unmatched.push(report.person());
         } else if report.says("missing")
-            && stands_here(device, view)
+            && stands_here(device, cards, view)
             && is_searched_for(view, report)
             && !cards.has_row(&id)
         {

@@ -108,6 +108,7 @@ pub async fn stand(device: Device, cards: Arc<Cards>) {
             let since = std::mem::replace(&mut looked_at, handle.now().0);
             cards.expiring(since..=looked_at).iter().for_each(|id| task.schedule.queue(id, Urgency::HasNews));
             task.must_read_all |= !task.is_shelter && !cards.ids().is_empty();
+            task.must_read_all |= task.adopt_camps().await.unwrap_or(false);
             std::mem::take(&mut task.unfinished).iter().for_each(|id| task.schedule.queue(id, Urgency::New));
         }
         // A session would outlive a repair of the disk, and nobody is here to give up one that is left ahead of it.
@@ -237,13 +238,28 @@ impl Task {
         if !self.is_local.contains_key(&writer)
             && let Some(view) = device.read(record).await?
         {
-            self.is_local.insert(writer, stands_here(device, &view));
+            self.is_local.insert(writer, stands_here(device, &self.cards, &view));
         }
         Ok(self.is_local.get(&writer) == Some(&true))
     }
 
+    /// At a shelter, takes on the reports of the district's camps that have none. Returns whether those have changed.
+    async fn adopt_camps(&mut self) -> Outcome<bool> {
+        if !self.is_shelter {
+            return Ok(false);
+        }
+        let camps = self.device.new_session().status().await?.camps_without_a_shelter;
+        let has_changed = *self.cards.adopted_camps() != camps;
+        if has_changed {
+            *self.cards.adopted_camps() = camps;
+            self.is_local.clear();
+        }
+        Ok(has_changed)
+    }
+
     /// Makes a card for every row and every open report that stands here, and queues them all.
     async fn read_all(&mut self, device: &Device) -> Outcome<()> {
+        self.adopt_camps().await?;
         let cards = self.cards.clone();
         let read_rows = device.rows(move |rows| {
             rows.all::<Watch>(WATCH).iter().for_each(|(id, watch)| cards.follow_row(id, Some(watch)));
@@ -253,7 +269,7 @@ impl Task {
         let (cards, me, schedule) = (&self.cards, device.handle.claims().device, &mut self.schedule);
         let mut unlisted = BTreeSet::from_iter(cards.ids());
         let mut described = Vec::new();
-        let take = |view: &RecordView| {
+        let mut take = |view: &RecordView| {
             let Some(report) = Entry::even_if_expired(view.id.into(), view, device.now()) else { return };
             // Only a run or a sweep can tell whether an imported person is still missing.
             if report.imported.is_some() {
@@ -265,7 +281,10 @@ impl Task {
             }
         };
         if self.is_shelter {
-            device.each_of_this_camp(Kind::Person, take).await?;
+            let camps: BTreeSet<_> = cards.adopted_camps().iter().cloned().chain([device.camp().into()]).collect();
+            for camp in camps {
+                device.each_of_camp(&camp, Kind::Person, &mut take).await?;
+            }
         }
         unlisted.iter().for_each(|id| schedule.queue(id, Urgency::Restarted));
         cards.describe_all(described);

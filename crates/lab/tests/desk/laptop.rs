@@ -42,7 +42,7 @@ impl Laptop {
         Self::with_neighbour("phone", &["--role", "handheld", "--camp", "North"])
     }
 
-    fn with_neighbour(name: &'static str, options: &[&str]) -> (Self, Self) {
+    pub fn with_neighbour(name: &'static str, options: &[&str]) -> (Self, Self) {
         let mut laptop = Self::enrol();
         laptop.says(&[&["enrol", name], options].concat());
         laptop.serve(&unused_address());

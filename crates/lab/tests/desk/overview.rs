@@ -132,3 +132,24 @@ fn positions_that_are_set_later_at_two_shelters_are_enough_for_a_plan() {
     assert!(plan.contains("Route 1: 22.3 km, 1 vehicle, a round every 5:21 h"), "{plan}");
     assert!(std::fs::read_to_string(gpx).unwrap().contains("lat=\"-15.800000\" lon=\"35.000000\"><name>South<"));
 }
+
+#[test]
+fn totals_count_a_long_place_in_its_camp() {
+    let (north, place) = (Laptop::start(), "By the old mill. ".repeat(20));
+    north.create(Kind::Person, json!({ "name": "Ana Ruiz", "status": "missing", "place": place }));
+    north.create(Kind::Roster, json!({ "place": place, "guest/1": { "name": "Bo Chen" } }));
+    let page = north.page("/overview/totals").text();
+    assert!(page.contains("North 1 0 0 1 "), "{page}");
+}
+
+#[test]
+fn totals_follow_a_revocation_at_once() {
+    let (north, phone) = Laptop::with_phone();
+    north.report(&[("name", "Ana Ruiz"), ("place", "Ford")]);
+    let hidden = phone.report(&[("name", "Bo Chen"), ("place", "Ford")]);
+    north.takes_edit_from(&phone, hidden, json!({ "set": { "expires": "2001-01-01T00:00:00Z" } }));
+    assert!(north.page("/overview/totals").text().contains("North 1 0 0 0 "));
+    north.says(&["revoke", "phone", "--yes"]);
+    let page = north.page("/overview/totals").text();
+    assert!(page.contains("North 2 0 0 0 "), "{page}");
+}

@@ -98,3 +98,46 @@ fn a_date_that_cannot_be_right_is_refused_or_decides_nothing() {
     laptop.create(Kind::Sighting, undated);
     assert!(laptop.kiosk("Bo Chen").contains("Bo Chen Ask at the desk"));
 }
+
+#[test]
+fn a_check_out_from_a_sheet_has_the_sheets_date() {
+    let laptop = Laptop::start();
+    let import =
+        |rows: &str| crate::exchange::import(&laptop, "rosters", &format!("place,name,age,arrived,left\n{rows}"));
+    let ago =
+        |days: i64| jiff::Timestamp::from_second(jiff::Timestamp::now().as_second() - days * 86_400 - 600).unwrap();
+    let (arrived, left) = (ago(9), ago(5));
+    import(&format!("Gym,Ana Ruiz,40,{arrived},\n"));
+    import(&format!("Gym,Ana Ruiz,40,{arrived},{left}\nGym,Bo Chen,50,,{left}\n"));
+    let rosters: serde_json::Value = serde_json::from_str(&laptop.page("/v1/records?kind=roster").source).unwrap();
+    let (roster, departed) = (&rosters["records"][0]["id"], rosters["records"][0]["departed"].as_object().unwrap());
+    assert_eq!(departed.len(), 2);
+    for guest in departed.keys() {
+        let page = laptop.record(guest.replace("guest/", &format!("{}.", roster.as_str().unwrap()))).text();
+        assert!(page.contains("Left 5 days ago"), "{page}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the guest seems to have just arrived")]
+fn known_bug_a_guest_keeps_their_check_in_time_when_an_api_client_changes_their_bed() {
+    let mut laptop = Laptop::start();
+    let guest = |bed| json!({ "name": "Ana Ruiz", "age": 40, "bed": bed });
+    let roster = laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": guest(1) }));
+    laptop.set_clock_ahead(5 * 86_400 + 600);
+    assert!(laptop.kiosk("Ana Ruiz").contains("5 days ago"));
+    laptop.edit(roster, json!({ "set": { "guest/1": guest(2) } }));
+    assert!(laptop.kiosk("Ana Ruiz").contains("5 days ago"), "the guest seems to have just arrived");
+}
+
+#[test]
+fn a_guest_with_long_details_is_still_known_for_an_adult_or_a_child_after_leaving() {
+    let laptop = Laptop::start();
+    for (name, age, is_shown) in [("Ana Ruiz", 20, true), ("Bo Chen", 15, false)] {
+        let guest = json!({ "name": name, "age": age, "sex": "f", "notes": "Needs insulin. ".repeat(20) });
+        let roster = laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": guest }));
+        laptop.edit(roster, json!({ "unset": ["guest/1"] }));
+        laptop.create(Kind::Sighting, json!({ "name": name, "age": 20, "status": "alive", "place": "Stadium" }));
+        assert_eq!(laptop.kiosk(name).contains("Stadium"), is_shown, "{name}");
+    }
+}

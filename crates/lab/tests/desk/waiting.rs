@@ -59,6 +59,20 @@ fn a_report_that_is_filed_on_a_truck_is_searched_for_at_a_shelter() {
 }
 
 #[test]
+fn a_report_from_a_camp_with_no_shelter_is_searched_for_at_another_camps() {
+    let (mut laptop, mut phone) = Laptop::with_neighbour("phone", &["--role", "handheld", "--camp", "Ridge"]);
+    let report = file_report(&phone, "Helen Brandt");
+    until("the laptop has the report", || !laptop.values(report, "name").is_empty());
+    phone.kill();
+    for place in ["Field clinic", "Town hall"] {
+        log_sighting(&laptop, "Helen Brandt", place);
+        comes_to_say(&laptop, "/waiting", place);
+        laptop.start_again();
+    }
+    comes_to_say(&laptop, "/waiting", "Reported in Ridge");
+}
+
+#[test]
 fn another_camps_report_is_not_searched_for() {
     let (north, mut south) = Laptop::two_camps();
     file_report(&north, "Helen Brandt");

@@ -119,6 +119,8 @@ impl Replica {
                 .iter()
                 .map(|(camp, score)| (self.membership.camp_name(camp), score))
                 .collect(),
+            camps_without_a_shelter: self.membership.camps_without_a_shelter(self.districts.own()),
+            membership_revision: self.membership.revision,
         }
     }
 }

@@ -57,6 +57,8 @@ pub(crate) struct Membership {
     /// Every device, by a fingerprint of its name's letters. It is empty until the first volunteer joins.
     by_name: BTreeSet<([u8; 8], DeviceId)>,
     pub verdicts: Verdicts,
+    /// How many rulings and camps' names it has been given.
+    pub revision: u64,
     /// The shelters that are not lost.
     shelters: Vec<DeviceId>,
     /// The sites that still have a shelter.
@@ -81,6 +83,7 @@ impl Membership {
             namesakes: BTreeSet::new(),
             by_name: BTreeSet::new(),
             verdicts: Verdicts::default(),
+            revision: 0,
             shelters: Vec::new(),
             shelter_sites: BTreeSet::new(),
             centres: BTreeMap::new(),
@@ -169,11 +172,13 @@ impl Membership {
 
     pub fn apply(&mut self, ruling: Ruling, by: DeviceId) {
         self.verdicts.add(Ruled { ruling, by });
+        self.revision += 1;
         self.count_sites();
     }
 
     pub fn annul(&mut self, annulment: Annulment) {
         self.verdicts.annul(annulment);
+        self.revision += 1;
         self.count_sites();
     }
 
@@ -191,6 +196,7 @@ impl Membership {
         let Some(&Claims { camp: Some(camp), role, .. }) = self.get(author).filter(|_| is_good_name(&name)) else {
             return false;
         };
+        self.revision += 1;
         if later_camp_numbers(&name).contains(&camp) {
             self.announced_camps.entry(camp).or_insert(name);
             return false;
@@ -321,6 +327,14 @@ impl Membership {
     pub fn camps(&self) -> BTreeSet<CampId> {
         let later = self.later.values().filter_map(|certificate| certificate.claims.camp);
         self.camps.iter().copied().chain(later).map(|camp| self.first_number(camp)).collect()
+    }
+
+    /// The names of the camps that have no shelter left, apart from those of other districts than this one.
+    pub fn camps_without_a_shelter(&self, district: Option<DistrictId>) -> Vec<String> {
+        let map = self.map.as_ref().filter(|map| map.is_divided());
+        let is_near = |camp| map.and_then(|map| map.of_camp(camp)).is_none_or(|its| Some(its) == district);
+        let camps = self.camps().into_iter().filter(|&camp| !self.shelter_sites.contains(&Site::Camp(camp)));
+        camps.filter(|&camp| is_near(camp)).map(|camp| self.camp_name(camp)).collect()
     }
 
     fn known_name(&self, camp: CampId) -> Option<&String> {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use floodline_api::{Create, Edit, EntryId, Kind, MAX_FIELDS, RecordId, Request};
 
-use super::merge::check_out_mark;
 use super::plan::{Decision, Fields, Roster, Write, place_fields};
+use crate::entry::LEFT_BY;
 use crate::exchange::{BATCH, Fate, Import};
 use crate::problem::{Outcome, Problem};
 
@@ -31,7 +31,7 @@ fn create(kind: Kind, fields: Fields) -> Request {
     Request::Create(Create { kind, about: None, fields, key })
 }
 
-pub async fn apply(import: &Import, own_camp: &str, mut plan: impl Iterator<Item = Decision>) -> Outcome<()> {
+pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>) -> Outcome<()> {
     let mut new_rosters = BTreeMap::new();
     loop {
         let mut batch: Vec<_> = plan.by_ref().take(ROWS_A_BATCH).collect();
@@ -40,7 +40,7 @@ pub async fn apply(import: &Import, own_camp: &str, mut plan: impl Iterator<Item
         }
         let mut failures = BTreeMap::new();
         if !import.dry_run {
-            write(import, own_camp, &mut batch, &mut new_rosters, &mut failures).await;
+            write(import, &mut batch, &mut new_rosters, &mut failures).await;
         }
         // The rows that were written are counted even if an earlier one stops the import.
         let mut stop = Ok(());
@@ -61,7 +61,6 @@ pub async fn apply(import: &Import, own_camp: &str, mut plan: impl Iterator<Item
 /// Makes the rosters that a batch needs, then its other writes, and then checks out the new guests who have left.
 async fn write(
     import: &Import,
-    own_camp: &str,
     batch: &mut [Decision],
     new_rosters: &mut BTreeMap<Roster, RecordId>,
     failures: &mut BTreeMap<usize, Problem>,
@@ -71,16 +70,16 @@ async fn write(
         match decision.write.take() {
             Some(Write::Create(kind, fields)) => jobs.push(Job { request: create(kind, fields), rows: vec![at] }),
             Some(Write::Edit(record, changes)) => jobs.push(Job { request: edit(record, changes), rows: vec![at] }),
-            Some(Write::CheckIn { roster, field, fields, has_left }) => {
+            Some(Write::CheckIn { roster, field, fields, check_out }) => {
                 guests.entry(roster).or_default().push((at, fields));
-                leavers.extend(has_left.then_some((at, field)));
+                leavers.extend(check_out.map(|mark| (at, (field, mark))));
             }
             None => {}
         }
     }
     let unmade = guests.iter().filter_map(|(roster, guests)| match roster {
         Roster::New { place, camp } if !new_rosters.contains_key(roster) => {
-            let request = create(Kind::Roster, place_fields(place, camp, own_camp));
+            let request = create(Kind::Roster, place_fields(place, camp, import.device.camp()));
             Some(Job { request, rows: guests.iter().map(|(at, _)| *at).collect() })
         }
         _ => None,
@@ -94,9 +93,9 @@ async fn write(
         }
     }
     let written = run(import, jobs, failures).await;
-    let check_outs = leavers.into_iter().filter_map(|(at, field)| {
+    let check_outs = leavers.into_iter().filter_map(|(at, (field, mark))| {
         let &(roster, check_in) = written.get(&at)?;
-        let set = [(EntryId::of_field(roster, &field).mark(&check_out_mark()), true.into())].into();
+        let set = [(EntryId::of_field(roster, &field).mark(LEFT_BY), mark)].into();
         let request = edit(roster, Edit { set, unset: vec![field], seen: Some(vec![check_in]), ..Edit::default() });
         Some(Job { request, rows: vec![at] })
     });

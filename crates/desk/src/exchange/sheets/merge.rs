@@ -15,19 +15,14 @@ use super::cells::Cell::{self, *};
 use super::cells::{GUEST_PARTS, Version, digest};
 use super::matching::{is_export_of, was_made_from};
 use super::rows::Row;
-use super::stored::{IMPORTED, Mark, Stored, cell_text, details};
+use super::stored::{Mark, Stored, cell_text, details};
 use super::twins::TWINS_COUNTED;
-use crate::entry::{NOTES, check_in_note};
+use crate::entry::{LEFT_BY, NOTES, check_in_note};
 use crate::fields::values_here;
 use crate::words::term;
 
 /// A supply's date in an export is worked out from an age in whole seconds, so it can be a little out.
 const EXPORT_DATE_SLACK_S: i64 = 2;
-
-/// A mark for a guest whom a sheet has checked out, so that it does so only once.
-pub fn check_out_mark() -> String {
-    format!("{IMPORTED}/left")
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Order {
@@ -250,12 +245,12 @@ impl Merge<'_> {
 
     /// A sheet's check-out is later than any sheet's check-in. It is disputed if the desk has written the guest since.
     fn check_out(&mut self, field: &str) {
-        let mark = self.stored.id.mark(&check_out_mark());
+        let mark = self.stored.id.mark(LEFT_BY);
         if self.stored.guest().is_some() && (self.replace || !self.stored.view.fields.contains_key(&mark)) {
             self.write(field, None, say!("exchange.checks_out"), |merge, value| {
                 merge.stored.marks.iter().any(|mark| mark.by == value.by) || merge.row.left_by >= Some(value.at)
             });
-            self.merged.edit.set.insert(mark, true.into());
+            self.merged.edit.set.insert(mark, self.row.check_out_mark());
             self.keep_check_in(field);
         }
     }

@@ -87,8 +87,6 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Vec<u8>, opt
     let read = tokio::task::spawn_blocking(move || read(&file, subject, &answers, now));
     let (sheet, columns) = read.await.expect("reading a sheet does not panic")?;
     describe(import, &sheet, columns)?;
-    let handle = &import.device.handle;
-    let camp = handle.claims().camp.and_then(|camp| handle.fleet().camp_name(camp)).cloned().unwrap_or_default();
     let kind = match subject {
         Subject::People if columns[0].name == columns::PERSON_FINDER[0].name => return as_pfif(import, sheet).await,
         Subject::People => {
@@ -99,14 +97,15 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Vec<u8>, opt
             while plan.peek().is_some() {
                 let part =
                     people::check(&import.device, plan.by_ref().take(MAX_LINKS_ASKED).collect(), options.replace);
-                apply::apply(import, &camp, part.await?.into_iter()).await?;
+                apply::apply(import, part.await?.into_iter()).await?;
             }
             return Ok(());
         }
         Subject::Rosters => Kind::Roster,
         Subject::Supplies => Kind::Supply,
     };
-    let mut context = Context { kind, options, camp, fleet: pfif::fleet_mark(&import.device), now };
+    let (camp, fleet) = (import.device.camp().into(), pfif::fleet_mark(&import.device));
+    let mut context = Context { kind, options, camp, fleet, now };
     let rows = rows::read(&sheet, kind, &context.fleet, now);
     drop(sheet);
     if let Some(row) = rows.good.iter().find(|row| row.as_of.is_none() && !row.texts[Cell::Updated].is_empty()) {
@@ -126,7 +125,7 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Vec<u8>, opt
             let (twins, _) = Twins::among(views.iter(), context.now);
             views.iter_mut().for_each(|view| twins.add_amounts(view, context.now));
         }
-        apply::apply(import, &context.camp, plan::plan(rows, &views, &context)).await?;
+        apply::apply(import, plan::plan(rows, &views, &context)).await?;
     }
     Ok(())
 }

@@ -32,12 +32,13 @@ pub struct Decision {
 pub enum Write {
     Create(Kind, Fields),
     Edit(RecordId, Edit),
-    /// A new guest's `field`, among all the `fields` of theirs. One who `has_left` is checked out straight afterwards.
+    /// A new guest's `field`, among all the `fields` of theirs. One who has left is checked out straight afterwards,
+    /// with `check_out` as their mark `LEFT_BY`.
     CheckIn {
         roster: Roster,
         field: String,
         fields: Fields,
-        has_left: bool,
+        check_out: Option<Value>,
     },
 }
 
@@ -140,14 +141,15 @@ impl Planner<'_> {
             let roster = self.rosters.entry((comparable(&row.camp), comparable(place))).or_insert_with(new).clone();
             let marks = marks.chain(withholding(row).into_iter().filter(|_| row.is_withheld));
             // A guest who is on an old list had arrived by its date, and is not today's news.
-            let arrived = row.arrived.clone().and_then(Result::ok).or(row.as_of.map(|as_of| as_of.last));
+            let arrived =
+                row.arrived.clone().and_then(Result::ok).or(row.there_until().filter(|&at| at <= self.context.now));
             let marks = marks.chain(arrived.map(|at| (SINCE.into(), at.into())));
             let field = self.free_field(&roster, row);
             let id = EntryId::of_field(RecordId::default(), &field);
             let guest: Map<_, _> = GUEST_PARTS.into_iter().filter_map(filled).collect();
             let fields =
                 marks.map(|(mark, value)| (id.mark(&mark), value)).chain([(field.clone(), guest.into())]).collect();
-            Write::CheckIn { roster, field, fields, has_left: row.left_by.is_some() }
+            Write::CheckIn { roster, field, fields, check_out: row.left_by.map(|_| row.check_out_mark()) }
         };
         let place = Place { name: place.clone(), camp: row.camp.clone() };
         let mut remark = say!("exchange.adds", what = wording::summary(&row.texts), place = place);

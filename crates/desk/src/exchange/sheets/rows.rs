@@ -80,6 +80,16 @@ impl Row {
         self.texts[Id].parse().ok()
     }
 
+    /// The latest time at which the row's guest can have been there, by its dates.
+    pub fn there_until(&self) -> Option<i64> {
+        self.left_by.filter(|&at| at != i64::MIN).into_iter().chain(self.as_of.map(|as_of| as_of.last)).min()
+    }
+
+    /// The value for `LEFT_BY`.
+    pub fn check_out_mark(&self) -> Value {
+        self.there_until().map_or(true.into(), Value::from)
+    }
+
     pub fn place_key(&self) -> String {
         comparable(&self.texts[Place])
     }
