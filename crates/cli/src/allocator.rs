@@ -20,7 +20,12 @@ struct ByRole {
 /// Call it before any other thread has started.
 pub fn choose_for(role: Role) {
     match role {
-        Role::Shelter => ALLOCATOR.is_fast.store(true, Ordering::Relaxed),
+        Role::Shelter => {
+            // mimalloc asks for huge pages, each of which is 2 MB once touched. A small shelter took 86 MB with them, and 39 without.
+            // SAFETY: the call takes only numbers.
+            unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1_usize, 0_usize, 0_usize, 0_usize) };
+            ALLOCATOR.is_fast.store(true, Ordering::Relaxed);
+        }
         // glibc keeps a heap for each thread, and once it has freed one large block, it keeps all later ones of that size.
         // That costs a handheld several megabytes. Setting the threshold, even to the usual figure, stops the second.
         // SAFETY: each call takes two numbers, and no other thread has started.

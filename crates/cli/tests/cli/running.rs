@@ -126,3 +126,12 @@ fn a_silent_name_server_does_not_hold_up_passwords() {
     until("the account is made", || adding.try_wait().unwrap().is_some());
     assert!(adding.wait().unwrap().success());
 }
+
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn a_shelter_does_not_double_its_memory_with_huge_pages() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    site.serve("desk");
+    let status = std::fs::read_to_string(format!("/proc/{}/status", site.process_id("desk"))).unwrap();
+    assert!(status.contains("THP_enabled:\t0"), "{status}");
+}

@@ -146,6 +146,11 @@ impl Site {
         self.folder(device).addresses().unwrap()
     }
 
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    pub fn process_id(&self, device: &str) -> u32 {
+        self.running[device].id()
+    }
+
     pub fn signal(&mut self, device: &str, signal: &str) -> ExitStatus {
         let mut child = self.running.remove(device).unwrap();
         Command::new("sh").args(["-c", &format!("kill -{signal} {}", child.id())]).status().unwrap();
