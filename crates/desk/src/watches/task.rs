@@ -46,6 +46,8 @@ struct Task {
     changes: VecDeque<Change>,
     /// For each device that has filed a report, whether its reports stand here.
     is_local: BTreeMap<DeviceId, bool>,
+    /// The camps of those devices.
+    known_camps: BTreeSet<Option<String>>,
     /// Changes may have been missed, so the rows and the reports must be read again.
     must_read_all: bool,
     /// The searches that failed, or that have matches still to send for.
@@ -75,6 +77,7 @@ pub async fn stand(device: Device, cards: Arc<Cards>) {
         schedule: Schedule::default(),
         changes: VecDeque::new(),
         is_local: BTreeMap::new(),
+        known_camps: BTreeSet::new(),
         must_read_all: true,
         unfinished: BTreeSet::new(),
         rests_until: Instant::now(),
@@ -238,6 +241,9 @@ impl Task {
         if !self.is_local.contains_key(&writer)
             && let Some(view) = device.read(record).await?
         {
+            if self.known_camps.insert(view.camp.clone()) {
+                self.must_read_all |= self.adopt_camps().await?;
+            }
             self.is_local.insert(writer, stands_here(device, &self.cards, &view));
         }
         Ok(self.is_local.get(&writer) == Some(&true))
