@@ -221,10 +221,12 @@ fn check(actions: &[(String, Action)], current: &Record) -> Result<(), BadWrite>
 /// the rest is let go when they are checked out.
 fn headline(field: &str, json: &Json) -> Option<Json> {
     let name: String = name_in(field, json)?.chars().take(HEADLINE_CHARS).collect();
-    if !field.starts_with(GUEST) {
+    let guest = json.parse();
+    // A headline is never longer than its value, so a write that is within `MAX_WRITE_BYTES` stays so.
+    if !field.starts_with(GUEST) || !guest.is_object() {
         return Some(Json::new(&name.into()));
     }
-    let (guest, mut headline) = (json.parse(), serde_json::json!({ "name": name }));
+    let mut headline = serde_json::json!({ "name": name });
     for part in ["age", "sex"] {
         if let Some(value) = guest.get(part) {
             let is_short = value.to_string().chars().count() <= SHORT_TEXT_CHARS;
