@@ -1,5 +1,6 @@
 //! The record of a run. Values and names are kept only as hashes, so it holds no personal data.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,7 +9,7 @@ use floodline_api::{Age, DeviceId, Kind, RecordId, Scope, Stage, UpdateId, Versi
 use floodline_fleet::Role;
 use serde::{Deserialize, Serialize};
 
-const FORMAT: &[u8] = b"floodline history 4\n";
+const FORMAT: &[u8] = b"floodline history 5\n";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -25,6 +26,27 @@ pub struct History {
     pub events: Vec<Event>,
     /// When each contact began, and the device or camp on each side of it.
     pub contacts: Vec<(Duration, String, String)>,
+    pub unsampled: Unsampled,
+}
+
+/// What a sample keeps of the other records. A device is owed a copy of a record once a shelter beside it has its whole
+/// past, and the sampled part of that past can arrive days before the rest.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Unsampled {
+    /// For each device that changes camp: what it wrote or showed, and when it first did.
+    pub pasts: BTreeMap<DeviceId, BTreeMap<(RecordId, Owed), Duration>>,
+    /// For each shelter in those devices' camps: when it first had each row.
+    pub gains: BTreeMap<DeviceId, BTreeMap<u64, Duration>>,
+    /// The summaries in each of those rows, by its hash.
+    pub rows: BTreeMap<u64, Box<[(RecordId, UpdateId)]>>,
+}
+
+/// What a device's past is known to have of one record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Owed {
+    Update(UpdateId),
+    /// This many of its updates.
+    AtLeast(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ impl History {
     /// `owners` says, for each device, which of the parts saw it.
     pub fn merge(parts: Vec<History>, owners: &[usize]) -> History {
         let mut whole = History::default();
-        for (number, part) in parts.into_iter().enumerate() {
+        for (number, mut part) in parts.into_iter().enumerate() {
             let (mut rows, mut events) = (whole.rows, whole.events);
             let first_row = rows.len() as u32;
             // Every part has the censuses and the closing, under the first device.
@@ -21,7 +21,11 @@ impl History {
                 events.push(event);
             }
             rows.extend(part.rows);
-            whole = History { rows, events, ..part };
+            let mut unsampled = whole.unsampled;
+            unsampled.pasts.append(&mut part.unsampled.pasts);
+            unsampled.rows.append(&mut part.unsampled.rows);
+            unsampled.gains.extend(part.unsampled.gains.extract_if(.., |it, _| owners[index(*it)] == number));
+            whole = History { rows, events, unsampled, ..part };
         }
         whole.events.sort_by_key(|event| {
             let existed = matches!(&event.what, What::Wrote(write) if write.asked.is_none());

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use floodline_api::{Age, DeviceId, Kind, Stage, UpdateId, VersionView};
-use floodline_check::history::{Change, Event, Extent, OwnWrite, Part, Piece, Shown, Value, View, What, Write};
+use floodline_check::history::{Change, Event, Extent, Owed, OwnWrite, Part, Piece, Shown, Value, View, What, Write};
 use floodline_check::{Clause, Device, Fate, History, judge};
 use floodline_fleet::Role;
 use floodline_record::Writer;
@@ -391,25 +391,33 @@ fn a_blind_edit_must_be_readable_after_two_minutes_beside_a_shelter() {
 }
 
 #[test]
-fn only_a_sample_of_a_past_from_abroad_excuses_a_newcomers_copy() {
-    for (one_record_in, in_edition, has_later_news, is_broken) in
-        [(6, true, false, false), (1, true, false, true), (6, false, false, true), (6, true, true, true)]
-    {
+fn a_sample_excuses_a_late_copy_only_while_the_shelter_lacks_what_the_device_had_seen() {
+    let hidden = |seq| UpdateId { writer: Writer { device: BEN, incarnation: 1 }, seq };
+    for (owed, learnt_at, arrived_at, is_broken) in [
+        (Owed::Update(hidden(2)), 0, 100, false),
+        (Owed::AtLeast(2), 0, 100, false),
+        (Owed::Update(hidden(2)), 0, 10, true),
+        (Owed::AtLeast(2), 0, 10, true),
+        (Owed::AtLeast(1), 0, 100, true),
+        (Owed::AtLeast(2), 500, 100, true),
+    ] {
         let mut tale = Tale::new();
-        tale.history.one_record_in = one_record_in;
-        for (device, camp) in [(SHELTER, "north"), (BEN, "south"), (ANA, "south"), (ANA, "north")] {
+        tale.history.one_record_in = 6;
+        for (device, camp) in [(SHELTER, "north"), (ANA, "south"), (ANA, "north")] {
             tale.tell(device, What::Befell(Fate::Moved(Some(camp.into()))));
         }
-        tale.wait(1);
-        let (report, news) = (tale.write(SHELTER, None), tale.write(BEN, None));
+        let report = tale.write(SHELTER, None);
         let edit = tale.write_blind(ANA, report);
         tale.store(SHELTER, edit);
-        tale.history.rows.push(vec![Piece { in_edition, ..tale.history.rows[news][0] }]);
-        tale.store(if has_later_news { SHELTER } else { CHE }, tale.history.rows.len() - 1);
+        tale.history.rows.push(vec![Piece { in_edition: true, ..tale.history.rows[report][0] }]);
         tale.wait(130);
         tale.say_unavailable(ANA, report, true);
-        let is_found = tale.broken().contains(&Clause::OwnWrites);
-        assert_eq!(is_found, is_broken, "{one_record_in} {in_edition} {has_later_news}");
+
+        let unsampled = &mut tale.history.unsampled;
+        unsampled.pasts.insert(ANA, [((hidden(1), owed), Duration::from_secs(learnt_at))].into());
+        unsampled.rows = [1, 2].map(|seq| (seq.into(), [(hidden(1), hidden(seq))].into())).into();
+        unsampled.gains.insert(SHELTER, [(1, Duration::ZERO), (2, Duration::from_secs(arrived_at))].into());
+        assert_eq!(tale.broken().contains(&Clause::OwnWrites), is_broken, "{owed:?} {learnt_at} {arrived_at}");
     }
 }
 

@@ -53,6 +53,9 @@ impl Witness {
         let mut recorder = Recorder::new(devices, Timestamp(scenario.heading.start.as_second()), writes);
         let camps: BTreeSet<_> = scenario.devices.iter().filter_map(|spec| spec.camp.as_ref()).collect();
         recorder.expect_hits((camps.len() * scenario.probes.len()) as u64 * HITS_A_PROBE);
+        for step in &scenario.moves {
+            step.camp.iter().for_each(|camp| recorder.expect_move(&step.device, camp));
+        }
         for contact in &scenario.contacts {
             recorder.met(since_start(contact.start), &contact.a, &contact.b);
         }

@@ -48,11 +48,6 @@ impl Hold {
         self.parts & (SUMMARY | IN_EDITION) != 0
     }
 
-    /// It has the summary as its writer signed it, and not only in an edition.
-    pub fn has_signed_summary(&self) -> bool {
-        self.parts & SUMMARY != 0
-    }
-
     /// It holds the write, or did when it lost a disk. Nobody else need know yet, so its receipt may still be relied on.
     pub fn is_counted(&self) -> bool {
         self.is_whole() || self.parts & LOST_WHOLE != 0

@@ -100,28 +100,21 @@ impl Judge<'_> {
                 && !self.is_ruled_out(device)
                 && !self.is_ruled_out(shelter)
                 && (0..self.ledger.entries.len()).filter(is_due).all(has_it)
-                && !self.may_lack_a_hidden_past(shelter, device)
+                && !self.lacks_unsampled_past(shelter, device)
         };
         self.shelters.iter().any(|&shelter| could_send(shelter)) || self.is_showable_in_the_end(device, create)
     }
 
-    /// A sample hides most of the past that a device brings from another district. Any later write in the camp that it
-    /// left depends on all of that. A camp is abroad if the shelter has its residents' writes only in editions.
-    fn may_lack_a_hidden_past(&self, shelter: DeviceId, device: DeviceId) -> bool {
-        let is_still_to_come = |(&camp, &left): (&&str, &Duration)| {
-            let written =
-                (0..).zip(&self.ledger.entries).filter(|(_, it)| it.camp == Some(camp) && it.write.asked.is_some());
-            let mut known =
-                written.filter(|&(number, _)| self.copies.has_summary_since(number, shelter, self.now - COPY_DUE));
-            let is_at_home = |number, writer| {
-                self.standing(writer).camp == Some(camp) && self.copies.hold(number, shelter).has_signed_summary()
-            };
-            Some(camp) != self.standing(shelter).camp
-                && !known.any(|(number, it)| it.asked > left || is_at_home(number, it.device))
+    /// What the device had learnt before it lost a disk is left out, since a new session may have ended that past.
+    fn lacks_unsampled_past(&self, shelter: DeviceId, device: DeviceId) -> bool {
+        let learnt = self.standing(device).disk_lost_at.unwrap_or_default()..self.now;
+        let lacking = self.unsampled.find_lacking((device, learnt), (shelter, self.now - COPY_DUE));
+        let remark = |(record, owed)| {
+            let shelter = &self.history.device(shelter).name;
+            self.line(self.now, device, format!("awaits a copy while {shelter} lacks {owed:?} of {record}"))
         };
-        self.history.one_record_in > 1
-            && self.standing(device).departures.iter().any(is_still_to_come)
-            && self.history.rows.iter().flatten().any(|piece| piece.in_edition)
+        self.unsampled_waits.borrow_mut().extend(lacking.map(remark));
+        lacking.is_some()
     }
 
     /// A view may be called outdated only by a handheld that lacks another's write to it, and has no room for the news.

@@ -13,10 +13,12 @@ mod repairs;
 mod sights;
 mod stories;
 mod transit;
+mod unsampled;
 mod values;
 mod versions;
 mod writes;
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -31,6 +33,8 @@ use crate::{Clause, Verdict};
 
 /// The promises cover this many lost disks.
 const LOSSES_COVERED: usize = 2;
+/// About a screenful.
+const MOST_WAITS_LISTED: usize = 20;
 
 pub fn judge(history: &History) -> Verdict {
     let ledger = Ledger::new(history);
@@ -67,6 +71,9 @@ struct Judge<'h> {
     last_upset: Duration,
     rulings: Vec<Ruling>,
     pasts: past::Pasts,
+    unsampled: unsampled::UnsampledPasts<'h>,
+    /// Each wait for a copy that only a record outside the sample explains.
+    unsampled_waits: RefCell<Vec<String>>,
     copies: copies::Copies,
     holders: holders::Holders,
     sights: sights::Sights<'h>,
@@ -81,8 +88,6 @@ struct Judge<'h> {
 #[derive(Clone, Default)]
 struct Standing<'h> {
     camp: Option<&'h str>,
-    /// When it last left each camp.
-    departures: HashMap<&'h str, Duration>,
     down: bool,
     destroyed: bool,
     /// It has been up, and in the same place, since then.
@@ -142,6 +147,8 @@ impl<'h> Judge<'h> {
             last_upset: Duration::ZERO,
             rulings: Vec::new(),
             pasts: past::Pasts::new(ledger, history.devices.len()),
+            unsampled: unsampled::UnsampledPasts::new(&history.unsampled),
+            unsampled_waits: RefCell::default(),
             copies: copies::Copies::new(history, ledger),
             holders: holders::Holders::new(ledger),
             sights: sights::Sights::new(history.devices.len()),
@@ -211,10 +218,7 @@ impl<'h> Judge<'h> {
         match fate {
             Fate::Down => standing.down = true,
             Fate::Up => (standing.down, standing.steady_since) = (false, now),
-            Fate::Moved(camp) => {
-                standing.departures.extend(standing.camp.map(|left| (left, now)));
-                (standing.camp, standing.steady_since) = (camp.as_deref(), now);
-            }
+            Fate::Moved(camp) => (standing.camp, standing.steady_since) = (camp.as_deref(), now),
             Fate::Skew(seconds) => (standing.skew, standing.ever_skewed) = (*seconds, true),
             Fate::Stopped(why) => {
                 verdict.broken(Clause::Running, || vec![self.line(now, device, format!("stops: {why}"))])
@@ -278,10 +282,15 @@ impl<'h> Judge<'h> {
         let disks = if self.history.every_commit { "every commit".into() } else { format!("{censuses} censuses") };
         let perished = self.ledger.entries.iter().filter(|entry| entry.perished).count();
         let (exact, bounded) = (self.versions.exact, self.versions.bounded);
-        vec![
+        let mut remarks = vec![
             format!("Followed {sample}: {writes} writes to {records} records. Disks were seen at {disks}."),
             format!("{} disks were lost, and with them every copy of {perished} writes.", self.losses.len()),
             format!("{exact} versions were resolved into their exact updates, and {bounded} only held to bounds."),
-        ]
+        ];
+        if let waits @ [_, ..] = &self.unsampled_waits.borrow()[..] {
+            remarks.push(format!("{} waits for a copy are explained by records outside the sample:", waits.len()));
+            remarks.extend(waits.iter().take(MOST_WAITS_LISTED).cloned());
+        }
+        remarks
     }
 }

@@ -17,6 +17,15 @@ pub struct Asked {
     with_session: bool,
 }
 
+pub(super) fn views_in(reply: &Reply) -> Vec<&RecordView> {
+    match reply {
+        Reply::Reading(reading) => reading.view().into_iter().collect(),
+        Reply::Found(found) => found.hits.iter().filter_map(|hit| hit.summary.as_ref()).collect(),
+        Reply::Listing(listing) => listing.records.iter().collect(),
+        _ => Vec::new(),
+    }
+}
+
 impl Recorder {
     /// A record that exists when the run begins.
     pub fn staged(&self, device: DeviceId, create: &Create, id: RecordId) {
@@ -32,7 +41,7 @@ impl Recorder {
             lock(&self.stand_ins).allow(device, at);
         }
         let ignored = match request {
-            Request::Edit(record, _) => !self.follows(*record),
+            Request::Edit(record, _) => !self.follows(*record) && !self.movers.contains(&device),
             _ => false,
         };
         if !ignored || !with_session {
@@ -70,22 +79,13 @@ impl Recorder {
         if let Some(what) = what {
             self.note(at, device, what);
         }
-        if let Ok(reply) = &response.result
-            && let others @ 1.. = self.others_in(reply)
-        {
-            self.note(at, device, What::ShowedOthers(others));
+        if let Ok(reply) = &response.result {
+            // They take a handheld's room for leases just as the followed ones do.
+            if let others @ 1.. = views_in(reply).into_iter().filter(|view| !self.follows(view.id)).count() {
+                self.note(at, device, What::ShowedOthers(others));
+            }
+            self.note_unsampled_past(at, device, &asked.request, reply);
         }
-    }
-
-    /// They take a handheld's room for leases just as the followed ones do.
-    fn others_in(&self, reply: &Reply) -> usize {
-        let views: Vec<_> = match reply {
-            Reply::Reading(reading) => reading.view().into_iter().collect(),
-            Reply::Found(found) => found.hits.iter().filter_map(|hit| hit.summary.as_ref()).collect(),
-            Reply::Listing(listing) => listing.records.iter().collect(),
-            _ => Vec::new(),
-        };
-        views.into_iter().filter(|view| !self.follows(view.id)).count()
     }
 
     /// The device has announced that one of its writes has reached this stage.
@@ -101,7 +101,7 @@ impl Recorder {
             for asked in lock(open).values() {
                 let record = match asked.request {
                     Request::Create(_) => None,
-                    Request::Edit(record, _) => Some(record),
+                    Request::Edit(record, _) if self.follows(record) || !asked.with_session => Some(record),
                     _ => continue,
                 };
                 events.push(Event { at: asked.at, device, what: What::Unanswered(record) });

@@ -46,13 +46,13 @@ impl Recorder {
         bytes: u64,
     ) {
         self.every_commit.store(true, Ordering::Relaxed);
-        let row = |table, value: Option<&[u8]>| self.row(table, value?);
         let (mut changes, mut dropped) = (Vec::new(), Vec::new());
         for (table, key, value) in rows {
             if audit::HOLDING.contains(&table) {
-                changes.push((key_of(table, key), row(table, value)));
+                changes.push((key_of(table, key), value.and_then(|value| self.held_row(at, device, table, value))));
             } else if let Some(layout) = audit::in_transit(table, key) {
-                let (new, known) = (row(layout, value), &mut lock(&self.disks[index(device)]).in_transit);
+                let new = value.and_then(|value| self.row(layout, value));
+                let known = &mut lock(&self.disks[index(device)]).in_transit;
                 match new {
                     Some(row) => _ = known.insert(key.to_vec(), row),
                     None => dropped.extend(known.remove(key)),
@@ -78,7 +78,7 @@ impl Recorder {
         lock(&self.disks[index(device)]).in_transit = in_transit;
         for table in audit::HOLDING {
             disk.scan(table, &[], &mut |key, value| {
-                if let Some(row) = self.row(table, value) {
+                if let Some(row) = self.held_row(at, device, table, value) {
                     changes.insert(key_of(table, key), Some(row));
                 }
                 true
@@ -94,11 +94,23 @@ impl Recorder {
 
     /// The row's number, if it holds part of a followed update.
     fn row(&self, table: Table, value: &[u8]) -> Option<u32> {
+        self.hashed_row(xxh3_128_with_seed(value, table as u64), table, value)
+    }
+
+    /// The same, for a row that the device holds.
+    fn held_row(&self, at: Duration, device: DeviceId, table: Table, value: &[u8]) -> Option<u32> {
         let hash = xxh3_128_with_seed(value, table as u64);
+        let row = self.hashed_row(hash, table, value);
+        self.note_unsampled_gain(at, device, hash as u64);
+        row
+    }
+
+    fn hashed_row(&self, hash: u128, table: Table, value: &[u8]) -> Option<u32> {
         if let Some(&row) = lock(&self.rows).by_hash.get(&hash) {
             return row;
         }
         let contents = audit::row(table, value)?;
+        self.note_unsampled_row(hash as u64, contents.summaries.iter().map(|update| (update.record(), update.id)));
         let summaries = contents.summaries.iter().filter(|update| self.follows(update.record()));
         let mut pieces = Vec::new();
         for update in summaries {

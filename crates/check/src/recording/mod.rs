@@ -5,6 +5,7 @@ mod closing;
 mod disks;
 mod reduce;
 mod stand_ins;
+mod unsampled;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,7 +15,7 @@ use std::time::Duration;
 use floodline_api::{DeviceId, RecordId, UpdateId};
 use floodline_record::Timestamp;
 
-use crate::history::{Device, Event, Fate, History, What, index};
+use crate::history::{Device, Event, Fate, History, Unsampled, What, index};
 
 /// Beyond this many writes, only a sample of the records is followed.
 const MOST_WRITES_FOLLOWED: u64 = 150_000;
@@ -37,6 +38,10 @@ pub struct Recorder {
     rows: Mutex<disks::Rows>,
     disks: Vec<Mutex<disks::Known>>,
     stand_ins: Mutex<stand_ins::StandIns>,
+    /// The devices that change camp, and the shelters of their camps.
+    movers: HashSet<DeviceId>,
+    hosts: HashSet<DeviceId>,
+    unsampled: Mutex<Unsampled>,
     every_commit: AtomicBool,
     partial: AtomicBool,
 }
@@ -61,6 +66,9 @@ impl Recorder {
             rows: Mutex::default(),
             disks: devices.iter().map(|_| Mutex::default()).collect(),
             stand_ins: Mutex::default(),
+            movers: HashSet::new(),
+            hosts: HashSet::new(),
+            unsampled: Mutex::default(),
             every_commit: AtomicBool::default(),
             partial: AtomicBool::default(),
             devices,
@@ -96,6 +104,7 @@ impl Recorder {
         events.extend(lock(&self.censuses).iter().map(|&at| Event { at, device: DeviceId(1), what: What::Census }));
         events.sort_by_key(|event| event.at);
         let mut history = History {
+            unsampled: self.take_unsampled(),
             start: self.start.0,
             one_record_in: self.one_record_in,
             every_commit: self.every_commit.load(Ordering::Relaxed),
