@@ -14,19 +14,19 @@ use crate::Millis;
 use crate::context::Context;
 use crate::link::fault::Fault;
 use crate::log::indexed::IndexedLog;
-use crate::log::{Chain, Sealed};
+use crate::log::{Chain, Item, Sealed};
 use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::timers::Timer;
-use crate::version::{Position, Span, VersionVector};
+use crate::version::{Position, VersionVector};
 
 /// Begins the key of each such device's row, which lists the records that are known to be affected.
 const FORKED: &[u8] = b"forked ";
 /// The row that says how far the repeats in each stream have been compared with their originals.
 pub(crate) const COMPARED: &[u8] = b"compared";
 const MAX_RECORDS: usize = 64;
-/// Each may have to be read from a segment of its own, and clients wait meanwhile.
-const REPEATS_A_STEP: usize = 256;
+/// A step reads repeats from this many items at most, since clients wait meanwhile.
+const ITEMS_A_STEP: usize = 256;
 const BETWEEN_STEPS: Millis = Millis::seconds(10);
 
 fn note_fork(disk: &mut dyn Disk, device: DeviceId, records: &[RecordId]) {
@@ -39,27 +39,39 @@ fn note_fork(disk: &mut dyn Disk, device: DeviceId, records: &[RecordId]) {
     disk.save(Table::State, &key, &known);
 }
 
+/// The items whose repeats the next step compares, and whether more are left.
+///
+/// A step looks through the whole log for originals, so it takes as many repeats as an edition can have. It takes whole
+/// items, so that each is opened once however its repeats are scattered.
+fn next_to_compare<'a>(log: &'a IndexedLog, compared: &VersionVector) -> (Vec<&'a Item>, bool) {
+    let is_due = |item: &&Item| item.repeats.last().is_some_and(|&(n, _)| n > compared.get(item.span.stream));
+    let mut left = log.items_from(0).map(|(_, item)| item).filter(is_due).peekable();
+    let (mut due, mut repeats) = (Vec::new(), 0);
+    while let Some(item) = left.next_if(|_| due.len() < ITEMS_A_STEP && repeats < MAX_PACKED) {
+        repeats += item.repeats.len();
+        due.push(item);
+    }
+    (due, left.peek().is_some())
+}
+
 /// Compares some of the updates that the log took for repeats with those that it had under their ids.
 pub(crate) fn compare_repeats(cx: &mut Context, role: Role, log: &IndexedLog) {
     if role != Role::Shelter {
         return;
     }
     let mut compared: VersionVector = cx.disk.load(Table::State, COMPARED).unwrap_or_default();
-    let due = log.repeats().map(|(position, _)| position).filter(|position| position.n > compared.get(position.stream));
-    // When two publishers overlap, thousands of repeats have their originals in a few editions. Each step reads every
-    // item's row to find those, so such repeats are compared an edition at a time.
-    let is_cheap = |position: &Position| log.cuts().is_of_editions(position.stream);
-    let due =
-        due.take(MAX_PACKED).enumerate().take_while(|(nth, position)| *nth < REPEATS_A_STEP || is_cheap(position));
-    let due: Vec<_> = due.map(|(_, position)| position).collect();
+    let (due, has_more) = next_to_compare(log, &compared);
     if due.is_empty() {
         return;
     }
     let mut repeats: BTreeMap<_, Vec<Update>> = BTreeMap::new();
-    for run in due.chunk_by(|one, next| one.stream == next.stream && one.n + 1 == next.n) {
-        let span = Span { last: run[run.len() - 1].n, ..run[0].into() };
-        log.visit(&*cx.disk, span, |_, it| repeats.entry(it.id).or_default().push(it.clone()));
-        compared.raise(span.stream, span.last);
+    for item in due {
+        log.visit(&*cx.disk, item.span, |n, update| {
+            if item.repeats.binary_search(&(n, update.id)).is_ok() {
+                repeats.entry(update.id).or_default().push(update.clone());
+            }
+        });
+        compared.raise(item.span.stream, item.span.last);
     }
     let mut forks = Vec::new();
     log.visit_originals(&*cx.disk, repeats.keys().copied().collect(), |original| {
@@ -71,7 +83,7 @@ pub(crate) fn compare_repeats(cx: &mut Context, role: Role, log: &IndexedLog) {
         note_fork(&mut *cx.disk, device, &records);
     }
     cx.disk.save(Table::State, COMPARED, &compared);
-    if due.len() >= REPEATS_A_STEP {
+    if has_more {
         cx.timers.set(Timer::CompareRepeats, cx.now + BETWEEN_STEPS);
     }
 }
@@ -141,7 +153,7 @@ mod tests {
         let [mut bed, mut copy] = two_fleets();
         let mut ids = Vec::new();
         for (fleet, last) in [(&mut bed, first), (&mut copy, second)] {
-            ids = (0..REPEATS_A_STEP + 10).map(|n| fleet.create(PHONE, json!({"age": n}))).collect();
+            ids = (0..ITEMS_A_STEP + 10).map(|n| fleet.create(PHONE, json!({"age": n}))).collect();
             ids.push(fleet.create(PHONE, last));
         }
         for &id in &ids {
