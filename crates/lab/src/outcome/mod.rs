@@ -79,6 +79,8 @@ pub struct Tally {
     pub refused_carries: u64,
     pub hourly_disk: Vec<u64>,
     pub peak_disk: u64,
+    /// The bytes of certificates, vectors, scores and receipts on its disk, when it was last asked.
+    pub bookkeeping: u64,
     pub steps: u64,
     pub lost: bool,
 }
@@ -135,6 +137,7 @@ impl Tally {
 
     pub(crate) fn note_status(&mut self, status: &Status) {
         self.contact_traffic.push(status.contact_traffic);
+        self.bookkeeping = status.disk.get(crate::ageing::METADATA).copied().unwrap_or(0);
         self.refused_carries += status.refused_carries;
     }
 

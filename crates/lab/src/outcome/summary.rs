@@ -71,6 +71,9 @@ pub struct DiskByRole {
     #[serde(default)]
     pub capacity_bytes: u64,
     pub peak_bytes: u64,
+    /// The most that one device spends on bookkeeping at the end.
+    #[serde(default)]
+    pub bookkeeping_bytes: u64,
     /// Of the fullest device, at each hour.
     pub hourly_max_bytes: Vec<u64>,
     pub hourly_mean_bytes: Vec<u64>,
@@ -179,6 +182,7 @@ impl Outcome {
         DiskByRole {
             capacity_bytes: specs.map(|spec| spec.capacity_bytes).max().unwrap_or(0),
             peak_bytes: tallies.iter().map(|tally| tally.peak_disk).max().unwrap_or(0),
+            bookkeeping_bytes: tallies.iter().map(|tally| tally.bookkeeping).max().unwrap_or(0),
             hourly_max_bytes: hours.clone().map(|hour| at(hour).max().unwrap_or(0)).collect(),
             hourly_mean_bytes: hours.map(|hour| at(hour).sum::<u64>() / tallies.len() as u64).collect(),
         }
