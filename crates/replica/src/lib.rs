@@ -724,7 +724,7 @@ impl Replica {
             &self.orphans,
         );
         log::forks::compare_repeats(&mut self.cx, self.me.role, &self.log);
-        self.waiting.note_time(self.cx.now);
+        self.waiting.note_time(&mut self.cx);
         let around = encounters::Surroundings {
             membership: &self.membership,
             districts: &self.districts,

@@ -293,7 +293,7 @@ fn a_posted_phones_waiting_write_goes_to_two_carriers_until_it_is_overdue() {
     let handed = bed.devices[PHONE].outbox.handed(&*bed.devices[PHONE].cx.disk, edit).unwrap();
     bed.devices[TOWN[1]].take_waiting(crate::link::LOCAL, handed).unwrap();
     let hub = &mut bed.devices[TOWN[1]];
-    hub.waiting.note_time(hub.cx.now);
+    hub.waiting.note_time(&mut hub.cx);
     for expected in [1, 1, 0] {
         assert_eq!(hub.waiting.to_be_carried(0, false, true, hub.cx.now + Millis::hours(72)).count(), expected);
         hub.waiting.note_delivered(edit);

@@ -5,6 +5,7 @@
 //! The carrier still holds the write whole, and gives a receipt for it like any other holder.
 
 use super::Waiting;
+use crate::Millis;
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::context::Context;
 use crate::custody::holdings::Lane;
@@ -13,6 +14,9 @@ use crate::membership::Membership;
 use crate::storage::budget::{Budget, Use};
 use crate::storage::rows::encode;
 use crate::version::Span;
+
+/// Time for an edition to reach the camp that a write was carried from, and for that camp's segment to come back.
+const SEGMENT_COMES_WITHIN: Millis = Millis::hours(48);
 
 impl Waiting {
     /// Moves the carried writes that are in `segment`, which the log has just taken, into bundles.
@@ -24,9 +28,13 @@ impl Waiting {
         budget: Budget,
         segment: &Segment,
     ) {
-        // An edition's positions earn no receipts.
-        if !membership.is_divided() || !segment.cut.is_empty() {
+        if !membership.is_divided() {
             return;
+        }
+        // An edition's positions earn no receipts, so the write still needs one in this district. But one is enough, and it is
+        // already shown meanwhile.
+        if !segment.cut.is_empty() {
+            return self.defer_shown(log, cx.now + SEGMENT_COMES_WITHIN);
         }
         let mut moved = 0;
         let carried = segment.entries().filter(|(_, it)| self.is_carried(it.id) && self.has_unplaced(it.id));
@@ -65,6 +73,7 @@ mod tests {
     use floodline_fleet::Role::{Handheld, Shelter, Truck};
     use serde_json::json;
 
+    use super::*;
     use crate::link::LOCAL;
     use crate::testbed::{Testbed, noise};
 
@@ -72,6 +81,37 @@ mod tests {
     const HUB: usize = 1;
     const CARRIER: usize = 2;
     const OTHER_TRUCK: usize = 3;
+
+    #[test]
+    fn a_carried_write_that_an_edition_shows_is_placed_again_only_if_its_camp_stays_silent() {
+        const OLD_HUB: usize = 3;
+        const TRUNK: usize = 4;
+        for is_camp_heard in [true, false] {
+            let cast = [(Handheld, Some(1)), (Shelter, Some(0)), (Truck, Some(0)), (Shelter, Some(1)), (Truck, None)];
+            // A district with fewer than three shelters would export its segments.
+            let mut bed = Testbed::divided(&[&cast[..], &[0, 0, 1, 1].map(|it| (Shelter, Some(it)))].concat());
+            bed.create(PHONE, json!({"status": "missing"}));
+            let write = bed.create(PHONE, json!({"text": noise(1, 2000)}));
+            let handed = bed.devices[PHONE].outbox.handed(&*bed.devices[PHONE].cx.disk, write).unwrap();
+            for holder in [HUB, CARRIER] {
+                bed.devices[holder].take_waiting(LOCAL, handed.clone()).unwrap();
+            }
+            bed.devices[CARRIER].waiting.note_carried(write);
+            for (one, other) in [(PHONE, OLD_HUB), (TRUNK, OLD_HUB), (TRUNK, CARRIER), (TRUNK, HUB)] {
+                bed.meet(one, other);
+            }
+            let placed = |bed: &Testbed| bed.devices[CARRIER].log.vector().get(bed.devices[CARRIER].stream);
+            assert!(bed.devices[CARRIER].log.heads().has(write));
+            assert_eq!(placed(&bed), 0);
+
+            if is_camp_heard {
+                bed.meet(CARRIER, HUB);
+            }
+            bed.skip(SEGMENT_COMES_WITHIN + Millis::hours(1));
+            assert_eq!(placed(&bed), u32::from(!is_camp_heard));
+            assert!(bed.devices[CARRIER].waiting.is_empty());
+        }
+    }
 
     #[test]
     fn a_carrier_places_a_write_only_if_its_past_comes_without_it_and_holds_it_whole_either_way() {

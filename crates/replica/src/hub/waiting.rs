@@ -19,8 +19,8 @@ use crate::index::Mentions;
 use crate::link::Links;
 use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond, Message, SyncMessage};
-use crate::log::Handed;
 use crate::log::indexed::IndexedLog;
+use crate::log::{Handed, Log};
 use crate::member::STUCK_AFTER;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, encode};
@@ -65,6 +65,8 @@ pub(super) struct Wait {
     deliveries: Option<usize>,
     /// How many carriers it has been sent to in this run.
     carriers: usize,
+    /// An edition has shown it, so until then it is left for the camp that it came from to place.
+    deferred_until: Option<Millis>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +92,7 @@ impl Wait {
             number: 0,
             deliveries: None,
             carriers: 0,
+            deferred_until: None,
         }
     }
 }
@@ -137,7 +140,12 @@ impl Waiting {
         self.writes.remove(&id).inspect(|_| disk.delete(Table::Waiting, &id.to_key())).is_some()
     }
 
+    /// The writes that are to be placed as soon as their past is here.
     pub(super) fn unplaced(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
+        self.unplaced_or_deferred().filter(|(_, wait)| wait.deferred_until.is_none())
+    }
+
+    fn unplaced_or_deferred(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
         self.writes.iter().filter(|(_, wait)| wait.position.is_none()).map(|(&id, wait)| (id, wait))
     }
 
@@ -148,11 +156,22 @@ impl Waiting {
     }
 
     pub fn unplaced_ids(&self) -> impl Iterator<Item = UpdateId> {
-        self.unplaced().map(|(id, _)| id)
+        self.unplaced_or_deferred().map(|(id, _)| id)
     }
 
-    pub fn note_time(&mut self, now: Millis) {
-        self.writes.values_mut().for_each(|wait| _ = wait.since.get_or_insert(now));
+    pub fn note_time(&mut self, cx: &mut Context) {
+        for wait in self.writes.values_mut() {
+            wait.since.get_or_insert(cx.now);
+            if wait.deferred_until.take_if(|until| *until <= cx.now).is_some() {
+                cx.timers.set(Timer::Review, cx.now);
+            }
+        }
+    }
+
+    /// Defers each carried write that the log has, unless it is deferred already.
+    pub(super) fn defer_shown(&mut self, log: &Log, until: Millis) {
+        let shown = self.writes.iter_mut().filter(|(id, wait)| wait.deliveries.is_some() && log.heads().has(**id));
+        shown.for_each(|(_, wait)| _ = wait.deferred_until.get_or_insert(until));
     }
 
     pub fn count_taken(&self) -> u64 {
@@ -177,7 +196,7 @@ impl Waiting {
                 None => is_old || !is_sparing || wait.carriers < COPIES - 1,
             }
         };
-        self.unplaced().filter(move |(_, wait)| wait.number >= from && is_due(wait)).map(|(id, _)| id)
+        self.unplaced_or_deferred().filter(move |(_, wait)| wait.number >= from && is_due(wait)).map(|(id, _)| id)
     }
 
     pub fn note_carried(&mut self, id: UpdateId) {
