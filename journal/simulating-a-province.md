@@ -127,3 +127,10 @@ Members cannot tell that from a crowded radio, so the hub now withdraws its own 
 
 `province-light` finished twice, in 31 and 26 minutes, with a find p95 of 1.002 times the limit. The second run passed `check`, with the looser rule for samples. We did not keep its files, so only the first was scored independently.
 The run of 30,005 devices was stopped at hour 211 of 384, after 84 minutes, 284,000 CPU seconds and 574 GB, so it has no result. By then, comparing repeated updates took two thirds of its CPU. Where so many repeats came from is not known.
+
+## The question for the next large run
+
+With the comparison of repeats made cheap, do 30,005 devices find and open every sighting, how late, and does `check` pass? One machine cannot say, since the stopped run had 574 GB of heap.
+Its processes took 1.45 times their heap, and swapped. So the smallest cluster that holds it has about 900 GB, which with uneven shares is 32 machines of 8 cores and 32 GB.
+A model of the run's contacts says that more would not be faster: the longest chain of dependent passes takes 86% of the time on 24 machines, and dealing camps out differently changes nothing.
+Five more such machines play `province-light` meanwhile, to ask whether its 8 complaints stand once the sample keeps each moving phone's whole past.
