@@ -110,7 +110,9 @@ impl Retries {
 
     /// The first answer to this write, if the key has been used. A row from before digests were kept matches any write.
     pub fn recall(disk: &dyn Disk, key: &str, digest: WriteDigest) -> Result<Option<Written>, Refusal> {
-        match disk.load::<(RecordId, UpdateId, Vec<UpdateId>, WriteDigest)>(Table::Retries, &Self::row(key)) {
+        // `load` would report such a row as damage. `earlier` does so if the rest of the row does not decode.
+        let row = disk.get(Table::Retries, &Self::row(key));
+        match row.and_then(|row| decode::<(RecordId, UpdateId, Vec<UpdateId>, WriteDigest)>(&row)) {
             // An edit that changes nothing only asks what became of the key.
             Some((record, .., first))
                 if first != digest && digest != digest_of(Target::Edit(record), &Draft::default()) =>
@@ -217,5 +219,14 @@ mod tests {
         let key = write_with(&mut disk, "slip".into());
         Retries::retire(&mut disk, &Retries::row(&key));
         assert!(Retries::is_retired(&disk, &key));
+    }
+
+    #[test]
+    fn a_key_from_before_digests_were_kept_is_a_retry_and_not_damage() {
+        let (mut disk, id) = (small_disk(), UpdateId::default());
+        disk.save(Table::Retries, &Retries::row("slip"), &(id, id, Vec::<UpdateId>::new()));
+        let first = Written { record: id, update: id, replaced: Vec::new(), retried: true };
+        assert_eq!(Retries::recall(&disk, "slip", [1; 8]), Ok(Some(first)));
+        disk.commit().unwrap();
     }
 }
