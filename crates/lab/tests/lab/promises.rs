@@ -252,6 +252,15 @@ fn writes_are_marked_among_few_shelters_and_full_phones() {
     }
 }
 
+/// Each record that the phone tried to take back once began another day of waiting for all the others.
+#[test]
+fn a_repaired_phone_with_no_room_for_its_own_records_stops_catching_up() {
+    [2_003_233, 2, 3].into_par_iter().for_each(|seed| {
+        let world = hostile::world(2_003_233, Draw::default()).replace("seed 2003233", &format!("seed {seed}"));
+        assert_ends_well(&world, &Simulator);
+    });
+}
+
 /// It once failed with most keys, so the world is played with several.
 #[test]
 fn a_full_lone_phone_catches_up_after_a_restore() {

@@ -151,7 +151,10 @@ impl Replica {
             }
         }
         let is_own_and_missing = |by: &UpdateId| by.writer.device == self.me.device && !bodies.contains_key(by);
-        if recovering && self.recovery.awaits(id) && record.bodies().keys().any(is_own_and_missing) {
+        if recovering
+            && self.recovery.is_worth_waiting_for(id, self.cx.now)
+            && record.bodies().keys().any(is_own_and_missing)
+        {
             return Err(Refusal::CatchingUp);
         }
         self.recorder().note_version(id, &record);

@@ -15,6 +15,7 @@ use crate::link::message::{Query, Refresh, ToHub, WrittenPage};
 use crate::member::LocalView;
 use crate::storage::eviction::Use;
 use crate::storage::rows::Rows;
+use crate::storage::trailing::Trailing;
 use crate::timers::Timer;
 use crate::version::HighWaterMarks;
 use crate::{Millis, Replica};
@@ -46,8 +47,9 @@ pub(crate) struct Recovery {
     unlisted: HighWaterMarks,
     /// How far the present hub's listing has got. It is ahead of `listed` if that hub has gaps.
     passed: HighWaterMarks,
-    /// The listed records that lack a copy, or a body that this device wrote.
-    incomplete: BTreeSet<RecordId>,
+    /// The listed records that lack a copy, or a body that this device wrote. Each may have a deadline of its own, since
+    /// a full device lists its records a few at a time, and every one of them puts off the common `deadline`.
+    incomplete: BTreeMap<RecordId, Option<Millis>>,
     /// Those of them that are still to be looked at in this round.
     due: BTreeSet<RecordId>,
     /// The bodies that have been asked for in this round, and have not come.
@@ -69,8 +71,10 @@ fn postponed_key(id: RecordId) -> Vec<u8> {
 
 impl Recovery {
     pub fn open(disk: &dyn Disk) -> Self {
-        let mut incomplete = BTreeSet::new();
-        disk.each(Table::State, INCOMPLETE, |key, _: bool| incomplete.extend(RecordId::from_key(key)));
+        let mut incomplete = BTreeMap::new();
+        disk.each(Table::State, INCOMPLETE, |key, (_, Trailing(deadline)): (bool, _)| {
+            incomplete.extend(RecordId::from_key(key).map(|id| (id, deadline)))
+        });
         let mut postponed = BTreeMap::new();
         disk.each(Table::State, POSTPONED, |key, bytes| {
             postponed.extend(RecordId::from_key(key).map(|id| (id, bytes)))
@@ -122,26 +126,48 @@ impl Recovery {
     fn start_round(&mut self) {
         self.sent_for = 0;
         if self.due.is_empty() {
-            self.due.clone_from(&self.incomplete);
+            self.due.extend(self.incomplete.keys());
         }
     }
 
     /// The cache has been sent a copy of this record, which says what bodies it needs.
     pub(super) fn note_copy(&mut self, id: RecordId) {
-        self.due.extend(self.incomplete.get(&id));
+        self.due.extend(self.awaits(id).then_some(id));
     }
 
     pub fn awaits(&self, id: RecordId) -> bool {
-        self.incomplete.contains(&id)
+        self.incomplete.contains_key(&id)
     }
 
-    /// Any of its own bodies that the record lacks will be fetched.
+    /// Whether a session should still wait for this record's own bodies.
+    pub fn is_worth_waiting_for(&self, id: RecordId, now: Millis) -> bool {
+        self.incomplete.get(&id).is_some_and(|deadline| deadline.is_none_or(|deadline| now < deadline))
+    }
+
+    /// Any of its own bodies that the record lacks will be fetched. The wait for them begins at the next start.
     pub fn add(&mut self, disk: &mut dyn Disk, id: RecordId) {
-        self.incomplete.insert(id);
-        self.due.insert(id);
-        disk.save(Table::State, &key(id), &true);
+        self.insert(disk, id, None);
         self.deadline = None;
         disk.delete(Table::State, DEADLINE);
+    }
+
+    fn insert(&mut self, disk: &mut dyn Disk, id: RecordId, deadline: Option<Millis>) {
+        self.incomplete.insert(id, deadline);
+        self.due.insert(id);
+        disk.save(Table::State, &key(id), &(true, Trailing(deadline)));
+    }
+
+    /// A hub has listed this record, or there may be room for it now. Returns whether that is news. A record that does
+    /// not fit is tried again without end, and must not begin a new wait each time.
+    fn begin_taking_back(&mut self, disk: &mut dyn Disk, id: RecordId, now: Millis) -> bool {
+        let deadline = self.incomplete.get(&id).copied().flatten();
+        let is_new = deadline.is_none() && !self.postponed.contains_key(&id);
+        self.end_postponement(disk, id);
+        self.insert(disk, id, deadline.or(Some(now + WAIT_FOR)));
+        if is_new || self.deadline.is_none() {
+            self.wait_until(disk, now + WAIT_FOR);
+        }
+        is_new
     }
 
     fn remove(&mut self, disk: &mut dyn Disk, id: RecordId) {
@@ -281,9 +307,7 @@ impl Replica {
     }
 
     fn take_back_record(&mut self, id: RecordId) {
-        self.recovery.end_postponement(&mut *self.cx.disk, id);
-        self.recovery.add(&mut *self.cx.disk, id);
-        self.recovery.wait_until(&mut *self.cx.disk, self.cx.now + WAIT_FOR);
+        let is_new = self.recovery.begin_taking_back(&mut *self.cx.disk, id, self.cx.now);
         if self.cache.pinning(id).is_some() {
             self.cache.keep_lease(&mut self.cx, &mut self.links, id);
         } else if self.has_cache() {
@@ -291,7 +315,9 @@ impl Replica {
             if self.recovery.unlisted.lasts().next().is_some() {
                 self.recorder().note_unkept(id);
             }
-            self.recorder().note_kept(id);
+            if is_new {
+                self.recorder().note_kept(id);
+            }
             self.links.tell_hub(&mut self.cx, ToHub::Watch(id));
         }
     }
@@ -419,5 +445,36 @@ impl Replica {
         }
         // Only a hub can name the records whose writes have all left the outbox.
         self.recovery.list_again(&mut *self.cx.disk, &self.outbox.write_cursor.written);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_disk::MemoryDisk;
+
+    use super::*;
+
+    fn record(seq: u32) -> RecordId {
+        RecordId { seq, ..RecordId::default() }
+    }
+
+    #[test]
+    fn a_record_that_is_listed_later_does_not_prolong_the_wait_for_an_earlier_one() {
+        let (mut disk, mut recovery) = (MemoryDisk::new(1 << 20), Recovery::default());
+        recovery.begin_taking_back(&mut disk, record(1), Millis(0));
+        [1, 2].into_iter().for_each(|seq| _ = recovery.begin_taking_back(&mut disk, record(seq), Millis::hours(20)));
+        let recovery = Recovery::open(&disk);
+        assert!(recovery.is_under_way(WAIT_FOR) && recovery.awaits(record(1)));
+        assert_eq!([1, 2].map(|seq| recovery.is_worth_waiting_for(record(seq), WAIT_FOR)), [false, true]);
+    }
+
+    #[test]
+    fn a_record_that_never_fits_does_not_keep_the_device_catching_up() {
+        let (mut disk, mut recovery) = (MemoryDisk::new(1 << 20), Recovery::default());
+        assert!(recovery.begin_taking_back(&mut disk, record(1), Millis(0)));
+        recovery.remove(&mut disk, record(1));
+        recovery.postpone(&mut disk, record(1), 10_000);
+        assert!(!recovery.begin_taking_back(&mut disk, record(1), Millis::hours(20)));
+        assert!(recovery.is_under_way(Millis::hours(20)) && !recovery.is_under_way(WAIT_FOR));
     }
 }
