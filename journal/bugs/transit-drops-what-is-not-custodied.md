@@ -10,6 +10,7 @@ Status: open, tried
 
 One case is left, in a fleet with fewer than three shelters. There, a carrier that needs the room drops a copy that a shelter has, even if no third device does. It never does so for age.
 Two shelters and a small drone have no three other devices, so the promises on eviction and on convergence cannot both hold: the drone would fill and never carry again. We keep convergence.
+We tried pinning these copies too. In `full-drone-serves-full-phones-and-one-shelter`, with disks of 8 MB, the shelter's edits then never reach the camp.
 A drop leaves a write on no fewer disks than refusing to carry it would have, since the devices that it came from keep their copies until it is custodied.
 
-**Test.** `crates/replica/src/transit/eviction_tests.rs`, in which `known_bug_among_few_shelters_a_parcel_stays_until_three_other_devices_have_it` is expected to fail.
+**Test.** `crates/replica/src/sync/transit/eviction_tests.rs`, in which `known_bug_among_few_shelters_a_parcel_stays_until_three_other_devices_have_it` is expected to fail.

@@ -40,6 +40,19 @@ fn a_shelter_hears_where_the_truck_has_been_and_remembers_it_after_a_restart() {
 }
 
 #[test]
+#[should_panic(expected = "a false pass is shown")]
+fn known_bug_a_device_cannot_make_up_a_vehicles_passes() {
+    let mut bed = valley();
+    bed.meet(0, 2);
+    let (truck, liar) = (bed.devices[3].me.device, &mut bed.devices[0]);
+    let pass = reports::Pass { camp: liar.me.camp.unwrap(), at: liar.encounters.clock(liar.cx.now) };
+    liar.encounters.state.reports.record(truck, Content::Trail(vec![pass]));
+    bed.wait(Millis::hours(1));
+    bed.meet(0, 1);
+    assert!(trails(&overview(&mut bed, 1)).iter().all(Vec::is_empty), "a false pass is shown");
+}
+
+#[test]
 fn reports_age_while_a_device_is_off_and_a_clock_that_went_back_does_not_make_them_younger() {
     let (me, mut disk) = (valley().devices[0].me.clone(), MemoryDisk::new(1 << 20));
     Encounters::save(&mut disk, &encode(&(State::default(), EPOCH, Timestamp(50_000))));

@@ -75,6 +75,21 @@ fn a_backlog_at_both_ends_keeps_to_the_daily_budget() {
 }
 
 #[test]
+#[should_panic(expected = "over the budget")]
+fn known_bug_a_link_that_keeps_reconnecting_keeps_to_the_daily_budget() {
+    const BUDGET_FOR_TEN_MINUTES: u64 = 1000;
+    let (mut bed, mut total) = (Testbed::new(&[Shelter, Shelter]), 0);
+    for _ in 0..20 {
+        let link =
+            bed.connect_thin(0, 1, LinkClass { bits_per_s: 9600, bytes_per_day: Some(144 * BUDGET_FOR_TEN_MINUTES) });
+        bed.wait(Millis::seconds(30));
+        total += crossed(&bed, 0);
+        bed.cut(link);
+    }
+    assert!(total < 2 * BUDGET_FOR_TEN_MINUTES, "{total} bytes are over the budget");
+}
+
+#[test]
 fn an_idle_link_carries_under_one_bit_a_second() {
     let mut bed = chain(SLOW);
     let before = crossed(&bed, 0);

@@ -100,4 +100,23 @@ mod tests {
         assert!(networks.is_thin(&radio));
         assert!(networks.admit("10.0.1.2:7351".parse().unwrap()) && !networks.is_thin(&radio));
     }
+
+    fn assert_radio_is_thin(address: &str, peer: &str) {
+        let radio = Interface { name: "radio".into(), index: 1, address: address.parse().unwrap(), prefix_length: 24 };
+        let networks = ThinNetworks::default();
+        networks.note_peer_among(peer.parse().unwrap(), true, vec![radio.clone()]);
+        assert!(networks.is_thin(&radio), "beacons fill the radio");
+    }
+
+    #[test]
+    #[should_panic(expected = "beacons fill the radio")]
+    fn known_bug_a_radio_is_thin_though_the_peer_is_beyond_a_router() {
+        assert_radio_is_thin("10.0.1.1", "10.0.9.2");
+    }
+
+    #[test]
+    #[should_panic(expected = "beacons fill the radio")]
+    fn known_bug_a_radio_is_thin_though_it_has_only_ipv6() {
+        assert_radio_is_thin("fd00::1", "fd00::2");
+    }
 }

@@ -71,6 +71,34 @@ fn a_misspelt_sighting_is_whole_when_it_reaches_the_waiting_camp_and_a_strangers
     assert!(!has_pushed_copy(&bed, TRUCK, sought), "the truck keeps what it has delivered");
 }
 
+fn create(bed: &mut Testbed, device: usize, create: serde_json::Value) -> RecordId {
+    let reply = bed.ask(device, Request::Create(serde_json::from_value(create).unwrap()));
+    let Reply::Written(written) = reply else { panic!("not a write") };
+    written.record
+}
+
+#[test]
+#[should_panic(expected = "its text is not pushed")]
+fn known_bug_a_check_in_sets_off_a_push() {
+    let mut bed = valley();
+    report(&mut bed, "Ana Ruiz");
+    drive(&mut bed, &[WAITING, SEEN_AT]);
+    let roster = create(&mut bed, SEEN_AT, json!({"kind": "roster", "fields": {"place": "School"}}));
+    let check_in = bed.edit(SEEN_AT, roster, json!({"set": {"guest/0": "Ana Ruiz", "notes": noise(1, 2000)}}));
+    bed.wait(Millis::seconds(10));
+    assert!(has_pushed_copy(&bed, SEEN_AT, check_in.update), "its text is not pushed");
+}
+
+#[test]
+#[should_panic(expected = "its text is not pushed")]
+fn known_bug_a_report_that_a_vehicles_crew_made_sets_off_a_push() {
+    let mut bed = valley();
+    create(&mut bed, TRUCK, json!({"kind": "person", "fields": {"name": "Ana Ruiz", "status": "missing"}}));
+    drive(&mut bed, &[WAITING, SEEN_AT]);
+    let sought = sight(&mut bed, "Ana Ruiz");
+    assert!(has_pushed_copy(&bed, SEEN_AT, sought), "its text is not pushed");
+}
+
 #[test]
 fn a_report_that_comes_later_is_matched_by_any_shelter_that_holds_the_body() {
     let mut bed = valley();

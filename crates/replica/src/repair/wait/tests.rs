@@ -188,6 +188,44 @@ fn known_bug_a_repaired_shelter_shows_its_other_records_though_fifty_updates_are
     assert!(shown_after_losing_edits(50)[0], "an unrelated record is withheld");
 }
 
+/// Damage takes an edit that a phone had shown. Returns whether the phone then shows an unrelated record, which `writer`
+/// created, beside a shelter that has everything but that edit.
+fn phone_shows_an_unrelated_record(writer: usize, has_released: bool) -> bool {
+    const NEAR_DESK: usize = 1;
+    const GONE_DESK: usize = 2;
+    let mut bed = Testbed::new(&[Handheld, Shelter, Shelter]);
+    let (bo, ana) = (bed.create(writer, json!({ "name": "Bo Chen" })), bed.create(NEAR_DESK, json!({ "name": "Ana" })));
+    bed.meet(DAMAGED, NEAR_DESK);
+    bed.meet(GONE_DESK, NEAR_DESK);
+    if has_released {
+        crate::repair::RecentChanges::note_release(&mut *bed.devices[DAMAGED].cx.disk);
+    }
+    bed.edit(GONE_DESK, ana, json!({ "set": { "status": "alive" } }));
+    bed.meet(DAMAGED, GONE_DESK);
+    assert_eq!(bed.read(DAMAGED, ana).unwrap().version.updates, 2);
+    lose_last_segment_and(&mut bed, &[Table::CacheJournal]);
+    bed.wait(Millis::minutes(1));
+    bed.meet(DAMAGED, NEAR_DESK);
+    bed.shown(DAMAGED, bo).is_some()
+}
+
+#[test]
+fn a_repaired_phone_shows_its_own_unrelated_record_though_one_update_is_gone() {
+    assert!(phone_shows_an_unrelated_record(DAMAGED, false));
+}
+
+#[test]
+#[should_panic(expected = "an unrelated record is withheld")]
+fn known_bug_a_repaired_phone_shows_another_devices_unrelated_record() {
+    assert!(phone_shows_an_unrelated_record(DESK, false), "an unrelated record is withheld");
+}
+
+#[test]
+#[should_panic(expected = "an unrelated record is withheld")]
+fn known_bug_a_repaired_phone_that_has_released_a_record_shows_its_own_unrelated_one() {
+    assert!(phone_shows_an_unrelated_record(DAMAGED, true), "an unrelated record is withheld");
+}
+
 #[test]
 fn no_camp_shows_a_write_made_after_a_repair_before_what_the_phone_had_shown() {
     const FAR_DESK: usize = 2;

@@ -158,3 +158,16 @@ fn known_bug_among_few_shelters_a_bundle_stays_until_three_other_devices_have_it
     assert!(carrier.offer_bundle(body_range(1), 0.5));
     assert_eq!(carrier.squeeze(), 100, "evicted with only one other holder");
 }
+
+/// No shelter would take a false bundle, so no receipt ever speaks of one.
+#[test]
+#[should_panic(expected = "false bundles keep their room")]
+fn known_bug_bundles_that_no_peer_ever_accepts_make_way_for_others() {
+    let mut carrier = Carrier::among(3);
+    for false_bundle in [1, 2].map(body_range) {
+        assert!(carrier.offer_bundle(false_bundle, 0.5));
+        (0..MAX_SENDS).for_each(|_| _ = carrier.transit.send_bundle(&*carrier.cx.disk, false_bundle));
+    }
+    carrier.review();
+    assert!(carrier.offer_bundle(body_range(3), 0.9), "false bundles keep their room");
+}
