@@ -82,10 +82,29 @@ So when no neighbour can take a write, one keeps its signed summary, in up to 4%
 The holder drops a summary once a vehicle's log has it. It hands one over only if its hub has had no link to the writer at two passes an hour or more apart.
 We did not hand them all over at once, because each would be sealed alone, and then placed a second time with its text. The tests are `full-camp-copies-the-summary` and `missing-writer-returns-with-its-text`.
 
+## A second copy of the text
+
+We had expected that letting text into the room that is kept for own writes would only turn single copies into refused writes. In the large scenario it refused none.
+So the second copy is now whole, with its text compressed, if any neighbour then still has 12% of its disk free. That leaves all of the summaries' share, and a sixteenth of the disk for further own writes.
+
+In the story of four phones of 1 MB, the camp is full after 57 rounds of writes. A sighting with 20 KB of text, whose phone is then lost, arrives whole as follows.
+
+| logged after round | 60 | 70 | 75 | 80 | 90 |
+| --- | --- | --- | --- | --- | --- |
+| With second copies of summaries | yes | no | no | no | no |
+| With second copies of text | yes | yes | yes | no | no |
+
+By round 90 three of the phones have about 6% free, so no rule for sharing out the room can pass that story. We considered copies of text that give way to own writes, which could use the last 8% too.
+We did not build them, since a phone would then evict what may be the last copy of a write.
+
+Two things went wrong on the way. Text at first counted against the 16% that summaries must leave free, which lost the name as well. And a writer that had lost its disk and rejoined counted as present,
+so its second copies were never handed over. That bug was older than this change. The hub now asks the writer whether it remembers its last copied write.
+The tests are `full-camp-copies-the-text` and `wiped-writer-stays-in-a-full-camp`.
+
 ## What is still so
 
-- **From about hour 53, the large scenario's camp is full, and its new writes' text has no other copy until a truck comes.** By then, each body is on four disks:
+- **From about hour 53, the large scenario's camp is full, and its new writes have at most one other copy until a truck comes.** By then, each earlier body is on four disks:
   three compressed, and its writer's. Counting the writer's copy as one of the three would put that off, by our estimate, until hour 75. We have not built that.
-  Letting copies into the room that is kept for own writes would only turn single copies into refused writes. The story is `open/full-camp-makes-no-second-copy`.
+  The story in which the room for second copies of text runs out too is `open/full-camp-makes-no-second-copy`.
 - Stuck writes go ahead of parcels, so new ones can delay the rest. So can repeats beyond the 16,384 that `Keeping` lists, or of writes that a vehicle keeps only in transit.
 - When only the hub has room, it seals each write into a slice of its own, which takes about ten times the bytes.

@@ -205,7 +205,7 @@ pub struct Replica {
     batch: Batch,
     transit: sync::transit::Transit,
     memory_relay: MemoryRelay,
-    summary_copies: custody::copies::SummaryCopies,
+    second_copies: custody::copies::SecondCopies,
     recent_changes: repair::RecentChanges,
     /// Contacts in a row that ended before their summaries did.
     starved_contacts: u32,
@@ -260,7 +260,7 @@ impl Replica {
             pushes: Pushes::open(&*disk, me.role, options.push),
             fetch_requests: FetchRequests::open(&*disk),
             recent_changes: repair::RecentChanges::default(),
-            summary_copies: custody::copies::SummaryCopies::open(&*disk),
+            second_copies: custody::copies::SecondCopies::open(&*disk),
             transit: sync::transit::Transit::open(&*disk, started),
             editions: Editions::open(&*disk, me.device),
             log_holes: Holes::open(&*disk),

@@ -389,7 +389,7 @@ impl Replica {
                 &self.links,
             ) || (is_member
                 && (self.needs_a_vehicle()
-                    || !self.summary_copies.is_empty()
+                    || !self.second_copies.is_empty()
                     || self.has_stuck_writes()
                     || self.wants_rescue()))
         };

@@ -10,10 +10,12 @@ use crate::context::Context;
 use crate::custody::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Wanted};
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Standing};
+use crate::hub::Hub;
 use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond};
 use crate::link::{LOCAL, Link, Links, PONG_WITHIN, Shared};
-use crate::log::Handed;
+use crate::log::{Handed, Write};
+use crate::membership::Membership;
 use crate::storage::eviction::Use;
 use crate::sync::{Exchange, Exchanges};
 use crate::timers::Timer;
@@ -28,6 +30,29 @@ pub(crate) const PARKED_AFTER: Millis = Millis::seconds(45);
 const SHORTEST_PAUSE: Millis = Millis::seconds(5);
 /// The writes that a member is remembered to hold. This only spares sending them again.
 const MAX_REMEMBERED: usize = 4096;
+/// The runs that a member is remembered to have lost. It is far more than a phone makes between two passes.
+const MAX_FORGOTTEN: usize = 1024;
+
+fn verify_whole_or_bare(write: &Write, membership: &Membership) -> Result<(), Fault> {
+    if write.lacks_its_body() { write.verify_summary(membership) } else { write.verify(membership) }
+}
+
+/// Orders second copies by how hard it is to find room for them. Text is refused before any summary is.
+fn size(write: &Write) -> (bool, u64) {
+    (write.body.is_some(), write.bytes())
+}
+
+impl Hub {
+    /// The next member to ask for a second copy. A fixed order keeps a writer's copies together, so that one pass can
+    /// place them all.
+    fn second_holder(&self, write: &Write) -> Option<LinkId> {
+        let holders = self.neighbours().filter(|(_, it)| {
+            it.device != write.update.id.writer.device
+                && it.smallest_refused.is_none_or(|refused| size(write) < refused)
+        });
+        holders.max_by_key(|(_, it)| (it.free_mb, it.device)).map(|(link, _)| link)
+    }
+}
 
 impl Exchanges {
     /// Stops the bulk on this device's links, both ways, except with a vehicle that is only passing.
@@ -67,10 +92,9 @@ impl Replica {
                 let is_only_copy = !is_custodied && holders == [self.me.device];
                 if is_only_copy
                     && (from != LOCAL || self.hub.neighbours().next().is_some())
-                    && let Some(mut handed) = self.outbox.handed(&*self.cx.disk, id)
+                    && let Some(handed) = self.outbox.handed(&*self.cx.disk, id)
                 {
-                    handed.write.body = None;
-                    self.send(from, Copying::Summary(Box::new(handed)));
+                    self.send_packed(from, Copying::Second(Box::new(handed)));
                 }
                 self.hand_in();
             }
@@ -128,37 +152,59 @@ impl Replica {
                     self.exchanges.pause_bulk(&mut self.cx, self.me.role, &self.hearing, &mut self.links, span);
                 }
             }
-            Copying::Summary(handed) if is_from_hub && from != LOCAL => {
-                handed.write.verify_summary(&self.membership)?;
+            Copying::Second(handed) if is_from_hub && from != LOCAL => {
+                verify_whole_or_bare(&handed.write, &self.membership)?;
                 let budget = self.budget();
-                if !self.summary_copies.keep(&mut *self.cx.disk, budget, &handed) {
-                    self.send(from, Copying::SummaryRefused(handed));
+                if !self.second_copies.keep(&mut *self.cx.disk, budget, &handed) {
+                    self.send_packed(from, Copying::SecondRefused(handed));
                 }
             }
-            Copying::Summary(handed) | Copying::SummaryRefused(handed) if self.hub.has_member(from) => {
-                handed.write.verify_summary(&self.membership)?;
+            Copying::Second(mut handed) | Copying::SecondRefused(mut handed) if self.hub.has_member(from) => {
+                verify_whole_or_bare(&handed.write, &self.membership)?;
                 let (writer, budget) = (handed.write.update.id.writer.device, self.budget());
-                self.hub.members.entry(from).and_modify(|member| member.refuses_summaries |= member.device != writer);
-                if writer == self.me.device || !self.summary_copies.keep(&mut *self.cx.disk, budget, &handed) {
-                    // A fixed order keeps a writer's summaries together, so that one pass can place them all.
-                    let holders = self.hub.neighbours().filter(|(_, it)| it.device != writer && !it.refuses_summaries);
-                    if let Some((holder, _)) = holders.max_by_key(|(_, it)| (it.free_mb, it.device)) {
-                        self.send(holder, Copying::Summary(handed));
+                if let Some(member) = self.hub.members.get_mut(&from).filter(|member| member.device != writer) {
+                    member.smallest_refused = member.smallest_refused.into_iter().chain([size(&handed.write)]).min();
+                }
+                while writer == self.me.device || !self.second_copies.keep(&mut *self.cx.disk, budget, &handed) {
+                    if let Some(holder) = self.hub.second_holder(&handed.write) {
+                        self.send_packed(holder, Copying::Second(handed));
+                        break;
+                    } else if handed.write.body.take().is_none() {
+                        break;
                     }
                 }
             }
-            Copying::WhoIsAbsent(mut writers) if self.hub.has_member(from) => {
-                self.hub.members.values().for_each(|member| _ = writers.remove(&member.device));
-                self.send(from, Copying::Absent(writers));
+            Copying::WhoIsAbsent(writes) if self.hub.has_member(from) => {
+                let mut absent = BTreeSet::new();
+                for last in writes.lasts() {
+                    let member = self.hub.members.iter().find(|(_, it)| it.device == last.writer.device);
+                    match member.filter(|(_, it)| !it.forgotten.contains(&last.writer)) {
+                        Some((&writer, _)) => self.send(writer, Copying::Recall(last)),
+                        None => _ = absent.insert(last.writer),
+                    }
+                }
+                self.send(from, Copying::Absent(absent));
             }
-            Copying::Absent(writers) if is_from_hub => self.summary_copies.note_absent(&writers, self.cx.now),
+            Copying::Absent(writers) if is_from_hub => self.second_copies.note_absent(&writers, self.cx.now),
+            Copying::Recall(id) if is_from_hub => {
+                if self.outbox.get(id).is_none() && !self.outbox.write_cursor.written.has(id) {
+                    self.send(from, Copying::Forgotten(id.writer));
+                }
+            }
+            Copying::Forgotten(writer) => {
+                let member = self.hub.members.get_mut(&from).ok_or(Fault::OutOfTurn)?;
+                if member.forgotten.len() < MAX_FORGOTTEN {
+                    member.forgotten.insert(writer);
+                }
+            }
             Copying::Request(..)
             | Copying::Fetch(_)
             | Copying::BodyStore { .. }
-            | Copying::Summary(_)
-            | Copying::SummaryRefused(_)
+            | Copying::Second(_)
+            | Copying::SecondRefused(_)
             | Copying::WhoIsAbsent(_)
-            | Copying::Absent(_) => return Err(Fault::OutOfTurn),
+            | Copying::Absent(_)
+            | Copying::Recall(_) => return Err(Fault::OutOfTurn),
         }
         self.hub.relay.review_soon(&mut self.cx);
         Ok(())

@@ -96,8 +96,11 @@ struct Member {
     room: Room,
     /// What was free on its disk when it joined.
     free_mb: u32,
-    /// It has had no room for the copy of a summary, and has reported no change of room since.
-    refuses_summaries: bool,
+    /// The smallest second copy that it has refused since it last reported a change of room: whether that had text, and
+    /// its bytes.
+    smallest_refused: Option<(bool, u64)>,
+    /// Its earlier runs whose last writes are no longer on its disk.
+    forgotten: BTreeSet<floodline_record::Writer>,
     walker: bool,
     /// The writes that the relay has sent it, and whose entries it has yet to be sent.
     relayed: BTreeSet<UpdateId>,
@@ -128,7 +131,8 @@ impl Member {
             holds_data: false,
             room: Room::default(),
             free_mb: 0,
-            refuses_summaries: false,
+            smallest_refused: None,
+            forgotten: BTreeSet::new(),
             walker: false,
             relayed: BTreeSet::new(),
             subscription: Subscription::None,
@@ -308,7 +312,7 @@ impl Replica {
             }
             ToHub::MoreReceipts => self.hub.note_more_receipts(&mut self.cx, &mut self.links, &mut self.exchanges, id),
             ToHub::Room(room) => {
-                (member.room, member.refuses_summaries) = (room, false);
+                (member.room, member.smallest_refused) = (room, None);
                 if !member.is_full() {
                     self.hub.relay.note_room(id, member.device);
                 }

@@ -188,10 +188,10 @@ pub(crate) enum SyncMessage {
     Lacking(Vec<UpdateId>),
     /// One of those, whose body I do not have, and which nobody has brought whole.
     Bare(Box<Handed>),
-    /// I keep second copies of the summaries of these writes.
-    SummaryCopies(Vec<UpdateId>),
+    /// I keep second copies of these writes.
+    SecondCopies(Vec<UpdateId>),
     /// How far those have got.
-    SummaryProgress(crate::custody::copies::Progress),
+    SecondCopyProgress(crate::custody::copies::Progress),
     /// I have placed that write of yours.
     Placed(UpdateId, Position),
     Piece(Piece),

@@ -84,6 +84,13 @@ pub(crate) struct TransitRoom {
     pub pinned: u64,
 }
 
+/// The bytes of the two parts of a second copy, or of several.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct CopySize {
+    pub summary: u64,
+    pub text: u64,
+}
+
 /// A disk's figures at one moment, in bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Budget {
@@ -212,11 +219,15 @@ impl Budget {
         self.free + self.parity < kept.saturating_add(bytes)
     }
 
-    /// Whether a summary of `bytes` may be kept beside the `used` bytes of such copies.
-    pub fn has_room_for_summary_copy(&self, used: u64, bytes: u64) -> bool {
-        used + bytes <= self.share(SUMMARY_COPIES.0)
-            && self.free >= self.share(SUMMARY_COPIES.1) + bytes
-            && self.fits(Use::Summaries, bytes)
+    /// Whether a second copy may be kept beside those that have `used` so much. Text never costs a summary its room.
+    pub fn has_room_for_second_copy(&self, used: CopySize, copy: CopySize) -> bool {
+        let (most, leaves) = (self.share(SUMMARY_COPIES.0), self.share(SUMMARY_COPIES.1));
+        let for_summaries = if copy.text > 0 { most.saturating_sub(used.summary) } else { copy.summary };
+        // The store's overhead on such rows is up to a quarter.
+        let free_without_text = self.free + used.text * 5 / 4;
+        used.summary + copy.summary <= most
+            && free_without_text >= leaves + copy.summary
+            && self.fits(Use::Summaries, for_summaries + copy.text)
     }
 
     /// Whether there is room for what is only nice to have.
@@ -355,5 +366,17 @@ mod tests {
         let almost = Budget { free: full.free + full.shortfall(0) - 1, ..full };
         assert_eq!((almost.room(Room::Full), almost.room(Room::Tight)), (Room::Full, Room::Tight));
         assert_eq!(Budget { free: almost.free + 1, ..full }.room(Room::Full), Room::Tight);
+    }
+
+    #[test]
+    fn second_copies_of_text_leave_room_for_summaries_and_for_own_writes() {
+        let mut budget = Budget { outbox: 30 * PERCENT, ..with_free(FULL_BELOW) };
+        let (copy, mut used) = (CopySize { summary: 0, text: PERCENT }, CopySize::default());
+        while budget.has_room_for_second_copy(used, copy) {
+            (budget.free, used.text) = (budget.free - copy.text, used.text + copy.text);
+        }
+        assert_eq!(budget.free, 12 * PERCENT);
+        assert!(budget.has_room_for_second_copy(used, CopySize { summary: SUMMARY_COPIES.0 * PERCENT, text: 0 }));
+        assert!(budget.fits(Use::OwnWrite, CAPACITY / 16));
     }
 }

@@ -11,7 +11,7 @@ use floodline_record::UpdateId;
 use super::SealedWrites;
 use crate::LinkId;
 use crate::context::Context;
-use crate::custody::copies::{Progress, SummaryCopies};
+use crate::custody::copies::{Progress, SecondCopies};
 use crate::hub::{Hub, Waiting};
 use crate::link::Links;
 use crate::link::message::SyncMessage;
@@ -29,8 +29,8 @@ pub(super) struct Unblocking {
     listed: Option<BTreeMap<UpdateId, Offset>>,
     wanted: BTreeMap<Offset, BTreeSet<UpdateId>>,
     unsealed: VecDeque<Handed>,
-    /// The peer has been told of this device's copies of summaries.
-    has_listed_summaries: bool,
+    /// The peer has been told of this device's second copies.
+    has_listed_second_copies: bool,
 }
 
 impl Unblocking {
@@ -38,7 +38,7 @@ impl Unblocking {
         !self.wanted.is_empty() || !self.unsealed.is_empty()
     }
 
-    pub fn take_progress(&mut self, cx: &mut Context, copies: &mut SummaryCopies, progress: &Progress) {
+    pub fn take_progress(&mut self, cx: &mut Context, copies: &mut SecondCopies, progress: &Progress) {
         let due = copies.hand_over(&mut *cx.disk, progress, cx.now);
         if self.unsealed.is_empty() {
             self.unsealed = due.into();
@@ -71,7 +71,7 @@ impl Unblocking {
 
     /// True until the copies of summaries have been listed once.
     pub(super) fn take_summaries_due(&mut self) -> bool {
-        !std::mem::replace(&mut self.has_listed_summaries, true)
+        !std::mem::replace(&mut self.has_listed_second_copies, true)
     }
 
     pub(super) fn has_listed(&self) -> bool {

@@ -265,14 +265,14 @@ impl Replica {
 
     /// The peer has been sent all of the log that it can take.
     pub(super) fn list_blocked(&mut self, id: LinkId) {
-        if !self.summary_copies.is_empty()
+        if !self.second_copies.is_empty()
             && self.links.peer(id).is_some_and(|peer| peer.role > Role::Handheld)
             && let Some(exchange) = self.exchanges.get_mut(&id).filter(|it| it.is_drained())
             && exchange.unblocking.take_summaries_due()
         {
-            self.send_packed(id, SyncMessage::SummaryCopies(self.summary_copies.ids()));
+            self.send_packed(id, SyncMessage::SecondCopies(self.second_copies.ids()));
             if let Some(hub) = self.links.upstream {
-                self.send(hub, Copying::WhoIsAbsent(self.summary_copies.writers()));
+                self.send(hub, Copying::WhoIsAbsent(self.second_copies.last_writes()));
             }
         }
         let is_due = self.me.role < Role::Truck

@@ -653,20 +653,23 @@ impl Replica {
             SyncMessage::Lacking(writes) => exchange.unblocking.take_want(writes),
             SyncMessage::Bare(handed) => self.place_bare(*handed)?,
             // A log with holes has read summaries that it did not keep, and that may be nowhere safe.
-            SyncMessage::SummaryCopies(_) if self.log_holes.has_any() => {}
-            SyncMessage::SummaryCopies(writes) => {
+            SyncMessage::SecondCopies(_) if self.log_holes.has_any() => {}
+            SyncMessage::SecondCopies(writes) => {
                 let (holder, nothing) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, VersionVector::default());
                 self.sheltered.find(&self.gossip, &self.membership, &self.log);
                 let elsewhere = Elsewhere::new(holder, &self.membership, &self.gossip, &nothing);
-                let is_custodied = |span| self.sheltered.has(span) || elsewhere.has_custody_of(span);
-                let progress = crate::custody::copies::Progress::of(&*self.cx.disk, &self.log, writes, is_custodied);
-                self.send_packed(id, SyncMessage::SummaryProgress(progress));
+                let reached =
+                    |it: crate::custody::holdings::BodyRange| elsewhere.reached(it, self.sheltered.has(it.span));
+                let progress = crate::custody::copies::Progress::of(&*self.cx.disk, &self.log, writes, reached);
+                self.send_packed(id, SyncMessage::SecondCopyProgress(progress));
             }
-            SyncMessage::SummaryProgress(_) if self.links.peer(id).is_none_or(|peer| peer.role == Role::Handheld) => {
+            SyncMessage::SecondCopyProgress(_)
+                if self.links.peer(id).is_none_or(|peer| peer.role == Role::Handheld) =>
+            {
                 return Err(Fault::OutOfTurn);
             }
-            SyncMessage::SummaryProgress(progress) => {
-                exchange.unblocking.take_progress(&mut self.cx, &mut self.summary_copies, &progress)
+            SyncMessage::SecondCopyProgress(progress) => {
+                exchange.unblocking.take_progress(&mut self.cx, &mut self.second_copies, &progress)
             }
             SyncMessage::Placed(write, position) => self.take_placed(id, write, position)?,
             SyncMessage::Piece(piece) => self.take_piece(id, piece)?,

@@ -1,5 +1,5 @@
 # fails: "expect s0 whole ana"
-# Every phone of a cut-off camp has only the room that is kept for its own writes, so the long text of a new one stays on one disk.
+# No other phone of a cut-off camp has an eighth of its disk free, so the long text of a new write stays on one disk.
 camp island h0 h1 h2 h3
 capacity 1MB h0 h1 h2 h3
 camp a s0

@@ -7,26 +7,26 @@
 //! - The hub gives the log a few seconds, and then sends the write to just enough holders, ahead of all bulk on their
 //!   links (`relay`). Writers take turns. The holders keep it with the writes that wait for a position.
 //! - All links share one radio, so while late writes are being relayed, bulk pauses on the other links too.
-//! - If no neighbour has room for a write, one of them keeps its summary (`summaries`).
+//! - If no neighbour has room to pledge a write, one of them keeps a second copy beside its own writes (`second`).
 //!
 //! A write then crosses the radio twice, which is the least that three disks take.
 
 mod backlog;
 mod relay;
-mod summaries;
+mod second;
 
 use std::collections::BTreeSet;
 
-use floodline_record::{DeviceId, UpdateId};
+use floodline_record::{DeviceId, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::backlog::Backlog;
 pub(crate) use self::relay::{Candidate, Relay};
-pub(crate) use self::summaries::{Progress, SummaryCopies};
+pub(crate) use self::second::{Progress, Reached, SecondCopies};
 use crate::Millis;
 use crate::custody::holdings::Lane;
 use crate::log::{Handed, Write};
-use crate::version::Position;
+use crate::version::{HighWaterMarks, Position};
 
 /// A write is due on three disks in this long. Until then, that matters more than sparing the radio.
 pub(crate) const FRESH_FOR: Millis = Millis::minutes(2);
@@ -64,13 +64,17 @@ pub(crate) enum Copying {
     Held(UpdateId, bool),
     /// Send no bulk for this long. Late writes need the radio. Zero ends a pause.
     Pause(Millis),
-    /// From a writer to its hub, and from there to a holder: keep this summary of a write that has no second copy.
-    Summary(Box<Handed>),
+    /// From a writer to its hub, and from there to a holder: keep this write, which is on only one disk. The hub leaves
+    /// out the text if no holder has room for that.
+    Second(Box<Handed>),
     /// From that holder: I have no room for it.
-    SummaryRefused(Box<Handed>),
-    /// From a holder of summaries to its hub: which of these writers are not your members?
-    WhoIsAbsent(BTreeSet<DeviceId>),
-    Absent(BTreeSet<DeviceId>),
+    SecondRefused(Box<Handed>),
+    /// From a holder of second copies to its hub: which of these writers are not your members, or have lost these writes?
+    WhoIsAbsent(HighWaterMarks),
+    Absent(BTreeSet<Writer>),
+    /// From a hub to a writer: say so if your disk does not remember this write of yours.
+    Recall(UpdateId),
+    Forgotten(Writer),
 }
 
 /// What a hub needs to know of a write to tell who holds it.

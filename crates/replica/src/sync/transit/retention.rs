@@ -6,6 +6,7 @@ use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::custody::Holders;
+use crate::custody::copies::Reached;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::gossip::state::GossipState;
 use crate::membership::Membership;
@@ -49,9 +50,15 @@ impl<'a> Elsewhere<'a> {
         }
     }
 
-    /// Whether three other devices, one of them a shelter, are known to have these summaries.
-    pub fn has_custody_of(&self, span: Span) -> bool {
-        self.retention_of_segment(span, &ShelterLogs::default()) == Retention::Spare
+    /// How far a logged write has got. `is_sheltered` says that three shelters have its summary.
+    pub fn reached(&self, write: BodyRange, is_sheltered: bool) -> Reached {
+        let others = Holders::new(self.membership, self.gossip.holders(write).filter(|&holder| holder != self.me));
+        if others.is_custodied() {
+            return Reached::Custody;
+        }
+        let is_summary_custodied =
+            is_sheltered || self.retention_of_segment(write.span, &ShelterLogs::default()) == Retention::Spare;
+        Reached::Log { has_firm_holder: others.has_firm(), is_summary_custodied }
     }
 
     pub(super) fn retention_of_segment(&self, span: Span, shelters: &ShelterLogs) -> Retention {
