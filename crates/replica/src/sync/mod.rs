@@ -782,7 +782,11 @@ impl Replica {
         }
     }
 
-    /// The next bulk for a link that has room.
+    /// The next bulk for a link that has room. A transfer that has begun is always finished first.
+    ///
+    /// An ordinary pass then sends whole writes that cannot wait for a segment, summaries, notices, writers' proofs, relayed
+    /// segments, and bodies, in that order. A few notices and the bodies that custody needs may go ahead of the summaries.
+    /// A rationed pass gives notices and other bodies only their ration, and a thin link sends them only after all summaries.
     pub(crate) fn next_bulk(&mut self, id: LinkId) -> Option<Message> {
         let exchange =
             self.exchanges.get(&id).filter(|exchange| exchange.joined && self.links.has_compared_memberships(id))?;
