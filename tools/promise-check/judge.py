@@ -98,6 +98,9 @@ def check_refusals(history: History, verdict: Verdict) -> None:
             verdict.expect(60, event["disk"], event, "is catching up, and has lost no disk:", reply)
         elif reply["error"] == "not_written_here":
             verdict.expect(9, history.by_id[event["update"]].disk != event["disk"], event, "forgot", event["update"])
+        elif reply["error"] == "invalid" and "its write was made" in reply["message"]:
+            # docs/api.md allows a late retry to be refused like this.
+            verdict.expect(10, history.writes[event["sent"]["key"]].end < event["start"], event, "is no late retry")
         elif reply["error"] == "full":
             own = sum(
                 len(str(it.sent)) for it in history.by_id.values() if it.device == device and it.start < event["end"]

@@ -30,7 +30,7 @@ FLEET = {
     "far-desk": "shelter,South",
 }
 # These depend on the moment of asking, or CHANGELOG.md says that they have changed.
-UNSTABLE_KEYS = {"session", "seconds", "news", "news_age_s", "score", "message", "more", "next"}
+UNSTABLE_KEYS = {"session", "seconds", "news", "news_age_s", "score", "message", "more", "next", "scope"}
 BLOCK_BYTES = 4096
 Question = tuple[str, str, Json | None]
 
