@@ -159,7 +159,9 @@ class Client:
         else:
             choices: Json = {"place": invent_word(rng, 6), "text": self.prose(), "name": invent_name(rng)}
             if kind == "roster":
-                choices = {f"guest/{rng.randrange(6)}": {"name": invent_name(rng), "age": rng.randrange(90)}}
+                notes = self.prose()[: rng.choice([10, 10, 400])]
+                guest = {"name": invent_name(rng), "age": rng.randrange(90), "notes": notes}
+                choices = {f"guest/{rng.randrange(6)}": guest}
             name, value = rng.choice(list(choices.items()))
             body = {"unset": [name]} if rng.random() < 0.1 else {"set": {name: value}}
             if "version" in view and name not in view["pending"] and rng.random() < 0.7:

@@ -99,7 +99,7 @@ class Ending:
                     if write.device == device:
                         self.expect(29 if write.kind else 34, False, event, record, "is unavailable, despite", write)
         # A summary can outlive the only copy of its long text.
-        if any(it.kind for it in arrived) and not any(self.may_go(it) and it.values.get("text") for it in arrived):
+        if any(it.kind for it in arrived) and not any(self.may_go(it) and it.has_long_text for it in arrived):
             whole = sorted(it for it in self.shelters if self.is_whole_at(record, it))
             self.expect(40, len(whole) >= 3, writes[0].first, record, "is whole only at", whole)
 
@@ -133,7 +133,7 @@ class Ending:
             record, device = event["record"], event["device"]
             if event["fetch"] and "error" not in event["reply"] and is_owed(record, device, event["start"]):
                 asked_for = bits(history.included(event["reply"]))
-                if all(it.bit & asked_for for it in history.by_record[record] if it.values.get("text")):
+                if all(it.bit & asked_for for it in history.by_record[record] if it.has_long_text):
                     self.expect(46, self.is_whole_at(record, device), event, record, "was sent for, and never came")
             if event.get("thin_link"):
                 self.expect(94, event["reply"].get("availability") == "whole", event, record, event["reply"])

@@ -10,6 +10,8 @@ from clients import IN_DOUBT
 from machine import Json
 
 STAGES = ("saved", "custodied", "lasting")
+# A longer value travels apart from its summary.
+SUMMARY_VALUE_BYTES = 160
 
 
 class Write:
@@ -31,6 +33,7 @@ class Write:
         self.replaced: list[str] = reply.get("replaced", [])
         self.refused = not reply and not any(it["reply"]["error"] in IN_DOUBT for it in attempts)
         self.values: Json = {**sent.get("fields", {}), **sent.get("set", {}), **dict.fromkeys(sent.get("unset", []))}
+        self.has_long_text = any(len(json.dumps(it)) > SUMMARY_VALUE_BYTES for it in self.values.values())
         self.amounts: dict[str, int] = dict(sent.get("add", {}))
         for name in (self.tag, "quantity"):
             if name in self.values:

@@ -144,14 +144,17 @@ class Upgrade:
         for _ in range(writes):
             node, name = rng.choice(nodes), invent_name(rng) + rng.choice(["", "", " Çağrı", " 王", " فاطمة"])
             text = " ".join(invent_word(rng, 3) for _ in range(rng.randint(2, 400)))
-            guest = f"guest/{rng.randrange(4)}"
+            guest, notes = f"guest/{rng.randrange(4)}", text[: rng.choice([10, 400])]
             record = rng.choice(list(self.records)[: rng.choice([12, 100])] or [""])
             if record and rng.random() < 0.6 and node.call("GET", f"/records/{record}").get("kind"):
                 edits: dict[str, list[Json]] = {
                     "person": [{"set": {"name": name}}, {"set": {"text": text}}, {"set": {"withheld": True}}],
                     "sighting": [{"set": {"place": text[:20]}}, {"unset": ["text"]}, {"set": {"age": len(text) % 90}}],
                     "supply": [{"add": {"quantity": -3}}, {"add": {"quantity": 7}}, {"set": {"quantity": len(text)}}],
-                    "roster": [{"set": {guest: {"name": name, "age": rng.randrange(90)}}}, {"unset": [guest]}],
+                    "roster": [
+                        {"set": {guest: {"name": name, "age": rng.randrange(90), "notes": notes}}},
+                        {"unset": [guest]},
+                    ],
                 }
                 node.write(record, dict(rng.choice(edits[self.records[record]])))
             else:
