@@ -47,3 +47,10 @@ fn editions_keep_their_ordering_rules() {
 fn worlds_that_once_stalled_behind_a_small_phone_or_a_lost_bundle_heal() {
     assert_eq!(broken_in(&[135, 2173, 940_050, 940_100], &[]), []);
 }
+
+/// A hub of phones can neither follow its walkers nor skip, and then has a large report that it cannot adopt yet.
+#[test]
+fn a_world_whose_walkers_have_dropped_what_a_small_hub_lacks_heals() {
+    let draw = Draw { districts: true, large: true, fetches: true, ..Draw::default() };
+    assert_eq!(hostile::trial(3130..3131, draw, || {}).unwrap().failures, Default::default());
+}

@@ -167,7 +167,7 @@ fn is_worth_answering(gossip: &GossipState, membership: &Membership, asker: Devi
     !membership.is_lost(asker) || is_found()
 }
 
-fn is_asked_for(gossip: &GossipState, load: Load) -> bool {
+pub(crate) fn is_asked_for(gossip: &GossipState, load: Load) -> bool {
     match load {
         Load::Body(id) => gossip.asks().values().any(|asks| asks.bodies.contains(&id)),
         Load::Report(asker, number) => {
@@ -202,7 +202,8 @@ impl Replica {
     pub(crate) fn answers_for(&mut self, id: LinkId) -> Vec<Offer> {
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
         // A hub's keepers are on the way to nobody but themselves.
-        let relays = peer.bond == Bond::Far || self.links.upstream == Some(id) || self.hub.is_carrier(id);
+        let walks = self.hub.is_carrier(id) || (self.districts.is_divided() && self.hub.is_walker(id));
+        let relays = peer.bond == Bond::Far || self.links.upstream == Some(id) || walks;
         let thin = self.exchanges.get(&id).filter(|exchange| exchange.bond == Bond::Thin);
         let is_beyond = |asker| asker == peer.device || thin.is_some_and(|it| !it.askers_behind.contains(&asker));
         let askers =

@@ -352,11 +352,6 @@ impl BodyStore {
         disk.load::<(Lane, Position)>(Table::BodyIndex, &id.to_key()).map(|(_, position)| position)
     }
 
-    /// The position at which this device has both the summary and the body of an update.
-    pub fn whole_at(&self, disk: &dyn Disk, log: &Log, id: UpdateId) -> Option<Position> {
-        Self::place_of(disk, id).filter(|&position| self.has_body(disk, id) && log.retains(position.into()))
-    }
-
     pub fn has_body(&self, disk: &dyn Disk, id: UpdateId) -> bool {
         let found = disk.load::<(Lane, Position)>(Table::BodyIndex, &id.to_key());
         found.is_some_and(|(lane, position)| self.held.covers(BodyRange { lane, span: position.into() }))

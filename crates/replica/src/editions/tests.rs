@@ -8,6 +8,7 @@ use serde_json::json;
 use super::*;
 use crate::link::fault::Fault;
 use crate::log::{Chain, Draft, Entry, Segment};
+use crate::sync::transit::Elsewhere;
 use crate::testbed::{Testbed, noise};
 use crate::version::{Span, VersionVector};
 use crate::{Consignment, Source};
@@ -500,14 +501,36 @@ fn known_bug_a_publisher_and_a_witness_that_have_lost_their_disks_begin_a_new_st
 }
 
 #[test]
-fn a_truck_that_has_a_write_whole_does_not_place_it_again() {
+fn a_truck_does_not_give_a_write_a_new_position_at_every_pass() {
+    // The first position of a write with no body is in no index.
+    for (fields, repeats) in [(json!({"text": noise(1, 2000)}), 0), (json!({"status": "seen"}), 1)] {
+        let mut bed = province();
+        let write = bed.create(PHONE, fields);
+        let handed = bed.devices[PHONE].outbox.handed(&*bed.devices[PHONE].cx.disk, write).unwrap();
+        for _ in 0..3 {
+            let contact = bed.connect(LOCAL_TRUCK, PHONE);
+            bed.run(contact, Millis::seconds(20), |_| false);
+            bed.devices[LOCAL_TRUCK].trade(contact.0[0].1, SyncMessage::Stuck(vec![handed.clone()])).unwrap();
+            bed.cut(contact);
+        }
+        assert_eq!(bed.devices[LOCAL_TRUCK].log.repeats().count(), repeats);
+    }
+}
+
+#[test]
+fn an_edition_in_transit_is_never_pinned_and_a_segment_is_until_it_has_custody() {
     let mut bed = province();
-    let write = bed.create(PHONE, json!({"text": noise(1, 2000)}));
-    let handed = bed.devices[PHONE].outbox.handed(&*bed.devices[PHONE].cx.disk, write).unwrap();
-    let contact = bed.connect(LOCAL_TRUCK, PHONE);
-    bed.run(contact, Millis::seconds(20), |_| false);
-    let truck = &mut bed.devices[LOCAL_TRUCK];
-    truck.trade(contact.0[0].1, SyncMessage::Stuck(vec![handed])).unwrap();
-    assert_eq!(truck.log.repeats().count(), 0);
-    assert!(truck.body_store.has_body(&*truck.cx.disk, write));
+    sighting_in_town(&mut bed);
+    bed.meet(TRUNK[0], TOWN[0]);
+    let [town, phone] = bed.devices.get_disjoint_mut([TOWN[0], PHONE]).unwrap();
+    let room = phone.budget().for_transit();
+    // The phone's vector counts both, as it would after a skip.
+    let elsewhere = Elsewhere::new(phone.me.device, &phone.membership, &phone.gossip, town.log.vector());
+    let mut sizes = Vec::new();
+    for (offset, item) in town.log.items_from(0) {
+        let bytes = town.cx.disk.get(Table::Segments, &offset.to_be_bytes()).unwrap();
+        assert!(phone.transit.put_segment(&mut phone.cx, (item.span, &bytes), town.me.device, &elsewhere, room));
+        sizes.push(bytes.len() as u64);
+    }
+    assert_eq!(sizes, [phone.transit.pinned_bytes(), phone.transit.droppable_bytes()]);
 }

@@ -1,13 +1,15 @@
 //! Taking writes in, and giving each its position once what it needs has come.
 
+use floodline_disk::Disk;
 use floodline_record::UpdateId;
 
 use super::waiting::Wait;
+use crate::bodies::BodyStore;
 use crate::camp::election::Duty;
 use crate::client::Seen;
 use crate::context::Context;
 use crate::custody::Standing;
-use crate::custody::holdings::Lane;
+use crate::custody::holdings::{BodyRange, Lane};
 use crate::hub::Hub;
 use crate::link::Links;
 use crate::link::fault::Fault;
@@ -34,6 +36,15 @@ fn can_place(duty: &Duty, log: &IndexedLog, id: UpdateId, wait: &Wait) -> bool {
 
 pub(crate) fn can_place_now(duty: &Duty, log: &IndexedLog, handed: &Handed) -> bool {
     can_place(duty, log, handed.write.update.id, &Wait::of(handed))
+}
+
+/// Those of a write's positions in the log's segments that can be found without opening any: its body's, and its repeats.
+fn known_positions(disk: &dyn Disk, log: &IndexedLog, id: UpdateId) -> Vec<Position> {
+    if !log.heads().has(id) {
+        return Vec::new();
+    }
+    let repeats = log.repeats().filter(|&(_, repeated)| repeated == id).map(|(position, _)| position);
+    BodyStore::place_of(disk, id).into_iter().chain(repeats).filter(|&it| log.retains(it.into())).collect()
 }
 
 impl Hub {
@@ -82,13 +93,17 @@ impl Replica {
             return Ok(true);
         }
         let known = self.waiting.has_unplaced(id);
-        // Receipts from another district take days. A new position at each pass would send the body there again each time.
+        // Receipts from another district take days. A writer that got a new position at each pass might never hear of any.
         let is_passing = self.exchanges.get(&from).is_some_and(|exchange| exchange.bond != Bond::Camp);
         if self.districts.is_divided()
             && is_passing
             && !known
             && !self.log_holes.has_any()
-            && let Some(position) = self.body_store.whole_at(&*self.cx.disk, &self.log, id)
+            && let Some(position) = known_positions(&*self.cx.disk, &self.log, id).into_iter().find(|&position| {
+                let body_range = BodyRange { lane, span: position.into() };
+                self.body_store.held().covers(body_range)
+                    || self.gossip.holders_of(&self.membership, body_range).standing() == Standing::Settled
+            })
         {
             self.report_placed(Some(from), id, lane, position);
             return Ok(true);

@@ -247,7 +247,8 @@ impl Replica {
         {
             self.appoint(false);
         }
-        if holds_data {
+        // A walker that is too full to keep a log can still carry news across a border in transit.
+        if holds_data || (walker && self.districts.is_divided()) {
             self.start_exchange(id, Shared::default());
         }
         self.question_empty_pledgers();

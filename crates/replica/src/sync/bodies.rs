@@ -380,8 +380,8 @@ impl Replica {
         let loading = &self.exchanges[&id].loading;
         let queued = loading.queued_bytes() >= loading.offer_bytes() / 4;
         let mut offers = if queued { self.answers_for(id) } else { self.offers_for(id, MAX_OFFERS + 1) };
-        if let Some(peer) = self.links.peer(id) {
-            offers.extend(self.memory_relay.offers(&self.log, &self.body_store, &self.exchanges[&id], peer));
+        if let Some(peer) = self.links.peer(id).filter(|_| self.exchanges[&id].is_on_route) {
+            self.memory_relay.offer(peer, &mut offers);
         }
         let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return Vec::new() };
         offers.retain(|offer| !loading.offered.contains(&offer.load));
@@ -589,12 +589,10 @@ impl Replica {
             Load::Bundle(body_range) if self.transit.has_bundle(body_range) => {
                 self.transit.send_bundle(&*self.cx.disk, body_range)
             }
-            Load::Bundle(body_range) => {
-                self.cx.disk.get(Table::Bundles, &encode(&body_range)).or_else(|| self.memory_relay.send(body_range))
-            }
+            Load::Bundle(body_range) => self.cx.disk.get(Table::Bundles, &encode(&body_range)),
             _ => answers::answer_bytes(&*self.cx.disk, &self.body_store, &self.log, &self.membership, load),
         };
-        match bytes {
+        match bytes.or_else(|| self.memory_relay.send(load)) {
             // Two shelters' reports on one inquiry differ, as do their remains of one bundle, so those cannot be resumed.
             Some(bytes)
                 if bytes.len() == length as usize

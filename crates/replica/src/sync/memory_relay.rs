@@ -1,7 +1,7 @@
-//! Carrying bundles in memory, on a device whose disk has no room for them.
+//! Carrying bundles and answers in memory, on a device whose disk has no room for them.
 //!
-//! One small phone may be the only way from a district to the shelters that its writes need. No receipt speaks of these
-//! copies, so nobody counts on them, and a restart costs only another trip. See journal/small-devices-at-borders.md.
+//! One small phone may be the only way out of a district. No receipt speaks of these copies, so nobody counts on them, and
+//! a restart costs only another trip. See journal/small-devices-at-borders.md.
 
 use std::collections::BTreeMap;
 
@@ -9,9 +9,8 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
-use super::Exchange;
 use crate::Millis;
-use crate::bodies::BodyStore;
+use crate::bodies::{BodyStore, answers};
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::districts::ADRIFT_AFTER;
@@ -23,13 +22,13 @@ use crate::membership::Membership;
 use crate::storage::budget::{Budget, Use};
 use crate::version::Span;
 
-/// The memory for bundles, and as much again for segments in transit. It holds three of the largest of either.
+/// The memory for these copies, and as much again for segments in transit. It holds three of the largest of either.
 const MEMORY_BYTES: u64 = 1 << 20;
 /// A disk of this size always keeps about that much for transit.
 const SMALL_DISK_BYTES: u64 = 32 << 20;
-/// Word of a delivery may never come back. A bundle that is still needed after this long is offered here again.
+/// Word of a delivery may never come back. A load that is still needed after this long is offered here again.
 const KEEP_FOR: Millis = Millis::hours(4 * 24);
-/// A bundle is not verified here, and a false one would end every contact in which it was sent.
+/// A load is not verified here, and a false one would end every contact in which it was sent.
 const MAX_SENDS: u8 = 4;
 
 /// How many bytes a device may carry in memory. In one district, shelters and trucks make up for a small device.
@@ -48,19 +47,27 @@ struct Carried {
 
 #[derive(Default)]
 pub(crate) struct MemoryRelay {
-    bundles: BTreeMap<BodyRange, Carried>,
-    /// Their segments, which another district needs before it can take them.
+    loads: BTreeMap<Load, Carried>,
+    /// The bundles' segments, which another district needs before it can take them.
     segments: BTreeMap<Span, Vec<u8>>,
+}
+
+/// Whether a load has yet to get where it is going, as far as this device knows.
+fn is_due(gossip: &GossipState, membership: &Membership, load: Load) -> bool {
+    match load {
+        Load::Bundle(range) => range.lane != Lane::Remains && !gossip.holders_of(membership, range).is_spread(),
+        _ => answers::is_asked_for(gossip, load),
+    }
 }
 
 impl MemoryRelay {
     fn has_room(&self, disk: &dyn Disk, membership: &Membership, bytes: u64) -> bool {
-        let copies = self.bundles.values().map(|it| &it.bytes).chain(self.segments.values());
+        let copies = self.loads.values().map(|it| &it.bytes).chain(self.segments.values());
         copies.map(|copy| copy.len() as u64).sum::<u64>() + bytes < memory_allowance(disk, membership)
     }
 
-    /// Whether an offer is of a bundle that has long been short of shelters, and that the disk may be unable to take or to
-    /// keep. The bytes that are `expected` come first.
+    /// Whether an offer is of an answer, or of a bundle that has long been short of shelters, that the disk may be unable to
+    /// take or to keep. The bytes that are `expected` come first.
     pub(super) fn wants(
         &self,
         disk: &dyn Disk,
@@ -69,24 +76,27 @@ impl MemoryRelay {
         offer: Offer,
         expected: u64,
     ) -> bool {
-        let (Load::Bundle(body_range), bytes) = (offer.load, u64::from(offer.bytes) + expected) else { return false };
-        Millis::hours(offer.age.into()) >= ADRIFT_AFTER
-            && body_range.lane != Lane::Remains
-            && !self.bundles.contains_key(&body_range)
-            && self.has_room(disk, membership, bytes)
-            && !body_store.held().covers(body_range)
+        let bytes = u64::from(offer.bytes) + expected;
+        let needs_help = || match offer.load {
+            Load::Bundle(range) => Millis::hours(offer.age.into()) >= ADRIFT_AFTER && !body_store.held().covers(range),
+            _ => true,
+        };
+        self.has_room(disk, membership, bytes)
+            && !self.loads.contains_key(&offer.load)
+            && needs_help()
             && !budget().fits(Use::Spare, bytes)
-            && !gossip.holders_of(membership, body_range).is_spread()
+            && is_due(gossip, membership, offer.load)
     }
 
-    /// Takes a bundle that it wants, and those of its segments that the log has, since the log may let go of them.
+    /// Takes a load that it wants. It copies a bundle's segments too, since the log may let go of them.
     pub(super) fn put(&mut self, cx: &Context, log: &Log, source: DeviceId, offer: Offer, bytes: &[u8]) {
-        let Load::Bundle(body_range) = offer.load else { return };
-        for (offset, span) in log.segments_in(body_range.span) {
-            self.segments.extend(cx.disk.get(Table::Segments, &offset.to_be_bytes()).map(|bytes| (span, bytes)));
+        if let Load::Bundle(body_range) = offer.load {
+            for (offset, span) in log.segments_in(body_range.span) {
+                self.segments.extend(cx.disk.get(Table::Segments, &offset.to_be_bytes()).map(|bytes| (span, bytes)));
+            }
         }
-        let carried = Carried { bytes: bytes.to_vec(), source, since: cx.now, age: offer.age, sends: 0 };
-        self.bundles.insert(body_range, carried);
+        self.loads
+            .insert(offer.load, Carried { bytes: bytes.to_vec(), source, since: cx.now, age: offer.age, sends: 0 });
     }
 
     /// Keeps a verified segment whose bundle is on its way. Returns whether there was room.
@@ -96,46 +106,36 @@ impl MemoryRelay {
         has_room
     }
 
-    /// Drops the bundles that have arrived or had their chance, and the segments that no bundle needs.
+    /// Drops the loads that have arrived or had their chance, and the segments that no bundle needs.
     pub(super) fn review(
         &mut self,
         now: Millis,
         (gossip, membership): (&GossipState, &Membership),
         is_bundle_expected: impl Fn(Span) -> bool,
     ) {
-        self.bundles.retain(|&body_range, it| {
-            it.sends < MAX_SENDS && now - it.since < KEEP_FOR && !gossip.holders_of(membership, body_range).is_spread()
-        });
-        self.segments
-            .retain(|&span, _| self.bundles.keys().any(|it| it.span.overlaps(span)) || is_bundle_expected(span));
+        self.loads
+            .retain(|&load, it| it.sends < MAX_SENDS && now - it.since < KEEP_FOR && is_due(gossip, membership, load));
+        let bundles = Vec::from_iter(self.body_ranges());
+        self.segments.retain(|&span, _| bundles.iter().any(|it| it.span.overlaps(span)) || is_bundle_expected(span));
     }
 
-    /// The bundles whose receipts this device should bring back.
+    /// The bundles, whose receipts this device should bring back.
     pub fn body_ranges(&self) -> impl Iterator<Item = BodyRange> {
-        self.bundles.keys().copied()
+        self.loads.keys().filter_map(|&load| if let Load::Bundle(body_range) = load { Some(body_range) } else { None })
     }
 
-    /// Those that are on the disk too are offered from there.
-    pub(super) fn offers(
-        &self,
-        log: &Log,
-        body_store: &BodyStore,
-        exchange: &Exchange,
-        peer: &Peer,
-    ) -> impl Iterator<Item = Offer> {
-        let urgency = if peer.role == Role::Shelter { Urgency::Delivery } else { Urgency::Spread };
-        let due = self.bundles.iter().filter(|(body_range, it)| {
-            exchange.is_on_route
-                && it.source != peer.device
-                && !(body_store.bundles.contains_key(body_range) && log.retains(body_range.span))
-                && log.cuts().is_within(&exchange.confirmed, body_range.span.end())
-        });
-        due.map(move |(&range, it)| Offer {
-            urgency,
-            load: Load::Bundle(range),
-            bytes: it.bytes.len() as u32,
-            age: it.age,
-        })
+    /// Adds its loads to the `offers` for a peer, unless they are among them already.
+    pub(super) fn offer(&self, peer: &Peer, offers: &mut Vec<Offer>) {
+        for (&load, it) in self.loads.iter().filter(|(_, it)| it.source != peer.device) {
+            let urgency = match load {
+                Load::Bundle(_) if peer.role == Role::Shelter => Urgency::Delivery,
+                Load::Bundle(_) => Urgency::Spread,
+                _ => Urgency::Asked,
+            };
+            if offers.iter().all(|offer| offer.load != load) {
+                offers.push(Offer { urgency, load, bytes: it.bytes.len() as u32, age: it.age });
+            }
+        }
     }
 
     pub(super) fn segments_in(&self, span: Span) -> impl Iterator<Item = Span> {
@@ -146,9 +146,9 @@ impl MemoryRelay {
         self.segments.get(&span).cloned()
     }
 
-    /// The bytes of a bundle that is about to be sent.
-    pub(super) fn send(&mut self, body_range: BodyRange) -> Option<Vec<u8>> {
-        let carried = self.bundles.get_mut(&body_range)?;
+    /// The bytes of a load that is about to be sent.
+    pub(super) fn send(&mut self, load: Load) -> Option<Vec<u8>> {
+        let carried = self.loads.get_mut(&load)?;
         carried.sends = carried.sends.saturating_add(1);
         Some(carried.bytes.clone())
     }

@@ -62,7 +62,10 @@ impl<'a> Elsewhere<'a> {
     }
 
     pub(super) fn retention_of_segment(&self, span: Span, shelters: &ShelterLogs) -> Retention {
-        if self.logged.has(span) {
+        // No receipt ever speaks of an edition, and its publisher's successor can make it again.
+        let is_edition = self.membership.signer_of(span.stream) != span.stream.0.device;
+        // In a divided fleet, a vector also counts segments that the log has never had, and that may be safe nowhere.
+        if is_edition || (self.logged.has(span) && !self.membership.is_divided()) {
             return Retention::Spare;
         }
         // A receipt for a position also speaks for the summaries before it.

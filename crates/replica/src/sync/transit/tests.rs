@@ -102,3 +102,14 @@ fn a_write_stays_until_it_has_a_place_however_old_it_is_and_however_short_the_ro
     assert_eq!(transit.writes().count(), 0);
     assert_eq!(transit.take_positions(&mut disk, id.writer.device), [(id, position)]);
 }
+
+#[test]
+fn segments_that_a_peer_needs_move_to_memory_when_the_disk_wants_their_room() {
+    let (mut disk, log) = (MemoryDisk::new(1 << 20), Log::default());
+    let mut transit = with_two_needs(&mut disk, &log);
+    transit.allow_in_memory(500);
+    transit.trim(&mut disk, &log, 0);
+    assert_eq!((transit.bytes(), Transit::open(&disk, NOW).bytes()), (0, 0));
+    let kept: Vec<_> = transit.segments().map(|(span, _)| transit.segment(&disk, span)).collect();
+    assert_eq!(kept, vec![Some(vec![0xff; 100]); 5]);
+}
