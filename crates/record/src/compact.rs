@@ -1,14 +1,11 @@
 //! A record's fields as they are stored. Most values were written by the same update as the one
 //! before, and leaving that unsaid makes a typical record a quarter smaller.
 
-use std::collections::BTreeMap;
-
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serializer};
 
-use crate::{Field, Slot, Timestamp, UpdateId, Value};
+use crate::{Field, Fields, Slot, Timestamp, UpdateId, Value};
 
-type Fields = BTreeMap<Box<str>, Field>;
 pub(crate) type Author = Option<(UpdateId, Timestamp)>;
 
 /// A field as it is stored, with its name and its slots in whichever types the reader needs.

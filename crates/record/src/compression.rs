@@ -10,6 +10,8 @@ use crate::Malformed;
 
 /// Input up to this size shares one compressor, whose tables then stay under about 100 KB.
 const SHORT_BYTES: usize = 4 << 10;
+/// Longer input has enough repeats to be worth a thorough search.
+const QUICK_BYTES: usize = 8 << 10;
 
 fn compressor() -> Compressor<'static> {
     let mut compressor = Compressor::new(9).expect("the level is valid");
@@ -28,7 +30,18 @@ pub fn deflate(bytes: &[u8]) -> Vec<u8> {
     packed
 }
 
+/// For a body of a few kilobytes, this takes a fifth of the time that `deflate` does, and gives 1% more bytes.
+pub fn deflate_quickly(bytes: &[u8]) -> Vec<u8> {
+    match bytes.len() {
+        ..=QUICK_BYTES => {
+            QUICK_COMPRESSOR.with_borrow_mut(|it| it.compress(bytes)).expect("compressing in memory cannot fail")
+        }
+        _ => deflate(bytes),
+    }
+}
+
 thread_local! {
+    static QUICK_COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(1).expect("the level is valid"));
     /// Only scratch space. Making one asks the processor what it can do, which takes longer than opening a page of names.
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
     static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(compressor());

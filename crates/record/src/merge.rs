@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::again::AGAIN;
 use crate::twins::{LACKS_CREATE, NOTE};
 use crate::update::name_in;
-use crate::{About, Action, DeviceId, Digest, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
+use crate::{About, Action, DeviceId, Digest, Fields, Json, Kind, RecordId, Target, Timestamp, Update, UpdateId};
 
 const MAX_VALUELESS: usize = 12;
 /// Each takes about 8 bytes.
@@ -84,7 +84,7 @@ pub struct Record {
     /// been too many devices.
     pub editors: Option<Vec<UpdateId>>,
     #[serde(with = "crate::compact")]
-    pub fields: BTreeMap<Box<str>, Field>,
+    pub fields: Fields,
 }
 
 /// Keeps each writer's last update, in order of writer, and gives up beyond `most` writers.
@@ -251,9 +251,16 @@ impl Record {
 
     /// Leaves out some fields. It still names the updates that set them.
     pub fn abridge(&mut self, keep: impl Fn(&str) -> bool) {
-        let left_out: Vec<_> = self.fields.extract_if(.., |name, _| !keep(name) && **name != *LACKS_CREATE).collect();
-        for value in left_out.iter().flat_map(|(_, field)| &field.values) {
-            self.note_valueless(value.by);
+        let keeps = |name: &str| keep(name) || name == LACKS_CREATE;
+        if self.fields.keys().all(|name| keeps(name)) {
+            return;
+        }
+        for (name, field) in &std::mem::take(&mut self.fields) {
+            if keeps(name) {
+                self.fields.insert(name.clone(), field.clone());
+            } else {
+                field.values.iter().for_each(|value| self.note_valueless(value.by));
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use floodline_api::Search;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Role, Signature};
 use floodline_names::LIKELY;
-use floodline_record::{Body, DeviceId, Record, RecordId, UpdateId, deflate, inflate};
+use floodline_record::{Body, DeviceId, Record, RecordId, UpdateId, deflate, deflate_quickly, inflate};
 use serde::{Deserialize, Serialize};
 
 use super::fetch_requests::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
@@ -60,10 +60,6 @@ struct SignedReport {
 /// The size of each answer on disk.
 #[derive(Default)]
 pub(crate) struct Answers(BTreeMap<Load, u32>);
-
-fn compress(value: &impl Serialize) -> Vec<u8> {
-    deflate(&encode(value))
-}
 
 impl Answers {
     pub fn open(disk: &dyn Disk) -> Self {
@@ -121,7 +117,7 @@ impl Answers {
         if self.has_body(id) {
             return false;
         }
-        let row = compress(&sent);
+        let row = deflate_quickly(&encode(&sent));
         let announced = log.index().get(disk, id).and_then(|record| record.bodies().get(&id).copied());
         // Another build's compressor may have done a little better.
         let fits = row.len() <= 2 * most_bytes as usize;
@@ -293,7 +289,7 @@ impl Replica {
             }
         }
         let (vector, records) = (self.log.vector().clone(), records.into_iter().collect());
-        let packed = compress(&Report { vector, records, unanswered });
+        let packed = deflate(&encode(&Report { vector, records, unanswered }));
         let signature = self.enrolment.secret.sign(REPORT, &encode(&(load, &packed)));
         let signed = encode(&SignedReport { shelter: self.me.device, packed, signature });
         self.make_room_for(Use::Carry, signed.len() as u64).then(|| {

@@ -52,7 +52,7 @@ impl Counts {
     /// The device's own edits count as shown.
     pub fn note_written(disk: &mut dyn Disk, update: &Update) {
         let Some(before) = Self::recall(disk, update.record()) else { return };
-        let mut record = Record { fields: before.clone(), ..Record::default() };
+        let mut record = Record { fields: before.clone().into(), ..Record::default() };
         Pinning::Blind.apply(&mut record, update);
         record.fields.retain(|name, _| before.contains_key(name));
         Self::save(disk, update.record(), &record.fields, false);

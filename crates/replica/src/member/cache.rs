@@ -324,9 +324,7 @@ impl Cache {
     pub fn get(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
         self.kept.get(&id)?;
         let row = disk.get(Table::Cache, &id.to_key())?;
-        let Some(updates) = self.unfolded.get(&id) else {
-            return disk.decode_row(Table::Cache, &id.to_key(), &row).map(|(_, record): (Pinning, _)| record);
-        };
+        let updates = self.unfolded.get(&id).map_or(&[][..], Vec::as_slice);
         let (count, (pinning, mut record)) = match self.last_read.take() {
             Some(merged) if merged.id == id && merged.row == row => (merged.count, (merged.pinning, merged.record)),
             _ => (0, disk.decode_row(Table::Cache, &id.to_key(), &row)?),
@@ -372,6 +370,8 @@ impl Cache {
         for id in touched {
             let updates = self.take_unfolded(id);
             let (Some(mut record), Some(pinning)) = (self.get(disk, id), self.pinning(id)) else { continue };
+            // Fields that are shared would be copied by the first update.
+            self.last_read.take();
             let mut noted = Vec::new();
             for update in updates.iter().filter(|update| pinning.follows() || self.is_own(update.id)) {
                 noted.extend(amounts::noted(&record, update).filter(|_| pinning != Pinning::Lent));
