@@ -19,6 +19,8 @@ use crate::{Mention, Row, is_small};
 
 /// On a small device and on a large one. Large blocks are quicker to search, and take megabytes of memory to make.
 const BLOCK_MENTIONS: (usize, usize) = (1 << 14, 1 << 16);
+/// The estimate for a name that shares just one of two words with the query is below this.
+const NEAR: f32 = 0.6;
 
 /// Keeps all its rows in `Table::Names`: about 35 bytes a mention, of which 9 are in memory too.
 pub struct NameIndex {
@@ -133,6 +135,14 @@ impl NameIndex {
             self.catch_up(disk);
             Arc::new(self.shared.read().shortlist(query, room))
         })
+    }
+
+    /// At most `limit` mentions whose words are about the query's, going by the postings alone. It takes a third of the
+    /// time of a search, and leaves it to the caller to compare the names.
+    pub fn near(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<Mention> {
+        let shortlist = self.shortlist(disk, query, limit);
+        let near = shortlist.candidates.iter().take_while(|(estimate, _)| *estimate >= NEAR.to_bits());
+        near.filter_map(|&(_, number)| self.pages.get(disk, number)).collect()
     }
 
     /// Best first by the rank that `Sought::likeness` gives, and last added first among equals. A mention that was added twice is listed once.

@@ -4,6 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+
 use crate::evidence::{Population, weigh};
 use crate::linkage::Linkage;
 use crate::name::{Name, Role};
@@ -39,8 +42,8 @@ pub struct Linker<K> {
     free_slots: Vec<u32>,
     vocabulary: Vocabulary,
     /// The slots of those who have each of the `terms`.
-    bearers: BTreeMap<Term, Vec<u32>>,
-    remembered: BTreeMap<(Word, Writing), Spellings>,
+    bearers: HashMap<Term, Vec<u32>, FixedState>,
+    remembered: HashMap<(Word, Writing), Spellings, FixedState>,
 }
 
 #[derive(Default)]
@@ -59,8 +62,8 @@ impl<K> Default for Linker<K> {
             is_brief: Vec::new(),
             free_slots: Vec::new(),
             vocabulary: Vocabulary::default(),
-            bearers: BTreeMap::new(),
-            remembered: BTreeMap::new(),
+            bearers: HashMap::default(),
+            remembered: HashMap::default(),
         }
     }
 }
@@ -123,6 +126,10 @@ impl<K: Ord + Clone> Linker<K> {
             self.vocabulary.retain(|term| self.bearers.contains_key(&term));
             self.remembered.clear();
         }
+    }
+
+    pub fn contains(&self, key: &K) -> bool {
+        self.slots.contains_key(key)
     }
 
     pub fn len(&self) -> usize {

@@ -2,7 +2,7 @@
 
 /// Each has its own model of how its romanised letters are spelt in English. The order is that in which one of them
 /// stands in for Latin, when two words are compared and neither is Latin: the earlier keeps more of a word's sound.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Writing {
     #[default]
     Latin,

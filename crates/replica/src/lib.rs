@@ -257,7 +257,7 @@ impl Replica {
             lost_spans: LostSpans::open(&*disk),
             loss: Loss::default(),
             answers: Answers::open(&*disk),
-            pushes: Pushes::open(&*disk, me.role, options.push),
+            pushes: Pushes::open(&*disk, &log, me.role, options.push),
             fetch_requests: FetchRequests::open(&*disk),
             recent_changes: repair::RecentChanges::default(),
             second_copies: custody::copies::SecondCopies::open(&*disk),

@@ -325,6 +325,11 @@ impl Index {
         self.links.unidentified()
     }
 
+    /// As [`NameIndex::near`]. Some of those names may since have been corrected.
+    pub fn names_near(&self, disk: &dyn Disk, name: &str, limit: usize) -> Vec<Mention> {
+        self.names.near(disk, name, limit)
+    }
+
     /// The best matches, and whether the search stopped short of others.
     pub fn search(&self, disk: &dyn Disk, search: &Search) -> (Vec<Match>, bool) {
         // The rounds below depend on the limit alone, so every page of one search meets the names in the same order.

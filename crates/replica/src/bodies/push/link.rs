@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use floodline_disk::Table;
 use floodline_fleet::{CampId, Role};
 use floodline_record::{MAX_WRITE_BYTES, UpdateId, deflate, inflate};
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use rand_chacha::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -264,25 +266,31 @@ impl Pushes {
             return;
         };
         let (own, peer_camp) = (self.advert(parts), parts.camp_served_by(peer.device));
+        // A carrier has hundreds of thousands of labels, for a few dozen camps.
+        let mut delays = HashMap::<_, _, FixedState>::default();
+        let mut queue = Vec::new();
         for (id, addressed) in self.labels.changed_since(link.queued_through) {
             for &label in addressed.labels.iter().filter(|label| !label.is_delivered) {
-                let district = parts.districts.of_camp(label.camp);
                 let priority = if peer_camp == Some(label.camp) {
                     Some(i16::MAX - i16::from(label.doubt))
                 } else if peer.bond == Bond::Far {
                     let is_random = matches!(self.policy, PushPolicy::Random { .. });
+                    let [own_delay, peer_delay] = *delays.entry(label.camp).or_insert_with(|| {
+                        [&own, theirs].map(|it| it.delay(label.camp, parts.districts.of_camp(label.camp)))
+                    });
                     self.policy.priority(&Choice {
                         label,
-                        own_delay: own.delay(label.camp, district),
-                        peer_delay: theirs.delay(label.camp, district),
+                        own_delay,
+                        peer_delay,
                         draw: if is_random { (parts.cx.rng.next_u32() % 100) as u8 } else { 0 },
                     })
                 } else {
                     None
                 };
-                link.queue.extend(priority.map(|priority| (priority, id, label.camp)));
+                queue.extend(priority.map(|priority| (priority, id, label.camp)));
             }
         }
+        link.queue.append(&mut queue.into());
         link.queued_through = self.labels.last_change();
     }
 

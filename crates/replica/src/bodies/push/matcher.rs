@@ -5,18 +5,19 @@
 
 use std::collections::VecDeque;
 
-use floodline_api::Search;
 use floodline_disk::Disk;
-use floodline_names::{LIKELY, Linker, Person, similarity};
-use floodline_record::{ALIAS, Action, Change, Kind, Record, RecordId, Slot, Target, Update};
+use floodline_names::{Agreement, Linker, Name, Person};
+use floodline_record::{ALIAS, Action, Change, GUEST, Kind, Record, RecordId, Slot, Target, Update};
 
 use crate::bodies::BodyStore;
 use crate::index::Index;
 
 /// How many reports and how many sightings are remembered. It is two days of a valley's reports, in a few megabytes.
 const MAX_RECENT: usize = 24_000;
-/// How many results of a search of the index are looked through for older reports.
-const SEARCHED: u32 = 24;
+/// How many of the nearest names in the index are looked through for older reports.
+const SEARCHED: usize = 48;
+/// A sighting is matched with this many reports at most.
+const MAX_MATCHES: usize = 24;
 /// Work is counted in reports that are only remembered. A search takes about a millisecond.
 const WORK_OF_A_SEARCH: usize = 16;
 /// The host serves its clients between steps.
@@ -27,6 +28,8 @@ const WORK_PER_STEP: usize = 4 * WORK_OF_A_SEARCH;
 struct Recent {
     linker: Linker<RecordId>,
     order: VecDeque<RecordId>,
+    /// The index has none besides these.
+    is_complete: bool,
 }
 
 impl Recent {
@@ -39,6 +42,7 @@ impl Recent {
             && let Some(oldest) = self.order.pop_front()
         {
             self.linker.remove(&oldest);
+            self.is_complete = false;
         }
     }
 }
@@ -101,11 +105,16 @@ pub(super) fn created_kind(update: &Update) -> Option<Kind> {
 }
 
 impl Matcher {
+    pub fn new(is_index_empty: bool) -> Self {
+        Self { reports: Recent { is_complete: is_index_empty, ..Recent::default() }, ..Self::default() }
+    }
+
     pub fn note(&mut self, arrival: Arrival) {
         self.arrivals.push_back(arrival);
         // A shelter that is catching up on months of news would forget these again at once.
         if self.arrivals.len() > 2 * MAX_RECENT {
             self.arrivals.pop_front();
+            self.reports.is_complete = false;
         }
     }
 
@@ -155,6 +164,23 @@ impl Matcher {
         found.into_iter().map(|(sighting, it)| Match { sighting, report, probability: it.probability }).collect()
     }
 
+    /// Brings back from the index the open reports that may be of somebody with this name.
+    fn recall_reports(&mut self, disk: &dyn Disk, index: &Index, name: &str) {
+        let seen = Name::new(name);
+        // Only the linker can judge a transliteration.
+        let may_agree =
+            |theirs: Name| seen.is_in_another_script_than(&theirs) || seen.compare(&theirs) > Agreement::Different;
+        for found in index.names_near(disk, name, SEARCHED) {
+            if !found.field.starts_with(GUEST)
+                && !self.reports.linker.contains(&found.record)
+                && may_agree(Name::new(&found.name))
+                && let Some(report) = index.get(disk, found.record).filter(is_open_report)
+            {
+                self.reports.insert(found.record, person(&report));
+            }
+        }
+    }
+
     fn match_sighting(
         &mut self,
         disk: &dyn Disk,
@@ -165,22 +191,33 @@ impl Matcher {
         let is_of_a_person = |kind| kind == Kind::Sighting || (kind == Kind::Person && !is_open_report(record));
         let Some(origin) = record.origin.filter(|origin| is_of_a_person(origin.kind)) else { return Vec::new() };
         let seen = person(record);
-        if searches_index && let Some(name) = seen.names.first() {
-            let search = Search { name: name.clone(), limit: SEARCHED, ..Search::default() };
-            for found in
-                index.search(disk, &search).0.into_iter().filter(|found| similarity(name, &found.name) >= LIKELY)
-            {
-                if let Some(report) = found.copy.filter(is_open_report) {
-                    self.reports.insert(found.record, person(&report));
-                }
-            }
+        if searches_index
+            && !self.reports.is_complete
+            && let Some(name) = seen.names.first()
+        {
+            self.recall_reports(disk, index, name);
         }
         let alike = self.reports.linker.matches(&seen).into_iter().map(|(report, it)| (report, it.probability));
         let found = origin.about.map(|about| (about.record, 1.0)).into_iter().chain(alike);
         let open = found.filter(|&(report, _)| index.get(disk, report).is_some_and(|it| is_open_report(&it)));
-        let matches = open.take(SEARCHED as usize).map(|(report, probability)| Match { sighting, report, probability });
+        let matches = open.take(MAX_MATCHES).map(|(report, probability)| Match { sighting, report, probability });
         let matches = matches.collect();
         self.sightings.insert(sighting, seen);
         matches
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_index_is_searched_again_once_a_report_has_been_forgotten() {
+        let ids = |count: usize| (0..=count as u32).map(|seq| RecordId { seq, ..RecordId::default() });
+        let (mut busy, mut full) = (Matcher::new(true), Matcher::new(true));
+        assert!(busy.reports.is_complete);
+        ids(2 * MAX_RECENT).for_each(|id| busy.note(Arrival::Report(id)));
+        ids(MAX_RECENT).for_each(|id| full.reports.insert(id, Person::default()));
+        assert!(!busy.reports.is_complete && !full.reports.is_complete);
     }
 }

@@ -100,10 +100,11 @@ impl Parts<'_> {
 }
 
 impl Pushes {
-    pub fn open(disk: &dyn Disk, role: Role, policy: PushPolicy) -> Self {
+    pub fn open(disk: &dyn Disk, log: &IndexedLog, role: Role, policy: PushPolicy) -> Self {
         Self {
             policy,
-            matcher: (role == Role::Shelter && policy != PushPolicy::Off).then(Matcher::default),
+            matcher: (role == Role::Shelter && policy != PushPolicy::Off)
+                .then(|| Matcher::new(log.vector().is_empty())),
             labels: Labels::open(disk),
             delays: disk.load(Table::State, DELAYS).unwrap_or_default(),
         }

@@ -147,7 +147,10 @@ impl Labels {
 
     /// The bodies that are under way and have gained a label since that change.
     pub fn changed_since(&self, change: u64) -> impl Iterator<Item = (UpdateId, &Addressed)> {
-        self.changes.range(change + 1..).map(|(_, id)| (*id, &self.bodies[id]))
+        // A new link needs them all, which is much quicker without looking each one up.
+        let all = (change == 0).then(|| self.bodies.iter().filter(|(_, it)| it.is_under_way()));
+        let later = (change > 0).then(|| self.changes.range(change + 1..).map(|(_, id)| (id, &self.bodies[id])));
+        all.into_iter().flatten().chain(later.into_iter().flatten()).map(|(&id, addressed)| (id, addressed))
     }
 
     /// Removes the labels of the body that expires first, if that is no later than `by`.
