@@ -6,6 +6,7 @@
 //! Word of a delivery takes a day to get round, so carriers that all press on with one bundle fill the passes with
 //! fourth and fifth copies. So one is *charged* with it, and the others race it with whatever room is left.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,7 @@ use super::offer_queue::Relation;
 use super::remains::is_light;
 use crate::bodies::score::Reach;
 use crate::camp::election::Duty;
+use crate::custody::backing::Backing;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::{COPIES, Holders};
 use crate::gossip::state::GossipState;
@@ -127,13 +129,26 @@ fn may_carry(membership: &Membership, device: DeviceId) -> bool {
     membership.get(device).is_some_and(|device| device.role != Role::Shelter)
 }
 
-/// The sum of a carrier's best scores for the sites that a bundle still needs, given the `sites` that have it.
+/// A carrier's scores for the sites that have a shelter, the best first.
+struct Prospects(Vec<(Site, f32)>);
+
+impl Prospects {
+    fn new(membership: &Membership, reach: &Reach) -> Self {
+        let scores = reach.iter().map(|(camp, score)| (Site::Camp(camp), score));
+        let mut scores = Vec::from_iter(scores.filter(|(site, _)| membership.shelter_sites().contains(site)));
+        scores.sort_by(|a, b| b.1.total_cmp(&a.1));
+        Self(scores)
+    }
+
+    /// The sum of its best scores for the sites that a bundle still needs, given the `sites` that have it.
+    fn worth(&self, sites: &BTreeSet<Site>) -> f32 {
+        let lacking = self.0.iter().filter(|(site, _)| !sites.contains(site));
+        lacking.take(COPIES.saturating_sub(sites.len())).map(|(_, score)| score).sum()
+    }
+}
+
 fn worth(membership: &Membership, reach: &Reach, sites: &BTreeSet<Site>) -> f32 {
-    let counts = |site| membership.shelter_sites().contains(&site) && !sites.contains(&site);
-    let mut scores: Vec<_> =
-        reach.iter().filter(|&(camp, _)| counts(Site::Camp(camp))).map(|(_, score)| score).collect();
-    scores.sort_by(|a, b| b.total_cmp(a));
-    scores.iter().take(COPIES.saturating_sub(sites.len())).sum()
+    Prospects::new(membership, reach).worth(sites)
 }
 
 /// This device and one peer: all that the urgency of an offer depends on, besides the bundle.
@@ -149,13 +164,21 @@ struct Encounter<'a> {
     peer: &'a Peer,
     peer_is_own_hub: bool,
     peer_is_keeper: bool,
+    /// The peer's and this device's, once some bundle has needed them.
+    prospects: OnceCell<[Prospects; 2]>,
 }
 
 impl Encounter<'_> {
+    /// What the peer and this device are worth to a bundle that those `sites` have.
+    fn worths(&self, sites: &BTreeSet<Site>) -> [f32; 2] {
+        let both = || [&self.peer.reach, self.own_reach].map(|reach| Prospects::new(self.membership, reach));
+        self.prospects.get_or_init(both).each_ref().map(|it| it.worth(sites))
+    }
+
     /// How urgently to offer the peer a bundle that is not yet settled, if at all. The camp has `in_camp` copies of it.
     /// It `is_set_back` if some holder may have been lost since it last moved.
     fn urgency(&self, case: &Case, in_camp: usize, is_set_back: bool) -> Option<Urgency> {
-        let Self { peer, own_reach, membership, luck, .. } = *self;
+        let Self { peer, membership, luck, .. } = *self;
         let Case { manifest, sites, .. } = case;
         let (native, homeless) = (manifest.provenance == Provenance::Native, sites.is_empty());
         let handed_to = || manifest.handed_to.iter().filter(|&&device| !membership.is_lost(device));
@@ -204,7 +227,7 @@ impl Encounter<'_> {
             return None;
         }
 
-        let (worth, own_worth) = (worth(membership, &peer.reach, sites), worth(membership, own_reach, sites));
+        let [worth, own_worth] = self.worths(sites);
         // A handheld stays in its camp unless its score says otherwise, and has little room to waste.
         let travels = peer.role.is_vehicle() || worth > own_worth;
         if !travels && !matches!(self.policy, Policy::Flood | Policy::Random) {
@@ -305,6 +328,7 @@ impl Replica {
             peer,
             peer_is_own_hub: self.links.upstream == Some(id),
             peer_is_keeper: self.hub.is_keeper(id),
+            prospects: OnceCell::new(),
         };
         let mut census = self.gossip.census();
         let unattended = unattended_site(&self.me, &self.links, &self.membership);
@@ -384,8 +408,7 @@ impl Replica {
             let sites = holders.sites();
             // With few shelters, its third copy may have to be a handheld's.
             let is_short = holders.is_spread() && !holders.is_custodied();
-            let (worth, own_worth) =
-                (worth(&self.membership, &peer.reach, &sites), worth(&self.membership, &own_reach, &sites));
+            let [worth, own_worth] = encounter.worths(&sites);
             let travels = worth > own_worth || (!self.me.role.is_vehicle() && source != Some(peer.device));
             if (peer.role == Role::Shelter || travels || is_short)
                 && !theirs.is_some_and(|theirs| theirs.covers(body_range))
@@ -447,12 +470,9 @@ impl Replica {
 
     /// What a handheld pledges to the whole valley: only the bundles whose custody may hang on its copy.
     pub(crate) fn stopgaps(&self) -> Holdings {
-        let mut census = self.gossip.census();
+        let mut backing = self.gossip.backing(&self.membership);
         let is_short = |&(&body_range, manifest): &(&BodyRange, &Manifest)| {
-            self.cx.now - manifest.arrived >= SHORT_AFTER && {
-                let holders = Holders::sufficient(&self.membership, census.holders(body_range));
-                !holders.sites().is_empty() && !holders.relieve(Role::Handheld)
-            }
+            self.cx.now - manifest.arrived >= SHORT_AFTER && backing(body_range) == Backing::Short
         };
         self.log_holes.pledgeable(
             &self.log,
@@ -579,6 +599,7 @@ mod tests {
         for (row, (peer, holders, in_camp, expected)) in table.into_iter().enumerate() {
             let Claims { device, role, .. } = devices[peer];
             let encounter = Encounter {
+                prospects: OnceCell::new(),
                 now,
                 membership: &membership,
                 policy: Policy::Score,

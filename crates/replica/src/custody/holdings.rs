@@ -203,10 +203,12 @@ impl Holdings {
     }
 
     /// The last position that is held in each stream.
+    pub fn last_positions(&self) -> impl Iterator<Item = (Stream, u32)> {
+        self.by_stream().map(|(stream, runs)| (stream, runs.iter().fold(0, |last, run| run.span.last.max(last))))
+    }
+
     pub fn ends(&self) -> VersionVector {
-        self.by_stream()
-            .map(|(stream, runs)| (stream, runs.iter().fold(0, |last, run| run.span.last.max(last))))
-            .collect()
+        self.last_positions().collect()
     }
 
     /// The part that is in one stream.
@@ -291,11 +293,20 @@ impl<'a> Census<'a> {
         Self { all, cursors: None }
     }
 
+    /// Of only the devices that are wanted.
+    pub fn among(all: &'a BTreeMap<DeviceId, Holdings>, is_wanted: impl Fn(DeviceId) -> bool) -> Self {
+        Self { all, cursors: Some(Self::cursors(all).filter(|cursor| is_wanted(cursor.0)).collect()) }
+    }
+
+    fn cursors(all: &BTreeMap<DeviceId, Holdings>) -> impl Iterator<Item = (DeviceId, &[BodyRange], usize)> {
+        let holders = all.iter().filter(|(_, holdings)| !holdings.0.is_empty());
+        holders.map(|(&device, holdings)| (device, &holdings.0[..], 0))
+    }
+
     pub fn holders(&mut self, body_range: BodyRange) -> impl Iterator<Item = DeviceId> {
         let is_before = move |&run: &BodyRange| end(run) < start(body_range);
-        let holders = self.all.iter().filter(|(_, holdings)| !holdings.0.is_empty());
-        let cursors = holders.map(|(&device, holdings)| (device, &holdings.0[..], 0));
-        self.cursors.get_or_insert_with(|| cursors.collect()).iter_mut().filter_map(move |(device, runs, at)| {
+        let cursors = self.cursors.get_or_insert_with(|| Self::cursors(self.all).collect());
+        cursors.iter_mut().filter_map(move |(device, runs, at)| {
             if runs[..*at].last().is_some_and(|previous| !is_before(previous)) {
                 *at = runs[..*at].partition_point(is_before);
             }

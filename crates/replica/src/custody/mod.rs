@@ -1,6 +1,7 @@
 //! Receipts, and what a set of them proves.
 
 pub(crate) mod anchor;
+pub(crate) mod backing;
 pub(crate) mod copies;
 pub(crate) mod holdings;
 #[cfg(test)]

@@ -4,9 +4,12 @@
 //! were safe would fill up with other camps' segments. But a shelter that pledges a position has all that the position
 //! depends on, and what it places itself depends on all that it has. So its receipt speaks for nearly its whole log.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 
 use floodline_fleet::Role;
+use floodline_record::Writer;
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 
 use crate::bodies::BodyStore;
 use crate::custody::COPIES;
@@ -14,11 +17,42 @@ use crate::gossip::state::GossipState;
 use crate::log::indexed::IndexedLog;
 use crate::log::{Item, Offset};
 use crate::membership::{Membership, Site};
-use crate::version::{Span, VersionVector};
+use crate::version::{Span, Stream, VersionVector};
 
 /// The positions that shelters at three sites have, with all their past. It is empty until `find` has worked that out.
 #[derive(Default)]
 pub(crate) struct Sheltered(Option<VersionVector>);
+
+/// For each stream, the three sites that have got furthest in it, the furthest first. Any other site's past through that
+/// stream is in theirs too, so one walk through the log serves for all the sites.
+#[derive(Default)]
+struct Furthest(HashMap<Writer, Vec<(u32, Site)>, FixedState>);
+
+impl Furthest {
+    fn raise(&mut self, stream: Stream, n: u32, sites: &[Site]) {
+        let leaders = self.0.entry(stream.0).or_default();
+        for &site in sites {
+            let at = leaders.iter().position(|leader| leader.1 == site).unwrap_or(COPIES - 1);
+            match leaders.get_mut(at) {
+                Some(leader) if leader.0 >= n => continue,
+                Some(leader) => *leader = (n, site),
+                None => leaders.push((n, site)),
+            }
+            leaders.sort_unstable_by_key(|leader| Reverse(leader.0));
+        }
+    }
+
+    /// The sites that have any of a span have what it `needs`. Call it for the log's items, the latest first.
+    fn add_past(&mut self, span: Span, needs: &VersionVector) {
+        let within = self.0.get(&span.stream.0).into_iter().flatten().filter(|leader| leader.0 >= span.first);
+        let sites = Vec::from_iter(within.map(|leader| leader.1));
+        needs.iter().for_each(|(stream, n)| self.raise(stream, n, &sites));
+    }
+
+    fn reached_by_enough(&self, stream: Stream) -> u32 {
+        self.0.get(&stream.0).and_then(|leaders| leaders.get(COPIES - 1)).map_or(0, |leader| leader.0)
+    }
+}
 
 impl Sheltered {
     /// A notice has come that may change the answer.
@@ -26,19 +60,20 @@ impl Sheltered {
         self.0 = None;
     }
 
-    /// It takes a walk through the log for each site, so it is worked out only when it is needed.
+    /// It takes a walk through the log, so it is worked out only when it is needed.
     pub(crate) fn find(&mut self, gossip: &GossipState, membership: &Membership, log: &IndexedLog) {
         if self.0.is_some() {
             return;
         }
-        let mut pledged = BTreeMap::<Site, VersionVector>::new();
+        let mut pledged = Furthest::default();
         for (&device, holdings) in gossip.holdings().iter().filter(|&(&device, _)| !membership.is_lost(device)) {
             if let Some(shelter) = membership.get(device).filter(|holder| holder.role == Role::Shelter) {
-                pledged.entry(membership.site_of(shelter)).or_default().merge(&holdings.ends());
+                let site = membership.site_of(shelter);
+                holdings.last_positions().for_each(|(stream, n)| pledged.raise(stream, n, &[site]));
             }
         }
-        let logs: Vec<_> = pledged.into_values().map(|positions| log.with_past(positions)).collect();
-        self.0 = Some(log.vector().reached_by(COPIES, &logs));
+        log.items_from(0).rev().for_each(|(_, item)| pledged.add_past(item.span, &item.needs));
+        self.0 = Some(log.vector().iter().map(|(stream, _)| (stream, pledged.reached_by_enough(stream))).collect());
     }
 
     /// As far as `find` found, if no notice has come since.
@@ -80,5 +115,37 @@ impl Sheltered {
             }
         }
         spare
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::CampId;
+    use floodline_record::DeviceId;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn one_walk_gives_what_a_walk_for_each_site_would() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let stream = |n| Stream(Writer { device: DeviceId(n), incarnation: 0 });
+        let mut position = || (stream(rng.gen_range(0..6)), rng.gen_range(1..12));
+        for _ in 0..2000 {
+            let mut logs = [(); 7].map(|()| VersionVector::from_iter([position(), position()]));
+            let mut furthest = Furthest::default();
+            for (log, camp) in logs.iter().zip(0..) {
+                log.iter().for_each(|(stream, n)| furthest.raise(stream, n, &[Site::Camp(CampId(camp))]));
+            }
+            for _ in 0..8 {
+                let ((stream, first), needs) = (position(), VersionVector::from_iter([position(), position()]));
+                furthest.add_past(Span { stream, first, last: first }, &needs);
+                logs.iter_mut().filter(|log| log.get(stream) >= first).for_each(|log| log.merge(&needs));
+            }
+            let streams = VersionVector::from_iter((0..6).map(|n| (stream(n), 0)));
+            for (stream, n) in streams.reached_by(COPIES, &logs).iter() {
+                assert_eq!(furthest.reached_by_enough(stream), n);
+            }
+        }
     }
 }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Checks;
 use crate::custody::anchor::Anchor;
+use crate::custody::backing::{Backing, Backings, can_back};
 use crate::custody::holdings::{BodyRange, Census, Holdings};
 use crate::custody::volumes::Volume;
 use crate::districts::{Audience, Audiences};
@@ -242,6 +243,7 @@ pub(crate) struct GossipState {
     volumes: BTreeMap<DeviceId, BTreeMap<Volume, Holdings>>,
     /// Each device's volumes together.
     holdings: BTreeMap<DeviceId, Holdings>,
+    backings: Backings,
     /// Volumes that this device has no use for, so that peers do not send them again.
     forgotten: Versions,
     asks: BTreeMap<DeviceId, Asks>,
@@ -332,6 +334,10 @@ impl GossipState {
     pub fn pin(&mut self, membership: &mut Membership, notice: Arc<Notice>, content: Content) -> bool {
         let (topic, author) = notice.pin;
         self.forgotten.remove(&notice.pin);
+        let is_receipt = matches!(topic, Topic::Holdings(_) | Topic::Retracted(_));
+        if topic.is_about_the_membership() || (is_receipt && can_back(membership, author)) {
+            self.backings.forget();
+        }
         if membership.is_divided() && !topic.is_about_the_membership() {
             self.audiences.insert(notice.pin, notice.audiences(membership));
         }
@@ -431,6 +437,7 @@ impl GossipState {
         disk.save(Table::State, &key, &volumes);
         disk.delete(Table::Notices, &encode(&pin));
         self.notices.remove(&pin);
+        self.backings.forget();
         self.replace_volume(author, volume, None);
     }
 
@@ -472,6 +479,11 @@ impl GossipState {
     /// For asking the same about many lots.
     pub fn census(&self) -> Census<'_> {
         Census::new(&self.holdings)
+    }
+
+    /// A device that has only been heard of in a greeting may not count yet, so nothing may be evicted on this alone.
+    pub fn backing<'a>(&'a self, membership: &'a Membership) -> impl FnMut(BodyRange) -> Backing {
+        self.backings.reader(membership, &self.holdings)
     }
 
     /// Whether any device but that one has pledged the position, in either lane.

@@ -10,12 +10,6 @@ use crate::version::{HighWaterMarks, Span, VersionVector};
 const MAX_NAMED_ITEMS: usize = 256;
 
 impl Log {
-    /// These positions and all that they depend on, as far as the segments here show.
-    pub fn with_past(&self, mut positions: VersionVector) -> VersionVector {
-        self.walk_past(&mut positions).for_each(drop);
-        positions
-    }
-
     /// The items that these positions are in or depend on, the latest first. What each needs is added to `positions`.
     pub(super) fn walk_past<'a>(
         &'a self,

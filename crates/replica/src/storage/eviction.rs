@@ -4,6 +4,7 @@ use floodline_disk::Table;
 use floodline_fleet::{Claims, Role};
 
 use crate::camp::election;
+use crate::custody::backing::Backing;
 use crate::custody::holdings::BodyRange;
 use crate::custody::{COPIES, Holders, volumes};
 use crate::gossip::state::GossipState;
@@ -40,9 +41,9 @@ pub(crate) struct Eviction {
 impl GossipState {
     /// Whether a device of that role could let go of the whole of this span.
     pub(crate) fn is_safe_elsewhere(&self, membership: &Membership, span: Span, role: Role) -> bool {
-        BodyRange::both(span)
-            .into_iter()
-            .all(|body_range| Holders::sufficient(membership, self.holders(body_range)).relieve(role))
+        let (both, mut backing) = (BodyRange::both(span), self.backing(membership));
+        both.into_iter().all(|it| backing(it) >= Backing::Firm)
+            && both.into_iter().all(|it| Holders::sufficient(membership, self.holders(it)).relieve(role))
     }
 }
 
@@ -240,18 +241,24 @@ impl Replica {
     /// A vehicle holds on to those that it spreads.
     fn evict_bundles(&mut self, low: bool) {
         let role = self.me.role;
-        let mut census = self.gossip.census();
-        let unneeded = |body_range: &BodyRange| {
-            let is_read = self.keeper && !self.log.floor().has(body_range.span);
-            let useful =
-                if role.is_vehicle() { self.body_store.bundles[body_range].spreads(*body_range) } else { is_read };
-            let must_stay = self.body_store.bundles[body_range].is_passing_through(self.cx.now) && !self.is_full();
-            !must_stay && (low || !useful) && {
-                let holders = Holders::sufficient(&self.membership, census.holders(*body_range));
-                holders.relieve(role) && (holders.is_spread() || (low && !role.is_vehicle()))
+        let (mut census, mut backing) = (self.gossip.census(), self.gossip.backing(&self.membership));
+        let must_be_spread = !low || role.is_vehicle();
+        let enough = if must_be_spread { Backing::Spread } else { Backing::Firm };
+        let mut body_ranges = Vec::new();
+        for (&body_range, manifest) in &self.body_store.bundles {
+            let is_useful = || match role.is_vehicle() {
+                true => manifest.spreads(body_range),
+                false => self.keeper && !self.log.floor().has(body_range.span),
+            };
+            let must_stay = manifest.is_passing_through(self.cx.now) && !self.is_full();
+            if !must_stay && (low || !is_useful()) && backing(body_range) >= enough {
+                let holders = Holders::sufficient(&self.membership, census.holders(body_range));
+                if holders.relieve(role) && (holders.is_spread() || !must_be_spread) {
+                    body_ranges.push(body_range);
+                }
             }
-        };
-        let body_ranges: Vec<_> = self.body_store.bundles.keys().copied().filter(unneeded).collect();
+        }
+        drop(backing);
         self.body_store.evict(&mut *self.cx.disk, &self.log, &body_ranges);
     }
 }

@@ -5,7 +5,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("our own types always encode")
+    // Most keys, rows and messages fit in this much, and are then allocated only once.
+    postcard::to_extend(value, Vec::with_capacity(96)).expect("our own types always encode")
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {

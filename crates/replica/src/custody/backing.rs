@@ -1,0 +1,59 @@
+//! How well the receipts of shelters and vehicles back each of this device's bundles.
+//!
+//! A device that is short of room asks that about every bundle every few seconds. The answers change only when a vehicle
+//! brings receipts, so they are kept until then.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use floodline_fleet::Role;
+use floodline_record::DeviceId;
+
+use super::Holders;
+use super::holdings::{BodyRange, Census, Holdings};
+use crate::membership::Membership;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Backing {
+    NoShelter,
+    /// A shelter has it, but shelters and vehicles do not make three copies.
+    Short,
+    /// They do, but it has yet to reach enough sites.
+    Firm,
+    Spread,
+}
+
+/// A handheld's receipts have no bearing on any [`Backing`].
+pub(crate) fn can_back(membership: &Membership, device: DeviceId) -> bool {
+    membership.get(device).is_some_and(|it| it.role > Role::Handheld)
+}
+
+#[derive(Default)]
+pub(crate) struct Backings(RefCell<BTreeMap<BodyRange, Backing>>);
+
+impl Backings {
+    /// Call it when the membership changes, or the receipts of a device that [`can_back`].
+    pub fn forget(&mut self) {
+        self.0.get_mut().clear();
+    }
+
+    /// It is quickest for ranges that are taken in order.
+    pub fn reader<'a>(
+        &'a self,
+        membership: &'a Membership,
+        receipts: &'a BTreeMap<DeviceId, Holdings>,
+    ) -> impl FnMut(BodyRange) -> Backing {
+        let mut census = None;
+        move |body_range| {
+            *self.0.borrow_mut().entry(body_range).or_insert_with(|| {
+                let census = census.get_or_insert_with(|| Census::among(receipts, |it| can_back(membership, it)));
+                match Holders::sufficient(membership, census.holders(body_range)) {
+                    holders if !holders.has_shelter() => Backing::NoShelter,
+                    holders if !holders.relieve(Role::Handheld) => Backing::Short,
+                    holders if !holders.is_spread() => Backing::Firm,
+                    _ => Backing::Spread,
+                }
+            })
+        }
+    }
+}
