@@ -32,6 +32,7 @@ mod spelling;
 mod superseded;
 mod transliteration;
 mod vocabulary;
+mod words;
 mod writing;
 
 use floodline_record::RecordId;

@@ -1,14 +1,13 @@
 //! How alike two whole names are.
 
-use foldhash::fast::FixedState;
-use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::{Population, weigh};
 use crate::linkage::Linkage;
 use crate::name::{Agreement, Name};
 use crate::person::Person;
-use crate::spelling::{MAX_WORDS, Word, at_most, letters, resemblance, slips, sound, words, words_of_part};
+use crate::spelling::{MAX_WORDS, Word, at_most, letters, resemblance, slips, sound, words};
+use crate::words::Words;
 
 /// Below this, two names are no match. One part in common out of two or three is just above it.
 pub const THRESHOLD: f32 = 0.3;
@@ -62,7 +61,6 @@ pub(crate) struct Sought {
 struct Ceiling {
     of_query: f32,
     of_name: f32,
-    words: usize,
     /// Of the words run together.
     length: usize,
     letters: u64,
@@ -72,7 +70,6 @@ impl Ceiling {
     fn add(&mut self, more: Self) {
         self.of_query += more.of_query;
         self.of_name += more.of_name;
-        self.words += more.words;
         self.length += more.length;
         self.letters |= more.letters | (self.letters & more.letters) << 32;
     }
@@ -142,38 +139,31 @@ impl Sought {
         in_plain_letters * (0.97 + 0.02 * shared as f32 / self.as_written.len().max(written.len()) as f32)
     }
 
-    /// A quick test that passes every name whose spelling reaches [`THRESHOLD`], and few others. It weighs each distinct
-    /// part only once, however many of the names have it.
-    pub fn sieve<'a>(&'a self) -> impl FnMut(&'a str) -> bool {
-        let (mut weighed, ours) = (HashMap::<_, _, FixedState>::default(), letters(&self.run_together));
+    /// A quick test that passes every name whose spelling reaches [`THRESHOLD`], and few others. A name is given as the
+    /// numbers that [`Words::learn`] gave it. Each word is weighed only once, however many of the names have it.
+    pub fn sieve<'a>(&'a self, words: &'a Words) -> impl FnMut(&[u32]) -> bool {
+        let (mut weighed, ours) = (vec![None; words.len()], letters(&self.run_together));
         move |name| {
             let mut sum = Ceiling::default();
-            for part in name.split_whitespace() {
-                let Some(part) = *weighed.entry(part).or_insert_with(|| self.ceiling(part)) else { return true };
-                sum.add(part);
+            for &number in name {
+                sum.add(*weighed[number as usize].get_or_insert_with(|| self.ceiling(words.get(number))));
             }
             let may_be_respaced = sum.length.abs_diff(self.run_together.len()) <= MAX_SLIPS_IGNORING_SPACES
                 && at_most(ours & !sum.letters, MAX_SLIPS_IGNORING_SPACES)
                 && at_most(sum.letters & !ours, MAX_SLIPS_IGNORING_SPACES);
-            let most = QUERY_SHARE * sum.of_query + (1.0 - QUERY_SHARE) * sum.of_name / sum.words as f32;
-            may_be_respaced || !(1..=MAX_WORDS).contains(&sum.words) || most >= THRESHOLD
+            let most = QUERY_SHARE * sum.of_query + (1.0 - QUERY_SHARE) * sum.of_name / name.len() as f32;
+            may_be_respaced || !(1..=MAX_WORDS).contains(&name.len()) || most >= THRESHOLD
         }
     }
 
-    /// Nothing if the part's words depend on the rest of the name.
-    fn ceiling(&self, part: &str) -> Option<Ceiling> {
-        let (mut sum, all_weights) = (Ceiling::default(), self.weights.iter().sum::<f32>());
-        for word in words_of_part(part)? {
-            let (mut best, its_sound) =
-                (Ceiling { words: 1, length: word.len(), letters: letters(&word), ..Ceiling::default() }, sound(&word));
-            for ((ours, &our_sound), weight) in self.words.iter().zip(&self.sounds).zip(&self.weights) {
-                let alike = resemblance(ours, &word, its_sound == our_sound);
-                (best.of_query, best.of_name) =
-                    (best.of_query.max(alike * weight / all_weights), best.of_name.max(alike));
-            }
-            sum.add(best);
+    fn ceiling(&self, (word, its_sound): (&[u8], u32)) -> Ceiling {
+        let mut best = Ceiling { length: word.len(), letters: letters(word), ..Ceiling::default() };
+        let all_weights = self.weights.iter().sum::<f32>();
+        for ((ours, &our_sound), weight) in self.words.iter().zip(&self.sounds).zip(&self.weights) {
+            let alike = resemblance(ours, word, its_sound == our_sound);
+            (best.of_query, best.of_name) = (best.of_query.max(alike * weight / all_weights), best.of_name.max(alike));
         }
-        Some(sum)
+        best
     }
 
     /// Pairs off the words, the most alike first.
@@ -241,11 +231,12 @@ mod tests {
             "Ana Anna Annamaria maria J. José O'Neil al-Rashid Rashid - Иван Ivan 王 王小明 xiao ming राम Okafor";
         let parts = || parts.split(' ').chain([""]);
         let names: Vec<_> = parts().flat_map(|first| parts().map(move |last| format!("{first} {last}"))).collect();
-        let mut stopped = 0;
+        let (mut stopped, mut words) = (0, Words::default());
+        let numbered = Vec::from_iter(names.iter().map(|name| (name, words.learn(name))));
         for query in &names {
             let sought = Sought::alone(query);
-            let mut sieve = sought.sieve();
-            for name in names.iter().filter(|name| !sieve(name)) {
+            let mut sieve = sought.sieve(&words);
+            for (name, _) in numbered.iter().filter(|(_, numbers)| !sieve(numbers)) {
                 assert!(sought.spelling(name) < THRESHOLD, "{query} would miss {name}");
                 stopped += 1;
             }
