@@ -210,13 +210,15 @@ impl Disk for SimDisk {
 
     fn scan(&self, table: Table, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
         let state = &mut *self.state.lock();
-        for (key, cell) in state.image.rows(table, from) {
-            match cell {
-                Cell::Value(value) if !visit(key, value) => break,
-                Cell::Damaged => state.found_damaged = true,
-                _ => {}
-            }
-        }
+        let go_on = |(key, cell): (&Key, &Cell)| {
+            state.found_damaged |= matches!(cell, Cell::Damaged);
+            !matches!(cell, Cell::Value(value) if !visit(key, value))
+        };
+        // Only shelters have a base, and every device scrubs thousands of rows each half hour.
+        match state.image.base[table as usize].is_empty() {
+            true => state.image.own[table as usize].iter_from(Key::new(from)).all(go_on),
+            false => state.image.rows(table, from).all(go_on),
+        };
     }
 
     /// Simulated damage never gives wrong bytes, so this is the program's own mistake.

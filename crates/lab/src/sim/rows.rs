@@ -28,6 +28,10 @@ fn position<T>(page: &[(Key, T)], key: &Key) -> Result<usize, usize> {
 }
 
 impl<T> Rows<T> {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn get(&self, key: &Key) -> Option<&T> {
         let (_, page) = self.0.range(..=key).next_back()?;
         Some(&page[position(page, key).ok()?].1)

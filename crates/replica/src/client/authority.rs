@@ -13,11 +13,13 @@ pub(crate) fn is_trusted_shelter(membership: &Membership, device: DeviceId) -> b
 
 /// A stand-in has no more say than its original, and no more than the device that wrote it again.
 pub(crate) fn is_by_shelter(membership: &Membership, record: &Record, by: UpdateId) -> bool {
-    [by, record.original(by)].iter().all(|id| is_trusted_shelter(membership, id.writer.device))
+    let is_trusted = |id: UpdateId| is_trusted_shelter(membership, id.writer.device);
+    is_trusted(by) && is_trusted(record.original(by))
 }
 
 pub(crate) fn is_by_revoked(membership: &Membership, record: &Record, by: UpdateId) -> bool {
-    [by, record.original(by)].iter().any(|id| membership.is_revoked(id.writer.device))
+    membership.verdicts.has_revocations()
+        && [by, record.original(by)].iter().any(|id| membership.is_revoked(id.writer.device))
 }
 
 /// The stand-ins for the create of the record `id` that have that create's say: a shelter's, or its own writer's.

@@ -20,6 +20,9 @@ const FOUNDING_SLACK_S: i64 = 26 * 3600;
 
 /// A value that has been written again is shown once, however many stand-ins it has, and even if the original is here.
 fn without_twins(record: &Record, values: Vec<ValueView>) -> Vec<ValueView> {
+    if values.len() < 2 {
+        return values;
+    }
     let original = |value: &ValueView| value.by.map(|by| record.original(by));
     let mut kept: Vec<ValueView> = Vec::new();
     for value in values {

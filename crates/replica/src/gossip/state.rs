@@ -417,7 +417,7 @@ impl GossipState {
     }
 
     pub fn has_old_volumes(&self) -> bool {
-        !self.forgotten.is_empty() || self.old_volumes().next().is_some()
+        !self.forgotten.is_empty() || self.volumes.values().any(|volumes| volumes.len() > 1)
     }
 
     /// All but each device's latest, which may yet grow. Each comes with how many are later than it.

@@ -83,7 +83,7 @@ impl Undoing {
 
 /// Gives a value that has been put back the standing of its first writer, in place of the shelter's.
 pub(crate) fn credit_first_writer(membership: &Membership, record: &Record, field: &str, value: &mut ValueView) {
-    let Some(stamps) = record.fields.get(&*format!("{RESTORED}{field}")).filter(|_| value.by_shelter) else {
+    let Some(stamps) = value.by_shelter.then(|| record.fields.get(&*[RESTORED, field].concat())).flatten() else {
         return;
     };
     let first = stamps.values.iter().find(|it| Some(it.by) == value.by).and_then(|stamp| match &stamp.slot {
