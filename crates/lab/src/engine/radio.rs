@@ -1,6 +1,6 @@
 //! Beacons and links. A camp or a contact is one medium, whose senders take turns a packet at a time.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 
 use floodline_replica::{Address, Heard, HubTag, LinkClass, LinkId};
@@ -165,12 +165,12 @@ impl Island<'_> {
     }
 
     /// A device is told only of memberships other than its own, which is all that it acts on.
-    fn listen_to_members(&mut self) {
+    fn listen_to_members(&mut self, group: &[Slot]) {
         let has_rivals = self.has_rival_memberships();
-        for slot in 0..self.stations.len() {
+        for &slot in group {
             let (listener, mut heard) = (&self.stations[slot], BTreeSet::new());
             if has_rivals && listener.hub_tag.is_some() {
-                let others = self.stations.iter().filter(|other| other.hub_tag != listener.hub_tag);
+                let others = group.iter().map(|&it| &self.stations[it]).filter(|it| it.hub_tag != listener.hub_tag);
                 let audible = others.filter(|other| self.can_hear(slot, other.index));
                 heard.extend(audible.filter_map(|other| other.hub_tag));
             }
@@ -208,11 +208,38 @@ impl Island<'_> {
 
     pub fn listen(&mut self) {
         self.listening = false;
-        let beaconing = self.stations.iter().filter_map(|station| {
+        for group in self.radio_groups() {
+            self.listen_to_beacons(&group);
+            self.listen_to_members(&group);
+        }
+        self.connect_thin_links();
+    }
+
+    /// Groups of stations that cannot hear each other. Thin links can join a whole valley into one island, in which
+    /// testing every pair of stations would take most of the run.
+    fn radio_groups(&self) -> Vec<Vec<Slot>> {
+        let camp_of = |side| match side {
+            Side::Camp(camp) => Some(camp),
+            Side::Device(device) => self.stations[self.slot_of(device)?].camp,
+        };
+        let sides = self.media.iter().filter_map(|it| match it.reach {
+            Reach::Meeting(_, sides) => Some(sides),
+            Reach::Camp(_) | Reach::Thin(..) => None,
+        });
+        let in_contact: BTreeSet<Camp> = sides.flatten().filter_map(camp_of).collect();
+        let mut groups = BTreeMap::<Option<Camp>, Vec<Slot>>::new();
+        for (slot, station) in self.stations.iter().enumerate() {
+            groups.entry(station.camp.filter(|camp| !in_contact.contains(camp))).or_default().push(slot);
+        }
+        groups.into_values().collect()
+    }
+
+    fn listen_to_beacons(&mut self, group: &[Slot]) {
+        let beaconing = group.iter().map(|&slot| &self.stations[slot]).filter_map(|station| {
             Some(Heard { address: Address(station.index as u64), beacon: station.beacon.clone()? })
         });
         let beacons: Vec<Heard> = beaconing.collect();
-        for slot in 0..self.stations.len() {
+        for &slot in group {
             let heard = beacons.iter().filter(|heard| self.can_hear(slot, heard.address.0 as usize));
             if self.stations[slot].is_up() && !heard.clone().eq(&self.stations[slot].heard) {
                 let heard: Vec<Heard> = heard.cloned().collect();
@@ -220,8 +247,6 @@ impl Island<'_> {
                 self.give(slot, Input::Hear(heard));
             }
         }
-        self.listen_to_members();
-        self.connect_thin_links();
     }
 
     /// Connects each thin uplink whose shelters are both running, unless either still has a link on it.
