@@ -90,10 +90,21 @@ fn person(record: &Record) -> Person {
     Person { names: record.names().map(|(_, name)| name).collect(), ..Person::default() }
 }
 
+/// Whether any of the record's concurrent statuses is this one.
+fn says(record: &Record, status: &str) -> bool {
+    let mut values = record.fields.get("status").into_iter().flat_map(|field| &field.values);
+    values.any(|it| matches!(&it.slot, Slot::Short(json) if json.parse() == status))
+}
+
+fn is_missing(record: &Record) -> bool {
+    !record.fields.contains_key("status") || says(record, "missing")
+}
+
+/// As at the desk, a family that has heard that somebody is alive still waits for news, until they are reunited.
 fn is_open_report(record: &Record) -> bool {
-    let says_missing = |slot: &Slot| matches!(slot, Slot::Short(json) if json.parse() == "missing");
+    let may_have_been_missing = record.version.updates > 1;
     record.origin.is_some_and(|origin| origin.kind == Kind::Person)
-        && record.fields.get("status").is_none_or(|field| field.values.iter().any(|it| says_missing(&it.slot)))
+        && (is_missing(record) || (may_have_been_missing && !says(record, "reunited")))
 }
 
 /// Whether the update creates a record of one person.
@@ -130,7 +141,8 @@ impl Matcher {
                 Arrival::Report(_) => 1 + WORK_OF_A_SEARCH * self.sightings.order.len() / MAX_RECENT,
                 Arrival::Body { .. } | Arrival::Correction(_) => WORK_OF_A_SEARCH,
             };
-            matches.extend(self.match_next(disk, index, body_store));
+            // A report that has become news of its person is among both kinds.
+            matches.extend(self.match_next(disk, index, body_store).into_iter().filter(|it| it.report != it.sighting));
         }
         matches
     }
@@ -188,7 +200,7 @@ impl Matcher {
         (sighting, record): (RecordId, &Record),
         searches_index: bool,
     ) -> Vec<Match> {
-        let is_of_a_person = |kind| kind == Kind::Sighting || (kind == Kind::Person && !is_open_report(record));
+        let is_of_a_person = |kind| kind == Kind::Sighting || (kind == Kind::Person && !is_missing(record));
         let Some(origin) = record.origin.filter(|origin| is_of_a_person(origin.kind)) else { return Vec::new() };
         let seen = person(record);
         if searches_index

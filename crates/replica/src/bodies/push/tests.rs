@@ -126,6 +126,16 @@ fn a_report_from_before_a_restart_is_matched_unless_it_has_been_closed() {
 }
 
 #[test]
+fn a_report_draws_sightings_after_its_person_is_said_to_be_alive() {
+    let mut bed = valley();
+    let heard_of = report(&mut bed, "Wanda Pilecki");
+    bed.edit(WAITING, heard_of, json!({"set": {"status": "alive"}}));
+    drive(&mut bed, &[WAITING, SEEN_AT]);
+    let sought = sight(&mut bed, "Wanda Pilecki");
+    assert!(has_pushed_copy(&bed, SEEN_AT, sought));
+}
+
+#[test]
 fn a_corrected_name_or_a_reopened_report_sets_off_a_push() {
     let mut bed = valley();
     let [_, misnamed, closed] = ["Wanda Pilecki", "Unknown Man", "Helen Brandt"].map(|name| report(&mut bed, name));
