@@ -367,6 +367,6 @@ impl BodyStore {
         let (body_range, _) = before.find(|(body_range, _)| body_range.span.last >= n)?;
         // The row is read in any case, since that is how damage to it shows.
         let row = disk.get(Table::Bundles, &encode(body_range))?;
-        self.unpacked.borrow_mut().get_or(id, disk.capacity(), || decode::<Bundle>(&row)?.body(id))
+        self.unpacked.borrow_mut().body_in(row, id, disk.capacity())
     }
 }

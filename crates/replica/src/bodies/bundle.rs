@@ -28,6 +28,21 @@ pub(crate) struct Bundle {
     packed: Vec<u8>,
 }
 
+/// A bundle's bodies, decompressed but not decoded.
+pub(crate) struct Inflated(Vec<u8>);
+
+impl Inflated {
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// One body, without making the others.
+    pub fn body(&self, id: UpdateId) -> Option<Body> {
+        let bodies: Vec<(UpdateId, Vec<&[u8]>)> = postcard::from_bytes(&self.0).ok()?;
+        decode(&encode(&bodies.iter().find(|(found, _)| *found == id)?.1))
+    }
+}
+
 impl Bundle {
     /// Bundles that between them cover `span` in both lanes. `bodies` are in order, each with its position's number.
     pub fn wrap(span: Span, bodies: &[(u32, Lane, UpdateId, &Body)]) -> Vec<Self> {
@@ -74,11 +89,8 @@ impl Bundle {
         if self.packed.is_empty() { Some(Vec::new()) } else { decode(&inflate(&self.packed, MAX_BYTES).ok()?) }
     }
 
-    /// One body, without making the others.
-    pub fn body(&self, id: UpdateId) -> Option<Body> {
-        let bytes = inflate(&self.packed, MAX_BYTES).ok()?;
-        let bodies: Vec<(UpdateId, Vec<&[u8]>)> = postcard::from_bytes(&bytes).ok()?;
-        decode(&encode(&bodies.iter().find(|(found, _)| *found == id)?.1))
+    pub fn inflate(&self) -> Option<Inflated> {
+        inflate(&self.packed, MAX_BYTES).ok().map(Inflated)
     }
 
     /// Checks that it has exactly the bodies that its lot's summaries announce, or some of them on a
