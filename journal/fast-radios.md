@@ -4,9 +4,9 @@
 
 At `d0c3401` a pass was 92% useful at 2 Mbps, and 42% at 20 Mbps. TCP and IP headers take 3.5% of the air, acknowledgements
 1.7%, and the greeting half a second. So a fast pass can be about 93% useful in 30 seconds, and 90% in 10.
-The aims were 90% at 20 Mbps with a 100 ms round trip, and 80% at 100 Mbps with 10 ms. **Both are missed.**
+The aims were 90% at 20 Mbps with a 100 ms round trip, and 80% at 100 Mbps with 10 ms. A first round of changes missed both, and a second met them.
 
-## Results
+## The first round
 
 These are release builds on an otherwise idle 32-core AMD EPYC, with `floodline-lab pass --devices 20 --existing 2000`.
 The workload is not the same in both columns: the truck's news now has 2,000 writers, and at `d0c3401` it had one.
@@ -19,11 +19,7 @@ The workload is not the same in both columns: the truck's news now has 2,000 wri
 | 20 Mbps, 30 s | not run | 78.5, 82.2, 81.8% |
 | 100 Mbps, 10 ms, 10 s | not run | 55.5, 51.8, 57.8% |
 
-At 2 Mbps the air was full, so the loss there is other traffic. On one backlog, on a very busy machine, the program from just
-before these changes gave 90.1 and 89.1%, and the one after them 89.0, 88.0 and 88.2%. In both, notices took about 3% of the pass.
-We suspect the fetch requests of standing searches, and have not confirmed it.
-
-## What each change gained
+### What each change gained
 
 | change | cause | gain by itself |
 | --- | --- | --- |
@@ -34,16 +30,50 @@ We suspect the fetch requests of standing searches, and have not confirmed it.
 
 The lab's radio also changed. It now books up to 5 ms at a time, since a fast frame is shorter than a thread takes to wake.
 
+## The second round
+
+The air still idled while summaries were verified, for about 1.5 s at 20 Mbps and 4 s at 100 Mbps, which is 55 µs a summary.
+Writers' signatures and the three codings of each segment were each about two fifths of that. Two things waited for it:
+
+- **The sockets.** While a worker had a segment, the node took no report from any socket. That included "I have room", so it stopped
+  sending as well as reading. On a busy machine, this alone left a 2 Mbps radio 52%, 56% and 9% busy in its first three seconds.
+  We had wrongly guessed that standing searches' fetch requests were the whole loss at that rate.
+- **The bodies.** They were offered only when both sides had verified everything.
+
+We considered verifying segments in parallel. By our estimate that leaves about a second at 100 Mbps, since each stream's deltas
+decode in order and one thread indexes them, and it needs cores that a vehicle may lack. It was not built.
+A pass is short of air, and CPU time can be spent after the vehicle has left, so we let the bytes run ahead of the verifying instead.
+
+| change | what it does |
+| --- | --- |
+| Reading ahead (`field/unread.rs`) | Any device but a handheld keeps up to 64 MB that it has not had time for. Links take turns, so a phone does not wait behind a truck |
+| Unasked bundles (`sync/unasked.rs`) | Until the first offers have been answered, the bundles of the segments just sent follow with no offer. This needs a link of over 3 Mbps, to a truck or shelter that is not full, whose own summaries have all arrived or are piling up unread |
+| Offers reach four seconds ahead, not two | The next offer went when half a second was left, which a round trip through both queues can outlast. The dips every two seconds went with this change |
+| Two codings of a segment, not three | Restoring a delta already gives the updates, and the encoder checks that its bytes decode to them |
+| Larger batches of pushed text | Up to 512 KB, by the link's rate. `pass` pushes nothing, so the gain is not measured |
+
+The first four were measured only together. Both programs had the same workload and radio here, since the newer `pass` was
+copied into the lab of `d0c3401`. They are release builds, run in turn on a 32-core machine that had only these trials.
+
+| useful share, three runs | `d0c3401` | `65c5f67` |
+| --- | --- | --- |
+| 2 Mbps, 30 s | 92.2, 92.2, 92.2% | 91.8, 91.8, 93.0% |
+| 20 Mbps, 30 s | 46.2, 47.9, 45.2% | 90.9, 90.8, 90.9% |
+| 100 Mbps, 10 ms, 10 s | 35.8, 51.4, 48.5% | 92.2, 92.9, 92.5% |
+
+The first run of each had only 8 of the cores, and that of `d0c3401` ran beside a simulation on the others.
+[The final runs](old-against-new.md) repeat this. At 20 Mbps, 3.7% of the air still idles, two thirds of it in the first second.
+
+The cost is that unasked bundles do not wait for more urgent ones from the other side, and are wasted if the peer has no room or
+has had them from another carrier. What has been read ahead is lost in a power cut, but no receipt has been given for it.
+
 ## What is left
 
-- **The air idles while summaries are decoded**, for about 1.5 s at 20 Mbps and 4 s at 100 Mbps, which is 55 µs a summary.
-  Writers' signatures and the three codings of each segment are each about two fifths of that. Bodies are offered only after it.
-  Sending a new segment's bundles unasked, into a spool on disk, would fill the gap. That was not built.
-- **About 7% of the air idles after that**, in a dip every two seconds. We blamed the desk's work on the sockets' thread, but the dips
-  stayed when that got more threads. The cause is not known.
-- **Taking in a backlog costs far more CPU than at `d0c3401`.** For 20,000 records, writer to truck took 2.0 to 3.1 s against 0.8 to 0.9,
-  truck to shelter 4.5 to 5.8 s against 1.0 to 1.1, and writer to shelter 6.3 to 8.1 s against 1.0 to 1.2. At a shelter, matching
-  sightings for pushes is about half, and the adaptive coder about a fifth. At a truck the coder is most of it.
+**Taking in a backlog costs more CPU than at `d0c3401`.** For 20,000 records, dropping the third coding took writer to truck from
+between 2.0 and 3.1 s to 1.6, in one run. The other two codings are needed: one reads the delta, and one makes the stored bytes, which
+must decode alone. Half of their time is spelling new words, by a model that is part of the stored format.
+At a shelter, matching sightings for pushes was about two fifths of the work. When a writer gives to a shelter, much of the
+writer's CPU goes to its desk's standing searches, and not to the transfer.
 
 ## Two older puzzles
 

@@ -30,5 +30,6 @@ that it is told of. The hub (35 KB) and the keepers (21 KB) already had one comm
 
 - **Waiting for minutes** would give a lone sighting one sync too. But a phone that was killed would then more often
   forget a position, and hand the write in again.
-- **A parity slot of one block.** A slot is 28 bytes over a block, so this would save 4 KB a commit. It changes the log's format.
+- **A parity slot of one block.** A slot is 28 bytes over a block, so this would save 4 KB a commit. That would just meet the aim at two writes a second,
+  but not for a lone write. It changes the format of the log that holds the only copy of the newest commits, and we judged the risk too high.
 - **Deciding this in the replica**, so that the simulator plays it too. As it is, only devices with real sockets put commits off.
