@@ -72,6 +72,11 @@ Two later changes, for 1,000 rows in development builds on a busy machine:
 
 In release builds, against SQLite with 128 rows to a commit, guests take 15 to 24 times the CPU, and people 36 to 58 times.
 Each person is a write of its own, with two signatures, and starts a standing search.
+A profile of 1,000 people showed no large part left to cut: 17% was signing, 12% committing, 10% standing searches and 8% matching for pushes.
+
+An export of people with long text decompressed a whole bundle for each of them. Keeping the last bundle took 3,000 people from 321 µs
+each to 223, and 30,000 from 476 to 364 and 398, in development builds on a busy machine. People with no long text cost 66 µs each at 5,000,
+and 76 at 50,000, in a release build. An earlier trial had given 68 and 151, which we could not reproduce.
 
 ## Size
 
