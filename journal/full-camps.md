@@ -93,6 +93,11 @@ In the story of four phones of 1 MB, the camp is full after 57 rounds of writes.
 | --- | --- | --- | --- | --- | --- |
 | With second copies of summaries | yes | no | no | no | no |
 | With second copies of text | yes | yes | yes | no | no |
+| The same, but the hub takes text only if nobody else could | yes (at 62) | no | no | no | not run |
+| **The same, but the hub takes text only while 20% is free (chosen)** | yes | yes | no | no | no |
+
+The hub stops sooner because the camp's searches depend on its room. With no such rule, a phone of a camp with no laptop never found 3 of the large scenario's 58 probes.
+With either rule it found them all. The p95 was 97 hours with the first and 88 with the second, against 92 with no copies of text. Each is one run, and the 88 is from a later build.
 
 By round 90 three of the phones have about 6% free, so no rule for sharing out the room can pass that story. We considered copies of text that give way to own writes, which could use the last 8% too.
 We did not build them, since a phone would then evict what may be the last copy of a write.

@@ -165,7 +165,9 @@ impl Replica {
                 if let Some(member) = self.hub.members.get_mut(&from).filter(|member| member.device != writer) {
                     member.smallest_refused = member.smallest_refused.into_iter().chain([size(&handed.write)]).min();
                 }
-                while writer == self.me.device || !self.second_copies.keep(&mut *self.cx.disk, budget, &handed) {
+                let may_keep =
+                    |it: &Write| writer != self.me.device && (it.body.is_none() || budget.hub_can_spare_room());
+                while !may_keep(&handed.write) || !self.second_copies.keep(&mut *self.cx.disk, budget, &handed) {
                     if let Some(holder) = self.hub.second_holder(&handed.write) {
                         self.send_packed(holder, Copying::Second(handed));
                         break;

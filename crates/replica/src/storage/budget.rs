@@ -73,6 +73,9 @@ const TRANSIT: (u64, u64) = (3, 25);
 /// The most that second copies of others' summaries may take, and what they leave free. A phone with less than that is
 /// filling up with its own writes, and would have to refuse some sooner.
 const SUMMARY_COPIES: (u64, u64) = (4, 16);
+/// A hub takes second copies of text only while this percentage is free. It stops sooner than its members, since the camp
+/// depends on its room for the names that vehicles bring. See journal/full-camps.md.
+const HUB_TEXT_LEAVES: u64 = 20;
 /// The row of a report or a sighting is within this. A few bulky rows would use up the room that is left for those.
 const SMALL_ROW_BYTES: u64 = 1024;
 
@@ -230,6 +233,11 @@ impl Budget {
             && self.fits(Use::Summaries, for_summaries + copy.text)
     }
 
+    /// Whether a hub may keep the text of a second copy.
+    pub fn hub_can_spare_room(&self) -> bool {
+        self.free >= self.share(HUB_TEXT_LEAVES)
+    }
+
     /// Whether there is room for what is only nice to have.
     pub fn has_room_to_spare(&self) -> bool {
         self.free >= self.share(LOW) + self.promised
@@ -376,6 +384,7 @@ mod tests {
             (budget.free, used.text) = (budget.free - copy.text, used.text + copy.text);
         }
         assert_eq!(budget.free, 12 * PERCENT);
+        assert!(with_free(FULL_BELOW).hub_can_spare_room() && !budget.hub_can_spare_room());
         assert!(budget.has_room_for_second_copy(used, CopySize { summary: SUMMARY_COPIES.0 * PERCENT, text: 0 }));
         assert!(budget.fits(Use::OwnWrite, CAPACITY / 16));
     }
