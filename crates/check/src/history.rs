@@ -227,7 +227,7 @@ pub struct Search {
 }
 
 /// An update's summary or its body, as found on a disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Piece {
     pub id: UpdateId,
     pub part: Part,
@@ -237,7 +237,7 @@ pub struct Piece {
     pub mark: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Part {
     /// A summary that is all of its update.
     Whole,

@@ -1,6 +1,6 @@
 //! One history from those of several hosts, each of which saw its own devices.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use crate::history::{History, Part, What, index};
 
@@ -8,19 +8,26 @@ impl History {
     /// `owners` says, for each device, which of the parts saw it.
     pub fn merge(parts: Vec<History>, owners: &[usize]) -> History {
         let mut whole = History::default();
+        // Every host has every edition. One row for each keeps the judge's work from growing with the number of hosts.
+        let mut editions = HashMap::new();
         for (number, mut part) in parts.into_iter().enumerate() {
             let (mut rows, mut events) = (whole.rows, whole.events);
-            let first_row = rows.len() as u32;
+            let numbers = Vec::from_iter(part.rows.into_iter().map(|row| {
+                let next = rows.len() as u32;
+                let is_edition = row.first().is_some_and(|piece| piece.in_edition);
+                let number = if is_edition { *editions.entry(row.clone()).or_insert(next) } else { next };
+                rows.extend((number == next).then_some(row));
+                number
+            }));
             // Every part has the censuses and the closing, under the first device.
             for mut event in part.events.into_iter().filter(|event| owners[index(event.device)] == number) {
                 if let What::Disk { gained, dropped, .. } = &mut event.what {
-                    gained.iter_mut().chain(dropped).for_each(|row| *row += first_row);
+                    gained.iter_mut().chain(dropped).for_each(|row| *row = numbers[*row as usize]);
                 } else if let What::DroppedFromTransit(rows) = &mut event.what {
-                    rows.iter_mut().for_each(|row| *row += first_row);
+                    rows.iter_mut().for_each(|row| *row = numbers[*row as usize]);
                 }
                 events.push(event);
             }
-            rows.extend(part.rows);
             let mut unsampled = whole.unsampled;
             unsampled.pasts.append(&mut part.unsampled.pasts);
             unsampled.rows.append(&mut part.unsampled.rows);
@@ -46,6 +53,9 @@ impl History {
             _ => None,
         });
         let followed: HashSet<_> = summaries.chain(writes).collect();
-        self.rows.iter_mut().for_each(|row| row.retain(|piece| followed.contains(&piece.id)));
+        for row in &mut self.rows {
+            row.retain(|piece| followed.contains(&piece.id));
+            row.shrink_to_fit();
+        }
     }
 }

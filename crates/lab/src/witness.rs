@@ -45,12 +45,17 @@ fn since_start(at: Time) -> Duration {
 impl Witness {
     /// Of a scenario with very many writes, only a sample of the records is followed.
     pub fn new(scenario: &Scenario, host: &dyn Host) -> Arc<Self> {
+        Self::following_at_most(1, scenario, host)
+    }
+
+    pub(crate) fn following_at_most(one_record_in: u32, scenario: &Scenario, host: &dyn Host) -> Arc<Self> {
         let writes = match &scenario.events {
             Events::Listed(events) => events.len() as u64,
             Events::File(path) => path.metadata().map_or(0, |file| file.len() / FILE_BYTES_A_WRITE),
         };
         let devices = scenario.devices.iter().map(Device::from).collect();
         let mut recorder = Recorder::new(devices, Timestamp(scenario.heading.start.as_second()), writes);
+        recorder.follow_at_most(one_record_in);
         let camps: BTreeSet<_> = scenario.devices.iter().filter_map(|spec| spec.camp.as_ref()).collect();
         recorder.expect_hits((camps.len() * scenario.probes.len()) as u64 * HITS_A_PROBE);
         for step in &scenario.moves {

@@ -95,7 +95,10 @@ impl Copies {
     }
 
     pub fn gain(&mut self, device: DeviceId, row: u32, now: Duration) {
-        self.rows[row as usize].holders.entry(self.ranks[index(device)]).or_insert((0, now)).0 += 1;
+        let row = &mut self.rows[row as usize];
+        if !row.writes.is_empty() {
+            row.holders.entry(self.ranks[index(device)]).or_insert((0, now)).0 += 1;
+        }
     }
 
     /// Returns the writes that the device held whole, and no longer does.

@@ -77,7 +77,11 @@ impl Recorder {
 
     /// Searches will list up to this many records in all, which may call for a smaller sample.
     pub fn expect_hits(&mut self, hits: u64) {
-        self.one_record_in = self.one_record_in.max(hits.div_ceil(MOST_HITS_FOLLOWED) as u32);
+        self.follow_at_most(hits.div_ceil(MOST_HITS_FOLLOWED) as u32);
+    }
+
+    pub fn follow_at_most(&mut self, one_record_in: u32) {
+        self.one_record_in = self.one_record_in.max(one_record_in);
     }
 
     /// It will be told of only some devices, and its history will be merged with the others'.

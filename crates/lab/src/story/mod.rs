@@ -6,7 +6,7 @@ mod expect;
 mod parse;
 mod words;
 
-use floodline_check::{Verdict, judge};
+use floodline_check::{History, Verdict, judge};
 
 use self::expect::Expectation;
 use crate::{Host, LabError, Scenario, Settings, Valley, Witness};
@@ -45,7 +45,13 @@ impl Story {
 
     /// Plays it, and judges its history against the promises.
     pub fn play(&self, host: &dyn Host) -> Result<Ending, LabError> {
-        let witness = Witness::new(&self.scenario, host);
+        let (history, surprises) = self.record(1, host)?;
+        Ok(Ending { verdict: judge(&history), surprises })
+    }
+
+    /// Plays it, following one record in so many. Returns the history, and the expectations that were not met.
+    pub fn record(&self, one_record_in: u32, host: &dyn Host) -> Result<(History, Vec<String>), LabError> {
+        let witness = Witness::following_at_most(one_record_in, &self.scenario, host);
         let settings = Settings { observer: Some(witness.clone()), ..self.settings.clone() };
         let mut surprises = Vec::new();
         let played = Valley::new(&self.scenario, host, settings).and_then(|mut valley| {
@@ -59,6 +65,6 @@ impl Story {
             Err(LabError::Breakdown { device, at, problem }) => witness.broke_down(&device, at, &problem),
             Err(error) => return Err(error),
         }
-        Ok(Ending { verdict: judge(&witness.history()), surprises })
+        Ok((witness.history(), surprises))
     }
 }

@@ -23,6 +23,7 @@ mod province;
 mod radio;
 mod requests;
 mod rulings;
+mod sampling;
 mod scenarios;
 mod valleys;
 
