@@ -3,14 +3,14 @@
 //! An edition has neither its writers' signatures nor its bodies' digests, so a body that is fetched brings this.
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::Certificate;
+use floodline_fleet::{Certificate, PublicKey};
 use floodline_record::{Update, pack_adaptive, unpack};
 use serde::{Deserialize, Serialize};
 
 use super::segment::Runs;
 use super::{Log, Proof, Sealed};
 use crate::membership::Membership;
-use crate::storage::rows::Rows;
+use crate::storage::rows::{Rows, encode};
 use crate::version::Position;
 
 #[derive(Serialize, Deserialize)]
@@ -28,13 +28,20 @@ impl WriterProof {
     pub fn verify(&self, membership: &Membership) -> Option<Update> {
         let updates = membership.checks.once(&[b"run", &self.packed], || unpack(&self.packed)).ok()?;
         let ((first, rest), last) = (updates.split_first()?, updates.last()?.id);
-        let head = rest.iter().fold(self.run.before.written(first), |head, update| head.as_previous().written(update));
+        let is_signed_with = |key: PublicKey| {
+            let check = || {
+                let head = rest.iter().fold(self.run.before.written(first), |head, it| head.as_previous().written(it));
+                self.run.is_on_writes(key, last, head).then_some(()).ok_or(())
+            };
+            // Every carrier of a pushed body checks the same proof.
+            membership.checks.once(&[b"proof", &key.0, &self.packed, &encode(&self.run)], check).is_ok()
+        };
         let certified = self.certificate.as_ref().filter(|it| it.is_issued_by(&membership.fleet.root));
         let is_signed = match certified.filter(|_| membership.get(last.writer.device).is_none()) {
             Some(Certificate { claims, .. }) => {
-                claims.device == last.writer.device && self.run.is_on_writes(claims.signing_key, last, head)
+                claims.device == last.writer.device && is_signed_with(claims.signing_key)
             }
-            None => self.run.verify_writes(membership, last, head).is_ok(),
+            None => membership.all_numbered(last.writer.device).any(|claims| is_signed_with(claims.signing_key)),
         };
         (is_signed && first.id.writer == last.writer).then(|| first.clone())
     }
