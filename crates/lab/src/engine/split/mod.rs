@@ -22,6 +22,9 @@ use super::plan::Spell;
 use crate::device::{Call, Device, DiskUse, Input, Tampering, Trouble, Turn};
 use crate::{Founding, Host, LabError, Scenario, Settings, Time};
 
+/// With this many hosts, giving one to the trunk road adds at most a seventh to each other host's share.
+const HOSTS_TO_SPARE_ONE: usize = 8;
+
 /// Which of several hosts this one is.
 #[derive(Clone, Debug)]
 pub struct Share {
@@ -34,6 +37,9 @@ pub struct Share {
 impl Share {
     /// The host of each device. Each host gets a run of neighbouring camps and the vehicles that visit them most, so
     /// that few passes cross the network and a host keeps the bodies of few districts.
+    ///
+    /// The vehicles that pass through several districts, and their stops, are the *trunk road*. Its passes are the longest,
+    /// and each waits for the last, so they set the pace of a large run. It is never split, and among many hosts has its own.
     pub fn owners(&self, scenario: &Scenario) -> Vec<usize> {
         let camps: BTreeSet<_> = scenario.devices.iter().filter_map(|spec| spec.camp.as_ref()).collect();
         let mut visits = BTreeMap::<_, BTreeMap<_, usize>>::new();
@@ -45,7 +51,18 @@ impl Share {
         let most_visited = |device| Some(*visits.get(device)?.iter().max_by_key(|(_, visits)| **visits)?.0);
         let homes =
             scenario.devices.iter().map(|it| it.camp.as_ref().or(most_visited(&it.device)).unwrap_or(&it.device));
-        let homes: Vec<_> = homes.collect();
+        let on_map: BTreeMap<_, _> =
+            scenario.camps.iter().zip(0..).map(|(it, row)| (&it.camp, (&it.district, row))).collect();
+        let mut trunk = BTreeSet::new();
+        for (&vehicle, stops) in &visits {
+            if BTreeSet::from_iter(stops.keys().filter_map(|stop| Some(on_map.get(stop)?.0))).len() > 2 {
+                trunk.extend(stops.keys().copied().chain([vehicle]));
+            }
+        }
+        let homes = homes.zip(&scenario.devices);
+        let homes: Vec<_> = homes
+            .map(|(home, it)| Some(home).filter(|_| !trunk.contains(home) && !trunk.contains(&it.device)))
+            .collect();
 
         let mut weights = BTreeMap::<_, usize>::new();
         for (spec, home) in scenario.devices.iter().zip(&homes) {
@@ -55,14 +72,15 @@ impl Share {
                 Role::Shelter => 10,
             };
         }
-        let total: usize = weights.values().sum();
-        let on_map: BTreeMap<_, _> =
-            scenario.camps.iter().zip(0..).map(|(it, row)| (&it.camp, (&it.district, row))).collect();
-        let mut places = Vec::from_iter(weights);
-        places.sort_by_key(|(place, _)| on_map.get(place));
         let (mut dealt, mut hosts) = (0, BTreeMap::new());
+        if self.hosts.len() >= HOSTS_TO_SPARE_ONE && weights.remove(&None).is_some() {
+            hosts.insert(None, 0);
+        }
+        let (first, total) = (hosts.len(), weights.values().sum::<usize>());
+        let mut places = Vec::from_iter(weights);
+        places.sort_by_key(|(place, _)| place.and_then(|place| on_map.get(place)));
         for (place, weight) in places {
-            hosts.insert(place, (dealt + weight / 2) * self.hosts.len() / total);
+            hosts.insert(place, first + (dealt + weight / 2) * (self.hosts.len() - first) / total);
             dealt += weight;
         }
         homes.iter().map(|home| hosts[home]).collect()
