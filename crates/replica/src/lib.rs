@@ -635,7 +635,7 @@ impl Replica {
                 let awaited = self.hub.awaited().chain(self.memory_relay.body_ranges());
                 scoping.review(cx, districts, gossip, membership, body_store, awaited);
                 scoping.tell_peers(cx, districts, gossip, membership, links, exchanges);
-                scoping.complete_records(cx, membership, &self.log, body_store, &mut self.fetch_requests);
+                scoping.complete_records(cx, districts, membership, &self.log, body_store, &mut self.fetch_requests);
             }
             Timer::HeldBack => self.hub.tell_of_held_back(&mut self.cx, &mut self.links, |member| {
                 self.waiting.held_back_from(member, &self.log, &self.stand_ins, &self.membership)

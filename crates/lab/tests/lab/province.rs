@@ -54,3 +54,9 @@ fn a_world_whose_walkers_have_dropped_what_a_small_hub_lacks_heals() {
     let draw = Draw { districts: true, large: true, fetches: true, ..Draw::default() };
     assert_eq!(hostile::trial(3130..3131, draw, || {}).unwrap().failures, Default::default());
 }
+
+/// The other body was written abroad and published here, so it never spreads to the first body's third shelter.
+#[test]
+fn a_record_is_made_whole_at_a_shelter_that_gets_its_first_body_after_the_summaries() {
+    assert_eq!(broken_in(&[12_131], &[]), []);
+}

@@ -56,12 +56,20 @@ impl Completion {
         }
     }
 
+    /// A body has come, and may be the first of a record that was passed over for want of it.
+    pub fn note_body(&mut self, cx: &mut Context, record: RecordId) {
+        if self.records.insert(record, State::Changed).is_none() {
+            cx.disk.save(Table::State, &key(record), &cx.now);
+        }
+    }
+
     pub fn review(
         &mut self,
         cx: &mut Context,
         log: &IndexedLog,
         body_store: &BodyStore,
         fetch_requests: &mut FetchRequests,
+        home: Option<DistrictId>,
         origin: impl Fn(UpdateId) -> Option<DistrictId>,
     ) {
         if self.reviewed.is_some_and(|last| cx.now - last < REVIEW_EVERY) {
@@ -70,16 +78,19 @@ impl Completion {
         self.reviewed = Some(cx.now);
         self.records.retain(|&record, state| {
             let due = match *state {
-                State::Changed => assess(&*cx.disk, log, body_store, record, &origin),
+                State::Changed => assess(&*cx.disk, log, body_store, record, home, &origin),
                 State::Due(from, first) => Some((from, first)),
             };
             let is_pending = due.is_some_and(|(from, first)| {
                 *state = State::Due(from, first);
-                let asks = cx.now >= from && fetch_requests.has_few() && body_store.has_body(&*cx.disk, first);
-                if asks && assess(&*cx.disk, log, body_store, record, &origin).is_some() {
+                let has_first = cx.now >= from && body_store.has_body(&*cx.disk, first);
+                let asks = has_first && fetch_requests.has_few();
+                if asks && assess(&*cx.disk, log, body_store, record, home, &origin).is_some() {
                     fetch_requests.request_fetch(cx, record);
                 }
-                !asks
+                // A first body that comes later still is noted when it does.
+                let has_waited_in_vain = !has_first && from > Millis(0) && cx.now >= from;
+                !asks && !has_waited_in_vain
             });
             if !is_pending {
                 cx.disk.delete(Table::State, &key(record));
@@ -95,6 +106,7 @@ fn assess(
     log: &IndexedLog,
     body_store: &BodyStore,
     record: RecordId,
+    home: Option<DistrictId>,
     origin: impl Fn(UpdateId) -> Option<DistrictId>,
 ) -> Option<(Millis, UpdateId)> {
     let bodies = log.index().get(disk, record)?.bodies();
@@ -106,5 +118,6 @@ fn assess(
         return Some((Millis(0), first));
     }
     let last_edit: Millis = disk.load(Table::State, &key(record))?;
-    body_store.has_body(disk, first).then_some((last_edit + SPREADS_WITHIN, first))
+    // A first body from this district may be on its way here, behind its summary.
+    (body_store.has_body(disk, first) || origin(first) == home).then_some((last_edit + SPREADS_WITHIN, first))
 }

@@ -18,7 +18,8 @@ use super::routes::{RouteTable, Routes};
 use super::{Audience, Audiences, Districts};
 use crate::bodies::{BodyStore, FetchRequests};
 use crate::context::Context;
-use crate::custody::holdings::BodyRange;
+use crate::custody::holdings::{BodyRange, Lane};
+use crate::editions::Surroundings;
 use crate::gossip::state::{Asks, GossipState, NoticeKey, Topic, Versions};
 use crate::link::message::SyncMessage;
 use crate::link::{Links, Peer};
@@ -164,15 +165,39 @@ impl Scoping {
         }
     }
 
+    /// This device has stored a bundle of that age in hours. If it has come late or from another district, the other bodies of
+    /// its records may never follow unasked.
+    pub fn note_bundle(&mut self, cx: &mut Context, around: Surroundings, body_range: BodyRange, age: u8) {
+        let Surroundings { log, membership, districts } = around;
+        let is_usual = || {
+            !districts.is_short
+                && Millis::hours(age.into()) < exports::ADRIFT_AFTER
+                && membership.first_district(body_range.span.stream.0.device) == districts.own()
+        };
+        if districts.is_divided()
+            && districts.me.role == Role::Shelter
+            && body_range.lane != Lane::Remains
+            && !is_usual()
+        {
+            let mut records = Vec::new();
+            log.visit(&*cx.disk, body_range.span, |_, update| {
+                records.extend((update.body.is_some() && Lane::of(update) == body_range.lane).then(|| update.record()));
+            });
+            records.into_iter().for_each(|record| self.completion.note_body(cx, record));
+        }
+    }
+
     pub fn complete_records(
         &mut self,
         cx: &mut Context,
+        districts: &Districts,
         membership: &Membership,
         log: &IndexedLog,
         body_store: &BodyStore,
         fetch_requests: &mut FetchRequests,
     ) {
-        self.completion.review(cx, log, body_store, fetch_requests, |body| self.origins.of(membership, body));
+        self.completion
+            .review(cx, log, body_store, fetch_requests, districts.own(), |body| self.origins.of(membership, body));
     }
 
     /// Works out what needs other districts' shelters. `writes` are those that this hub's members are waiting to hear of.

@@ -16,6 +16,7 @@ use crate::bodies::push::{Phase, PushLink, parts};
 use crate::bodies::{BodyStore, OfferQueue, Provenance, answers, remains};
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
+use crate::editions::Surroundings;
 use crate::link::Links;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, Offer, SyncMessage, Urgency};
@@ -656,6 +657,10 @@ impl Replica {
             self.body_store.store_bundle(&mut *self.cx.disk, body_range, bytes, &bodies, provenance, self.cx.now);
             for &(_, record) in bodies.iter().filter(|_| body_range.lane == Lane::Creates) {
                 self.pushes.note_body(&mut self.cx, &self.membership, self.me.device, record);
+            }
+            if !bodies.is_empty() {
+                let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
+                self.scoping.note_bundle(&mut self.cx, around, body_range, offer.age);
             }
             self.body_store.note_age(&mut *self.cx.disk, body_range, offer.age);
             if offer.urgency == Urgency::Spread && self.me.role == Role::Handheld {
