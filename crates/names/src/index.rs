@@ -10,7 +10,7 @@ use crate::evidence::Population;
 use crate::likeness::{Likeness, Sought, THRESHOLD};
 use crate::pages::Pages;
 use crate::postings::{Block, Tail};
-use crate::query::{SAME_WORDS, SPELLINGS};
+use crate::query::SAME_WORDS;
 use crate::shortlist::{InvertedIndex, SPARE_CANDIDATES, Shared, Shortlist, Shortlister, first_room};
 use crate::spelling::words;
 use crate::superseded::{EVERY_FIELD, Superseded};
@@ -140,8 +140,7 @@ impl NameIndex {
     /// At most `limit` mentions whose words are about the query's, going by the postings alone. It is much quicker
     /// than a search, and leaves it to the caller to compare the names.
     pub fn near(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<Mention> {
-        self.catch_up(disk);
-        let shortlist = self.shared.read().shortlist_with(query, limit, SPELLINGS.0);
+        let shortlist = self.shortlist(disk, query, limit);
         let near = shortlist.candidates.iter().take_while(|(estimate, _)| *estimate >= NEAR.to_bits());
         near.filter_map(|&(_, number)| self.pages.get(disk, number)).collect()
     }

@@ -12,8 +12,8 @@ use crate::vocabulary::{Term, Vocabulary, term};
 /// A longer query is narrowed down by its longest words, and the rest count when mentions are read.
 const MAX_PARTS: usize = 4;
 /// How many spellings of each word are looked up: fewer where there are more blocks to look in.
-pub(crate) const SPELLINGS: (usize, usize) = (48, 256);
-pub(crate) const LOOKUPS_A_WORD: usize = 2048;
+const SPELLINGS: (usize, usize) = (48, 256);
+const LOOKUPS_A_WORD: usize = 2048;
 /// The most other ways of putting spaces in a query that are tried.
 const MAX_RESPACINGS: usize = 4;
 
@@ -36,11 +36,12 @@ pub(crate) struct Reading {
 
 impl Reading {
     /// The query as it was typed, then its own words if it has titles or a relative's name besides, and then the query
-    /// with a space taken out or put in. It looks up `most` spellings of each word.
-    pub fn all(query: &str, vocabulary: &Vocabulary, most: usize) -> Vec<Self> {
+    /// with a space taken out or put in.
+    pub fn all(query: &str, vocabulary: &Vocabulary, blocks: usize) -> Vec<Self> {
         let (words, writings): (Vec<_>, Vec<_>) = written_words(query).into_iter().unzip();
         let (words, own) = (&words[..], Name::new(query).own_words());
         let writing_of = |part: &Word| writings[words.iter().position(|word| word == part).unwrap_or(0)];
+        let most = (LOOKUPS_A_WORD / (blocks + 1)).clamp(SPELLINGS.0, SPELLINGS.1);
         let mut known: BTreeMap<Word, Vec<(Term, f32)>> = BTreeMap::new();
         let mut read = |mut parts: Vec<Word>, guessed| {
             parts.sort_by(|a, b| b.len().cmp(&a.len()).then(a.cmp(b)));

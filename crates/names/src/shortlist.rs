@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard, Weak};
 
 use crate::postings::{Block, Tail};
-use crate::query::{Best, Candidate, LOOKUPS_A_WORD, Reading, SPELLINGS};
+use crate::query::{Best, Candidate, Reading};
 use crate::spelling::{words, written_words};
 use crate::vocabulary::{Term, Vocabulary, term};
 
@@ -62,12 +62,7 @@ impl InvertedIndex {
     }
 
     pub fn shortlist(&self, query: &str, room: usize) -> Shortlist {
-        self.shortlist_with(query, room, (LOOKUPS_A_WORD / (self.blocks.len() + 1)).clamp(SPELLINGS.0, SPELLINGS.1))
-    }
-
-    /// With that many `spellings` of each word.
-    pub fn shortlist_with(&self, query: &str, room: usize, spellings: usize) -> Shortlist {
-        let readings = Reading::all(query, &self.vocabulary, spellings);
+        let readings = Reading::all(query, &self.vocabulary, self.blocks.len());
         let mut wanted = vec![false; 1 << 14];
         readings.iter().flat_map(Reading::terms).for_each(|term| wanted[term as usize % (1 << 14)] = true);
         let tail = self.tail.to_block(self.first, |term| wanted[term as usize % (1 << 14)]);

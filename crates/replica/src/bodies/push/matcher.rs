@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use floodline_disk::Disk;
-use floodline_names::{Agreement, Linker, Name, Person};
+use floodline_names::{Linker, Person};
 use floodline_record::{ALIAS, Action, Change, GUEST, Kind, Record, RecordId, Slot, Target, Update};
 
 use crate::bodies::BodyStore;
@@ -178,14 +178,9 @@ impl Matcher {
 
     /// Brings back from the index the open reports that may be of somebody with this name.
     fn recall_reports(&mut self, disk: &dyn Disk, index: &Index, name: &str) {
-        let seen = Name::new(name);
-        // Only the linker can judge a transliteration.
-        let may_agree =
-            |theirs: Name| seen.is_in_another_script_than(&theirs) || seen.compare(&theirs) > Agreement::Different;
         for found in index.names_near(disk, name, SEARCHED) {
             if !found.field.starts_with(GUEST)
                 && !self.reports.linker.contains(&found.record)
-                && may_agree(Name::new(&found.name))
                 && let Some(report) = index.get(disk, found.record).filter(is_open_report)
             {
                 self.reports.insert(found.record, person(&report));
