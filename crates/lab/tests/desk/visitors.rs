@@ -253,3 +253,15 @@ fn quotation_marks_count_as_one_character_and_an_invisible_name_as_none() {
     shelter.page("/tray").send("/accept", &[]);
     assert!(shelter.record(records(&shelter, "sighting")[0]["id"].as_str().unwrap()).text().contains(&looks));
 }
+
+#[test]
+#[should_panic(expected = "the earlier version is in the tray too")]
+fn known_bug_a_draft_that_arrives_after_its_changed_version_stays_out_of_the_tray() {
+    let shelter = Laptop::start();
+    let draft = [("form", "safe"), ("name", "Ana Ruiz"), ("place", "Gym")];
+    send(&shelter, &[&draft[..], &[("key", "2"), ("first-key", "1"), ("withheld", "yes")]].concat());
+    assert_eq!(in_tray(&shelter), 1);
+    // The page gave up on this request, but the network delivers it late.
+    send(&shelter, &[&draft[..], &[("key", "1")]].concat());
+    assert_eq!(in_tray(&shelter), 1, "the earlier version is in the tray too");
+}
