@@ -24,14 +24,20 @@ The first two rules and the first half of the third were built together, and men
 **Wrong guesses.** A moved keeper at first left its bundles to its old camp. Its own writes were among them, and it never heard of them again.
 Dropping the export of segments altogether also left a lone publisher with no witness in a short contact. So a district that needs its neighbours still gives them the segments that no edition covers.
 
-## What remains
+## Sweeps
 
 | build | new worlds | failed |
 | --- | --- | --- |
 | The first six rules, with builds changing during the sweep (from seeds 2000 and 3000, with fetches) | 366 | 10 |
 | All the rules (from seeds 4000 and 5000) | 402 | 2 |
 
-Two kinds are still open, and each has a story in `stories/open`.
+## Three later causes
 
-- A write with no long text can lose its empty bundle with its writer's disk. Every shelter shows it, but only bundles are exported, so fewer than three may have it with its writer's signature. Worlds 4051 and 5007 look like this.
-- If phones are the only way across a border, an edition that is larger than their room for transit never crosses. That has been seen only with disks of 2 MB or less. Worlds 2173 and 3130 have such disks and fail, and their cause was not confirmed.
+**A segment that has lost its bundles.** A write with no long text is whole in its segment, but a published segment crosses a border only with a bundle, and those can all go with the hub's disk (worlds 4051, 5007 and 940050).
+A shelter or a truck that cannot count on its district now makes one empty bundle for such a segment, once it has held it for four days and knows of no receipt. The test is `summary-without-its-bundle`.
+Offering the segment alone was rejected, because a receiver's vector may count it already.
+
+**A first body that comes after the summaries.** A shelter decided only once whether it must hold a record whole, so a later third holder of the first body never asked for the others (world 12131).
+It now waits five days for a first body from its own district, and looks again when a bundle comes late or from abroad. We built that second half first, and it did not heal the world. Its test is `first-body-comes-late-from-abroad`.
+
+**Small phones.** [They have their own entry](small-devices-at-borders.md).

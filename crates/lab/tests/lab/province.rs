@@ -60,3 +60,15 @@ fn a_world_whose_walkers_have_dropped_what_a_small_hub_lacks_heals() {
 fn a_record_is_made_whole_at_a_shelter_that_gets_its_first_body_after_the_summaries() {
     assert_eq!(broken_in(&[12_131], &[]), []);
 }
+
+#[test]
+#[should_panic(expected = "(14100, Running)")]
+fn known_bug_the_writes_of_a_fleets_only_laptop_gain_custody_among_small_phones() {
+    assert_eq!(broken_in(&[], &[14_100]), []);
+}
+
+#[test]
+#[should_panic(expected = "(13112, Coverage)")]
+fn known_bug_a_posted_phones_status_always_names_the_news_that_it_waits_for() {
+    assert_eq!(broken_in(&[13_112], &[]), []);
+}
