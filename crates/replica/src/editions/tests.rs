@@ -505,6 +505,7 @@ fn a_truck_does_not_give_a_write_a_new_position_at_every_pass() {
     // The first position of a write with no body is in no index.
     for (fields, repeats) in [(json!({"text": noise(1, 2000)}), 0), (json!({"status": "seen"}), 1)] {
         let mut bed = province();
+        let has_text = fields.get("text").is_some();
         let write = bed.create(PHONE, fields);
         let handed = bed.devices[PHONE].outbox.handed(&*bed.devices[PHONE].cx.disk, write).unwrap();
         for _ in 0..3 {
@@ -513,7 +514,9 @@ fn a_truck_does_not_give_a_write_a_new_position_at_every_pass() {
             bed.devices[LOCAL_TRUCK].trade(contact.0[0].1, SyncMessage::Stuck(vec![handed.clone()])).unwrap();
             bed.cut(contact);
         }
-        assert_eq!(bed.devices[LOCAL_TRUCK].log.repeats().count(), repeats);
+        let truck = &bed.devices[LOCAL_TRUCK];
+        assert_eq!(truck.log.repeats().count(), repeats);
+        assert_eq!(truck.body_store.has_body(&*truck.cx.disk, write), has_text);
     }
 }
 
