@@ -484,3 +484,40 @@ The verdicts come from reading, except where they name a run. Every planted bug 
 | Older planted bugs | They follow code that moved. `unpublished-slices-stay-home` lost the patch for code that was deleted, and `never-finish-catching-up` patches another condition, so both should be played again |
 | The test of a device with no network waits for its message | It raced with the start of discovery, and no promise says how soon the message comes. The same text is required |
 | The new test of worlds with thin links and fetches lets world 1 break `Remade` | It replaces nothing. But the allowance covers any break of that clause in that world, and will not notice when the known bug is fixed. That bug has a story of its own |
+
+## A seventeenth review: the changes since `216f761d`
+
+A model that wrote none of these changes reviewed them, up to `ba4e87d`. No existing seed or time limit changed, and no passing test became an expected failure.
+The verdicts come from reading, except where they name a run. No planted bug was built or played for this review.
+
+### The two that were weaker
+
+| what was weaker | is it made good? |
+| --- | --- |
+| The excuse for a newcomer's late copy in a sampled history | **Yes.** A wait is now excused only for a named update, or a count of updates, that the device had written or shown and that the shelter lacked 2 minutes earlier. A full history would excuse the same. Its test replaces that of the old rule, and four of its six cases must be called broken |
+| The real-time pass no longer had a fleet of two shelters | **Yes.** A second test has two shelters and the same assertions, and the system was changed to pass it |
+
+### Weaker
+
+| change | verdict |
+| --- | --- |
+| `a_truck_that_has_a_write_whole_does_not_place_it_again` became `a_truck_does_not_give_a_write_a_new_position_at_every_pass` | It gained two passes and a write with no text, but **no longer asserts that the truck has the body**. Both versions were written after `216f761d` |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| World 1 with thin links may no longer break `Remade`. Four stalled worlds and two open stories must now pass | Stricter. Their seeds and steps are unchanged |
+| In `standby-takes-over`, the border truck calls at a camp with no standby | The workload changed because a planted bug went unnoticed, not because the story failed. Only the timeout can now start the standby, so it is stricter. We played the old story on the final code, and it passes too |
+| The unit test of second copies of summaries became four tests | As strict. They have its cases: no room, a writer that is present or only just absent, a missing writer, and dropping a copy at custody and not before |
+| The drill's ports, and a desk test's failure message | No assertion changed. That desk test's failure was fixed in the product |
+| The intake trial has no simulated power cuts, and its other shelters make no pushes | It is a measurement, and no fault test. Its figures cannot be compared directly with earlier ones. Every other run on processes keeps its power cuts |
+| Merged histories share the rows of editions, and rows with no followed write have no holders | The same judgements, with less work |
+| The simulated disk's scan has a quick path | It visits the same rows, and notes the same damage |
+| A delta takes one job in place of two, and the offer window is 10 MB in place of 5 | Each exact figure follows a deliberate change, and both tests gained assertions |
+| The tray's test of a changed draft, the name sieve's test, and other unit tests of code that moved | They call the new functions with the same assertions |
+| Planted bugs | Three follow code that moved. `moved-hub-keeps-its-segments` now disables a second rule too, so it shows only that one of the two is needed |
+| The limits on `Replica`'s methods and files | Lower, so stricter |
+
+One change to the product is outside what an existing rule can see. A small phone in a divided fleet now carries some copies in memory, and may drop them at any time. `Eviction` sees only disks.
+Hostile world 14100 (`--districts --large`) passed before that change, by its author's account, and now has a test that is expected to fail. It was in no test before.
