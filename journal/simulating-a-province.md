@@ -134,3 +134,6 @@ With the comparison of repeats made cheap, do 30,005 devices find and open every
 Its processes took 1.45 times their heap, and swapped. So the smallest cluster that holds it has about 900 GB, which with uneven shares is 32 machines of 8 cores and 32 GB.
 A model of the run's contacts says that more would not be faster: the longest chain of dependent passes takes 86% of the time on 24 machines, and dealing camps out differently changes nothing.
 Five more such machines play `province-light` meanwhile, to ask whether its 8 complaints stand once the sample keeps each moving phone's whole past.
+
+Does `basin-1000` keep its promises on real processes? Eight of its 168 hours of writes took 8 minutes on a shared machine of 32 cores, with 35 GB resident and 5.8 GB of disk.
+The whole run would take hours there, and about 50 GB of disk. `valley-1000`, which has fewer devices that keep a log, took 16 minutes on 10 machines, so this gets 12.
