@@ -399,7 +399,8 @@ fn a_sample_excuses_a_late_copy_only_while_the_shelter_lacks_what_the_device_had
         (Owed::Update(hidden(2)), 0, 10, true),
         (Owed::AtLeast(2), 0, 10, true),
         (Owed::AtLeast(1), 0, 100, true),
-        (Owed::AtLeast(2), 500, 100, true),
+        (Owed::AtLeast(2), 6, 100, true),
+        (Owed::AtLeast(3), 500, 100, true),
     ] {
         let mut tale = Tale::new();
         tale.history.one_record_in = 6;
@@ -414,8 +415,12 @@ fn a_sample_excuses_a_late_copy_only_while_the_shelter_lacks_what_the_device_had
         tale.say_unavailable(ANA, report, true);
 
         let unsampled = &mut tale.history.unsampled;
-        unsampled.pasts.insert(ANA, [((hidden(1), owed), Duration::from_secs(learnt_at))].into());
-        unsampled.rows = [1, 2].map(|seq| (seq.into(), [(hidden(1), hidden(seq))].into())).into();
+        // The device edits the hidden record after 5 seconds, and the shelter has that edit with the create.
+        let own = UpdateId { writer: Writer { device: ANA, incarnation: 1 }, seq: 9 };
+        let past = [(owed, learnt_at), (Owed::Update(own), 5)];
+        unsampled.pasts.insert(ANA, past.map(|(owed, at)| ((hidden(1), owed), Duration::from_secs(at))).into());
+        unsampled.rows.insert(1, [hidden(1), own].map(|update| (hidden(1), update)).into());
+        unsampled.rows.insert(2, [(hidden(1), hidden(2))].into());
         unsampled.gains.insert(SHELTER, [(1, Duration::ZERO), (2, Duration::from_secs(arrived_at))].into());
         assert_eq!(tale.broken().contains(&Clause::OwnWrites), is_broken, "{owed:?} {learnt_at} {arrived_at}");
     }

@@ -35,14 +35,19 @@ impl<'h> UnsampledPasts<'h> {
         (shelter, then): (DeviceId, Duration),
     ) -> Option<(RecordId, Owed)> {
         let (past, gains) = (self.unsampled.pasts.get(&device)?, self.unsampled.gains.get(&shelter)?);
-        let is_lacking = |&(record, owed): &(RecordId, Owed)| {
+        let is_lacking = |&(&(record, owed), shown): &(&(RecordId, Owed), &Duration)| {
             let held = self.updates[&record].iter().filter(|(_, row)| gains.get(row).is_some_and(|&at| at <= then));
             let mut held = held.map(|&(update, _)| update);
+            // The edit that follows a read must not stand in for an update that the read showed.
+            let came_later = |update: &UpdateId| {
+                let written = past.get(&(record, Owed::Update(*update)));
+                update.writer.device == device && *update != record && written.is_some_and(|at| at >= shown)
+            };
             match owed {
                 Owed::Update(update) => !held.any(|it| it == update),
-                Owed::AtLeast(count) => BTreeSet::from_iter(held).len() < count as usize,
+                Owed::AtLeast(count) => BTreeSet::from_iter(held.filter(|it| !came_later(it))).len() < count as usize,
             }
         };
-        past.iter().filter(|(_, at)| learnt.contains(at)).map(|(&owed, _)| owed).find(is_lacking)
+        past.iter().filter(|(_, at)| learnt.contains(at)).find(is_lacking).map(|(&owed, _)| owed)
     }
 }

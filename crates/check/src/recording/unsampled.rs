@@ -36,8 +36,13 @@ impl Recorder {
                 })
                 .collect(),
         };
-        for owed in past.into_iter().filter(|(record, _)| !self.follows(*record)) {
-            lock(&self.unsampled).pasts.entry(device).or_default().entry(owed).or_insert(at);
+        for (record, owed) in past.into_iter().filter(|(record, _)| !self.follows(*record)) {
+            let unsampled = &mut *lock(&self.unsampled);
+            let past = unsampled.pasts.entry(device).or_default();
+            // A read and an edit can be answered in one instant, and the judge needs their order.
+            let earlier = past.range((record, Owed::Update(UpdateId::default()))..=(record, Owed::AtLeast(u32::MAX)));
+            let at = earlier.fold(at, |at, (_, &then)| at.max(then + Duration::from_nanos(1)));
+            past.entry((record, owed)).or_insert(at);
         }
     }
 
