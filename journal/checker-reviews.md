@@ -487,21 +487,22 @@ The verdicts come from reading, except where they name a run. Every planted bug 
 
 ## A seventeenth review: the changes since `216f761d`
 
-A model that wrote none of these changes reviewed them, up to `ba4e87d`. No existing seed or time limit changed, and no passing test became an expected failure.
+A model that wrote none of these changes reviewed them, up to `580e19ef`. No existing seed or time limit changed, and no passing test became an expected failure.
 The verdicts come from reading, except where they name a run. No planted bug was built or played for this review.
 
 ### The two that were weaker
 
 | what was weaker | is it made good? |
 | --- | --- |
-| The excuse for a newcomer's late copy in a sampled history | **Yes.** A wait is now excused only for a named update, or a count of updates, that the device had written or shown and that the shelter lacked 2 minutes earlier. A full history would excuse the same. Its test replaces that of the old rule, and four of its six cases must be called broken |
+| The excuse for a newcomer's late copy in a sampled history | **Yes.** A wait is now excused only for a named update, or a count of updates, that the device had written or shown and that the shelter lacked 2 minutes earlier. A full history would excuse the same. Its test replaces that of the old rule, and five of its seven cases must be called broken |
 | The real-time pass no longer had a fleet of two shelters | **Yes.** A second test has two shelters and the same assertions, and the system was changed to pass it |
 
 ### Weaker
 
 | change | verdict |
 | --- | --- |
-| `a_truck_that_has_a_write_whole_does_not_place_it_again` became `a_truck_does_not_give_a_write_a_new_position_at_every_pass` | It gained two passes and a write with no text, but **no longer asserts that the truck has the body**. Both versions were written after `216f761d` |
+| `a_truck_that_has_a_write_whole_does_not_place_it_again` became `a_truck_does_not_give_a_write_a_new_position_at_every_pass` | It gained two passes and a write with no text, but **no longer asserts that the truck has the body**. Both versions were written after `216f761d`. **Made good** in `dff9c405` |
+| `580e19ef` widens the excuse for a sampled history: a phone's own edit after a read no longer counts towards the updates that the read showed | The rule was wrong, since that edit cannot have been in the version, and the new one is as strict as a full history **but for one corner**. An own write whose answer was never recorded is dated by the first view that names it, so it could be taken for a later edit, and excuse a wait. That is from reading, and was not seen. The one test case that changed still checks that a later read excuses nothing |
 
 ### As strict, or stricter
 
