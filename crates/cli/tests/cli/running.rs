@@ -132,6 +132,9 @@ fn a_silent_name_server_does_not_hold_up_passwords() {
 fn a_shelter_does_not_double_its_memory_with_huge_pages() {
     let mut site = Site::with(&["desk,shelter,North"]);
     site.serve("desk");
-    let status = std::fs::read_to_string(format!("/proc/{}/status", site.process_id("desk"))).unwrap();
-    assert!(status.contains("THP_enabled:\t0"), "{status}");
+    let read = |file| std::fs::read_to_string(format!("/proc/{}/{file}", site.process_id("desk"))).unwrap();
+    // `hg` marks memory that has asked for huge pages. mimalloc's does, but a release's static program uses musl's allocator.
+    let asks_for_them = read("smaps").lines().any(|line| line.starts_with("VmFlags: rd wr mr") && line.contains(" hg"));
+    let status = read("status");
+    assert!(!asks_for_them || status.contains("THP_enabled:\t0"), "{status}");
 }
