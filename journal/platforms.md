@@ -24,6 +24,20 @@ With no `android.jar`, the app compiles against stand-ins. Their constants are n
 All 88 of Android's methods that the APK calls were found in NativeScript's declarations of the API, 85 by a script for API level 26 and three, whose types are arrays or generic, by reading.
 Those declarations cannot tell `int` from `long`, or `String` from `CharSequence`.
 
+## The static programs keep musl's allocator
+
+A shelter that is built for glibc uses mimalloc. We expected musl's allocator to be far slower, and tried mimalloc in the static x86-64 program too.
+The table gives a shelter's CPU time for importing people from a CSV file. Each figure is one run on a heavily loaded machine, and the glibc program was two hours older.
+
+| program | 6,000 people | 15,000 people |
+| --- | --- | --- |
+| musl | 1.6 and 1.9 s | 6.0 s |
+| musl with mimalloc | 1.5 and 1.6 s | 4.6 s |
+| glibc with mimalloc | 1.4 and 1.5 s | 6.0 s |
+
+mimalloc took 10 MB more, and its gain was close to the noise. It would also have been linked into the Android app, which we cannot run on a phone, so we left it out.
+A shelter with a province's records was not measured, and may gain more.
+
 ## Following the deployment guide
 
 The guide was followed from the Debian package, in a fresh Debian 12 virtual machine. That showed:
