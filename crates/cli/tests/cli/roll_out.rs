@@ -97,3 +97,16 @@ fn a_phone_that_joins_twice_uses_one_place() {
     }
     site.refuses("c", &format!("join {code} --name c"), "already been used");
 }
+
+#[test]
+#[should_panic(expected = "already been used")]
+fn known_bug_the_phone_that_took_a_codes_last_place_can_repeat_its_join() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    site.tune(&["desk", "a"], radio());
+    site.run("", "delegate desk");
+    site.serve("desk");
+    let code = site.json("desk", "invite")["code"].as_str().unwrap().to_owned();
+    for _ in 0..2 {
+        site.run("a", &format!("join {code} --name a"));
+    }
+}
