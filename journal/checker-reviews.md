@@ -487,7 +487,7 @@ The verdicts come from reading, except where they name a run. Every planted bug 
 
 ## A seventeenth review: the changes since `216f761d`
 
-A model that wrote none of these changes reviewed them, up to `580e19ef`. No existing seed or time limit changed, and no passing test became an expected failure.
+A model that wrote none of these changes reviewed them, up to `f8f470a9`. No existing seed or time limit changed, and no passing test became an expected failure.
 The verdicts come from reading, except where they name a run. No planted bug was built or played for this review.
 
 ### The two that were weaker
@@ -518,6 +518,7 @@ The verdicts come from reading, except where they name a run. No planted bug was
 | A delta takes one job in place of two, and the offer window is 10 MB in place of 5 | Each exact figure follows a deliberate change, and both tests gained assertions |
 | The tray's test of a changed draft, the name sieve's test, and other unit tests of code that moved | They call the new functions with the same assertions |
 | Planted bugs | Three follow code that moved. `moved-hub-keeps-its-segments` now disables a second rule too, so it shows only that one of the two is needed |
+| The test of huge pages applies only to a program that asks for them | It changed after it failed for the static programs, which do not use mimalloc, so it was wrong. We saw that the glibc release build does ask, so that is checked as before. The test would pass unchecked if mimalloc stopped asking |
 | The limits on `Replica`'s methods and files | Lower, so stricter |
 
 One change to the product is outside what an existing rule can see. A small phone in a divided fleet now carries some copies in memory, and may drop them at any time. `Eviction` sees only disks.
