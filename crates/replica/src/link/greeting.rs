@@ -108,12 +108,13 @@ impl Replica {
             self.prepare_for_contact(bond);
         }
         let dialled = self.links.get(&id).is_some_and(|link| link.address.is_some());
+        let free_mb = if bond == Bond::Camp { self.cx.disk.room() >> 20 } else { 0 };
         let hello = Hello {
             bond,
             reach: if bond == Bond::Camp && !dialled { Reach::default() } else { self.scores.reach(self.cx.now) },
             holds_data: !self.log.vector().is_empty() || !self.waiting.is_empty() || !self.orphans.is_empty(),
             room: self.room,
-            free_mb: (self.cx.disk.room() >> 20).try_into().unwrap_or(u32::MAX),
+            free_mb: free_mb.try_into().unwrap_or(u32::MAX),
         };
         self.send(id, Message::Hello(hello));
         self.send(id, Message::Release(release::own_number()));

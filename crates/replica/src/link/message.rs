@@ -109,8 +109,12 @@ pub(crate) struct Introduction {
     pub affiliation: Option<Affiliation>,
 }
 
-fn unless_ended<'de, D: serde::Deserializer<'de>>(rest: D) -> Result<Option<Affiliation>, D::Error> {
-    Ok(Option::deserialize(rest).unwrap_or_default())
+fn unless_ended<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(rest: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -136,7 +140,9 @@ pub(crate) struct Hello {
     /// It has a log, or others' writes.
     pub holds_data: bool,
     pub room: Room,
-    /// The megabytes that are free on its disk.
+    /// The megabytes that are free on its disk. Only a hub reads it, so it is zero unless the bond is `Camp`.
+    /// Zero takes no bytes, so this must be the last field.
+    #[serde(skip_serializing_if = "is_zero", deserialize_with = "unless_ended")]
     pub free_mb: u32,
 }
 
