@@ -139,7 +139,9 @@ impl Replica {
             }
             // A keeper that gives no receipts is as little use as one that takes nothing.
             let receipted = self.hub.receipted_by(self.stream, self.hub.members[&id].device);
-            let owes = |n| n > receipted && self.log.is_loose(Position { stream: self.stream, n });
+            // One that claims positions which this hub has not yet given out is sent none of them, so it owes even sealed ones.
+            let overclaims = confirmed.get(self.stream) > self.log.vector().get(self.stream);
+            let owes = |n| n > receipted && (overclaims || self.log.is_loose(Position { stream: self.stream, n }));
             let has =
                 |frontier: &VersionVector| self.log.peer_meets(confirmed, frontier) && !owes(frontier.get(self.stream));
             // On a crowded radio a bundle can take longer than a health check, and a successor would be slower still.
