@@ -6,8 +6,8 @@ A family found a sighting's name at the physical limit, and then waited as long 
 whole record within 1.2 times the limit for finding it (`open_on_arrival`), or 1.5 across districts, with lasting at most 10% later.
 These are also the first bodies with a destination, so they are a fair test of the delivery score.
 
-**On seed 1 the wait fell from about 2.0 to 1.17 at the median and 1.38 at p95. Seeds 2 and 3 are worse at p95, so the aim is missed.** The score opens 18 to 27% sooner at p95 than spraying and
-random carriers, for about the same bytes.
+**In the first version, the wait on seed 1 fell from about 2.0 to 1.17 at the median and 1.38 at p95. Seeds 2 and 3 were worse at p95.** The score opened 18 to 27% sooner at p95 than spraying and
+random carriers, for about the same bytes. [A later trace](#where-the-rest-of-the-wait-goes) shows what limits it, and [results.md](../docs/results.md#waiting-families) has the current figures.
 
 ## The design
 
@@ -23,7 +23,7 @@ random carriers, for about the same bytes.
 
 ## How it was measured
 
-Each figure is one run of `floodline-lab sim --push POLICY` on a **reduced** scenario. No full `valley-1000` or `fork` run of the final code has been made.
+Each figure is one run of `floodline-lab sim --push POLICY` on a **reduced** scenario.
 
 - The light valley is `valley-1000 --waiting --handhelds 150 --records 4000 --updates-per-day 30000 --write-hours 72`, seed 1, cut at 140 hours. Only the creates of reports
   and sightings are kept, and passes run at 150 kbps, to leave bodies about the room that they have at full size. Pushes then fill over four passes in five from hour 40.
@@ -83,6 +83,53 @@ Storing bodies without proofs was rejected, because a carrier with such a copy w
 On `fork`, seed 2, pushed bytes fell from about 115 MB to 93 MB. Pushes fill whatever room is spare, so that understates the saving on each body.
 
 A corrected name, a new alias and a reopened report now set off matching too.
+
+## Where the rest of the wait goes
+
+We logged every label that a device took, and replayed the contacts backwards for each probe. Each hour by which its earliest possible delivery slipped was charged to the pass that did not carry it.
+All figures in this section are single runs of seed 1.
+
+### The roofline
+
+A body cannot be addressed until it and its report are at the same shelter. These are the ratios with unlimited bytes, when a matched body floods:
+
+| who matches the body | `valley-1000 --waiting`, p50 and p95 | `fork --waiting` |
+| --- | --- | --- |
+| The first shelter that it could reach | 1.16, 1.54 | 1.26, 1.30 |
+| **The first three, which is about what custody gives** | **1.10, 1.18** | **1.02, 1.08** |
+| Those and the district's trunk town | | 1.02, 1.05 |
+| Every shelter of its district | 1.00, 1.00 | 1.00, 1.00 |
+
+So the valley's aim of 1.2 leaves about 2% for every full pass. To go lower, unmatched bodies would have to flood too. They are as many again as the matched ones, which already fill the passes.
+
+### Reports that were not treated as open
+
+On `fork`, 34 of 274 probes never got a label. With no edits in the scenario, only 2 failed, both on a misspelt Hebrew name. The other reports had been edited to say "alive" or "injured".
+The desk goes on searching for such a report until it says "reunited", but the matcher dropped it. The light scenarios had hidden this, because they kept only creates. The matcher now keeps it open too.
+
+After that fix we ran the valley at its full daily load, as `valley-1000 --waiting --handhelds 150 --records 50000 --write-hours 48 --hours 110`. Only 4 of 586 probes had no label.
+The p95 limit was 55 hours. Flooding from the moments at which the labels were really made would have taken 61, and the run took 68.6, a ratio of 1.24. Full passes were charged with 92% of the hours lost after matching.
+
+### A larger share of `fork`'s full passes, which was not kept
+
+With only the probes and the reports left in it, `fork` opens at 1.00 and 1.20, against 1.40 and 1.85 under its whole load. So bytes limit it, and neither the score nor the matching does.
+The time is lost on the few passes that join two stretches of a district, which summaries alone overfill. Most of the worst carried 4 to 9 pushed bodies, for four reasons:
+
+- The share was charged each body's size on disk, which is larger than in a batch.
+- Asks and answers took the ration first.
+- A pass at 0.1 Mbps has time for about six offers, and those mostly named bodies that the peer had.
+- Newer bodies overtook older ones, whose labels then expired.
+
+We changed all four together, and did not measure them apart. The same passes then carried 20 to 60 bodies each way.
+
+| `fork --waiting --hours 260` | open p50 | open p95 | find p95 | hours late, p95 | told lasting, p95 |
+| --- | --- | --- | --- | --- | --- |
+| Before, at `587432a` | 1.40 | 1.85 | 1.034 | 24.9 | 72.7 h |
+| With those changes, in a later build | 1.39 | 1.80 | 1.037 | 26.2 | 78.2 h |
+
+We had expected about 1.55. But a pushed body cost 300 to 400 bytes there, which is as much as 50 summaries, probably because a body that is ahead of its segment must carry its writer's proof.
+We estimate that over 150 bodies wait for such a pass in each direction, which would take about 30% of it. [The model of full passes](full-passes.md#the-roofline) says that such a share adds 0.08 to 0.18 to everybody's ratio for finding a name.
+Finding comes first, and the small gain already cost it something, so the changes were dropped.
 
 ## Limits
 
