@@ -10,7 +10,7 @@ The plan is made at hour 72 from what one shelter has heard. The budget is a sha
 
 ## Results
 
-`floodline-lab plan` on `valley-1000`. Each plan flew fewer kilometres in all than the tour.
+These are of the first version, and [the manual](../docs/ferries.md#measurements) has the current ones. They are from `floodline-lab plan` on `valley-1000`. Each plan flew fewer kilometres in all than the tour.
 
 | seed | no ferry (forecast) | budget | tour | plan (forecast) | plan / tour |
 | --- | --- | --- | --- | --- | --- |

@@ -110,6 +110,21 @@ The desk goes on searching for such a report until it says "reunited", but the m
 After that fix we ran the valley at its full daily load, as `valley-1000 --waiting --handhelds 150 --records 50000 --write-hours 48 --hours 110`. Only 4 of 586 probes had no label.
 The p95 limit was 55 hours. Flooding from the moments at which the labels were really made would have taken 61, and the run took 68.6, a ratio of 1.24. Full passes were charged with 92% of the hours lost after matching.
 
+The whole `valley-1000 --waiting` takes about as many hours at p95, but its probes' limit is 47 hours, so its ratio is worse. That run was not traced.
+
+### The score, with every kind of write
+
+These are for `valley-1000 --waiting --handhelds 150 --records 8000 --updates-per-day 30000 --pass-kbps 200 --write-hours 72 --hours 150`, in a development build with that fix.
+
+| `--push` | open p50 | open p95 | find p95 | told lasting, p95 | pushed | all bytes |
+| --- | --- | --- | --- | --- | --- | --- |
+| **`delay:30`** | **1.09** | **1.25** | 1.006 | 54.6 h | 291 MB | 631 MB |
+| `spray:128` | 1.17 | 1.58 | 1.010 | 59.0 h | 277 MB | 624 MB |
+| `random:70` | 1.28 | 1.61 | 1.010 | 58.5 h | 318 MB | 668 MB |
+| `off` | 2.05 | 1.99 | 1.005 | 51.5 h | 0 | 386 MB |
+
+The score opens 21% sooner than spraying for 1% more bytes in all, and 22% sooner than random carriers for 5% fewer. Pushing makes lasting 6% later.
+
 ### A larger share of `fork`'s full passes, which was not kept
 
 With only the probes and the reports left in it, `fork` opens at 1.00 and 1.20, against 1.40 and 1.85 under its whole load. So bytes limit it, and neither the score nor the matching does.

@@ -38,6 +38,16 @@ These are for `creek`, seed 1, with four shelters in five camps. Hours are at p9
 
 At this light load an ordinary link is quicker, for 38 times the bytes. The simulator does not charge it for discovery.
 
+## A whole valley
+
+[The manual](../docs/radio-links.md#measurements) has the current figures. No constant had to change for them. We had expected a chain of 1,200 bit/s to fill at 300,000 updates a day, since it carries no deltas.
+A trace with 150 handhelds showed about 12 bytes an update, signatures included. In the first ten hours, a segment crossed the chain in 9 to 17 minutes at p95, so nearly all of the wait is the two intervals of 67 minutes.
+At 300 bit/s the crossing grew from 21 minutes to over 4 hours by the afternoon. That run was stopped there, so it has no score.
+
+The simulator spent 30% of such a run in testing which radios could hear each other, because the uplinks made the valley one island. It now tests only within a camp and its contacts.
+
+On real processes at 300 bit/s, an earlier build's first sighting took 86 seconds over TCP, and 45 over a serial line. At `ba4e87d` it took 351 seconds over TCP. Each is one run, and the cause was not traced.
+
 ## The serial line
 
 Stop-and-wait was chosen over a sliding window because most radio modems are half duplex. These are the shares of
