@@ -69,8 +69,7 @@ The memory for search hits does: at most about 24 million are kept.
 
 **A sample can raise a false alarm.** The first `province-light` broke `OwnWrites` 8 times, each by a phone that had changed district and waited for a copy of a record that it had edited.
 A copy is due only once the shelter has the phone's whole past, and the checker saw a sixth of that past. We took a history of two districts that passes in full, and sampled it
-in six ways: two samples broke the same rule. So on a sample, a phone from another district is now owed its copy once the shelter has a later write of the camp that it left.
-That the 8 had this cause is inferred, and not shown.
+in six ways: two samples broke the same rule. We first loosened the rule for samples, which was a mistake. [The sample now keeps the past that the rule needs](checker-reviews.md#replacing-the-rule-that-the-sixteenth-review-found-weaker).
 
 ## Two questions for more machines
 
@@ -126,7 +125,7 @@ Members cannot tell that from a crowded radio, so the hub now withdraws its own 
 ## The largest runs
 
 `province-light` finished twice, in 31 and 26 minutes, with a find p95 of 1.002 times the limit. The second run passed `check`, with the looser rule for samples. We did not keep its files, so only the first was scored independently.
-The run of 30,005 devices was stopped at hour 211 of 384, after 84 minutes, 284,000 CPU seconds and 574 GB, so it has no result. By then, comparing repeated updates took two thirds of its CPU. Where so many repeats came from is not known.
+The run of 30,005 devices was stopped at hour 211 of 384, after 84 minutes, 284,000 CPU seconds and 574 GB, so it has no result. By then, comparing repeated updates took two thirds of its CPU. [They came from posted phones](repeats.md).
 
 ## The question for the next large run
 
@@ -137,3 +136,19 @@ Five more such machines play `province-light` meanwhile, to ask whether its 8 co
 
 Does `basin-1000` keep its promises on real processes? Eight of its 168 hours of writes took 8 minutes on a shared machine of 32 cores, with 35 GB resident and 5.8 GB of disk.
 The whole run would take hours there, and about 50 GB of disk. `valley-1000`, which has fewer devices that keep a log, took 16 minutes on 10 machines, so this gets 12.
+
+## What limited the large run
+
+**The model was wrong, and so was the guess that comparing repeats had set the pace.** With that made cheap, and 32 machines in place of 24, the run went no faster: hour 91 took 24 minutes. At times only 31 of its 256 cores were busy.
+The model had charged only for indexing. But each of the four trunk trucks makes 580 passes, each of which waits for the one before. A trunk pass can carry 45 MB, and pushed bodies kept those passes busy.
+The truck and the town were on different hosts, so one pass took thousands of round trips of about 2 ms, and each host checked the same bodies for itself. That came to about 20 seconds a pass, so we stopped that run.
+
+The trunk trucks and their 20 towns now share a host, which has nothing else, and simulated devices check each pushed body's proof once between them.
+
+| attempt | machines | hour 67 | later |
+| --- | --- | --- | --- |
+| Towns with their districts, slow comparison | 24 | 10 minutes | Hour 148 after about 52 minutes |
+| The same, with the cheap comparison | 32 | 10 to 14 minutes | Stopped at hour 91, after 24 minutes |
+| The trunk road on one host | 36 | 5 minutes | Hour 148 after 17 minutes. A machine was then lost, which ends a split run |
+
+The last row also has cheaper matching, tidying and storing of pushed bodies, which were not timed apart from it.
