@@ -523,3 +523,11 @@ The verdicts come from reading, except where they name a run. No planted bug was
 
 One change to the product is outside what an existing rule can see. A small phone in a divided fleet now carries some copies in memory, and may drop them at any time. `Eviction` sees only disks.
 Hostile world 14100 (`--districts --large`) passed before that change, by its author's account, and now has a test that is expected to fail. It was in no test before.
+
+## Replacing the rule that the sixteenth review found weaker
+
+These are their author's notes, and no review. The looser rule for samples is gone. A sample now keeps what each moving device wrote and showed of the other records, and when its shelters got those.
+A late copy is excused only if the shelter lacked a named update of that past, or had fewer of a record's updates than the device had read. `check` lists such waits.
+
+The first version explained 5 of the 8 complaints of `province-light`. In the other 3, a phone had read two updates of a record and then edited it, and the checker let that edit make up the shelter's two.
+With such edits left out, **all 8 were false**: each shelter lacked an update that the phone had read. Histories recorded at `ba4e87d` do not order a read and an edit of one instant, so the read is taken as first. Later ones keep that order.

@@ -152,3 +152,6 @@ The trunk trucks and their 20 towns now share a host, which has nothing else, an
 | The trunk road on one host | 36 | 5 minutes | Hour 148 after 17 minutes. A machine was then lost, which ends a split run |
 
 The last row also has cheaper matching, tidying and storing of pushed bodies, which were not timed apart from it.
+
+The next attempt, at `ba4e87d`, ended in 28 minutes on 36 machines, with 223,000 CPU seconds and up to 25 GB on each. Its check took under 4 minutes. [The results](../docs/results.md) have its figures.
+In one profile of the trunk road's host near hour 140, comparing repeats took 1.3% of the CPU, and negotiating pushes a third.
