@@ -16,6 +16,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Checking the promises](checking-the-promises.md)
 - [Comparing names part by part](comparing-names.md)
 - [What the fixes between `0d8df1a` and `d0c3401` cost](costs-of-the-first-fixes.md)
+- [CPU in a valley and in a storm](cpu-in-a-storm.md)
 - [Custody, and who may let go](custody-and-eviction.md)
 - [The desk](desk.md)
 - [Finding each other, and noticing silence](discovery.md)
@@ -55,6 +56,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Running on phones and on Windows](platforms.md)
 - [What we took from earlier systems](prior-work.md)
 - [The promises, again](promises-again.md)
+- [An independent check of the promises, in three districts](promises-in-three-districts.md)
 - [Sending a body ahead to a waiting family](pushing-bodies.md)
 - [A probability that two entries are one person](record-linkage.md)
 - [Repairing in little room](repairing-in-little-room.md)
@@ -65,6 +67,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Where bodies go, and whether the score earns its place](routing-bodies.md)
 - [The first and last bytes of a pass](short-contacts.md)
 - [Simulating a province](simulating-a-province.md)
+- [Small and full phones at a border](small-devices-at-borders.md)
 - [Sorting a list as a whole](sorted-lists.md)
 - [Deriving standing searches from the reports](standing-searches.md)
 - [A stolen publisher cannot hide an edition](stolen-publisher.md)

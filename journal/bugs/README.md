@@ -165,6 +165,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full drive still failed the desk's pages and backups](full-drive-still-fails-the-desk.md)
 - [A full drive stopped reads, searches and status](full-drive-stops-reads.md)
 - [A token from a full drive hid a restore, and made a wiped phone catch up again](full-drive-token-names-no-moment.md)
+- [A phone with no room for all its own records said "catching up" for good](full-phone-catches-up-for-good.md)
 - [A full phone kept the only copy of a lasting write, and never offered it again](full-phone-never-offers-a-lasting-write-again.md)
 - [A full phone beside its laptop showed an old count as whole](full-phone-stale-count.md)
 - [A damaged device on a full drive could not be told to carry on](full-repaired-device-cannot-carry-on.md)
