@@ -61,6 +61,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [A probability that two entries are one person](record-linkage.md)
 - [Repairing in little room](repairing-in-little-room.md)
 - [Repeaters](repeaters.md)
+- [Repeated updates in a fleet with no faults](repeats.md)
 - [Moving the replica's methods onto its parts](replica-parts.md)
 - [A pocket that stands still](rescuing-pockets.md)
 - [Rolling out to a camp](roll-out.md)

@@ -72,15 +72,3 @@ fn known_bug_the_writes_of_a_fleets_only_laptop_gain_custody_among_small_phones(
 fn known_bug_a_posted_phones_status_always_names_the_news_that_it_waits_for() {
     assert_eq!(broken_in(&[13_112], &[]), []);
 }
-
-#[test]
-#[should_panic(expected = "(5000031, Lasting)")]
-fn known_bug_a_lasting_mark_waits_for_a_shelter_that_was_enrolled_late() {
-    assert_eq!(broken_in(&[5_000_031], &[]), []);
-}
-
-#[test]
-#[should_panic(expected = "(5000153, Eviction)")]
-fn known_bug_a_tiny_phone_at_a_border_keeps_on_its_disk_what_is_not_custodied() {
-    assert_eq!(broken_in(&[5_000_153], &[]), []);
-}

@@ -4,13 +4,12 @@
 use std::collections::BTreeSet;
 
 use floodline_fleet::Role;
-use floodline_record::DeviceId;
 
 use super::{BodyStore, Bundle, Provenance};
 use crate::Replica;
 use crate::bodies::{remains, reuniting};
+use crate::custody::COPIES;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
-use crate::custody::{COPIES, Holders};
 use crate::hub::signer;
 use crate::link::fault::Fault;
 use crate::link::message::Load;
@@ -23,8 +22,7 @@ use crate::version::{Position, Span};
 
 impl Replica {
     /// The runs of positions that have too few holders, if this keeper or vehicle has room to be one more.
-    /// The device that is `about_to_hold` them counts as a holder.
-    pub(crate) fn gaps(&self, about_to_hold: Option<DeviceId>) -> impl Iterator<Item = Span> + '_ {
+    pub(crate) fn gaps(&self) -> impl Iterator<Item = Span> + '_ {
         let holds = self.keeper || self.me.role.is_vehicle();
         let is_able = holds && self.room == Room::Ample && self.membership.has_few_shelters();
         let pledges = self.gossip.holdings().values().filter(move |_| is_able);
@@ -39,9 +37,8 @@ impl Replica {
             let next = move |run: &BodyRange| (run.span.last < body_range.span.last).then(|| from(run.span.last + 1));
             std::iter::successors(Some(from(body_range.span.first)), next)
         });
-        runs.filter(move |&it| {
-            !self.body_store.held().covers(it)
-                && Holders::new(&self.membership, self.gossip.holders(it).chain(about_to_hold)).count() < COPIES
+        runs.filter(|&it| {
+            !self.body_store.held().covers(it) && self.gossip.holders_of(&self.membership, it).count() < COPIES
         })
         .map(|it| it.span)
     }
@@ -111,11 +108,9 @@ impl Replica {
         }
     }
 
-    /// Then it deals with vehicles itself, since its hub may have no room. A shelter that has room takes all that a
-    /// vehicle brings, and a second link would only share the pass with it.
+    /// Then it deals with vehicles itself, since its hub may have no room.
     pub(crate) fn could_stop_a_gap(&self) -> bool {
-        let hub = self.duty.hub_beacon(&self.hearing).filter(|hub| hub.role == Role::Shelter && hub.fit);
-        self.gaps(hub.map(|hub| hub.device)).next().is_some()
+        self.gaps().next().is_some()
     }
 
     pub(crate) fn review_remains(&mut self) {
@@ -183,7 +178,7 @@ impl Replica {
 
     /// The first position in each stream whose segment it wants again.
     pub(crate) fn wanted_again(&self) -> Vec<Position> {
-        let gaps = self.gaps(None).filter_map(|gap| self.log.first_missing(gap)).map(Span::from);
+        let gaps = self.gaps().filter_map(|gap| self.log.first_missing(gap)).map(Span::from);
         let wanted: BTreeSet<_> = self
             .log_holes
             .spans()
