@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use floodline_fleet::{Claims, Role};
 use floodline_record::{DeviceId, Timestamp};
@@ -16,6 +17,10 @@ use crate::DeskRows;
 const ROWS: &[u8] = b"\0last heard/";
 /// A crash forgets this much. In a large fleet each save rewrites most of the rows' pages, so it must be rare.
 const SAVE_EVERY_S: u64 = 15 * 60;
+/// An idle link shows that its peer is there only while this device is awake, which it checks this often.
+const CHECK_AWAKE_EVERY_S: u64 = 30;
+/// A link that died during a sleep has been found dead this long after waking.
+const DEAD_LINKS_CLOSE_WITHIN_S: i64 = 120;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Note {
@@ -36,6 +41,9 @@ impl Note {
 struct State {
     notes: HashMap<DeviceId, Note>,
     saved_at: Option<Timestamp>,
+    awake_at: Option<Timestamp>,
+    /// When the last sleep began and ended.
+    sleep: Option<(Timestamp, Timestamp)>,
 }
 
 /// Clones share their notes.
@@ -74,6 +82,13 @@ impl LastHeard {
         });
     }
 
+    pub async fn watch_for_sleep(self) {
+        loop {
+            self.state().note_awake(crate::wall_clock());
+            tokio::time::sleep(Duration::from_secs(CHECK_AWAKE_EVERY_S)).await;
+        }
+    }
+
     pub fn note(&self, action: &Action, now: Timestamp) {
         match *action {
             Action::Present { device, release } => {
@@ -82,8 +97,11 @@ impl LastHeard {
                 *note = Note { at: now, release: Some(release), presences: note.presences + 1, is_unsaved: true };
             }
             Action::Absent(device) => {
-                if let Some(note) = self.state().notes.get_mut(&device) {
-                    *note = Note { at: now, presences: note.presences.saturating_sub(1), is_unsaved: true, ..*note };
+                let mut state = self.state();
+                let linked_until = state.linked_until(now);
+                if let Some(note) = state.notes.get_mut(&device) {
+                    let at = linked_until.max(note.at).min(now);
+                    *note = Note { at, presences: note.presences.saturating_sub(1), is_unsaved: true, ..*note };
                 }
             }
             Action::News(ref updates) if self.is_shelter => {
@@ -118,6 +136,21 @@ impl LastHeard {
 }
 
 impl State {
+    fn note_awake(&mut self, now: Timestamp) {
+        (self.sleep, self.awake_at) = (self.last_sleep(now), Some(now));
+    }
+
+    fn last_sleep(&self, now: Timestamp) -> Option<(Timestamp, Timestamp)> {
+        let has_missed_a_check = |awake_at: &Timestamp| now.0 - awake_at.0 >= 2 * CHECK_AWAKE_EVERY_S as i64;
+        self.awake_at.filter(has_missed_a_check).zip(Some(now)).or(self.sleep)
+    }
+
+    /// When a link that has just closed was last known to work.
+    fn linked_until(&self, now: Timestamp) -> Timestamp {
+        let sleep = self.last_sleep(now).filter(|(_, woke)| now.0 - woke.0 < DEAD_LINKS_CLOSE_WITHIN_S);
+        sleep.map_or(now, |(began, _)| began)
+    }
+
     /// A write is dated by its writer's clock, but cannot have been made after it arrived.
     fn note_write(&mut self, writer: DeviceId, at: Timestamp, now: Timestamp) {
         let note = self.notes.entry(writer).or_default();
@@ -154,6 +187,20 @@ mod tests {
         let restarted = shelter();
         restarted.open(rows);
         assert_eq!(restarted.of(PHONE), Some(Note { at: Timestamp(1800), release: Some(RELEASE), ..Note::default() }));
+    }
+
+    #[test]
+    fn a_phone_that_went_during_a_sleep_was_last_heard_before_it() {
+        let (night, morning) = (vec![0, 30], Vec::from_iter([0, 30].into_iter().chain((9000..9200).step_by(30))));
+        for (checks, closed, expected) in
+            [(&night[..], 40, 40), (&night, 9000, 30), (&morning[..3], 9010, 30), (&morning, 9200, 9200)]
+        {
+            let heard = shelter();
+            heard.note(&Action::Present { device: PHONE, release: RELEASE }, Timestamp(0));
+            checks.iter().for_each(|&at| heard.state().note_awake(Timestamp(at)));
+            heard.note(&Action::Absent(PHONE), Timestamp(closed));
+            assert_eq!(heard.of(PHONE).unwrap().at, Timestamp(expected));
+        }
     }
 
     #[test]

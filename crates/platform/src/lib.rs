@@ -6,6 +6,7 @@
 use std::io;
 use std::path::Path;
 
+mod boot_clock;
 mod deadline;
 mod interfaces;
 #[cfg(any(target_os = "linux", target_os = "android"))]
@@ -16,6 +17,7 @@ mod system;
 #[cfg(test)]
 mod tests;
 
+pub use boot_clock::boot_clock;
 pub use deadline::DeadlineTimer;
 pub use interfaces::{Interface, interfaces, send_to};
 pub use system::files::{file_id, open_folder_lock, read_at, read_exact_at, sync_folder, write_all_at};

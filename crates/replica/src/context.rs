@@ -8,19 +8,29 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::port::{Action, Millis};
 use crate::timers::Timers;
+use crate::waits::{Downtime, Elapsed};
 use crate::workers::Workers;
 
 pub(crate) struct Context {
     pub disk: Box<dyn Disk>,
+    /// The disk takes no writes in this run.
+    pub is_read_only: bool,
     /// The time of day. Nothing that is promised depends on it.
     pub wall: Timestamp,
-    /// Time that this device has been running, over all its starts.
+    /// Time that this device has been running or asleep, over all its starts.
     pub now: Millis,
+    pub downtime: Downtime,
     pub rng: ChaCha20Rng,
     pub timers: Timers,
     /// What the next poll will return.
     pub actions: Vec<Action>,
     pub workers: Workers,
+}
+
+impl Context {
+    pub fn elapsed(&self) -> Elapsed {
+        self.downtime.after(self.now)
+    }
 }
 
 #[cfg(test)]
@@ -33,8 +43,10 @@ impl Context {
         );
         Self {
             disk,
+            is_read_only: false,
             wall: Timestamp(0),
             now: Millis(0),
+            downtime: Downtime::default(),
             rng,
             timers: Timers::default(),
             actions: Vec::new(),

@@ -33,6 +33,7 @@ mod thin;
 mod timers;
 mod version;
 mod views;
+mod waits;
 mod workers;
 
 use std::collections::BTreeSet;
@@ -62,7 +63,7 @@ use crate::districts::{Districts, Scoping, Unbundled};
 use crate::editions::{Editions, Surroundings};
 use crate::encounters::Encounters;
 use crate::gossip::state::GossipState;
-use crate::hub::{Hub, LostSpans, StandIns, Waiting, signer};
+use crate::hub::{Entrusted, Hub, LostSpans, StandIns, Waiting, signer};
 pub use crate::index::SearchAhead;
 use crate::link::fault::Fault;
 use crate::link::{LOCAL, Links, Tunnels};
@@ -87,18 +88,22 @@ use crate::sync::{Exchanges, MemoryRelay, Partials};
 use crate::thin::Batch;
 pub use crate::thin::LinkClass;
 use crate::timers::{Timer, Timers};
-use crate::version::Stream;
+use crate::version::{Position, Stream};
+use crate::waits::{Downtime, Wait, Waits};
 pub use crate::workers::{Work, Workers};
 
 /// The row with the scores, and the steady clock when they were saved.
 const SCORES: &[u8] = b"scores";
 const CLOCK: &[u8] = b"clock";
-/// A device that is awake anyway saves its running time this often. A restart forgets the rest.
+/// A device that is awake anyway saves its running time this often, and early in a run whenever the run's length has
+/// doubled. A restart forgets the rest.
 const SAVE_CLOCK_EVERY: Millis = Millis::minutes(15);
 /// The most running time that the last run can have forgotten. There is no row if that is `SAVE_CLOCK_EVERY`.
 const UNCOUNTED: &[u8] = b"uncounted";
 /// The reviews that no event sets off cost time in proportion to what is held, so they are rare.
 const TIDY_EVERY: Millis = Millis::minutes(30);
+/// If they are overdue at a start, they wait only until the camp has had time to form.
+const TIDY_AFTER_START: Millis = Millis::minutes(2);
 /// The most timers in one poll. The rest stay due, so that no chain of them can keep the host waiting.
 const MAX_RINGS: usize = 4096;
 
@@ -159,12 +164,16 @@ pub struct Replica {
     room: Room,
     last_eviction: Option<storage::eviction::Eviction>,
     last_seal: Millis,
-    last_segment: Millis,
+    /// Since the log last gained a segment.
+    last_segment: Wait,
+    last_tidy: Wait,
 
     // Its own writes and reads.
     outbox: Outbox,
     /// Since when some write of its has been without a position.
-    unplaced_since: Millis,
+    unplaced_since: Wait,
+    /// Since a contact first found each of its unsettled writes at its present position.
+    placed_since: Waits<Position>,
     /// Its hub has been told of only some of the writes that it awaits.
     has_long_outbox: bool,
     cache: Cache,
@@ -195,6 +204,7 @@ pub struct Replica {
     join_queue: JoinQueue,
     repeating: Repeating,
     hub: Hub,
+    entrusted: Entrusted,
     links: Links,
     tunnels: Tunnels,
     /// The last is read first: it came through a tunnel in the one before.
@@ -235,7 +245,7 @@ impl Replica {
         let mut replica = Self {
             writer,
             stream: Stream(writer),
-            log_reset: LogReset::default(),
+            log_reset: LogReset::open(&*disk),
             policy: options.policy,
             is_read_only: options.is_read_only,
             holds_everything: options.holds_everything && me.role == floodline_fleet::Role::Shelter,
@@ -269,8 +279,10 @@ impl Replica {
             on_three_disks: OnThreeDisks::default(),
             last_eviction: None,
             last_seal: started,
-            last_segment: started,
-            unplaced_since: started,
+            last_segment: Wait::open(&*disk, "segments"),
+            last_tidy: Wait::open(&*disk, "tidying"),
+            unplaced_since: Wait::open(&*disk, "positions"),
+            placed_since: Waits::open(&*disk, "own segments"),
             has_long_outbox: false,
             releases: PendingReleases::open(&*disk),
             clients: Clients::default(),
@@ -283,13 +295,14 @@ impl Replica {
             outdated: Outdated::default(),
             incoming: Vec::new(),
             incoming_since: started,
-            rescue: Rescue::default(),
+            rescue: Rescue::open(&*disk),
             recovery: Recovery::open(&*disk),
             duty: Duty::Carrier,
             keeper: false,
             hearing: Hearing::default(),
             join_queue: JoinQueue::default(),
             hub: Hub::default(),
+            entrusted: Entrusted::open(&*disk),
             links: Links::new(started),
             tunnels: Tunnels::default(),
             inboxes: Vec::new(),
@@ -305,7 +318,9 @@ impl Replica {
             enrolment,
             me,
             cx: Context {
+                downtime: Downtime::open(&*disk, started, now.wall),
                 disk,
+                is_read_only: options.is_read_only,
                 wall: now.wall,
                 now: started,
                 rng,
@@ -348,10 +363,19 @@ impl Replica {
         Cache::save_first_cut(&mut *self.cx.disk);
         Spares::renew(&mut *self.cx.disk);
         self.resume_past(false);
-        let uncounted = self.cx.disk.load(Table::State, UNCOUNTED).unwrap_or(SAVE_CLOCK_EVERY);
+        let (_, unsaved) = Downtime::last_save(&*self.cx.disk, self.cx.wall);
+        let uncounted = self.cx.disk.load(Table::State, UNCOUNTED).unwrap_or(SAVE_CLOCK_EVERY).max(unsaved);
         self.recorder().note_start(uncounted);
         self.recovery.note_start(&mut *self.cx.disk, self.cx.now, uncounted);
         self.count_short_run();
+        self.save_clock();
+        self.last_segment.begin(&mut self.cx);
+        self.unplaced_since.begin(&mut self.cx);
+        if self.last_tidy.since().is_some() {
+            let left = TIDY_EVERY - self.last_tidy.waited(&self.cx);
+            self.cx.timers.set(Timer::Tidy, self.cx.now + left.max(TIDY_AFTER_START));
+        }
+        self.last_tidy.begin(&mut self.cx);
         self.outbox.cover_unplaced(&mut *self.cx.disk);
         self.mark_old_stand_ins();
         self.trim_parity(0);
@@ -373,7 +397,7 @@ impl Replica {
             .set(Timer::MakeRoom, self.cx.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 0 }));
     }
 
-    /// A device that is catching up waits for a day of running, and each restart is charged for what it may have
+    /// A device that is catching up waits for a day, and each restart is charged at least for what it may have
     /// forgotten. So that a short run costs little, the clock is saved each time that the run's length has doubled.
     fn count_short_run(&mut self) {
         let next = (self.cx.now - self.started).max(Millis::seconds(1));
@@ -389,6 +413,7 @@ impl Replica {
     fn save_clock(&mut self) {
         self.clock_saved = self.cx.now;
         self.cx.disk.save(Table::State, CLOCK, &self.cx.now);
+        self.cx.downtime.save(&mut *self.cx.disk, self.cx.now, self.cx.wall);
     }
 
     /// Sets the clock. Call it before any other input, and at `next_wake`. Then `poll`.
@@ -511,7 +536,9 @@ impl Replica {
                 break;
             }
         }
-        if self.cx.now - self.clock_saved >= SAVE_CLOCK_EVERY {
+        if self.cx.now - self.clock_saved
+            >= (self.clock_saved - self.started).clamp(Millis::minutes(1), SAVE_CLOCK_EVERY)
+        {
             self.save_clock();
         }
         if let Some(bytes) = self.history.long_past_due() {
@@ -685,6 +712,7 @@ impl Replica {
     }
 
     fn tidy(&mut self) {
+        self.last_tidy.restart(&mut self.cx);
         self.districts.meet_all(&mut self.cx, &self.membership, self.links.values());
         self.districts.review_scoping_soon(&mut self.cx);
         self.review_floor();
@@ -741,7 +769,7 @@ impl Replica {
                 &self.body_store,
                 &self.districts,
             )
-            || self.hub.has_trusted_too_long()
+            || self.entrusted.has_trusted_too_long()
         {
             // It may be counting on one vehicle's receipt, and those shrink too often to be setbacks.
             self.round_up();

@@ -50,7 +50,7 @@ impl Sub for Millis {
 pub struct Now {
     /// May be wrong, and may jump. It only stamps writes and gives ages.
     pub wall: Timestamp,
-    /// From any origin, but never going back while the replica is open.
+    /// From any origin, but never going back while the replica is open. It goes on while the computer sleeps.
     pub steady: Millis,
 }
 

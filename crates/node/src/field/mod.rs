@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 
 use floodline_disk::DiskError;
 use floodline_fleet::Role;
+use floodline_platform::boot_clock;
 use floodline_replica::{Action, Address, Heard, HubTag, LinkId, Millis, Now, Replica, Workers};
 use tokio::net::TcpStream;
 use tokio::runtime;
@@ -80,7 +81,8 @@ impl Reporter {
 pub struct Field {
     /// For the replica's options.
     pub workers: Workers,
-    started: Instant,
+    /// On the boot clock.
+    started: Duration,
     /// When the replica's clock was set, unless clients have had a turn to themselves since.
     ticked: Option<Instant>,
     address: SocketAddr,
@@ -137,8 +139,9 @@ impl Field {
             handle.spawn_vital(thin::maintain(link.clone(), reporter.clone(), thin_networks.clone()));
         }
         handle.spawn_vital(watching);
+        handle.spawn_vital(handle.last_heard.clone().watch_for_sleep());
         Ok(Self {
-            started: Instant::now(),
+            started: boot_clock(),
             ticked: None,
             workers: workers_for(handle.claims().role, handle.bell.clone()),
             address,
@@ -234,7 +237,7 @@ fn workers_for(role: Role, bell: Bell) -> Workers {
 
 impl Surroundings for Field {
     fn now(&mut self) -> Now {
-        Now { wall: crate::wall_clock(), steady: Millis(self.started.elapsed().as_millis() as u64) }
+        Now { wall: crate::wall_clock(), steady: Millis(boot_clock().saturating_sub(self.started).as_millis() as u64) }
     }
 
     fn deliver(&mut self, replica: &mut Replica) {

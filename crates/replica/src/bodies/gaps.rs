@@ -131,7 +131,7 @@ impl Replica {
     }
 
     pub(crate) fn reunite_bodies(&mut self) {
-        if !self.log_reset.is_blocked(self.cx.now) {
+        if !self.log_reset.is_blocked(&self.cx) {
             return;
         }
         let bare = reuniting::bare_summaries(self.bodies(), &self.gossip);

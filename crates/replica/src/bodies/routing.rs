@@ -545,7 +545,7 @@ impl Replica {
                     body_range.lane != Lane::Remains && !holders.is_spread() && !is_at_hub && has_waited(0)
                 };
                 self.could_stop_a_gap()
-                    || self.waiting.stuck_waiting(self.cx.now, &self.duty, &self.hearing).next().is_some()
+                    || self.waiting.stuck_waiting(self.cx.elapsed(), &self.duty, &self.hearing).next().is_some()
                     || self.body_store.bundles.iter().any(is_left)
             }
         }

@@ -91,7 +91,7 @@ impl Replica {
             forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.membership, &bytes);
             let growth = self.log.add_segment(&mut self.cx, &segment, &bytes, &self.membership)?;
             self.tally.contact.updates += growth.updates.len() as u64;
-            self.last_segment = self.cx.now;
+            self.last_segment.restart(&mut self.cx);
             self.log_grew(growth);
             self.fetch_requests.review_soon(&mut self.cx);
             Ok(())
@@ -130,7 +130,7 @@ impl Replica {
 
     pub(crate) fn review_floor(&mut self) {
         self.links.upstream.into_iter().for_each(|hub| self.sound_blockage(hub));
-        if !self.duty.is_sequencing() || !self.log_reset.take_due(self.cx.now) {
+        if !self.duty.is_sequencing() || !self.log_reset.take_due(&mut self.cx) {
             return;
         }
         tracing::warn!("started the log again, since what it had let go of is no longer safe elsewhere");

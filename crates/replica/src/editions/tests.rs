@@ -296,10 +296,10 @@ fn a_posted_phones_waiting_write_goes_to_two_carriers_until_it_is_overdue() {
     let hub = &mut bed.devices[TOWN[1]];
     hub.waiting.note_time(&mut hub.cx);
     for expected in [1, 1, 0] {
-        assert_eq!(hub.waiting.to_be_carried(0, false, true, hub.cx.now + Millis::hours(72)).count(), expected);
+        assert_eq!(hub.waiting.to_be_carried(0, false, true, hub.cx.elapsed() + Millis::hours(72)).count(), expected);
         hub.waiting.note_delivered(edit);
     }
-    assert_eq!(hub.waiting.to_be_carried(0, false, true, hub.cx.now + OVERDUE_AFTER).count(), 1);
+    assert_eq!(hub.waiting.to_be_carried(0, false, true, hub.cx.elapsed() + OVERDUE_AFTER).count(), 1);
 }
 
 /// The town's draft of an edition of these spans, in a stream that it has not used.

@@ -40,8 +40,6 @@ type Key = (Lane, Position, LinkId);
 pub(super) struct Ledger {
     /// Members' writes, each with what its writer has been told.
     awaited: BTreeMap<Key, (UpdateId, Standing)>,
-    /// The positions that are left to holders outside the camp which may be gone, and since when.
-    entrusted: BTreeMap<Position, Millis>,
     /// The latest receipt of each member, for each stream.
     receipts: BTreeMap<Stream, BTreeMap<DeviceId, Receipt>>,
     /// From these positions on, more may be held than when they were last looked at.
@@ -177,11 +175,6 @@ impl Hub {
         positions
     }
 
-    /// Whether vehicles have long brought all their news, and some write is still left to holders that may be gone.
-    pub(crate) fn has_trusted_too_long(&self) -> bool {
-        self.ledger.entrusted.values().any(|&since| self.last_news - since >= STUCK_AFTER)
-    }
-
     /// A writer remembers one position for a write, and its third holder may have it only at another.
     /// In a divided fleet, a phone that comes back from another district may remember a position that is unheard of here.
     pub(crate) fn await_other_positions(&mut self, disk: &dyn Disk, log: &IndexedLog, membership: &Membership) {
@@ -310,8 +303,7 @@ impl Replica {
     /// While no vehicle comes it does not, since a further copy could not be let go before the bundle had left the camp.
     pub(crate) fn leaves_to_members(&self, body_range: BodyRange, offer: Offer) -> bool {
         let is_overdue = || {
-            let has_had_a_pass = self.hub.last_news > Millis(0) && self.cx.now - self.hub.last_news < STUCK_AFTER;
-            has_had_a_pass
+            self.entrusted.has_recent_news(&self.cx)
                 && Millis::hours(offer.age.into()) >= STUCK_AFTER
                 && !self.gossip.holders_of(&self.membership, body_range).has_firm()
         };
@@ -384,11 +376,10 @@ impl Replica {
         }
         // A full hub cannot make the camp's three copies, so for it any holder will do. But a vehicle that has long
         // brought a write to no shelter may be gone, with nobody knowing.
-        let mut entrusted = BTreeMap::new();
+        let mut entrusted = BTreeSet::new();
         let mut still_trusts = |position: Position| {
-            let since = self.hub.ledger.entrusted.get(&position).copied().unwrap_or(self.cx.now);
-            entrusted.insert(position, since);
-            self.hub.last_news - since < STUCK_AFTER
+            entrusted.insert(position);
+            self.entrusted.still_trusts(position)
         };
         let (ledger, mut unheld, mut last_run) = (&self.hub.ledger, BTreeSet::new(), None);
         // Writes are weighed a run at a time, so those that are safely held cost nothing, however many they are.
@@ -435,7 +426,7 @@ impl Replica {
             }
         }
         let unheld = ledger.held_at_no_position(&unheld);
-        self.hub.ledger.entrusted = entrusted;
+        self.entrusted.note_roundup(&mut self.cx, &entrusted);
         let mut resends = BTreeMap::<_, Vec<_>>::new();
         unheld.into_iter().for_each(|(id, writer)| resends.entry(writer).or_default().push(id));
         resends.into_iter().for_each(|(writer, writes)| self.send(writer, ToMember::Resend(writes)));
@@ -565,7 +556,8 @@ mod tests {
             phone.links.loopback.iter().any(|it| matches!(it, Message::ToMember(ToMember::Resend(_))))
         };
         assert!(!asks_again(phone), "receipts may yet come");
-        phone.hub.last_news = phone.cx.now + STUCK_AFTER;
+        phone.cx.now = phone.cx.now + STUCK_AFTER;
+        phone.entrusted.note_news(&mut phone.cx);
         assert!(asks_again(phone));
     }
 }

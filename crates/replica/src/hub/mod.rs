@@ -2,6 +2,7 @@
 
 pub(crate) mod asking_writers;
 mod copying;
+mod entrusted;
 mod evidence;
 mod far_receipts;
 mod holding_back;
@@ -27,6 +28,7 @@ use floodline_record::{DeviceId, UpdateId};
 
 use self::asking_writers::AskedOfWriter;
 pub(crate) use self::copying::PARKED_AFTER;
+pub(crate) use self::entrusted::Entrusted;
 use self::evidence::Ledger;
 use self::far_receipts::FarReceipts;
 use self::keepers::HealthCheck;
@@ -84,8 +86,6 @@ pub(crate) struct Hub {
     chain: Chain,
     /// By then a new hub has heard from its members what they hold.
     pub informed: Millis,
-    /// When a contact last brought all the receipts that it had.
-    pub last_news: Millis,
 }
 
 /// A member of the camp, as its hub knows it. A device with no other hub is a member of its own.

@@ -27,6 +27,7 @@ use crate::storage::rows::{Rows, encode};
 use crate::sync::Exchanges;
 use crate::timers::Timer;
 use crate::version::{Position, VersionVector};
+use crate::waits::{Elapsed, Waits};
 use crate::{LinkId, Millis, Replica};
 
 /// The most waiting writes that are passed on in one contact.
@@ -37,9 +38,10 @@ const SPREAD_AFTER: Millis = Millis::hours(24);
 const SPREAD_AFTER_IF_DIVIDED: Millis = Millis::hours(10 * 24);
 
 /// Whole writes that cannot be placed yet, because their writer has seen things that this log has not.
-#[derive(Default)]
 pub(crate) struct Waiting {
     writes: BTreeMap<UpdateId, Wait>,
+    /// Since the first tidying that found each without a position.
+    unplaced_since: Waits<UpdateId>,
     /// How many have been taken in since this start.
     taken: u64,
 }
@@ -57,8 +59,6 @@ pub(super) struct Wait {
     bytes: u64,
     /// Once another hub has placed it, it is only kept until it is safe.
     pub position: Option<Position>,
-    /// The first tidying that found it as it is.
-    since: Option<Millis>,
     /// How many had been taken in before it.
     number: u64,
     /// If it was carried here from another camp: how often it has been passed on since.
@@ -88,7 +88,6 @@ impl Wait {
             lane: Lane::of(&write.update),
             bytes: write.bytes(),
             position: None,
-            since: None,
             number: 0,
             deliveries: None,
             carriers: 0,
@@ -99,7 +98,7 @@ impl Wait {
 
 impl Waiting {
     pub fn open(disk: &dyn Disk) -> Self {
-        let mut waiting = Self::default();
+        let mut waiting = Self { writes: BTreeMap::new(), unplaced_since: Waits::open(disk, "dependencies"), taken: 0 };
         disk.each(Table::Waiting, &[], |_, row: Row| waiting.remember(row));
         waiting
     }
@@ -160,8 +159,8 @@ impl Waiting {
     }
 
     pub fn note_time(&mut self, cx: &mut Context) {
+        self.unplaced_since.keep_only(cx, Vec::from_iter(self.unplaced_ids()));
         for wait in self.writes.values_mut() {
-            wait.since.get_or_insert(cx.now);
             if wait.deferred_until.take_if(|until| *until <= cx.now).is_some() {
                 cx.timers.set(Timer::Review, cx.now);
             }
@@ -185,18 +184,18 @@ impl Waiting {
         from: u64,
         delivers: bool,
         is_sparing: bool,
-        now: Millis,
+        now: Elapsed,
     ) -> impl Iterator<Item = UpdateId> {
         let spread_after = if is_sparing { SPREAD_AFTER_IF_DIVIDED } else { SPREAD_AFTER };
-        let is_due = move |wait: &Wait| {
-            let is_old = wait.since.is_some_and(|since| now - since >= spread_after);
+        let is_due = move |id, wait: &Wait| {
+            let is_old = self.unplaced_since.waited(id, now) >= spread_after;
             match wait.deliveries {
                 Some(deliveries) => is_old || (delivers && deliveries < COPIES - 1),
                 // Every holder places it in the end, and each of those positions is published to the whole province.
                 None => is_old || !is_sparing || wait.carriers < COPIES - 1,
             }
         };
-        self.unplaced_or_deferred().filter(move |(_, wait)| wait.number >= from && is_due(wait)).map(|(id, _)| id)
+        self.unplaced_or_deferred().filter(move |&(id, wait)| wait.number >= from && is_due(id, wait)).map(|(id, _)| id)
     }
 
     pub fn note_carried(&mut self, id: UpdateId) {
@@ -251,10 +250,13 @@ impl Waiting {
 
     /// The writes that a member's full hub has long left without a position. Their writers may be gone, so a vehicle must
     /// place them.
-    pub(crate) fn stuck_waiting(&self, now: Millis, duty: &Duty, hearing: &Hearing) -> impl Iterator<Item = UpdateId> {
-        let is_old = move |wait: &Wait| wait.since.is_some_and(|since| now - since >= STUCK_AFTER);
+    pub(crate) fn stuck_waiting(&self, now: Elapsed, duty: &Duty, hearing: &Hearing) -> impl Iterator<Item = UpdateId> {
         let waiting = duty.has_unfit_hub(hearing).then(|| self.unplaced());
-        waiting.into_iter().flatten().filter(move |(_, wait)| is_old(wait)).map(|(id, _)| id)
+        waiting
+            .into_iter()
+            .flatten()
+            .map(|(id, _)| id)
+            .filter(move |&id| self.unplaced_since.waited(id, now) >= STUCK_AFTER)
     }
 
     /// They go as bulk, so that a fresh write is not queued behind them.

@@ -170,13 +170,13 @@ impl Replica {
         } else {
             STUCK_AFTER
         };
-        self.cx.now - self.unplaced_since >= patience && self.outbox.unplaced().next().is_some()
+        self.unplaced_since.waited(&self.cx) >= patience && self.outbox.unplaced().next().is_some()
     }
 
     /// A write is about to need a position.
     pub(crate) fn start_waiting(&mut self) {
         if self.outbox.unplaced().next().is_none() {
-            self.unplaced_since = self.cx.now;
+            self.unplaced_since.restart(&mut self.cx);
         }
     }
 

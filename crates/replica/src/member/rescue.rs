@@ -25,6 +25,7 @@ use crate::storage::log_holes::Holes;
 use crate::storage::rows::{encode, fingerprint};
 use crate::sync::Exchange;
 use crate::version::VersionVector;
+use crate::waits::Wait;
 use crate::{LinkId, Millis, Replica};
 
 /// A hub is given this long to catch up with a cache, or to send for a record that was edited blind.
@@ -35,10 +36,9 @@ const VEHICLE_ASKS_EVERY: Millis = Millis::minutes(1);
 const MAX_READ_BYTES: u64 = 24 << 20;
 const MAX_SENT_BYTES: usize = 2 << 20;
 
-#[derive(Default)]
 pub(crate) struct Rescue {
     pub is_wanted: bool,
-    unserved_since: Option<Millis>,
+    unserved_since: Wait,
     /// When a vehicle may next ask.
     not_before: Millis,
     /// Who has been asked, and the fingerprint of what for.
@@ -81,11 +81,17 @@ fn copies_alongside(
 }
 
 impl Rescue {
+    pub fn open(disk: &dyn Disk) -> Self {
+        Self { is_wanted: false, unserved_since: Wait::open(disk, "a refresh"), not_before: Millis(0), asked: None }
+    }
+
     /// A cache that gets nothing from its hub goes on asking at every pass. One that only lacks a copy waits again.
     pub(super) fn note_unserved(&mut self, cx: &mut Context, lack: Lack) {
-        let since = self.unserved_since.unwrap_or(cx.now);
-        self.is_wanted |= lack == Lack::Updates || cx.now - since >= HUB_FIRST;
-        self.unserved_since = (lack != Lack::Copy || !self.is_wanted).then_some(since);
+        self.unserved_since.begin(cx);
+        self.is_wanted |= lack == Lack::Updates || self.unserved_since.waited(cx) >= HUB_FIRST;
+        if lack == Lack::Copy && self.is_wanted {
+            self.unserved_since.end(cx);
+        }
         election::reconsider(cx);
     }
 }
@@ -104,7 +110,8 @@ impl Replica {
             self.outbox.shorten_left(&mut *self.cx.disk, &self.cache.cut.frontier);
         }
         if self.subscribed && self.cache.blind().next().is_none() {
-            (self.rescue.is_wanted, self.rescue.unserved_since) = (false, None);
+            self.rescue.is_wanted = false;
+            self.rescue.unserved_since.end(&mut self.cx);
         }
     }
 

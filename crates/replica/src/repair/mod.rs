@@ -372,7 +372,7 @@ impl Replica {
         for (offset, span) in self.orphans.segments().collect::<Vec<_>>() {
             let rows: Vec<_> = self.pasts.within(span).collect();
             let is_fresh = || self.cx.disk.get(Table::State, &[ORPHAN_FRESH, &offset.to_be_bytes()].concat()).is_some();
-            if rows.is_empty() || !(self.log_reset.is_blocked(self.cx.now) || is_fresh()) {
+            if rows.is_empty() || !(self.log_reset.is_blocked(&self.cx) || is_fresh()) {
                 continue;
             }
             let mut writes = write_proofs::segment_at(&*self.cx.disk, offset)
@@ -385,7 +385,7 @@ impl Replica {
             for handed in writes {
                 let id = handed.write.update.id;
                 if handed.write.lacks_its_body() {
-                    let is_due = self.log_reset.is_long_blocked(self.cx.now) && self.me.role >= Role::Truck;
+                    let is_due = self.log_reset.is_long_blocked(&self.cx) && self.me.role >= Role::Truck;
                     is_done &= is_due && self.place_bare(handed).is_ok() && self.log.heads().has(id);
                 } else if !self.take_handed(LOCAL, handed).is_ok_and(|had_room| had_room) {
                     return;

@@ -4,97 +4,117 @@
 //! needs what no log has, and nobody can take it. So it sets its segments aside as orphans, begins a new stream,
 //! and is filled again like a new keeper. Its camp's writers hand in whatever then has no holder.
 
+use floodline_disk::Disk;
 use floodline_fleet::Role;
+use serde::{Deserialize, Serialize};
 
 use crate::Millis;
+use crate::context::Context;
 use crate::gossip::state::GossipState;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
 use crate::repair::Orphans;
 use crate::sync::Exchange;
 use crate::version::{Position, Span, VersionVector};
+use crate::waits::{self, Elapsed};
 
+const NAME: &str = "lost positions";
 /// Carriers may only be out of date, and starting again costs some passes.
 const PATIENCE: Millis = Millis::hours(12);
 const LEAST_CONTACTS: u32 = 4;
 
 /// Places that every carrier has lacked since some time, and how many carriers that was.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Doubt {
     positions: VersionVector,
-    since: Millis,
+    since: Elapsed,
     contacts: u32,
 }
 
 impl Doubt {
-    /// After another carrier, which `lacks` some of any positions. If it has all these, the doubt is about `next`.
-    fn sounded(&self, now: Millis, next: &VersionVector, lacks: impl Fn(&VersionVector) -> VersionVector) -> Self {
-        match lacks(&self.positions) {
+    /// Keeps the positions that another carrier also `lacks`. If it has them all, starts again with `next`.
+    /// Returns whether there is a change to save.
+    fn sound(&mut self, now: Elapsed, next: &VersionVector, lacks: impl Fn(&VersionVector) -> VersionVector) -> bool {
+        let was_in_doubt = !self.positions.is_empty();
+        *self = match lacks(&self.positions) {
             still if still.is_empty() => Self { positions: lacks(next), since: now, contacts: 1 },
             still => Self { positions: still, contacts: self.contacts + 1, ..*self },
-        }
+        };
+        was_in_doubt || !self.positions.is_empty()
     }
 
-    fn is_settled(&self, now: Millis) -> bool {
-        self.contacts >= LEAST_CONTACTS && now - self.since >= PATIENCE
+    fn has_lasted(&self, cx: &Context, span: Millis) -> bool {
+        self.contacts >= LEAST_CONTACTS && cx.elapsed() - self.since >= span
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LogReset {
     /// Of the floor, where no shelter's receipt speaks for it.
     floor: Doubt,
     /// Of all that its segments need and it lacks. The shelter that a receipt names may be gone with nobody knowing.
     blockage: Doubt,
+    /// In this run. A device that remembered it for good could never again skip to a floor that lacks a receipt.
+    #[serde(skip)]
     has_foundered: bool,
 }
 
 impl LogReset {
+    pub fn open(disk: &dyn Disk) -> Self {
+        waits::load(disk, NAME).unwrap_or_default()
+    }
+
     pub fn has_happened(&self) -> bool {
         self.has_foundered
     }
 
     /// Whether some of its segments come after a position that no shelter or truck seems to have.
-    pub(crate) fn is_blocked(&self, now: Millis) -> bool {
-        self.blockage.is_settled(now)
+    pub(crate) fn is_blocked(&self, cx: &Context) -> bool {
+        self.blockage.has_lasted(cx, PATIENCE)
     }
 
     /// Whether any other device that has those segments' writes whole has had time to hand them over.
-    pub(crate) fn is_long_blocked(&self, now: Millis) -> bool {
-        self.blockage.is_settled(now - PATIENCE)
+    pub(crate) fn is_long_blocked(&self, cx: &Context) -> bool {
+        self.blockage.has_lasted(cx, PATIENCE + PATIENCE)
     }
 
     /// A carrier has given all that it had, and has `theirs`.
     pub(crate) fn sound_floor(
         &mut self,
-        now: Millis,
+        cx: &mut Context,
         membership: &Membership,
         gossip: &GossipState,
         log: &IndexedLog,
         theirs: &VersionVector,
     ) {
-        self.floor = self.floor.sounded(now, log.floor(), |floor| {
+        let has_changed = self.floor.sound(cx.elapsed(), log.floor(), |floor| {
             let lacked = out_of_reach(log, floor, theirs);
             if lacked.is_empty() { lacked } else { unsupported(membership, gossip, &lacked) }
         });
+        if has_changed {
+            waits::store(cx, NAME, Some(self));
+        }
     }
 
     /// Whether the log must start again now.
-    pub(crate) fn take_due(&mut self, now: Millis) -> bool {
-        let is_due = self.floor.is_settled(now);
+    pub(crate) fn take_due(&mut self, cx: &mut Context) -> bool {
+        let is_due = self.floor.has_lasted(cx, PATIENCE);
         if is_due {
             (self.floor, self.has_foundered) = (Doubt::default(), true);
+            waits::store(cx, NAME, Some(self));
         }
         is_due
     }
 
     /// Looks at what a firm hub has been unable to take, once it has been sent all that it can.
-    pub(crate) fn sound(&mut self, now: Millis, log: &IndexedLog, orphans: &Orphans, exchange: &Exchange) {
+    pub(crate) fn sound(&mut self, cx: &mut Context, log: &IndexedLog, orphans: &Orphans, exchange: &Exchange) {
         if exchange.peer_drained && !exchange.scope.is_foreign() {
             let mut needed = orphans.needs();
             needed.merge(log.floor());
             let lacks = |positions: &VersionVector| out_of_reach(log, positions, &exchange.confirmed);
-            self.blockage = self.blockage.sounded(now, &needed, lacks);
+            if self.blockage.sound(cx.elapsed(), &needed, lacks) {
+                waits::store(cx, NAME, Some(self));
+            }
         }
     }
 }

@@ -58,7 +58,7 @@ impl Exchanges {
         let (listed, count) = (exchange.unplaced_listed, waiting.count_taken());
         let Some(carrier) = carrier.filter(|_| exchange.bond == Bond::Far && is_time && listed < count) else { return };
         let delivers = role.is_vehicle() && carrier == Role::Shelter;
-        let writes: Vec<_> = waiting.to_be_carried(listed, delivers, districts.is_divided(), cx.now).collect();
+        let writes: Vec<_> = waiting.to_be_carried(listed, delivers, districts.is_divided(), cx.elapsed()).collect();
         self.entry(id).and_modify(|exchange| exchange.unplaced_listed = count);
         for part in writes.chunks(MAX_LISTED) {
             links.send(cx, id, SyncMessage::Unplaced(part.to_vec()));

@@ -488,7 +488,7 @@ impl Replica {
         let growth = self.log.add_segment(&mut self.cx, &segment, bytes, &self.membership)?;
         let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
         self.editions.note_unloaded(&mut *self.cx.disk, around);
-        self.last_segment = self.cx.now;
+        self.last_segment.restart(&mut self.cx);
         self.log_grew(growth);
         Ok(Outcome::New)
     }

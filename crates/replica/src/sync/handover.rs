@@ -180,8 +180,10 @@ impl Replica {
         let own_items = |numbers: BTreeSet<u64>| {
             numbers.into_iter().filter_map(|number| Outbox::row(&*self.cx.disk, number)).map(item)
         };
-        let waiting =
-            self.waiting.to_be_carried(0, false, false, self.cx.now).chain(self.waiting.placed().map(|(id, _)| id));
+        let waiting = self
+            .waiting
+            .to_be_carried(0, false, false, self.cx.elapsed())
+            .chain(self.waiting.placed().map(|(id, _)| id));
 
         items.extend(own_items(unplaced));
         let bundles = self.body_store.bundles.keys().filter(|body_range| theirs.has(body_range.span));
@@ -276,7 +278,7 @@ impl Replica {
             }
         }
         let is_due = self.me.role < Role::Truck
-            && self.log_reset.is_blocked(self.cx.now)
+            && self.log_reset.is_blocked(&self.cx)
             && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id);
         if !is_due || self.exchanges[&id].scope.is_foreign() || self.exchanges[&id].unblocking.has_listed() {
             return;
@@ -292,7 +294,7 @@ impl Replica {
     }
 
     pub(super) fn next_blocked(&mut self, id: LinkId) -> Option<Handed> {
-        let (disk, is_last_chance) = (&*self.cx.disk, self.log_reset.is_long_blocked(self.cx.now));
+        let (disk, is_last_chance) = (&*self.cx.disk, self.log_reset.is_long_blocked(&self.cx));
         self.exchanges.get_mut(&id)?.unblocking.next(is_last_chance, |offset| {
             let segment = write_proofs::segment_at(disk, offset)?;
             Some(self.pasts.unseal(disk, &self.membership, &self.body_store, &self.orphans, segment))
@@ -323,7 +325,7 @@ impl Replica {
         if let Some(exchange) = self.exchanges.get(&id)
             && self.exchanges.feeds_a_firm_hub(&self.hub, &self.links, id)
         {
-            self.log_reset.sound(self.cx.now, &self.log, &self.orphans, exchange);
+            self.log_reset.sound(&mut self.cx, &self.log, &self.orphans, exchange);
         }
     }
 }

@@ -466,14 +466,21 @@ impl Replica {
         if exchange.bond == Bond::Far {
             // Another phone that is a hub for a moment, during an election, brings no news.
             if exchange.peer_drained && self.links.peer(id).is_some_and(|peer| peer.role > Role::Handheld) {
-                self.hub.last_news = self.cx.now;
+                self.entrusted.note_news(&mut self.cx);
             }
+            self.placed_since.keep_only(&mut self.cx, self.outbox.awaited().iter().map(|write| write.position));
             if exchange.peer_drained && exchange.paused.is_none() {
                 self.lost_spans.note_contact(&mut *self.cx.disk);
             }
             let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
             if exchange.peer_drained && is_firm && !exchange.scope.is_foreign() {
-                self.log_reset.sound_floor(self.cx.now, &self.membership, &self.gossip, &self.log, &exchange.confirmed);
+                self.log_reset.sound_floor(
+                    &mut self.cx,
+                    &self.membership,
+                    &self.gossip,
+                    &self.log,
+                    &exchange.confirmed,
+                );
             }
             let starved = !exchange.is_drained() && !exchange.overdue;
             self.starved_contacts = if starved { self.starved_contacts + 1 } else { 0 };
@@ -903,14 +910,16 @@ impl Replica {
                 false
             }
             Some((position, when)) => {
-                self.cx.now - when.max(self.started) >= STUCK_AFTER || !self.gossip.speaks_of(position, self.me.device)
+                let in_this_run = self.cx.now - when.max(self.started);
+                self.placed_since.waited(position, self.cx.elapsed()).max(in_this_run) >= STUCK_AFTER
+                    || !self.gossip.speaks_of(position, self.me.device)
             }
             None => self.has_stuck_writes() && !must_wait,
         };
         let stuck = unsettled.into_iter().filter(|&(_, position)| is_stuck(position));
         let stuck = stuck
             .map(|(number, position)| if position.is_some() { Stuck::Own(number) } else { Stuck::Unplaced(number) })
-            .chain(self.waiting.stuck_waiting(self.cx.now, &self.duty, &self.hearing).map(Stuck::Waiting))
+            .chain(self.waiting.stuck_waiting(self.cx.elapsed(), &self.duty, &self.hearing).map(Stuck::Waiting))
             .chain(self.transit.writes().filter(|_| role >= Role::Truck).map(Stuck::InTransit))
             .collect();
         if self.me.role.is_vehicle() && exchange.paused.is_some() {

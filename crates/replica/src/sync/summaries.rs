@@ -265,7 +265,7 @@ impl Replica {
             _ if self.links.upstream == Some(id) || self.log.vector().is_empty() => Some(
                 if self.me.role == Role::Drone { u64::MAX } else { NEW_KEEPER_BYTES }.min(self.cx.disk.capacity() / 5),
             ),
-            _ => (exchange.bond == Bond::Camp || self.cx.now - self.last_segment >= SKIP_AFTER).then_some(u64::MAX),
+            _ => (exchange.bond == Bond::Camp || self.last_segment.waited(&self.cx) >= SKIP_AFTER).then_some(u64::MAX),
         };
         // A delta is restored against the log, which lacks the segments that are in the batch.
         let takes_deltas = exchange.failed_deltas < MAX_FAILED_DELTAS && exchange.bond != Bond::Thin;
@@ -571,7 +571,7 @@ impl Replica {
         forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.membership, bytes);
         let growth = self.log.add_segment(&mut self.cx, segment, bytes, &self.membership)?;
         self.traffic(id).updates += growth.updates.len() as u64;
-        self.last_segment = self.cx.now;
+        self.last_segment.restart(&mut self.cx);
         self.log_grew(growth);
         if !passing && !self.waiting.is_empty() {
             let budget = self.budget();
@@ -598,7 +598,7 @@ impl Replica {
     /// after a hole can be pledged or passed on. So the hub first waits for room, if shelters will bring it any.
     fn may_pass_over(&self, id: LinkId, span: Span) -> bool {
         let firmer = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
-        let is_stuck = self.membership.has_few_shelters() || self.cx.now - self.last_segment >= PASS_OVER_AFTER;
+        let is_stuck = self.membership.has_few_shelters() || self.last_segment.waited(&self.cx) >= PASS_OVER_AFTER;
         self.me.role == Role::Handheld
             && firmer
             && (is_stuck || self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role))

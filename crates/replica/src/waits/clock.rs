@@ -1,0 +1,63 @@
+//! The clock of long waits, which also counts the time that a device is switched off.
+
+use std::ops::{Add, Sub};
+
+use floodline_disk::{Disk, Table};
+use floodline_record::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::Millis;
+use crate::storage::rows::Rows;
+
+const KEY: &[u8] = b"downtime";
+/// No wait is longer than this, so a longer gap would add nothing.
+const LONGEST_GAP: Millis = Millis::hours(14 * 24);
+
+/// A time, counted from the device's first start. It includes downtime, which only the time of day can measure. Setting
+/// that forward while the device is off ends a wait early, so use this only where an early end costs nothing but work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Elapsed(Millis);
+
+impl Add<Millis> for Elapsed {
+    type Output = Self;
+
+    fn add(self, span: Millis) -> Self {
+        Self(self.0 + span)
+    }
+}
+
+impl Sub for Elapsed {
+    type Output = Millis;
+
+    fn sub(self, earlier: Self) -> Millis {
+        self.0 - earlier.0
+    }
+}
+
+/// All the time that the device's running time leaves out.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Downtime(Millis);
+
+impl Downtime {
+    /// Adds the time since the last `save`, apart from what `running` counts. A clock that has gone back adds nothing.
+    pub fn open(disk: &dyn Disk, running: Millis, wall: Timestamp) -> Self {
+        let (Elapsed(then), gap) = Self::last_save(disk, wall);
+        Self(then + gap - running)
+    }
+
+    /// When the last `save` was, and how long ago by the time of day.
+    pub fn last_save(disk: &dyn Disk, wall: Timestamp) -> (Elapsed, Millis) {
+        let (then, wall_then) = disk.load(Table::State, KEY).unwrap_or((Elapsed::default(), wall));
+        let gap = wall.0.saturating_sub(wall_then.0).clamp(0, LONGEST_GAP.as_seconds() as i64);
+        (then, Millis::seconds(gap as u64))
+    }
+
+    /// Call it whenever the running time is saved.
+    pub fn save(self, disk: &mut dyn Disk, running: Millis, wall: Timestamp) {
+        disk.save(Table::State, KEY, &(self.after(running), wall));
+    }
+
+    pub fn after(self, running: Millis) -> Elapsed {
+        Elapsed(self.0 + running)
+    }
+}
