@@ -99,8 +99,7 @@ fn a_phone_that_joins_twice_uses_one_place() {
 }
 
 #[test]
-#[should_panic(expected = "already been used")]
-fn known_bug_the_phone_that_took_a_codes_last_place_can_repeat_its_join() {
+fn the_phone_that_took_a_codes_last_place_can_repeat_its_join() {
     let mut site = Site::with(&["desk,shelter,North"]);
     site.tune(&["desk", "a"], radio());
     site.run("", "delegate desk");

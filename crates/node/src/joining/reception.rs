@@ -82,6 +82,11 @@ impl Issued {
         self.joined.iter().any(|(joined, _)| *joined == device)
     }
 
+    /// What a handheld is told before it has said who it is. It may be one that has a place, and is repeating its request.
+    fn greeting(&self) -> Verdict {
+        if is_ahead(self.expires) { Verdict::Open } else { self.verdict() }
+    }
+
     fn verdict(&self) -> Verdict {
         match (self.places_left == 0, is_ahead(self.expires)) {
             (true, _) => Verdict::Used,
@@ -158,8 +163,11 @@ impl Reception {
         let _greeting = stream.read_u8().await?;
         let mut talk = Talk::new(stream);
         let name: [u8; 32] = talk.hear(32).await?;
-        let known =
-            self.codes().iter().find(|issued| issued.code.name() == name).map(|issued| (issued.code, issued.verdict()));
+        let known = self
+            .codes()
+            .iter()
+            .find(|issued| issued.code.name() == name)
+            .map(|issued| (issued.code, issued.greeting()));
         talk.say(&known.map_or(Verdict::Unknown, |(_, verdict)| verdict)).await?;
         let Some((code, Verdict::Open)) = known else { return Ok(()) };
 
