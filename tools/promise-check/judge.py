@@ -10,6 +10,8 @@ from machine import Json
 
 # Bytes that were in a socket when a device moved or was paused can be read this much later.
 IN_FLIGHT_S = 1
+# By docs/api.md, a retry gets its first answer for this many later keys. A disk of under 1 MB has one for each 300 bytes.
+KEYS_ANSWERED = 4096
 
 
 def judge(history: History) -> Verdict:
@@ -84,6 +86,14 @@ def check_marks(history: History, verdict: Verdict) -> None:
                 verdict.counts[f"{stage} before a loss"] += any(event["end"] < it["end"] for it in history.of["loss"])
 
 
+def later_keys(history: History, retry: Json) -> int:
+    """The most other keys that the disk can have taken between a key's first attempt and this one."""
+    first = history.writes[retry["sent"]["key"]]
+    others = (it for it in history.writes.values() if it is not first and not it.refused)
+    on_disk = (it for it in others if (it.device, it.disk) == (retry["device"], retry["disk"]))
+    return sum(first.start <= it.end and it.start <= retry["end"] for it in on_disk)
+
+
 def check_refusals(history: History, verdict: Verdict) -> None:
     outages = defaultdict(list)
     for down in history.of["down"]:
@@ -98,9 +108,10 @@ def check_refusals(history: History, verdict: Verdict) -> None:
             verdict.expect(60, event["disk"], event, "is catching up, and has lost no disk:", reply)
         elif reply["error"] == "not_written_here":
             verdict.expect(9, history.by_id[event["update"]].disk != event["disk"], event, "forgot", event["update"])
-        elif reply["error"] == "invalid" and "its write was made" in reply["message"]:
-            # docs/api.md allows a late retry to be refused like this.
-            verdict.expect(10, history.writes[event["sent"]["key"]].end < event["start"], event, "is no late retry")
+        elif reply["error"] == "key_expired" or "its write was made" in reply.get("message", ""):
+            capacity, later = history.devices[device]["capacity"], later_keys(history, event)
+            promised = KEYS_ANSWERED if capacity >= 1_000_000 else capacity // 300
+            verdict.expect(10, later > promised, event, "is refused after only", later, "later keys")
         elif reply["error"] == "full":
             own = sum(
                 len(str(it.sent)) for it in history.by_id.values() if it.device == device and it.start < event["end"]

@@ -30,7 +30,7 @@ FLEET = {
     "far-desk": "shelter,South",
 }
 # These depend on the moment of asking, or CHANGELOG.md says that they have changed.
-UNSTABLE_KEYS = {"session", "seconds", "news", "news_age_s", "score", "message", "more", "next", "scope"}
+UNSTABLE_KEYS = {"session", "seconds", "news", "news_age_s", "score", "message", "more", "next"}
 BLOCK_BYTES = 4096
 Question = tuple[str, str, Json | None]
 
@@ -259,6 +259,9 @@ class Upgrade:
             self.lose_unsynced(copy.folder, how)
             copy.start(self.new)
             problems = [it for asked, old in reference for it in differences(old, copy.call(*asked), asked[1])]
+            if FLEET[node.folder.name].startswith("truck"):
+                # The scope of a vehicle's searches differs between releases.
+                problems = [it for it in problems if " coverage scope was " not in it]
             copy.kill()
             self.complain(f"{node.folder.name}, {how} before change {change}", problems)
             if not has_crashed:
