@@ -9,7 +9,7 @@ second time. It was found by an independent listing of the promises.
 
 **Fix.** A key that leaves the ring is kept as a 7-byte fingerprint, and a retry with it is refused with a message that its write was made. A 64 MB phone has room for 131,072 of those.
 A key may also begin with the device's count of keyed writes, from `GET /v1/key`. Forgetting such a key raises a floor, and an unknown key below the floor is refused with `key_expired`.
-The project's clients use that form. A free-text key is still forgotten in the end, since a finite disk must either forget some of those or refuse new ones.
+The project's clients use that form. Keys of free text were [mended later](free-text-key-applies-twice.md), and so were [small disks](small-disk-refuses-early-retries.md).
 
 **Options.** Three simpler designs were rejected unbuilt:
 

@@ -7,7 +7,7 @@ use crate::json::{MAX_DEPTH, is_storable};
 use crate::update::{MAX_FIELD_NAME_BYTES, MAX_REPLACED, is_field_name, name_in};
 use crate::{
     Action, Body, Change, Field, GUEST, Json, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId,
-    Value, Version,
+    Version,
 };
 
 /// Text up to this many characters is a short value. More is prose, and travels in the body.
@@ -32,7 +32,7 @@ pub struct Draft {
     pub seen: Option<Vec<UpdateId>>,
     /// Those of `seen` whose values the writer's copy may lack, though the updates are certainly in the writer's past.
     pub seen_elsewhere: Vec<UpdateId>,
-    /// The version in which `seen` was read, if the writer says.
+    /// The version that the writer read, if it says. Nothing that was written since then is replaced.
     pub version: Option<Version>,
 }
 
@@ -64,6 +64,11 @@ pub enum BadWrite {
     MayCountTwice(String),
     #[error("the record has changed since that version, and field {0:?} may have had new amounts: read it again")]
     MayHaveNewAmounts(String),
+    #[error(
+        "this device has forgotten which amounts it showed for field {0:?}, and would take them off the new count again: \
+         read the record again, in range of a camp"
+    )]
+    ForgottenAmounts(String),
 }
 
 impl Draft {
@@ -98,7 +103,8 @@ impl Draft {
         let adds = self.add.into_iter().map(|(field, amount)| (field, Action::Add(amount)));
         let mut actions: Vec<_> = sets.chain(unsets).chain(adds).collect();
         // An amount leaves a count's writer as it was, so only a version can tell that one may have been added since.
-        let is_stale = self.version.is_some_and(|it| it != current.version && it.updates <= current.version.updates);
+        let is_stale = self.version.is_some_and(|it| it != current.version);
+        let seen = self.seen.or_else(|| self.version.filter(|_| is_stale).map(|it| current.writers_within(it)));
         let recounted: Vec<_> = match is_stale {
             true => actions.iter().filter(|it| !matches!(it.1, Action::Add(_))).map(|it| it.0.clone()).collect(),
             false => Vec::new(),
@@ -114,15 +120,15 @@ impl Draft {
         let rewritten: Vec<_> = actions.iter().filter(|(_, action)| !matches!(action, Action::Add(_))).collect();
         let old_fields: Vec<_> =
             rewritten.iter().filter_map(|(field, _)| Some((&**field, current.fields.get(&**field)?))).collect();
-        let mut replaces = replaced(&old_fields, self.seen.as_deref(), self.version, current);
+        let mut replaces = replaced(&old_fields, seen.as_deref(), self.version, current);
         // A stand-in is old news, so a removal that its original had not seen may well have come after it.
-        if let Some(seen) = self.seen.as_ref().filter(|_| actions.iter().any(|(field, _)| is_marker(field))) {
+        if let Some(seen) = seen.as_ref().filter(|_| actions.iter().any(|(field, _)| is_marker(field))) {
             replaces.retain(|by| seen.contains(by));
         }
         if !rewritten.is_empty() {
             replaces.extend(self.seen_elsewhere);
         }
-        for count in recounted {
+        for count in recounted.into_iter().filter(|name| current.has_amounts_in(name)) {
             let kept = counts_to_keep(&count, &old_fields).ok_or(BadWrite::MayHaveNewAmounts(count))?;
             replaces.retain(|by| !kept.contains(by));
         }
@@ -176,15 +182,15 @@ fn replaced(
     replaced
 }
 
-/// The writers of the values of the field `count` that amounts have changed. Nothing if an edit of `fields` cannot
-/// leave just those beside its own: there is no such value, or leaving its update would leave another field's too.
+/// The writers of the values of the field `count`, which has had amounts. Those values show the amounts, so an edit that may
+/// not have seen them all leaves the values beside its own. Nothing if an edit of `fields` cannot do that: no value
+/// shows the amounts, or leaving its update would leave another field's value too.
 fn counts_to_keep(count: &str, fields: &[(&str, &Field)]) -> Option<BTreeSet<UpdateId>> {
-    let Some((_, old)) = fields.iter().find(|(name, _)| *name == count) else { return Some(BTreeSet::new()) };
-    let has_amounts = |value: &&Value| value.absorbed != old.added && old.count(value).is_some();
-    let kept: BTreeSet<_> = old.values.iter().filter(has_amounts).map(|value| value.by).collect();
+    let (_, old) = fields.iter().find(|(name, _)| *name == count)?;
+    let kept: BTreeSet<_> = old.values.iter().map(|value| value.by).collect();
     let mut others = fields.iter().filter(|(name, _)| *name != count).flat_map(|(_, field)| &field.values);
-    let has_only_amounts = old.values.is_empty() && old.added != 0;
-    (!has_only_amounts && others.all(|value| !kept.contains(&value.by))).then_some(kept)
+    let shows_amounts = !kept.is_empty() && old.uncounted().is_empty();
+    (shows_amounts && others.all(|value| !kept.contains(&value.by))).then_some(kept)
 }
 
 fn check(actions: &[(String, Action)], current: &Record) -> Result<(), BadWrite> {

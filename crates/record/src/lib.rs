@@ -30,7 +30,7 @@ pub use excerpt::Excerpt;
 pub use fields::Fields;
 pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use json::{Inexact, check_exact};
-pub use merge::{Field, Origin, Record, Slot, Value, Version};
+pub use merge::{Field, Origin, Record, Slot, Value, Version, cancelled_note};
 pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
 pub use twins::is_note;
 pub use update::{

@@ -28,6 +28,19 @@ pub struct Version {
     pub digest: u32,
 }
 
+impl Version {
+    /// The version that has only that update.
+    fn of(update: UpdateId) -> Self {
+        let [a, b, c, d, ..] = *blake3::hash(&update.to_key()).as_bytes();
+        Self { updates: 1, digest: u32::from_le_bytes([a, b, c, d]) }
+    }
+
+    /// The version that has that update too.
+    pub fn with(self, update: UpdateId) -> Self {
+        Self { updates: self.updates.saturating_add(1), digest: self.digest.wrapping_add(Self::of(update).digest) }
+    }
+}
+
 /// What a record's create said.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
@@ -120,7 +133,7 @@ fn note_editor(list: &mut Option<Vec<UpdateId>>, id: UpdateId) {
 }
 
 /// The amounts that have been added to that field come to zero.
-fn cancelled_note(field: &str) -> Box<str> {
+pub fn cancelled_note(field: &str) -> Box<str> {
     format!("{NOTE}={field}").into()
 }
 
@@ -154,9 +167,8 @@ impl Record {
         let first = self.version.updates == 0;
         self.latest = if first { (update.at, update.id) } else { self.latest.max((update.at, update.id)) };
         self.earliest = if first { update.at } else { self.earliest.min(update.at) };
-        let [a, b, c, d, ..] = *blake3::hash(&update.id.to_key()).as_bytes();
         self.version.updates = self.version.updates.saturating_add(1);
-        self.version.digest = self.version.digest.wrapping_add(u32::from_le_bytes([a, b, c, d]));
+        self.version.digest = self.version.digest.wrapping_add(Version::of(update.id).digest);
 
         if first {
             (self.valueless, self.editors) = (Some(Vec::new()), Some(Vec::new()));
@@ -220,6 +232,27 @@ impl Record {
     /// Whether amounts have been added to that field, even if they cancel out.
     pub fn has_amounts_in(&self, name: &str) -> bool {
         self.fields.get(name).is_some_and(|field| field.added != 0) || self.fields.contains_key(&cancelled_note(name))
+    }
+
+    /// Whether amounts have been added to any field.
+    pub fn has_amounts(&self) -> bool {
+        self.fields.iter().any(|(name, field)| field.added != 0 || is_cancelled_note(name.as_bytes()))
+    }
+
+    /// Whether a value in that field of the record `id` is known to have had amounts that it does not absorb. Amounts that
+    /// cancel out leave the sum as it was, and only the create is known to have come before them all.
+    pub fn has_amounts_after(&self, id: RecordId, name: &str, value: &Value) -> bool {
+        self.fields.get(name).is_some_and(|field| field.added != value.absorbed)
+            || (value.absorbed == 0 && self.has_amounts_in(name) && self.original(value.by) == id)
+    }
+
+    /// The writers of its values that the `older` version of it is known to include. A version names its updates only by
+    /// a digest, so that is known only if it has a single update, or lacks a single one.
+    pub(crate) fn writers_within(&self, older: Version) -> Vec<UpdateId> {
+        let writers: BTreeSet<_> = self.fields.values().flat_map(|field| &field.values).map(|value| value.by).collect();
+        let mut named = writers.iter().chain(self.last_edits().unwrap_or_default());
+        let lacking = named.find(|&&update| older.with(update) == self.version).copied();
+        writers.into_iter().filter(|&by| lacking.map_or(older == Version::of(by), |lacking| lacking != by)).collect()
     }
 
     /// A value goes together with its twins, unless they are those of the replacing edit, whose twin id is `own`.

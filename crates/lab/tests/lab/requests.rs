@@ -89,7 +89,7 @@ fn late_retry() -> (Result<Written, Refusal>, Value) {
 #[test]
 fn a_retry_counts_once_after_its_key_has_left_the_ring() {
     let (answer, count) = late_retry();
-    assert!(answer.unwrap_err().to_string().contains("its write was made then"));
+    assert!(answer.unwrap().retried);
     assert_eq!(count, json!([600]));
 }
 
@@ -233,9 +233,11 @@ fn stocktakes_and_hand_outs_with_no_copy_build_on_each_other() {
 #[test]
 fn a_count_that_a_backup_remembers_is_not_believed() {
     let (mut valley, hall) = with_no_copy_of_a_count("rollback h3 10m");
-    valley.edit("h3", hall, json!({"set": {"cots": 150}, "seen": [hall]})).unwrap();
+    let before = valley.values("s0", hall, "cots");
+    let refusal = valley.edit("h3", hall, json!({"set": {"cots": 150}, "seen": [hall]})).unwrap_err();
+    assert!(refusal.to_string().contains("has forgotten which amounts"), "{refusal}");
     valley.wait(30);
-    assert_ne!(valley.values("s0", hall, "cots"), json!([130]));
+    assert_eq!(valley.values("s0", hall, "cots"), before);
 }
 
 #[test]

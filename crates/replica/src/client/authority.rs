@@ -48,11 +48,15 @@ pub(super) fn is_in_force(membership: &Membership, id: RecordId, record: &Record
 }
 
 /// A record does not say who added each amount, so any of its editors may have, or anybody if it has too many to name.
-pub(super) fn bears_on_revoked(membership: &Membership, record: &Record) -> bool {
+pub(super) fn bears_on_revoked(membership: &Membership, id: RecordId, record: &Record) -> bool {
     let values = record.fields.values().flat_map(|field| &field.values).map(|value| value.by);
-    let is_counting = |field: &Field| field.added != field.values.first().map_or(0, |value| value.absorbed);
+    let is_counting = |name: &str, field: &Field| match field.values.as_slice() {
+        [] => record.has_amounts_in(name),
+        values => values.iter().any(|value| record.has_amounts_after(id, name, value)),
+    };
     let editors = record.editors.iter().chain(&record.valueless).flatten().copied();
-    let has_amounts = record.fields.values().any(is_counting);
-    (has_amounts && record.last_edits().is_none() && membership.verdicts.has_revocations())
+    let has_amounts =
+        membership.verdicts.has_revocations() && record.fields.iter().any(|(name, field)| is_counting(name, field));
+    (has_amounts && record.last_edits().is_none())
         || values.chain(editors.filter(|_| has_amounts)).any(|by| is_by_revoked(membership, record, by))
 }

@@ -3,10 +3,12 @@
 pub(crate) mod authority;
 mod carrying_on;
 mod counts;
+mod forgotten;
 mod gathered;
 mod history;
 pub(crate) mod marks;
 mod news;
+mod old_answers;
 mod paging;
 mod pending;
 mod read;
@@ -19,6 +21,8 @@ mod shown;
 mod shown_copies;
 mod sights;
 mod status;
+#[cfg(test)]
+mod stocktake_tests;
 mod stranded;
 mod values;
 mod view;

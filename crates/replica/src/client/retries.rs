@@ -1,33 +1,63 @@
-//! The last few thousand writes' keys, so that a retry gets the first answer again, and fingerprints of 16 times as many
-//! earlier ones, so that a late retry is refused and not written twice.
+//! The last few thousand writes' keys, so that a retry gets the first answer again, and fingerprints of many earlier ones,
+//! so that a late retry is refused and not written twice.
 //!
 //! Older keys are forgotten. One that began with a [`KeyPrefix`] then raises a floor, and any unknown key below that is
-//! refused. Free text has no order, so a forgotten key of that kind passes for a new one.
+//! refused. Free text has no order, so such a key goes into a Bloom filter, and any key that the filter claims is refused.
 
 use std::collections::BTreeSet;
 
-use floodline_api::{KeyPrefix, Refusal, Written};
+use floodline_api::{KEPT, KeyPrefix, Refusal, Written};
 use floodline_disk::{Disk, Table};
 use floodline_record::{Draft, RecordId, Target, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use super::forgotten::Forgotten;
+use super::old_answers;
 use crate::storage::rows::{Rows, decode, encode, fingerprint};
 
 /// Tells a retry from a different write that has the same key.
-pub(super) type WriteDigest = [u8; 8];
+type WriteDigest = [u8; 8];
 
-/// It leaves out what the writer had seen, since a client may read the record again before it retries.
-pub(super) fn digest_of(target: Target, draft: &Draft) -> WriteDigest {
+#[derive(Clone, Copy)]
+pub(super) struct WriteDigests {
+    /// It leaves out what the writer had seen, and the notes that date a value which settles a dispute, since a client
+    /// may read the record again before it retries.
+    of_changes: WriteDigest,
+    /// Rows of earlier releases have this one, which includes those notes.
+    with_notes: WriteDigest,
+}
+
+impl WriteDigests {
+    pub fn of(target: Target, draft: &Draft) -> Self {
+        let is_note = |field: &str| field.strip_prefix(KEPT).is_some_and(|dated| draft.set.contains_key(dated));
+        let (of_changes, has_notes) = (digest_of(target, draft, is_note), draft.set.keys().any(|it| is_note(it)));
+        Self { of_changes, with_notes: if has_notes { digest_of(target, draft, |_| false) } else { of_changes } }
+    }
+
+    /// Whether this may be a retry of the write to `record` that had the digest `first`.
+    fn may_repeat(self, record: RecordId, first: WriteDigest) -> bool {
+        // An edit that changes nothing only asks what became of the key.
+        [self.of_changes, self.with_notes].contains(&first)
+            || self.of_changes == Self::of(Target::Edit(record), &Draft::default()).of_changes
+    }
+}
+
+fn digest_of(target: Target, draft: &Draft, is_left_out: impl Fn(&str) -> bool) -> WriteDigest {
     let (kind, record) = match target {
         Target::Create { kind, about } => (Some(kind), about.map(|about| about.record)),
         Target::Edit(record) => (None, Some(record)),
     };
-    let set: Vec<_> = draft.set.iter().map(|(field, value)| (field, value.to_string())).collect();
+    let set = draft.set.iter().filter(|(field, _)| !is_left_out(field));
+    let set: Vec<_> = set.map(|(field, value)| (field, value.to_string())).collect();
     fingerprint(&(kind, record, set, BTreeSet::from_iter(&draft.unset), &draft.add, &draft.keep))
 }
 
 /// What is kept of a key that has left the ring. The first byte of the key's hash chooses one of 256 rows of these.
 type Retired = [u8; 6];
+
+/// The fingerprints of free text that have been pushed out of their rows, each after its row's number.
+const FORGOTTEN: Forgotten =
+    Forgotten { table: Table::Retries, key: b"F", bytes: |capacity| (capacity / 64).clamp(16 << 10, 64 << 20) };
 
 const RETIRED_KEY: &str = "that key was used long ago, and its write was made then: nothing was written now";
 
@@ -93,6 +123,11 @@ impl Retries {
         floors.insert(0, decode(floor).unwrap_or_default());
 
         let most = (disk.capacity() >> 17).clamp(4, 1024) as usize;
+        for (at, forgotten) in retired.iter().enumerate().skip(most) {
+            if floors.get(at).is_none_or(|&floor| floor == 0) {
+                FORGOTTEN.add(disk, &[&key[1..], forgotten].concat());
+            }
+        }
         retired.truncate(most);
         let (forgotten, order) = (floors.drain(most.min(floors.len())..).max().unwrap_or(0), Order::load(disk));
         if forgotten > order.floor {
@@ -109,28 +144,40 @@ impl Retries {
     }
 
     /// The first answer to this write, if the key has been used. A row from before digests were kept matches any write.
-    pub fn recall(disk: &dyn Disk, key: &str, digest: WriteDigest) -> Result<Option<Written>, Refusal> {
-        // `load` would report such a row as damage. `earlier` does so if the rest of the row does not decode.
-        let row = disk.get(Table::Retries, &Self::row(key));
-        match row.and_then(|row| decode::<(RecordId, UpdateId, Vec<UpdateId>, WriteDigest)>(&row)) {
-            // An edit that changes nothing only asks what became of the key.
-            Some((record, .., first))
-                if first != digest && digest != digest_of(Target::Edit(record), &Draft::default()) =>
-            {
-                Err(Refusal::KeyReused)
+    pub fn recall(disk: &dyn Disk, key: &str, digests: WriteDigests) -> Result<Option<Written>, Refusal> {
+        let (row, decoded) = (Self::row(key), |answer: &[u8]| decode::<(RecordId, UpdateId)>(answer));
+        let answer = match disk.get(Table::Retries, &row) {
+            Some(answer) => answer,
+            None => {
+                let Some(refusal) = Self::refusal_if_old(disk, key) else { return Ok(None) };
+                let answers = old_answers::find(disk, &row).into_iter();
+                answers.max_by_key(|answer| decoded(answer).map(|(_, update)| update.seq)).ok_or(refusal)?
             }
-            _ => match Self::earlier(disk, key) {
-                None if Self::is_retired(disk, key) => Err(Refusal::Invalid(RETIRED_KEY.into())),
-                None if KeyPrefix::count_in(key).is_some_and(|count| count < Order::load(disk).floor) => {
-                    Err(Refusal::KeyExpired)
-                }
-                earlier => Ok(earlier),
-            },
+        };
+        // `decode_row` would report a row with no digest as damage.
+        if let Some((record, .., first)) = decode::<(RecordId, UpdateId, Vec<UpdateId>, WriteDigest)>(&answer)
+            && !digests.may_repeat(record, first)
+        {
+            return Err(Refusal::KeyReused);
         }
+        let first = disk.decode_row(Table::Retries, &row, &answer);
+        Ok(first.map(|(record, update, replaced)| Written { record, update, replaced, retried: true }))
+    }
+
+    /// Nothing if a key that is not in the ring has certainly never been.
+    fn refusal_if_old(disk: &dyn Disk, key: &str) -> Option<Refusal> {
+        if Self::is_retired(disk, key) {
+            return Some(Refusal::Invalid(RETIRED_KEY.into()));
+        }
+        let may_be_forgotten = match KeyPrefix::count_in(key) {
+            Some(count) => count < Order::load(disk).floor,
+            None => FORGOTTEN.may_have(disk, &Self::row(key)[1..8]),
+        };
+        may_be_forgotten.then_some(Refusal::KeyExpired)
     }
 
     /// The keys are in a ring, whose length suits the disk.
-    pub fn note(disk: &mut dyn Disk, key: &str, digest: WriteDigest, written: &Written) {
+    pub fn note(disk: &mut dyn Disk, key: &str, digests: WriteDigests, written: &Written) {
         let length = (disk.capacity() / 8192).clamp(64, 1 << 20);
         let count: u64 = disk.load(Table::Retries, COUNT).unwrap_or_default();
         disk.save(Table::Retries, COUNT, &(count + 1));
@@ -140,10 +187,15 @@ impl Retries {
         }
         let slot = [&b"n"[..], &((count % length) as u32).to_be_bytes()].concat();
         if let Some(oldest) = disk.get(Table::Retries, &slot) {
+            old_answers::keep(disk, &oldest[..ROW_BYTES.min(oldest.len())], count, length);
             Self::retire(disk, &oldest);
         }
         disk.put(Table::Retries, &slot, &[Self::row(key), encode(&floor)].concat());
-        disk.save(Table::Retries, &Self::row(key), &(written.record, written.update, &written.replaced, digest));
+        disk.save(
+            Table::Retries,
+            &Self::row(key),
+            &(written.record, written.update, &written.replaced, digests.of_changes),
+        );
     }
 }
 
@@ -153,6 +205,8 @@ mod tests {
 
     use super::*;
 
+    const DIGESTS: WriteDigests = WriteDigests { of_changes: [1; 8], with_notes: [1; 8] };
+
     /// A disk of 1 MB has 128 positions in its ring, and room for 2,048 fingerprints.
     fn small_disk() -> MemoryDisk {
         MemoryDisk::new(1 << 20)
@@ -160,8 +214,8 @@ mod tests {
 
     fn write_with(disk: &mut MemoryDisk, key: String) -> String {
         let id = UpdateId::default();
-        assert_eq!(Retries::recall(disk, &key, [1; 8]), Ok(None), "the new key {key} was not taken");
-        Retries::note(disk, &key, [1; 8], &Written { record: id, update: id, replaced: Vec::new(), retried: false });
+        assert_eq!(Retries::recall(disk, &key, DIGESTS), Ok(None), "the new key {key} was not taken");
+        Retries::note(disk, &key, DIGESTS, &Written { record: id, update: id, replaced: Vec::new(), retried: false });
         key
     }
 
@@ -172,17 +226,48 @@ mod tests {
 
     #[test]
     fn a_key_that_has_left_the_ring_is_still_known() {
-        let mut disk = small_disk();
-        (0..1000).for_each(|slip| drop(write_with(&mut disk, format!("slip {slip}"))));
-        assert_eq!(Retries::recall(&disk, "slip 0", [1; 8]), Err(Refusal::Invalid(RETIRED_KEY.into())));
+        let mut disk = MemoryDisk::new(16 << 20);
+        (0..5000).for_each(|slip| drop(write_with(&mut disk, format!("slip {slip}"))));
+        assert_eq!(Retries::recall(&disk, "slip 0", DIGESTS), Err(Refusal::Invalid(RETIRED_KEY.into())));
     }
 
     #[test]
-    #[should_panic(expected = "it would be written twice")]
-    fn known_bug_a_key_of_free_text_never_passes_for_a_new_one() {
+    fn a_small_disk_gives_the_first_answer_for_four_thousand_later_keys() {
+        let (mut disk, id) = (MemoryDisk::new(640_000), |seq| UpdateId { seq, ..UpdateId::default() });
+        let written = |seq| Written { record: id(1), update: id(seq), replaced: vec![id(seq - 1)], retried: true };
+        let digests = |seq: u32| WriteDigests { of_changes: fingerprint(&seq), ..DIGESTS };
+        (2..=6000).for_each(|seq| Retries::note(&mut disk, &format!("slip {seq}"), digests(seq), &written(seq)));
+        for seq in (6000 - 4096..=6000).step_by(31) {
+            assert_eq!(Retries::recall(&disk, &format!("slip {seq}"), digests(seq)), Ok(Some(written(seq))));
+        }
+        assert_eq!(Retries::recall(&disk, "slip 2000", digests(7)), Err(Refusal::KeyReused));
+        assert_eq!(Retries::recall(&disk, "slip 2", digests(2)), Err(Refusal::KeyExpired));
+        assert!(disk.bytes(Table::Retries) < 140_000, "the keys take {} bytes", disk.bytes(Table::Retries));
+    }
+
+    #[test]
+    fn a_retry_may_gain_or_lose_the_note_that_settles_a_dispute() {
+        let (mut disk, id) = (small_disk(), UpdateId::default());
+        let digests = |set| {
+            WriteDigests::of(Target::Edit(id), &Draft { set: serde_json::from_value(set).unwrap(), ..Draft::default() })
+        };
+        let plain = digests(serde_json::json!({"status": "alive"}));
+        let settling = digests(serde_json::json!({"status": "alive", "kept/status": {"at": 5}}));
+        let of_an_earlier_release = WriteDigests { of_changes: settling.with_notes, ..settling };
+        let first = Written { record: id, update: id, replaced: Vec::new(), retried: true };
+        for (tried, retried) in [(plain, settling), (settling, plain), (of_an_earlier_release, settling)] {
+            Retries::note(&mut disk, "slip", tried, &first);
+            assert_eq!(Retries::recall(&disk, "slip", retried), Ok(Some(first.clone())));
+            let other = digests(serde_json::json!({"status": "injured"}));
+            assert_eq!(Retries::recall(&disk, "slip", other), Err(Refusal::KeyReused));
+        }
+    }
+
+    #[test]
+    fn a_key_of_free_text_never_passes_for_a_new_one() {
         let mut disk = small_disk();
         let keys: Vec<_> = (0..5000).map(|slip| write_with(&mut disk, format!("slip {slip}"))).collect();
-        assert!(keys.iter().all(|key| Retries::recall(&disk, key, [1; 8]) != Ok(None)), "it would be written twice");
+        assert!(keys.iter().all(|key| Retries::recall(&disk, key, DIGESTS) != Ok(None)), "it would be written twice");
     }
 
     #[test]
@@ -192,8 +277,8 @@ mod tests {
             keys.push(write_ordered(&mut disk, slip));
             write_with(&mut disk, format!("slip {slip}"));
         }
-        assert_eq!(Retries::recall(&disk, &keys[0], [1; 8]), Err(Refusal::KeyExpired));
-        assert!(keys.iter().all(|key| Retries::recall(&disk, key, [1; 8]) != Ok(None)), "it would be written twice");
+        assert_eq!(Retries::recall(&disk, &keys[0], DIGESTS), Err(Refusal::KeyExpired));
+        assert!(keys.iter().all(|key| Retries::recall(&disk, key, DIGESTS) != Ok(None)), "it would be written twice");
     }
 
     #[test]
@@ -210,7 +295,7 @@ mod tests {
         let mut disk = small_disk();
         let early = write_with(&mut disk, KeyPrefix::new(1_000_000).key("slip"));
         (0..5000).for_each(|slip| drop(write_ordered(&mut disk, slip)));
-        assert_eq!(Retries::recall(&disk, &early, [1; 8]), Err(Refusal::KeyExpired));
+        assert_eq!(Retries::recall(&disk, &early, DIGESTS), Err(Refusal::KeyExpired));
     }
 
     #[test]
@@ -226,7 +311,7 @@ mod tests {
         let (mut disk, id) = (small_disk(), UpdateId::default());
         disk.save(Table::Retries, &Retries::row("slip"), &(id, id, Vec::<UpdateId>::new()));
         let first = Written { record: id, update: id, replaced: Vec::new(), retried: true };
-        assert_eq!(Retries::recall(&disk, "slip", [1; 8]), Ok(Some(first)));
+        assert_eq!(Retries::recall(&disk, "slip", DIGESTS), Ok(Some(first)));
         disk.commit().unwrap();
     }
 }

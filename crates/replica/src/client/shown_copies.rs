@@ -40,7 +40,7 @@ impl ShownCopies {
         if self.without_amounts.len() > MAX_REMEMBERED {
             self.without_amounts.clear();
         }
-        if shown_copy.record.fields.values().all(|field| field.added == 0) {
+        if !shown_copy.record.has_amounts() {
             self.without_amounts.insert(shown_copy.id);
         } else {
             self.without_amounts.remove(&shown_copy.id);
@@ -54,6 +54,10 @@ impl ShownCopies {
             fields += 1 + record.fields.len();
             fits
         });
+    }
+
+    pub fn has(&self, id: RecordId) -> bool {
+        self.copies.iter().any(|shown_copy| shown_copy.id == id)
     }
 
     pub fn take(&mut self, id: RecordId) -> Option<ShownCopy> {

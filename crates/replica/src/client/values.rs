@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{Edit, ValueView};
-use floodline_record::{Body, Field, Record, Slot, UpdateId, Value, is_note};
+use floodline_record::{Body, Field, Record, RecordId, Slot, UpdateId, Value, is_note};
 
 use super::authority::{is_by_revoked, is_by_shelter, is_trusted_shelter};
 use crate::membership::Membership;
@@ -45,13 +45,8 @@ pub(super) fn values(
             (_, Slot::Removed | Slot::Restarted) => None,
         };
         let device = value.by.writer.device;
-        let counted = match &value.slot {
-            Slot::Short(json) if field.added != value.absorbed => json.as_integer(),
-            Slot::Removed | Slot::Restarted if field.added != value.absorbed => Some(0),
-            _ => None,
-        };
         Some(ValueView {
-            counted,
+            counted: None,
             stands_for: Some(record.original(value.by)).filter(|original| {
                 *original != value.by && (original.writer.device == device || is_trusted_shelter(membership, device))
             }),
@@ -69,6 +64,18 @@ pub(super) fn values(
     let shown =
         field.values.iter().map(|value| twin_with_body(membership, record, field, value, bodies).unwrap_or(value));
     shown.map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()
+}
+
+/// Gives each count of the field `name` that has had amounts the number that it was set to.
+pub(super) fn add_counted(id: RecordId, record: &Record, name: &str, views: &mut [ValueView]) {
+    for view in views.iter_mut().filter(|view| view.value.is_i64()) {
+        let value = record.fields[name].values.iter().find(|value| Some(value.by) == view.by);
+        view.counted = value.filter(|it| record.has_amounts_after(id, name, it)).and_then(|value| match &value.slot {
+            Slot::Short(json) => json.as_integer(),
+            Slot::Removed | Slot::Restarted => Some(0),
+            Slot::Long { .. } => None,
+        });
+    }
 }
 
 /// What the updates in a record did, as one edit.

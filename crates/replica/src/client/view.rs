@@ -88,6 +88,7 @@ impl<'a> Presenter<'a> {
                 && !field.values.iter().any(|value| value.by.writer.device == self.local.me.device);
             match values::values(self.membership, record, field, bodies).filter(|_| !is_stale) {
                 Some(mut values) => {
+                    values::add_counted(id, record, name, &mut values);
                     values.iter_mut().for_each(|value| credit_first_writer(self.membership, record, name, value));
                     fields.insert(name.to_string(), without_twins(record, values));
                 }
@@ -130,7 +131,7 @@ impl<'a> Presenter<'a> {
             left_as,
             created_again: created_again(self.membership, id, record),
             outdated: outdated.is_some(),
-            revoked: bears_on_revoked(self.membership, record),
+            revoked: bears_on_revoked(self.membership, id, record),
         }
         .with_camps(|device| self.membership.home_camp(device))
     }
@@ -165,9 +166,9 @@ mod tests {
             let draft = Draft { add: [("quantity".into(), -1)].into(), ..Draft::default() };
             record.apply(&draft.into_update(id, Timestamp(0), Target::Edit(rice), &record).unwrap().0);
         }
-        assert!(!bears_on_revoked(&bed.devices[0].membership, &record));
+        assert!(!bears_on_revoked(&bed.devices[0].membership, rice, &record));
         bed.ask(0, Request::Revoke(thief));
-        assert!(bears_on_revoked(&bed.devices[0].membership, &record), "a revoked editor cannot be flagged");
+        assert!(bears_on_revoked(&bed.devices[0].membership, rice, &record), "a revoked editor cannot be flagged");
     }
 
     #[test]

@@ -1,11 +1,13 @@
 //! Making a write: signed, on this device's disk, and on its way to the hub.
 
 use floodline_api::{Create, Edit, Refusal, VersionView, Written};
-use floodline_record::{About, BadWrite, DeviceId, Draft, Record, RecordId, Target, Update, UpdateId, Version, Writer};
+use floodline_record::{
+    About, BadWrite, DeviceId, Draft, Record, RecordId, Target, Update, UpdateId, Version, Writer, original_in,
+};
 use rand_chacha::rand_core::RngCore;
 
 use super::counts::Counts;
-use super::retries::{Retries, digest_of};
+use super::retries::{Retries, WriteDigests};
 use super::view::add_twins;
 use crate::Replica;
 use crate::context::Context;
@@ -106,7 +108,7 @@ impl Replica {
         key: Option<String>,
         answer: &Answer,
     ) -> Result<Written, Refusal> {
-        let key = key.map(|key| (key, digest_of(target, &draft)));
+        let key = key.map(|key| (key, WriteDigests::of(target, &draft)));
         if let Some((key, digest)) = &key
             && let Some(earlier) = Retries::recall(&*self.cx.disk, key, *digest)?
             && self.local().still_stands(earlier.update, &draft)?
@@ -134,11 +136,27 @@ impl Replica {
         }
         let current = match target {
             Target::Edit(record) => {
+                let has_copy = !self.local().has_no_copy(record) || self.clients.shown_copies.has(record);
                 let (mut copy, lacking) = self.copy_to_edit(record, draft.seen.as_deref().unwrap_or_default());
                 let counts = Counts::recall(&*self.cx.disk, record).filter(|_| self.local().has_no_copy(record));
                 copy.fields.extend(counts.clone().unwrap_or_default());
-                // A stocktake must say which amounts it takes the place of. If the device has forgotten, they would be
-                // taken off again, so the count that it names stays beside it for a person to settle.
+                if counts.is_some()
+                    && draft.version.is_some()
+                    && draft.version == Counts::version(&*self.cx.disk, record)
+                {
+                    // The copy has only a part of the record, and that part is as of the writer's version.
+                    draft.version = Some(copy.version);
+                }
+                // A stocktake must say which amounts it takes the place of, or they would be taken off again.
+                let is_stand_in = draft.set.keys().any(|field| original_in(field).is_some());
+                if let Some(field) = draft.recounted().find(|&field| draft.set.contains_key(field))
+                    && !has_copy
+                    && !is_stand_in
+                    && Counts::has_forgotten_amounts(&*self.cx.disk, record)
+                {
+                    return Err(Refusal::Invalid(BadWrite::ForgottenAmounts(field.into()).to_string()));
+                }
+                // A lost disk may have shown amounts too. The count that is named then stays, for a person to settle.
                 let is_forgotten = |field: &str| counts.as_ref().is_none_or(|counts| !counts.contains_key(field));
                 let is_unsure =
                     draft.recounted().any(is_forgotten) && self.clients.shown_copies.may_have_shown_amounts(record);

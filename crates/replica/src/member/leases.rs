@@ -149,7 +149,7 @@ impl Cache {
     }
 
     /// Says whether there were any.
-    pub(super) fn return_all_leases(&mut self, cx: &mut Context, links: &mut Links) -> bool {
+    pub(crate) fn return_all_leases(&mut self, cx: &mut Context, links: &mut Links) -> bool {
         let any = !self.leases.leases.is_empty();
         self.return_leases(cx, links, self.leases.leases.keys().copied().collect());
         any
