@@ -290,6 +290,9 @@ impl Device {
 
     /// A full disk fails only writes, and damage is repaired, so reads wait for the next replica.
     fn dismiss(&mut self, clients: Clients, failure: &DiskError) {
+        // A commit that failed may still have reached the file, and a repair may change any record.
+        let _ = self.changes.send(Changes::Missed);
+        let _ = self.events.send(Event::News);
         for Client { answer, call, read } in clients.requests.into_values() {
             match read.filter(|_| matches!(failure, DiskError::Full | DiskError::Damaged(_))) {
                 Some((request, session)) => {
