@@ -29,7 +29,7 @@ pub const MESSAGE: &str = "message/";
 pub const READ: &str = "read/";
 /// Followed by the name of a field that the same update puts back: the `Stamp` of the value's first writing.
 pub const RESTORED: &str = "restored/";
-/// Followed by `status` or `place`. Written when a dispute is settled: the `Stamp` of the value that was kept.
+/// Followed by `status` or `place`. Written when an edit writes that value again: the `Stamp` of its first writing.
 pub const KEPT: &str = "kept/";
 /// The fields whose time is that of some news, which settling a dispute must not change.
 pub const DATED: [&str; 2] = ["status", "place"];
@@ -166,10 +166,19 @@ impl RecordView {
     /// When a value was written. If it has been put back after vandalism, or kept in a dispute, that is when it was
     /// first written. One that was written again goes by its original, which is what other entries name.
     pub fn stamp(&self, field: &str, value: &ValueView) -> Option<Stamp> {
+        self.traced(field, value, DATED.contains(&field))
+    }
+
+    /// As `stamp`, but a value that was kept goes by the edit that kept it.
+    pub(crate) fn last_written(&self, field: &str, value: &ValueView) -> Option<Stamp> {
+        self.traced(field, value, false)
+    }
+
+    fn traced(&self, field: &str, value: &ValueView, follows_kept: bool) -> Option<Stamp> {
         let noted = |note: &ValueView| Stamp::deserialize(&note.value).ok();
         let restored = self.values(&format!("{RESTORED}{field}")).find(|it| it.by == value.by && it.by_shelter);
         let own = restored.and_then(noted).or(Some(Stamp { at: value.at, by: value.by? }))?;
-        let kept = self.values(&format!("{KEPT}{field}")).find(|it| it.by == Some(own.by) && DATED.contains(&field));
+        let kept = self.values(&format!("{KEPT}{field}")).find(|it| it.by == Some(own.by) && follows_kept);
         let Stamp { at, by } = kept.and_then(noted).unwrap_or(own);
         let original = value.stands_for.filter(|&original| value.by == Some(by) && original != self.id);
         Some(Stamp { at, by: if self.is_create(by) { self.id } else { original.unwrap_or(by) } })

@@ -1,6 +1,7 @@
 //! What clients ask of a device, and what it answers. The HTTP API, the command line, the pages and
 //! the lab all speak in these types.
 
+mod accounts;
 mod description;
 mod entries;
 mod keys;
@@ -12,6 +13,7 @@ mod request;
 pub mod schema;
 mod status;
 
+pub use accounts::*;
 pub use description::*;
 pub use entries::*;
 pub use floodline_record::{

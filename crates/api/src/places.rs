@@ -2,11 +2,12 @@
 //!
 //! The camp is worked out when a record is read, so records need not store it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde_json::Value;
 
-use crate::{DeviceId, EntryId, Kind, MESSAGE, READ, RecordId, RecordView, SAME, SOURCE_DATE, Stamp, ValueView};
+use crate::{DeviceId, EntryId, Kind, MESSAGE, READ, RecordId, RecordView, SAME, SOURCE_DATE, ValueView};
 
 /// The field that holds the name of a place.
 pub const PLACE: &str = "place";
@@ -94,17 +95,14 @@ fn camp_of(view: &RecordView, place: &ValueView, home_camp: impl Fn(DeviceId) ->
     let written = view.stamp(PLACE, place)?;
     let stamp = |field, value: &ValueView| view.stamp(field, value).unwrap_or(written);
     let is_with_it = |field, value: &ValueView| value.by == place.by || stamp(field, value).by == written.by;
-    // A camp that came with the create, or with a concurrent place, says nothing of this place.
-    let is_a_correction = |camp: &&ValueView| {
-        let Stamp { at, by } = stamp(CAMP, camp);
-        by != view.id && (written.by == view.id || at > written.at) && view.values(PLACE).all(|it| it.by != camp.by)
-    };
     // Another system's place may be anywhere, whichever camp imported it.
     let is_imported = view.values(SOURCE_DATE).any(|date| is_with_it(SOURCE_DATE, date))
         || (written.by == view.id && view.fields.contains_key(SOURCE_DATE));
-    stated_camp(view, view.values(CAMP).filter(is_a_correction))
-        .or_else(|| stated_camp(view, view.values(CAMP).filter(|camp| is_with_it(CAMP, camp))))
-        .or_else(|| home_camp(written.by.writer.device).filter(|_| !is_imported))
+    let stated = view.details(CAMP, PLACE, place);
+    let certain = stated_camp(view, stated.certain.iter().copied())
+        .or_else(|| home_camp(written.by.writer.device).filter(|_| !is_imported));
+    let camps = BTreeSet::from_iter(stated.possible.iter().map(|camp| text(&camp.value)).chain(certain));
+    Some(Vec::from_iter(camps.into_iter().filter(|camp| !camp.is_empty())).join(" / "))
 }
 
 impl RecordView {
@@ -177,6 +175,20 @@ mod tests {
         assert_eq!(places("sighting", &[clinic(CREATE, 0), far(SOUTHERN_EDIT, 0)]), ["Clinic (Far)"]);
         assert_eq!(places("sighting", &[clinic(SOUTHERN_EDIT, 5), far(CREATE, 9)]), ["Clinic (South)"]);
         assert_eq!(places("roster", &[clinic(SOUTHERN_EDIT, 5), far(CREATE, 0)]), ["Clinic (Far)"]);
+    }
+
+    #[test]
+    fn no_clock_gives_a_place_the_camp_that_another_device_wrote_alone() {
+        let camp = (CAMP, json!("East"), NORTHERN_EDIT, 9);
+        assert_eq!(places("person", &[clinic(SOUTHERN_EDIT, 5), camp]), ["Clinic (East / South)"]);
+    }
+
+    #[test]
+    fn a_place_that_is_kept_does_not_take_the_camp_of_the_one_that_was_rejected() {
+        let settlement = "1-0000000a-3";
+        let kept = ("kept/place", json!({ "at": 5, "by": SOUTHERN_EDIT }), settlement, 9);
+        let rejected = (CAMP, json!("East"), NORTHERN_EDIT, 7);
+        assert_eq!(places("person", &[clinic(settlement, 9), kept, rejected]), ["Clinic (South)"]);
     }
 
     #[test]

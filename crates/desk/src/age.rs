@@ -70,6 +70,10 @@ impl Age {
         if let Self::Years(lowest, _) = self { Some(lowest) } else { None }
     }
 
+    pub fn highest(self) -> Option<u32> {
+        if let Self::Years(_, highest) = self { Some(highest) } else { None }
+    }
+
     /// An unclear age counts as a child's.
     pub fn suggests_a_child(self) -> bool {
         self == Self::Unclear || self.lowest().is_some_and(|years| years < ADULT)

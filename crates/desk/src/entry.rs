@@ -16,9 +16,10 @@ use crate::age::Age;
 use crate::appearance::{Appearance, is_unaccompanied};
 use crate::fields::{distinct, is_disputed, says_where, text};
 use crate::imported::{
-    AS_FILED, BORN, FOREIGN_REST, FOREIGN_SEEN, Imported, NEWS, as_last_imported, has_copied_expiry, imports_of,
+    AS_FILED, BORN, FOREIGN_REST, FOREIGN_SEEN, Imported, as_last_imported, has_copied_expiry, imports_of,
     is_from_a_superseded_import,
 };
+use crate::news::{Clock, Timing, has_rival_statuses};
 use crate::seen::{CLOCKS_AGREE_WITHIN_S, Seen};
 
 /// The time, in RFC 3339, after which a record is hidden.
@@ -49,17 +50,6 @@ pub enum Source {
     Report,
     Sighting,
     Guest,
-}
-
-/// Whose clock dated an entry's status.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Clock {
-    /// That of the device which made this update.
-    Writer(UpdateId),
-    /// That of the system from which it was imported.
-    Foreign,
-    /// The time is only that of some later change to the record.
-    Unknown,
 }
 
 /// What one entry's record says of whether another entry is the same person.
@@ -102,6 +92,8 @@ pub struct Entry {
     /// A report's status has changed since its place was written. So the place is where the person went missing, and
     /// must not be given as where they are.
     pub place_is_stale: bool,
+    /// Its place or its camp has been changed since the record was made.
+    pub has_new_place: bool,
     /// Its place or its camp is long, and is not in this view of its record.
     pub awaits_place: bool,
     /// The lowest, where there is a range or a disagreement, so that a child is never taken for an adult.
@@ -119,9 +111,8 @@ pub struct Entry {
     pub seen: Option<Seen>,
     /// What `FOREIGN_SEEN` says of its status.
     foreign_seen: Option<Seen>,
-    pub clock: Clock,
-    /// The `at` and the `clock` of each concurrent status. Only an entry that is later than them all is later than this one.
-    pub other_times: Vec<(i64, Clock)>,
+    /// One for each concurrent status, and at least one.
+    pub timings: Vec<Timing>,
     /// When a guest was checked out. `at` stays the time of the check-in, since a roster is often tidied long after.
     pub left: Option<Stamp>,
     /// That time is from a sheet, and may be long before the check-out was written.
@@ -132,13 +123,8 @@ pub struct Entry {
     pub has_lost_age: bool,
     /// How other entries refer to this one's present status, in what they `follow`.
     pub label: String,
-    /// The labels of any concurrent statuses. Only an entry that follows them all is known to be later than this one.
-    pub other_labels: Vec<String>,
     /// It says only that a family has no news yet: a report as it was filed, here or in another system.
     pub is_as_filed: bool,
-    /// Its writer listed all the news that it `follows`, and so had not seen any other.
-    pub lists_what_it_follows: bool,
-    pub follows: Vec<String>,
     pub about: Option<RecordId>,
     /// Only edits of its record are here, such as a verdict that this device has given.
     pub lacks_create: bool,
@@ -162,17 +148,8 @@ pub fn first_writer(view: &RecordView, field: &str, value: &ValueView) -> Option
 }
 
 /// The values of a field that this update first wrote.
-fn written_by<'a>(view: &'a RecordView, field: &'a str, by: UpdateId) -> impl Iterator<Item = &'a ValueView> {
+pub fn written_by<'a>(view: &'a RecordView, field: &'a str, by: UpdateId) -> impl Iterator<Item = &'a ValueView> {
     view.values(field).filter(move |value| first_writer(view, field, value) == Some(by))
-}
-
-/// How other entries refer to the status that this update wrote. An import writes each version's status again, so
-/// an imported one is named after its record, and after the last version that brought other news.
-fn label(view: &RecordView, by: UpdateId) -> String {
-    if written_by(view, SOURCE_DATE, by).all(|date| instant(&text(&date.value)).is_none()) {
-        return by.to_string();
-    }
-    view.value(NEWS).map_or_else(|| view.id.to_string(), |news| format!("{}~{}", view.id, text(news)))
 }
 
 /// Whether all of a field's values are as they were first logged, or as a shelter has corrected them.
@@ -249,6 +226,7 @@ impl Entry {
             place: Place::of(view),
             places: Place::all(view),
             place_is_stale: false,
+            has_new_place: false,
             awaits_place: view.pending.iter().any(|field| says_where(field)),
             age: None,
             ages: Age::Unknown,
@@ -259,17 +237,13 @@ impl Entry {
             at: now.saturating_sub_unsigned(view.age.seconds),
             seen: None,
             foreign_seen: None,
-            clock: Clock::Unknown,
-            other_times: Vec::new(),
+            timings: Vec::new(),
             left: guest.as_ref().and_then(|guest| view.departed.get(guest).copied()),
             is_left_backdated: false,
             may_have_left: None,
             has_lost_age: false,
             label: id.to_string(),
-            other_labels: Vec::new(),
             is_as_filed: false,
-            lists_what_it_follows: false,
-            follows: Vec::new(),
             about: view.about.filter(|_| guest.is_none()),
             disputed: is_disputed(view, "place") || Place::all(view).len() > 1,
             expired,
@@ -287,8 +261,9 @@ impl Entry {
             Some(guest) => entry.fill_in_guest(view, guest),
             None => entry.fill_in_record(view, now),
         }
-        let answered = entry.links.iter().filter(|(_, link)| link.is_answer);
-        entry.follows.extend(answered.map(|(other, _)| other.to_string()));
+        if entry.timings.is_empty() {
+            entry.timings.push(Timing::new(entry.label.clone(), entry.at, Clock::Unknown));
+        }
         entry.name = entry.names.first().cloned().unwrap_or_default();
         entry.age = entry.ages.lowest();
         Some(entry)
@@ -307,7 +282,7 @@ impl Entry {
         let removals = view.fields.get(guest).into_iter().flatten().filter(|value| value.removed);
         self.may_have_left = removals.filter_map(|it| Some(Stamp { at: it.at, by: it.by? })).min_by_key(|it| it.at);
         if let Some(Stamp { at, by }) = check_in(view, &self.id) {
-            (self.at, self.clock) = (at, Clock::Writer(by));
+            (self.at, self.timings) = (at, vec![Timing::new(self.label.clone(), at, Clock::Writer(by))]);
         }
     }
 
@@ -377,39 +352,46 @@ impl Entry {
         }
         self.sex = undisputed(texts("sex").map(sex));
         self.revoked |= view.revoked;
-        self.disputed |= ["name", "status", "age", "sex"].iter().any(|field| is_disputed(view, field));
+        self.disputed |=
+            ["name", "age", "sex"].iter().any(|field| is_disputed(view, field)) || has_rival_statuses(view);
         // A handheld may have written the date, or removed the age that stood before it.
         self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex") && !is_from_a_birth_date;
+        self.fill_in_times(view);
+    }
 
+    fn fill_in_times(&mut self, view: &RecordView) {
         let stamps = |field| view.values(field).filter_map(move |value| view.stamp(field, value));
+        // A status brings its place and its camp along unchanged.
+        let is_alone = |camp: Stamp| view.values("status").all(|status| status.by != Some(camp.by));
+        self.has_new_place = stamps("place").any(|place| place.by != view.id)
+            || stamps("camp").any(|camp| camp.by != view.id && is_alone(camp));
         let original = view.fields.values().flatten().find(|value| value.by.is_some_and(|by| view.is_create(by)));
         let original = original.map(|value| Stamp { at: value.at, by: view.id });
         let Some(Stamp { at, by }) = stamps("status").max_by_key(|stamp| stamp.at).or(original) else { return };
         let written_with_it = |field| written_by(view, field, by);
-        let time = |Stamp { at, by }| {
-            let date = written_by(view, SOURCE_DATE, by).find_map(|date| instant(&text(&date.value)));
-            date.map_or((at, Clock::Writer(by)), |date| (date, Clock::Foreign))
-        };
-        (self.at, self.clock) = time(Stamp { at, by });
-        self.label = label(view, by);
-        let latest_time = |status| Seen::of(view, status).map_or(time(status), |seen| (seen.until, time(status).1));
-        let others = stamps("status").filter(|other| other.by != by);
-        (self.other_labels, self.other_times) = others.map(|other| (label(view, other.by), latest_time(other))).unzip();
-        self.follows =
-            written_with_it(FOLLOWS).filter_map(|value| value.value.as_array()).flatten().map(text).collect();
-        self.lists_what_it_follows = !self.follows.is_empty();
+        let latest = Timing::of(view, None, Stamp { at, by });
+        let timing = |status| Some(Timing::of(view, Some(status), view.stamp("status", status)?));
+        self.timings = view.values("status").filter_map(timing).collect();
+        if self.timings.is_empty() {
+            self.timings.push(latest.clone());
+        }
+        (self.at, self.label) = (latest.written, latest.label.clone());
         let is_filed = match self.source {
-            Source::Report => self.label == view.id.to_string(),
+            Source::Report => self.has_first_status(),
             _ => written_with_it(AS_FILED).next().is_some(),
         };
         self.is_as_filed = is_filed && self.status() == "missing";
-        self.seen = Seen::of(view, Stamp { at, by }).filter(|_| !self.is_as_filed);
+        self.seen = latest.seen.filter(|_| !self.is_as_filed);
+        if self.is_as_filed {
+            self.timings.iter_mut().for_each(|timing| timing.seen = None);
+        }
         self.foreign_seen = written_with_it(FOREIGN_SEEN).find_map(|seen| Seen::parse(&text(&seen.value)));
         self.at = self.seen.filter(|seen| seen.is_known()).map_or(self.at, |seen| seen.from);
 
         // A place is where the person now is only if its writer had seen this status. An earlier release did not say
         // what its writers saw, so beside its statuses there are only the clocks to go by.
-        let clock_error = if self.lists_every_status() { CLOCKS_AGREE_WITHIN_S } else { 0 };
+        let clock_error =
+            if latest.follows.iter().any(|label| label == EVERY_STATUS) { CLOCKS_AGREE_WITHIN_S } else { 0 };
         let is_stale = |place: Stamp| match written_by(view, PLACE_FOLLOWS, place.by).next() {
             // An imported person's place is their home.
             _ if self.imported.is_some() && imports_of(view).contains(&place.by) => true,
@@ -466,15 +448,30 @@ impl Entry {
     /// The labels that an entry lists in what it `follows`, if its writer has been shown this one.
     pub fn labels(&self) -> impl Iterator<Item = String> {
         let check_out = self.left.map(|left| left.by.to_string());
-        [self.label.clone()].into_iter().chain(self.other_labels.clone()).chain(check_out)
+        self.timings.iter().map(|timing| timing.label.clone()).chain(check_out)
     }
 
-    pub fn lists_every_status(&self) -> bool {
-        self.follows.iter().any(|label| label == EVERY_STATUS)
+    fn has_first_status(&self) -> bool {
+        self.timings.iter().all(|timing| timing.label == self.id.to_string())
     }
 
-    /// Stands for what it says has become of its person, for comparing with what it or another said.
+    /// Whether it is a report of somebody who is missing, or was when it was filed.
+    pub fn is_a_familys_report(&self) -> bool {
+        let was_never_missing = self.has_first_status() && !self.statuses.is_empty() && !self.says("missing");
+        self.source == Source::Report && !was_never_missing
+    }
+
+    /// Stands for all that a family's card says of it, for comparing with what staff last saw. It begins with its `gist`.
     pub fn news(&self) -> String {
+        let places = self.places.iter().map(Place::to_string);
+        let dates = self.timings.iter().filter_map(|timing| timing.seen).chain(self.foreign_seen);
+        let dates = distinct(dates.map(|seen| seen.from.to_string()));
+        let parts = Vec::from_iter(places.chain(dates).chain(self.names.iter().take(self.rival_names).cloned()));
+        self.gist() + &crate::ids::fingerprint(parts.iter().map(String::as_str))
+    }
+
+    /// Stands for its status and the name of its place.
+    pub fn gist(&self) -> String {
         crate::ids::fingerprint([&*self.statuses.join(OR), &self.place.name])
     }
 
@@ -611,7 +608,6 @@ pub mod tests {
     fn a_status_that_was_written_again_has_its_originals_label() {
         let status = json!({ "value": "alive", "by": "2-0000000b-1", "stands_for": "1-0000000a-2", "at": 0 });
         let view = sighting(json!({ "status": [status] }));
-        let first = first_writer(&view, "status", &view.fields["status"][0]).unwrap();
-        assert_eq!(label(&view, first), "1-0000000a-2");
+        assert_eq!(Entry::new(view.id.into(), &view, 0).unwrap().label, "1-0000000a-2");
     }
 }

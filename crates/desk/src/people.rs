@@ -200,10 +200,31 @@ impl Graph {
     ///
     /// Two entries that somebody has called different people are never in one person, by any route. Some link on the
     /// route then gives way: one that was only logged before one that was judged, and a report's own last.
+    /// If a report has equally good links to both, neither is its person's.
     pub fn person(&self, id: &EntryId) -> Option<Person> {
         self.shown(id)?;
         let shown = self.group(id, Self::joining)?.into_iter().filter_map(|entry| self.shown(&entry.id));
-        Some(Person::new(shown.cloned().collect(), self.now))
+        let own = BTreeMap::from_iter(shown.map(|entry| (&entry.id, entry)));
+        let mut person = Person::new(own.values().copied().cloned().collect(), self.now);
+        person.is_contested = own.values().any(|entry| {
+            let left_out = self.neighbours(&entry.id).filter(|id| !own.contains_key(id));
+            left_out.filter_map(|id| self.shown(id)).any(|other| self.is_contested(entry, other, &person))
+        });
+        Some(person)
+    }
+
+    /// Whether staff have yet to settle a link from one of a person's entries to one that is not theirs.
+    /// A "Not them" on the person's report settles any link but another report's.
+    fn is_contested(&self, own: &Entry, other: &Entry, person: &Person) -> bool {
+        let twins = self.neighbours(&other.id).filter_map(|id| self.get(id)).filter(|it| it.is_twin_of(other));
+        let imports = Vec::from_iter(twins.chain([other]));
+        let settles_it = |report: &Entry| {
+            report.source == Source::Report
+                && (own.source != Source::Report || own.id == report.id || own.is_twin_of(report))
+                && imports.iter().any(|it| report.verdict_on(it) == Some(Verdict::Different))
+        };
+        matches!(own.verdict_on(other), Some(Verdict::Same | Verdict::Disputed))
+            && !person.entries.iter().any(settles_it)
     }
 
     /// The same person's entries, with those that have expired.
@@ -223,12 +244,23 @@ impl Graph {
         let linked = self.reach(id, |one, other| pair(one, other).is_some());
         let pairs = linked.iter().flat_map(|one| self.neighbours(one).filter_map(|other| pair(one, other)));
         let mut pairs: Vec<_> = pairs.collect();
-        pairs.sort_by_key(|(a, b)| {
+        let weakness = |a: &Entry, b: &Entry| {
             let is_judged = a.links_with(b).any(|link| link.says_same);
             // A verdict on one import of a person or a note then holds for every other.
             let is_one_entry = a.is_twin_of(b) || a.is_copy_of(b) || b.is_copy_of(a);
-            (!is_one_entry, !is_judged, a.source != Source::Report && b.source != Source::Report, &a.id, &b.id)
-        });
+            (!is_one_entry, !is_judged, a.source != Source::Report && b.source != Source::Report)
+        };
+        let mut tied = BTreeSet::new();
+        for &(report, one) in pairs.iter().filter(|(report, _)| report.source == Source::Report) {
+            let rivals = one.links.iter().filter(|(_, link)| link.says_different);
+            for (_, rival) in rivals.filter_map(|(rival, _)| pair(&report.id, rival)) {
+                if weakness(report, one) == weakness(report, rival) {
+                    tied.extend([(&report.id, &one.id), (&report.id, &rival.id)]);
+                }
+            }
+        }
+        pairs.retain(|(a, b)| !tied.contains(&(&a.id, &b.id)) && !tied.contains(&(&b.id, &a.id)));
+        pairs.sort_by_key(|&(a, b)| (weakness(a, b), &a.id, &b.id));
 
         let mut groups: Vec<Vec<&Entry>> = linked.iter().filter_map(|id| Some(vec![self.get(id)?])).collect();
         let position = |groups: &[Vec<&Entry>], id| groups.iter().position(|group| group.iter().any(|it| it.id == id));

@@ -1,6 +1,6 @@
 //! When a person was seen, where that is not when the sighting was typed in.
 
-use floodline_api::{RecordView, SEEN_AT, Stamp};
+use floodline_api::{RecordView, SEEN_AT, STATUS, Stamp, ValueView};
 use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ZonedDateTime};
@@ -41,19 +41,25 @@ impl Seen {
     /// What a record says of when the status that was written at `status` was seen. A time that was given for an earlier
     /// status says nothing of it. One that cannot be read, or is after its own writing, may stand for any time before.
     pub fn of(view: &RecordView, status: Stamp) -> Option<Self> {
-        let is_of_status = |given: &Stamp| {
-            given.by == status.by || status.by == view.id || (given.by != view.id && given.at > status.at)
-        };
-        let accounts = view.values(SEEN_AT).filter_map(|value| {
-            let given = view.stamp(SEEN_AT, value).filter(is_of_status)?;
+        let read = |value: &ValueView| {
+            let given = view.stamp(SEEN_AT, value)?;
             let text = Some(text(&value.value)).filter(|text| !text.trim().is_empty())?;
             let seen = Self::parse(&text).filter(|seen| seen.from <= given.at.saturating_add(CLOCKS_AGREE_WITHIN_S));
             Some(match seen {
                 Some(Self { from, until }) => Self { from, until: until.min(given.at).max(from) },
                 None => Self { from: i64::MIN, until: given.at },
             })
-        });
-        accounts.reduce(|a, b| Self { from: a.from.min(b.from), until: a.until.max(b.until) })
+        };
+        let mut spans = Vec::new();
+        for value in view.values(STATUS).filter(|value| view.stamp(STATUS, value) == Some(status)) {
+            let dates = view.details(SEEN_AT, STATUS, value);
+            spans.extend(dates.all().filter_map(read));
+            // The date may be another status's. This one would then be of the time of its writing.
+            if dates.certain.is_empty() && !spans.is_empty() {
+                spans.push(Self { from: status.at, until: status.at });
+            }
+        }
+        spans.into_iter().reduce(|a, b| Self { from: a.from.min(b.from), until: a.until.max(b.until) })
     }
 
     /// The margin allows for a watch that is a little ahead of the device's clock.
@@ -75,6 +81,12 @@ impl Seen {
     /// The value for `SEEN_AT` for a time in seconds since 1970.
     pub fn stored_time(seconds: i64) -> String {
         local(seconds).strftime("%FT%T%:z").to_string()
+    }
+
+    /// The last second of what was stated, though that may be after it was written.
+    pub fn end(self) -> i64 {
+        let last_day = Self::parse(&local(self.until).date().to_string()).filter(|_| self.is_a_day());
+        last_day.map_or(self.until, |day| day.until)
     }
 
     /// Whether only the day is known.

@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 
 use floodline_api::{
     Edit, EntryId, GUEST, MAX_FIELD_NAME_BYTES, PLACE, RecordId, RecordView, SAME, SHORT_OBJECT_CHARS, UpdateId,
-    WITHHELD,
+    WITHHELD, Written,
 };
 use serde_json::Value;
 
 use super::marks;
 use super::notices::{MESSAGE, READ};
+use crate::device::Device;
 use crate::fields::text;
 use crate::ids::fingerprint;
+use crate::problem::Outcome;
 
 /// Followed by a part of the write's key: a list of the member of staff, what they did, and the fields that they changed.
 pub const HISTORY: &str = "history/";
@@ -72,6 +74,22 @@ pub fn note_of(record: RecordId, edit: &Edit, replaces: bool, staff: &str, key: 
         }
     }
     if action == CHANGED && changes.is_empty() { None } else { note(&entry, staff, key, action, changes) }
+}
+
+impl Device {
+    /// As `edit`, for an edit that writes some values again unchanged. The history lists only its `changes`.
+    pub async fn edit_account(
+        &self,
+        record: RecordId,
+        mut edit: Edit,
+        changes: &Edit,
+        seen: Vec<UpdateId>,
+        key: String,
+    ) -> Outcome<Written> {
+        let mut unnamed = self.clone();
+        edit.set.extend(unnamed.author.take().and_then(|staff| note_of(record, changes, true, &staff, &key)));
+        unnamed.edit(record, edit, seen, key).await
+    }
 }
 
 fn shortened(text: &str) -> String {

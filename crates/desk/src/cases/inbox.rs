@@ -7,29 +7,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use floodline_api::{EntryId, Kind, RecordId, RecordView};
-use floodline_fleet::Role;
+use floodline_api::{EntryId, IMPORT_KEY, Kind, RecordId, RecordView};
 use floodline_node::Changes;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::Case;
 use super::notices::{Notice, concerns};
 use crate::device::Device;
-use crate::entry::has_expired;
+use crate::fields::says_where;
+use crate::people::Graph;
 use crate::problem::Outcome;
 use crate::sent;
 
 /// How often a phone looks, and how soon a look that failed is made again.
 const LOOK_EVERY: Duration = Duration::from_secs(20);
+/// The cases of so many entries are read together.
+const ENTRIES_A_STEP: usize = 50;
 /// The records with unread notices. Some were made by other camps' devices, so a start would not find them again.
 const ROW: &str = "inbox";
 
-/// How many unread notices each record has.
+/// How many unread notices each entry has.
 #[derive(Default)]
-pub struct Inbox(Mutex<BTreeMap<RecordId, usize>>);
+pub struct Inbox(Mutex<BTreeMap<EntryId, usize>>);
 
 impl Inbox {
-    fn unread(&self) -> MutexGuard<'_, BTreeMap<RecordId, usize>> {
+    fn unread(&self) -> MutexGuard<'_, BTreeMap<EntryId, usize>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -37,28 +40,49 @@ impl Inbox {
         self.unread().values().sum()
     }
 
-    pub fn records(&self) -> Vec<RecordId> {
-        self.unread().keys().copied().collect()
+    pub fn entries(&self) -> Vec<EntryId> {
+        self.unread().keys().cloned().collect()
     }
 
-    /// Brings the count of a record up to date, and gives its unread notices.
-    pub fn review(&self, device: &Device, view: &RecordView) -> Vec<Notice> {
-        let (mut notices, reader) = (Notice::all_in(view), device.reader());
-        notices.retain(|notice| notice.is_unread_at(&reader, view) && !has_expired(view, device.now()));
-        match notices.len() {
-            0 => self.unread().remove(&view.id),
-            count => self.unread().insert(view.id, count),
-        };
-        notices
+    /// Brings the counts of these entries' cases up to date, and gives their unread notices.
+    pub async fn review(&self, device: &Device, graph: &mut Graph, entries: BTreeSet<EntryId>) -> Outcome<Vec<Notice>> {
+        graph.look_up(device, entries.clone()).await?;
+        let (people, mut notices) = (graph.people(&entries), Vec::new());
+        for person in &people {
+            let case = Case::read(device, person).await?;
+            notices.extend(case.messages(device.camp()).into_iter().chain(case.verdicts(graph)));
+        }
+        notices.retain(|notice| notice.is_unread_at(&device.reader()));
+        let mut unread = self.unread();
+        let reviewed = people.iter().flat_map(|person| &person.entries).map(|entry| &entry.id).chain(&entries);
+        reviewed.for_each(|entry| _ = unread.remove(entry));
+        notices.iter().for_each(|notice| *unread.entry(notice.entry.clone()).or_default() += 1);
+        Ok(notices)
     }
+}
+
+/// Those of a record's entries that have a notice, or are linked to an entry that may have one.
+fn entries_in_cases(view: &RecordView) -> impl Iterator<Item = EntryId> {
+    // A file brings thousands of notes at once, each in the same camp as its person.
+    let is_only_imported = view.version.updates == 1 && view.fields.contains_key(IMPORT_KEY);
+    let marked = view.fields.keys().filter_map(|field| owner_if_concerned(view.id, field));
+    marked.chain(view.about.map(|_| view.id.into())).filter(move |_| !is_only_imported)
+}
+
+fn owner_if_concerned(record: RecordId, field: &str) -> Option<EntryId> {
+    field.contains('/').then(|| EntryId::owning(record, field)).filter(|entry| concerns(entry, field))
 }
 
 struct Collector {
     device: Device,
     inbox: Arc<Inbox>,
-    changed: BTreeSet<RecordId>,
+    changed: BTreeSet<EntryId>,
+    /// Records that must be read, to tell which of their entries are in a case.
+    unread: BTreeSet<RecordId>,
     /// Changes may have been missed.
     must_read_all: bool,
+    /// The store has failed, so other camps' records must be read too.
+    must_read_other_camps: bool,
     stored: Vec<RecordId>,
 }
 
@@ -67,7 +91,15 @@ pub async fn collect(device: Device, inbox: Arc<Inbox>) {
     let handle = device.handle.clone();
     let (mut feed, mut looks) = (handle.follow_changes(), interval(LOOK_EVERY));
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut collector = Collector { device, inbox, changed: BTreeSet::new(), must_read_all: true, stored: Vec::new() };
+    let mut collector = Collector {
+        device,
+        inbox,
+        changed: BTreeSet::new(),
+        unread: BTreeSet::new(),
+        must_read_all: true,
+        must_read_other_camps: false,
+        stored: Vec::new(),
+    };
     loop {
         let is_routine = tokio::select! {
             biased;
@@ -90,38 +122,58 @@ impl Collector {
     fn take(&mut self, changes: Option<&Changes>) -> bool {
         let Some(Changes::Written(changes)) = changes else {
             self.must_read_all = true;
+            self.must_read_other_camps |= matches!(changes, Some(Changes::Missed));
             return false;
         };
-        let before = self.changed.len();
-        for change in changes.iter() {
+        for change in changes.iter().filter(|it| it.created().is_none() || it.fields().all(|field| field != IMPORT_KEY))
+        {
             let record = change.record();
-            if change.fields().any(|field| field.contains('/') && concerns(&EntryId::owning(record, field), field)) {
-                self.changed.insert(record);
+            self.changed.extend(change.fields().filter_map(|field| owner_if_concerned(record, field)));
+            self.changed.extend(change.about().map(|_| record.into()));
+            let has_moved = change.created().is_none() && change.fields().any(says_where);
+            self.unread.extend(has_moved.then_some(record));
+        }
+        !self.changed.is_empty() || !self.unread.is_empty()
+    }
+
+    async fn read_all(&mut self, device: &Device) -> Outcome<()> {
+        self.stored = device.rows(|rows| Ok(rows.get(ROW).unwrap_or_default())).await?;
+        self.unread.extend(&self.stored);
+        self.changed.extend(self.inbox.entries());
+        for kind in [Kind::Person, Kind::Sighting, Kind::Roster].into_iter().filter(|_| device.is_shelter()) {
+            if self.must_read_other_camps {
+                let mut records = device.every(kind);
+                while let Some(view) = records.next().await? {
+                    self.changed.extend(entries_in_cases(&view));
+                }
+            } else {
+                device.each_of_camp(device.camp(), kind, |view| self.changed.extend(entries_in_cases(view))).await?;
             }
         }
-        self.changed.len() > before
+        (self.must_read_all, self.must_read_other_camps) = (false, false);
+        Ok(())
     }
 
     async fn look(&mut self, is_routine: bool) -> Outcome<()> {
-        let (device, inbox) = (&self.device.new_session(), &self.inbox);
-        let is_shelter = device.handle.claims().role == Role::Shelter;
+        let device = &self.device.new_session();
         if is_routine && self.must_read_all {
-            self.stored = device.rows(|rows| Ok(rows.get(ROW).unwrap_or_default())).await?;
-            self.changed.extend(&self.stored);
-            for kind in [Kind::Person, Kind::Sighting, Kind::Roster].into_iter().filter(|_| is_shelter) {
-                device.each_of_camp(device.camp(), kind, |view| _ = inbox.review(device, view)).await?;
-            }
-            self.must_read_all = false;
+            self.read_all(device).await?;
         }
-        if is_routine && !is_shelter {
-            self.changed.extend(sent::recent(device).await?.iter().map(|sent| sent.entry.record));
-            self.changed.extend(inbox.records());
+        if is_routine && !device.is_shelter() {
+            self.unread.extend(sent::recent(device).await?.iter().map(|sent| sent.entry.record));
+            self.changed.extend(self.inbox.entries());
         }
-        while let Some(&record) = self.changed.first() {
-            device.read(record).await?.iter().for_each(|view| _ = inbox.review(device, view));
-            self.changed.remove(&record);
+        while let Some(&record) = self.unread.first() {
+            self.changed.extend(device.read(record).await?.iter().flat_map(entries_in_cases));
+            self.unread.remove(&record);
         }
-        let records = inbox.records();
+        while !self.changed.is_empty() {
+            let batch = BTreeSet::from_iter(self.changed.iter().take(ENTRIES_A_STEP).cloned());
+            self.inbox.review(device, &mut Graph::new(device.now()), batch.clone()).await?;
+            batch.iter().for_each(|entry| _ = self.changed.remove(entry));
+        }
+        let mut records = Vec::from_iter(self.inbox.entries().into_iter().map(|entry| entry.record));
+        records.dedup();
         if records != self.stored && !self.must_read_all {
             self.stored = device.rows(move |rows| rows.put(ROW, &records).map(|()| records)).await?;
         }

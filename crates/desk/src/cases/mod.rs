@@ -10,6 +10,23 @@ pub mod notices;
 use floodline_api::{EntryId, RecordView, ValueView};
 
 pub use self::inbox::{Inbox, collect};
+use crate::device::Device;
+use crate::entry::Entry;
+use crate::news::Person;
+use crate::problem::Outcome;
+
+/// Each of a person's entries, with its record.
+pub struct Case(pub Vec<(Entry, RecordView)>);
+
+impl Case {
+    pub async fn read(device: &Device, person: &Person) -> Outcome<Self> {
+        let mut entries = Vec::new();
+        for entry in &person.entries {
+            entries.extend(device.read(entry.id.record).await?.map(|view| (entry.clone(), view)));
+        }
+        Ok(Self(entries))
+    }
+}
 
 /// Whether a field of a report or a sighting is one of these.
 pub fn is_case_field(field: &str) -> bool {

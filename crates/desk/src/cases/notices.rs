@@ -1,16 +1,23 @@
-//! What one camp writes on another camp's entry for it to read: a message, or a verdict of "Same person".
+//! What one camp writes for others to read: a message about a person, or a verdict on one of their entries.
+//!
+//! Recipients are worked out on reading, so a camp that joins a case later is told too. Each camp has its own receipt.
 
-use floodline_api::{DeviceId, Edit, EntryId, Kind, Place, RecordView, SAME, UpdateId, ValueView};
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::{DeviceId, Edit, EntryId, RecordView, SAME, UpdateId, ValueView, is_explicit_false};
 pub use floodline_api::{MESSAGE, READ};
 
 use super::history::author;
-use super::marks;
+use super::{Case, marks};
+use crate::entry::{Entry, Source};
 use crate::fields::{setting, text};
+use crate::people::Graph;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Content {
-    Message { id: String, text: String },
-    SamePerson(EntryId),
+    Message(String),
+    /// A verdict on the notice's entry and this other one. The two records say how it stands now.
+    Verdict(EntryId),
 }
 
 /// Who wrote something, and when.
@@ -25,21 +32,35 @@ pub struct Signature {
     pub camp: Option<String>,
 }
 
+impl Signature {
+    fn of(view: &RecordView, entry: &EntryId, value: &ValueView) -> Option<Self> {
+        let (device, staff) = (value.device.clone().unwrap_or_default(), author(view, entry, value.by));
+        Some(Self { by: value.by?, at: value.at, device, staff, revoked: value.revoked, camp: value.camp.clone() })
+    }
+
+    fn is_from(&self, camp: &str) -> bool {
+        self.camp.as_ref().is_some_and(|own| is_same_camp(own, camp))
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Notice {
+    /// The entry that has it. Of a message's copies, this is the one on which the reader's receipt goes.
     pub entry: EntryId,
     pub content: Content,
     pub from: Signature,
-    /// The camp that is to read it. It is for every camp if the entry's is not known.
-    pub to: Option<String>,
-    /// Staff of other camps may have read it too.
+    /// The camps that are to read it. Some may be misspelt, and `None` stands for every camp.
+    pub to: Vec<Option<String>>,
     pub reads: Vec<Signature>,
 }
 
-/// The camp that deals with a record's people: for a report, where the family filed it, and otherwise where they are.
-pub fn camp_of(view: &RecordView) -> Option<String> {
-    let at = Some(Place::of(view).camp).filter(|camp| !camp.is_empty() && view.kind != Some(Kind::Person));
-    at.or(view.camp.clone())
+/// The camps that deal with an entry: the one that made it, and unless it is a report, those where the person may be.
+/// `None` stands for every camp, if the entry names none.
+pub fn camps_of(entry: &Entry, view: &RecordView) -> Vec<Option<String>> {
+    let places = entry.places.iter().filter(|place| entry.source != Source::Report && !place.camp.is_empty());
+    let camps = places.flat_map(|place| place.camp.split(" / ").map(String::from)).chain(view.camp.clone());
+    let camps = Vec::from_iter(camps.map(Some));
+    if camps.is_empty() { vec![None] } else { camps }
 }
 
 /// Whether writing this field can add a notice, or end one.
@@ -47,61 +68,73 @@ pub fn concerns(entry: &EntryId, field: &str) -> bool {
     [MESSAGE, SAME, READ].iter().any(|prefix| field.starts_with(&entry.mark(prefix)))
 }
 
-impl Notice {
-    /// Those on any of a record's entries.
-    pub fn all_in(view: &RecordView) -> Vec<Self> {
-        let owners = view.fields.keys().map(|field| (EntryId::owning(view.id, field), field));
-        let mut entries: Vec<_> = owners.filter(|(entry, field)| concerns(entry, field)).map(|it| it.0).collect();
-        entries.dedup();
-        entries.iter().flat_map(|entry| Self::on(view, entry)).collect()
+impl Case {
+    /// Each message once, the earliest first. It is for every camp that has an entry or a message in the case.
+    pub fn messages(&self, own_camp: &str) -> Vec<Notice> {
+        let mut entries = Vec::from_iter(&self.0);
+        entries.sort_by_key(|(entry, view)| (view.camp.as_deref() != Some(own_camp), &entry.id));
+        let mut messages = BTreeMap::<_, Notice>::new();
+        for (entry, view) in entries {
+            for (id, value) in marks(view, &entry.id, MESSAGE) {
+                let words = text(value.value.get(0).unwrap_or(&value.value));
+                let Some(copy) = Notice::new(view, entry, Content::Message(words.clone()), value) else { continue };
+                messages.entry((id, words)).and_modify(|first| first.reads.extend(copy.reads.clone())).or_insert(copy);
+            }
+        }
+        let senders = messages.values().filter_map(|message| message.from.camp.clone()).map(Some);
+        let camps = self.0.iter().flat_map(|(entry, view)| camps_of(entry, view)).chain(senders);
+        let camps = BTreeMap::from_iter(camps.map(|camp| (camp.as_deref().map(str::to_lowercase), camp)));
+        let to = Vec::from_iter(camps.into_values());
+        let mut messages = Vec::from_iter(messages.into_values().map(|message| Notice { to: to.clone(), ..message }));
+        messages.sort_by_key(|message| (message.from.at, message.from.by));
+        messages
     }
 
-    pub fn on(view: &RecordView, entry: &EntryId) -> Vec<Self> {
-        let signature = |value: &ValueView| {
-            let (device, staff) = (value.device.clone().unwrap_or_default(), author(view, entry, value.by));
-            Some(Signature {
-                by: value.by?,
-                at: value.at,
-                device,
-                staff,
-                revoked: value.revoked,
-                camp: value.camp.clone(),
-            })
-        };
+    /// The verdicts that link one of the entries, or undo a link. Each is for the camps of its own entry.
+    pub fn verdicts(&self, graph: &Graph) -> Vec<Notice> {
+        let mut notices = Vec::new();
+        for (entry, view) in &self.0 {
+            let linked = BTreeSet::from_iter(graph.neighbours(&entry.id));
+            for (other, value) in marks(view, &entry.id, SAME) {
+                let Ok(other) = other.parse::<EntryId>() else { continue };
+                let is_logged_with_it = value.by.is_some_and(|by| view.is_create(by));
+                let changes_a_link =
+                    value.value == true || (is_explicit_false(&value.value) && linked.contains(&other));
+                // The family's card tells a report's camp of every verdict but one on another family's report.
+                let is_on_a_card =
+                    entry.source == Source::Report && graph.get(&other).is_none_or(|it| !it.is_a_familys_report());
+                if changes_a_link && !is_logged_with_it && !is_on_a_card {
+                    notices.extend(Notice::new(view, entry, Content::Verdict(other), value));
+                }
+            }
+        }
+        notices
+    }
+}
+
+impl Notice {
+    fn new(view: &RecordView, entry: &Entry, content: Content, value: &ValueView) -> Option<Self> {
+        let from = Signature::of(view, &entry.id, value)?;
         let receipt = |value: &ValueView| {
             let camp = value.value.as_str().filter(|camp| !camp.is_empty()).map(String::from);
-            Some(Signature { camp: camp.or(value.camp.clone()), ..signature(value)? })
+            Some(Signature { camp: camp.or(value.camp.clone()), ..Signature::of(view, &entry.id, value)? })
         };
-        let messages = marks(view, entry, MESSAGE).into_iter().map(|(id, value)| {
-            (Content::Message { id: id.into(), text: text(value.value.get(0).unwrap_or(&value.value)) }, value)
-        });
-        let verdicts = marks(view, entry, SAME).into_iter().filter(|(_, value)| value.value == true);
-        let verdicts = verdicts.filter(|(_, value)| value.by.is_some_and(|by| !view.is_create(by)));
-        // A report's camp is told of a verdict on the family's card.
-        let verdicts = verdicts.filter(|_| view.kind != Some(Kind::Person));
-        let verdicts = verdicts.filter_map(|(other, value)| Some((Content::SamePerson(other.parse().ok()?), value)));
-        let notice = |(content, value)| {
-            let from = signature(value)?;
-            let reads = view.values(&entry.mark(&format!("{READ}{}", from.by))).filter_map(receipt).collect();
-            Some(Self { entry: entry.clone(), content, from, to: camp_of(view), reads })
-        };
-        messages.chain(verdicts).filter_map(notice).collect()
+        let reads = view.values(&entry.id.mark(&format!("{READ}{}", from.by))).filter_map(receipt).collect();
+        Some(Self { entry: entry.id.clone(), content, from, to: camps_of(entry, view), reads })
     }
 
-    /// Whether staff here have yet to read it. The camp that made an entry is told too, since the camp that was typed
-    /// into it may be misspelt.
-    pub fn is_unread_at(&self, reader: &Reader, view: &RecordView) -> bool {
-        let is_ours = |camp: &String| is_same_camp(camp, reader.camp);
-        let is_for_us = self.to.as_ref().is_none_or(is_ours) || view.camp.as_ref().is_some_and(is_ours);
-        let is_known_here = self.reads.iter().chain([&self.from]).any(|it| reader.is_local(it));
-        is_for_us && !is_known_here && !self.is_delivered()
+    /// Whether staff here have yet to read it.
+    pub fn is_unread_at(&self, reader: &Reader) -> bool {
+        let is_for_us = self.to.iter().any(|camp| camp.as_ref().is_none_or(|camp| is_same_camp(camp, reader.camp)));
+        is_for_us && !self.reads.iter().chain([&self.from]).any(|it| reader.is_local(it))
     }
 
-    /// Whether the camp that it is for has read it. A device whose camp is not known is taken to be there.
-    pub fn is_delivered(&self) -> bool {
-        let is_there =
-            |read: &Signature| read.camp.as_ref().zip(self.to.as_ref()).is_none_or(|(its, to)| is_same_camp(its, to));
-        self.reads.iter().any(is_there)
+    /// The camps of `to` from which no receipt has come.
+    pub fn unread_in(&self) -> impl Iterator<Item = Option<&str>> {
+        self.to.iter().map(Option::as_deref).filter(|camp| match camp {
+            Some(camp) => !self.reads.iter().chain([&self.from]).any(|it| it.is_from(camp)),
+            None => self.reads.is_empty(),
+        })
     }
 
     pub fn marking_as_read(entry: &EntryId, notice: UpdateId, camp: &str) -> Edit {
@@ -118,7 +151,7 @@ pub struct Reader<'a> {
 impl Reader<'_> {
     /// Whether something was written on this device, or on another of its camp.
     fn is_local(&self, signature: &Signature) -> bool {
-        signature.by.writer.device == self.device || signature.camp.as_deref() == Some(self.camp)
+        signature.by.writer.device == self.device || signature.is_from(self.camp)
     }
 }
 

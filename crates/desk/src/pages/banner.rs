@@ -13,8 +13,12 @@ pub fn banner(cards: &Cards) -> Markup {
     let (open, ended) = (cards.alerts(true), cards.alerts(false));
     html! {
         @if let Some(Sought { name, .. }) = &open.first {
-            @if open.count == 1 { (notice("/waiting", say!("waiting.alert", name = name))) }
-            @else { (notice("/waiting", say!("waiting.alerts", n = open.count - 1, name = name))) }
+            (notice("/waiting", match (open.first_has_possible_match, open.count - 1) {
+                (true, 0) => say!("waiting.alert", name = name),
+                (true, others) => say!("waiting.alerts", n = others, name = name),
+                (false, 0) => say!("waiting.alert_news", name = name),
+                (false, others) => say!("waiting.alerts_news", n = others, name = name),
+            }))
         }
         @if ended.count > 1 { (notice(ENDED, say!("waiting.ended_unread", n = ended.count))) }
         @else if let Some(sought) = &ended.first { (notice(ENDED, why_it_ended(sought))) }

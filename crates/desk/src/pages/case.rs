@@ -1,24 +1,25 @@
 //! A person's messages and history, and the page of what other camps have written to this one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use axum::response::Redirect;
 use axum::{Extension, Form};
 use floodline_api::RecordView;
 use maud::{Markup, html};
 
+use super::editing::{is_respelling, may_be_one_place};
 use super::form::{self, Input, Shape, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
 use super::parts::{self, entry_line, field_label};
 use crate::address::{Path, address};
+use crate::cases::Case;
 use crate::cases::history::{self, Event};
-use crate::cases::notices::{Content, MESSAGE, Notice, Signature, camp_of, is_same_camp};
+use crate::cases::notices::{Content, MESSAGE, Notice, Signature, camps_of, is_same_camp};
 use crate::device::Device;
-use crate::entry::{Entry, EntryId, Source};
+use crate::entry::{Entry, EntryId, Source, Verdict};
 use crate::fields::setting;
 use crate::ids::fingerprint;
-use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::cautions;
 use crate::problem::{Outcome, Problem};
@@ -26,54 +27,43 @@ use crate::visit::Visitor;
 use crate::words::{since, term};
 
 const TEXT: Input = Input::new("message", Shape::Brief).required();
-/// The page of messages reads this many records. The others come up as those are dealt with.
-const RECORDS_SHOWN: usize = 40;
+/// The page of messages reads the cases of this many entries. The others come up as those are dealt with.
+const ENTRIES_SHOWN: usize = 40;
 
-/// Each of a person's entries, with its record.
-pub struct Case(pub Vec<(Entry, RecordView)>);
+/// The earliest first, each with the camps that it is for, and whether they have read it.
+pub async fn messages(case: &Case, device: &Device, now: i64) -> Outcome<Markup> {
+    let (notices, reader) = (case.messages(device.camp()), device.reader());
+    if notices.is_empty() {
+        return Ok(html! {});
+    }
+    let camps = device.overview().await?.camps;
+    // A name that this device does not know is a new camp's, unless it is a way of writing one that has the message.
+    let is_awaited = |notice: &Notice, camp: &str| {
+        let is_real = camps.iter().any(|real| is_same_camp(&real.name, camp));
+        let mut reached = notice.reads.iter().chain([&notice.from]).filter_map(|it| it.camp.as_deref());
+        let is_alike = reached.any(|other| may_be_one_place(other, camp) || is_respelling(other, camp));
+        !is_same_camp(camp, reader.camp) && (is_real || !is_alike)
+    };
+    let any_camp = say!("case.any_camp");
+    Ok(html! {
+        h2 { (say!("case.messages")) }
+        @for notice in &notices {
+            article.card.message {
+                @if let Content::Message(text) = &notice.content { (message(text, &notice.from, now)) }
+                @for read in &notice.reads {
+                    @let camp = read.camp.as_deref().unwrap_or(&any_camp);
+                    p.aside.read { (icon("tick")) (say!("case.read_by", camp = camp, who = who(read), when = since(read.at, now))) }
+                }
+                @for camp in notice.unread_in().filter(|camp| camp.is_none_or(|camp| is_awaited(notice, camp))) {
+                    p.aside { (say!("case.unread_at", camp = camp.unwrap_or(&any_camp))) }
+                }
+                @if notice.is_unread_at(&reader) { (read_button(notice, false)) }
+            }
+        }
+    })
+}
 
 impl Case {
-    pub async fn read(device: &Device, person: &Person) -> Outcome<Self> {
-        let mut entries = Vec::new();
-        for entry in &person.entries {
-            entries.extend(device.read(entry.id.record).await?.map(|view| (entry.clone(), view)));
-        }
-        Ok(Self(entries))
-    }
-
-    /// The earliest first, each with the camps that it was sent to, and whether they have read it.
-    pub fn messages(&self, device: &Device, now: i64) -> Markup {
-        let (mut copies, reader) = (BTreeMap::<_, Vec<_>>::new(), device.reader());
-        for (entry, view) in &self.0 {
-            for notice in Notice::on(view, &entry.id) {
-                if let Content::Message { id, text } = notice.content.clone() {
-                    copies.entry((id, text)).or_default().push((notice, view));
-                }
-            }
-        }
-        let mut messages = Vec::from_iter(copies);
-        messages.sort_by_key(|(_, copies)| (copies[0].0.from.at, copies[0].0.from.by));
-        html! {
-            @if !messages.is_empty() { h2 { (say!("case.messages")) } }
-            @for ((_, text), copies) in &messages {
-                article.card.message {
-                    (message(text, &copies[0].0.from, now))
-                    @for (copy, view) in copies {
-                        @let camp = copy.to.clone().unwrap_or_else(|| say!("case.any_camp"));
-                        @for read in &copy.reads {
-                            @let camp = read.camp.as_deref().unwrap_or(&camp);
-                            p.aside.read { (icon("tick")) (say!("case.read_by", camp = camp, who = who(read), when = since(read.at, now))) }
-                        }
-                        @if copy.is_unread_at(&reader, view) { (read_button(copy, false)) }
-                        @else if !copy.is_delivered() && !is_same_camp(&camp, reader.camp) {
-                            p.aside { (say!("case.unread_at", camp = camp)) }
-                        }
-                    }
-                }
-            }
-        }
-    }
-
     /// The latest first, by the writers' clocks.
     pub fn history(&self, now: i64) -> Markup {
         let of_entry = |(entry, view): &(Entry, RecordView)| {
@@ -141,7 +131,8 @@ pub fn message_form(entry: &EntryId) -> Markup {
     html! { div.card { (form::action(&(address(entry) + "/message"), contents)) } }
 }
 
-/// Writes a copy for each other camp that has an entry of the person. With none, it is a note on this entry.
+/// Writes a copy for each other camp that has an entry of the person, so that the message stays with that entry even if
+/// its link is undone. With no such camp, it goes on this entry.
 pub async fn send(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed): Form<Typed>) -> Outcome<Redirect> {
     let (device, text) = (&visit.device, TEXT.read(typed.get(TEXT.field))?.unwrap_or_default());
     // Another camp is alerted only by what is in a summary.
@@ -152,16 +143,15 @@ pub async fn send(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
     let person = Graph::around(device, vec![entry.clone()], device.now()).await?.person(&id);
     let case = Case::read(device, &person.ok_or_else(Problem::not_here)?).await?;
     let mut camps = BTreeSet::from([Some(device.camp().to_lowercase())]);
-    // A copy is announced where the person is, and at the camp that made the entry.
-    let mut tells_another_camp = |view: &RecordView| {
-        let (before, told) = (camps.len(), [camp_of(view), view.camp.clone().or(camp_of(view))]);
-        camps.extend(told.map(|camp| camp.as_deref().map(str::to_lowercase)));
+    let mut tells_another_camp = |(entry, view): &(Entry, RecordView)| {
+        let before = camps.len();
+        camps.extend(camps_of(entry, view).iter().map(|camp| camp.as_deref().map(str::to_lowercase)));
         camps.len() > before
     };
     let mut entries: Vec<_> = case.0.iter().collect();
     // The same entries are chosen if the form is sent again.
     entries.sort_by_key(|(entry, _)| &entry.id);
-    let mut targets: Vec<_> = entries.iter().filter(|(_, view)| tells_another_camp(view)).map(|it| &it.0.id).collect();
+    let mut targets: Vec<_> = entries.iter().filter(|it| tells_another_camp(it)).map(|it| &it.0.id).collect();
     targets.extend(targets.is_empty().then_some(&id));
     let mut written = None;
     for target in targets {
@@ -180,7 +170,7 @@ pub async fn mark_read(
 ) -> Outcome<Redirect> {
     let edit = Notice::marking_as_read(&id, typed.get("notice").parse()?, visit.device.camp());
     visit.device.edit(id.record, edit, Vec::new(), typed.key()).await?;
-    visit.device.read(id.record).await?.iter().for_each(|view| _ = visit.desk.inbox.review(&visit.device, view));
+    visit.desk.inbox.review(&visit.device, &mut Graph::new(visit.device.now()), [id.clone()].into()).await?;
     Ok(Redirect::to(&if typed.get("inbox").is_empty() { address(&id) } else { "/messages".into() }))
 }
 
@@ -199,13 +189,12 @@ pub async fn history_page(Extension(visit): Visitor, Path(id): Path<EntryId>) ->
 }
 
 pub async fn inbox(Extension(visit): Visitor) -> Outcome<Markup> {
-    let (device, now, mut notices) = (&visit.device, visit.device.now(), Vec::new());
-    for record in visit.desk.inbox.records().into_iter().take(RECORDS_SHOWN) {
-        notices.extend(device.read(record).await?.iter().flat_map(|view| visit.desk.inbox.review(device, view)));
-    }
+    let (device, now, inbox) = (&visit.device, visit.device.now(), &visit.desk.inbox);
+    let mut graph = Graph::new(now);
+    let mut notices =
+        inbox.review(device, &mut graph, inbox.entries().into_iter().take(ENTRIES_SHOWN).collect()).await?;
     notices.sort_by_key(|notice| (notice.entry.clone(), notice.from.at, notice.from.by));
-    let (entries, mut graph): (Vec<_>, _) = (notices.iter().map(|it| it.entry.clone()).collect(), Graph::new(now));
-    graph.look_up(device, entries.iter().cloned().collect()).await?;
+    let entries = notices.iter().map(|notice| notice.entry.clone()).collect();
     let cautions = cautions(device, &mut graph, entries).await?;
     let body = html! {
         h1 { (say!("case.inbox")) }
@@ -217,6 +206,7 @@ pub async fn inbox(Extension(visit): Visitor) -> Outcome<Markup> {
                     @if let Some(entry) = graph.shown(&of_one[0].entry) {
                         div.who { h2 { bdi { (entry.title()) } } (parts::caution(cautions.get(&entry.id))) }
                         (entry_line(entry, &entry.name, now))
+                        (parts::other_news(entry, &graph, |_| false, now))
                     }
                     @for notice in of_one { section.candidate.message { (content(notice, &graph, now)) (read_button(notice, true)) } }
                 }
@@ -228,10 +218,17 @@ pub async fn inbox(Extension(visit): Visitor) -> Outcome<Markup> {
 
 fn content(notice: &Notice, graph: &Graph, now: i64) -> Markup {
     match &notice.content {
-        Content::Message { text, .. } => message(text, &notice.from, now),
-        Content::SamePerson(other) => {
-            let other = graph.shown(other);
+        Content::Message(text) => message(text, &notice.from, now),
+        Content::Verdict(id) => {
+            let other = graph.shown(id);
+            let verdict = graph.get(&notice.entry).and_then(|entry| match graph.get(id) {
+                Some(other) => entry.verdict_on(other),
+                None => entry.links.get(id).filter(|link| link.says_different).map(|_| Verdict::Different),
+            });
+            let are_joined = graph.person(id).is_none_or(|it| it.entries.iter().any(|entry| entry.id == notice.entry));
             let text = match other {
+                _ if verdict == Some(Verdict::Different) => say!("case.ruled_out"),
+                _ if !are_joined => say!("record.verdicts_differ_why"),
                 Some(report) if report.source == Source::Report => say!("case.family_found", name = report.title()),
                 _ => say!("case.linked"),
             };

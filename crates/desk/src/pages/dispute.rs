@@ -2,7 +2,9 @@
 
 use axum::response::Redirect;
 use axum::{Extension, Form};
-use floodline_api::{AwaitedValue, Edit, GUEST, PLACE, PendingValues, Place, RecordView, ValueView};
+use floodline_api::{
+    AwaitedValue, Edit, GUEST, Kind, PLACE, PendingValues, Place, RecordView, STATUS, UpdateId, ValueView,
+};
 use maud::{Markup, html};
 
 use super::form::{self, Typed, hidden, seen_text};
@@ -11,28 +13,98 @@ use super::parts::{self, field_label, field_value};
 use super::photos;
 use crate::address::{Path, address};
 use crate::entry::{DATED, EntryId, KEPT};
-use crate::fields::{setting, values_here};
+use crate::fields::{is_disputed, setting, values_here};
+use crate::news::{Side, account_writers, date_of, has_rival_statuses, is_account_field};
 use crate::problem::{Outcome, Problem};
+use crate::seen::Seen;
 use crate::visit::Visitor;
 use crate::words::since;
 
-pub fn show(id: &EntryId, view: &RecordView, field: &str, now: i64) -> Markup {
-    sides(id, field, &view.fields[field], &[], now)
+/// The hidden input that says which other field a side settles, and the one that has its value's update.
+const WITH: &str = "with";
+const KEEP_WITH: &str = "keep-with";
+
+/// The rival accounts of a report or a sighting.
+fn accounts<'a>(id: &EntryId, view: &'a RecordView) -> Vec<Side<'a>> {
+    let is_of_a_person = id.guest.is_none() && !matches!(view.kind, Some(Kind::Roster | Kind::Supply));
+    if is_of_a_person { Side::all_in(view) } else { Vec::new() }
 }
 
-/// The same for a field of which only some values have arrived. Keeping one gives up the others unread.
+/// Whether `show_all` shows a field, so that no value of it may be given as settled.
+pub fn covers(id: &EntryId, view: &RecordView, field: &str) -> bool {
+    is_disputed(view, field) || (is_account_field(field) && !accounts(id, view).is_empty())
+}
+
+/// Every dispute in these fields. A status, its date, a place and its camp are shown and settled together.
+pub fn show_all<'a>(id: &EntryId, view: &RecordView, fields: impl Iterator<Item = &'a str>, now: i64) -> Markup {
+    let accounts = accounts(id, view);
+    let is_alone = |field: &&str| is_disputed(view, field) && (accounts.is_empty() || !is_account_field(field));
+    html! {
+        @if !accounts.is_empty() {
+            section.card.dispute {
+                (heading(if has_rival_statuses(view) { STATUS } else { PLACE }))
+                p { (say!("record.dispute_why")) }
+                div.sides { @for side in &accounts { (account(id, view, side, now)) } }
+            }
+        }
+        @for field in fields.filter(is_alone) { (sides(id, field, &view.fields[field], &[], now)) }
+    }
+}
+
+fn heading(field: &str) -> Markup {
+    html! { h2 { (icon("warning")) (say!("record.dispute_title", field = field_label(field))) } }
+}
+
+fn by(value: &ValueView) -> String {
+    value.by.map(|by| by.to_string()).unwrap_or_default()
+}
+
+fn signature(value: &ValueView, now: i64) -> Markup {
+    html! { p.aside { (say!("record.by", device = value.device.as_deref().unwrap_or("?"), when = since(value.at, now))) } }
+}
+
+/// The hidden inputs by which a form names its account.
+fn naming(side: &Side) -> Vec<(&'static str, String)> {
+    let parts = [(STATUS, side.status), (PLACE, side.place)].into_iter().filter_map(|(field, it)| Some((field, it?)));
+    let named = parts.zip([["field", "keep"], [WITH, KEEP_WITH]]);
+    named.flat_map(|((field, value), [name, keep])| [(name, field.into()), (keep, by(value))]).collect()
+}
+
+fn account(id: &EntryId, view: &RecordView, side: &Side, now: i64) -> Markup {
+    let status = side.status.filter(|_| has_rival_statuses(view));
+    let date = status
+        .and_then(|status| date_of(view, status))
+        .map(|date| Seen::parse(&date).map(Seen::day_and_time).map_or(date, |(day, time)| format!("{day} {time}")));
+    let contents = html! {
+        @for (name, value) in naming(side) { (hidden(name, &value)) }
+        (hidden("seen", &seen_text(&account_writers(view))))
+        div.value {
+            @if let Some(status) = status {
+                div { @if status.removed { (say!("record.removed")) } @else { (field_value(STATUS, &status.value)) } }
+            }
+            @if let Some(date) = date { div { (say!("person.sighted_on", date = date.trim())) } }
+            @if let Some(place) = side.place {
+                div { @if place.removed { (say!("record.removed")) } @else { (parts::place(&Place::in_value(place))) } }
+            }
+        }
+        @if let Some(value) = side.status.or(side.place) { (signature(value, now)) }
+        button { (say!("record.keep")) }
+    };
+    form::action(&(address(id) + "/resolve"), contents)
+}
+
+/// A dispute in a field of which only some values have arrived. Keeping one gives up the others unread.
 pub fn show_pending(id: &EntryId, field: &str, values: &PendingValues, now: i64) -> Markup {
     sides(id, field, &values.here, &values.awaited, now)
 }
 
 fn sides(id: &EntryId, field: &str, values: &[ValueView], awaited: &[AwaitedValue], now: i64) -> Markup {
-    let by = |value: &ValueView| value.by.map(|by| by.to_string()).unwrap_or_default();
     let seen: Vec<_> = values.iter().filter_map(|value| value.by).chain(awaited.iter().map(|value| value.by)).collect();
     // A value that can still be sent for should be read before anybody decides against it.
     let may_settle = awaited.iter().all(|value| value.lost);
     html! {
         section.card.dispute {
-            h2 { (icon("warning")) (say!("record.dispute_title", field = field_label(field))) }
+            (heading(field))
             p { @if may_settle { (say!("record.dispute_why")) } @else { (say!("record.dispute_waits")) } }
             div.sides {
                 @for value in values {
@@ -47,7 +119,7 @@ fn sides(id: &EntryId, field: &str, values: &[ValueView], awaited: &[AwaitedValu
                             @else if field.starts_with(GUEST) { (say!("record.checked_out")) }
                             @else { (say!("record.removed")) }
                         }
-                        p.aside { (say!("record.by", device = value.device.as_deref().unwrap_or("?"), when = since(value.at, now))) }
+                        (signature(value, now))
                         @if may_settle { button { (say!("record.keep")) } }
                     }))
                 }
@@ -69,9 +141,26 @@ pub async fn resolve(
     Form(typed): Form<Typed>,
 ) -> Outcome<Redirect> {
     let view = visit.device.read(id.record).await?.ok_or_else(Problem::not_here)?;
-    let (field, keep) = (typed.get("field"), typed.get("keep").parse().ok());
-    let kept = values_here(&view, field).iter().find(|value| value.by == keep);
-    let edit = match kept.ok_or_else(|| Problem::invalid(say!("record.already_resolved")))? {
+    let (field, mut seen, accounts) = (typed.get("field"), typed.seen(), accounts(&id, &view));
+    let edit = if DATED.contains(&field) && !accounts.is_empty() {
+        let is_named = |side: &&Side| naming(side).iter().all(|(name, value)| typed.get(name) == value);
+        let (edit, left) = accounts.iter().find(is_named).ok_or_else(already_resolved)?.keeping(&view);
+        seen.retain(|update| !left.contains(update));
+        edit
+    } else {
+        keeping_value(&view, field, typed.get("keep").parse().ok())?
+    };
+    let written = visit.device.edit(id.record, edit, seen, typed.key()).await?;
+    Ok(visit.wrote(&written, id.clone(), say!("sent.resolved", field = field_label(field)), &address(&id)).await)
+}
+
+fn already_resolved() -> Problem {
+    Problem::invalid(say!("record.already_resolved"))
+}
+
+fn keeping_value(view: &RecordView, field: &str, keep: Option<UpdateId>) -> Outcome<Edit> {
+    let kept = values_here(view, field).iter().find(|value| value.by == keep);
+    Ok(match kept.ok_or_else(already_resolved)? {
         kept if kept.removed => Edit { unset: vec![field.into()], ..Edit::default() },
         &ValueView { by: Some(by), ref value, .. } if value.is_i64() => {
             Edit { keep: [(field.into(), by)].into(), ..Edit::default() }
@@ -82,15 +171,11 @@ pub async fn resolve(
             edit.set.extend(first.map(|first| (format!("{KEPT}{field}"), serde_json::json!(first))));
             edit
         }
-    };
-    let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
-    Ok(visit.wrote(&written, id.clone(), say!("sent.resolved", field = field_label(field)), &address(&id)).await)
+    })
 }
 
 #[cfg(test)]
 mod tests {
-    use floodline_api::UpdateId;
-
     use super::*;
 
     #[test]

@@ -3,13 +3,13 @@
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::{Extension, Form};
 use floodline_api::{Edit, PendingValues, RecordView, SEEN_AT};
-use floodline_names::{Agreement, compare};
+use floodline_names::{Agreement, compare, fold};
 use maud::{Markup, html};
 use serde_json::{Map, Value, json};
 
 use super::form::{
-    self, AGE, CAMP, CONTACT, DESCRIPTION, Input, LOOKS, NAME, NAME_IF_KNOWN, NOTES, PLACE, RELATIVES, SEEN_DAY,
-    SEEN_TIME, SEX, Shape, Typed, UNACCOMPANIED, follows_text, hidden, seen_text,
+    self, ACCOUNT, AGE, CAMP, CONTACT, DESCRIPTION, Input, LOOKS, NAME, NAME_IF_KNOWN, NOTES, PLACE, RELATIVES,
+    SEEN_DAY, SEEN_TIME, SEX, Shape, Typed, UNACCOMPANIED, follows_text, hidden, seen_text,
 };
 use super::frame::Page;
 use super::icons::icon;
@@ -18,11 +18,13 @@ use super::{dispute, parts, rosters};
 use crate::address::{Path, address};
 use crate::device::Device;
 use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, PLACE_FOLLOWS, Source};
-use crate::fields::{is_disputed, seen, setting, values_here, writers_of};
+use crate::fields::{seen, setting, values_here, writers_of};
+use crate::news::{ShownAccount, account_writers};
 use crate::people::{Graph, keep_check_in};
 use crate::photo::PHOTO;
 use crate::problem::{Outcome, Problem};
 use crate::visit::Visitor;
+use crate::words::term;
 
 const STATUS: Input = Input::new("status", Shape::Choice(&["missing", "alive", "injured", "dead", "reunited"]));
 const REMOVE_PHOTO: Input = Input::new("remove_photo", Shape::Tick);
@@ -33,6 +35,20 @@ const WAS: &str = "was-";
 const GUEST_SHOWN: &str = "guest";
 /// The hidden input that holds the day and the time of the sighting as they were when the form was opened.
 const SEEN_SHOWN: &str = "was-seen";
+/// The hidden input that holds the answers to earlier questions about the same form.
+const ANSWERED: &str = "answered";
+/// The answer that the entry is still of the same person.
+const SAME_PERSON: &str = "yes";
+/// The answers to when a new status was seen: just now, or at the time that the entry had.
+const SEEN_NOW: &str = "now";
+const SEEN_THEN: &str = "then";
+/// The answers to which camp a changed place is in: this desk's, or the one that the entry had.
+const THIS_CAMP: &str = "here";
+const SAME_CAMP: &str = "there";
+
+fn has_answer(typed: &Typed, answer: &str) -> bool {
+    typed.answer() == answer || typed.get(ANSWERED).split(' ').any(|earlier| earlier == answer)
+}
 
 fn inputs(source: Source) -> &'static [Input] {
     const REPORT: &[Input] =
@@ -63,16 +79,15 @@ fn field_of(entry: &Entry, input: &Input) -> String {
 /// An input has room for one value. Any others are shown above the form.
 fn page(view: &RecordView, entry: &Entry, typed: &Typed, now: i64) -> Page {
     let (title, inputs) = (say!("record.edit_title", name = entry.title()), offered(entry, typed));
-    let mut disputed: Vec<_> = inputs.iter().map(|input| field_of(entry, input)).collect();
-    disputed.retain(|field| is_disputed(view, field));
-    disputed.dedup();
+    let mut fields: Vec<_> = inputs.iter().map(|input| field_of(entry, input)).collect();
+    fields.dedup();
     let body = html! {
         h1 { (title) }
         p.lead { (parts::traits_of(entry)) @if !entry.places.is_empty() { " · " (parts::places(&entry.places)) } }
-        div.sheet { @for field in &disputed { (dispute::show(&entry.id, view, field, now)) } }
+        div.sheet { (dispute::show_all(&entry.id, view, fields.iter().map(String::as_str), now)) }
         div.card.sheet {
             (form::post(&(address(&entry.id) + "/edit"), typed, html! {
-                @for name in ["seen", "version", FOLLOWS, PLACE_FOLLOWS, GUEST_SHOWN] { (hidden(name, typed.get(name))) }
+                @for name in ["seen", "version", FOLLOWS, PLACE_FOLLOWS, GUEST_SHOWN, ACCOUNT] { (hidden(name, typed.get(name))) }
                 @for name in inputs.iter().map(was) { (hidden(&name, typed.get(&name))) }
                 (form::inputs(&inputs, typed))
                 @if entry.source == Source::Sighting || entry.seen.is_some() {
@@ -130,6 +145,10 @@ pub async fn form(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
     } else {
         let graph = Graph::around(&visit.device, vec![entry.clone()], visit.device.now()).await?;
         typed.0.insert(PLACE_FOLLOWS.into(), entry.label.clone());
+        typed.0.insert(ACCOUNT.into(), json!(ShownAccount::of(&view, &entry)).to_string());
+        seen.extend(account_writers(&view));
+        seen.sort();
+        seen.dedup();
         typed.0.insert("version".into(), json!(view.version).to_string());
         typed.0.extend(graph.person(&id).map(|person| (FOLLOWS.into(), follows_text(&person))));
     }
@@ -160,37 +179,69 @@ fn changes(entry: &Entry, typed: &Typed, device: &Device) -> Outcome<Edit> {
     // A new place is in this desk's camp, but correcting its spelling does not move it. With a new status it is no
     // correction: the person has been found at this camp's place of that name.
     let (old_place, new_place) = (typed.get(&was(&PLACE)), typed.get(PLACE.field));
+    let is_corrected = !edit.set.contains_key("status") && !old_place.is_empty() && is_respelling(old_place, new_place);
     if edit.set.contains_key(PLACE.field)
-        && !edit.set.contains_key("status")
         && entry.place.camp != device.camp()
-        && !old_place.is_empty()
-        && is_respelling(old_place, new_place)
+        && (is_corrected || has_answer(typed, SAME_CAMP))
     {
         edit.set.entry(CAMP.field.into()).or_insert(entry.place.camp.clone().into());
     }
-    // A new status is of the time that the form shows.
-    let has_new_time = format!("{} {}", typed.get(SEEN_DAY), typed.get(SEEN_TIME)).trim() != typed.get(SEEN_SHOWN);
     match typed.seen_at(device.now())? {
-        Some(seen) if has_new_time || edit.set.contains_key("status") => {
+        Some(seen) if has_new_time(typed) || has_answer(typed, SEEN_THEN) => {
             _ = edit.set.insert(SEEN_AT.into(), seen.into())
         }
-        None if has_new_time => edit.unset.push(SEEN_AT.into()),
+        None if has_new_time(typed) => edit.unset.push(SEEN_AT.into()),
         _ => {}
     }
     Ok(edit)
 }
 
-fn is_respelling(old: &str, new: &str) -> bool {
+fn has_new_time(typed: &Typed) -> bool {
+    format!("{} {}", typed.get(SEEN_DAY), typed.get(SEEN_TIME)).trim() != typed.get(SEEN_SHOWN)
+}
+
+/// Asks whether a new status corrects a dated sighting, or is news of today.
+fn doubt_of_date(entry: &Entry, typed: &Typed, changes: &Edit) -> Option<Question> {
+    let date = typed.get(SEEN_SHOWN);
+    (changes.set.contains_key(STATUS.field) && !date.is_empty() && !has_new_time(typed)).then(|| Question {
+        text: say!("record.old_date", date = date, status = term("status", typed.get(STATUS.field))),
+        answers: vec![(SEEN_NOW, say!("record.seen_now")), (SEEN_THEN, say!("record.seen_then", date = date))],
+        back: address(&entry.id),
+    })
+}
+
+/// Asks whether a place in another camp has only been described better, or the person has come to this camp.
+fn doubt_of_camp(entry: &Entry, typed: &Typed, changes: &Edit, own_camp: &str) -> Option<Question> {
+    let (old, new, camp) = (typed.get(&was(&PLACE)), typed.get(PLACE.field), &entry.place.camp);
+    let would_move = changes.set.contains_key(PLACE.field) && !changes.set.contains_key(CAMP.field);
+    let own = if own_camp.is_empty() { say!("form.not_known") } else { say!("record.in_camp", camp = own_camp) };
+    (would_move && !camp.is_empty() && camp != own_camp && may_be_one_place(old, new) && !is_respelling(old, new)).then(
+        || Question {
+            text: say!("record.which_camp", old = old, camp = camp, new = new),
+            answers: vec![(SAME_CAMP, say!("record.in_camp", camp = camp)), (THIS_CAMP, own)],
+            back: address(&entry.id),
+        },
+    )
+}
+
+/// Whether one name contains the other, or they share a word that is longer than an article.
+pub fn may_be_one_place(old: &str, new: &str) -> bool {
+    let (old, new) = (fold(old), fold(new));
+    let is_shared = |word: &str| word.chars().count() > 3 && new.split(' ').any(|other| other == word);
+    !old.is_empty() && (new.contains(&old) || old.contains(&new) || old.split(' ').any(is_shared))
+}
+
+pub fn is_respelling(old: &str, new: &str) -> bool {
     compare(old, new) >= Agreement::Likely
 }
 
 /// Asks before an entry is typed over with somebody else. Any one of a name, an age and a sex may simply have been wrong.
-fn doubt(entry: &Entry, typed: &Typed) -> Option<Question> {
+fn doubt_of_person(entry: &Entry, typed: &Typed) -> Option<Question> {
     let differences = contradictions(typed, std::slice::from_ref(entry));
     let was = format!("{} ({})", entry.title(), parts::traits_of(entry));
     (differences.name && differences.count() > 1).then(|| Question {
         text: say!("record.doubt", subject = was, typed = differences.typed),
-        answers: vec![("yes", say!("record.save_anyway"))],
+        answers: vec![(SAME_PERSON, say!("record.save_anyway"))],
         back: address(&entry.id),
     })
 }
@@ -202,8 +253,16 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
         if edit == Edit::default() {
             return Ok(Redirect::to(&address(&id)).into_response());
         }
-        if let Some(question) = doubt(&entry, &typed).filter(|_| typed.answer().is_empty()) {
-            return Ok(visit.ask("find", question, &typed).await);
+        let questions = [
+            doubt_of_person(&entry, &typed),
+            doubt_of_date(&entry, &typed, &edit),
+            doubt_of_camp(&entry, &typed, &edit, visit.device.camp()),
+        ];
+        let is_open = |question: &Question| !question.answers.iter().any(|(answer, _)| has_answer(&typed, answer));
+        if let Some(question) = questions.into_iter().flatten().find(is_open) {
+            let mut asked = typed.clone();
+            asked.0.insert(ANSWERED.into(), format!("{} {}", typed.get(ANSWERED), typed.answer()));
+            return Ok(visit.ask("find", question, &asked).await);
         }
         if let Some(field) = id.guest_field() {
             if entry.status() == CHECKED_OUT {
@@ -223,13 +282,14 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
         {
             edit.set.insert(PLACE_FOLLOWS.into(), vec![typed.get(PLACE_FOLLOWS)].into());
         }
+        let (changes, mut edit) = (edit.clone(), typed.with_account(&edit)?);
         // Filling in a field that was shown empty, and still is, contradicts nobody, whatever else has changed.
         let is_cleared_since = |input: &Input| !typed.get(&was(input)).is_empty() && view.value(input.field).is_none();
         let is_written = |input: &Input| edit.set.contains_key(input.field);
         let opened_at = serde_json::from_str(typed.get("version")).ok();
         let is_contradicted = offered(&entry, &typed).into_iter().filter(is_written).any(|it| is_cleared_since(&it));
         edit.version = opened_at.map(|opened_at| if is_contradicted { opened_at } else { view.version });
-        let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
+        let written = visit.device.edit_account(id.record, edit, &changes, typed.seen(), typed.key()).await?;
         Ok(visit
             .wrote(&written, id.clone(), say!("sent.edit", name = entry.title()), &address(&id))
             .await

@@ -12,7 +12,7 @@ use maud::{Markup, html};
 use super::form::{self, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
-use super::parts::{self, entry_line, traits};
+use super::parts::{self, entry_line};
 use super::{coverage, describe, kiosk};
 use crate::address::address;
 use crate::entry::{CHECKED_OUT, Entry, EntryId};
@@ -211,10 +211,10 @@ fn card(person: &Person, graph: &Graph, caution: Option<&Caution>, subject: Opti
         article.card.person {
             div.who {
                 h3 { bdi { (name) } }
-                p { (traits(person.age(), person.sex())) }
+                p { (parts::traits_of_person(person)) }
                 (parts::caution(caution))
             }
-            (parts::unknown_order(person))
+            (parts::doubts(person))
             (parts::absent(graph, person))
             @for entry in &person.entries { (entry_line(entry, name, now)) }
             @if let Some(subject) = subject.filter(|subject| person.entries.iter().all(|entry| entry.id != subject.id)) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{KeyPrefix, Place, SHORT_OBJECT_CHARS, UpdateId, brief_text};
+use floodline_api::{Edit, KeyPrefix, Place, SHORT_OBJECT_CHARS, UpdateId, brief_text};
 use floodline_names::parse_age;
 use maud::{Markup, html};
 use serde::Deserialize;
@@ -12,7 +12,7 @@ use super::icons::icon;
 use crate::age::Age;
 use crate::entry::{FOLLOWS, WITHHELD};
 use crate::ids::{fingerprint, random_text};
-use crate::news::Person;
+use crate::news::{Person, ShownAccount};
 use crate::photo::{self, PHOTO};
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
@@ -25,6 +25,8 @@ const MAX_AGE: usize = 24;
 const MAX_PROSE: usize = 8000;
 /// The name of the button that answers a `Question`.
 pub const ANSWER: &str = "answer";
+/// The hidden input that holds a `ShownAccount`.
+pub const ACCOUNT: &str = "account";
 
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(transparent)]
@@ -98,6 +100,13 @@ impl Typed {
     pub fn follows(&self) -> Option<(String, Value)> {
         let labels: Vec<String> = serde_json::from_str(self.get(FOLLOWS)).ok()?;
         Some((FOLLOWS.into(), labels.into()))
+    }
+
+    /// These changes, with the rest of the account that was on the screen.
+    pub fn with_account(&self, changes: &Edit) -> Outcome<Edit> {
+        let (shown, mut edit) = (serde_json::from_str::<ShownAccount>(self.get(ACCOUNT)), changes.clone());
+        shown.unwrap_or_default().complete(&mut edit).map_err(|_| Problem::invalid(say!("record.keep_one_first")))?;
+        Ok(edit)
     }
 
     /// The inputs that were filled in.

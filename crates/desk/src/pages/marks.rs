@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::http::StatusCode;
 use axum::response::Redirect;
 use axum::{Extension, Form, Json};
-use floodline_api::{RecordView, UpdateId, WITHHELD_AS, Written};
+use floodline_api::{Edit, RecordView, UpdateId, WITHHELD_AS, Written};
 use floodline_fleet::Role;
 use maud::{Markup, html};
 use serde_json::json;
@@ -15,9 +15,9 @@ use super::icons::icon;
 use crate::address::{Path, address};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, FOLLOWS, WITHHELD};
-use crate::fields::{seen, setting};
+use crate::fields::setting;
 use crate::ids::fingerprint;
-use crate::news::Person;
+use crate::news::{Person, ShownAccount, account_writers, undoing_reunion};
 use crate::people::{self, Graph, verdicts_seen};
 use crate::privacy::{self, Caution};
 use crate::problem::{Outcome, Problem};
@@ -117,19 +117,41 @@ pub async fn reunite(
     Path(id): Path<EntryId>,
     Form(typed): Form<Typed>,
 ) -> Outcome<Redirect> {
-    let entry = Entry::open(&visit.device, &id).await?.1;
-    let mut edit = setting("status", "reunited");
-    edit.set.extend(typed.follows());
-    let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
+    let (view, entry) = Entry::open(&visit.device, &id).await?;
+    let mut changes = setting("status", "reunited");
+    changes.set.extend(typed.follows());
+    let edit = Edit { version: Some(view.version), ..typed.with_account(&changes)? };
+    let written = visit.device.edit_account(id.record, edit, &changes, typed.seen(), typed.key()).await?;
     visit.desk.cards.request_run(&id.to_string());
     Ok(visit.wrote(&written, id.clone(), say!("sent.reunited", name = entry.title()), &address(&id)).await)
 }
 
-pub fn reunite_button(report: &RecordView, person: &Person) -> Markup {
+pub async fn undo_reunion(
+    Extension(visit): Visitor,
+    Path(id): Path<EntryId>,
+    Form(typed): Form<Typed>,
+) -> Outcome<Redirect> {
+    let (view, entry) = Entry::open(&visit.device, &id).await?;
+    // The form may have been sent twice, or a colleague may have been quicker. The page then shows how things stand.
+    let is_as_shown = view.values("status").filter_map(|status| status.by).all(|by| typed.seen().contains(&by));
+    let Some(edit) = undoing_reunion(&view).filter(|_| is_as_shown) else { return Ok(Redirect::to(&address(&id))) };
+    let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
+    visit.desk.cards.request_run(&id.to_string());
+    Ok(visit.wrote(&written, id.clone(), say!("sent.reunion_undone", name = entry.title()), &address(&id)).await)
+}
+
+pub fn undo_reunion_button(report: &RecordView) -> Markup {
+    let contents =
+        html! { (hidden("seen", &seen_text(&account_writers(report)))) button { (say!("record.undo_reunion")) } };
+    html! { @if undoing_reunion(report).is_some() { (form::action(&(address(&report.id.into()) + "/undo-reunion"), contents)) } }
+}
+
+pub fn reunite_button(report: &RecordView, entry: &Entry, person: &Person) -> Markup {
     form::action(
         &(address(&report.id.into()) + "/reunite"),
         html! {
-            (hidden("seen", &seen_text(&seen(report, |field| ["status", FOLLOWS].contains(&field)))))
+            (hidden("seen", &seen_text(&account_writers(report))))
+            (hidden(form::ACCOUNT, &json!(ShownAccount::of(report, entry)).to_string()))
             (hidden(FOLLOWS, &follows_text(person)))
             button.good { (icon("tick")) (say!("record.reunite")) }
         },

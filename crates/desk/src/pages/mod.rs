@@ -78,6 +78,7 @@ pub fn routes() -> Router {
         .route("/records/{entry}/link", post(marks::link))
         .route("/records/{entry}/withhold", post(marks::withhold))
         .route("/records/{entry}/reunite", post(marks::reunite))
+        .route("/records/{entry}/undo-reunion", post(marks::undo_reunion))
         .route("/records/{entry}/check-out", post(rosters::check_out))
         .route("/records/{entry}/photo", get(photos::serve))
         .route("/records/{entry}/history", get(case::history_page))

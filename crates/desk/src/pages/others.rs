@@ -35,10 +35,12 @@ pub struct Others {
     probabilities: BTreeMap<EntryId, f32>,
     /// For the page's own entry, and each of the others that is shown.
     pub cautions: BTreeMap<EntryId, Caution>,
+    /// The people of those entries.
+    graph: Graph,
 }
 
 fn is_an_open_report(entry: &Entry) -> bool {
-    entry.source == Source::Report && entry.says("missing")
+    entry.is_a_familys_report() && entry.status() != "reunited"
 }
 
 impl Others {
@@ -72,6 +74,7 @@ impl Others {
             rejected: Vec::new(),
             disputed: Vec::new(),
             cautions: BTreeMap::new(),
+            graph: Graph::new(now),
             probabilities,
         };
         for other in candidates.into_iter().filter(|other| placed.insert(other.id.clone())) {
@@ -92,7 +95,7 @@ impl Others {
         let shown =
             others.maybe.iter().take(SUGGESTIONS).chain(&others.rejected).chain(&others.disputed).chain([entry]);
         let shown = shown.map(|entry| entry.id.clone()).collect();
-        others.cautions = cautions(device, &mut Graph::new(now), shown).await?;
+        others.cautions = cautions(device, &mut others.graph, shown).await?;
         Ok(others)
     }
 
@@ -116,6 +119,7 @@ impl Others {
                         (parts::caution(self.cautions.get(&other.id)))
                     }
                     (entry_line(other, &other.name, now))
+                    (parts::other_news(other, &self.graph, |_| false, now))
                     (reasons(&entry.person(), &other.person(), self.probabilities.get(&other.id).copied()))
                     (photos::side_by_side([entry, other]))
                     (verdict(other, buttons))
@@ -129,7 +133,7 @@ impl Others {
                 p.notice.warning { (icon("warning")) (say!("record.verdicts_differ_why")) }
             }
             @for other in &self.disputed { (card(other, verdict_buttons())) }
-            @if self.person.entries.len() > 1 { h2 { (say!("record.same_person")) } (parts::unknown_order(&self.person)) }
+            @if self.person.entries.len() > 1 { h2 { (say!("record.same_person")) } (parts::doubts(&self.person)) }
             @for other in self.person.entries.iter().filter(|other| other.id != entry.id) {
                 div.card.person {
                     (entry_line(other, &entry.name, now))

@@ -8,7 +8,7 @@ use super::icons::icon;
 use super::visitors::TOLD_BY;
 use crate::address::address;
 use crate::age::Age;
-use crate::entry::{DISPUTED, Entry, Source};
+use crate::entry::{DISPUTED, Entry, EntryId, Source};
 use crate::fields::{distinct, text};
 use crate::news::Person;
 use crate::people::Graph;
@@ -48,11 +48,26 @@ pub fn standing(entry: &Entry) -> Markup {
     }
 }
 
-/// A warning, if several entries could each be a person's latest news and they differ.
-pub fn unknown_order(person: &Person) -> Markup {
-    let latest = person.latest();
-    let differ = person.status() == DISPUTED || latest.iter().any(|entry| entry.place.key() != latest[0].place.key());
-    html! { @if latest.len() > 1 && differ { p.notice.warning { (icon("warning")) (say!("person.unknown_order")) } } }
+/// Every reason to doubt a person's latest news.
+pub fn doubts(person: &Person) -> Markup {
+    html! {
+        @if person.has_unknown_order() { p.notice.warning { (icon("warning")) (say!("person.unknown_order")) } }
+        @if person.is_contested { p.contested { (icon("warning")) (say!("record.contested")) } }
+    }
+}
+
+/// What must go with an entry that is shown without its person: their latest news, but for what `is_shown` already.
+pub fn other_news(entry: &Entry, graph: &Graph, is_shown: impl Fn(&EntryId) -> bool, now: i64) -> Markup {
+    let Some(person) = graph.person(&entry.id) else { return html! {} };
+    let is_wanted = |other: &&Entry| other.id != entry.id && !other.is_as_filed && !is_shown(&other.id);
+    let others = Vec::from_iter(person.latest().iter().filter(is_wanted));
+    html! {
+        @if !others.is_empty() {
+            p.notice { @if person.is_latest(&entry.id) { (say!("record.other_news")) } @else { (say!("record.later_news")) } }
+            @for other in others { (entry_line(other, &entry.name, now)) }
+            (doubts(&person))
+        }
+    }
 }
 
 pub fn links_lacking(is_cut_short: bool) -> Markup {
@@ -116,20 +131,40 @@ pub fn names(entry: &Entry) -> Markup {
 }
 
 /// Age and sex, as far as they are known.
-pub fn traits(age: Option<u32>, sex: &str) -> String {
-    let age = age.map_or_else(|| say!("person.age_unknown"), |age| say!("person.years", n = age));
-    if sex.is_empty() { age } else { format!("{age} · {}", term("sex", sex)) }
+pub fn traits(age: impl Into<Age>, sex: &str) -> String {
+    distinct([years(age.into()), term("sex", sex)].into_iter()).join(" · ")
 }
 
-/// The same for an entry, whose age may be a range, or in months.
-pub fn traits_of(entry: &Entry) -> String {
-    let age = match entry.ages {
-        Age::Years(..) if entry.written_age.contains(char::is_alphabetic) => entry.written_age.clone(),
+fn years(age: Age) -> String {
+    match age {
         Age::Years(lowest, highest) if lowest < highest => say!("person.between", lowest = lowest, highest = highest),
-        _ => traits(entry.age, ""),
-    };
+        Age::Years(years, _) => say!("person.years", n = years),
+        Age::Unknown | Age::Unclear => say!("person.age_unknown"),
+    }
+}
+
+/// An entry's age, which may be a range, or in months.
+fn age_of(entry: &Entry) -> String {
+    let is_in_words = entry.age.is_some() && entry.written_age.contains(char::is_alphabetic);
+    if is_in_words { entry.written_age.clone() } else { years(entry.ages) }
+}
+
+pub fn traits_of(entry: &Entry) -> String {
     let alone = entry.is_unaccompanied.then(|| say!("field.unaccompanied"));
-    distinct([age, term("sex", &entry.sex)].into_iter().chain(alone)).join(" · ")
+    distinct([age_of(entry), term("sex", &entry.sex)].into_iter().chain(alone)).join(" · ")
+}
+
+pub fn traits_of_person(person: &Person) -> String {
+    distinct([age_of(person.aged()), term("sex", person.sex())].into_iter()).join(" · ")
+}
+
+/// An entry's place. One where the person only went missing is not given as where they are.
+pub fn whereabouts(entry: &Entry) -> Markup {
+    html! {
+        @if entry.place.is_empty() { (say!("person.place_unknown")) }
+        @else if entry.place_is_stale { (say!("person.went_missing_at", place = places_text(&entry.places))) }
+        @else { (places(&entry.places)) }
+    }
 }
 
 pub fn what_and_when(entry: &Entry, now: i64) -> String {
@@ -156,9 +191,7 @@ pub fn entry_line(entry: &Entry, under_name: &str, now: i64) -> Markup {
         a.entry href=(address(&entry.id)) {
             span.standing { (standing(entry)) }
             span.where {
-                @if entry.place.is_empty() { (say!("person.place_unknown")) }
-                @else if entry.place_is_stale { (say!("person.went_missing_at", place = places_text(&entry.places))) }
-                @else { (places(&entry.places)) }
+                (whereabouts(entry))
                 @if !entry.name.is_empty() && entry.name != under_name { small { (say!("person.as", name = entry.name)) } }
             }
             span.when { (what_and_when(entry, now)) }

@@ -14,7 +14,7 @@ use super::form::{
 };
 use super::frame::Page;
 use super::icons::icon;
-use super::parts::traits;
+use super::parts::traits_of_person;
 use super::question::{Question, contradictions};
 use super::{describe, waiting};
 use crate::address::address;
@@ -87,7 +87,7 @@ fn sighting_page(typed: &Typed, subject: Option<&Person>) -> Page {
 }
 
 fn described(person: &Person) -> String {
-    format!("{} ({})", person.principal().title(), traits(person.age(), person.sex()))
+    format!("{} ({})", person.principal().title(), traits_of_person(person))
 }
 
 fn new_fields(typed: &Typed, inputs: &[Input]) -> Outcome<BTreeMap<String, Value>> {
@@ -182,6 +182,7 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
         }
         let (what, next) = match name {
             Some(name) => (say!("sent.sighting", name = name), address(&entry)),
+            None if about.is_some() => (say!("sent.unnamed"), address(&entry)),
             None => after_unnamed_sighting(&entry),
         };
         Ok(visit.wrote(&written, entry, what, &next).await.into_response())

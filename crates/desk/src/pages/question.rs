@@ -49,7 +49,7 @@ pub fn contradictions(typed: &Typed, entries: &[Entry]) -> Contradictions {
         name: fits_none(entries.iter().flat_map(|entry| &entry.names), is_alike),
         age: fits_none(ages, |ages| ages.is_within(YEARS_OUT_FOR_A_STRANGER, age)),
         sex: fits_none(sexed, |entry| entry.could_be(None.into(), sex, 0)),
-        typed: format!("{name} ({})", traits(age.lowest(), sex)),
+        typed: format!("{name} ({})", traits(age, sex)),
     }
 }
 

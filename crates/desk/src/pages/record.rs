@@ -8,21 +8,20 @@ use floodline_api::{
 use maud::{Markup, html};
 use serde_json::Value;
 
-use super::case::{self, Case};
 use super::form::{self, hidden, seen_text};
 use super::frame::Page;
 use super::icons::icon;
-use super::marks::{marked, reunite_button};
+use super::marks::{marked, reunite_button, undo_reunion_button};
 use super::others::Others;
 use super::parts::{self, field_label, field_value, traits_of};
-use super::{describe, dispute, photos, supplies};
+use super::{case, describe, dispute, photos, supplies};
 use crate::address::{Path, address, escaped};
-use crate::cases::is_case_field;
+use crate::cases::{Case, is_case_field};
 use crate::entry::{
     CHECKED_OUT, Entry, EntryId, FOLLOWS, KEPT, NOTES, PLACE_FOLLOWS, SAME, SOURCE_DATE, Source, WITHHELD, has_expired,
 };
 use crate::exchange::IMPORTED;
-use crate::fields::{field, is_disputed, text};
+use crate::fields::{field, text};
 use crate::news::Person;
 use crate::people::Graph;
 use crate::photo::{self, PHOTO};
@@ -56,7 +55,7 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome
                 .into_iter()
                 .find(|title| !title.is_empty());
             let contents = html! {
-                (contents(&visit, &id, view, now))
+                (contents(&visit, &id, view, None, now))
                 @if view.kind == Some(Kind::Roster) { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
             };
             (title.unwrap_or_else(|| say!("record.untitled")), contents)
@@ -77,8 +76,8 @@ async fn about_a_person(
     graph: &Graph,
     now: i64,
 ) -> Outcome<Markup> {
-    let is_latest = person.latest().iter().any(|latest| latest.id == entry.id);
-    let messages = Case::read(&visit.device, &person).await?.messages(&visit.device, now);
+    let is_latest = person.is_latest(&entry.id);
+    let messages = case::messages(&Case::read(&visit.device, &person).await?, &visit.device, now).await?;
     let others = Others::find(&visit.device, entry, person, graph, now).await?;
     let marked = marked(graph, &entry.id);
     let marks = marked.own.iter().flat_map(|entry| entry.mark.clone()).flatten();
@@ -104,7 +103,7 @@ async fn about_a_person(
             }
         }
         div.columns {
-            div { (contents(visit, &entry.id, view, now)) (others.show(entry, now)) (messages) }
+            div { (contents(visit, &entry.id, view, Some(entry), now)) (others.show(entry, now)) (messages) }
             aside.deeds { (deeds(visit, view, entry, &others.person, marks)) }
         }
     })
@@ -115,7 +114,8 @@ fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks
     let about = entry.id.to_string();
     let known = [("name", &*entry.name)];
     html! {
-        @if entry.source == Source::Report && entry.status() != "reunited" { (reunite_button(view, person)) }
+        @if entry.status() == "reunited" { (undo_reunion_button(view)) }
+        @else if entry.source == Source::Report { (reunite_button(view, entry, person)) }
         // The device forgets what the address stands for when it restarts, and the link must outlast that.
         a.button href={ (visit.address_with("/sighting", &known)) "&about=" (escaped(&about)) } { (icon("sighting")) (say!("record.log_sighting")) }
         @if entry.status() != CHECKED_OUT { a.button href={ (here) "/edit" } { (icon("edit")) (say!("record.edit")) } }
@@ -151,7 +151,7 @@ fn is_shown(id: &EntryId, field: &str) -> bool {
     }
 }
 
-fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup {
+fn contents(visit: &Visit, id: &EntryId, view: &RecordView, entry: Option<&Entry>, now: i64) -> Markup {
     let mut fields: Vec<_> = view.fields.keys().filter(|field| is_shown(id, field)).collect();
     fields.sort_by_key(|field| (*field != "place", *field == "contact"));
     let is_in_heading = |field: &str| {
@@ -161,20 +161,23 @@ fn contents(visit: &Visit, id: &EntryId, view: &RecordView, now: i64) -> Markup 
     };
     let writer = fields.iter().flat_map(|field| &view.fields[*field]).max_by_key(|value| value.at);
     html! {
-        @for field in fields.iter().filter(|field| is_disputed(view, field)) { (dispute::show(id, view, field, now)) }
+        (dispute::show_all(id, view, fields.iter().map(|field| field.as_str()), now))
         @for (field, values) in view.pending_values.iter().filter(|(field, values)| is_shown(id, field) && !values.here.is_empty()) {
             (dispute::show_pending(id, field, values, now))
         }
         @if !view.pending.is_empty() || view.kind.is_none() { (ask_for(visit, id, say!("record.partial"), say!("record.fetch"))) }
         div.card {
             dl.facts {
-                @for field in fields.iter().filter(|field| !is_disputed(view, field) && !is_in_heading(field)) {
+                @for field in fields.iter().filter(|field| !dispute::covers(id, view, field) && !is_in_heading(field)) {
                     @match view.value(field) {
                         Some(Value::Object(guest)) if id.guest.is_some() => @for (name, value) in guest.iter().filter(|part| !is_in_heading(part.0)) {
                             dt { (field_label(name)) } dd dir="auto" { (text(value)) }
                         },
                         Some(_) if *field == PHOTO && photo::of(view).is_some() => { dt { (field_label(field)) } dd { (photos::photo(id)) } },
-                        Some(_) if *field == PLACE => { dt { (field_label(field)) } dd { (parts::places(&Place::all(view))) } },
+                        Some(_) if *field == PLACE => {
+                            dt { (field_label(field)) }
+                            dd { (entry.map_or_else(|| parts::places(&Place::all(view)), parts::whereabouts)) }
+                        },
                         Some(value) => { dt { (field_label(field)) } dd { (field_value(field, value)) } },
                         None => {}
                     }

@@ -224,7 +224,7 @@ async fn second_check_in(visit: &Visit, entry: &EntryId, typed: &Typed) -> Optio
     let has_name = |guest: &Entry| guest.names.iter().any(|theirs| compare(name, theirs) >= Agreement::Likely);
     let guest = guests.iter().find(|guest| has_name(guest) && guest.could_be(age, typed.get("sex"), 0))?;
     guests.iter().all(|guest| guest.id != *entry).then(|| Question {
-        text: say!("rosters.second", name = guest.title(), traits = parts::traits(guest.age, &guest.sex)),
+        text: say!("rosters.second", name = guest.title(), traits = parts::traits_of(guest)),
         answers: vec![("yes", say!("rosters.check_in_anyway"))],
         back: format!("/rosters/{}", entry.record),
     })

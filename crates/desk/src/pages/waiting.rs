@@ -23,7 +23,7 @@ use crate::people::{self, Graph};
 use crate::privacy::{Caution, cautions};
 use crate::problem::Outcome;
 use crate::visit::{Visit, Visitor};
-use crate::watches::{Card, Ending, Match, Search, Sought, Watch};
+use crate::watches::{Card, Ending, Match, Search, Sought, Watch, news_of};
 use crate::words::since;
 
 const INPUTS: &[Input] = &[NAME, AGE, SEX, CONTACT.labelled("family")];
@@ -46,15 +46,17 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     }
     let matches = families.iter().flat_map(|family| {
         let confirmed = family.watch.matches.iter().filter(|found| found.verdict == Some(true));
-        family.to_check().take(MATCHES_SHOWN).chain(confirmed).map(|found| found.entry.clone())
+        let matches = family.to_check().take(MATCHES_SHOWN).chain(confirmed).map(|found| found.entry.clone());
+        matches.chain(family.watch.report.map(EntryId::from))
     });
-    let cautions = cautions(&visit.device, &mut Graph::new(now), matches.collect()).await?;
+    let mut graph = Graph::new(now);
+    let cautions = cautions(&visit.device, &mut graph, matches.collect()).await?;
     let mut shown = Vec::new();
     for family in &families {
         shown.push(if family.card.is_open() {
-            open_card(&visit, family, &cautions, now).await?
+            open_card(&visit, family, &graph, &cautions, now).await?
         } else {
-            ended_card(family, visit.device.camp(), now)
+            ended_card(family, &graph, &cautions, visit.device.camp(), now)
         });
     }
     let title = if are_open { say!("waiting.title") } else { say!("waiting.ended") };
@@ -127,18 +129,19 @@ impl Family {
     }
 
     /// Who is sought, and who is waiting for them.
-    fn heading(&self, is_withheld: bool, own_camp: &str, now: i64) -> Markup {
-        let (Watch { age, sex, family, .. }, sought) = (&self.watch, &self.card.sought);
-        let (traits, family) = self.report.as_ref().map_or((traits(*age, sex), family.clone()), |(view, report)| {
-            if report.expired && sought.is_imported {
-                return Default::default();
-            }
-            let contacts = values_here(view, "contact").iter().map(|contact| text(&contact.value));
-            (traits_of(report), contacts.filter(|it| !it.is_empty()).collect::<Vec<_>>().join(" / "))
-        });
+    fn heading(&self, caution: Option<&Caution>, own_camp: &str, now: i64) -> Markup {
+        let (Watch { sex, family, .. }, sought) = (&self.watch, &self.card.sought);
+        let (traits, family) =
+            self.report.as_ref().map_or((traits(self.watch.ages(), sex), family.clone()), |(view, report)| {
+                if report.expired && sought.is_imported {
+                    return Default::default();
+                }
+                let contacts = values_here(view, "contact").iter().map(|contact| text(&contact.value));
+                (traits_of(report), contacts.filter(|it| !it.is_empty()).collect::<Vec<_>>().join(" / "))
+            });
         let other_camp = self.report.as_ref().and_then(|(view, _)| view.camp.as_ref()).filter(|camp| *camp != own_camp);
         html! {
-            div.who { h2 { bdi { (sought.name) } } p { (traits) } @if is_withheld { (parts::withheld()) } }
+            div.who { h2 { bdi { (sought.name) } } p { (traits) } (parts::caution(caution)) }
             p.aside {
                 @if self.watch.report.is_some() && self.report.is_none() { (say!("waiting.report_not_here")) }
                 @else { (say!("waiting.since", when = since(sought.since, now))) }
@@ -158,16 +161,23 @@ impl Family {
     }
 }
 
-fn ended_card(family: &Family, own_camp: &str, now: i64) -> Markup {
+fn ended_card(
+    family: &Family,
+    graph: &Graph,
+    cautions: &BTreeMap<EntryId, Caution>,
+    own_camp: &str,
+    now: i64,
+) -> Markup {
     let (sought, report) = (&family.card.sought, family.report.as_ref());
     let reunited = report.filter(|_| matches!(sought.ending, Some(Ending::Reunited { .. })));
     html! {
         article.card.watch.alert[family.card.needs_attention()] {
-            (family.heading(report.is_some_and(|(_, report)| report.is_withheld()), own_camp, now))
+            (family.heading(report.and_then(|(_, report)| cautions.get(&report.id)), own_camp, now))
             section.candidate.confirmed[reunited.is_some()] {
                 p { strong { (why_it_ended(sought)) } }
                 @if let Some((view, report)) = reunited {
                     (entry_line(report, &report.name, now))
+                    (parts::other_news(report, graph, |_| false, now))
                     @if let Some(device) = values_here(view, "status").first().and_then(|it| it.device.as_ref()) {
                         p.aside { (say!("waiting.ended_by", device = device)) }
                     }
@@ -185,15 +195,23 @@ fn ended_card(family: &Family, own_camp: &str, now: i64) -> Markup {
     }
 }
 
-async fn open_card(visit: &Visit, family: &Family, cautions: &BTreeMap<EntryId, Caution>, now: i64) -> Outcome<Markup> {
+async fn open_card(
+    visit: &Visit,
+    family: &Family,
+    graph: &Graph,
+    cautions: &BTreeMap<EntryId, Caution>,
+    now: i64,
+) -> Outcome<Markup> {
     let Family { watch, card, report, .. } = family;
     let with = |verdict| watch.matches.iter().filter(move |found| found.verdict == Some(verdict));
     let (to_check, rejected) = (family.to_check().count(), with(false).count());
     // A search with no report is for the person whom staff have confirmed.
-    let root = report.as_ref().map(|(_, report)| &report.id).or(with(true).next().map(|found| &found.entry));
-    let mut graph = Graph::new(now);
-    graph.look_up(&visit.device, root.into_iter().cloned().collect()).await?;
-    let person = root.and_then(|id| graph.person(id));
+    let roots = match report {
+        Some((_, report)) => vec![&report.id],
+        None => with(true).map(|found| &found.entry).collect(),
+    };
+    let people = graph.people(roots.iter().copied());
+    let (person, is_contested) = (people.first(), people.iter().any(|person| person.is_contested));
     // Of the matches that are confirmed, the latest news comes first.
     let mut confirmed: Vec<_> = with(true).filter(|found| !found.is_unread).collect();
     confirmed.sort_by_key(|found| {
@@ -201,17 +219,21 @@ async fn open_card(visit: &Visit, family: &Family, cautions: &BTreeMap<EntryId, 
         position.unwrap_or(usize::MAX)
     });
     let mut matches = Vec::new();
-    for found in family.to_check().take(MATCHES_SHOWN).chain(confirmed.into_iter().take(MATCHES_SHOWN)) {
+    let listed = Vec::from_iter(family.to_check().take(MATCHES_SHOWN).chain(confirmed.into_iter().take(MATCHES_SHOWN)));
+    for found in &listed {
         let view = visit.device.read(found.entry.record).await?;
-        let entry = view.as_ref().and_then(|view| Entry::new(found.entry.clone(), view, now));
-        let entry = people::without_hidden_notes(&visit.device, entry.into_iter().collect()).await?.pop();
-        matches.push(candidate(family, found, view.zip(entry), cautions.get(&found.entry), now));
+        let shown = view.zip(graph.shown(&found.entry)).map(|(view, entry)| ShownMatch {
+            view,
+            entry,
+            other_news: parts::other_news(entry, graph, |id| listed.iter().any(|it| it.entry == *id), now),
+            news: news_of(entry, is_contested),
+        });
+        matches.push(candidate(family, found, shown, cautions.get(&found.entry), now));
     }
-    let is_withheld = person.iter().flat_map(|person| &person.entries).any(Entry::is_withheld);
     Ok(html! {
         article.card.watch.alert[to_check > 0] {
-            (family.heading(is_withheld, visit.device.camp(), now))
-            @if let Some(person) = &person { (parts::unknown_order(person)) }
+            (family.heading(roots.iter().find_map(|id| cautions.get(id)), visit.device.camp(), now))
+            @if let Some(person) = &person { (parts::doubts(person)) }
             @if matches.is_empty() && is_a_vehicle(visit) { p { (say!("waiting.ask_at_a_shelter")) } }
             @else if matches.is_empty() { p { (say!("waiting.still_looking")) } }
             @for found in matches { (found) }
@@ -219,8 +241,8 @@ async fn open_card(visit: &Visit, family: &Family, cautions: &BTreeMap<EntryId, 
             // A report's verdicts are undone on its own page.
             @if watch.report.is_some() && rejected > 0 { p.aside { (say!("waiting.rejected", n = rejected)) } }
             div.actions {
-                @if let (Some((view, _)), Some(person), Some(_)) = (report, &person, with(true).next()) {
-                    (reunite_button(view, person))
+                @if let (Some((view, report)), Some(person), Some(_)) = (report, &person, with(true).next()) {
+                    (reunite_button(view, report, person))
                 }
                 (family.report_link())
                 @if watch.report.is_none() && rejected > 0 {
@@ -234,16 +256,20 @@ async fn open_card(visit: &Visit, family: &Family, cautions: &BTreeMap<EntryId, 
     })
 }
 
-fn candidate(
-    family: &Family,
-    found: &Match,
-    shown: Option<(RecordView, Entry)>,
-    caution: Option<&Caution>,
-    now: i64,
-) -> Markup {
-    let (view, entry) = shown.unzip();
+/// A match that is on this device, and may be shown.
+struct ShownMatch<'a> {
+    view: RecordView,
+    entry: &'a Entry,
+    /// Its person's latest news, unless the card has that elsewhere.
+    other_news: Markup,
+    /// What staff will have seen of it, once they have decided on it or noted it.
+    news: String,
+}
+
+fn candidate(family: &Family, found: &Match, shown: Option<ShownMatch>, caution: Option<&Caution>, now: i64) -> Markup {
+    let entry = shown.as_ref().map(|shown| shown.entry);
     let (watch, name) = (&family.watch, &family.card.sought.name);
-    let pair = family.report.as_ref().map(|(_, report)| report).zip(entry.as_ref());
+    let pair = family.report.as_ref().map(|(_, report)| report).zip(entry);
     let sought = pair.map_or_else(|| watch.person(), |(report, _)| report.person());
     let verdict = pair.and_then(|(report, entry)| report.verdict_on(entry));
     let is_judged = pair.is_some_and(|(report, entry)| report.links_with(entry).any(|link| link.says_same));
@@ -263,8 +289,8 @@ fn candidate(
             @if verdict == Some(Verdict::Disputed) {
                 p.notice.warning { (icon("warning")) (say!("record.verdicts_differ_why")) }
             }
-            @match (&entry, &view) {
-                (Some(entry), Some(view)) => {
+            @match &shown {
+                Some(ShownMatch { view, entry, other_news, .. }) => {
                     // A roster may not have kept the name of a guest who has left.
                     @let title = match entry.name.is_empty() && entry.id.guest.is_some() {
                         true => say!("waiting.guest_like", name = name),
@@ -276,6 +302,7 @@ fn candidate(
                         @if entry.is_withheld() { (parts::withheld()) } @else { (parts::caution(caution)) }
                     }
                     (entry_line(entry, &entry.name, now))
+                    (other_news)
                     @if found.verdict.is_none() { (reasons(&sought, &entry.person(), found.probability)) }
                     @if let Some((report, _)) = pair.filter(|_| !is_the_report) { (photos::side_by_side([report, entry])) }
                     @if !view.pending.is_empty() { p.aside { (say!("waiting.details_coming")) } }
@@ -288,7 +315,7 @@ fn candidate(
                     (hidden("entry", &found.entry.to_string()))
                     @if let Some(report) = watch.report.filter(|_| !is_only_read) { (hidden("report", &report.to_string())) }
                     (hidden("name", name))
-                    @if let Some(entry) = &entry { (hidden("news", &entry.news())) }
+                    @if let Some(shown) = &shown { (hidden("news", &shown.news)) }
                     @if let Some((report, entry)) = pair { (verdicts_shown(report, entry)) }
                     div.actions {
                         @if is_the_report || is_only_read {
@@ -329,6 +356,7 @@ pub async fn start(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Respo
         let watch = Watch {
             name: typed.get("name").into(),
             age: typed.age().lowest(),
+            highest_age: typed.age().highest(),
             sex: typed.get("sex").into(),
             family: typed.get("contact").into(),
             since: visit.device.now(),

@@ -7,19 +7,13 @@ use floodline_api::{EntryId, RecordId, RecordView};
 use crate::device::Device;
 use crate::entry::{Entry, Source};
 use crate::fields::says_where;
+use crate::news::Fate;
 use crate::people::Graph;
 use crate::problem::Outcome;
 use crate::seen::FUTURE_S;
 
-#[derive(Clone, Copy)]
-enum Fate {
-    Missing,
-    Found,
-    Dead,
-}
-
-/// The missing, the found and the dead.
-pub type Fates = [i64; 3];
+/// How many have each `Fate`, in its order.
+pub type Fates = [i64; 4];
 
 #[derive(Default)]
 pub struct Reports {
@@ -127,11 +121,5 @@ fn latest_news(report: &EntryId, graph: &Graph) -> Option<(String, Fate)> {
     if person.entries.iter().any(|other| other.source == Source::Report && other.id < *report) {
         return None;
     }
-    let fate = match person.status() {
-        _ if person.is_missing() => Fate::Missing,
-        "unknown" => return None,
-        "dead" => Fate::Dead,
-        _ => Fate::Found,
-    };
-    Some((person.latest()[0].place.key().0, fate))
+    Some((person.latest()[0].place.key().0, person.fate()?))
 }

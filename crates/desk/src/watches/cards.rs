@@ -62,6 +62,8 @@ pub struct Card {
     is_stopped: bool,
     is_end_noted: bool,
     has_news: bool,
+    /// Some of that news is an entry on which staff have yet to decide.
+    has_possible_match: bool,
     has_confirmed: bool,
 }
 
@@ -95,6 +97,7 @@ pub struct Listed {
 pub struct Alerts {
     pub count: usize,
     pub first: Option<Sought>,
+    pub first_has_possible_match: bool,
 }
 
 #[derive(Default)]
@@ -139,8 +142,12 @@ impl Cards {
     pub fn alerts(&self, are_open: bool) -> Alerts {
         let state = self.state();
         let alerting = || state.cards.values().filter(|card| card.is_open() == are_open && card.needs_attention());
-        let first = alerting().min_by_key(|card| card.rank()).map(|card| card.sought.clone());
-        Alerts { count: alerting().count(), first }
+        let first = alerting().min_by_key(|card| card.rank());
+        Alerts {
+            count: alerting().count(),
+            first: first.map(|card| card.sought.clone()),
+            first_has_possible_match: first.is_some_and(|card| card.has_possible_match),
+        }
     }
 
     /// Whether the reports have been read since the device started.
@@ -199,6 +206,8 @@ impl Cards {
             (card.is_stopped, card.is_end_noted) = (watch.is_stopped, watch.is_end_noted);
             card.has_row = true;
             card.has_news = watch.matches.iter().any(|found| found.needs_attention());
+            let mut undecided = watch.matches.iter().filter(|found| found.verdict.is_none());
+            card.has_possible_match = undecided.any(|found| Some(found.entry.record) != watch.report);
             card.has_confirmed = watch.matches.iter().any(|found| found.verdict == Some(true));
         } else if let Some(card) = state.cards.get_mut(id) {
             *card = Card { sought: std::mem::take(&mut card.sought), ..Card::default() };

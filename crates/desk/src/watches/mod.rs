@@ -23,7 +23,9 @@ use floodline_names::Person;
 use serde::{Deserialize, Serialize};
 
 pub use self::cards::{Card, Cards, Ending, Sought};
+pub use self::search::news_of;
 pub use self::task::stand;
+use crate::age::Age;
 use crate::device::Device;
 use crate::entry::EntryId;
 use crate::problem::Outcome;
@@ -38,9 +40,11 @@ const WATCH: &str = "watch/";
 #[serde(default)]
 pub struct Watch {
     pub report: Option<RecordId>,
-    /// These five describe a search that has no report.
+    /// These six describe a search that has no report.
     pub name: String,
+    /// The lowest, if a range was given.
     pub age: Option<u32>,
+    pub highest_age: Option<u32>,
     pub sex: String,
     /// Who is waiting, and how to reach them.
     pub family: String,
@@ -60,7 +64,7 @@ pub struct Watch {
 pub struct Match {
     pub entry: EntryId,
     pub verdict: Option<bool>,
-    /// What the entry last said.
+    /// The entry's last `Entry::news`. A row from an earlier release has only the `gist` with which that begins.
     #[serde(default)]
     pub news: Option<String>,
     /// It had been confirmed, and has since had other news, or has been ruled out on another page.
@@ -93,9 +97,13 @@ impl Match {
 }
 
 impl Watch {
+    pub fn ages(&self) -> Age {
+        self.age.map_or(Age::Unknown, |lowest| Age::Years(lowest, self.highest_age.unwrap_or(lowest)))
+    }
+
     /// Whom it is for, if it has no report.
     pub fn person(&self) -> Person {
-        crate::matching::person(vec![self.name.clone()], self.age.into(), &self.sex, "", "")
+        crate::matching::person(vec![self.name.clone()], self.ages(), &self.sex, "", "")
     }
 
     /// The matches whose turn it is to be sent for.

@@ -23,10 +23,16 @@ pub fn stands_here(device: &Device, cards: &Cards, view: &RecordView) -> bool {
 
 /// Whether a record is a report of somebody who is missing, or was when it was filed. A report that was imported is
 /// forgotten when its source withdraws it.
-pub fn is_searched_for(view: &RecordView, report: &Entry) -> bool {
-    let was_never_missing =
-        report.label == view.id.to_string() && !report.statuses.is_empty() && !report.says("missing");
-    report.source == Source::Report && !was_never_missing && !(report.expired && report.imported.is_some())
+pub fn is_searched_for(report: &Entry) -> bool {
+    report.is_a_familys_report() && !(report.expired && report.imported.is_some())
+}
+
+/// What stands for the news of an entry that has expired, or has been withdrawn.
+const WITHDRAWN: &str = "withdrawn";
+
+/// Stands for what a card says of a match: its own news, and whether verdicts on its person differ.
+pub fn news_of(entry: &Entry, is_contested: bool) -> String {
+    entry.news() + if is_contested { "?" } else { "." }
 }
 
 /// What a run has found.
@@ -46,7 +52,7 @@ struct Findings {
 
 impl Findings {
     fn offer(&mut self, entry: &Entry) {
-        self.news.entry(entry.id.clone()).or_insert_with(|| entry.news());
+        self.news.entry(entry.id.clone()).or_insert_with(|| news_of(entry, false));
         self.offered.push(entry.id.clone());
     }
 
@@ -67,7 +73,7 @@ impl Findings {
             }
             found.probability = found.probability.or(self.probabilities.get(&found.entry).copied());
             if let Some(news) = self.news.get(&found.entry) {
-                let has_changed = found.news.replace(news.clone()).is_some_and(|earlier| earlier != *news);
+                let has_changed = found.news.replace(news.clone()).is_some_and(|earlier| !news.starts_with(&earlier));
                 found.is_unread |= has_changed && found.verdict == Some(true);
             }
         }
@@ -95,7 +101,7 @@ impl Search<'_> {
             Findings { looked_at: watch.report.map(EntryId::from).into_iter().collect(), ..Findings::default() };
         let sought = match view.as_ref().zip(report.as_ref()) {
             Some((view, report))
-                if row.is_some() || (stands_here(device, self.cards, view) && is_searched_for(view, report)) =>
+                if row.is_some() || (stands_here(device, self.cards, view) && is_searched_for(report)) =>
             {
                 Some(Sought::of_report(view, report, device.handle.claims().device))
             }
@@ -147,11 +153,17 @@ impl Search<'_> {
         let is_rejected = |entry: &Entry| report.is_some_and(|it| it.verdict_on(entry) == Some(Verdict::Different));
         // The notes that an imported person came with are their history, and no news.
         let is_history = |entry: &Entry| report.is_some_and(Entry::is_as_imported) && entry.is_as_first_imported();
-        for id in roots.into_iter().flat_map(|id| graph.possibly(id)) {
+        let is_contested = people.iter().any(|person| person.is_contested);
+        let linked = roots.into_iter().flat_map(|id| graph.possibly(id)).collect::<BTreeSet<_>>();
+        for id in linked.iter().copied().chain(&confirmed) {
             findings.looked_at.insert(id.clone());
-            let Some(entry) = graph.shown(id) else { continue };
-            findings.news.insert(id.clone(), entry.news());
-            if is_news(entry) && !is_rejected(entry) && !is_history(entry) {
+            let Some(entry) = graph.shown(id) else {
+                findings.news.extend(graph.get(id).map(|_| (id.clone(), WITHDRAWN.into())));
+                continue;
+            };
+            findings.news.insert(id.clone(), news_of(entry, is_contested));
+            let has_moved = entry.has_new_place && !entry.is_as_imported();
+            if linked.contains(id) && (is_news(entry) || has_moved) && !is_rejected(entry) && !is_history(entry) {
                 findings.offer(entry);
             }
         }
@@ -170,7 +182,7 @@ impl Search<'_> {
         findings: &mut Findings,
     ) -> Outcome<()> {
         let (device, now) = (self.device, self.device.now());
-        let (ages, sex) = report.map_or((watch.age.into(), &watch.sex), |report| (report.ages, &report.sex));
+        let (ages, sex) = report.map_or((watch.ages(), &watch.sex), |report| (report.ages, &report.sex));
         let could_be = |entry: &Entry| match report.and_then(|report| report.verdict_on(entry)) {
             Some(verdict) => verdict != Verdict::Different,
             None => entry.could_be(ages, sex, YEARS_OUT_FOR_A_STRANGER),

@@ -86,11 +86,11 @@ impl Sweep {
         let Some(report) = graph.get(&view.id.into()) else { return };
         let is_linked = graph.cut_short || graph.possibly(&report.id).into_iter().any(|id| *id != report.id);
         let id = view.id.to_string();
-        if is_linked || is_news(report) {
+        if is_linked || is_news(report) || report.has_new_place {
             self.unmatched.push(report.person());
         } else if report.says("missing")
             && stands_here(device, cards, view)
-            && is_searched_for(view, report)
+            && is_searched_for(report)
             && !cards.has_row(&id)
         {
             cards.describe(&id, Sought::of_report(view, report, device.handle.claims().device));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodline_api::{DeviceId, EntryId, IMPORT_KEY, Kind, RELATIVES, RecordId, RecordView};
+use floodline_api::{ALIAS, DeviceId, EntryId, IMPORT_KEY, Kind, PLACE, RELATIVES, RecordId, RecordView};
 use floodline_fleet::Role;
 use floodline_names::Person;
 use floodline_node::{Change, Changes};
@@ -17,6 +17,7 @@ use super::sweep::{Progress, Sweep};
 use super::{Cards, Search, Sought, WATCH, Watch, arrivals};
 use crate::device::Device;
 use crate::entry::Entry;
+use crate::imported::BORN;
 use crate::problem::Outcome;
 
 /// A handheld hears no news unless it asks its hub, and a run that failed has to be made again.
@@ -34,7 +35,7 @@ const MAX_CHANGES: usize = 200_000;
 /// From this many first runs, which take some seconds, a sweep may be quicker.
 const SWEEP_FROM: usize = 300;
 /// A correction of one of these can make an entry a likely match.
-const MATCHED_FIELDS: [&str; 5] = ["name", "status", "age", "sex", RELATIVES];
+const MATCHED_FIELDS: [&str; 7] = ["name", "status", "age", BORN, "sex", PLACE, RELATIVES];
 /// So many changed records are read at once.
 const READS_A_STEP: usize = 32;
 
@@ -281,7 +282,7 @@ impl Task {
             if report.imported.is_some() {
                 schedule.add_report(view.id, report.person(), Urgency::Imported);
                 unlisted.remove(&view.id.to_string());
-            } else if is_searched_for(view, &report) {
+            } else if is_searched_for(&report) {
                 described.push((view.id.to_string(), Sought::of_report(view, &report, me)));
                 schedule.add_report(view.id, report.person(), Urgency::Restarted);
             }
@@ -333,7 +334,8 @@ fn wake_searches(
         schedule.record_changed(record, urgency);
     }
     own.iter().chain(&others).for_each(|entry| schedule.entry_changed(entry, urgency));
-    let is_corrected = change.created().is_none() && change.fields().any(|field| MATCHED_FIELDS.contains(&field));
+    let is_corrected = change.created().is_none()
+        && change.fields().any(|field| MATCHED_FIELDS.contains(&field) || field.starts_with(ALIAS));
     if is_corrected || (!others.is_empty() && change.created() != Some(Kind::Sighting)) {
         others.extend(own);
     }

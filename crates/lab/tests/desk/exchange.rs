@@ -37,7 +37,7 @@ fn a_pfif_file_is_checked_imported_once_and_hidden_when_it_expires() {
     desk.sees("Imported New 0 Already here 4");
 
     desk.search(&laptop.url, "renee dubois");
-    desk.sees("1 person Renée Dubois 30 years old · Female Alive Stadium");
+    desk.sees("1 person Renée Dubois 30 to 35 years old · Female Alive Stadium");
     desk.go(&format!("{}/missing", laptop.url));
     desk.sees("Kwame Mensah");
     desk.lacks("Dubois");

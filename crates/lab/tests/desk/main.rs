@@ -1,5 +1,7 @@
 //! The desk, in Chromium, against real processes. These need `chromium` and `chromedriver` on the path.
 
+mod accounts;
+mod announcing;
 mod asking;
 mod browser;
 mod care;
@@ -8,6 +10,7 @@ mod exchange;
 mod imports;
 mod keys;
 mod laptop;
+mod latest;
 mod linkage;
 mod lists;
 mod names;

@@ -103,6 +103,14 @@ impl Page<'_> {
         unescape(&words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join(" "))
     }
 
+    /// The first card that has `mark` anywhere in it.
+    #[track_caller]
+    pub fn article(&self, mark: &str) -> Self {
+        let mut cards = self.source.split("<article").skip(1).map(|card| card.split("</article>").next().unwrap());
+        let card = cards.find(|card| card.contains(mark)).unwrap_or_else(|| panic!("no {mark} in: {}", self.text()));
+        Self { source: format!("<article{card}"), ..*self }
+    }
+
     /// Sends the first form that has `mark` anywhere in it, as it is but for what is `typed`.
     /// Gives the last part of the path that it leads to.
     #[track_caller]

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::laptop::Laptop;
 
-fn hours_ago(hours: i64, format: &str) -> String {
+pub fn hours_ago(hours: i64, format: &str) -> String {
     let then = Timestamp::now() - SignedDuration::from_hours(hours);
     then.to_zoned_datetime(TimeZone::system()).strftime(format).to_string()
 }

@@ -71,8 +71,11 @@ impl Areas {
         for (camp, guests) in &sums.guests {
             self.around(camp).iter().for_each(|area| people.entry(area).or_default().guests += guests);
         }
-        let row = |(area, People { fates: [missing, found, dead], guests })| {
-            self.row(area, [missing, found, dead, guests].map(Cell::count))
+        let row = |(area, People { fates: [missing, found, dead, disputed], guests })| {
+            let mut row = self.row(area, [missing, found, dead, guests].map(Cell::count));
+            // It comes last, for programs that read the file's columns by position.
+            row.cells.push(Cell::count(disputed));
+            row
         };
         people.into_iter().map(row).collect()
     }
@@ -112,7 +115,7 @@ impl Areas {
                 file: PEOPLE_FILE,
                 title: say!("overview.people"),
                 note: say!("overview.people_note"),
-                columns: &["district", "camp", "missing", "found", "dead", "guests", "news_age_h"],
+                columns: &["district", "camp", "missing", "found", "dead", "guests", "news_age_h", "disputed"],
                 rows: self.people(sums),
             },
             Table {

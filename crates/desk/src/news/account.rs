@@ -1,0 +1,208 @@
+//! Writing a status, its date, a place and its camp as one account.
+//!
+//! Fields merge one by one. So an edit writes again the parts of the account that it leaves alone, each with the stamp
+//! of its first writing. Two edits that were made apart then meet in a dispute, and never in a mixture of the two.
+
+use floodline_api::{CAMP, Edit, KEPT, PLACE, RecordView, SEEN_AT, STATUS, Stamp, UpdateId, ValueView};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::timing::Timing;
+use crate::entry::{Entry, FOLLOWS, OR, Source};
+use crate::fields::{distinct, is_disputed, seen, text};
+use crate::imported::is_as_imported;
+
+/// Written with "reunited": the `Part` that it replaced, for undoing it.
+const BEFORE_REUNION: &str = "kept/before-reunion";
+/// Written with that: what the replaced status followed.
+const FOLLOWED_BEFORE_REUNION: &str = "kept/before-reunion/follows";
+
+/// Whether a field holds a part of an account.
+pub fn is_account_field(field: &str) -> bool {
+    [STATUS, SEEN_AT, PLACE, CAMP].contains(&field)
+}
+
+/// The updates behind a record's accounts, and behind the notes that go with them.
+pub fn account_writers(view: &RecordView) -> Vec<UpdateId> {
+    seen(view, |field| is_account_field(field) || field == FOLLOWS || field.starts_with(KEPT))
+}
+
+fn detail_of(field: &str) -> &'static str {
+    if field == STATUS { SEEN_AT } else { CAMP }
+}
+
+fn touches(edit: &Edit, field: &str) -> bool {
+    edit.set.contains_key(field) || edit.unset.iter().any(|it| it == field)
+}
+
+/// A status with its date, or a place with its camp.
+#[derive(Clone, Serialize, Deserialize)]
+struct Part {
+    value: Value,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    detail: Option<String>,
+    first: Stamp,
+}
+
+impl Part {
+    fn of(view: &RecordView, field: &str, value: &ValueView) -> Option<Self> {
+        let detail = match field {
+            STATUS => date_of(view, value),
+            _ => view.details(CAMP, PLACE, value).all().next().map(|_| value.camp.clone().unwrap_or_default()),
+        };
+        let first = view.stamp(field, value).filter(|_| !value.removed)?;
+        Some(Self { value: value.value.clone(), detail, first })
+    }
+
+    /// Writes it again, so that it is no newer than it was. A detail that the edit has already is a correction.
+    fn keep(&self, field: &str, edit: &mut Edit) {
+        edit.set.insert(field.into(), self.value.clone());
+        edit.set.insert(format!("{KEPT}{field}"), json!(self.first));
+        if let Some(detail) = self.detail.clone().filter(|_| !touches(edit, detail_of(field))) {
+            edit.set.insert(detail_of(field).into(), detail.into());
+        }
+    }
+}
+
+/// The date of one status, as it was written. Several are joined, which leaves the order open.
+pub fn date_of(view: &RecordView, status: &ValueView) -> Option<String> {
+    let dates = distinct(view.details(SEEN_AT, STATUS, status).all().map(|date| text(&date.value)));
+    (!dates.is_empty()).then(|| dates.join(OR))
+}
+
+/// Whether the record's accounts differ in their statuses, or in the dates of those.
+pub fn has_rival_statuses(view: &RecordView) -> bool {
+    let dates = Vec::from_iter(view.values(STATUS).map(|status| date_of(view, status)));
+    is_disputed(view, STATUS) || dates.iter().any(|date| *date != dates[0])
+}
+
+/// Removes any earlier date or camp that the edit's status or place would otherwise be left with.
+fn clear_details(edit: &mut Edit, is_present: impl Fn(&str) -> bool) {
+    for field in [STATUS, PLACE] {
+        if touches(edit, field) && !touches(edit, detail_of(field)) && is_present(detail_of(field)) {
+            edit.unset.push(detail_of(field).into());
+        }
+    }
+}
+
+/// A date or a camp was corrected while the status or the place that it goes with is in dispute.
+pub struct MustSettleFirst;
+
+/// The account that a form showed. The form carries it, so that sending the form again makes the same edit.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ShownAccount {
+    /// Of several statuses, this joins the values.
+    status: Option<Part>,
+    follows: Vec<String>,
+    place: Option<Part>,
+    /// An imported person's place is their home, which goes with no status.
+    is_home: bool,
+    disputed: Vec<String>,
+    details: Vec<String>,
+}
+
+impl ShownAccount {
+    pub fn of(view: &RecordView, entry: &Entry) -> Self {
+        let status = view.values(STATUS).max_by_key(|status| view.stamp(STATUS, status).map(|stamp| stamp.at));
+        let part = status.and_then(|status| Part::of(view, STATUS, status));
+        let named = |fields: [(&str, bool); 2]| fields.into_iter().filter(|it| it.1).map(|it| it.0.into()).collect();
+        let statuses = distinct(view.values(STATUS).map(|status| text(&status.value)));
+        Self {
+            follows: part.as_ref().map(|part| Timing::of(view, status, part.first).follows).unwrap_or_default(),
+            status: part.map(|part| Part { value: statuses.join(OR).into(), ..part }),
+            place: view.values(PLACE).next().and_then(|place| Part::of(view, PLACE, place)),
+            is_home: entry.source == Source::Report && is_as_imported(view, PLACE),
+            disputed: named([(STATUS, has_rival_statuses(view)), (PLACE, is_disputed(view, PLACE))]),
+            details: named([SEEN_AT, CAMP].map(|field| (field, view.fields.contains_key(field)))),
+        }
+    }
+
+    /// Adds the rest of the account to an edit of some of it. A status or a date brings all four parts, and a place or
+    /// a camp brings those two. So any two edits have at least the place in common.
+    pub fn complete(&self, edit: &mut Edit) -> Result<(), MustSettleFirst> {
+        if let Some(earlier) = self.status.as_ref().filter(|_| edit.set.get(STATUS).is_some_and(|it| it == "reunited"))
+        {
+            edit.set.insert(BEFORE_REUNION.into(), json!(earlier));
+            edit.set.insert(FOLLOWED_BEFORE_REUNION.into(), json!(self.follows));
+        }
+        for (field, part) in [(STATUS, &self.status), (PLACE, &self.place)] {
+            let is_corrected = touches(edit, detail_of(field));
+            let is_disputed = self.disputed.iter().any(|it| it == field);
+            match part {
+                _ if touches(edit, field) => {}
+                _ if is_corrected && is_disputed => return Err(MustSettleFirst),
+                Some(part) if is_corrected || (touches(edit, STATUS) && !is_disputed && !self.is_home) => {
+                    part.keep(field, edit);
+                }
+                _ => {}
+            }
+        }
+        clear_details(edit, |detail| self.details.iter().any(|it| it == detail));
+        Ok(())
+    }
+}
+
+/// The edit that gives a reunited report its earlier status back, as old as that was. Nothing if that was not noted.
+pub fn undoing_reunion(view: &RecordView) -> Option<Edit> {
+    let noted = |field| {
+        let mut reunions = view.values(STATUS).filter(|status| status.value == "reunited");
+        reunions
+            .find_map(|status| view.values(field).find(|it| view.are_written_together((STATUS, status), (field, it))))
+    };
+    let mut edit = Edit { version: Some(view.version), ..Edit::default() };
+    Part::deserialize(&noted(BEFORE_REUNION)?.value).ok()?.keep(STATUS, &mut edit);
+    edit.set.insert(FOLLOWS.into(), noted(FOLLOWED_BEFORE_REUNION)?.value.clone());
+    clear_details(&mut edit, |detail| view.fields.contains_key(detail));
+    Some(edit)
+}
+
+/// One account in a dispute. It lacks a status, or a place, if its writer gave none.
+pub struct Side<'a> {
+    pub status: Option<&'a ValueView>,
+    pub place: Option<&'a ValueView>,
+}
+
+impl<'a> Side<'a> {
+    /// Every account of a report or a sighting, unless they all agree.
+    pub fn all_in(view: &'a RecordView) -> Vec<Self> {
+        let has_rival_statuses = has_rival_statuses(view);
+        if !has_rival_statuses && !is_disputed(view, PLACE) {
+            return Vec::new();
+        }
+        let values = |field| view.fields.get(field).map_or(&[][..], Vec::as_slice);
+        let place_of =
+            |status| values(PLACE).iter().find(|it| view.are_written_together((STATUS, status), (PLACE, it)));
+        let mut sides = Vec::from_iter(values(STATUS).iter().map(|it| Self { status: Some(it), place: place_of(it) }));
+        let is_alone = |place: &&ValueView| sides.iter().all(|side| side.place != Some(place));
+        let alone = Vec::from_iter(values(PLACE).iter().filter(is_alone));
+        if is_disputed(view, PLACE) {
+            sides.retain(|side| has_rival_statuses || side.place.is_some());
+            sides.extend(alone.into_iter().map(|place| Self { status: None, place: Some(place) }));
+        } else {
+            // A place that none of them wrote is one that they all left as it was.
+            sides.iter_mut().for_each(|side| side.place = side.place.or(alone.first().copied()));
+        }
+        sides
+    }
+
+    /// The edit that keeps this account, and the updates whose values it leaves though they were shown.
+    pub fn keeping(&self, view: &RecordView) -> (Edit, Vec<UpdateId>) {
+        let mut edit = Edit { version: Some(view.version), ..Edit::default() };
+        let has_a_status = |place: &&ValueView| {
+            view.values(STATUS).any(|status| view.are_written_together((STATUS, status), (PLACE, place)))
+        };
+        // The place of a rejected status goes with it. One that was written alone is still to be decided on.
+        let (rejected, mut alone): (Vec<_>, Vec<_>) = view.values(PLACE).partition(has_a_status);
+        let drops_a_place = self.place.is_none() && !rejected.is_empty();
+        let place = if drops_a_place { alone.pop() } else { self.place };
+        for (field, value) in [(STATUS, self.status), (PLACE, place)] {
+            match value.and_then(|value| Part::of(view, field, value)) {
+                Some(part) => part.keep(field, &mut edit),
+                None if value.is_some() || (field == PLACE && drops_a_place) => edit.unset.push(field.into()),
+                None => {}
+            }
+        }
+        clear_details(&mut edit, |detail| view.fields.contains_key(detail));
+        (edit, alone.iter().filter(|_| drops_a_place).filter_map(|place| place.by).collect())
+    }
+}

@@ -1,0 +1,79 @@
+//! What a record tells of when one of its statuses was true.
+
+use floodline_api::{RecordView, STATUS, Stamp, UpdateId, ValueView};
+
+use crate::entry::{EVERY_STATUS, FOLLOWS, SOURCE_DATE, instant, written_by};
+use crate::fields::text;
+use crate::imported::NEWS;
+use crate::seen::Seen;
+
+/// Whose clock dated a status.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Clock {
+    /// That of the device which made this update.
+    Writer(UpdateId),
+    /// That of the system from which it was imported.
+    Foreign,
+    /// The time is only that of some later change to the record.
+    Unknown,
+}
+
+/// An entry has one of these for each of its concurrent statuses.
+#[derive(Clone, Debug)]
+pub struct Timing {
+    /// When the status was written, by `clock`.
+    pub written: i64,
+    pub clock: Clock,
+    /// When the person was seen, if the writer has said.
+    pub seen: Option<Seen>,
+    /// How other entries refer to the status, in what they `follow`.
+    pub label: String,
+    /// The labels of the news that its writer listed as shown.
+    pub follows: Vec<String>,
+}
+
+impl Timing {
+    pub fn new(label: String, written: i64, clock: Clock) -> Self {
+        Self { written, clock, seen: None, label, follows: Vec::new() }
+    }
+
+    /// `status` is missing for a record that has none. The stamp is then that of its create.
+    pub fn of(view: &RecordView, status: Option<&ValueView>, Stamp { at, by }: Stamp) -> Self {
+        let date = written_by(view, SOURCE_DATE, by).find_map(|date| instant(&text(&date.value)));
+        let (written, clock) = date.map_or((at, Clock::Writer(by)), |date| (date, Clock::Foreign));
+        let is_its_own = |list: &&ValueView| match status {
+            Some(status) => view.are_written_together((STATUS, status), (FOLLOWS, list)),
+            None => view.stamp(FOLLOWS, list).is_some_and(|stamp| stamp.by == by),
+        };
+        let lists = view.values(FOLLOWS).filter(is_its_own).filter_map(|list| list.value.as_array());
+        Self {
+            seen: Seen::of(view, Stamp { at, by }),
+            follows: lists.flatten().map(text).collect(),
+            ..Self::new(label(view, by), written, clock)
+        }
+    }
+
+    /// The first and the last second at which the status may have been true.
+    pub fn span(&self) -> Seen {
+        self.seen.unwrap_or(Seen { from: self.written, until: self.written })
+    }
+
+    /// Whether its time was given by a person or a file, and so rests on no device's clock.
+    pub fn is_stated(&self) -> bool {
+        self.seen.map_or(self.clock == Clock::Foreign, Seen::is_known)
+    }
+
+    /// Whether one label in `follows` stands for all of an entry's concurrent statuses.
+    pub fn lists_whole_entries(&self) -> bool {
+        !self.follows.is_empty() && self.follows.iter().all(|label| label != EVERY_STATUS)
+    }
+}
+
+/// How other entries refer to the status that this update wrote. An import writes each version's status again, so
+/// an imported one is named after its record, and after the last version that brought other news.
+fn label(view: &RecordView, by: UpdateId) -> String {
+    if written_by(view, SOURCE_DATE, by).all(|date| instant(&text(&date.value)).is_none()) {
+        return by.to_string();
+    }
+    view.value(NEWS).map_or_else(|| view.id.to_string(), |news| format!("{}~{}", view.id, text(news)))
+}

@@ -1,0 +1,136 @@
+//! A status, its date, a place and its camp are written, disputed and settled together.
+
+use floodline_api::RecordId;
+
+use crate::laptop::Laptop;
+use crate::latest::NAME;
+use crate::plain::{Page, Values};
+use crate::seen::hours_ago;
+use crate::telling::next_second;
+
+impl Laptop {
+    pub fn form(&self, entry: RecordId) -> Page<'_> {
+        self.page(&format!("/records/{entry}/edit"))
+    }
+}
+
+/// North and then South edit an entry while they are apart. Gives North's laptop once it has both edits.
+fn edited_apart(make: fn(&Laptop) -> RecordId, first: Values, second: Values) -> (Laptop, RecordId) {
+    let (mut north, mut south) = Laptop::two_camps();
+    let entry = make(&north);
+    south.exchange_with(&north);
+    let edit = |laptop: &Laptop, typed| {
+        next_second();
+        laptop.form(entry).send("/edit", typed);
+    };
+    Laptop::apart([&mut north, &mut south], |north| edit(north, first), |south| edit(south, second));
+    assert!(north.card(entry).contains("Accounts differ"), "{}", north.card(entry));
+    (north, entry)
+}
+
+fn injured(laptop: &Laptop) -> RecordId {
+    laptop.sees("", "injured", "The ford", &[])
+}
+
+/// Keeps the account that has these words, and gives the person's card.
+fn keep(laptop: &Laptop, entry: RecordId, words: &str) -> String {
+    laptop.record(entry).send(words, &[]);
+    assert!(!laptop.record(entry).text().contains("Accounts differ"), "{}", laptop.record(entry).text());
+    laptop.card(entry)
+}
+
+#[test]
+fn a_status_is_kept_with_its_own_date_and_place() {
+    let day = hours_ago(72, "%F");
+    for (kept, shown) in
+        [("Alive", "Alive The ford (North) Seen".into()), ("Dead", format!("Dead Morgue (South) Seen on {day}"))]
+    {
+        let death = [("status", "dead"), ("seen_day", &day), ("place", "Morgue")];
+        let (north, entry) = edited_apart(injured, &[("status", "alive")], &death);
+        let card = keep(&north, entry, kept);
+        assert!(card.contains::<&str>(&shown) && card.contains(&day) == (kept == "Dead"), "{card}");
+    }
+}
+
+#[test]
+fn a_rejected_death_takes_its_morgue_with_it() {
+    let (north, report) =
+        edited_apart(Laptop::reports, &[("status", "alive")], &[("status", "dead"), ("place", "Morgue")]);
+    assert!(keep(&north, report, "Alive").contains("Alive Had last been seen at Lake (North)"));
+}
+
+#[test]
+fn a_place_is_kept_with_its_own_camp() {
+    let (north, entry) = edited_apart(injured, &[("place", "Ward")], &[("place", "Clinic"), ("camp", "East")]);
+    keep(&north, entry, "Ward");
+    assert!(north.card(entry).contains("Injured Ward (North)"));
+}
+
+#[test]
+fn a_corrected_camp_does_not_move_a_place_that_was_written_meanwhile() {
+    let (north, report) =
+        edited_apart(Laptop::reports, &[("status", "injured"), ("place", "Hospital")], &[("camp", "East")]);
+    assert!(north.card(report).contains("Lake (East)"));
+    assert!(keep(&north, report, "Hospital").contains("Injured Hospital (North)"));
+}
+
+#[test]
+fn a_death_is_not_given_a_place_or_a_date_that_was_written_for_the_living() {
+    for other in [("place", "Ward"), ("seen_day", &hours_ago(72, "%F"))] {
+        let (north, entry) = edited_apart(injured, &[("status", "dead")], &[other]);
+        let card = keep(&north, entry, "desk, ");
+        assert!(card.contains("Dead The ford (North)") && !card.contains(other.1), "{card}");
+    }
+}
+
+#[test]
+fn a_new_status_on_a_dated_sighting_asks_when_it_was_seen() {
+    let day = hours_ago(72, "%F");
+    for (answer, is_latest) in [("now", true), ("then", false)] {
+        let laptop = Laptop::start();
+        let first = laptop.sees("", "alive", "Clinic", &[("seen_day", &day)]);
+        laptop.sees(first, "alive", "Ward", &[]);
+        let question = laptop.form(first).question("/edit", &[("status", "dead")]);
+        assert_eq!(laptop.values(first, "status"), ["alive"]);
+        assert_eq!([(); 2].map(|()| question.send("/edit", &[("answer", answer)]))[1], first.to_string());
+        assert_eq!(laptop.values(first, "status"), ["dead"]);
+        assert_eq!(laptop.values(first, "seen_at"), Vec::from_iter((!is_latest).then_some(&*day)));
+        assert_eq!(laptop.card(first).contains("years old Dead"), is_latest);
+    }
+}
+
+#[test]
+fn a_fuller_name_for_a_place_in_another_camp_asks_which_camp_is_meant() {
+    let laptop = Laptop::start();
+    for (answer, place) in [("there", "Ward 3 (South)"), ("here", "Ward 3 (North)")] {
+        let sighting = laptop.sees("", "alive", "Ward", &[("camp", "South")]);
+        laptop.form(sighting).question("/edit", &[("place", "Ward 3")]).send("/edit", &[("answer", answer)]);
+        assert!(laptop.card(sighting).contains(place));
+    }
+}
+
+#[test]
+fn the_answers_to_two_questions_are_both_saved() {
+    let (laptop, day) = (Laptop::start(), hours_ago(72, "%F"));
+    let sighting = laptop.sees("", "alive", "Ward", &[("camp", "South"), ("seen_day", &day)]);
+    let first = laptop.form(sighting).question("/edit", &[("place", "Ward 3"), ("status", "injured")]);
+    first.question("/edit", &[("answer", "then")]).send("/edit", &[("answer", "there")]);
+    assert!(laptop.card(sighting).contains(&format!("Injured Ward 3 (South) Seen on {day}")));
+}
+
+#[test]
+fn undoing_a_reunion_puts_the_person_back_as_they_were() {
+    for edited in [None, Some("dead")] {
+        let laptop = Laptop::start();
+        let report = laptop.reports();
+        laptop.sees(report, "alive", "Stadium", &[]);
+        edited.map(|status| laptop.form(report).send("/edit", &[("status", status)]));
+        let before = (laptop.fates(), laptop.values(report, "status"));
+        laptop.record(report).send("/reunite", &[]);
+        let page = laptop.record(report);
+        (0..2).for_each(|_| _ = page.send("/undo-reunion", &[]));
+        assert_eq!((laptop.fates(), laptop.values(report, "status")), before);
+        assert!(!laptop.lists_as_missing(NAME));
+        laptop.comes_to_say("/waiting", "Stadium");
+    }
+}
