@@ -44,7 +44,7 @@ pub enum Table {
     Names = 14,
     /// Signed notices: receipts, requests, rulings.
     Notices = 15,
-    /// Spare copies on their way to whoever asked for them.
+    /// Copies that no receipt speaks of: fetched bodies, second copies, and what is in transit. Any may be the last.
     Answers = 16,
     /// What the desk keeps on this device alone: staff, standing searches, imported ids.
     Desk = 17,
@@ -82,17 +82,17 @@ impl Table {
     pub fn outlives_a_repair(self) -> bool {
         match self {
             // No other device may have these.
-            Self::Outbox | Self::Parity | Self::Retries | Self::Desk => true,
+            Self::Outbox | Self::Parity | Self::Retries | Self::Desk | Self::Answers => true,
             Self::Waiting | Self::Loose | Self::Bundles | Self::Segments | Self::Pasts | Self::Notices => true,
             // These say what the device had written, shown and kept. The replica keeps what it can still rely on.
             Self::State | Self::Cache | Self::CacheJournal | Self::CacheBodies => true,
-            Self::Items | Self::Manifest | Self::BodyIndex | Self::Records | Self::Names | Self::Answers => false,
+            Self::Items | Self::Manifest | Self::BodyIndex | Self::Records | Self::Names => false,
         }
     }
 
     /// Whether a row is worth keeping from a commit of which other rows are lost.
     pub fn has_independent_rows(self) -> bool {
-        matches!(self, Self::Outbox | Self::Retries | Self::Desk | Self::Waiting | Self::Notices)
+        matches!(self, Self::Outbox | Self::Retries | Self::Desk | Self::Waiting | Self::Notices | Self::Answers)
     }
 }
 

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use floodline_disk::Table;
 use floodline_record::{Body, Update, UpdateId};
 
-use crate::bodies::Bundle;
+use crate::bodies::{Bundle, unchecked_body};
 use crate::custody::holdings::Lane;
-use crate::hub::Waiting;
-use crate::log::{Entry, Handed, Segment, Write};
+use crate::inventory::Content;
+pub use crate::inventory::CopyKind;
+use crate::log::{Segment, Write};
 use crate::storage::rows::decode;
 
 #[derive(Default)]
@@ -19,34 +20,40 @@ pub struct Contents {
     pub is_edition: bool,
 }
 
-/// The tables in which a device holds updates. The others are indexes and spare copies.
+/// The tables of the copies that a device answers for. It only carries the other kinds, and no receipt speaks of those.
 pub const HOLDING: [Table; 5] = [Table::Outbox, Table::Waiting, Table::Loose, Table::Segments, Table::Bundles];
 
 /// If the row with that key is a segment or a bundle in transit, the table to decode it as. No receipt speaks of such a copy.
 pub fn in_transit(table: Table, key: &[u8]) -> Option<Table> {
-    (table == Table::Answers).then(|| crate::sync::transit::layout_of(key))?
+    match CopyKind::of_row(table, key)? {
+        CopyKind::SegmentInTransit => Some(Table::Segments),
+        CopyKind::BundleInTransit => Some(Table::Bundles),
+        _ => None,
+    }
 }
 
-/// Decodes one row. A device holds an update if it has its summary and, where that names one, its body.
+/// Decodes one row of a table in `HOLDING`.
 pub fn row(table: Table, value: &[u8]) -> Option<Contents> {
+    contents(CopyKind::of_row(table, &[])?, &[], value)
+}
+
+/// Decodes a copy of any kind. A device holds an update if it has its summary and, where that names one, its body.
+pub fn contents(kind: CopyKind, key: &[u8], value: &[u8]) -> Option<Contents> {
     let whole = |Write { update, body, .. }| Contents {
         bodies: body.map(|body| (update.id, body)).into_iter().collect(),
         summaries: vec![update],
         is_edition: false,
     };
-    match table {
-        Table::Outbox => decode::<Handed>(value).map(|handed| whole(handed.write)),
-        Table::Waiting => Waiting::decode(value).map(|handed| whole(handed.write)),
-        Table::Loose => decode::<Entry>(value).map(|entry| whole(entry.write)),
-        Table::Segments => {
-            let Segment { updates, cut, .. } = Segment::reopen(value)?;
+    Some(match kind.open(key, value)? {
+        Content::Write(handed) => whole(handed.write),
+        Content::Entry(entry) => whole(entry.write),
+        Content::Segment(_, bytes) => {
+            let Segment { updates, cut, .. } = Segment::reopen(&bytes)?;
             let summaries = updates.into_iter().map(Arc::unwrap_or_clone).collect();
-            Some(Contents { summaries, bodies: Vec::new(), is_edition: !cut.is_empty() })
+            Contents { summaries, bodies: Vec::new(), is_edition: !cut.is_empty() }
         }
-        Table::Bundles => match decode::<Bundle>(value)? {
-            spare if spare.body_range.lane == Lane::Remains => Some(Contents::default()),
-            bundle => Some(Contents { bodies: bundle.open()?, ..Contents::default() }),
-        },
-        _ => None,
-    }
+        Content::Bundle(spare, _) if spare.lane == Lane::Remains => Contents::default(),
+        Content::Bundle(_, bytes) => Contents { bodies: decode::<Bundle>(&bytes)?.open()?, ..Contents::default() },
+        Content::Text(id, bytes) => Contents { bodies: vec![(id, unchecked_body(&bytes)?)], ..Contents::default() },
+    })
 }

@@ -17,6 +17,7 @@ mod encounters;
 mod gossip;
 mod hub;
 mod index;
+mod inventory;
 mod link;
 mod log;
 mod member;

@@ -3,6 +3,7 @@
 use crate::Replica;
 use crate::bodies::BodyReader;
 use crate::client::{Presenter, Sessions, StrandedWrites};
+use crate::inventory::Inventory;
 use crate::member::LocalView;
 use crate::repair::withholding::Withholding;
 use crate::sync::SealedWrites;
@@ -33,6 +34,16 @@ impl Replica {
 
     pub(crate) fn bodies(&self) -> BodyReader<'_> {
         body_reader!(self)
+    }
+
+    pub(crate) fn inventory(&self) -> Inventory<'_> {
+        let Self { cx, transit, memory_relay, .. } = self;
+        Inventory { disk: &*cx.disk, transit, memory_relay }
+    }
+
+    /// The copies that no look at the disk would find, each with the key and the row that `audit::contents` takes.
+    pub fn copies_in_memory(&self) -> impl Iterator<Item = (crate::audit::CopyKind, Vec<u8>, &[u8])> {
+        self.inventory().in_memory().map(|(at, row)| (at.kind, at.key, row))
     }
 
     pub(crate) fn sessions(&self) -> Sessions<'_> {

@@ -186,7 +186,7 @@ impl Taking<'_> {
         Ok(())
     }
 
-    /// Goes round the boxes that have early pieces, until a round brings nothing new.
+    /// Goes round the boxes that have early pieces, until a round brings nothing new: first for segments, and then for all.
     fn take_freight(&mut self) -> Result<()> {
         let (mut due, mut after_segments) = (self.boxes.numbers(), false);
         let mut latest = BTreeMap::new();
@@ -202,10 +202,9 @@ impl Taking<'_> {
                 due.extend((unloaded.early + unloaded.revoked > 0).then_some(number));
                 latest.insert(number, Unloaded { new: 0, ..unloaded });
             }
-            if after_segments && self.report.pieces.new == before {
+            if self.report.pieces.new == before && std::mem::replace(&mut after_segments, true) {
                 break;
             }
-            after_segments = true;
         }
         latest.into_values().for_each(|unloaded| self.report.pieces += unloaded);
         Ok(())

@@ -23,3 +23,4 @@ pub(crate) use self::offer_queue::OfferQueue;
 pub(crate) use self::reader::BodyReader;
 pub(crate) use self::remains::is_light;
 pub(crate) use self::routing::is_due_somewhere;
+pub(crate) use self::sent_body::unchecked_body;

@@ -96,6 +96,11 @@ impl SentBody {
     }
 }
 
+/// The body in a packed `SentBody`, for an audit, which checks it by its own means.
+pub(crate) fn unchecked_body(bytes: &[u8]) -> Option<Body> {
+    SentBody::unpack(bytes).map(|sent| sent.body)
+}
+
 #[cfg(test)]
 mod tests {
     use floodline_api::Request;

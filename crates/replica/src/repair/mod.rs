@@ -267,6 +267,10 @@ impl Orphans {
         self.segments.iter().map(|(&offset, &(span, _))| (offset, span))
     }
 
+    pub fn has_segment(&self, offset: Offset) -> bool {
+        self.segments.contains_key(&offset)
+    }
+
     pub fn bundles(&self) -> impl Iterator<Item = &BodyRange> {
         self.bundles.iter()
     }

@@ -3,7 +3,7 @@
 //! Each piece proves itself, and is checked as a peer's would be. A drive makes no pledge, so neither loading one
 //! nor losing one changes what is custodied.
 
-use std::ops::{AddAssign, Bound};
+use std::ops::AddAssign;
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
@@ -15,17 +15,17 @@ use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::client::{doubt_drive, review_drive_doubts};
 use crate::custody::holdings::BodyRange;
 use crate::editions::Surroundings;
-use crate::gossip::state::{Content, GossipState, Notice, Topic};
-use crate::hub::Waiting;
+use crate::gossip::state::{self, GossipState, Notice, Topic};
+use crate::inventory::{Content, CopyKind, Location};
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Load, Offer, Urgency};
 use crate::log::indexed::IndexedLog;
-use crate::log::{Entry, Handed, Offset, Segment, forks, write_proofs};
+use crate::log::{Handed, Offset, Segment, forks, write_proofs};
 use crate::membership::Membership;
 use crate::membership::rulings::{Ruled, Ruling};
 use crate::storage::eviction::Use;
-use crate::storage::rows::{Rows, decode, encode};
+use crate::storage::rows::{Rows, decode, encode, number_in};
 use crate::timers::Timer;
 use crate::version::{Span, VersionVector};
 use crate::{Millis, Replica};
@@ -67,7 +67,7 @@ impl Freight {
     pub fn annuls(&self, root: &PublicKey) -> Vec<Ruled> {
         let Some(Piece::Notice(notice)) = decode(&self.0) else { return Vec::new() };
         match notice.read() {
-            Some(Content::Annulment(annulment)) if annulment.is_genuine(root) => annulment.rulings,
+            Some(state::Content::Annulment(annulment)) if annulment.is_genuine(root) => annulment.rulings,
             _ => Vec::new(),
         }
     }
@@ -112,21 +112,13 @@ impl From<Piece> for Freight {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Bookmark(Next);
 
-/// The device goes on working between calls. Whatever holds a write on its way into the log comes before the log, so
-/// that a write which moves meanwhile is loaded twice rather than missed.
+/// The device goes on working between calls.
 #[derive(Clone, Default, Serialize, Deserialize)]
 enum Next {
     #[default]
     Start,
-    /// From this key on.
-    Outbox(Vec<u8>),
-    Waiting(Vec<u8>),
-    OrphanSegmentFrom(Offset),
-    OrphanBundleAfter(Option<BodyRange>),
-    SegmentFrom(Offset),
-    /// Only the bundles whose summaries have been loaded, which are those within the vector.
-    BundleAfter(Option<BodyRange>, VersionVector),
-    Bodies(Vec<u8>),
+    /// With the ends of the segments that the device had when the last of them was loaded.
+    Copies(Location, VersionVector),
     Receipts,
 }
 
@@ -192,28 +184,31 @@ enum Outcome {
     NoRoom,
 }
 
-/// The first row whose key is not less than `from`.
-fn row_from(disk: &dyn Disk, table: Table, from: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
-    let mut row = None;
-    disk.scan(table, from, &mut |key, value| {
-        row = Some((key.to_vec(), value.to_vec()));
-        false
-    });
-    row
-}
-
 fn has_logged(disk: &dyn Disk, log: &IndexedLog, body_store: &BodyStore, handed: &Handed) -> bool {
     let update = &handed.write.update;
     log.heads().has(update.id) && (update.body.is_none() || body_store.has_body(disk, update.id))
 }
 
-/// A device whose disk is full cannot seal its log, so each loose entry goes as a segment of its own.
+/// A device whose disk is full cannot seal its log, so each loose entry goes as a segment of its own, and then a bundle.
+pub(crate) fn pieces_of(content: Content) -> Vec<Freight> {
+    let piece = match content {
+        Content::Write(handed) => Piece::Write(handed),
+        Content::Segment(span, bytes) => Piece::Segment(span, bytes),
+        Content::Bundle(body_range, bytes) => Piece::Bundle(body_range, bytes),
+        Content::Text(id, bytes) => Piece::Body(id, bytes),
+        Content::Entry(entry) => {
+            let (span, entries) = (entry.position.into(), [*entry]);
+            let segment = Piece::Segment(span, Segment::seal_next(&entries).1);
+            let bundles =
+                Bundle::wrap_entries(&entries).into_iter().map(|it| Piece::Bundle(it.body_range, encode(&it)));
+            return [segment].into_iter().chain(bundles).map(Freight::from).collect();
+        }
+    };
+    vec![piece.into()]
+}
+
 pub(crate) fn load_loose(disk: &dyn Disk, offset: Offset) -> Vec<Freight> {
-    let Some(entry) = disk.load::<Entry>(Table::Loose, &offset.to_be_bytes()) else { return Vec::new() };
-    let (span, entries) = (entry.position.into(), [entry]);
-    let bundles =
-        Bundle::wrap_entries(&entries).into_iter().map(|bundle| Piece::Bundle(bundle.body_range, encode(&bundle)));
-    [Piece::Segment(span, Segment::seal_next(&entries).1)].into_iter().chain(bundles).map(Freight::from).collect()
+    disk.load(Table::Loose, &offset.to_be_bytes()).map(Content::Entry).map(pieces_of).unwrap_or_default()
 }
 
 pub(crate) fn load_segment(disk: &dyn Disk, offset: Offset, span: Span) -> Option<Freight> {
@@ -274,88 +269,38 @@ impl Replica {
     }
 
     fn load_next(&mut self, at: Next, freight: &mut Vec<Freight>) -> Option<Next> {
-        let after = |last: Option<BodyRange>| (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         Some(match at {
             Next::Start => {
                 freight.extend(notices(&self.gossip, true));
-                Next::Outbox(Vec::new())
+                Next::Copies(Location::START, VersionVector::default())
             }
-            Next::Outbox(from) => {
-                let Some((key, row)) = row_from(&*self.cx.disk, Table::Outbox, &from) else {
-                    return Some(Next::Waiting(Vec::new()));
-                };
-                freight.extend(
-                    decode(&row).and_then(|handed| {
-                        load_write(&*self.cx.disk, self.me.role, &self.log, &self.body_store, handed)
-                    }),
-                );
-                Next::Outbox(successor(key))
-            }
-            Next::Waiting(from) => {
-                let Some((key, row)) = row_from(&*self.cx.disk, Table::Waiting, &from) else {
-                    return Some(Next::OrphanSegmentFrom(0));
-                };
-                freight.extend(
-                    Waiting::decode(&row).and_then(|handed| {
-                        load_write(&*self.cx.disk, self.me.role, &self.log, &self.body_store, handed)
-                    }),
-                );
-                Next::Waiting(successor(key))
-            }
-            Next::OrphanSegmentFrom(from) => {
-                let Some((offset, span)) = self.orphans.segments().find(|&(offset, _)| offset >= from) else {
-                    return Some(Next::OrphanBundleAfter(None));
-                };
-                freight.extend(load_segment(&*self.cx.disk, offset, span));
-                // The gap before the segment may never be filled.
-                let writes = write_proofs::segment_at(&*self.cx.disk, offset)
-                    .map(|segment| {
-                        self.pasts.unseal(&*self.cx.disk, &self.membership, &self.body_store, &self.orphans, segment)
-                    })
-                    .unwrap_or_default();
-                let whole = writes.into_iter().filter(|handed| !handed.write.lacks_its_body());
-                freight.extend(whole.filter_map(|handed| {
-                    load_write(&*self.cx.disk, self.me.role, &self.log, &self.body_store, handed)
-                }));
-                Next::OrphanSegmentFrom(offset + 1)
-            }
-            Next::OrphanBundleAfter(last) => {
-                let Some(&body_range) = self.orphans.bundles().find(|&&body_range| Some(body_range) > last) else {
-                    return Some(Next::SegmentFrom(0));
-                };
-                freight.extend(load_bundle(&*self.cx.disk, body_range));
-                Next::OrphanBundleAfter(Some(body_range))
-            }
-            Next::SegmentFrom(from) => {
-                if !self.is_read_only && self.log.items_from(from).next().is_some_and(|(_, item)| !item.sealed) {
-                    self.seal_all();
+            Next::Copies(from, mut loaded) => {
+                if from.kind <= CopyKind::Segment {
+                    // A segment is not loaded ahead of a loose entry that it depends on.
+                    if !self.is_read_only && self.cx.disk.bytes(Table::Loose) > 0 {
+                        self.seal_all();
+                    }
+                    loaded = self.log.vector().clone();
+                    self.orphans.spans().for_each(|span| loaded.raise(span.stream, span.last));
                 }
-                let Some((offset, item)) = self.log.items_from(from).next() else {
-                    return Some(Next::BundleAfter(None, self.log.vector().clone()));
-                };
-                if item.sealed {
-                    freight.extend(load_segment(&*self.cx.disk, offset, item.span));
-                } else {
-                    freight.extend(load_loose(&*self.cx.disk, offset));
+                let Some((at, content)) = self.inventory().next(from) else { return Some(Next::Receipts) };
+                let disk = &*self.cx.disk;
+                let write = |handed| load_write(disk, self.me.role, &self.log, &self.body_store, handed);
+                match content {
+                    Content::Write(handed) => freight.extend(write(*handed)),
+                    // It came after the segments had been loaded, and is of no use without its own.
+                    Content::Bundle(BodyRange { span, .. }, _) if !loaded.has(span) && self.log.retains(span) => {}
+                    content => freight.extend(pieces_of(content)),
                 }
-                Next::SegmentFrom(offset + 1)
-            }
-            Next::BundleAfter(last, loaded) => {
-                let mut body_ranges = self.body_store.bundles.range(after(last)).map(|(&body_range, _)| body_range);
-                let Some(body_range) = body_ranges.find(|body_range| loaded.has(body_range.span)) else {
-                    return Some(Next::Bodies(Vec::new()));
-                };
-                freight.extend(load_bundle(&*self.cx.disk, body_range));
-                Next::BundleAfter(Some(body_range), loaded)
-            }
-            Next::Bodies(from) => {
-                let Some((key, row)) = row_from(&*self.cx.disk, Table::Answers, &from) else {
-                    return Some(Next::Receipts);
-                };
-                if let Some(Load::Body(id)) = decode(&key) {
-                    freight.push(Piece::Body(id, row).into());
+                // The gap before an orphan may never be filled, so its writes go singly too.
+                if at.kind == CopyKind::Segment
+                    && self.orphans.has_segment(number_in(&at.key))
+                    && let Some(segment) = write_proofs::segment_at(disk, number_in(&at.key))
+                {
+                    let writes = self.pasts.unseal(disk, &self.membership, &self.body_store, &self.orphans, segment);
+                    freight.extend(writes.into_iter().filter(|it| !it.write.lacks_its_body()).filter_map(write));
                 }
-                Next::Bodies(successor(key))
+                Next::Copies(at.successor(), loaded)
             }
             Next::Receipts => {
                 if !self.is_read_only {
@@ -532,12 +477,6 @@ impl Source {
     fn allows(self, usual: Use) -> Use {
         if self == Self::Own { Use::OwnWrite } else { usual }
     }
-}
-
-/// The least key that is greater than `key`.
-fn successor(mut key: Vec<u8>) -> Vec<u8> {
-    key.push(0);
-    key
 }
 
 #[cfg(test)]

@@ -119,6 +119,11 @@ impl MemoryRelay {
         self.segments.retain(|&span, _| bundles.iter().any(|it| it.span.overlaps(span)) || is_bundle_expected(span));
     }
 
+    pub fn copies(&self) -> impl Iterator<Item = (Load, &[u8])> {
+        let segments = self.segments.iter().map(|(&span, bytes)| (Load::Segment(span), &bytes[..]));
+        segments.chain(self.loads.iter().map(|(&load, it)| (load, &it.bytes[..])))
+    }
+
     /// The bundles, whose receipts this device should bring back.
     pub fn body_ranges(&self) -> impl Iterator<Item = BodyRange> {
         self.loads.keys().filter_map(|&load| if let Load::Bundle(body_range) = load { Some(body_range) } else { None })

@@ -9,14 +9,12 @@ use floodline_record::{DeviceId, RecordId};
 
 use super::camp_of;
 use super::store::MAX_CAMPS;
+use crate::inventory::SharedKey;
 use crate::membership::Membership;
-use crate::storage::rows::{Rows, encode};
-
-/// The rows share a table with spare copies and their labels, whose keys never start with this byte.
-const PREFIX: &[u8] = &[0xfd];
+use crate::storage::rows::Rows;
 
 fn key(report: RecordId) -> Vec<u8> {
-    [PREFIX, &encode(&report)].concat()
+    SharedKey::Reporters(report).bytes()
 }
 
 /// A report that had to wait for its past may be placed in several camps, and nothing says which of them it was made in.

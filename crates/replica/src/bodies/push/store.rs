@@ -8,11 +8,10 @@ use floodline_record::UpdateId;
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
-use crate::storage::rows::{Rows, decode, encode};
+use crate::inventory::SharedKey;
+use crate::storage::rows::{Rows, decode};
 use crate::version::Position;
 
-/// The rows share a table with other spare copies, whose keys never start with this byte.
-const PREFIX: &[u8] = &[0xfe];
 /// A common name matches reports from most camps. Its body goes only to this many, and the others have to ask.
 pub(super) const MAX_CAMPS: usize = 8;
 
@@ -62,13 +61,13 @@ pub(super) struct Labels {
 }
 
 fn key(id: UpdateId) -> Vec<u8> {
-    [PREFIX, &encode(&id)].concat()
+    SharedKey::Labels(id).bytes()
 }
 
 impl Labels {
     pub fn open(disk: &dyn Disk) -> Self {
         let mut labels = Self::default();
-        disk.each(Table::Answers, PREFIX, |key, addressed: Addressed| {
+        disk.each(Table::Answers, SharedKey::LABELS, |key, addressed: Addressed| {
             if let Some(id) = decode(key) {
                 labels.last_change += 1;
                 labels.changes.insert(labels.last_change, id);

@@ -15,14 +15,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::Millis;
 use crate::custody::holdings::BodyRange;
+use crate::inventory::SharedKey;
 use crate::log::{Handed, Log};
 use crate::storage::budget::{Budget, CopySize};
 use crate::storage::rows::{Rows, decode, encode};
 use crate::storage::trailing::Trailing;
 use crate::version::HighWaterMarks;
 
-/// The rows share their table and this byte with `bodies::push::reporters`, whose rows do not decode as these.
-const PREFIX: &[u8] = &[0xfd];
+const PREFIX: &[u8] = SharedKey::SECOND_COPIES;
 /// A writer that has been away for less may only be restarting. A copy that is handed over needlessly is placed twice.
 const MISSING_AFTER: Millis = Millis::hours(1);
 /// So that the list of them is one message.
@@ -110,7 +110,7 @@ impl Progress {
 }
 
 fn key(id: UpdateId) -> Vec<u8> {
-    [PREFIX, &id.to_key()].concat()
+    SharedKey::SecondCopy(id).bytes()
 }
 
 impl SecondCopies {
@@ -124,6 +124,10 @@ impl SecondCopies {
             found.starts_with(PREFIX)
         });
         copies
+    }
+
+    pub fn decode(row: &[u8]) -> Option<Handed> {
+        decode(row).map(Row::into_handed)
     }
 
     fn remember(&mut self, id: UpdateId, size: CopySize) {

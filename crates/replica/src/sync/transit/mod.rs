@@ -31,13 +31,14 @@ pub(crate) use self::retention::{Elsewhere, Retention};
 use crate::Millis;
 use crate::context::Context;
 use crate::custody::holdings::BodyRange;
+use crate::inventory::SharedKey;
+use crate::link::message::Load;
 use crate::log::{Handed, Log, Sealed};
 use crate::storage::budget::TransitRoom;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::version::{Position, Span, VersionVector};
 
-/// The rows share a table with other spare copies, whose keys never start with this byte.
-const PREFIX: &[u8] = &[0xff];
+const PREFIX: &[u8] = SharedKey::TRANSIT;
 /// A peer that has not been met for this long is taken to be off the route, and nothing more is fetched for it.
 const KEEP_FOR: Millis = Millis::hours(7 * 24);
 /// A bundle cannot be checked without its summaries, and a false one would end every contact in which it was sent.
@@ -47,7 +48,7 @@ const MAX_SENDS: u8 = 4;
 const LARGEST_SEGMENT_BYTES: u64 = (64 << 10) + MAX_WRITE_BYTES as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Key {
+pub(crate) enum Key {
     Segment(Span),
     Bundle(BodyRange),
     Write(UpdateId),
@@ -59,7 +60,7 @@ enum Key {
 
 impl Key {
     fn bytes(self) -> Vec<u8> {
-        [PREFIX, &encode(&self)].concat()
+        SharedKey::Transit(self).bytes()
     }
 }
 
@@ -119,15 +120,6 @@ pub(crate) struct CarriedBundle {
     pub source: Option<DeviceId>,
     /// It has been sent many times, and never confirmed.
     pub is_suspect: bool,
-}
-
-/// The table whose rows are laid out like this row of `Table::Answers`, if it is a segment or a bundle in transit.
-pub(crate) fn layout_of(key: &[u8]) -> Option<Table> {
-    match decode(key.strip_prefix(PREFIX)?)? {
-        Key::Segment(_) => Some(Table::Segments),
-        Key::Bundle(_) => Some(Table::Bundles),
-        _ => None,
-    }
 }
 
 /// A segment of a log or in transit, as far as its order goes.
@@ -201,6 +193,11 @@ impl Transit {
         self.remove(disk, key);
         disk.put(Table::Answers, &key.bytes(), value);
         self.remember(key, value, now)
+    }
+
+    pub fn in_memory(&self) -> impl Iterator<Item = (Load, &[u8])> {
+        let copy = |(span, _)| Some((Load::Segment(span), self.rows[&Key::Segment(span)].in_memory.as_deref()?));
+        self.segments().filter_map(copy)
     }
 
     pub fn allow_in_memory(&mut self, bytes: u64) {
