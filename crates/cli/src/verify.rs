@@ -24,7 +24,21 @@ impl Verify {
     pub fn run(self, data: &Path, output: Output) -> Result<()> {
         let folder = Folder::open(data)?;
         crate::desk::load_wording(data)?;
-        match folder.verify() {
+        let check_other_files = || -> Result<()> {
+            if self.repair {
+                folder.keep_key_twice(&folder.enrolment()?);
+            }
+            let Err(damage) = folder.check_optional_files() else { return Ok(()) };
+            bail!(
+                "{damage}. The device can still start. `floodline verify --repair` mends either copy of its key from the \
+                 other, and `districts` can be copied from another device's folder"
+            )
+        };
+        let verified = folder.verify();
+        if verified.is_ok() {
+            check_other_files()?;
+        }
+        match verified {
             Ok(rows) => output.show(&json!({"sound": true, "rows": rows}), || {
                 format!("Sound: the key, the settings, and every page of the store's {}.", count(rows, "row"))
             }),
@@ -43,7 +57,8 @@ impl Verify {
                         let (rows, gaps) = (count(rescued.rows, "row"), count(rescued.gaps, "gap"));
                         format!("The store was damaged ({damage}), and is repaired: {rows} rescued, with {gaps}.")
                     },
-                )
+                )?;
+                check_other_files()
             }
             Err(error) => Err(error.into()),
         }

@@ -58,6 +58,11 @@ impl DeskBackup {
         Ok(Some(Self { edition, absorbed: under(rows, &[ABSORBED]), shared, private }))
     }
 
+    /// The store may have lost rows, so it no longer has all of any backup, and its next must not claim to.
+    pub(crate) fn forget_absorbed(rows: &mut DeskRows) {
+        under(rows, &[ABSORBED, EDITION]).iter().for_each(|(key, _)| rows.delete(key));
+    }
+
     pub fn searches(&self) -> u64 {
         self.shared.iter().filter(|(key, _)| key.starts_with(SEARCH)).count() as u64
     }
@@ -149,6 +154,18 @@ mod tests {
     use floodline_disk::MemoryDisk;
 
     use super::*;
+
+    #[test]
+    fn a_backup_restores_what_a_repair_has_lost_even_after_the_next_backup() {
+        let [mut repaired, mut new] = [(); 2].map(|()| MemoryDisk::new(1 << 20));
+        let (repaired, new) = (&mut DeskRows(&mut repaired), &mut DeskRows(&mut new));
+        [b"watch/1", b"watch/2"].iter().for_each(|&key| repaired.put(key, b"Ana Ruiz").unwrap());
+        let [good, same] = [(); 2].map(|()| DeskBackup::make(repaired).unwrap().unwrap());
+        repaired.delete(b"watch/1");
+        repaired.note_repair(&floodline_disk::Damage::default());
+        DeskBackup::make(repaired).unwrap().unwrap().restore(new).unwrap();
+        assert_eq!([good.restore(repaired), same.restore(new)], [Ok((1, 0)), Ok((1, 0))]);
+    }
 
     #[test]
     fn a_later_backup_corrects_what_an_earlier_one_restored_unless_that_has_been_changed_since() {

@@ -167,7 +167,7 @@ impl Folder {
     }
 
     /// Writes whichever copy of the device's key is missing, damaged or unreadable.
-    pub(crate) fn keep_key_twice(&self, enrolment: &Enrolment) {
+    pub fn keep_key_twice(&self, enrolment: &Enrolment) {
         for name in [KEY, SPARE_KEY] {
             if !self.key(name).is_ok_and(|(certificate, _)| certificate == enrolment.certificate)
                 && let Err(error) =
@@ -283,6 +283,12 @@ impl Folder {
     pub fn verify(&self) -> Result<u64, FolderError> {
         self.delegation()?;
         Ok(self.store_folder()?.verify()?)
+    }
+
+    /// The first damaged file among those that a device can start without: either copy of its key, and the district map.
+    pub fn check_optional_files(&self) -> Result<(), FileError> {
+        let errors = [self.key(KEY).err(), self.key(SPARE_KEY).err(), Self::read_map(&self.0).err()];
+        errors.into_iter().flatten().find(|error| matches!(error, FileError::Damaged { .. })).map_or(Ok(()), Err)
     }
 
     /// Rebuilds the store from what is intact in it. A device does this by itself when it meets damage, but it is slower

@@ -12,7 +12,9 @@ use rand_chacha::rand_core::RngCore;
 use serde_json::{Value, json};
 
 use crate::link::message::Bond;
-use crate::{Action, Address, Heard, LinkId, Millis, Now, Options, Replica};
+use crate::{
+    Action, Address, Bookmark, Consignment, Freight, Heard, LinkId, Millis, Now, Options, Replica, Source, Unloaded,
+};
 
 const STEP: Millis = Millis(10);
 /// What crosses a link in one step, each way. It is about the radio's speed.
@@ -181,6 +183,36 @@ impl Testbed {
         crate::salvage(&mut fresh, &old.me, &Damage { bytes_before, ..Damage::default() });
         old.cx.disk = Box::new(fresh);
         self.restart(device, false);
+    }
+
+    /// Restarts it on an empty disk.
+    pub fn wipe(&mut self, device: usize) {
+        self.devices[device].cx.disk = Box::new(MemoryDisk::new(1 << 30));
+        self.restart(device, false);
+        self.wait(Millis::minutes(1));
+    }
+
+    pub fn fill_drive(&mut self, device: usize) -> Vec<Freight> {
+        let (mut drive, mut next) = (Vec::new(), Some(Bookmark::default()));
+        while let Some(from) = next {
+            let loaded = self.devices[device].load(from);
+            drive.extend(loaded.freight);
+            next = loaded.next;
+        }
+        drive
+    }
+
+    /// Goes round the drive as `floodline drive take` does. Returns what is left out in the end.
+    pub fn take_drive(&mut self, device: usize, drive: &[Freight], source: Source) -> Unloaded {
+        let mut consignment = Consignment { freight: drive.to_vec(), source, after_segments: false, last_box: [1; 16] };
+        loop {
+            let unloaded = self.devices[device].unload(&consignment).unwrap();
+            self.wait(Millis::seconds(2));
+            if unloaded.new == 0 && std::mem::replace(&mut consignment.after_segments, true) {
+                self.devices[device].finish_unloading((unloaded == Unloaded::default()).then_some(&[[1; 16]]));
+                return unloaded;
+            }
+        }
     }
 
     /// The links that are open stay so, but carry nothing more.

@@ -231,6 +231,20 @@ fn a_damaged_key_is_mended_from_its_spare() {
 }
 
 #[test]
+fn verify_reports_a_damaged_key_or_map_and_mends_the_key() {
+    let site = Site::with(&["north,shelter,North"]);
+    site.run("north", "verify --repair");
+    for name in ["device.key", "spare.key", "districts"] {
+        site.run("north", "verify");
+        fs::write(site.path("devices/north").join(name), "damaged").unwrap();
+        site.refuses("north", "verify", name);
+        if name != "districts" {
+            site.run("north", "verify --repair");
+        }
+    }
+}
+
+#[test]
 fn a_key_that_is_gone_or_cannot_be_read_is_taken_from_its_spare() {
     let mut site = Site::with(&["north,shelter,North"]);
     site.serve("north");

@@ -85,6 +85,12 @@ impl SentBody {
     ) -> Option<Body> {
         let digest = match digest {
             None if !needs_proof(membership) => return Some(self.body),
+            // It was fetched before the fleet was divided, so its summary goes everywhere with its digest.
+            None if self.proof.0.is_none() => {
+                let mut announced = None;
+                log.visit_originals(disk, [id].into(), |update| announced = update.body);
+                announced?
+            }
             None | Some(Digest::OMITTED) => {
                 let signed = self.proof.0?.verify(membership).filter(|signed| signed.id == id)?;
                 let record = digest.and_then(|_| log.index().get(disk, signed.record()));

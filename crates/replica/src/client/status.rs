@@ -11,6 +11,7 @@ use crate::custody::Standing;
 use crate::link::refusal;
 use crate::log::forks;
 use crate::repair::lost_writes::LostWrites;
+use crate::repair::restored_writes;
 use crate::{Millis, Replica};
 
 /// Counts since this start.
@@ -46,9 +47,10 @@ impl Replica {
             .for_each(|table| *disk.entry(purpose(table).into()).or_default() += self.cx.disk.bytes(table));
         let stand_in_for = |id| self.stranded().stand_in_for(id);
         let rewritten = &super::rewritten::numbers(&*self.cx.disk, &self.outbox, self.local().heads(), stand_in_for);
-        let short_of = |standing| {
-            self.outbox.writes().filter(move |own| own.standing() < standing && !rewritten.contains(&own.number))
-        };
+        let own = self.outbox.writes().filter(|own| !rewritten.contains(&own.number));
+        let mut standings = restored_writes::standings(&*self.cx.disk, &self.gossip, &self.membership);
+        standings.extend(own.map(|own| (own.at, own.standing())));
+        let short_of = |goal| standings.iter().filter(move |&&(_, standing)| standing < goal);
         let neighbours = self.links.iter().filter_map(|(&id, link)| {
             link.peer.as_ref().map(|peer| Neighbour {
                 name: self.membership.name(peer.device),
@@ -96,7 +98,7 @@ impl Replica {
             room_bytes: self.cx.disk.room(),
             disk,
             uncustodied: short_of(Standing::Custodied).count() as u64,
-            oldest_uncustodied_s: short_of(Standing::Custodied).map(|own| view::age_of(self.cx.wall, own.at)).max(),
+            oldest_uncustodied_s: short_of(Standing::Custodied).map(|&(at, _)| view::age_of(self.cx.wall, at)).max(),
             not_lasting: short_of(Standing::Lasting).count() as u64,
             stranded: self.stranded().numbers().difference(rewritten).count() as u64,
             held_back: self

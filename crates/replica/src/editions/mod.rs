@@ -140,8 +140,11 @@ impl Editions {
         let Some((link, peer)) = links.get(&id).zip(links.peer(id)).filter(|_| around.districts.is_divided()) else {
             return Scope::default();
         };
-        // A keeper must be able to follow a hub that has brought segments from another district.
-        let is_keeper = peer.bond == Bond::Camp && !link.is_joining();
+        // A keeper must be able to follow a hub that has brought segments from another district. And a camp that a map
+        // has moved must be able to give its own shelter its past back.
+        let camp_of = |device| around.membership.camp_of(device);
+        let is_own_shelter = peer.role == Role::Shelter && camp_of(peer.device) == camp_of(self.me);
+        let is_keeper = peer.bond == Bond::Camp && (!link.is_joining() || is_own_shelter);
         let lacks_witness = self.round.is_some_and(|(_, since)| now - since >= FIND_WITNESS_WITHIN);
         let own = around.districts.own();
         let lacks_publisher = own.is_some() && around.publishers().next().is_none();

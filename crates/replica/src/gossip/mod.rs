@@ -21,6 +21,7 @@ use crate::link::message::{Message, SyncMessage};
 use crate::link::refusal;
 use crate::membership::Membership;
 use crate::membership::rulings::Ruling;
+use crate::repair::spare_certificates;
 use crate::storage::eviction::Use;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
@@ -84,6 +85,10 @@ impl Replica {
             let mut certificates = later_shelters(&self.membership);
             certificates.push(self.enrolment.certificate.clone());
             self.publish(Topic::Enrolled, &self.gossip.certificates_with(self.me.device, certificates));
+        }
+        let forgotten = spare_certificates::review(&mut *self.cx.disk, self.me.role, &self.membership, &self.gossip);
+        if !forgotten.is_empty() {
+            self.publish(Topic::Enrolled, &self.gossip.certificates_with(self.me.device, forgotten));
         }
         if let Some(name) = self.membership.camp_name_to_announce(&self.me) {
             self.publish(Topic::CampName, &name);
@@ -245,7 +250,11 @@ impl Replica {
             self.districts.adopt(&mut self.cx, self.membership.map.clone());
         }
         if pin.0 == Topic::Enrolled {
+            if let Some(Content::Enrolled(certificates)) = self.gossip.content_of(pin.1, pin.0) {
+                spare_certificates::keep(&mut *self.cx.disk, self.me.role, &self.membership, &certificates);
+            }
             self.retry_skipped();
+            self.orphans.reclaim_soon(&mut self.cx);
         }
         if let Topic::Ruling(ruling) = pin.0 {
             refusal::review_refusal(&mut *self.cx.disk, self.me.device, &self.membership, ruling);

@@ -65,6 +65,11 @@ impl Topic {
     pub fn is_about_the_membership(self) -> bool {
         self < Self::Asks || matches!(self, Self::CampName | Self::Map | Self::BorderCalls)
     }
+
+    /// Whether repairs and restores must keep it. Its author works the others out afresh.
+    pub fn is_durable(self) -> bool {
+        self.is_about_the_membership() || self == Self::Positions
+    }
 }
 
 pub(crate) type NoticeKey = (Topic, DeviceId);
@@ -315,11 +320,11 @@ impl GossipState {
         matches!(topic, Topic::Holdings(volume) if version >> 16 < self.version((Topic::Retracted(volume), author)) >> 16)
     }
 
-    /// After damage, keeps only who is in the fleet, which no other device may know. The rest is said afresh.
+    /// After damage, keeps only the durable notices, which no other device may have. The rest is said afresh.
     pub fn salvage(disk: &mut dyn Disk) {
         disk.clear(Table::State, FORGOTTEN);
         for key in disk.keys(Table::Notices, &[]) {
-            if !decode(&key).is_some_and(|(topic, _): NoticeKey| topic.is_about_the_membership()) {
+            if !decode(&key).is_some_and(|(topic, _): NoticeKey| topic.is_durable()) {
                 disk.delete(Table::Notices, &key);
             }
         }

@@ -134,6 +134,7 @@ impl Hub {
 /// Whether some receipt speaks of more of a stream than the log has.
 fn is_on_its_way(gossip: &GossipState, hub: &Hub, membership: &Membership, log: &IndexedLog, stream: Stream) -> bool {
     let mut pledges = gossip.holdings().iter().filter(|&(&holder, _)| hub.may_yet_bring(membership, holder));
-    pledges
-        .any(|(_, holdings)| holdings.within(stream).body_ranges().any(|body_range| !log.vector().has(body_range.span)))
+    pledges.any(|(_, holdings)| {
+        holdings.within(stream).body_ranges().any(|body_range| body_range.span.last > log.known(stream))
+    })
 }

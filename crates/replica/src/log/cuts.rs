@@ -142,6 +142,14 @@ impl Log {
         self.vector.get(stream).max(self.cuts.covered(stream))
     }
 
+    /// The log's vector, raised to what editions have brought of the streams that `of_interest` names.
+    pub fn had(&self, of_interest: &VersionVector) -> VersionVector {
+        let mut had = self.vector.clone();
+        let covered = of_interest.iter().map(|(stream, _)| (stream, self.cuts.covered(stream)));
+        covered.filter(|&(_, n)| n > 0).for_each(|(stream, n)| had.raise(stream, n));
+        had
+    }
+
     /// Whether a log with editions has had these updates, and lacks some of their segments. The vector may count those all
     /// the same, since a cut can admit a later segment of their stream.
     pub fn lacks_segments_of(&self, span: Span) -> bool {

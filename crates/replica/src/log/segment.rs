@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::edition::Imprint;
 use super::entry::{Chain, Entry, Proof};
 use crate::index::index_bytes;
+use crate::membership::Membership;
 use crate::storage::rows::{decode, encode};
 use crate::storage::trailing::Trailing;
 use crate::version::{Span, VersionVector};
@@ -154,6 +155,12 @@ impl Segment {
             return sealed.open_edition();
         }
         Some(Self::new(sealed.span, sealed.needs, &sealed.runs, unpack(&sealed.packed).ok()?))
+    }
+
+    /// Whether the certificates of its hub and its writers are known. An edition has neither's signature.
+    pub fn has_known_signers(&self, membership: &Membership) -> bool {
+        let mut signers = self.updates.iter().map(|it| it.id.writer.device).chain([self.span.stream.0.device]);
+        !self.cut.is_empty() || signers.all(|device| membership.get(device).is_some())
     }
 
     /// About the most that taking it needs. Only a complete index must have room for all its records.

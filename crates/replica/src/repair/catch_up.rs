@@ -6,7 +6,7 @@
 //! has. Session tokens go on protecting the clients that saw more.
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::Role;
+use floodline_fleet::{Role, edition_alias};
 use floodline_record::DeviceId;
 
 use crate::camp::election;
@@ -53,6 +53,8 @@ pub(crate) struct CatchUp {
     camp_first_heard: Option<Millis>,
     /// What peers from outside the camp have had beyond this log, in this run. It exists, so a vehicle can bring it.
     elsewhere: VersionVector,
+    /// The shelter has found that it lost a disk, and its camp has yet to say which editions it has had.
+    has_lost_disk: bool,
     /// The writes that the device must have made, as its hub remembers them.
     pub heads: HighWaterMarks,
 }
@@ -67,13 +69,19 @@ impl CatchUp {
             behind_since: now,
             camp_first_heard: None,
             elsewhere: VersionVector::default(),
+            has_lost_disk: false,
             heads: HighWaterMarks::default(),
         }
     }
 
     /// Whether `review` has anything to do.
     pub fn is_waiting(&self) -> bool {
-        !self.pledged.is_empty() || !self.suspected.is_empty()
+        !self.pledged.is_empty() || !self.suspected.is_empty() || self.has_lost_disk
+    }
+
+    /// Whether a vehicle that has given all that it has would end a wait.
+    pub fn awaits_a_vehicle(&self, log: &VersionVector) -> bool {
+        self.is_behind(log) || self.has_lost_disk
     }
 
     pub fn is_behind(&self, log: &VersionVector) -> bool {
@@ -197,12 +205,30 @@ impl CatchUp {
     pub(crate) fn learn_of_past(&mut self, cx: &mut Context, role: Role, log: &IndexedLog, pledged: &Holdings) {
         if role == Role::Shelter {
             self.note_receipt(&mut *cx.disk, &pledged.ends(), log.vector(), cx.now);
+            self.note_lost_disk(cx, role);
+        }
+    }
+
+    pub(crate) fn note_lost_disk(&mut self, cx: &mut Context, role: Role) {
+        if role == Role::Shelter {
+            self.has_lost_disk = true;
             cx.timers.set(Timer::Lag, cx.now);
         }
     }
 
+    /// No receipt names an edition. A camp gets its editions through its shelter, which is taken to have shown them all.
+    fn await_editions(&mut self, cx: &mut Context, log: &IndexedLog, camp: &CampLogs) {
+        let mut editions = camp.union.beyond(log.vector());
+        editions.retain(|stream, n| edition_alias(stream.0.device) == stream.0.device && n > self.pledged.get(stream));
+        if !editions.is_empty() {
+            self.note_receipt(&mut *cx.disk, &editions, log.vector(), cx.now);
+        }
+        self.has_lost_disk = self.fetchable(camp, cx.now).is_none();
+    }
+
     /// Makes do with what the log has.
     pub(crate) fn give_up_past(&mut self, cx: &mut Context) {
+        self.has_lost_disk = false;
         self.stop_waiting(&mut *cx.disk);
         election::reconsider(cx);
         cx.timers.set(Timer::Requests, cx.now);
@@ -220,7 +246,13 @@ impl CatchUp {
                 camp.is_any_drained |= exchange.peer_drained;
             }
         }
-        self.review(&mut *cx.disk, log.vector(), &camp, cx.now);
+        if self.has_lost_disk {
+            self.await_editions(cx, log, &camp);
+        }
+        // Reads need only the updates. Segments that an edition covers may never come, since they stay in their district.
+        let mut had = log.had(&self.pledged);
+        had.merge(&log.had(&self.suspected));
+        self.review(&mut *cx.disk, &had, &camp, cx.now);
         if let Some(at) = self.next_review(cx.now) {
             cx.timers.set(Timer::Lag, at);
         }

@@ -7,11 +7,15 @@
 pub(crate) mod catch_up;
 mod evidence;
 #[cfg(test)]
+mod kept_tests;
+#[cfg(test)]
 mod limit_tests;
 pub(crate) mod lost_writes;
 mod preview;
 mod recent;
+pub(crate) mod restored_writes;
 pub(crate) mod scrub;
+pub(crate) mod spare_certificates;
 mod unshared;
 mod wait;
 pub(crate) mod withholding;
@@ -31,6 +35,7 @@ pub(crate) use self::unshared::AloneSince;
 pub(crate) use self::wait::{Awaited, RepairWait, View, awaits_lost_positions, name_lost_offsets};
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::client::{History, raise_doubt};
+use crate::context::Context;
 use crate::custody::Standing;
 use crate::custody::holdings::{BodyRange, Holdings};
 use crate::gossip::state::{GossipState, Notice};
@@ -69,7 +74,7 @@ const LOG: [Table; 10] = [
 ];
 /// How the keys start of the rows of `Table::State` that must agree with the log too. The others say what the device
 /// has written, shown and cached, which on a handheld does not depend on its log: most have none.
-const LOG_ROWS: [&[u8]; 10] = [
+const LOG_ROWS: [&[u8]; 9] = [
     crate::log::forks::COMPARED,
     b"floor",
     b"folded",
@@ -79,8 +84,10 @@ const LOG_ROWS: [&[u8]; 10] = [
     b"stand-in ",
     b"stray ",
     b"unknowable",
-    b"wishes",
 ];
+
+/// The rows of `Table::State` with what people have sent for. Nothing else says that, and they depend on no other row.
+const REQUESTS: [&[u8]; 2] = [b"sent for", b"wishes"];
 
 /// The tables that a repair copies. A handheld's index is small enough to copy too, so that it need not always start again.
 pub fn tables_to_salvage(role: Role) -> Vec<Table> {
@@ -119,7 +126,11 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
     if has_lost_log || !keeps_view {
         place_keyless(disk);
         let prefixes: &[&[u8]] = if keeps_view { &LOG_ROWS } else { &[&[]] };
-        prefixes.iter().for_each(|prefix| disk.clear(Table::State, prefix));
+        for key in Vec::from_iter(prefixes.iter().flat_map(|prefix| disk.keys(Table::State, prefix))) {
+            if !REQUESTS.contains(&&key[..]) {
+                disk.delete(Table::State, &key);
+            }
+        }
         clear_derived_tables(disk);
         GossipState::salvage(disk);
         seal_loose(disk);
@@ -267,6 +278,16 @@ impl Orphans {
         self.segments.iter().map(|(&offset, &(span, _))| (offset, span))
     }
 
+    pub fn with_needs(&self) -> impl Iterator<Item = (Offset, Span, &VersionVector)> {
+        self.segments.iter().map(|(&offset, (span, needs))| (offset, *span, needs))
+    }
+
+    pub fn reclaim_soon(&self, cx: &mut Context) {
+        if !self.is_empty() {
+            cx.timers.set(Timer::Reclaim, cx.now + Millis(1));
+        }
+    }
+
     pub fn has_segment(&self, offset: Offset) -> bool {
         self.segments.contains_key(&offset)
     }
@@ -340,9 +361,8 @@ impl Replica {
     }
 
     pub(crate) fn review_orphans(&mut self) {
-        if !self.orphans.is_empty() {
-            self.cx.timers.set(Timer::Reclaim, self.cx.now + Millis(1));
-        } else if !self.has_cache() {
+        self.orphans.reclaim_soon(&mut self.cx);
+        if self.orphans.is_empty() && !self.has_cache() {
             self.repair_wait.note_log_rebuilt(&mut *self.cx.disk, &self.log, self.cx.wall);
         }
     }
@@ -362,6 +382,12 @@ impl Replica {
         }
         if bytes > 0 {
             self.exchanges.invalidate_offers();
+            self.fetch_requests.review_soon(&mut self.cx);
+            // A peer may have sent all that it has while these were still on their way back.
+            let drained = self.exchanges.iter().filter(|&(&id, it)| it.peer_drained && !self.exchanges.is_thin(id));
+            for id in Vec::from_iter(drained.map(|(&id, _)| id)) {
+                self.settle_past(id);
+            }
             self.review_orphans();
             if self.orphans.is_empty() {
                 self.review_keeping();
@@ -432,8 +458,11 @@ impl Replica {
         }
         let bytes = self.cx.disk.get(Table::Segments, &key)?;
         if is_needed {
+            // No peer could take a segment whose certificates are lost, nor anything that this log placed after it.
+            let segment =
+                Segment::reopen(&bytes).filter(|it| self.is_read_only || it.has_known_signers(&self.membership));
             // It is on the disk already, and takes more room only while it moves.
-            let segment = Segment::reopen(&bytes).filter(|_| self.make_room_for(Use::Refresh, bytes.len() as u64))?;
+            let segment = segment.filter(|_| self.make_room_for(Use::Refresh, bytes.len() as u64))?;
             if is_skipped {
                 self.log.put_back(&mut *self.cx.disk, &segment, &bytes);
             } else {
@@ -464,6 +493,7 @@ impl Replica {
                     Provenance::Native,
                     self.cx.now,
                 );
+                self.note_bodies(body_range, &bodies, 0);
             }
             Some(_) => self.cx.disk.delete(Table::Bundles, &key),
             None => {}

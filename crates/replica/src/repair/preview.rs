@@ -27,7 +27,8 @@ pub(super) struct Preview {
 
 impl Preview {
     pub fn new(log: &Log, past: Seen) -> Self {
-        Self { past, vector: log.vector().clone(), heads: log.heads().clone(), records: BTreeSet::new() }
+        let vector = log.had(&past.base);
+        Self { past, vector, heads: log.heads().clone(), records: BTreeSet::new() }
     }
 
     fn is_complete(&self) -> bool {
@@ -46,8 +47,12 @@ impl Preview {
 
     /// A segment counts only after all that it depends on, and only while there is something left to look for.
     pub fn look_at(&mut self, segment: &Segment, log: &Log) {
+        // An edition in the log will do in place of the segments that it covers.
+        let mut streams = segment.needs.clone();
+        streams.raise(segment.span.stream, segment.span.first);
+        self.vector.merge(&log.had(&streams));
         if self.next().is_some_and(|vector| vector.admits(segment.span, &segment.needs)) {
-            self.vector.raise(segment.span.stream, segment.span.last);
+            segment.cut.iter().chain([&segment.span]).for_each(|span| self.vector.raise(span.stream, span.last));
             for update in segment.updates.iter().filter(|update| !log.heads().has(update.id)) {
                 self.heads.add(update.id);
                 self.records.insert(update.record());

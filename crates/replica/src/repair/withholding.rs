@@ -170,7 +170,9 @@ impl Replica {
                     client::settle_doubt(&mut *self.cx.disk, Doubt::Repaired);
                 }
             }
-            if self.past.is_behind(self.log.vector()) && self.links.peer(id).is_some_and(|peer| peer.bond != Bond::Camp)
+            super::restored_writes::forget_lasting(&mut *self.cx.disk, &self.gossip, &self.membership);
+            if self.past.awaits_a_vehicle(self.log.vector())
+                && self.links.peer(id).is_some_and(|peer| peer.bond != Bond::Camp)
             {
                 self.past.give_up_past(&mut self.cx);
             }

@@ -655,13 +655,7 @@ impl Replica {
                 _ => Provenance::Charge,
             };
             self.body_store.store_bundle(&mut *self.cx.disk, body_range, bytes, &bodies, provenance, self.cx.now);
-            for &(_, record) in bodies.iter().filter(|_| body_range.lane == Lane::Creates) {
-                self.pushes.note_body(&mut self.cx, &self.membership, self.me.device, record);
-            }
-            if !bodies.is_empty() {
-                let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
-                self.scoping.note_bundle(&mut self.cx, around, body_range, offer.age);
-            }
+            self.note_bodies(body_range, &bodies, offer.age);
             self.body_store.note_age(&mut *self.cx.disk, body_range, offer.age);
             if offer.urgency == Urgency::Spread && self.me.role == Role::Handheld {
                 self.body_store.bundles.entry(body_range).and_modify(|manifest| manifest.awaits_a_carrier = true);
@@ -670,9 +664,6 @@ impl Replica {
             let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now + delay);
             self.send(id, SyncMessage::Got(load));
-            if body_range.lane == Lane::Edits {
-                remains::review_remains_soon(&mut self.cx, self.me.role);
-            }
         } else {
             self.take_answer(load, bytes)?;
         }
@@ -682,6 +673,20 @@ impl Replica {
             .timers
             .set(Timer::MakeRoom, self.cx.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 5 }));
         Ok(true)
+    }
+
+    /// The hold has gained a bundle, whether by radio, from a drive or in a repair.
+    pub(crate) fn note_bodies(&mut self, body_range: BodyRange, bodies: &[(u32, floodline_record::UpdateId)], age: u8) {
+        for &(_, record) in bodies.iter().filter(|_| body_range.lane == Lane::Creates) {
+            self.pushes.note_body(&mut self.cx, &self.membership, self.me.device, record);
+        }
+        if !bodies.is_empty() {
+            let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
+            self.scoping.note_bundle(&mut self.cx, around, body_range, age);
+        }
+        if body_range.lane == Lane::Edits {
+            remains::review_remains_soon(&mut self.cx, self.me.role);
+        }
     }
 
     pub(super) fn note_got(&mut self, id: LinkId, load: Load) {

@@ -16,16 +16,17 @@ use crate::client::{doubt_drive, review_drive_doubts};
 use crate::custody::holdings::BodyRange;
 use crate::editions::Surroundings;
 use crate::gossip::state::{self, GossipState, Notice, Topic};
-use crate::inventory::{Content, CopyKind, Location};
+use crate::inventory::{Content, CopyKind, Label, Location, Possession};
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Load, Offer, Urgency};
 use crate::log::indexed::IndexedLog;
-use crate::log::{Handed, Offset, Segment, forks, write_proofs};
+use crate::log::{Handed, Segment, forks, write_proofs};
 use crate::membership::Membership;
 use crate::membership::rulings::{Ruled, Ruling};
+use crate::repair::restored_writes;
 use crate::storage::eviction::Use;
-use crate::storage::rows::{Rows, decode, encode, number_in};
+use crate::storage::rows::{decode, encode, number_in};
 use crate::timers::Timer;
 use crate::version::{Span, VersionVector};
 use crate::{Millis, Replica};
@@ -72,9 +73,9 @@ impl Freight {
         }
     }
 
-    /// Whether it has any part of a write, or says who is in the fleet. Other pieces are soon out of date.
+    /// Whether it has any part of a write, or a notice that nobody would make again. Other pieces are soon out of date.
     pub fn is_durable(&self) -> bool {
-        !matches!(decode(&self.0), Some(Piece::Notice(notice)) if !notice.pin.0.is_about_the_membership())
+        !matches!(decode(&self.0), Some(Piece::Notice(notice)) if !notice.pin.0.is_durable())
     }
 }
 
@@ -207,18 +208,6 @@ pub(crate) fn pieces_of(content: Content) -> Vec<Freight> {
     vec![piece.into()]
 }
 
-pub(crate) fn load_loose(disk: &dyn Disk, offset: Offset) -> Vec<Freight> {
-    disk.load(Table::Loose, &offset.to_be_bytes()).map(Content::Entry).map(pieces_of).unwrap_or_default()
-}
-
-pub(crate) fn load_segment(disk: &dyn Disk, offset: Offset, span: Span) -> Option<Freight> {
-    disk.get(Table::Segments, &offset.to_be_bytes()).map(|bytes| Piece::Segment(span, bytes).into())
-}
-
-pub(crate) fn load_bundle(disk: &dyn Disk, body_range: BodyRange) -> Option<Freight> {
-    disk.get(Table::Bundles, &encode(&body_range)).map(|bytes| Piece::Bundle(body_range, bytes).into())
-}
-
 /// Nothing, if its segment and its bundle will be loaded. Only a shelter is sure to keep both until then, with
 /// every segment that they depend on.
 fn load_write(
@@ -246,7 +235,7 @@ pub(crate) fn segment_in(membership: &Membership, piece: &Freight) -> Option<Arc
 fn is_from_revoked(log: &IndexedLog, membership: &Membership, piece: &Piece) -> bool {
     match piece {
         // Summaries that have been accepted vouch for their bodies.
-        Piece::Bundle(body_range, _) if log.vector().has(body_range.span) => false,
+        Piece::Bundle(body_range, _) if log.retains(body_range.span) => false,
         // It has the coordinator's own signature.
         Piece::Notice(notice) if matches!(notice.pin.0, Topic::Ruling(Ruling::Annulled(_))) => false,
         _ => piece.signer(membership).is_some_and(|signer| membership.is_revoked(signer)),
@@ -349,6 +338,9 @@ impl Replica {
         if unloaded.new > 0 {
             doubt_drive(&mut *self.cx.disk, &consignment.last_box);
             self.note_unloaded();
+            if source == Source::Own {
+                self.past.note_lost_disk(&mut self.cx, self.me.role);
+            }
         }
         Some(unloaded)
     }
@@ -360,6 +352,7 @@ impl Replica {
             Some(Piece::Segment(span, bytes)) => self.unload_segment(span, &bytes, Source::Trusted),
             Some(Piece::Bundle(body_range, bytes)) => self.unload_bundle(body_range, &bytes, Source::Trusted),
             Some(Piece::Write(handed)) => self.unload_write(*handed),
+            Some(Piece::Body(id, bytes)) => self.unload_body(id, &bytes, Source::Trusted),
             _ => Err(Fault::Garbled),
         };
         match outcome {
@@ -378,36 +371,39 @@ impl Replica {
     /// All of a drive has been tried. `whole` has its boxes, unless some of it was left out for any reason.
     pub fn finish_unloading(&mut self, whole: Option<&[BoxId]>) {
         review_drive_doubts(&mut *self.cx.disk, whole);
+        restored_writes::forget_lasting(&mut *self.cx.disk, &self.gossip, &self.membership);
     }
 
     /// Whether the piece would add nothing.
     fn has_piece(&self, piece: &Piece) -> bool {
-        match piece {
+        let label = match piece {
             Piece::Notice(notice) => {
                 let (topic, author) = notice.pin;
                 // A receipt of its own would have the device wait for what the drive lacks, with nobody to bring it.
-                let is_void = !topic.is_about_the_membership()
-                    && (author == self.me.device || self.membership.is_revoked(author));
-                is_void || notice.version <= self.gossip.version(notice.pin)
+                let is_void = (author == self.me.device && !topic.is_durable())
+                    || (self.membership.is_revoked(author) && !topic.is_about_the_membership());
+                // Its own versions start again on a new disk, so an earlier one may have positions that it lacks.
+                let may_add = notice.pin == (Topic::Positions, self.me.device);
+                return is_void || (notice.version <= self.gossip.version(notice.pin) && !may_add);
             }
-            Piece::Segment(span, _) => self.log.vector().has(*span),
-            &Piece::Bundle(body_range, _) => {
-                self.log.vector().has(body_range.span)
-                    && (!self.log.retains(body_range.span) || self.body_store.held().covers(body_range))
-            }
-            Piece::Write(handed) => {
-                has_logged(&*self.cx.disk, &self.log, &self.body_store, handed)
-                    || self.waiting.has_unplaced(handed.write.update.id)
-            }
-            &Piece::Body(id, _) => {
-                self.body_store.has_body(&*self.cx.disk, id)
-                    || self.cx.disk.get(Table::Answers, &encode(&Load::Body(id))).is_some()
-            }
-        }
+            &Piece::Segment(span, _) => Label::Summaries(span),
+            &Piece::Bundle(body_range, _) => Label::Bundle(body_range),
+            Piece::Write(handed) => handed.as_ref().into(),
+            &Piece::Body(id, _) => Label::Text(id),
+        };
+        self.inventory().possession(label) != Possession::Lacked
     }
 
     fn unload_notice(&mut self, notice: Arc<Notice>) -> Result<Outcome, Fault> {
-        let (pin, version) = (notice.pin, notice.version);
+        let (pin, version, before) = (notice.pin, notice.version, self.gossip.version(notice.pin));
+        if version <= before
+            && let Some(state::Content::Positions(old)) = notice.read()
+        {
+            if notice.is_signed_with(&self.me.signing_key) {
+                self.publish(Topic::Positions, &old.with_those_of(self.me.device, &self.gossip));
+            }
+            return Ok(if self.gossip.version(pin) > before { Outcome::New } else { Outcome::Had });
+        }
         self.take_notice(LOCAL, notice)?;
         Ok(match self.membership.get(pin.1) {
             _ if self.gossip.version(pin) >= version => Outcome::New,
@@ -420,6 +416,16 @@ impl Replica {
         let segment = Segment::verify(bytes, &self.membership)?;
         if segment.span != span {
             return Err(Fault::Garbled);
+        }
+        // A handheld forgets the receipts that would show how far they have got.
+        if source == Source::Own && self.me.role != Role::Handheld {
+            restored_writes::note(&mut *self.cx.disk, &segment, |update| {
+                update.id.writer.device == self.me.device && self.outbox.get(update.id).is_none()
+            });
+        }
+        if self.log.vector().has(span) {
+            // The log has had these updates, but their bodies can be taken only with the segment itself.
+            return Ok(if self.keep_again(&segment, bytes) { Outcome::New } else { Outcome::NoRoom });
         }
         if !self.log.admits(span, &segment.needs) {
             return Ok(Outcome::Early);
@@ -439,7 +445,7 @@ impl Replica {
     }
 
     fn unload_bundle(&mut self, body_range: BodyRange, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
-        if !self.log.vector().has(body_range.span) {
+        if !self.log.retains(body_range.span) {
             return Ok(Outcome::Early);
         }
         let has_room = match source {
@@ -455,10 +461,16 @@ impl Replica {
         let bodies = BodyStore::verify(&*self.cx.disk, &self.log, &self.membership, body_range, bytes)?;
         // Every other holder may be gone, so this device sees to its copies as if it had been written here.
         self.body_store.store_bundle(&mut *self.cx.disk, body_range, bytes, &bodies, Provenance::Native, self.cx.now);
+        self.note_bodies(body_range, &bodies, 0);
         Ok(Outcome::New)
     }
 
     fn unload_write(&mut self, handed: Handed) -> Result<Outcome, Fault> {
+        if handed.write.lacks_its_body() {
+            let id = handed.write.update.id;
+            self.place_bare(handed)?;
+            return Ok(if self.log.heads().has(id) { Outcome::New } else { Outcome::Early });
+        }
         handed.write.verify(&self.membership)?;
         Ok(if self.take_handed(LOCAL, handed)? { Outcome::New } else { Outcome::NoRoom })
     }
@@ -468,7 +480,10 @@ impl Replica {
         if !self.make_room_for(source.allows(Use::Carry), bytes.len() as u64) {
             return Ok(Outcome::NoRoom);
         }
-        self.take_answer(Load::Body(id), bytes).map(|()| Outcome::New)
+        self.take_answer(Load::Body(id), bytes)?;
+        // One that cannot be checked is not kept. Its summary, or its writer's certificate, may be still to come.
+        let is_kept = self.inventory().possession(Label::Text(id)) == Possession::Held;
+        Ok(if is_kept { Outcome::New } else { Outcome::Early })
     }
 }
 

@@ -19,25 +19,23 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
 
-use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::custody::Standing;
 use crate::custody::copies::Copying;
-use crate::custody::holdings::BodyRange;
-use crate::hub::Waiting;
+use crate::inventory::{Label, Possession};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Message, SyncMessage};
-use crate::log::{Handed, Offset, write_proofs};
-use crate::member::Outbox;
+use crate::log::{Handed, write_proofs};
 use crate::repair::View;
 use crate::sync::drives;
 use crate::sync::drives::Freight;
+use crate::sync::handover_queue::{Queued, queue_for, take_news};
 use crate::sync::placed::false_positions;
 use crate::timers::Timer;
-use crate::version::{Position, Span, VersionVector};
+use crate::version::{Position, VersionVector};
 use crate::{LinkId, Millis, Replica};
 
 /// Bounds what a peer can make this device look up at once.
@@ -53,47 +51,24 @@ const GIVE_UP_AFTER: Millis = Millis::seconds(60);
 pub(crate) enum Handover {
     VersionVector(VersionVector),
     /// The items are of one kind, since whether a write is lacking depends on the segments and bundles that came first.
-    Offer(Vec<Item>),
+    Offer(Vec<Label>),
     /// For each item of the last offer, whether to send it.
     Want(Vec<bool>),
     Piece(Freight),
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Item {
-    /// A segment or a loose entry, with its offset in the giver's log.
-    Summaries(Span, Offset),
-    Bundle(BodyRange),
-    Write {
-        id: UpdateId,
-        has_body: bool,
-    },
 }
 
 /// The giver's state.
 #[derive(Default)]
 pub(crate) struct Handovers {
     /// What each receiver has yet to be sent or to decline. The first items are on offer.
-    queues: BTreeMap<LinkId, VecDeque<Item>>,
+    queues: BTreeMap<LinkId, VecDeque<Queued>>,
     /// When each receiver was last offered everything.
     finished: BTreeMap<DeviceId, Millis>,
 }
 
-fn first_offer(queue: &VecDeque<Item>) -> Vec<Item> {
-    let is_like_the_first = |item: &Item| discriminant(item) == discriminant(&queue[0]);
-    queue.iter().copied().take_while(is_like_the_first).take(MAX_OFFERED).collect()
-}
-
-fn pieces_of(disk: &dyn Disk, outbox: &Outbox, waiting: &Waiting, item: Item) -> Vec<Freight> {
-    match item {
-        Item::Summaries(span, offset) => drives::load_segment(disk, offset, span)
-            .map_or_else(|| drives::load_loose(disk, offset), |segment| vec![segment]),
-        Item::Bundle(body_range) => drives::load_bundle(disk, body_range).into_iter().collect(),
-        Item::Write { id, .. } => {
-            let handed = outbox.handed(disk, id).or_else(|| waiting.load(disk, id));
-            handed.map(Freight::of_write).into_iter().collect()
-        }
-    }
+fn first_offer(queue: &VecDeque<Queued>) -> Vec<Label> {
+    let is_like_the_first = |label: &Label| discriminant(label) == discriminant(&queue[0].label());
+    queue.iter().map(Queued::label).take_while(is_like_the_first).take(MAX_OFFERED).collect()
 }
 
 impl Replica {
@@ -135,7 +110,7 @@ impl Replica {
         match (message, self.is_read_only) {
             (Handover::VersionVector(theirs), true) => {
                 self.repair_wait.begin_preview(View::new(&self.log, &self.cache, self.has_cache()), &theirs);
-                self.offer_next(id, self.items_for(receiver, theirs));
+                self.offer_next(id, queue_for(self.inventory(), &self.outbox, &self.sealed_writes(), receiver, theirs));
             }
             (Handover::Want(wanted), true) => self.give(id, &wanted)?,
             (Handover::Offer(items), false) if items.len() <= MAX_OFFERED => {
@@ -155,51 +130,7 @@ impl Replica {
         Ok(())
     }
 
-    /// All that a receiver with that vector may need. Writes that have no position have the fewest copies, so they go
-    /// ahead of the bundles. Those that have one go whole only if their segments and bundles have not done.
-    fn items_for(&self, receiver: Role, mut theirs: VersionVector) -> VecDeque<Item> {
-        let mut items = VecDeque::new();
-        for (offset, item) in self.log.items_from(0) {
-            let is_next = !theirs.has(item.span) && self.log.peer_admits(&theirs, item.span, &item.needs);
-            // A handheld has no room for the valley's history.
-            if is_next
-                && (receiver > Role::Handheld
-                    || !self.gossip.is_safe_elsewhere(&self.membership, item.span, Role::Handheld))
-            {
-                theirs.raise(item.span.stream, item.span.last);
-                items.push_back(Item::Summaries(item.span, offset));
-            }
-        }
-
-        // A pass is short, and a custodied write has other holders that can give it to a vehicle.
-        let enough = if receiver.is_vehicle() { Standing::Custodied } else { Standing::Lasting };
-        let unplaced: BTreeSet<_> = self.outbox.unplaced().collect();
-        let own = self.outbox.writes().filter(|own| own.standing() < enough || unplaced.contains(&own.number));
-        let placed: BTreeSet<_> = own.map(|own| own.number).filter(|number| !unplaced.contains(number)).collect();
-        let item = |Handed { write, .. }| Item::Write { id: write.update.id, has_body: write.body.is_some() };
-        let own_items = |numbers: BTreeSet<u64>| {
-            numbers.into_iter().filter_map(|number| Outbox::row(&*self.cx.disk, number)).map(item)
-        };
-        let waiting = self
-            .waiting
-            .to_be_carried(0, false, false, self.cx.elapsed())
-            .chain(self.waiting.placed().map(|(id, _)| id));
-
-        items.extend(own_items(unplaced));
-        let bundles = self.body_store.bundles.keys().filter(|body_range| theirs.has(body_range.span));
-        items.extend(
-            bundles
-                .filter(|&&body_range| {
-                    self.gossip.holders_of(&self.membership, body_range).standing() < Standing::Lasting
-                })
-                .map(|&body_range| Item::Bundle(body_range)),
-        );
-        items.extend(own_items(placed));
-        items.extend(waiting.filter_map(|id| self.waiting.load(&*self.cx.disk, id)).map(item));
-        items
-    }
-
-    fn offer_next(&mut self, id: LinkId, queue: VecDeque<Item>) {
+    fn offer_next(&mut self, id: LinkId, queue: VecDeque<Queued>) {
         self.send(id, Message::Handover(Handover::Offer(first_offer(&queue))));
         self.handovers.queues.insert(id, queue);
     }
@@ -221,9 +152,8 @@ impl Replica {
         let mut bytes = 0;
         for &is_wanted in wanted {
             let Some(item) = queue.pop_front_if(|_| bytes < ROUND_BYTES) else { break };
-            for piece in
-                if is_wanted { pieces_of(&*self.cx.disk, &self.outbox, &self.waiting, item) } else { Vec::new() }
-            {
+            let content = is_wanted.then(|| item.content(self.inventory())).flatten();
+            for piece in content.into_iter().flat_map(drives::pieces_of) {
                 bytes += piece.bytes().len();
                 self.send_packed(id, Message::Handover(Handover::Piece(piece)));
             }
@@ -234,35 +164,31 @@ impl Replica {
 
     fn give_preview(&mut self, id: LinkId, mut theirs: VersionVector) {
         let (mut pieces, mut bytes) = (Vec::new(), 0);
-        for (offset, item) in self.log.items_from(0) {
-            if bytes < ROUND_BYTES && !theirs.has(item.span) && self.log.peer_admits(&theirs, item.span, &item.needs) {
-                theirs.raise(item.span.stream, item.span.last);
-                // A loose entry's segment comes ahead of its bundle, which is not needed.
-                let segment =
-                    pieces_of(&*self.cx.disk, &self.outbox, &self.waiting, Item::Summaries(item.span, offset))
-                        .into_iter()
-                        .next();
-                bytes += segment.as_ref().map_or(0, |segment| segment.bytes().len());
-                pieces.extend(segment);
+        let inventory = self.inventory();
+        for listed in take_news(inventory, &mut inventory.list(), &mut theirs) {
+            // A loose entry's segment comes ahead of its bundle, which is not needed.
+            let segment = inventory.get(&listed.location).into_iter().flat_map(drives::pieces_of).next();
+            bytes += segment.as_ref().map_or(0, |segment| segment.bytes().len());
+            pieces.extend(segment);
+            if bytes >= ROUND_BYTES {
+                break;
             }
         }
         pieces.into_iter().for_each(|piece| self.send_packed(id, Message::Handover(Handover::Piece(piece))));
         self.send(id, Message::Handover(Handover::Offer(Vec::new())));
     }
 
-    fn lacks_item(&self, item: Item) -> bool {
-        match item {
-            Item::Summaries(span, _) => !self.is_full() && !self.log.vector().has(span),
-            Item::Bundle(body_range) => {
-                let is_needed = !self.body_store.held().covers(body_range)
-                    && self.gossip.holders_of(&self.membership, body_range).standing() < Standing::Lasting;
-                !self.is_full() && self.log.retains(body_range.span) && is_needed
+    fn lacks_item(&self, label: Label) -> bool {
+        let can_use = match label {
+            Label::Summaries(_) | Label::Text(_) => !self.is_full(),
+            Label::Bundle(body_range) => {
+                !self.is_full()
+                    && self.log.retains(body_range.span)
+                    && self.gossip.holders_of(&self.membership, body_range).standing() < Standing::Lasting
             }
-            Item::Write { id, has_body } => {
-                let is_logged = self.log.heads().has(id) && (!has_body || self.body_store.has_body(&*self.cx.disk, id));
-                !is_logged && !self.waiting.has_unplaced(id)
-            }
-        }
+            Label::Write { .. } => true,
+        };
+        can_use && self.inventory().possession(label) == Possession::Lacked
     }
 
     /// The peer has been sent all of the log that it can take.

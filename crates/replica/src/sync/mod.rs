@@ -8,6 +8,7 @@ mod bodies;
 mod carrying;
 pub(crate) mod drives;
 pub(crate) mod handover;
+mod handover_queue;
 mod memory_relay;
 mod overtaking;
 mod pieces;

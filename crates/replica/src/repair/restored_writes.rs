@@ -1,0 +1,43 @@
+//! This device's own writes that a drive has brought back, until receipts show that they are lasting.
+//!
+//! They are in its log and not in its outbox. A drive pledges nothing, so they may be on no other device.
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{Timestamp, Update};
+
+use crate::custody::Standing;
+use crate::custody::holdings::{BodyRange, Lane};
+use crate::gossip::state::GossipState;
+use crate::log::Segment;
+use crate::membership::Membership;
+use crate::storage::rows::Rows;
+use crate::version::Position;
+
+/// In `Table::Retries`, which outlives a repair. The write's id follows.
+const PREFIX: &[u8] = b"brought back ";
+
+/// Notes the updates of a camp's segment that are `untracked`.
+pub(crate) fn note(disk: &mut dyn Disk, segment: &Segment, untracked: impl Fn(&Update) -> bool) {
+    for (n, update) in segment.entries().filter(|(_, update)| segment.cut.is_empty() && untracked(update)) {
+        let place = BodyRange { lane: Lane::of(update), span: Position { stream: segment.span.stream, n }.into() };
+        disk.save(Table::Retries, &[PREFIX, &update.id.to_key()].concat(), &(place, update.at));
+    }
+}
+
+/// When each was written, and how far receipts show that it has got.
+pub(crate) fn standings(disk: &dyn Disk, gossip: &GossipState, membership: &Membership) -> Vec<(Timestamp, Standing)> {
+    let mut standings = Vec::new();
+    disk.each(Table::Retries, PREFIX, |_, (place, at): (BodyRange, Timestamp)| {
+        standings.push((at, gossip.holders_of(membership, place).standing()));
+    });
+    standings
+}
+
+pub(crate) fn forget_lasting(disk: &mut dyn Disk, gossip: &GossipState, membership: &Membership) {
+    let mut lasting = Vec::new();
+    disk.each(Table::Retries, PREFIX, |id, (place, _): (BodyRange, Timestamp)| {
+        let is_lasting = gossip.holders_of(membership, place).standing() >= Standing::Lasting;
+        lasting.extend(is_lasting.then(|| [PREFIX, id].concat()));
+    });
+    lasting.iter().for_each(|key| disk.delete(Table::Retries, key));
+}
