@@ -117,6 +117,11 @@ fn folders_of_format_9_open_whole() {
 }
 
 #[test]
+fn folders_of_format_11_open_whole() {
+    check_folders(11);
+}
+
+#[test]
 fn a_drive_of_format_7_is_taken_whole() {
     check_drive(7);
 }
@@ -126,10 +131,15 @@ fn a_drive_of_format_9_is_taken_whole() {
     check_drive(9);
 }
 
+#[test]
+fn a_drive_of_format_11_is_taken_whole() {
+    check_drive(11);
+}
+
 /// The damage is more than can be mended in place, and takes no row.
 #[test]
 fn an_old_folder_that_needs_a_repair_at_its_first_start_opens_whole() {
-    for format in [7, 9] {
+    for format in [7, 9, 11] {
         let mut fleet = Upgraded::from(format);
         let path = fleet.site.path("devices/desk/store.db");
         let mut bytes = fs::read(&path).unwrap();
