@@ -3,7 +3,7 @@
 use floodline_api::{RecordId, Request, Response, Session};
 use floodline_disk::{Disk, DiskError};
 pub use floodline_node::driven::{Input, Output};
-use floodline_replica::{Millis, Now, Ticket};
+use floodline_replica::{Millis, Now, Replica, Ticket};
 
 use crate::{Founding, LabError, Settings, Time};
 
@@ -33,6 +33,11 @@ pub trait Device: Send {
     /// False only if the record has certainly not reached this device's log. It spares the lab a search that must fail.
     fn may_have(&self, _record: RecordId) -> bool {
         true
+    }
+
+    /// Its replica, if that is running in this process.
+    fn replica(&mut self) -> Option<&mut Replica> {
+        None
     }
 
     fn disk_use(&mut self) -> DiskUse;

@@ -136,6 +136,12 @@ impl Witness {
         self.recorder.befell(since_start(at), DeviceId(number as u32), Fate::Stopped(problem.into()));
     }
 
+    /// A drive has been carried from one device to the other, which connects them as a contact does.
+    pub fn carried(&self, at: Time, from: DeviceId, to: DeviceId) {
+        let [from, to] = [from, to].map(|device| &self.names[device.0 as usize - 1]);
+        self.recorder.met(since_start(at), from, to);
+    }
+
     pub fn history(&self) -> History {
         self.recorder.finish()
     }

@@ -6,6 +6,7 @@
 
 mod client;
 mod crew;
+mod drives;
 mod faults;
 mod geography;
 mod island;
@@ -27,6 +28,7 @@ use floodline_api::{DeviceId, RecordId, Request, Response};
 use floodline_disk::Disk;
 use floodline_record::Timestamp;
 
+pub use self::drives::Drive;
 use self::geography::Geography;
 use self::labels::Labels;
 use self::people::Cue;

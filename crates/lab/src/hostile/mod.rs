@@ -1,6 +1,7 @@
 //! Small hostile worlds, drawn from seeds, played in the simulator and judged by the checker.
 
 mod crowded;
+mod hardship;
 mod province;
 mod shrink;
 mod world;
@@ -11,6 +12,7 @@ use std::ops::Range;
 use floodline_check::{Clause, Verdict};
 use rayon::prelude::*;
 
+pub use self::hardship::Hardship;
 pub use self::province::Trouble;
 pub use self::shrink::shrink;
 pub use self::world::{Draw, Harm, world};

@@ -115,6 +115,7 @@ impl Province {
             let camp = self.districts[1].camps.remove(self.world.rng.gen_range(0..2));
             self.districts[0].camps.push(camp);
         }
+        self.world.choose_the_doomed();
         if self.has(Trouble::LateCamp) {
             let founders = self.world.devices.len();
             for letter in self.world.pick(&["s", "shh", "hhh"]).chars() {
@@ -141,7 +142,7 @@ impl Province {
                 _ => has_three || world.rng.gen_bool(0.7),
             };
             if has_shelter {
-                district.publisher.get_or_insert(world.enrol('s', Some(&camp)));
+                district.publisher = district.publisher.or(world.enrol_shelter(&camp));
             }
             let fewest = if world.camps.is_empty() { 2 } else { u32::from(!has_shelter) };
             for _ in 0..world.pick(&[0, 1, 2, 2, 3]).max(fewest) {
@@ -156,7 +157,7 @@ impl Province {
         self.districts.push(district);
     }
 
-    /// Connects all the camps that still have somebody. `t0`, which is never lost, stands in for lost carriers.
+    /// Connects all the camps that still have somebody. The truck that is never lost stands in for lost carriers.
     fn plan_routes(&mut self) {
         let walkers: Vec<_> = self.districts.iter().flat_map(|it| &it.link).flat_map(|it| it.1.clone()).collect();
         let devices = self.world.devices.clone();
@@ -165,7 +166,8 @@ impl Province {
             |camp: &String| devices.iter().any(|(it, at)| at.as_ref() == Some(camp) && !walkers.contains(it));
         let beats = self.districts.iter().map(|it| it.camps.iter().filter(|camp| is_settled(camp)).cloned().collect());
         let beats: Vec<Vec<_>> = beats.collect();
-        let mut routes = vec![("t0".to_string(), vec![])];
+        let spared = self.world.spared_truck.clone();
+        let mut routes = vec![(spared.clone(), vec![])];
         for (number, district) in self.districts.iter().enumerate() {
             routes.push((district.truck.clone(), beats[number].clone()));
             if let Some((other, carriers)) = &district.link {
@@ -174,8 +176,9 @@ impl Province {
                 routes.extend(carriers.iter().map(|carrier| (carrier.clone(), ends.to_vec())));
             }
         }
-        let (kept, orphaned): (Vec<_>, Vec<_>) = routes.into_iter().partition(|(it, _)| is_present(it) && it != "t0");
-        self.world.route("t0", orphaned.into_iter().flat_map(|(_, stops)| stops).collect());
+        let (kept, orphaned): (Vec<_>, Vec<_>) =
+            routes.into_iter().partition(|(it, _)| is_present(it) && *it != spared);
+        self.world.route(&spared, orphaned.into_iter().flat_map(|(_, stops)| stops).collect());
         for (carrier, stops) in kept {
             self.world.route(&carrier, stops);
         }
@@ -263,16 +266,18 @@ impl Province {
         };
         self.rush(&camp);
         let last = self.districts.last().and_then(|district| district.link.as_ref());
-        let carrier = last.map(|(_, carriers)| &*carriers[0]).filter(|it| it.starts_with('t')).unwrap_or("t0");
+        let carrier = last.map(|(_, carriers)| &carriers[0]).filter(|it| it.starts_with('t'));
+        let carrier = carrier.unwrap_or(&self.world.spared_truck).clone();
         let world = &mut self.world;
         tell!(world, "meet {carrier} {camp} 30s 7.5MB\nwait {}ms", world.between(5.0, 40_000.0));
         world.losses_left = world.losses_left.saturating_sub(1);
         match world.pick(&["lose", "wipe", "rollback", "steal"]) {
+            "lose" | "steal" if publisher == world.spared_shelter => return tell!(world, "wipe {publisher} 1s"),
             "lose" => {
                 tell!(world, "lose {publisher}");
                 world.missed.push(publisher.clone());
             }
-            "steal" => tell!(world, "revoke s0 {publisher}"),
+            "steal" => tell!(world, "revoke {} {publisher}", world.spared_shelter),
             fault => return tell!(world, "{fault} {publisher} {}ms", world.between(10.0, 1e8)),
         }
         world.devices.retain(|(name, _)| *name != publisher);

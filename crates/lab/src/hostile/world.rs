@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::Trouble;
+use super::{Hardship, Trouble, hardship};
 
 const NAMES: [&str; 6] = ["Ana_Ruiz", "Omar_Haddad", "Mei_Lin", "Kofi_Mensah", "Ivana_Horvat", "Tomas_Berg"];
 /// In worlds with small disks.
@@ -77,6 +77,14 @@ pub struct Draw {
     // after a change to districts. See journal/hostile-districts.md.
     #[arg(long, requires = "districts")]
     pub fetches: bool,
+    /// Add hardships that last for the whole world, such as nights, or drives as the only carrier.
+    // It tests what a device holds, and its long waits. It is off so that a seed keeps its world. Turn it on after a
+    // change to custody, repair, drives or timers. See journal/harsh-worlds.md.
+    #[arg(long, conflicts_with = "crowded_radio")]
+    pub harsh: bool,
+    /// The only hardship in harsh worlds. Each seed picks one or more, unless given.
+    #[arg(long, requires = "harsh")]
+    pub hardship: Option<Hardship>,
 }
 
 pub(super) struct World {
@@ -99,6 +107,13 @@ pub(super) struct World {
     bridges: Vec<String>,
     /// In a world of several districts, the stops of each carrier.
     routes: BTreeMap<String, Vec<String>>,
+    hardships: Vec<Hardship>,
+    most_shelters: usize,
+    /// These two are never destroyed, so that there is something to heal with.
+    pub spared_shelter: String,
+    pub spared_truck: String,
+    /// Yet to be destroyed, whatever else happens.
+    doomed: Vec<String>,
 }
 
 macro_rules! tell {
@@ -122,7 +137,13 @@ pub fn world(seed: u64, draw: Draw) -> String {
         4..8 => Harm::TwoLosses,
         _ => Harm::ManyLosses,
     };
-    let harm = harm.unwrap_or(drawn);
+    let hardships = match draw.hardship {
+        _ if !draw.harsh => Vec::new(),
+        Some(only) => vec![only],
+        None => hardship::draw(&mut rng),
+    };
+    let needs_losses = hardships.iter().any(|it| matches!(it, Hardship::DamagedCarriers | Hardship::FirstLost));
+    let harm = harm.unwrap_or(if needs_losses { drawn.max(Harm::TwoLosses) } else { drawn });
     let losses_left = [0, 0, 2, 6][harm as usize];
     let story = format!("seed {seed}  # {harm:?}\n");
     let (camps, devices, missed, records, bridges, routes) = Default::default();
@@ -140,7 +161,15 @@ pub fn world(seed: u64, draw: Draw) -> String {
         is_patchy: patchy,
         bridges,
         routes,
+        hardships,
+        most_shelters: usize::MAX,
+        spared_shelter: "s0".into(),
+        spared_truck: "t0".into(),
+        doomed: Vec::new(),
     };
+    if draw.harsh {
+        world.begin_hardships();
+    }
     if districts {
         return super::province::story(world, draw);
     }
@@ -159,6 +188,47 @@ pub fn world(seed: u64, draw: Draw) -> String {
 }
 
 impl World {
+    fn has(&self, hardship: Hardship) -> bool {
+        self.hardships.contains(&hardship)
+    }
+
+    fn begin_hardships(&mut self) {
+        tell!(self, "# {:?}", self.hardships);
+        if self.has(Hardship::Nights) {
+            tell!(self, "nights {}h 8h", self.pick(&[3, 11, 16]));
+        }
+        if self.has(Hardship::OnlyDrives) {
+            tell!(self, "by-drive");
+        }
+        if self.has(Hardship::FewShelters) {
+            self.most_shelters = self.rng.gen_range(1..=2);
+        }
+    }
+
+    /// Another device of the same role is enrolled, to heal with.
+    pub fn choose_the_doomed(&mut self) {
+        if !self.has(Hardship::FirstLost) {
+            return;
+        }
+        for letter in self.pick(&["s", "t", "st"]).chars().take(self.losses_left as usize) {
+            self.losses_left -= 1;
+            self.doomed.push(format!("{letter}0"));
+            if letter == 't' {
+                self.spared_truck = self.enrol('t', None);
+            } else {
+                let (other, camp) =
+                    (self.device(|it, _| it.starts_with('s') && it != "s0"), self.pick(&self.camps.clone()));
+                self.spared_shelter = other.unwrap_or_else(|| self.enrol('s', Some(&camp)));
+            }
+        }
+    }
+
+    /// A handheld takes its place if the fleet may have no more shelters.
+    pub fn enrol_shelter(&mut self, camp: &str) -> Option<String> {
+        let has_room = self.devices.iter().filter(|(name, _)| name.starts_with('s')).count() < self.most_shelters;
+        Some(self.enrol(if has_room { 's' } else { 'h' }, Some(camp))).filter(|_| has_room)
+    }
+
     /// As likely to be small as large.
     pub fn between(&mut self, least: f64, most: f64) -> u64 {
         self.rng.gen_range(least.ln()..most.ln()).exp() as u64
@@ -176,10 +246,11 @@ impl World {
     /// Mostly someone in this camp.
     fn person(&mut self, camp: &str) -> String {
         if !self.bridges.is_empty() && self.rng.gen_bool(0.15) {
-            return self.device(|name, _| name.starts_with(['t', 'd'])).unwrap_or("t0".into());
+            return self.device(|name, _| name.starts_with(['t', 'd'])).unwrap_or(self.spared_truck.clone());
         }
         let anywhere = self.rng.gen_bool(0.15);
-        self.device(|name, at| (anywhere || at == Some(camp)) && name.starts_with(['h', 's'])).unwrap_or("s0".into())
+        self.device(|name, at| (anywhere || at == Some(camp)) && name.starts_with(['h', 's']))
+            .unwrap_or(self.spared_shelter.clone())
     }
 
     pub fn enrol(&mut self, letter: char, camp: Option<&str>) -> String {
@@ -204,7 +275,6 @@ impl World {
         tell!(self, "radio {}", self.pick(&["250KB", "250KB", "30KB"]));
     }
 
-    /// `s0` and `t0` are never destroyed, so that there is something to heal with.
     fn settle(&mut self, tiny_disks: bool) {
         self.choose_radios();
         for number in 0..self.rng.gen_range(1..=5) {
@@ -212,13 +282,14 @@ impl World {
             let shelters = self.pick(&[0, 0, 0, 1, 1, 1, 1, 1, 1, 2]).max(u32::from(number == 0));
             let handhelds =
                 self.pick(&[0, 1, 1, 2, 2, 3, 4, 6]).max(if number == 0 { 2 } else { u32::from(shelters == 0) });
-            (0..shelters).for_each(|_| _ = self.enrol('s', Some(&camp)));
+            (0..shelters).for_each(|_| _ = self.enrol_shelter(&camp));
             (0..handhelds).for_each(|_| _ = self.enrol('h', Some(&camp)));
             self.camps.push(camp);
         }
         for letter in ['t', 'd', 't'].into_iter().take(self.rng.gen_range(1..=3)) {
             self.enrol(letter, None);
         }
+        self.choose_the_doomed();
         self.equip(tiny_disks);
     }
 
@@ -283,6 +354,10 @@ impl World {
                 _ => self.declare_lost(),
             }
             tell!(self, "wait {}us", self.between(100.0, longest_gap));
+            if !self.doomed.is_empty() && self.rng.gen_bool(0.03) {
+                let victim = self.doomed.remove(0);
+                self.lose(victim);
+            }
         }
         tell!(self, "wait {}s", self.between(1.0, 6.0 * 3600.0));
     }
@@ -291,12 +366,17 @@ impl World {
     fn glut(&mut self, camp: &str) {
         self.serial += 1;
         let (device, serial, times) = (self.person(camp), self.serial, self.rng.gen_range(5..40));
-        let bulk = self.pick(&[format!("text=~{LONG_PROSE}"), "detail*200=~40".into()]);
+        let bulk = self.pick(&[format!("text={}", self.text(LONG_PROSE.into())), "detail*200=~40".into()]);
         tell!(self, "repeat {times}\ncreate {device} g{serial}.$ sighting status=seen {bulk}\nwait 2s\nend");
     }
 
-    fn prose(&mut self) -> u64 {
-        self.between(f64::from(self.prose) / 20.0, self.prose.into())
+    fn text(&self, length: u64) -> String {
+        format!("{}{length}", if self.has(Hardship::Noise) { '^' } else { '~' })
+    }
+
+    fn prose(&mut self) -> String {
+        let length = self.between(f64::from(self.prose) / 20.0, self.prose.into());
+        self.text(length)
     }
 
     fn hot_record(&mut self) -> Option<usize> {
@@ -313,7 +393,7 @@ impl World {
         };
         fields.extend(subject.map(|subject| format!(" about=r{subject}")));
         if self.rng.gen_bool(0.85) {
-            fields += &format!(" text=~{}", self.prose());
+            fields += &format!(" text={}", self.prose());
         }
         tell!(self, "{verb} {device} r{} {kind} {fields}", self.records.len());
         self.records.push((kind, subject));
@@ -335,14 +415,14 @@ impl World {
         self.serial += 1;
         let (serial, guest) = (self.serial, self.rng.gen_range(0..3));
         let change = match (self.records[record].0, self.rng.gen_range(0..10)) {
-            (_, 0..2) => format!("text=~{} round={serial}", self.prose()),
+            (_, 0..2) => format!("text={} round={serial}", self.prose()),
             ("supply", 2) => format!("quantity={}", serial * 1000),
             ("supply", _) => format!("quantity+={}", self.pick(&[-1, 1]) * self.rng.gen_range(1..500)),
             ("roster", 2..5) => format!("-guest/{guest}"),
             ("roster", _) => format!("guest/{guest}={}", self.pick(&NAMES)),
             (_, 2) => "-text".into(),
             (_, 3) => format!("name={}", self.pick(&NAMES)),
-            (_, 4) => format!("notes=~{} status=noted_{serial}", self.prose()),
+            (_, 4) => format!("notes={} status=noted_{serial}", self.prose()),
             _ => format!("status=seen_{serial}"),
         };
         tell!(self, "edit {device} r{record} {change}");
@@ -371,7 +451,7 @@ impl World {
         let routes = self.routes.clone();
         let serves = |name: &str| routes.get(name).is_none_or(|stops| stops.iter().any(|stop| stop == camp));
         let vehicle = self.device(|name, at| name.starts_with(['t', 'd']) && at.is_none() && serves(name));
-        let vehicle = vehicle.unwrap_or("t0".into());
+        let vehicle = vehicle.unwrap_or(self.spared_truck.clone());
         let (a, b) = match self.rng.gen_range(0..12) {
             0 => (self.pick(&self.camps.clone()), camp.into()),
             1 => (self.device(|_, at| at != Some(camp)).unwrap_or(vehicle), camp.into()),
@@ -382,7 +462,12 @@ impl World {
             true => (30_000, 7_500_000),
             false => (self.between(200.0, 30_000.0), self.between(100.0, 20.0 * f64::from(self.prose))),
         };
-        if a != b {
+        if self.has(Hardship::OnlyDrives) {
+            for side in [a, b] {
+                let device = self.device(|name, at| name == side || at == Some(&side));
+                tell!(self, "drive {}", device.unwrap_or_default());
+            }
+        } else if a != b {
             tell!(self, "meet {a} {b} {millis}ms {bytes}B");
         }
     }
@@ -410,7 +495,7 @@ impl World {
     fn victim(&mut self, camp: &str) -> String {
         let bridges = self.bridges.clone();
         self.device(|name, at| at.is_none_or(|at| at == camp) && !bridges.iter().any(|bridge| bridge == name))
-            .expect("t0 is on the road")
+            .expect("the spared truck is on the road")
     }
 
     fn interrupt(&mut self, camp: &str) {
@@ -425,18 +510,20 @@ impl World {
 
     fn destroy(&mut self, camp: &str) {
         self.losses_left -= 1;
+        if self.has(Hardship::DamagedCarriers) {
+            return self.damage_a_carrier(camp);
+        }
         let victim = self.victim(camp);
-        let is_spared = victim == "s0" || victim == "t0" || self.devices.len() <= 4;
+        let is_spared = victim == self.spared_shelter
+            || victim == self.spared_truck
+            || self.doomed.contains(&victim)
+            || self.devices.len() <= 4;
         match self.pick(&["lose", "lose", "lose", "wipe", "wipe", "rollback", "rollback", "flip", "truncate", "revoke"])
         {
             "lose" | "revoke" if is_spared => tell!(self, "wipe {victim} 1s"),
-            "lose" => {
-                tell!(self, "lose {victim}");
-                self.devices.retain(|(name, _)| *name != victim);
-                self.missed.push(victim);
-            }
+            "lose" => self.lose(victim),
             "revoke" => {
-                tell!(self, "revoke s0 {victim}");
+                tell!(self, "revoke {} {victim}", self.spared_shelter);
                 self.devices.retain(|(name, _)| *name != victim);
             }
             fault => {
@@ -449,6 +536,22 @@ impl World {
         }
     }
 
+    fn lose(&mut self, victim: String) {
+        tell!(self, "lose {victim}");
+        self.devices.retain(|(name, _)| *name != victim);
+        self.missed.push(victim);
+    }
+
+    fn damage_a_carrier(&mut self, camp: &str) {
+        let victim = self.device(|name, at| name.starts_with(['t', 'd']) && at.is_none());
+        let victim = victim.expect("the spared truck is on the road");
+        match self.has(Hardship::OnlyDrives) {
+            true => tell!(self, "drive {victim}"),
+            false => tell!(self, "pass {victim} {camp}"),
+        }
+        tell!(self, "{} {victim} {}ms", self.pick(&["flip", "truncate"]), self.between(10.0, 3e7));
+    }
+
     fn declare_lost(&mut self) {
         if let (Some(lost), Some(shelter)) = (self.missed.pop(), self.device(|name, _| name.starts_with('s'))) {
             tell!(self, "declare-lost {shelter} {lost}");
@@ -456,6 +559,9 @@ impl World {
     }
 
     pub fn declare_losses(&mut self) {
+        for victim in std::mem::take(&mut self.doomed) {
+            self.lose(victim);
+        }
         tell!(self, "wait 9h");
         while !self.missed.is_empty() && self.rng.gen_bool(0.8) {
             self.declare_lost();

@@ -166,6 +166,10 @@ impl Device for Simulated {
         self.running.as_ref().is_some_and(|running| running.replica.log_may_have(record))
     }
 
+    fn replica(&mut self) -> Option<&mut Replica> {
+        self.running.as_mut().map(|running| &mut running.replica)
+    }
+
     fn disk_use(&mut self) -> DiskUse {
         self.disk.used()
     }

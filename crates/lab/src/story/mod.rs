@@ -6,15 +6,23 @@ mod expect;
 mod parse;
 mod words;
 
+use floodline_api::DeviceId;
 use floodline_check::{History, Verdict, judge};
 
 use self::expect::Expectation;
-use crate::{Host, LabError, Scenario, Settings, Valley, Witness};
+use crate::engine::Drive;
+use crate::{Host, LabError, Scenario, Settings, Time, Valley, Witness};
 
 pub struct Story {
     pub(crate) scenario: Scenario,
     settings: Settings,
-    expectations: Vec<Expectation>,
+    interludes: Vec<Interlude>,
+}
+
+/// A step for which the whole valley stops.
+enum Interlude {
+    Expect(Expectation),
+    PlugIn(Time, DeviceId),
 }
 
 /// How a story turned out.
@@ -55,8 +63,18 @@ impl Story {
         let settings = Settings { observer: Some(witness.clone()), ..self.settings.clone() };
         let mut surprises = Vec::new();
         let played = Valley::new(&self.scenario, host, settings).and_then(|mut valley| {
-            for expectation in &self.expectations {
-                surprises.extend(expectation.surprise(&mut valley)?);
+            let (mut drive, mut last_filler) = (Drive::default(), None);
+            for interlude in &self.interludes {
+                match interlude {
+                    Interlude::Expect(expectation) => surprises.extend(expectation.surprise(&mut valley)?),
+                    Interlude::PlugIn(at, device) => {
+                        valley.run_until(*at)?;
+                        valley.plug_in(*device, &mut drive)?;
+                        if let Some(from) = last_filler.replace(*device) {
+                            witness.carried(*at, from, *device);
+                        }
+                    }
+                }
             }
             witness.finish(valley)
         });

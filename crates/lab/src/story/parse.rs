@@ -6,12 +6,14 @@ use std::str::FromStr;
 use floodline_api::{Create, DeviceId, Kind, List, Request, Search};
 
 use super::expect::Expectation;
-use super::{Story, words};
+use super::{Interlude, Story, words};
 use crate::scenario::{CampSpec, Contact, DeviceSpec, Event, Events, Fault, FaultKind, Move, Op, PASS};
 use crate::{LabError, Scenario, Settings, Time};
 
 /// Time enough for a device to answer, so that the next step cannot cut it off.
 const ANSWER: Time = Time::seconds(4);
+/// After a night, devices are on for at least this long before the next step.
+const MORNING: Time = Time::minutes(10);
 const PASS_BYTES: u64 = 7_500_000;
 /// In healing, every vehicle passes every camp and every lone device once a round.
 const HEALING_ROUNDS: usize = 12;
@@ -24,7 +26,7 @@ struct Teller {
     scenario: Scenario,
     settings: Settings,
     events: Vec<Event>,
-    expectations: Vec<Expectation>,
+    interludes: Vec<Interlude>,
     now: Time,
     /// Destroyed, declared lost or revoked.
     gone: BTreeSet<String>,
@@ -33,6 +35,17 @@ struct Teller {
     routes: BTreeMap<String, Vec<String>>,
     /// The ends of each thin link, and its bits a second.
     uplinks: Vec<(String, String, f64)>,
+    nights: Option<Nights>,
+    /// In a round, the drive goes to every device, and no vehicle passes.
+    is_by_drive: bool,
+}
+
+/// Every device is switched off for `asleep`, each time that it has been on for `awake`.
+#[derive(Clone, Copy)]
+struct Nights {
+    awake: Time,
+    asleep: Time,
+    next: Time,
 }
 
 impl FromStr for Story {
@@ -44,7 +57,7 @@ impl FromStr for Story {
             let complain = |problem| LabError::Scenario(format!("line {number} ({line}): {problem}"));
             teller.step(&line).map_err(complain)?;
         }
-        let Teller { mut scenario, settings, mut events, expectations, now, healed, uplinks, .. } = teller;
+        let Teller { mut scenario, settings, mut events, interludes, now, healed, uplinks, .. } = teller;
         scenario.heading.end = now + Time::seconds(10);
         if !healed {
             scenario.heading.writes_end = scenario.heading.end;
@@ -55,7 +68,7 @@ impl FromStr for Story {
             .splice(..0, uplinks.into_iter().map(|(a, b, bits_per_s)| Contact { start, end, a, b, bits_per_s }));
         events.sort_by_key(|event| event.t);
         scenario.events = Events::Listed(events);
-        Ok(Self { scenario, settings, expectations })
+        Ok(Self { scenario, settings, interludes })
     }
 }
 
@@ -121,7 +134,16 @@ impl Teller {
                 let pair = (self.index(one)?, self.index(other)?);
                 *self.settings.deaf.get_mut(&pair).ok_or("no `deaf` or `apart` line has those two")? = Some(self.now);
             }
-            ["wait", span] => self.now = self.now + words::span(span)?.max(Time::ZERO),
+            ["wait", span] => self.wait(words::span(span)?.max(Time::ZERO)),
+            ["nights", awake, asleep] => {
+                let (awake, asleep) = (words::span(awake)?, words::span(asleep)?);
+                if awake <= MORNING {
+                    return Err("devices must be on for more than 10 minutes at a time".into());
+                }
+                self.nights = Some(Nights { awake, asleep, next: self.now + awake });
+            }
+            ["by-drive"] => self.is_by_drive = true,
+            ["drive", ref devices @ ..] => devices.iter().try_for_each(|device| self.plug_in(device))?,
             ["pass", a, b] => self.pass(a, b),
             ["meet", a, b, span, size] => self.meet(a, b, words::span(span)?, words::size(size)?),
             ["uplink", a, b, size] => self.uplinks.push((a.into(), b.into(), 8.0 * words::size(size)? as f64)),
@@ -143,7 +165,7 @@ impl Teller {
                     "someone" => (1..=self.scenario.devices.len() as u32).map(DeviceId).collect(),
                     name => vec![self.device(name)?],
                 };
-                self.expectations.push(Expectation::new(self.now, devices, claim, line)?);
+                self.interludes.push(Interlude::Expect(Expectation::new(self.now, devices, claim, line)?));
                 self.now = self.now + ANSWER;
             }
             [verb, device, ref rest @ ..] => match (words::variant(verb), rest) {
@@ -253,6 +275,31 @@ impl Teller {
         self.now = self.now + Time::minutes(2);
     }
 
+    /// Nights fall only here, and do not count towards the span.
+    fn wait(&mut self, span: Time) {
+        let mut end = self.now + span;
+        while let Some(nights) = self.nights.filter(|nights| nights.next < end) {
+            self.now = self.now.max(nights.next);
+            for device in self.present() {
+                self.strike(&device, FaultKind::Power, nights.asleep);
+            }
+            self.now = self.now + nights.asleep;
+            self.nights = Some(Nights { next: self.now + nights.awake, ..nights });
+            end = (end + nights.asleep).max(self.now + MORNING);
+        }
+        self.now = end;
+    }
+
+    fn present(&self) -> Vec<String> {
+        self.scenario.devices.iter().map(|spec| spec.device.clone()).filter(|it| !self.gone.contains(it)).collect()
+    }
+
+    fn plug_in(&mut self, device: &str) -> Result<(), String> {
+        self.interludes.push(Interlude::PlugIn(self.now, self.device(device)?));
+        self.now = self.now + ANSWER;
+        Ok(())
+    }
+
     fn heal(&mut self, rounds: usize, between_rounds: Time) -> Result<(), String> {
         let outages =
             self.scenario.faults.iter().filter(|fault| !matches!(fault.kind, FaultKind::Skew | FaultKind::Rollback));
@@ -262,7 +309,7 @@ impl Teller {
         (self.scenario.heading.writes_end, self.healed) = (self.now, true);
         for _ in 0..rounds {
             self.round()?;
-            self.now = self.now + between_rounds;
+            self.wait(between_rounds);
         }
         Ok(())
     }
@@ -283,6 +330,9 @@ impl Teller {
                 None if spec.role.is_vehicle() => vehicles.push(device),
                 None => loners.push(device),
             }
+        }
+        if self.is_by_drive {
+            return self.present().iter().try_for_each(|device| self.plug_in(device));
         }
         if vehicles.is_empty() {
             return Err("that needs a vehicle that is on the road".into());

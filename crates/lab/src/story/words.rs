@@ -1,5 +1,7 @@
 //! The small words of a story: spans of time, sizes, kinds, and changes to fields.
 
+use std::io::{BufReader, Read};
+
 use floodline_api::Kind;
 use floodline_fleet::Role;
 use serde::de::DeserializeOwned;
@@ -75,17 +77,47 @@ pub fn changes(words: &[&str], line: &str) -> Result<Changes, String> {
     Ok(Changes { set: set.into_iter().collect(), ..changes })
 }
 
-/// `~900` is that many random characters, the same whenever the line is. They compress by about a quarter.
+/// About that many bytes of characters of one to three bytes, so mixed that each byte's values are about equally common.
+fn dense_text(mut random: impl Iterator<Item = u8>, length: usize) -> String {
+    let leads: Vec<u8> = (b'#'..=b'~').filter(|&byte| byte != b'\\').chain(0xc3..=0xdf).chain(0xe3..=0xec).collect();
+    let mut bytes = Vec::new();
+    while bytes.len() < length {
+        let lead = random.find_map(|pick| leads.get(usize::from(pick))).expect("the bytes never end");
+        bytes.push(*lead);
+        let continuations = lead.leading_ones().saturating_sub(1) as usize;
+        bytes.extend(random.by_ref().take(continuations).map(|pick| 0x80 | (pick & 0x3f)));
+    }
+    String::from_utf8(bytes).expect("each lead byte has its continuations")
+}
+
+/// `~900` is that many random characters, which compress by about a quarter. `^900` is that many bytes of text that
+/// hardly compresses. Both are the same whenever the line is.
 fn value(field: &str, text: &str, line: &str) -> Value {
-    if let Some(length) = text.strip_prefix('~').and_then(|length| length.parse::<u16>().ok()) {
-        let mut noise = vec![0; length.into()];
-        blake3::Hasher::new().update(line.as_bytes()).update(field.as_bytes()).finalize_xof().fill(&mut noise);
-        return noise.iter().map(|byte| char::from(b'(' + byte % 52)).collect::<String>().into();
+    let length_after = |sign| text.strip_prefix(sign).and_then(|length: &str| length.parse::<u16>().ok());
+    let noise = || blake3::Hasher::new().update(line.as_bytes()).update(field.as_bytes()).finalize_xof();
+    let random = || BufReader::with_capacity(256, noise()).bytes().map_while(Result::ok);
+    if let Some(length) = length_after('~') {
+        return random().take(length.into()).map(|byte| char::from(b'(' + byte % 52)).collect::<String>().into();
+    }
+    if let Some(length) = length_after('^') {
+        return dense_text(random(), length.into()).into();
     }
     let words = text.replace('_', " ");
     match text.parse::<i64>() {
         Ok(number) => number.into(),
         Err(_) if field.starts_with("guest/") => json!({ "name": words }),
         Err(_) => words.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dense_text_hardly_compresses() {
+        let text = value("text", "^30000", "a line");
+        let packed = zstd::encode_all(text.as_str().unwrap().as_bytes(), 19).unwrap();
+        assert!(packed.len() > 28_000, "{} bytes", packed.len());
     }
 }

@@ -8,6 +8,7 @@ mod drill;
 mod ended_streams;
 mod field;
 mod gathering;
+mod harsh_worlds;
 mod hostile_peers;
 mod hosts;
 mod importing;
