@@ -119,6 +119,7 @@ impl Province {
         if self.has(Trouble::LateCamp) {
             let founders = self.world.devices.len();
             for letter in self.world.pick(&["s", "shh", "hhh"]).chars() {
+                let letter = if self.world.has_room_for_a_shelter() { letter } else { 'h' };
                 tell!(self.world, "late {}", self.world.enrol(letter, Some("new")));
             }
             self.latecomers = self.world.devices.split_off(founders);

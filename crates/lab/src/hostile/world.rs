@@ -223,9 +223,13 @@ impl World {
         }
     }
 
+    pub fn has_room_for_a_shelter(&self) -> bool {
+        self.devices.iter().filter(|(name, _)| name.starts_with('s')).count() < self.most_shelters
+    }
+
     /// A handheld takes its place if the fleet may have no more shelters.
     pub fn enrol_shelter(&mut self, camp: &str) -> Option<String> {
-        let has_room = self.devices.iter().filter(|(name, _)| name.starts_with('s')).count() < self.most_shelters;
+        let has_room = self.has_room_for_a_shelter();
         Some(self.enrol(if has_room { 's' } else { 'h' }, Some(camp))).filter(|_| has_room)
     }
 
