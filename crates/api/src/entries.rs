@@ -44,7 +44,7 @@ pub const MAX_LINKS_ASKED: usize = 500;
 /// The most links that a hub lists in one reply, so that it fits in a message.
 pub const MAX_LINKS_LISTED: usize = 10_000;
 
-const OF_GUEST: &str = "of/";
+pub const OF_GUEST: &str = "of/";
 /// No device writes this much, so no record has this id.
 const NO_RECORD: RecordId = RecordId { writer: Writer { device: DeviceId(0), incarnation: 0 }, seq: u32::MAX };
 

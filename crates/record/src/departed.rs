@@ -15,7 +15,8 @@ use crate::{Action, GUEST, Json, Record, Slot, Update};
 /// unset it, and the value.
 const DEPARTED: &str = "again\0<";
 
-fn prefix(field: &str) -> String {
+/// How the names of the notes on this guest begin.
+pub fn departed_notes(field: &str) -> String {
     [DEPARTED, field, "\0"].concat()
 }
 
@@ -46,7 +47,7 @@ impl Record {
     /// Call it before the values that `update` replaces are dropped.
     pub(crate) fn note_departures(&mut self, update: &Update) {
         for change in update.changes.iter().filter(|change| change.field.starts_with(GUEST) && !change.is_amount()) {
-            let (field, prefix) = (&*change.field, prefix(&change.field));
+            let (field, prefix) = (&*change.field, departed_notes(&change.field));
             // An update and its stand-ins count as one.
             if change.action != Action::Unset && self.fields_under(&prefix).next().is_none() {
                 continue;
@@ -79,7 +80,7 @@ impl Record {
     }
 
     fn departed_json(&self, field: &str) -> BTreeSet<Json> {
-        let prefix = prefix(field);
+        let prefix = departed_notes(field);
         self.fields_under(&prefix).filter_map(|(note, _)| Some(Json(parts(note)?[2].into()))).collect()
     }
 

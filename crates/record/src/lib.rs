@@ -24,7 +24,7 @@ mod update;
 pub use again::{AGAIN, Original, add_origin, is_late_marker, late_marker, original_in};
 pub use coder::{Coder, Costs, Digests, pack_adaptive};
 pub use compression::{deflate, deflate_quickly, inflate};
-pub use departed::departed_guest;
+pub use departed::{departed_guest, departed_notes};
 pub use draft::{BadWrite, Draft, HEADLINE_FIELDS, MAX_AMOUNT, SHORT_OBJECT_CHARS};
 pub use excerpt::Excerpt;
 pub use fields::Fields;

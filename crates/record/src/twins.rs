@@ -89,7 +89,7 @@ impl Update {
 
 impl Record {
     /// The fields whose names start with `prefix`.
-    pub(crate) fn fields_under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, &'a Field)> {
+    pub fn fields_under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, &'a Field)> {
         let from = self.fields.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         from.take_while(move |(name, _)| name.starts_with(prefix)).map(|(name, field)| (&**name, field))
     }

@@ -5,6 +5,7 @@
 
 mod ahead;
 mod catalogue;
+mod headline;
 mod links;
 mod records;
 mod sorted;
@@ -16,11 +17,13 @@ use floodline_api::{Doubt, EntryId, LEFT_AS, List, MAX_RESULTS, MarkedEntry, Sco
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_names::{Likeness, Mention, NameIndex};
-use floodline_record::{DeviceId, Field, GUEST, HEADLINE_FIELDS, Record, RecordId, Slot, Update, departed_guest};
+use floodline_record::{DeviceId, Field, GUEST, Record, RecordId, Slot, Update};
 use serde::{Deserialize, Serialize};
 
 pub use self::ahead::SearchAhead;
 use self::catalogue::{Catalogue, Page, Sources};
+use self::headline::Headlines;
+pub(crate) use self::headline::headline;
 use self::links::LinkIndex;
 pub(crate) use self::links::Mentions;
 use self::records::Records;
@@ -38,8 +41,6 @@ const MAX_BACKLOG: (usize, usize) = (100_000, 1_000);
 pub(crate) const MAX_ABOUT_DEPTH: usize = 64;
 /// A hit in a larger record, such as a long roster, comes with only its headline.
 const MAX_UNABRIDGED_FIELDS: usize = 24;
-/// A roster with more fields than this, besides its guests, shows only its headline fields with each of them.
-const MAX_HEADLINE_FIELDS: usize = 256;
 /// A search gives up, and says so, after this many names that it cannot list.
 const MAX_CANDIDATES: usize = 1 << 16;
 /// A page or a search's results stop short of this many bytes, so that they fit in a message.
@@ -336,8 +337,6 @@ impl Index {
         let (query, limit) = (&search.name, search.limit.clamp(1, MAX_RESULTS) as usize);
         let (mut matches, mut bytes) = (Vec::new(), 0);
         let (mut judged, mut listed) = (BTreeSet::new(), BTreeSet::new());
-        // A roster is read once for each run of its guests.
-        let mut last: Option<(RecordId, Option<Record>)> = None;
         // The index keeps the names of guests who have left, and names that have been corrected, so it may take several
         // rounds to get past those.
         let mut asked = first_round(search);
@@ -346,22 +345,25 @@ impl Index {
             let is_exhausted = mentions.len() < asked;
             let found = Vec::from_iter(mentions.iter().map(|(it, _)| it));
             let superseded = self.names.are_superseded(disk, &found, search.departed);
+            // A roster is read once for all of its guests in this round.
+            let (mut fields, mut copies) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
+            for mention in found {
+                fields.entry(mention.record).or_default().insert(mention.field.clone());
+            }
             for ((Mention { record, field, name }, likeness), is_superseded) in mentions.into_iter().zip(superseded) {
                 if !judged.insert((record, field.clone(), name.clone())) {
                     continue;
                 }
-                last.take_if(|(id, _)| *id != record);
-                let (_, whole) = last.get_or_insert_with(|| (record, self.showable(disk, record)));
+                let (copy, abridged) =
+                    copies.entry(record).or_insert_with(|| self.copies(disk, record, &fields[&record]))[&field].clone();
                 let is_current =
-                    whole.as_ref().map_or(!is_superseded, |whole| is_listed(whole, &field, &name, search.departed));
+                    copy.as_ref().map_or(!is_superseded, |copy| is_listed(copy, &field, &name, search.departed));
                 if !is_current || !listed.insert((record, field.clone())) || listed.len() <= search.skip as usize {
                     continue;
                 }
                 if matches.len() == limit || bytes >= MAX_ANSWER_BYTES {
                     break 'rounds true;
                 }
-                let abridged = whole.as_ref().is_some_and(|whole| whole.fields.len() > MAX_UNABRIDGED_FIELDS);
-                let copy = whole.clone().map(|whole| if abridged { headline(whole, &field) } else { whole });
                 bytes += encode(&copy).len();
                 matches.push(Match { record, field, name, likeness, copy, abridged });
             }
@@ -372,6 +374,22 @@ impl Index {
         };
         matches.sort_by(|a, b| b.likeness.score.total_cmp(&a.likeness.score));
         (matches, more)
+    }
+
+    /// What a hit in each of these fields shows of the record, and whether that is abridged.
+    fn copies(
+        &self,
+        disk: &dyn Disk,
+        id: RecordId,
+        fields: &BTreeSet<String>,
+    ) -> BTreeMap<String, (Option<Record>, bool)> {
+        match self.showable(disk, id) {
+            Some(whole) if whole.fields.len() > MAX_UNABRIDGED_FIELDS => {
+                let headlines = Headlines::new(whole);
+                fields.iter().map(|field| (field.clone(), (Some(headlines.of(field)), true))).collect()
+            }
+            whole => fields.iter().map(|field| (field.clone(), (whole.clone(), false))).collect(),
+        }
     }
 
     /// A page of records, and where the next one starts.
@@ -423,18 +441,6 @@ fn names_at_check_out(record: &Record, field: &str) -> Vec<String> {
         _ => Vec::new(),
     });
     names.chain(record.departed_names(field)).collect()
-}
-
-/// The record without the guests other than the one in `field`.
-pub(crate) fn headline(mut record: Record, field: &str) -> Record {
-    let is_its_own = |name: &str| departed_guest(name).unwrap_or(name) == field;
-    record.abridge(|name| is_its_own(name) || !departed_guest(name).unwrap_or(name).starts_with(GUEST));
-    // Each guest's hit has a copy of the other fields, so those must be bounded. The ones that name this guest stay.
-    if let Some(guest) = field.strip_prefix(GUEST).filter(|_| record.fields.len() > MAX_HEADLINE_FIELDS) {
-        let of_guest = format!("/{guest}/");
-        record.abridge(|name| is_its_own(name) || HEADLINE_FIELDS.contains(&name) || name.contains(&of_guest));
-    }
-    record
 }
 
 #[cfg(test)]
