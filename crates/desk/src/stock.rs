@@ -2,6 +2,7 @@
 
 use floodline_api::RecordView;
 use floodline_names::fold;
+use floodline_sheets::comparable;
 
 pub const QUANTITY: &str = "quantity";
 
@@ -10,7 +11,38 @@ pub fn in_stock(supply: &RecordView) -> Option<i64> {
     supply.values(QUANTITY).filter_map(|count| count.value.as_i64()).min()
 }
 
-/// An item's name without differences of case, accents, spacing or an English plural.
+/// An item's name without differences of case, accents, spacing or an English plural. Different items can share
+/// one, so it is only a reason to ask whether two are the same.
 pub fn item_key(item: &str) -> String {
     fold(item).split(' ').map(|word| word.trim_end_matches('s').trim_end_matches('e')).collect::<Vec<_>>().join(" ")
+}
+
+/// What names must share to be added up. Only case, spacing and the "s" of a plural may differ, since any other letter,
+/// accent or sign can make another item, as in O+ and O-.
+pub fn total_key(name: &str) -> String {
+    let is_a_noun = |stem: &&str| stem.len() > 2 && !stem.ends_with('s') && stem.ends_with(char::is_alphabetic);
+    let name = comparable(name);
+    name.split(' ').map(|word| word.strip_suffix('s').filter(is_a_noun).unwrap_or(word)).collect::<Vec<_>>().join(" ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn different_items_never_share_a_total() {
+        for [a, b] in [
+            ["Blood O+", "Blood O-"],
+            ["Cans", "Canes"],
+            ["Tape", "Taps"],
+            ["Dầu", "Đậu"],
+            ["糖", "汤"],
+            ["Glass", "Glasses"],
+            ["Gloves XS", "Gloves X"],
+            ["Saline 0.9%", "Saline 0 9"],
+        ] {
+            assert_ne!(total_key(a), total_key(b));
+        }
+        assert_eq!(total_key("Wool  Blankets"), total_key("wool blanket"));
+    }
 }

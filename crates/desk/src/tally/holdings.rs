@@ -11,7 +11,7 @@ use crate::device::Device;
 use crate::exchange::Twins;
 use crate::fields::{field, says_where};
 use crate::problem::Outcome;
-use crate::stock::{in_stock, item_key};
+use crate::stock::{in_stock, total_key};
 
 /// A roster may have hundreds of guests, so few are read in one step.
 const READS_A_STEP: usize = 16;
@@ -20,7 +20,7 @@ const READS_A_STEP: usize = 16;
 pub struct Stock {
     /// The item and its unit, as the first of its records has them.
     pub names: Arc<[String; 2]>,
-    /// The same, without differences of spelling.
+    /// The `total_key` of each.
     pub key: Arc<[String; 2]>,
     pub quantity: i64,
     /// When the count that was changed longest ago was changed.
@@ -182,6 +182,6 @@ async fn read_all(device: &Device, records: Vec<RecordId>) -> Outcome<Vec<Record
 fn stock_of(supply: &RecordView) -> Option<Stock> {
     let names = [ITEM, "unit"].map(|name| field(supply, name));
     let quantity = in_stock(supply).filter(|_| !names[0].is_empty())?;
-    let key = Arc::new(names.each_ref().map(|name| item_key(name)));
+    let key = Arc::new(names.each_ref().map(|name| total_key(name)));
     Some(Stock { names: Arc::new(names), key, quantity, changed_at: supply.age.at })
 }
