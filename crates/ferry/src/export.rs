@@ -58,6 +58,8 @@ pub fn routes_gpx(network: &Network, schedule: &Schedule) -> String {
         for (stop, note) in route.stops.iter().cycle().zip(times.chain(["end of the round".into()])) {
             let camp = &network.camps[stop.camp];
             let Coordinates { latitude, longitude } = camp.position.expect("routes hold only camps with a position");
+            // GPX has longitudes up to 180 but not including it, and this one is rounded to six places.
+            let longitude = if (longitude * 1e6).round() >= 180e6 { -180.0 } else { longitude };
             let name = escape(&camp.name);
             text += &format!("<rtept lat=\"{latitude:.6}\" lon=\"{longitude:.6}\">");
             text += &format!("<name>{name}</name><desc>{note}</desc></rtept>\n");

@@ -135,3 +135,13 @@ fn a_camps_name_stays_text_in_the_exports() {
     let gpx = export::routes_gpx(&network, &schedule);
     assert!(gpx.contains("<name>=A1&lt;b&gt;</name>") && gpx.matches("<rtept").count() == 3, "{gpx}");
 }
+
+#[test]
+fn a_camp_on_the_antimeridian_has_a_longitude_that_gpx_allows() {
+    let mut network = chain(2);
+    for (camp, longitude) in network.camps.iter_mut().zip([179.95, 180.0]) {
+        camp.position.as_mut().unwrap().longitude = longitude;
+    }
+    let gpx = export::routes_gpx(&network, &plan(&network, &Spare::default()).unwrap().schedule);
+    assert!(gpx.contains("lon=\"-180.000000\"") && gpx.contains("lon=\"179.950000\""), "{gpx}");
+}
