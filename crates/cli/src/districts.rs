@@ -58,7 +58,7 @@ impl Placement {
                     .context("write both the latitude and the longitude in degrees, as in 9.931 and -76.267")?,
             ),
         };
-        let district = Some(row.text("district")).filter(|name| !name.is_empty()).map(String::from);
+        let district = Some(row.written("district")).filter(|name| !name.is_empty()).map(String::from);
         Ok(Self { district, publishes, position })
     }
 }
@@ -118,7 +118,9 @@ impl<'a> Draft<'a> {
     }
 
     fn district(&mut self, name: &str) -> Result<DistrictId> {
-        let is_reserved = comparable(name) == BORDER || PLACEHOLDERS.contains(&&*name.to_lowercase());
+        let is_reserved = comparable(name) == BORDER
+            || floodline_sheets::is_a_placeholder(name)
+            || PLACEHOLDERS.contains(&&*name.to_lowercase());
         ensure!(is_good_name(name) && !is_reserved, "{name:?} cannot be the name of a district");
         if let Some((known, _)) = self.map.numbered().find(|(_, it)| comparable(&it.name) == comparable(name)) {
             return Ok(known);

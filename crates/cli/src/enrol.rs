@@ -102,9 +102,11 @@ impl Newcomer {
         if let Some(flaw) = row.flaw() {
             bail!("{flaw}");
         }
-        let cell = |column| Some(row.text(column)).filter(|text| !text.is_empty());
+        let cell = |column| Some(row.written(column)).filter(|text| !text.is_empty());
         let capacity = cell("capacity").map(read_capacity);
-        if let Some(camp) = cell("camp").filter(|camp| PLACEHOLDERS.contains(&&*camp.to_lowercase())) {
+        if let Some(camp) =
+            cell("camp").filter(|camp| row.text("camp").is_empty() || PLACEHOLDERS.contains(&&*camp.to_lowercase()))
+        {
             bail!("{camp:?} would become a camp: leave the cell empty for a device that has none");
         }
         Ok(Self {
@@ -201,8 +203,8 @@ pub fn tell_what_is_unused(sheet: &Sheet) {
     for heading in sheet.headings().iter().filter(|heading| heading.usage == Usage::Other) {
         eprintln!("The column {:?} is not used.", heading.text);
     }
-    for line in sheet.lines_that_are_not_data() {
-        eprintln!("Line {line} is taken for a title, a total or headings, and is not used.");
+    for (line, remark) in sheet.remarks() {
+        eprintln!("Line {line} {remark}.");
     }
     for name in sheet.unread_sheets() {
         eprintln!("The sheet {name:?} is not used.");

@@ -37,6 +37,9 @@ pub struct Import {
     /// The sheet of a workbook to read
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
+    /// The line that has the headings, or 0 if the sheet has none
+    #[arg(long, value_name = "LINE")]
+    headings: Option<u64>,
     /// How to read a date such as 05/01/27
     #[arg(long, value_parser = ["day-first", "month-first"])]
     dates: Option<String>,
@@ -66,6 +69,7 @@ impl Import {
         query.extend_pairs(self.column.iter().map(|(what, heading)| (format!("column.{what}"), heading)));
         let answers = [
             ("sheet", &self.sheet),
+            ("headings", &self.headings.map(|line| line.to_string())),
             ("dates", &self.dates.as_ref().map(|order| order.replace('-', "_"))),
             ("decimal", &self.decimal),
             ("m_is", &self.m_is),
@@ -126,6 +130,7 @@ fn how_to_answer(question: &Question) -> String {
     match question {
         Question::Column { column, .. } => format!("--column \"{column}=HEADING\" (or \"{column}=\" if there is none)"),
         Question::Sheet { .. } => "--sheet NAME".into(),
+        Question::Headings { .. } => "--headings LINE (or --headings 0 if there are none)".into(),
         Question::Dates { .. } => "--dates day-first or month-first".into(),
         Question::Decimal { .. } => "--decimal point or comma".into(),
         Question::MIs { .. } => "--m-is male or female".into(),
@@ -155,13 +160,16 @@ fn outcome(progress: &Progress) -> String {
     text + &counts(progress)
 }
 
-fn layout(Layout { columns, answers, .. }: &Layout) -> String {
+fn layout(Layout { columns, positions, answers, .. }: &Layout) -> String {
     let mut text = answers.sheet.as_ref().map(|sheet| format!("sheet {sheet:?}\n")).unwrap_or_default();
     for (number, column) in (1..).zip(columns) {
+        let uses = Vec::from_iter(positions.iter().filter(|(_, at)| **at + 1 == number).map(|(name, _)| &**name))
+            .join(" and ");
         let usage = match &column.usage {
+            Usage::As(_) if !uses.is_empty() => &uses,
             Usage::As(name) => name,
             Usage::Other => "kept as a note",
-            Usage::FormMetadata => "not imported",
+            Usage::FormMetadata | Usage::Unused => "not imported",
         };
         text += &format!("column {number}, {}: {usage}\n", column.text);
     }

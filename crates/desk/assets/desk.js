@@ -167,7 +167,7 @@ addEventListener("change", ({ target }) => {
   if (target.form?.id !== "import") return;
   const outcome = document.getElementById("outcome");
   if (!outcome.contains(target)) return outcome.replaceChildren();
-  if (target.name === "sheet") outcome.querySelectorAll("select").forEach((other) => (other.disabled = other !== target));
+  if (["sheet", "headings"].includes(target.name)) outcome.querySelectorAll("select").forEach((other) => (other.disabled = other !== target));
   target.form.requestSubmit(target.form.querySelector("button[value=true]"));
 });
 

@@ -169,17 +169,23 @@ impl Device {
     }
 
     pub async fn search(&self, name: &str, limit: u32, send_out: bool) -> Outcome<Found> {
-        let mut found = self.search_for(Search { name: name.into(), limit, send_out, ..Search::default() }).await?;
-        self.leave_out_twins(&mut found);
-        Ok(found)
-    }
-
-    fn leave_out_twins(&self, found: &mut Found) {
-        let (_, twins) = crate::exchange::Twins::among(found.hits.iter().flat_map(|hit| &hit.summary), self.now());
-        found.hits.retain(|hit| !twins.contains(&EntryId::of_field(hit.record, &hit.field)));
+        self.search_for(Search { name: name.into(), limit, send_out, ..Search::default() }).await
     }
 
     pub async fn search_for(&self, search: Search) -> Outcome<Found> {
+        let mut found = self.search_with_twins(search).await?;
+        self.leave_out_twins(&mut found).await?;
+        Ok(found)
+    }
+
+    async fn leave_out_twins(&self, found: &mut Found) -> Outcome<()> {
+        let summaries = found.hits.iter().filter_map(|hit| hit.summary.as_ref()).collect();
+        let (_, twins) = crate::exchange::Twins::around(self, summaries).await?;
+        found.hits.retain(|hit| !twins.contains(&EntryId::of_field(hit.record, &hit.field)));
+        Ok(())
+    }
+
+    async fn search_with_twins(&self, search: Search) -> Outcome<Found> {
         let name = search.name.chars().take(MAX_NAME_CHARS).collect();
         ask!(self, Request::Search(Search { name, ..search }), Found)
     }
@@ -215,7 +221,8 @@ impl Device {
 
     /// It stops after a page that ends below its floor. The first floor is for the first page.
     async fn search_pages(&self, name: &str, [first_floor, floor]: [f32; 2], departed: bool) -> Outcome<Found> {
-        let page = |skip, limit| self.search_for(Search { name: name.into(), limit, send_out: false, skip, departed });
+        let page =
+            |skip, limit| self.search_with_twins(Search { name: name.into(), limit, send_out: false, skip, departed });
         let goes_on = |page: &Found, floor| page.more && page.hits.last().is_none_or(|last| last.score >= floor);
         let mut found = page(0, FIRST_TRIES[0]).await?;
         if goes_on(&found, first_floor) {
@@ -238,7 +245,7 @@ impl Device {
         }
         let mut listed = BTreeSet::new();
         found.hits.retain(|hit| listed.insert((hit.record, hit.field.clone())));
-        self.leave_out_twins(&mut found);
+        self.leave_out_twins(&mut found).await?;
         found.hits.sort_by(|a, b| b.score.total_cmp(&a.score));
         Ok(Found { more, ..found })
     }

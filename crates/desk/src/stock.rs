@@ -6,9 +6,12 @@ use floodline_sheets::comparable;
 
 pub const QUANTITY: &str = "quantity";
 
-/// The lowest of a supply's counts, which differ only in a dispute.
+/// The lowest of a supply's counts, which differ only in a dispute. A client may have written one as text.
 pub fn in_stock(supply: &RecordView) -> Option<i64> {
-    supply.values(QUANTITY).filter_map(|count| count.value.as_i64()).min()
+    supply
+        .values(QUANTITY)
+        .filter_map(|count| count.value.as_i64().or_else(|| count.value.as_str()?.trim().parse().ok()))
+        .min()
 }
 
 /// An item's name without differences of case, accents, spacing or an English plural. Different items can share

@@ -44,8 +44,8 @@ pub fn split(text: &str, delimiter: u8, has_bad_bytes: bool, most: usize) -> Res
         if stray_quotes > MAX_STRAY_QUOTES {
             return Err(Unreadable::StrayQuotes);
         }
-        table.push(row)?;
         line += line_ends(&start[..length]);
+        table.push(row, line)?;
         rest = &start[length..];
     }
     Ok(table)

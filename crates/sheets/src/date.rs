@@ -67,6 +67,19 @@ pub fn read(cell: &str, order: DateOrder, now: &ZonedDateTime) -> Option<Period>
     Some(Period { day, first, last })
 }
 
+/// Whether the cell is how a spreadsheet or a database shows a date that it has taken from a blank.
+pub fn is_day_zero(cell: &str) -> bool {
+    let numbers = || cell.split(|it: char| !it.is_ascii_digit()).filter(|digits| !digits.is_empty());
+    let is_an_epoch = |digits: &str| ["1899", "1900", "1904", "0001"].contains(&digits);
+    numbers().count() > 1
+        && (numbers().all(|it| it.parse() == Ok(0)) || numbers().find(|it| it.len() == 4).is_some_and(is_an_epoch))
+}
+
+/// The serial number from 1900 for one that counts from 1904, if the cell is such a number.
+pub fn serial_from_1904(cell: &str) -> Option<String> {
+    serial(cell).and(cell.parse::<f64>().ok()).map(|days| (days + 1462.0).to_string())
+}
+
 /// A spreadsheet's count of days, perhaps with a fraction of a day. Five digits cover the years from 1927 to 2173.
 fn serial(text: &str) -> Option<(Date, Option<Time>)> {
     let days = text.replace(',', ".").parse::<f64>().ok().filter(|days| (1e4..1e5).contains(days))?;
@@ -92,6 +105,10 @@ fn split_off_clock(text: &str) -> Option<(&str, Option<Clock>)> {
         _ if zone.is_empty() => None,
         "" | "z" => Some(Offset::UTC),
         offset => {
+            // Google Forms writes GMT+3 and GMT+5:30.
+            let (sign, digits) = offset.split_at_checked(1)?;
+            let zero = if digits.split(':').next()?.len() % 2 == 1 { "0" } else { "" };
+            let offset = [sign, zero, digits].concat();
             Some(jiff::fmt::temporal::Pieces::parse(&format!("2000-01-01T00:00{offset}")).ok()?.to_numeric_offset()?)
         }
     };
@@ -199,6 +216,8 @@ mod tests {
             ("2027-02-20T12:00:00Z", 0, 0),
             ("2027-02-20 12:00 UTC", 0, 59),
             ("2027-02-20T15:00:00.5+03:00", 0, 0),
+            ("2027/02/20 3:00:00 PM GMT+3", 0, 0),
+            ("2027/02/20 5:30:00 PM GMT+5:30", 0, 0),
             ("46438.75", 0, 0),
             ("2027-02-20", -18 * 3600, 6 * 3600 - 1),
         ] {

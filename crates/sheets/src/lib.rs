@@ -4,13 +4,20 @@
 //! Nothing is guessed: whatever could mean two things becomes a [`Question`], and the file is read again with the
 //! person's [`Answers`]. This crate knows nothing of records or devices.
 
+mod cell;
 mod columns;
+mod container;
 mod count;
 mod csv;
 mod date;
+mod forms;
+mod header;
+mod layout;
 mod merged;
+mod resaved;
 mod sex;
 mod sheet;
+mod sift;
 mod table;
 mod text;
 mod workbook;
@@ -19,10 +26,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::columns::{Column, Heading, Holds, Need, Usage};
+pub use crate::cell::{Fault, is_a_placeholder};
+pub use crate::columns::{Column, Holds, Need};
 pub use crate::count::DecimalMark;
 pub use crate::csv::csv_line;
 pub use crate::date::{DateOrder, Period};
+pub use crate::layout::{Heading, Usage};
+pub use crate::resaved::{any_spelling, is_resaved, pairs_taken_for};
 pub use crate::sex::Sex;
 pub use crate::sheet::{Row, Sheet, read};
 pub use crate::text::{ascii_digits, comparable, normalise, one_line};
@@ -33,6 +43,8 @@ pub const MAX_FILE_BYTES: usize = 128 << 20;
 pub const MAX_ROWS: usize = 300_000;
 /// No write to a record may be larger, so neither need a row be.
 const MAX_ROW_BYTES: usize = 64 << 10;
+/// The most memory that a sheet's notes may take besides their text, which allows about two million of them.
+const MAX_NOTES_BYTES: usize = 256 << 20;
 /// Long survey forms have several hundred columns.
 const MAX_COLUMNS: usize = 2000;
 
@@ -44,6 +56,8 @@ pub struct Answers {
     pub columns: BTreeMap<String, String>,
     /// The name of the workbook's sheet to read.
     pub sheet: Option<String>,
+    /// The line of the headings, or 0 if the file has none.
+    pub headings: Option<u64>,
     pub dates: Option<DateOrder>,
     pub decimal: Option<DecimalMark>,
     /// What `M` stands for in a column of sexes.
@@ -59,12 +73,21 @@ pub enum Question {
     Column { column: String, candidates: Vec<String> },
     #[error("several of the workbook's sheets could be meant: {}", names.join(", "))]
     Sheet { names: Vec<String> },
+    #[error("line {line}: {text:?} could be the headings, or a row of data")]
+    Headings { line: u64, text: String },
     #[error("line {line}: in {cell:?}, either the day or the month could come first")]
     Dates { line: u64, cell: String },
     #[error("line {line}: the mark in {cell:?} could separate thousands or decimals")]
     Decimal { line: u64, cell: String },
     #[error("line {line}: \"M\" could stand for male, or for mujer (woman)")]
     MIs { line: u64 },
+}
+
+impl Question {
+    /// Whether it asks where this column is.
+    pub fn is_about(&self, name: &str) -> bool {
+        matches!(self, Self::Column { column, .. } if column == name)
+    }
 }
 
 fn describe_column_question(column: &str, candidates: &[String]) -> String {
@@ -85,6 +108,21 @@ pub enum Unreadable {
     BadWorkbook(String),
     #[error("it has more than {MAX_ROWS} rows, {MAX_COLUMNS} columns or {} MB: split it", MAX_FILE_BYTES >> 20)]
     TooLarge,
+    #[error(
+        "it has too many cells outside the columns that are used: delete the columns that are not needed, or split it"
+    )]
+    TooManyNotes,
+    #[error("it has too many styles, sheets or merged cells: save the sheet as \"CSV UTF-8\"")]
+    TooComplex,
+    #[error("it has a password: save a copy without one")]
+    Password,
+    #[error("its format is {0}: save the table as \"CSV UTF-8\" or as .xlsx")]
+    OtherFormat(&'static str),
+    #[error("line {line} may have the headings, but {flaw}")]
+    Headings { line: u64, flaw: Flaw },
+    /// An answer puts the headings on this line.
+    #[error("no row begins on line {0}")]
+    NoSuchLine(u64),
     #[error("very many of its quotation marks are never closed: save it again from a spreadsheet")]
     StrayQuotes,
     /// An answer names a column or a sheet that the file does not have, or a column that is not wanted.
@@ -115,4 +153,50 @@ pub enum Flaw {
     Merged(&'static str),
     #[error("the form tool has it marked as not approved, or as rejected")]
     Rejected,
+    #[error("its {0} {fault}", fault = Fault::Uncalculated)]
+    Uncalculated(&'static str),
+    #[error("its {0} {fault}", fault = Fault::Struck)]
+    Struck(&'static str),
+    /// The first column is 1.
+    #[error("it has a cell in column {}, far from the table: delete that cell", column_letters(*column))]
+    FarCell { column: usize },
+    #[error("it is the submission of line {line} again, with other answers: delete the wrong one")]
+    SentAgain { line: u64 },
+    #[error("it has a label, such as \"Prepared by:\": delete the row, or the colon if the row is data")]
+    Labelled,
+    #[error("it has only one cell, so it may be the title of the rows under it: delete it, or fill in another cell")]
+    MayBeATitle,
+    #[error("it stands apart under the table, so it may be a signature: delete it, or the blank line above it")]
+    MayBeAFooter,
+}
+
+/// What a spreadsheet calls the column with this number, from 1.
+pub fn column_letters(number: usize) -> String {
+    match number.checked_sub(1) {
+        Some(at) => format!("{}{}", column_letters(at / 26), char::from(b'A' + (at % 26) as u8)),
+        None => String::new(),
+    }
+}
+
+/// What a person should know of a line, though it does not stop the import.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Remark {
+    #[error("is taken for a title, a total or headings, and is not used: {0:?}")]
+    NotData(String),
+    #[error("is taken for the headings: {0:?}")]
+    TakenForHeadings(String),
+    #[error("is the submission of line {line} again, and is not used")]
+    SentTwice { line: u64 },
+    #[error("is hidden in the workbook, and is used like the others")]
+    HiddenRow,
+    #[error("heads the hidden column {0:?}, which is used like the others")]
+    HiddenColumn(String),
+    #[error("heads the column {0:?}, which may name further people")]
+    FurtherPeople(String),
+    /// The line has the first of `count` placeholders in that column.
+    #[error("has {text:?} under {heading:?}, which is read as blank ({count} in all)")]
+    Placeholders { heading: String, text: String, count: u64 },
+    /// The cell is in none of the wanted columns, so the rest of its row can be used.
+    #[error("has a cell under {heading:?} that {fault}")]
+    FaultyCell { heading: String, fault: Fault },
 }

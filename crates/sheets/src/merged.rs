@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use crate::Answers;
-use crate::columns::{Column, Header, MAX_PREAMBLE, is_hashtag_row, names_a_column};
+use crate::MAX_COLUMNS;
+use crate::cell::{Cell, Kind};
+use crate::columns::{Column, is_hashtag_row, named_column};
+use crate::header::{Header, MAX_PREAMBLE};
 use crate::table::{Merge, RawRow, Table};
 
 /// Makes one row of headings that take several. "Name" over "First" and "Last" becomes `Name/First` and `Name/Last`,
 /// which is how form tools write a group.
-pub fn join_headings(table: &mut Table, columns: &[Column], answers: &Answers) {
-    let Some(line) = Header::find(&table.rows, columns, answers).line() else { return };
-    let mut at = table.rows.iter().position(|row| row.line == line).expect("the headings are one of the rows");
-    let top = Top { merges: table.merges.iter().filter(|it| it.first_line <= line + 1).collect(), columns };
+pub fn join_headings(table: &mut Table, header: Header, columns: &[Column]) -> Header {
+    let Some(mut at) = header.headings else { return header };
+    let line = table.rows[at].line;
+    let top =
+        Top { merges: table.merges.iter().filter(|it| it.first_line <= line + 1).take(MAX_COLUMNS).collect(), columns };
     let rows = &mut table.rows;
     while at > 0 && top.heads_the_headings(&rows[at - 1], &rows[at]) {
         at -= 1;
@@ -25,6 +28,7 @@ pub fn join_headings(table: &mut Table, columns: &[Column], answers: &Answers) {
     }
     // One heading over two columns of data names both, so the person is asked which is meant.
     rows[at] = RawRow::new(rows[at].line, top.spread(rows, at), rows[at].flaw);
+    Header::from(rows, at, columns)
 }
 
 /// The merged ranges that can be part of the headings.
@@ -58,7 +62,7 @@ impl Top<'_> {
     fn heads_the_headings(&self, upper: &RawRow, headings: &RawRow) -> bool {
         let is_a_group = |it: &Merge| {
             it.last_column - it.first_column + 1 < headings.width()
-                && names_a_column(upper.cell(it.first_column), self.columns)
+                && named_column(upper.cell(it.first_column), self.columns).is_some()
         };
         self.is_merged_down(upper, headings) || self.merged_across(upper).any(is_a_group)
     }
@@ -69,10 +73,12 @@ impl Top<'_> {
         let filled = || lower.cells().enumerate().filter(|(_, cell)| !cell.is_empty());
         let is_a_part = |at| source(at) != at || (source(at + 1) == at && !lower.cell(at + 1).is_empty());
         let names_a_part = |(at, cell)| {
-            source(at) != at && names_a_column(&format!("{}/{cell}", headings.cell(source(at))), self.columns)
+            source(at) != at && named_column(&format!("{}/{cell}", headings.cell(source(at))), self.columns).is_some()
         };
         let has_only_parts = || filled().all(|(at, _)| is_a_part(at)) && filled().any(names_a_part);
-        lower.flaw.is_none() && !is_hashtag_row(lower) && (self.is_merged_down(headings, lower) || has_only_parts())
+        lower.flaw.is_none()
+            && !is_hashtag_row(lower, self.columns)
+            && (self.is_merged_down(headings, lower) || has_only_parts())
     }
 
     /// A row's cells, with each merged one repeated over those of its columns that have something further down.
@@ -102,8 +108,8 @@ impl Top<'_> {
 pub struct FillDown {
     /// The ranges that have not begun, with the first to begin at the end.
     waiting: Vec<Merge>,
-    /// For each column that is in a range: its last line, and its text.
-    open: BTreeMap<usize, (u64, String)>,
+    /// For each column that is in a range: its last line, its text and its kind.
+    open: BTreeMap<usize, (u64, String, Kind)>,
 }
 
 impl FillDown {
@@ -114,18 +120,18 @@ impl FillDown {
 
     /// The filled row, and the columns that it shares with a row above.
     pub fn fill(&mut self, row: RawRow) -> (RawRow, Vec<usize>) {
-        self.open.retain(|_, (last_line, _)| *last_line >= row.line);
+        self.open.retain(|_, (last_line, ..)| *last_line >= row.line);
         let shared: Vec<_> = self.open.keys().copied().filter(|&at| row.cell(at).is_empty()).collect();
         while let Some(merge) = self.waiting.pop_if(|it| it.first_line <= row.line) {
             let text = row.cell(merge.first_column);
             if merge.first_line == row.line && !text.is_empty() {
-                self.open.insert(merge.first_column, (merge.last_line, text.into()));
+                self.open.insert(merge.first_column, (merge.last_line, text.into(), row.kind(merge.first_column)));
             }
         }
         let Some(last) = shared.last() else { return (row, shared) };
-        let mut cells: Vec<_> = row.cells().collect();
-        cells.resize(cells.len().max(last + 1), "");
-        shared.iter().for_each(|at| cells[*at] = &self.open[at].1);
-        (RawRow::new(row.line, cells, row.flaw), shared)
+        let mut cells: Vec<_> = row.typed().map(|Cell { text, kind }| (text, kind)).collect();
+        cells.resize(cells.len().max(last + 1), Default::default());
+        shared.iter().for_each(|at| cells[*at] = (&self.open[at].1, self.open[at].2));
+        (RawRow::of(row.line, cells, row.flaw), shared)
     }
 }

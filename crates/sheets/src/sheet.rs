@@ -1,35 +1,33 @@
 //! A table whose columns have been found, with the rows that are not data set aside.
 
+use std::collections::BTreeMap;
+
 use jiff::ZonedDateTime;
 
-use crate::columns::{Column, Header, Heading, Holds, Layout, MAX_PREAMBLE, Usage, is_hashtag_row};
+use crate::cell::Kind;
+use crate::columns::{Column, Holds};
 use crate::count::{DecimalMark, Number};
 use crate::date::{self, DateOrder, Period};
-use crate::merged::{FillDown, join_headings};
+use crate::header::{Header, MAX_PREAMBLE};
+use crate::layout::{Heading, Layout, Usage};
+use crate::merged::join_headings;
 use crate::sex::{self, Sex};
+use crate::sift::{Sifted, sift};
 use crate::table::{RawRow, Table};
-use crate::text::{comparable, words};
-use crate::workbook::{self, Workbook};
-use crate::{Answers, Flaw, MAX_FILE_BYTES, Question, Unreadable, csv};
+use crate::workbook::Workbook;
+use crate::{Answers, Flaw, MAX_FILE_BYTES, Question, Remark, Unreadable, container, csv};
 
-/// What people write for "the same as in the row above".
-const DITTO_MARKS: [&str; 12] =
-    ["\"", "''", "“", "”", "„", "〃", ",,", "ditto", "-do-", "idem", "ídem", "same as above"];
-const TOTAL_WORDS: &str =
-    "total totals subtotal totales totaux totale summe gesamt jumlah итого всего المجموع 合计 合計";
-/// Words that go with one of those, and name no guest or item.
-const WORDS_BESIDE_A_TOTAL: &str = "sum grand sub sous general geral all of number items stock guests people";
-/// Bounds the work for a file in which every item's name has the word "total".
-const MAX_ROWS_SUMMED: usize = 500;
-const ERROR_VALUES: [&str; 7] = ["#REF!", "#N/A", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!"];
+/// This many lines under the headings are offered in their place.
+const LINES_OFFERED: usize = 5;
 
 #[derive(Debug)]
 pub struct Sheet {
     columns: &'static [Column],
     layout: Layout,
-    rows: Vec<RawRow>,
-    not_data: Vec<u64>,
+    sifted: Sifted,
+    top: Vec<(u64, String)>,
     now: ZonedDateTime,
+    counts_from_1904: bool,
     /// The person's answers, and those that the file itself gives.
     answers: Answers,
     unread_sheets: Vec<String>,
@@ -45,7 +43,8 @@ pub fn read(
     if file.len() > MAX_FILE_BYTES {
         return Err(Unreadable::TooLarge);
     }
-    if file.starts_with(workbook::SIGNATURE) {
+    container::check(file)?;
+    if file.starts_with(container::ZIP) {
         return read_workbook(file, columns, answers, now);
     }
     let (text, _, has_bad_bytes) = encoding_rs::UTF_8.decode(file);
@@ -55,10 +54,13 @@ pub fn read(
     if !text.contains(char::is_alphanumeric) {
         return Err(Unreadable::Empty);
     }
-    // The delimiter is the one that reveals the most wanted columns, or else the most columns.
+    // The delimiter is the one that reveals the most wanted columns, or else the most columns. Answers that give numbers
+    // would fit any, so they have no say.
+    let mut by_heading = Answers { columns: answers.columns.clone(), ..Answers::default() };
+    by_heading.columns.retain(|_, answer| !answer.is_empty() && answer.parse::<usize>().is_err());
     let score = |delimiter: &u8| {
-        let top = csv::split(&text, *delimiter, has_bad_bytes, MAX_PREAMBLE).ok()?;
-        layout_of(&top, columns, answers).ok().map(|layout| (layout.positions.len(), layout.headings.len()))
+        let top = csv::split(&text, *delimiter, has_bad_bytes, rows_to_sample(answers)).ok()?;
+        layout_of(top, columns, &by_heading).ok().map(|layout| (layout.positions.len(), layout.headings.len()))
     };
     let delimiter = csv::DELIMITERS.into_iter().rev().max_by_key(score).expect("there are delimiters");
     let table = csv::split(&text, delimiter, has_bad_bytes, usize::MAX)?;
@@ -66,10 +68,14 @@ pub fn read(
     if has_bad_bytes && !sheet.layout.is_plausible() { Err(Unreadable::NotText) } else { Ok(sheet) }
 }
 
-fn layout_of(table: &Table, columns: &[Column], answers: &Answers) -> Result<Layout, Unreadable> {
-    let header = Header::find(&table.rows, columns, answers);
-    let data = &table.rows[header.rows..];
-    Layout::new(&header, &data[..data.len().min(MAX_PREAMBLE)], columns, answers)
+fn rows_to_sample(answers: &Answers) -> usize {
+    MAX_PREAMBLE.max(answers.headings.unwrap_or(0) as usize)
+}
+
+fn layout_of(mut table: Table, columns: &[Column], answers: &Answers) -> Result<Layout, Unreadable> {
+    let header = Header::find(&table.rows, columns, answers)?;
+    let header = join_headings(&mut table, header, columns);
+    Layout::new(&table, header, columns, answers)
 }
 
 /// Reads the sheet that the person has named, or else the only one that has the required columns.
@@ -80,14 +86,11 @@ fn read_workbook(
     now: &ZonedDateTime,
 ) -> Result<Sheet, Unreadable> {
     let mut workbook = Workbook::open(file)?;
-    let (mut filled, mut plausible) = (Vec::new(), Vec::new());
-    for name in workbook.sheet_names() {
-        let mut top = workbook.table(&name, MAX_PREAMBLE)?;
-        join_headings(&mut top, columns, answers);
-        if layout_of(&top, columns, answers).is_ok_and(|layout| layout.is_plausible()) {
-            plausible.push(name.clone());
-        }
+    let ([shown, hidden], mut filled, mut plausible) = (workbook.sheet_names(), Vec::new(), Vec::new());
+    for name in shown {
+        let top = workbook.table(&name, rows_to_sample(answers))?;
         if !top.rows.is_empty() {
+            plausible.extend(layout_of(top, columns, answers).is_ok_and(|it| it.is_plausible()).then(|| name.clone()));
             filled.push(name);
         }
     }
@@ -103,7 +106,7 @@ fn read_workbook(
         sheet.layout.questions = vec![Question::Sheet { names }];
     }
     filled.retain(|other| *other != name);
-    (sheet.answers.sheet, sheet.unread_sheets) = (Some(name), filled);
+    (sheet.answers.sheet, sheet.unread_sheets) = (Some(name), [filled, hidden].concat());
     Ok(sheet)
 }
 
@@ -118,97 +121,53 @@ impl Sheet {
         if table.rows.is_empty() {
             return Err(Unreadable::Empty);
         }
-        join_headings(&mut table, columns, answers);
-        let (layout, header) = (layout_of(&table, columns, answers)?, Header::find(&table.rows, columns, answers));
-        let not_data = table.rows[..header.rows].iter().filter(|row| !header.has(row)).map(|row| row.line).collect();
-        let (first, now, answers) = (header.rows, now.clone(), answers.clone());
-        let mut sheet = Self { columns, layout, rows: Vec::new(), not_data, now, answers, unread_sheets: Vec::new() };
-        let (mut other_table, mut merged, mut bytes) = (None, FillDown::new(table.merges), 0);
-        for row in table.rows.into_iter().skip(first) {
-            let (mut row, shared) = merged.fill(row);
-            match sheet.layout.repeats_headings(&row, columns) {
-                Some(has_same_columns) => other_table = (!has_same_columns).then_some(row.line),
-                None if is_hashtag_row(&row) || sheet.is_a_total(&row) => {}
-                None => {
-                    row = sheet.without_ditto_marks(row);
-                    row.flaw =
-                        row.flaw.or(other_table.map(|line| Flaw::OtherTable { line })).or(sheet.flaw(&row, &shared));
-                    // Merged cells and ditto marks can make the rows far larger than the file.
-                    bytes += row.bytes();
-                    if bytes > MAX_FILE_BYTES {
-                        return Err(Unreadable::TooLarge);
-                    }
-                    sheet.rows.push(row);
-                    continue;
+        let header = Header::find(&table.rows, columns, answers)?;
+        let line = header.first().map_or(0, |at| table.rows[at].line);
+        let offered =
+            table.rows.iter().take(header.rows() + LINES_OFFERED).skip(header.rows().saturating_sub(MAX_PREAMBLE));
+        let top = offered.map(|row| (row.line, row.quotation())).collect();
+        let header = join_headings(&mut table, header, columns);
+        let (mut layout, mut sifted) = (Layout::new(&table, header, columns, answers)?, Sifted::default());
+        let is_assumed = header.is_assumed(&table.rows, columns, answers);
+        for (at, row) in table.rows[..header.rows()].iter().enumerate() {
+            match row.flaw {
+                Some(Flaw::NotUtf8) if header.has(at) => return Err(Unreadable::NotText),
+                Some(flaw) if flaw != Flaw::NotUtf8 || is_assumed => {
+                    return Err(Unreadable::Headings { line: row.line, flaw });
                 }
+                _ if !header.has(at) => sifted.pass_over(row.line, Remark::NotData(row.quotation())),
+                _ if header.is_in_doubt(&table.rows, columns, answers) => {
+                    layout.questions.insert(0, Question::Headings { line, text: row.quotation() });
+                }
+                _ => sifted.remarks.extend(is_assumed.then(|| (line, Remark::TakenForHeadings(row.quotation())))),
             }
-            sheet.not_data.push(row.line);
         }
+        table.rows.drain(..header.rows());
+        let is_read = |at: &&usize| layout.positions.values().any(|own| own == *at);
+        let heading = |at: &usize| layout.headings[*at].text.clone();
+        let hidden = table.hidden_columns.iter().filter(is_read).map(heading).map(Remark::HiddenColumn);
+        let further = layout.further_people.iter().map(heading).map(Remark::FurtherPeople);
+        sifted.remarks.extend(hidden.chain(further).map(|remark| (line.max(1), remark)));
+
+        let (rows, counts_from_1904) = (sifted.not_data.len() + table.rows.len(), table.counts_from_1904);
+        let sifted = sift(table, &layout, columns, sifted)?;
+        assert_eq!(sifted.rows.len() + sifted.not_data.len(), rows, "every row is handed over or has a remark");
+        let (answers, now) = (Answers { headings: Some(line), ..answers.clone() }, now.clone());
+        let mut sheet =
+            Self { columns, layout, sifted, top, now, counts_from_1904, answers, unread_sheets: Vec::new() };
         sheet.settle_conventions(has_commas);
         Ok(sheet)
     }
 
-    fn required_cells<'a>(&self, row: &'a RawRow) -> impl Iterator<Item = (&'static str, &'a str)> {
-        let required = self.columns.iter().filter(|column| column.is_required());
-        required.filter_map(|column| Some((column.name, row.cell(*self.layout.positions.get(column.name)?))))
-    }
-
-    /// A row is a total if one of its required cells says only that. So is one such as "Total food", if it is the sum of
-    /// the rows since the last line that was not data.
-    fn is_a_total(&self, row: &RawRow) -> bool {
-        let is_among = |list: &str, word: &str| list.split(' ').any(|known| known == word);
-        let is_plain = |word: &String| {
-            is_among(TOTAL_WORDS, word) || is_among(WORDS_BESIDE_A_TOTAL, word) || word.parse::<u64>().is_ok()
-        };
-        let is_the_sum = || {
-            let column = self.columns.iter().find(|column| column.holds == Holds::Count)?;
-            let at = *self.layout.positions.get(column.name)?;
-            let count = |row: &RawRow| row.cell(at).replace([',', '.', ' '], "").parse::<i64>().ok();
-            let above = self.rows.iter().rev().take_while(|it| Some(&it.line) > self.not_data.last());
-            Some(count(row)? == above.take(MAX_ROWS_SUMMED).filter_map(count).fold(0, i64::saturating_add))
-        };
-        let says_total = |cell: &str| {
-            let words = words(cell);
-            words.iter().any(|word| is_among(TOTAL_WORDS, word))
-                && (words.iter().all(is_plain) || is_the_sum() == Some(true))
-        };
-        let first = row.cells().find(|cell| !cell.is_empty());
-        self.required_cells(row).map(|(_, cell)| cell).chain(first).any(says_total)
-    }
-
-    fn without_ditto_marks(&self, row: RawRow) -> RawRow {
-        let is_ditto = |cell: &str| cell.len() < 16 && DITTO_MARKS.contains(&&*comparable(cell));
-        if !row.cells().any(is_ditto) {
-            return row;
-        }
-        let above = |at| self.rows.last().map_or("", |above| above.cell(at));
-        let cells = row.cells().enumerate().map(|(at, cell)| if is_ditto(cell) { above(at) } else { cell });
-        RawRow::new(row.line, cells, row.flaw)
-    }
-
-    /// `shared` are the columns in which the row is merged with the one above.
-    fn flaw(&self, row: &RawRow, shared: &[usize]) -> Option<Flaw> {
-        if row.width() > self.layout.headings.len() {
-            return Some(Flaw::ExtraCells);
-        }
-        if self.layout.is_rejected(row) {
-            return Some(Flaw::Rejected);
-        }
-        let is_shared = |it: &&Column| self.layout.positions.get(it.name).is_some_and(|at| shared.contains(at));
-        if let Some(column) = self.columns.iter().filter(|it| it.is_required() && !it.spans_rows).find(is_shared) {
-            return Some(Flaw::Merged(column.name));
-        }
-        self.required_cells(row).find_map(|(name, cell)| match cell {
-            "" => Some(Flaw::Lacks(name)),
-            _ => ERROR_VALUES.contains(&cell).then_some(Flaw::ErrorValue(name)),
-        })
-    }
-
-    /// The line and the text of each cell in the columns that hold this, in the rows that can be used.
+    /// The line and the text of each cell in the columns that hold this, in the rows that can be used. A workbook's
+    /// numbers are not among them, since no convention bears on those.
     fn cells_holding(&self, holds: Holds) -> impl Iterator<Item = (u64, &str)> + Clone {
         let columns = self.columns.iter().filter(move |column| column.holds == holds);
         let positions = columns.filter_map(|column| self.layout.positions.get(column.name));
-        positions.flat_map(|&at| self.rows.iter().filter(|it| it.flaw.is_none()).map(move |it| (it.line, it.cell(at))))
+        positions.flat_map(|&at| {
+            let rows = self.sifted.rows.iter().filter(move |it| it.flaw.is_none() && it.kind(at) == Kind::Text);
+            rows.map(move |it| (it.line, it.cell(at)))
+        })
     }
 
     /// Works out how the file writes dates, numbers and sexes, and asks wherever it does not show that.
@@ -252,14 +211,31 @@ impl Sheet {
         &self.layout.headings
     }
 
-    /// The person's answers, with the sheet and the conventions that the file itself has settled.
+    /// The person's answers, with the sheet, the line of headings and the conventions that the file itself has settled.
     pub fn answers(&self) -> &Answers {
         &self.answers
     }
 
-    /// The lines of titles, totals and repeated headings.
+    /// Where each wanted column is, from 0, unless another stands in for it. Several can be in one place. Given with the
+    /// rest of [`Self::answers`], these make the file read exactly as it has been.
+    pub fn positions(&self) -> BTreeMap<String, usize> {
+        let own = self.layout.positions.iter().filter(|(name, _)| !self.layout.stood_in_for.contains(name));
+        own.map(|(&name, &at)| (name.into(), at)).collect()
+    }
+
+    /// The first lines and how they begin, for a person to choose the headings from.
+    pub fn top(&self) -> &[(u64, String)] {
+        &self.top
+    }
+
+    /// What the person should know, by line. Every row or cell that is passed over is here, unless its row has a flaw.
+    pub fn remarks(&self) -> &[(u64, Remark)] {
+        &self.sifted.remarks
+    }
+
+    /// The lines of titles, totals, repeated headings and repeated submissions.
     pub fn lines_that_are_not_data(&self) -> &[u64] {
-        &self.not_data
+        &self.sifted.not_data
     }
 
     /// A workbook's other sheets that are not empty.
@@ -275,7 +251,7 @@ impl Sheet {
     /// If there are questions, since the rows could then be misread.
     pub fn rows(&self) -> impl ExactSizeIterator<Item = Row<'_>> {
         assert!(self.questions().is_empty(), "a sheet's questions must be answered before its rows are used");
-        self.rows.iter().map(|raw| Row { sheet: self, raw })
+        self.sifted.rows.iter().map(|raw| Row { sheet: self, raw })
     }
 }
 
@@ -320,34 +296,73 @@ impl<'a> Row<'a> {
         self.raw.flaw
     }
 
-    /// A cell's normalised text, which may have several lines.
-    pub fn text(self, column: &str) -> &'a str {
+    fn position(self, column: &str) -> Option<usize> {
         debug_assert!(self.sheet.columns.iter().any(|it| it.name == column), "{column} was not asked for");
-        self.sheet.layout.positions.get(column).map_or("", |&at| self.raw.cell(at))
+        self.sheet.layout.positions.get(column).copied()
+    }
+
+    /// The file's heading for a wanted column, if it has that column.
+    pub fn heading(self, column: &str) -> Option<&'a str> {
+        self.position(column).map(|at| &*self.sheet.layout.headings[at].text)
+    }
+
+    /// Whether one of the file's columns serves as both of these.
+    pub fn is_one_column(self, [first, second]: [&str; 2]) -> bool {
+        self.position(first).is_some() && self.position(first) == self.position(second)
+    }
+
+    /// A cell's normalised text, which may have several lines. A placeholder such as "n/a" is blank.
+    pub fn text(self, column: &str) -> &'a str {
+        self.position(column).map_or("", |at| self.raw.value(at))
+    }
+
+    /// The same, but with a placeholder as it is written.
+    pub fn written(self, column: &str) -> &'a str {
+        self.position(column).map_or("", |at| self.raw.cell(at))
+    }
+
+    /// The value of a workbook's number, if its text has a fraction or a format.
+    pub fn formatted_number(self, column: &str) -> Option<f64> {
+        if let Kind::Number(number) = self.raw.kind(self.position(column)?) { Some(number) } else { None }
     }
 
     /// Nothing unless the cell is a whole number.
     pub fn count(self, column: &str) -> Option<i64> {
+        if let Some(number) = self.formatted_number(column) {
+            return number.to_string().parse().ok();
+        }
         let marks = self.sheet.answers.decimal.into_iter().chain([DecimalMark::Point, DecimalMark::Comma]);
         marks.into_iter().find_map(|mark| Number::read(self.text(column), mark))?.whole()
     }
 
     pub fn date(self, column: &str) -> Option<Period> {
+        let serial = self.sheet.counts_from_1904.then(|| date::serial_from_1904(self.text(column))).flatten();
         let mut orders = self.sheet.answers.dates.into_iter().chain([DateOrder::DayFirst, DateOrder::MonthFirst]);
-        orders.find_map(|order| date::read(self.text(column), order, &self.sheet.now))
+        orders.find_map(|order| date::read(serial.as_deref().unwrap_or(self.text(column)), order, &self.sheet.now))
     }
 
     pub fn sex(self, column: &str) -> Option<Sex> {
         sex::read(self.text(column), self.sheet.answers.m_is)
     }
 
-    /// The heading and the text of each cell that is in none of the wanted columns, blank or not.
+    /// The name and the value of each wanted column that has one.
+    pub fn wanted(self) -> impl Iterator<Item = (&'static str, &'a str)> {
+        self.sheet.columns.iter().map(move |it| (it.name, self.text(it.name))).filter(|(_, cell)| !cell.is_empty())
+    }
+
+    /// The heading and the value of each cell that has one, and is in none of the wanted columns.
     pub fn others(self) -> impl Iterator<Item = (&'a str, &'a str)> {
         self.cells().filter(|(heading, _)| heading.usage == Usage::Other).map(|(heading, cell)| (&*heading.text, cell))
     }
 
-    /// Every cell, blank or not, after its heading.
+    /// Every cell that has a value, after its heading.
     pub fn cells(self) -> impl Iterator<Item = (&'a Heading, &'a str)> {
-        self.sheet.headings().iter().zip(self.raw.cells().chain(std::iter::repeat("")))
+        self.sheet.headings().iter().zip(self.raw.typed().map(|it| it.value())).filter(|(_, cell)| !cell.is_empty())
+    }
+
+    /// The headings of the cells that cannot be read. Unlike blank cells, they do not say that there is nothing.
+    pub fn unreadable(self) -> impl Iterator<Item = &'a str> {
+        let cells = self.sheet.headings().iter().zip(self.raw.typed());
+        cells.filter(|(_, cell)| matches!(cell.kind, Kind::Faulty(_))).map(|(heading, _)| &*heading.text)
     }
 }

@@ -69,6 +69,11 @@ pub fn words(text: &str) -> Vec<String> {
     unaccented.split(is_separator).filter(|word| !word.is_empty()).map(|word| word.nfc().collect()).collect()
 }
 
+/// Whether a cell is a label, or begins with one, as "Prepared by:" and "Total missing: 2" do.
+pub fn is_a_label(cell: &str) -> bool {
+    cell.ends_with(':') || cell.contains(": ") || cell.contains('：')
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -57,6 +57,8 @@ pub struct Progress {
     pub bytes_read: u64,
     /// How many rows of data a sheet has, once it has been read.
     pub rows: u64,
+    /// How many further lines were titles, totals or repeats. Each has a remark.
+    pub passed_over: u64,
     pub added: u64,
     pub changed: u64,
     /// Those of the `changed` whose new value stands beside the old one, for a person to settle.

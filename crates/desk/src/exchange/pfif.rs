@@ -256,7 +256,10 @@ pub fn parse(file: &mut dyn BufRead, emit: &mut dyn FnMut(Parsed<Element>) -> bo
         buffer.clear();
         reader.get_mut().unparsed = 0;
         let line = reader.get_ref().line;
-        let event = reader.read_event_into(&mut buffer).map_err(|error| stopped_at(line, error))?;
+        let event = reader.read_event_into(&mut buffer).map_err(|error| match error {
+            quick_xml::Error::Encoding(_) => stopped_at(line, say!("exchange.xml_not_utf8")),
+            error => stopped_at(line, error),
+        })?;
         let text = match &event {
             Event::Empty(tag) => {
                 is_pfif |= tag.local_name().as_ref() == "pfif";

@@ -13,10 +13,12 @@ use super::parts::{self, field_label, field_value};
 use super::photos;
 use crate::address::{Path, address};
 use crate::entry::{DATED, EntryId, KEPT};
+use crate::exchange::Twins;
 use crate::fields::{is_disputed, setting, values_here};
 use crate::news::{Side, account_writers, date_of, has_rival_statuses, is_account_field};
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
+use crate::stock::QUANTITY;
 use crate::visit::Visitor;
 use crate::words::since;
 
@@ -146,6 +148,11 @@ pub async fn resolve(
         let is_named = |side: &&Side| naming(side).iter().all(|(name, value)| typed.get(name) == value);
         let (edit, left) = accounts.iter().find(is_named).ok_or_else(already_resolved)?.keeping(&view);
         seen.retain(|update| !left.contains(update));
+        edit
+    } else if field == QUANTITY
+        && let Some(edit) = Twins::keeping(&visit.device, &view, typed.get("keep").parse().ok()).await?
+    {
+        seen.retain(|update| values_here(&view, field).iter().any(|own| own.by == Some(*update)));
         edit
     } else {
         keeping_value(&view, field, typed.get("keep").parse().ok())?

@@ -93,6 +93,7 @@ fn options(query: BTreeMap<String, String>) -> Outcome<Options> {
         match name.strip_prefix("column.") {
             Some(column) => columns.insert(column.into(), value.into()),
             None if name == "replace" => options.insert(name, (value == "true").into()),
+            None if name == "headings" => options.insert(name, value.parse::<u64>().map_or(value.into(), Value::from)),
             None => options.insert(name, value.into()),
         };
     }
@@ -144,7 +145,7 @@ fn outcome(progress: &Progress, subject: Subject, options: &Options) -> Markup {
 
 /// How the sheet was read, as more controls of the form. Changing one checks the file again.
 fn choices(layout: &Layout, subject: Subject, options: &Options) -> Markup {
-    let Layout { columns, wanted, answers, questions } = layout;
+    let Layout { columns, wanted, positions, top, answers, questions } = layout;
     let text = |value: serde_json::Result<Value>| value.ok().and_then(|it| Some(it.as_str()?.to_owned()));
     let asks = |is_it: fn(&Question) -> bool| questions.iter().any(is_it);
     let worded = |name: &str, chosen: Option<String>, values: &[&str]| {
@@ -152,14 +153,20 @@ fn choices(layout: &Layout, subject: Subject, options: &Options) -> Markup {
         select(name, &term("import_option", name), chosen, values.collect())
     };
     let column = |name: &String| {
-        let is_asked = questions.iter().any(|it| matches!(it, Question::Column { column, .. } if column == name));
-        let at = columns.iter().position(|column| column.usage == Usage::As(name.clone()));
+        let is_asked = questions.iter().any(|question| question.is_about(name));
+        let at = positions.get(name);
         let chosen = (!is_asked).then(|| at.map(|at| (at + 1).to_string()).unwrap_or_default());
         let headings = (1..).zip(columns).map(|(number, column): (usize, _)| (number.to_string(), column.text.clone()));
         let values = [(String::new(), say!("exchange.no_column"))].into_iter().chain(headings).collect();
         (is_asked || at.is_some(), select(&format!("column.{name}"), &term("import_column", name), chosen, values))
     };
-    let (used, unused): (Vec<_>, Vec<_>) = wanted.iter().map(column).partition(|(is_used, _)| *is_used);
+    // The columns depend on the sheet and on its headings, so they are not offered until those are known.
+    let has_table = !asks(|it| matches!(it, Question::Sheet { .. } | Question::Headings { .. }));
+    let lines =
+        top.iter().map(|(line, text)| (line.to_string(), say!("exchange.numbered_line", line = line, text = text)));
+    let lines = lines.chain([("0".into(), say!("exchange.no_headings"))]).collect();
+    let (used, unused): (Vec<_>, Vec<_>) =
+        wanted.iter().filter(|_| has_table).map(column).partition(|(is_used, _)| *is_used);
     let others =
         |usage: Usage| columns.iter().filter(|it| it.usage == usage).map(|it| &*it.text).collect::<Vec<_>>().join(", ");
     let (notes, metadata) = (others(Usage::Other), others(Usage::FormMetadata));
@@ -170,6 +177,9 @@ fn choices(layout: &Layout, subject: Subject, options: &Options) -> Markup {
                 (select("sheet", &term("import_option", "sheet"), None, names.iter().map(|it| (it.clone(), it.clone())).collect()))
             } @else if let Some(sheet) = &answers.sheet {
                 input type="hidden" form="import" name="sheet" value=(sheet);
+            }
+            @if !asks(|it| matches!(it, Question::Sheet { .. })) {
+                (select("headings", &term("import_option", "headings"), answers.headings.filter(|_| has_table).map(|it| it.to_string()), lines))
             }
             @for (_, control) in used { (control) }
             @if answers.dates.is_some() || asks(|it| matches!(it, Question::Dates { .. })) {

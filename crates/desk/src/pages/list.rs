@@ -71,12 +71,9 @@ impl List {
                 rows.push((key, view));
             }
         }
-        let (twins, redundant) = crate::exchange::Twins::among(rows.iter().map(|(_, view)| view), device.now());
-        rows.retain_mut(|(_, view)| {
-            twins.add_amounts(view, device.now());
-            let redundant = redundant.iter().filter(|twin| twin.record == view.id).count();
-            redundant == 0 || redundant < view.guests() + view.departed.len()
-        });
+        let (keys, views): (Vec<_>, _) = rows.into_iter().unzip();
+        let merged = crate::exchange::Twins::merge(device, views).await?;
+        let rows = keys.into_iter().zip(merged).filter_map(|(key, view)| Some((key, view?))).collect();
         let scope = scope.expect("there has been a reply");
         Ok(Self { rows, previous: window.after, next, scope, held_back, lacks_links: false })
     }

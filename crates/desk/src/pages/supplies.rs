@@ -13,7 +13,7 @@ use super::parts;
 use super::question::Question;
 use crate::address::{Path, address, escaped};
 use crate::device::Device;
-use crate::exchange::IMPORTED;
+use crate::exchange::Twins;
 use crate::fields::{accounts, field, is_disputed};
 use crate::problem::Outcome;
 use crate::stock::{QUANTITY, in_stock, item_key};
@@ -70,12 +70,9 @@ fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup 
 /// Reads any record. An imported supply gets the quantity that the list gives it, which includes its twins' amounts.
 pub async fn read_as_listed(device: &Device, id: RecordId) -> Outcome<Option<RecordView>> {
     let Some(mut view) = device.read(id).await? else { return Ok(None) };
-    let is_imported = view.fields.keys().any(|field| field.starts_with(IMPORTED));
-    if view.kind == Some(Kind::Supply) && is_imported && !is_disputed(&view, QUANTITY) {
-        let window = Window::new(&format!("{} {}", Place::of(&view), field(&view, ITEM)), device.camp());
-        let rows = List::read(device, Kind::Supply, window, ROWS).await?.rows;
-        let listed = rows.into_iter().find(|(_, row)| row.id == id);
-        view.fields.extend(listed.and_then(|(_, mut row)| row.fields.remove_entry(QUANTITY)));
+    if view.kind == Some(Kind::Supply) {
+        let listed = Twins::merge(device, vec![view.clone()]).await?.pop().flatten();
+        view.fields.extend(listed.and_then(|mut row| row.fields.remove_entry(QUANTITY)));
     }
     Ok(Some(view))
 }

@@ -13,6 +13,7 @@ mod laptop;
 mod latest;
 mod linkage;
 mod lists;
+mod misread;
 mod names;
 mod news;
 mod overview;
@@ -21,16 +22,21 @@ mod places;
 mod plain;
 mod ports;
 mod protecting;
+mod random_tables;
 mod reuniting;
 mod roll_out;
 mod seen;
 mod sheets;
+mod stays;
 mod telling;
 mod twin_stock;
+mod twins;
 mod valley;
 mod visitors;
 mod waiting;
 mod writing;
+#[path = "../../../sheets/tests/xlsx/mod.rs"]
+mod xlsx;
 
 use std::time::{Duration, Instant};
 

@@ -38,8 +38,7 @@ fn hand_outs_from_two_imports_of_one_stock_are_added_up_and_a_stocktake_replaces
 }
 
 #[test]
-#[should_panic(expected = "one stock is listed twice")]
-fn known_bug_two_versions_of_a_file_that_are_imported_apart_give_one_stock() {
+fn two_versions_of_a_file_that_are_imported_apart_give_one_stock() {
     let (mut north, south) = Laptop::two_camps();
     for (laptop, quantity) in [(&north, 100), (&south, 90)] {
         import(laptop, "supplies", &format!("camp,place,item,quantity\nNorth,Gym,Rice,{quantity}\n"));

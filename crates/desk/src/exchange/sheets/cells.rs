@@ -3,6 +3,8 @@
 use std::fmt;
 use std::ops::{Index, IndexMut};
 
+use floodline_sheets::is_resaved;
+
 use crate::ids::fingerprint;
 
 /// New ones go last, because their digests are stored in this order.
@@ -52,6 +54,17 @@ pub type Digests = Cells<u32>;
 pub fn digest(text: &str) -> u32 {
     let number = text.parse::<u64>().map(|number| number.to_string());
     if text.is_empty() { 0 } else { from_hex(&fingerprint([number.as_deref().unwrap_or(text)])).unwrap_or_default() }
+}
+
+/// A note's heading, if it has one, and its cell.
+pub fn note_parts(note: &str) -> (&str, &str) {
+    note.rsplit_once(": ").unwrap_or(("", note))
+}
+
+/// Whether a note is an earlier one as a spreadsheet would write it back.
+pub fn is_same_note(earlier: &str, later: &str) -> bool {
+    let [(earlier_heading, earlier), (heading, later)] = [earlier, later].map(note_parts);
+    earlier_heading == heading && is_resaved(earlier, later)
 }
 
 fn from_hex(text: &str) -> Option<u32> {

@@ -4,19 +4,22 @@ use floodline_sheets::Need::{Important, Optional, Required, RequiredOr};
 use floodline_sheets::{Column, Holds};
 
 const PLACE: Column = Column {
+    holds: Holds::Place,
     hashtags: &["#loc+name", "#loc+shelter", "#loc+site", "#loc"],
     synonyms: &["shelter", "site", "location", "warehouse", "lugar", "albergue", "refugio", "lieu", "abri"],
     qualifiers: &["name", "shelter", "site", "current"],
     spans_rows: true,
     ..Column::new("place", RequiredOr("camp"))
 };
-const CAMP: Column = Column { hashtags: &["#loc+camp"], qualifiers: &["name"], ..Column::new("camp", Optional) };
+const CAMP: Column =
+    Column { holds: Holds::Place, hashtags: &["#loc+camp"], qualifiers: &["name"], ..Column::new("camp", Optional) };
 const ID: Column = Column {
     hashtags: &["#meta+id", "#beneficiary+id", "#item+id"],
     qualifiers: &["guest", "beneficiary", "registration", "item"],
     ..Column::new("id", Optional)
 };
 const NOTES: Column = Column {
+    holds: Holds::Words,
     hashtags: &["#description+notes"],
     synonyms: &["note", "remarks", "comments"],
     ..Column::new("notes", Optional)
@@ -32,26 +35,34 @@ const DISPUTED: Column = Column { hashtags: &["#status+disputed"], ..Column::new
 const VERSION: Column = Column { hashtags: &["#meta+version"], ..Column::new("version", Optional) };
 
 const NAME: Column = Column {
+    holds: Holds::Name,
     hashtags: &["#beneficiary+name", "#affected+name", "#beneficiary", "#name"],
     headings: &["fullname", "guest", "beneficiary", "nombre", "nom", "nome"],
     qualifiers: &["full", "guest", "beneficiary", "person", "evacuee", "resident", "completo", "complet"],
     ..Column::new("name", RequiredOr("given name"))
 };
 const GIVEN_NAME: Column = Column {
+    holds: Holds::Name,
     hashtags: &["#beneficiary+first", "#beneficiary+given", "#beneficiary+firstname"],
     headings: &["first name", "firstname", "forename", "given names", "nombres", "prenom"],
     qualifiers: &["name", "guest"],
     ..Column::new("given name", Optional)
 };
-const MIDDLE_NAME: Column =
-    Column { hashtags: &["#beneficiary+middle"], qualifiers: &["name"], ..Column::new("middle name", Optional) };
+const MIDDLE_NAME: Column = Column {
+    holds: Holds::Name,
+    hashtags: &["#beneficiary+middle"],
+    qualifiers: &["name"],
+    ..Column::new("middle name", Optional)
+};
 const FAMILY_NAME: Column = Column {
+    holds: Holds::Name,
     hashtags: &["#beneficiary+last", "#beneficiary+family", "#beneficiary+surname", "#beneficiary+lastname"],
     headings: &["last name", "lastname", "surname", "apellido", "apellidos", "sobrenome", "nom famille"],
     qualifiers: &["name", "guest", "paterno", "primer"],
     ..Column::new("family name", Important)
 };
 const SECOND_FAMILY_NAME: Column = Column {
+    holds: Holds::Name,
     headings: &["second surname", "apellido materno", "segundo apellido"],
     ..Column::new("second family name", Optional)
 };
@@ -150,7 +161,8 @@ const LEFT: Column = Column {
 const STATUS: Column = Column {
     hashtags: &["#status"],
     synonyms: &["estado", "statut"],
-    qualifiers: &["current"],
+    qualifiers: &["current", "guest", "person"],
+    telling: Some(super::rows::says_gone),
     ..Column::new("status", Optional)
 };
 
@@ -160,6 +172,7 @@ const WITHHOLD: Column = Column {
     ..Column::new("do not disclose", Important)
 };
 const CONSENT: Column = Column {
+    holds: Holds::Words,
     headings: &["consent share", "consent publish", "consent disclose", "may share", "can share", "ok share", "public"],
     synonyms: &["disclose", "publish", "share"],
     qualifiers: &["to", "given", "location", "details", "information", "y", "n", "yes", "no"],
@@ -238,7 +251,7 @@ pub const PEOPLE: &[Column] = &[
     BORN,
     SEX,
     Column { need: Important, ..STATUS },
-    Column { need: Optional, qualifiers: &["name", "last", "seen", "known", "found", "current"], ..PLACE },
+    Column { need: Important, qualifiers: &["name", "last", "seen", "known", "found", "current"], ..PLACE },
     CAMP,
     Column {
         holds: Holds::Date,
@@ -254,13 +267,13 @@ pub const PEOPLE: &[Column] = &[
         qualifiers: &["phone", "number", "details"],
         ..Column::new("contact", Optional)
     },
-    Column { hashtags: &["#description"], ..Column::new("description", Optional) },
+    Column { holds: Holds::Words, hashtags: &["#description"], ..Column::new("description", Optional) },
     NOTES,
     WITHHOLD,
     CONSENT,
     Column { synonyms: &["no", "number", "s n", "sr no", "serial", "row"], ..ID },
 ];
 
-/// Person Finder's CSV has PFIF's fields as its headings. These two show that a file is one, and the rest are read by name.
+/// Person Finder's CSV has PFIF's fields as its headings. The first two show that a file is one, and the rest are read by name.
 pub const PERSON_FINDER: &[Column] =
-    &[Column::new("person_record_id", Required), Column::new("note_record_id", Optional)];
+    &[Column::new("person_record_id", Required), Column::new("note_record_id", Optional), WITHHOLD, CONSENT];

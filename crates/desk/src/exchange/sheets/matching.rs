@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{GUEST, Kind};
 use floodline_names::{Agreement, compare, fold};
-use floodline_sheets::comparable;
+use floodline_sheets::{comparable, is_resaved};
 
 use super::cells::Cell::{self, *};
 use super::rows::Row;
-use super::stored::Stored;
+use super::stored::{Mark, Stored};
 use super::twins::Twins;
 use super::{Context, Namesakes};
 use crate::ids::fingerprint;
@@ -72,6 +72,7 @@ fn is_same(stored: &Stored, row: &Row, cell: Cell) -> bool {
     stored.has_had(cell, row)
         || (is_export_of(stored, row) && is_as_exported())
         || (stored.digests[cell] != 0 && comparable(&stored.texts[cell]) == comparable(&row.texts[cell]))
+        || (matches!(cell, Age | Bed) && stored.digests[cell] != 0 && is_resaved(&stored.texts[cell], &row.texts[cell]))
         || (matches!(cell, Place | Name | Age | Id) && was_made_from(stored, row))
 }
 
@@ -121,11 +122,30 @@ fn relation(stored: &Stored, row: &Row, context: &Context) -> Option<Relation> {
     // A list that never had a guest before may be from before they left, or may say that they are back.
     let was_listed = has_same_id || !stored.marks.is_empty() || was_made_from(stored, row);
     let relation = match stored.left_at().filter(|_| row.left_by.is_none()) {
-        Some(left_at) if row.as_of.is_some_and(|as_of| as_of.first > left_at) && !is_own_export => return None,
+        Some(left_at) if is_back(stored, row, left_at) && !is_own_export => return None,
         Some(_) if !was_listed || relation == Moved => Doubtful,
         _ => relation,
     };
     (relation < Moved || context.options.namesakes != Some(Namesakes::New)).then_some(relation)
+}
+
+/// Whether a row shows that a guest has come back: by their arrival, or by a date after that of every list that had them.
+fn is_back(stored: &Stored, row: &Row, left_at: i64) -> bool {
+    let last_listed = stored.marks.iter().filter_map(|mark| Some(mark.as_of?.last)).fold(left_at, i64::max);
+    matches!(row.arrived, Some(Ok(at)) if at > left_at) || row.as_of.is_some_and(|as_of| as_of.first > last_listed)
+}
+
+/// The relation of a row that has been imported for this entry with other choices of columns. With another place or another
+/// name, those may have been for a second person or item on the same row.
+fn reread(stored: &Stored, row: &Row, context: &Context) -> Option<Relation> {
+    let is_reread = |mark: &Mark| mark.source == Some(row.source) && mark.digests != row.digests;
+    if !stored.marks.iter().any(is_reread) || context.options.namesakes == Some(Namesakes::New) {
+        return None;
+    }
+    let names = [row.texts[Name].as_str(), &stored.texts[Name]].map(loosely);
+    let [ours, theirs] = names.each_ref().map(|name| name.split(' ').collect::<BTreeSet<_>>());
+    let is_same_name = ours.is_subset(&theirs) || theirs.is_subset(&ours);
+    Some(if context.kind == Kind::Roster && is_same_name && is_same(stored, row, Place) { Respelt } else { Doubtful })
 }
 
 /// A name without its accents, its punctuation or the order of its words.
@@ -146,7 +166,7 @@ impl Index {
             if !twins.is_redundant(it) {
                 keys.extend([Self::name_key(&it.texts[Place], &it.texts[Name])].into_iter().chain(it.id.guest_field()));
                 for mark in &it.marks {
-                    keys.extend(mark.key.map(String::from));
+                    keys.extend(mark.key.map(String::from).into_iter().chain(mark.source.map(Self::source_key)));
                     keys.extend([Name, Id].into_iter().filter_map(|cell| Self::digest_key(&mark.digests, cell)));
                 }
             }
@@ -157,6 +177,10 @@ impl Index {
 
     fn name_key(place: &str, name: &str) -> String {
         format!("{}\n{}", comparable(place), loosely(name))
+    }
+
+    fn source_key(source: u32) -> String {
+        format!("\t{source}")
     }
 
     fn digest_key(digests: &super::cells::Digests, cell: Cell) -> Option<String> {
@@ -171,7 +195,9 @@ impl Index {
         {
             return imported.iter().copied().collect();
         }
-        let keys = [Self::name_key(&row.texts[Place], &row.texts[Name]), row.texts[Id].clone()].into_iter();
+        let keys =
+            [Self::name_key(&row.texts[Place], &row.texts[Name]), row.texts[Id].clone(), Self::source_key(row.source)]
+                .into_iter();
         let keys = keys.chain([Name, Id].into_iter().filter_map(|cell| Self::digest_key(&row.digests, cell)));
         let keys = keys.chain(fields_for(row).take(NAMESAKES_KNOWN_BY_FIELD));
         keys.filter_map(|key| self.0.get(&key)).flatten().copied().collect()
@@ -182,7 +208,7 @@ impl Index {
 fn is_in_reach(stored: &Stored, row: &Row) -> bool {
     // Several camps may have loaded a file that names none, and each then has entries of its own.
     let is_this_camps = row.names_its_camp || stored.view.camp.as_ref() == Some(&row.camp);
-    let is_this_row = |mark: &super::stored::Mark| match mark.key {
+    let is_this_row = |mark: &Mark| match mark.key {
         Some(key) => key == row.key && is_this_camps,
         None => [Id, Place, Name, Age, Bed, Quantity].iter().all(|&cell| mark.digests[cell] == row.digests[cell]),
     };
@@ -196,18 +222,26 @@ pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Mat
     let index = Index::new(stored);
     let related = |row: &Row| -> Vec<(Relation, usize)> {
         let candidates = index.candidates(row, stored).into_iter().filter(|&at| is_in_reach(&stored[at], row));
-        candidates.filter_map(|at| Some((relation(&stored[at], row, context)?, at))).collect()
+        candidates
+            .filter_map(|at| {
+                Some((relation(&stored[at], row, context).or_else(|| reread(&stored[at], row, context))?, at))
+            })
+            .collect()
     };
     let (mut matches, mut taken) = (vec![None; rows.len()], BTreeMap::<usize, u64>::new());
     // The rows that wait for each relation, so that a row is looked at again only if it loses an entry to another.
-    let mut waiting: BTreeSet<_> = (0..rows.len()).map(|nth| (SameRow, nth)).collect();
-    while let Some((turn, nth)) = waiting.pop_first() {
+    // A register may have a row for each of a guest's stays, so the rows of those who are here choose first.
+    let mut waiting: BTreeSet<_> = (0..rows.len()).map(|nth| (SameRow, rows[nth].left_by.is_some(), nth)).collect();
+    while let Some((turn, has_left, nth)) = waiting.pop_first() {
         let mut free = related(&rows[nth]);
         free.retain(|(_, at)| !taken.contains_key(at));
-        free.sort_by_key(|&(relation, at)| (relation, stored[at].left_at().is_some()));
+        free.sort_by_key(|&(relation, at)| {
+            let is_this_stay = stored[at].left_at().is_some() && stored[at].has_had(Notes, &rows[nth]);
+            (relation, !(has_left && is_this_stay), stored[at].left_at().is_some())
+        });
         let Some(&(relation, at)) = free.first() else { continue };
         if relation > turn {
-            waiting.insert((relation, nth));
+            waiting.insert((relation, has_left, nth));
             continue;
         }
         let entry = &stored[at];

@@ -6,18 +6,18 @@
 
 use std::collections::BTreeSet;
 
-use floodline_api::{Edit, UpdateId, ValueView, WITHHELD, WITHHELD_AS};
-use floodline_sheets::comparable;
+use floodline_api::{Edit, RecordView, UpdateId, ValueView, WITHHELD, WITHHELD_AS};
+use floodline_sheets::{comparable, is_a_placeholder, is_resaved};
 use serde_json::Value;
 
 use super::Context;
 use super::cells::Cell::{self, *};
-use super::cells::{GUEST_PARTS, Version, digest};
+use super::cells::{GUEST_PARTS, Version, digest, is_same_note, note_parts};
 use super::matching::{is_export_of, was_made_from};
-use super::rows::Row;
+use super::rows::{Row, note_field};
 use super::stored::{Mark, Stored, cell_text, details};
-use super::twins::TWINS_COUNTED;
-use crate::entry::{LEFT_BY, NOTES, check_in_note};
+use super::twins::{TWINS_COUNTED, is_a_twins};
+use crate::entry::{LEFT_BY, NOTES, SINCE, check_in_note};
 use crate::fields::values_here;
 use crate::words::term;
 
@@ -65,6 +65,11 @@ pub fn withholding(row: &Row) -> [(String, Value); 2] {
     [(WITHHELD.into(), true.into()), (WITHHELD_AS.into(), vec![row.texts[Name].clone()].into())]
 }
 
+/// Whether the field `mark` says "do not disclose" now.
+pub fn is_marked(view: &RecordView, mark: &str) -> bool {
+    view.withheld.contains_key(mark) || view.values(mark).any(|it| it.value == true)
+}
+
 /// `note_fields` are those of all the file's columns, since a blank cell under a heading takes its note away.
 pub fn merge(stored: &Stored, row: &Row, note_fields: &[String], context: &Context) -> Merged {
     let exported = row.version.as_ref().filter(|_| is_export_of(stored, row));
@@ -76,14 +81,7 @@ pub fn merge(stored: &Stored, row: &Row, note_fields: &[String], context: &Conte
         None => merge.supply(),
     }
     merge.notes(note_fields);
-    // The mark is set once, so that importing the file again does not undo a decision to lift it.
-    if row.is_withheld
-        && !stored.view.fields.contains_key(&stored.id.mark(WITHHELD_AS))
-        && !stored.view.withheld.contains_key(&stored.id.mark(WITHHELD))
-    {
-        merge.merged.edit.set.extend(withholding(row).map(|(mark, value)| (stored.id.mark(&mark), value)));
-        merge.merged.replaced.push(say!("record.withheld"));
-    }
+    merge.withhold();
     let is_noted = exported.is_some() || merge.is_noted();
     let Merge { mut merged, replaces, keeps, .. } = merge;
     // An edit replaces all that an update wrote in its fields, or none of it.
@@ -208,7 +206,7 @@ impl Merge<'_> {
         } else if !is_known || !gone.iter().all(is_new_value) {
             self.merged.replaced.push(what);
         }
-        self.replaces.extend(gone.iter().filter_map(|value| value.by));
+        self.replaces.extend(gone.iter().filter(|it| !is_a_twins(self.stored.view, it)).filter_map(|value| value.by));
         self.keeps.extend(stay.iter().filter_map(|value| value.by));
         match new {
             Some(new) => _ = self.merged.edit.set.insert(field.into(), new),
@@ -222,8 +220,9 @@ impl Merge<'_> {
             (first.map(|it| details(&it.value)).unwrap_or_default(), Vec::new(), Vec::new());
         for (cell, part) in GUEST_PARTS {
             let (ours, theirs) = (&row.texts[cell], &stored.texts[cell]);
-            let is_same =
-                digest(ours) == digest(theirs) || (self.exported.is_none() && comparable(ours) == comparable(theirs));
+            let is_same = digest(ours) == digest(theirs)
+                || is_resaved(theirs, ours)
+                || (self.exported.is_none() && comparable(ours) == comparable(theirs));
             // A roster does not keep the bed of a guest who has left.
             let is_forgotten = first.is_none() && theirs.is_empty() && self.exported.is_none();
             if !is_same && !is_forgotten && self.is_news(cell, part, first) {
@@ -243,12 +242,39 @@ impl Merge<'_> {
         }
     }
 
-    /// A sheet's check-out is later than any sheet's check-in. It is disputed if the desk has written the guest since.
+    /// A request that an import has brought before does not undo a decision to lift the mark, unless it is dated after that.
+    fn withhold(&mut self) {
+        let (stored, row, mark) = (self.stored, self.row, self.stored.id.mark(WITHHELD));
+        if !row.is_withheld || is_marked(stored.view, &mark) {
+            return;
+        }
+        let is_imported = |value: &ValueView| stored.marks.iter().any(|mark| mark.by == value.by);
+        let was_lifted = stored.view.fields.contains_key(&stored.id.mark(WITHHELD_AS));
+        let is_old = stored.values(&stored.id.mark(WITHHELD_AS)).any(is_imported) || self.was_imported(Notes);
+        let is_later = row.as_of.is_some_and(|as_of| Some(as_of.first) > stored.last_marked_at());
+        if !was_lifted || !is_old || is_later || self.replace {
+            self.replaces.extend(values_here(stored.view, &mark).iter().filter_map(|lift| lift.by));
+            self.merged.edit.set.extend(withholding(row).map(|(mark, value)| (stored.id.mark(&mark), value)));
+            self.merged.replaced.push(say!("record.withheld"));
+        }
+    }
+
+    /// A sheet's check-out is later than a sheet's check-in, unless their dates say otherwise. It is disputed if the desk
+    /// has written the guest since.
     fn check_out(&mut self, field: &str) {
         let mark = self.stored.id.mark(LEFT_BY);
         if self.stored.guest().is_some() && (self.replace || !self.stored.view.fields.contains_key(&mark)) {
+            let dates = || self.stored.marks.iter().filter_map(|mark| Some(mark.as_of?.first));
+            if !self.replace && self.row.as_of.is_some_and(|as_of| dates().any(|listed| listed > as_of.last)) {
+                return self.merged.passed_over.push(say!("exchange.checks_out"));
+            }
+            let arrived = self.stored.values(&self.stored.id.mark(SINCE)).filter_map(|it| it.value.as_i64());
+            let was_here_later =
+                self.row.there_until().is_some_and(|until| dates().chain(arrived).any(|at| at > until));
             self.write(field, None, say!("exchange.checks_out"), |merge, value| {
-                merge.stored.marks.iter().any(|mark| mark.by == value.by) || merge.row.left_by >= Some(value.at)
+                let is_imported = merge.stored.marks.iter().any(|mark| mark.by == value.by);
+                (is_imported && (!was_here_later || merge.order(value) == Order::Later))
+                    || merge.row.left_by >= Some(value.at)
             });
             self.merged.edit.set.insert(mark, self.row.check_out_mark());
             self.keep_check_in(field);
@@ -276,7 +302,10 @@ impl Merge<'_> {
             });
         }
         if let Some(sums) = stored.view.value(TWINS_COUNTED).filter(|_| self.merged.edit.set.contains_key("quantity")) {
-            self.merged.edit.set.insert(TWINS_COUNTED.into(), sums.clone());
+            // A twin's count that stays in dispute has not been taken the place of.
+            let mut sums = sums.as_object().cloned().unwrap_or_default();
+            sums.retain(|twin, _| self.keeps.iter().all(|kept| kept.to_string() != *twin));
+            self.merged.edit.set.insert(TWINS_COUNTED.into(), sums.into());
         }
     }
 
@@ -284,7 +313,9 @@ impl Merge<'_> {
         let (stored, row) = (self.stored, self.row);
         let first = stored.note_fields().flat_map(|field| stored.values(field)).next();
         let all_notes = format!("; {}; ", stored.texts[Notes]);
-        let is_here = |note: &str| all_notes.contains(&format!("; {note}; "));
+        let is_here = |note: &str| {
+            all_notes.contains(&format!("; {note}; ")) || all_notes.split("; ").any(|it| is_same_note(it, note))
+        };
         if stored.digests[Notes] == row.digests[Notes] || !self.is_news(Notes, NOTES, first) {
             let gone = row.notes.iter().filter(|(_, note)| self.exported.is_none() && !is_here(note));
             return self.merged.passed_over.extend(gone.map(|(_, note)| note.clone()));
@@ -297,14 +328,24 @@ impl Merge<'_> {
         for field in named.chain(spoken_for).collect::<BTreeSet<_>>() {
             let new = row.notes.iter().find(|(own, _)| stored.id.mark(own) == field).map(|(_, note)| note.as_str());
             let old = stored.values(&field).next().map(|value| cell_text(&value.value));
-            if old.is_none() && row.version.is_none() && new.is_some_and(is_here) {
+            let is_unchanged = match (&old, new) {
+                (None, Some(new)) => row.version.is_none() && is_here(new),
+                (Some(old), Some(new)) => old != new && is_same_note(old, new),
+                (Some(old), None) => self.exported.is_none() && is_a_placeholder(note_parts(old).1),
+                (None, None) => false,
+            };
+            if is_unchanged || row.unread_notes.iter().any(|unread| stored.id.mark(unread) == field) {
                 continue;
             }
             let what = change(NOTES, &old.unwrap_or_default(), new.unwrap_or_default());
             self.write(&field, new.map(Value::from), what, |merge, value| {
                 // Notes from two sheets are not versions of one fact, so a date counts only against another row's date.
                 let is_later = merge.dated_source(value).is_some() && merge.order(value) == Order::Later;
-                is_later || merge.has_shown(&[Notes], &field, value)
+                // The cell that checks a guest out takes the place of the one that checked them in.
+                let is_the_check_out = merge.replaces.iter().any(|by| Some(*by) == value.by)
+                    && row.left_by.is_some()
+                    && ["left", "status"].iter().any(|column| stored.id.mark(&note_field(column)) == field);
+                is_later || is_the_check_out || merge.has_shown(&[Notes], &field, value)
             });
         }
     }

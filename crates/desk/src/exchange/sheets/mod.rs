@@ -20,8 +20,8 @@ mod wording;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Kind, MAX_LINKS_ASKED, RecordId};
-use floodline_sheets::{Answers, Column, Heading, Question, Sheet, comparable};
+use floodline_api::{Kind, RecordId};
+use floodline_sheets::{Answers, Column, Heading, Question, Sheet, Usage, comparable};
 use serde::{Deserialize, Serialize};
 
 use self::cells::Cell;
@@ -65,6 +65,12 @@ pub struct Layout {
     pub columns: Vec<Heading>,
     /// The names of all the columns that this kind of sheet may have.
     pub wanted: Vec<String>,
+    /// The position among `columns` of each of those that it has. The plan, its form and the import all go by this.
+    #[serde(default)]
+    pub positions: BTreeMap<String, usize>,
+    /// The first lines, any of which could have the headings.
+    #[serde(default)]
+    pub top: Vec<(u64, String)>,
     /// The person's answers, and the conventions that the file itself has shown.
     pub answers: Answers,
     /// Nothing is written until these have been answered.
@@ -87,27 +93,47 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Vec<u8>, opt
     let read = tokio::task::spawn_blocking(move || read(&file, subject, &answers, now));
     let (sheet, columns) = read.await.expect("reading a sheet does not panic")?;
     describe(import, &sheet, columns)?;
-    let kind = match subject {
-        Subject::People if columns[0].name == columns::PERSON_FINDER[0].name => return as_pfif(import, sheet).await,
-        Subject::People => {
-            if !sheet.has("seen") && options.status.as_deref() != Some("missing") {
-                import.remark(1, say!("exchange.undated_sightings"));
-            }
-            let mut plan = people::plan(&sheet, &options, now).peekable();
-            while plan.peek().is_some() {
-                let part =
-                    people::check(&import.device, plan.by_ref().take(MAX_LINKS_ASKED).collect(), options.replace);
-                apply::apply(import, part.await?.into_iter()).await?;
-            }
-            return Ok(());
-        }
-        Subject::Rosters => Kind::Roster,
-        Subject::Supplies => Kind::Supply,
-    };
+    match subject {
+        Subject::People if is_person_finders(columns) => return as_pfif(import, sheet).await,
+        Subject::People => import_people(import, sheet, options).await?,
+        Subject::Rosters => import_entries(import, sheet, Kind::Roster, options).await?,
+        Subject::Supplies => import_entries(import, sheet, Kind::Supply, options).await?,
+    }
+    let progress = import.progress().clone();
+    assert_eq!(progress.rows_done(), progress.rows, "every row is counted once");
+    Ok(())
+}
+
+fn is_person_finders(columns: &[Column]) -> bool {
+    columns[0].name == columns::PERSON_FINDER[0].name
+}
+
+async fn import_people(import: &Import, sheet: Sheet, options: Options) -> Outcome<()> {
+    if !sheet.has("seen") && options.status.as_deref() != Some("missing") {
+        import.remark(1, say!("exchange.undated_sightings"));
+    }
+    if let Some(row) = sheet.rows().find(|&row| people::has_row_number(row)) {
+        import.remark(row.line(), say!("exchange.row_numbers", heading = row.heading("id").unwrap_or_default()));
+    }
+    let (mut plan, mut claimed) = (people::plan(&sheet, &options, import.now).peekable(), BTreeSet::new());
+    while plan.peek().is_some() {
+        let part = plan.by_ref().take(people::ROWS_A_CHECK).collect();
+        let part = people::check(&import.device, part, &mut claimed, options.replace).await?;
+        apply::apply(import, part.into_iter()).await?;
+    }
+    Ok(())
+}
+
+/// Imports guests or supplies.
+async fn import_entries(import: &Import, sheet: Sheet, kind: Kind, options: Options) -> Outcome<()> {
+    let now = import.now;
     let (camp, fleet) = (import.device.camp().into(), pfif::fleet_mark(&import.device));
     let mut context = Context { kind, options, camp, fleet, now };
     let rows = rows::read(&sheet, kind, &context.fleet, now);
     drop(sheet);
+    if let Some(row) = rows.good.iter().find(|row| row.version.is_none() && !row.texts[Cell::Id].is_empty()) {
+        import.remark(row.line, say!("exchange.ids_are_not_kept"));
+    }
     if let Some(row) = rows.good.iter().find(|row| row.as_of.is_none() && !row.texts[Cell::Updated].is_empty()) {
         import.remark(row.line, say!("exchange.date_is_unused", date = row.texts[Cell::Updated]));
     }
@@ -147,8 +173,18 @@ fn read(file: &[u8], subject: Subject, answers: &Answers, now: i64) -> Outcome<(
 
 /// Reports how the sheet was read. It fails if there are questions.
 fn describe(import: &Import, sheet: &Sheet, columns: &[Column]) -> Outcome<()> {
+    let mut headings = sheet.headings().to_vec();
+    for heading in headings.iter_mut().filter(|it| is_person_finders(columns) && it.usage == Usage::Other) {
+        let field = people::pfif_field(&heading.text, false).or(people::pfif_field(&heading.text, true));
+        heading.usage = field.map_or(Usage::Unused, |field| Usage::As(field.into()));
+        if field.is_none() {
+            import.remark(1, say!("exchange.unknown_field", field = heading.text));
+        }
+    }
     import.progress().layout = Some(Layout {
-        columns: sheet.headings().to_vec(),
+        columns: headings,
+        positions: sheet.positions(),
+        top: sheet.top().to_vec(),
         wanted: columns.iter().map(|column| column.name.into()).collect(),
         answers: sheet.answers().clone(),
         questions: sheet.questions().to_vec(),
@@ -157,7 +193,8 @@ fn describe(import: &Import, sheet: &Sheet, columns: &[Column]) -> Outcome<()> {
         return Err(Problem::invalid(sheet.questions().iter().map(wording::question).collect::<Vec<_>>().join(" ")));
     }
     import.progress().rows = sheet.rows().len() as u64;
-    sheet.lines_that_are_not_data().iter().for_each(|&line| import.remark(line, say!("exchange.not_data")));
+    import.progress().passed_over = sheet.lines_that_are_not_data().len() as u64;
+    sheet.remarks().iter().for_each(|(line, remark)| import.remark(*line, wording::remark(remark)));
     if !sheet.unread_sheets().is_empty() {
         import.remark(1, say!("exchange.unread_sheets", names = sheet.unread_sheets().join(", ")));
     }
@@ -173,11 +210,12 @@ async fn as_pfif(import: &Import, sheet: Sheet) -> Outcome<()> {
 }
 
 /// For each of the file's places, the records that its rows could be about: those that they name, and those that have or
-/// once had that place.
+/// once had that place or those rows.
 async fn records_by_place(device: &Device, rows: &Rows, kind: Kind) -> Outcome<BTreeMap<String, BTreeSet<RecordId>>> {
     let named: BTreeSet<_> =
         rows.good.iter().filter_map(|row| Some((row.entry_id()?.record, row.place_key()))).collect();
     let by_digest: BTreeMap<_, _> = rows.good.iter().map(|row| (row.digests[Cell::Place], row.place_key())).collect();
+    let by_source: BTreeMap<_, _> = rows.good.iter().map(|row| (row.source, row.digests[Cell::Place])).collect();
     let mut records: BTreeMap<_, BTreeSet<_>> =
         by_digest.values().map(|place| (place.clone(), BTreeSet::new())).collect();
     let mut all = device.every(kind);
@@ -186,7 +224,9 @@ async fn records_by_place(device: &Device, rows: &Rows, kind: Kind) -> Outcome<B
         let naming =
             named.range((view.id, String::new())..).take_while(|(id, _)| *id == view.id).map(|(_, place)| place);
         let marks = view.fields.iter().flat_map(|(field, values)| values.iter().filter_map(|it| Mark::read(field, it)));
-        let former = marks.filter_map(|mark| by_digest.get(&mark.digests[Cell::Place]));
+        let places =
+            |mark: Mark| [Some(mark.digests[Cell::Place]), mark.source.and_then(|it| by_source.get(&it).copied())];
+        let former = marks.flat_map(places).filter_map(|place| by_digest.get(&place?));
         for place in naming.chain(former).chain([&comparable(&field(&view, "place"))]) {
             records.get_mut(place).map(|ids| ids.insert(view.id));
         }

@@ -1,12 +1,16 @@
 //! People from a sheet. A row of an ordinary sheet is one report or one sighting, and changes no other news.
 //! Person Finder's CSV has PFIF's fields and ids, so its rows are imported as PFIF is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{CAMP, Edit, EntryId, IMPORT_KEY, Kind, RecordView, SEEN_AT, WITHHELD};
-use floodline_sheets::{Row, Sheet, comparable, one_line};
+use floodline_api::{
+    CAMP, Edit, EntryId, IMPORT_KEY, Kind, MAX_LINKS_ASKED, RecordId, RecordView, SEEN_AT, WITHHELD, WITHHELD_AS,
+};
+use floodline_sheets::{Row, Sheet, any_spelling, comparable, is_a_placeholder, one_line};
 use serde_json::Value;
 
+use super::cells::{is_same_note, note_parts};
+use super::merge::is_marked;
 use super::plan::{Decision, Fields, Write};
 use super::{IMPORTED, Options, rows, wording};
 use crate::device::Device;
@@ -30,68 +34,139 @@ const DETAILS: [&str; 3] = ["text", "contact", "description"];
 
 const UNNAMED: [&str; 4] = ["unknown", "unidentified", "unnamed", "desconocid"];
 
-/// Each row's decision, given that none of the file is here yet.
-pub fn plan<'a>(sheet: &'a Sheet, options: &'a Options, now: i64) -> impl Iterator<Item = Decision> + 'a {
-    let mut alike = BTreeMap::<String, u32>::new();
+/// Says that an import has brought a request for "do not disclose", so that the same one does not undo a lifting.
+const ASKED_TO_WITHHOLD: &str = "imported/asked";
+/// Each row has two keys to look up.
+pub const ROWS_A_CHECK: usize = MAX_LINKS_ASKED / 2;
+/// A row's number in its list has at most this many digits.
+const MAX_ROW_NUMBER_DIGITS: usize = 4;
+/// The columns that a row's fields are made of. A cell in any other is kept as a note.
+const FIELD_COLUMNS: &str = "name|given name|middle name|family name|second family name|age|status|seen|place|camp|contact|\
+    description|notes";
+
+/// A row's decision, given that none of the file is here yet.
+pub struct Planned {
+    decision: Decision,
+    /// Its `IMPORT_KEY`, and then the one that records have which were imported before tags, marks and
+    /// spellings were allowed for.
+    keys: Vec<EntryId>,
+}
+
+pub fn plan<'a>(sheet: &'a Sheet, options: &'a Options, now: i64) -> impl Iterator<Item = Planned> + 'a {
+    let mut alike = [BTreeMap::<String, u32>::new(), BTreeMap::new()];
     sheet.rows().map(move |row| {
         let (mut fields, what) = match row.flaw().map_or_else(|| record(row, options, now), |it| Err(wording::flaw(it)))
         {
             Ok(record) => record,
-            Err(reason) => return Decision::left_out(row.line(), reason),
+            Err(reason) => return Planned { decision: Decision::left_out(row.line(), reason), keys: Vec::new() },
         };
-        let digest = |names: &[&str]| {
-            let texts: Vec<_> =
-                names.iter().map(|&name| comparable(&fields.get(name).map(text).unwrap_or_default())).collect();
+        let digest = |names: &[&str], line: &dyn Fn(&str) -> String| {
+            let whole = |name| fields.get(name).map(text).unwrap_or_default().lines().map(line).collect::<Vec<_>>();
+            let texts: Vec<_> = names.iter().map(|&name| comparable(&whole(name).join(" "))).collect();
             fingerprint(texts.iter().map(String::as_str))
         };
+        let (tag, as_written) = (tag(row), &str::to_owned);
         // An age that comes from a date of birth changes every year.
         let born = row.date("born").filter(|_| row.text("age").is_empty());
-        let age = born.map_or_else(|| digest(&["age"]), |born| born.day.to_string());
-        let news = age + &digest(&["name", "sex", "status", "place", CAMP, SEEN_AT, WITHHELD]);
+        let age = born.map_or_else(|| digest(&["age"], as_written), |born| born.day.to_string());
+        let [news, marked_news] = ["", WITHHELD]
+            .map(|mark| age.clone() + &digest(&["name", "sex", "status", "place", CAMP, SEEN_AT, mark], as_written));
         // Two bodies called "Unknown", or two families' reports that give only a common name, are not one person.
-        let name = comparable(&text(&fields["name"]));
-        let is_vague =
-            !fields.contains_key("age") || !name.contains(' ') || UNNAMED.iter().any(|word| name.contains(word));
-        let news = news + id(row) + &if is_vague { digest(&DETAILS) } else { String::new() };
-        let mark = format!("{IMPORTED}/{}", &digest(&DETAILS)[..8]);
-        let nth = alike.entry(news.clone()).and_modify(|nth| *nth += 1).or_default();
-        fields.extend([(IMPORT_KEY.into(), fingerprint(["row", &news, &nth.to_string()]).into()), (mark, true.into())]);
+        let is_vague = !fields.contains_key("age") || is_unnamed(row);
+        let details = |line: &dyn Fn(&str) -> String| if is_vague { digest(&DETAILS, line) } else { String::new() };
+        let respelt = |line: &str| {
+            let cell = note_parts(line).1;
+            line[..line.len() - cell.len()].to_owned() + &any_spelling(cell)
+        };
+        let lettered_tag = if tag.parse::<f64>().is_ok() { "" } else { tag };
+        let unnumbered =
+            |line: &str| if lettered_tag.is_empty() && is_a_tag(line) { String::new() } else { line.into() };
+        let identities =
+            [[&news, tag, &details(&respelt)].concat(), [&marked_news, lettered_tag, &details(&unnumbered)].concat()];
+        let key = |(identity, alike): (String, &mut BTreeMap<String, u32>)| {
+            let nth = alike.entry(identity.clone()).and_modify(|nth| *nth += 1).or_default();
+            fingerprint(["row", &identity, &nth.to_string()])
+        };
+        let keys: Vec<_> = identities.into_iter().zip(&mut alike).map(key).collect();
+        let mark = format!("{IMPORTED}/{}", &digest(&DETAILS, as_written)[..8]);
+        fields.extend([(IMPORT_KEY.into(), keys[0].clone().into()), (mark, true.into())]);
+        fields.extend(rows::is_withheld(row).then(|| (ASKED_TO_WITHHOLD.into(), true.into())));
         let kind = if fields["status"] == "missing" { Kind::Person } else { Kind::Sighting };
-        Decision {
-            line: row.line(),
-            fate: Ok(Fate::Added),
-            remark: Some(what),
-            write: Some(Write::Create(kind, fields)),
+        let write = Some(Write::Create(kind, fields));
+        Planned {
+            decision: Decision { line: row.line(), fate: Ok(Fate::Added), remark: Some(what), write },
+            keys: keys.iter().map(|key| EntryId::imported_as(key)).collect(),
         }
     })
+}
+
+/// Whether a text has the same lines as an earlier one, as a spreadsheet would write them back.
+fn is_same_text(earlier: &str, later: &str) -> bool {
+    let earlier: Vec<_> =
+        earlier.lines().filter(|line| later.contains(line) || !is_a_placeholder(note_parts(line).1)).collect();
+    earlier.len() == later.lines().count() && later.lines().all(|line| earlier.iter().any(|it| is_same_note(it, line)))
 }
 
 /// The decision for a row whose record is here. Details that no import has brought before stand beside the record's.
 fn plan_again(decision: Decision, view: &RecordView, replace: bool) -> Decision {
     let Some(Write::Create(_, mut set)) = decision.write else { return decision };
+    let is_asked = set.remove(ASKED_TO_WITHHOLD).is_some() && (replace || !view.fields.contains_key(ASKED_TO_WITHHOLD));
     let is_known = set.keys().any(|field| field.starts_with(IMPORTED) && view.fields.contains_key(field));
     set.retain(|field, new| {
-        let is_new = DETAILS.contains(&&**field) && values_here(view, field).iter().all(|it| it.value != *new);
+        let is_new = DETAILS.contains(&&**field)
+            && values_here(view, field).iter().all(|it| !is_same_text(&text(&it.value), &text(new)));
         is_new || field.starts_with(IMPORTED)
     });
     let changes: Vec<_> = DETAILS.iter().filter_map(|&field| set.get(field).map(text)).collect();
     let (name, replaced) = (field(view, "name"), seen(view, |field| set.contains_key(field)));
-    let (fate, remark) = match changes.join(", ") {
+    let (mut fate, mut remarks) = match changes.join(", ") {
         changes if changes.is_empty() || (is_known && !replace) => {
-            return Decision { fate: Ok(Fate::AlreadyHere), remark: None, write: None, ..decision };
+            set.clear();
+            (Fate::AlreadyHere, Vec::new())
         }
         changes if replace || replaced.is_empty() => {
-            (Fate::Changed, say!("exchange.changes", name = name, changes = changes))
+            (Fate::Changed, vec![say!("exchange.changes", name = name, changes = changes)])
         }
-        changes => (Fate::Disputed, say!("exchange.disputes", name = name, changes = changes)),
+        changes => (Fate::Disputed, vec![say!("exchange.disputes", name = name, changes = changes)]),
     };
-    let edit = Edit { set, seen: replace.then_some(replaced), version: Some(view.version), ..Edit::default() };
-    Decision { line: decision.line, fate: Ok(fate), remark: Some(remark), write: Some(Write::Edit(view.id, edit)) }
+    let mut replaced = if replace { replaced } else { Vec::new() };
+    if is_asked && !is_marked(view, WITHHELD) {
+        set.extend([WITHHELD, ASKED_TO_WITHHOLD].map(|mark| (mark.into(), true.into())));
+        set.insert(WITHHELD_AS.into(), vec![name.clone()].into());
+        replaced.extend(seen(view, |field| field.starts_with(WITHHELD)));
+        remarks.push(say!("exchange.changes", name = name, changes = say!("record.withheld")));
+        fate = if fate == Fate::AlreadyHere { Fate::Changed } else { fate };
+    }
+    let edit = Edit { set, seen: Some(replaced), version: Some(view.version), ..Edit::default() };
+    let write = (!edit.set.is_empty()).then_some(Write::Edit(view.id, edit));
+    Decision { line: decision.line, fate: Ok(fate), remark: write.is_some().then(|| remarks.join(" ")), write }
 }
 
-/// A plain number is only the row's place in its list.
-fn id(row: Row<'_>) -> &str {
-    Some(row.text("id")).filter(|id| id.parse::<f64>().is_err()).unwrap_or_default()
+fn is_unnamed(row: Row) -> bool {
+    let name = comparable(&rows::name(row).unwrap_or_default());
+    !name.contains(' ') || UNNAMED.iter().any(|word| name.contains(word))
+}
+
+/// Whether a row's id is only its place in a list that may be numbered afresh. Under the heading "ID", even a short number
+/// can be all that tells two bodies apart.
+pub fn has_row_number(row: Row) -> bool {
+    let id = row.text("id");
+    let is_short = id.len() <= MAX_ROW_NUMBER_DIGITS && id.parse::<f64>().is_ok();
+    let is_called_id = row.heading("id").is_some_and(|it| comparable(it).contains("id"));
+    let is_a_count = || id.parse::<f64>().is_ok_and(|number| number <= row.line() as f64);
+    let is_dead =
+        || STATUSES.iter().any(|(ours, words)| *ours == "dead" && words.contains(&&*comparable(row.text("status"))));
+    is_short && if is_unnamed(row) { is_a_count() && !is_called_id } else { is_a_count() || !is_dead() }
+}
+
+/// The row's id, if that tells its person from others.
+fn tag(row: Row<'_>) -> &str {
+    if has_row_number(row) { "" } else { row.text("id") }
+}
+
+/// Whether a line of a record's text has its row's `tag`.
+fn is_a_tag(line: &str) -> bool {
+    line.starts_with("id: ")
 }
 
 /// A row's fields, and how to describe it.
@@ -103,7 +178,7 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
     let listed = STATUSES.iter().find(|(_, words)| words.contains(&&*status)).map(|(ours, _)| *ours);
     let status = listed.or(Some(our_status(&status.replace(' ', "_"))).filter(|&ours| ours != "unknown"));
     let status = status.ok_or_else(|| say!("exchange.unclear_status", cell = row.text("status")))?;
-    let seen_at = match row.date("seen").filter(|date| date.first <= now) {
+    let seen_at = match rows::recent_date(row, "seen").filter(|date| date.first <= now) {
         // Without it, old news would be shown as today's.
         None if !row.text("seen").is_empty() => return Err(say!("exchange.unclear_date", cell = row.text("seen"))),
         None => String::new(),
@@ -111,9 +186,14 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
         Some(date) => rfc_3339(date.first),
     };
     let (name, age, sex) = (rows::name(row)?, rows::age(row, now), rows::sex(row));
-    let unused =
-        [("id", id(row)), ("born", row.text("born")), ("sex", if sex.is_empty() { row.text("sex") } else { "" })];
-    let others = row.others().chain(unused).filter(|(_, cell)| !cell.is_empty());
+    let is_spare = |&(column, cell): &(&str, &str)| match column {
+        "id" => !has_row_number(row),
+        "sex" => sex.is_empty(),
+        "do not disclose" | "consent" => !rows::is_yes_or_no(cell),
+        _ => !FIELD_COLUMNS.split('|').any(|used| used == column),
+    };
+    let others =
+        row.others().chain(rows::spare_cells(row, &age).filter(is_spare).map(|(column, cell)| (column as &str, cell)));
     let mut text: Vec<_> = others.map(|(heading, cell)| format!("{heading}: {}", one_line(cell))).collect();
     text.sort();
     text.insert(0, row.text("notes").into());
@@ -139,21 +219,30 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
     Ok((fields, what))
 }
 
-/// Looks up which of at most `MAX_LINKS_ASKED` rows have been imported before, anywhere, and decides those again.
-pub async fn check(device: &Device, decisions: Vec<Decision>, replace: bool) -> Outcome<Vec<Decision>> {
-    let key = |decision: &Decision| match &decision.write {
-        Some(Write::Create(_, fields)) => Some(EntryId::imported_as(&text(&fields[IMPORT_KEY]))),
-        _ => None,
-    };
-    let links = device.links(decisions.iter().filter_map(key).collect()).await?;
+/// Looks up which of at most `ROWS_A_CHECK` rows have been imported before, anywhere, and decides those again. `claimed`
+/// has the records that the file's earlier rows are about.
+pub async fn check(
+    device: &Device,
+    rows: Vec<Planned>,
+    claimed: &mut BTreeSet<RecordId>,
+    replace: bool,
+) -> Outcome<Vec<Decision>> {
+    let keys: BTreeSet<_> = rows.iter().flat_map(|row| row.keys.clone()).collect();
+    let links = device.links(keys.into_iter().collect()).await?;
     if links.cut_short {
         return Err(Problem::no_answer());
     }
     let (imported, mut checked): (BTreeMap<_, _>, _) = (links.pairs.into_iter().rev().collect(), Vec::new());
-    for decision in decisions {
-        checked.push(match key(&decision).and_then(|key| imported.get(&key)) {
-            Some(entry) => {
-                plan_again(decision, &device.read(entry.record).await?.ok_or_else(Problem::no_answer)?, replace)
+    for Planned { decision, keys } in rows {
+        let mut records = keys.iter().filter_map(|key| imported.get(key)).map(|entry| entry.record);
+        let view = match records.find(|record| !claimed.contains(record)) {
+            Some(record) => Some(device.read(record).await?.ok_or_else(Problem::no_answer)?),
+            None => None,
+        };
+        checked.push(match view.filter(|view| imported.contains_key(&keys[0]) || !has_other_tag(view, &decision)) {
+            Some(view) => {
+                claimed.insert(view.id);
+                plan_again(decision, &view, replace)
             }
             None => decision,
         });
@@ -161,23 +250,40 @@ pub async fn check(device: &Device, decisions: Vec<Decision>, replace: bool) -> 
     Ok(checked)
 }
 
+fn has_other_tag(view: &RecordView, decision: &Decision) -> bool {
+    let Some(Write::Create(_, fields)) = &decision.write else { return false };
+    let ours = fields.get("text").map(text).unwrap_or_default();
+    view.values("text")
+        .any(|it| text(&it.value).lines().any(|line| is_a_tag(line) && ours.lines().all(|own| own != line)))
+}
+
+/// The field of a person or of a note that a heading of Person Finder's CSV stands for.
+pub fn pfif_field(heading: &str, is_note: bool) -> Option<&'static str> {
+    let (heading, prefix) = (comparable(heading).replace(' ', "_"), if is_note { "note_" } else { "person_" });
+    Element { is_note, ..Element::default() }.known_as(heading.strip_prefix(prefix).unwrap_or(&heading))
+}
+
 /// A row of Person Finder's CSV is a person, a note, or both. In a file of both, each heading begins `person_` or `note_`.
 pub fn elements(row: Row) -> Vec<Element> {
+    let flaw =
+        row.flaw().map(wording::flaw).or_else(|| rows::is_withheld(row).then(|| say!("exchange.pfif_has_no_mark")));
     let element = |is_note: bool| {
-        let mut element =
-            Element { line: row.line(), is_note, flaw: row.flaw().map(wording::flaw), ..Element::default() };
-        let prefix = if is_note { "note_" } else { "person_" };
+        let mut element = Element { line: row.line(), is_note, flaw: flaw.clone(), ..Element::default() };
         for (heading, cell) in row.others() {
-            let heading = comparable(heading).replace(' ', "_");
-            let field = element.known_as(heading.strip_prefix(prefix).unwrap_or(&heading));
-            field.into_iter().for_each(|field| element.set(field, cell));
+            pfif_field(heading, is_note).into_iter().for_each(|field| element.set(field, cell));
         }
         element.set("person_record_id", row.text("person_record_id"));
         element.set("note_record_id", if is_note { row.text("note_record_id") } else { "" });
         element
     };
     let (person, has_note) = (element(false), !row.text("note_record_id").is_empty());
+    // A note's cells with no id make a note that is left out for that reason, and not in silence.
+    let is_a_notes = |(heading, _)| pfif_field(heading, false).is_none() && pfif_field(heading, true).is_some();
     let has_person =
         !has_note || ["full_name", "given_name", "family_name"].iter().any(|it| !person.get(it).is_empty());
-    has_person.then_some(person).into_iter().chain(has_note.then(|| element(true))).collect()
+    has_person
+        .then_some(person)
+        .into_iter()
+        .chain((has_note || row.others().any(is_a_notes)).then(|| element(true)))
+        .collect()
 }

@@ -7,7 +7,7 @@ use floodline_api::{CAMP, Edit, EntryId, Kind, Place, RecordId, RecordView};
 use floodline_sheets::comparable;
 use serde_json::{Map, Value};
 
-use super::cells::{Cell, GUEST_PARTS};
+use super::cells::{Cell, Digests, GUEST_PARTS};
 use super::matching::{Match, fields_for, match_rows};
 use super::merge::{Merged, merge, value_of, withholding};
 use super::rows::{Row, Rows};
@@ -67,9 +67,17 @@ pub fn plan<'a>(
     let records = || records.iter().filter(|view| view.kind == Some(Kind::Supply) || !has_expired(view, context.now));
     let stored: Vec<_> = records().flat_map(|view| Stored::all_in(view, context.now)).collect();
 
+    // The very first imports left no marks. Their guests are known by their fields' names, and their supplies only by
+    // being equal to a row.
+    let first_fields: BTreeSet<_> = rows.good.iter().filter_map(|row| fields_for(row).next()).collect();
+    let unmarked = stored.iter().filter(|it| it.id.guest.is_none() && it.marks.is_empty());
+    let unmarked: BTreeMap<_, _> = unmarked.map(|it| (stock_digests(&it.digests), it.place.camp.clone())).collect();
+
     // A file that names no camp is this camp's, unless another camp has imported it already.
-    let has_this_file =
-        |it: &&Stored| it.marks.iter().any(|mark| mark.key.is_some_and(|key| key.starts_with(&rows.file)));
+    let has_this_file = |it: &&Stored| match &it.marks[..] {
+        [] => it.id.guest_field().is_some_and(|field| first_fields.contains(&field)),
+        marks => marks.iter().any(|mark| mark.key.is_some_and(|key| key.starts_with(&rows.file))),
+    };
     let camps: BTreeSet<_> = stored.iter().filter(has_this_file).map(|it| &it.place.camp).collect();
     let camp = camps.first().copied().filter(|_| !camps.contains(&context.camp)).unwrap_or(&context.camp).clone();
     rows.good.iter_mut().filter(|row| row.camp.is_empty()).for_each(|row| row.camp = camp.clone());
@@ -89,12 +97,21 @@ pub fn plan<'a>(
         {
             Decision::left_out(row.line, say!("exchange.other_unit", item = row.texts[Cell::Name]))
         }
-        Match::New => planner.add(&row),
+        Match::New => match unmarked.get(&stock_digests(&row.digests)) {
+            Some(camp) if !row.names_its_camp && context.options.namesakes != Some(Namesakes::New) => {
+                Decision::left_out(row.line, say!("exchange.equal_stock_elsewhere", camp = camp))
+            }
+            _ => planner.add(&row),
+        },
         Match::Entry(at) => planner.change(&row, &stored[at], true),
         Match::OneOfSeveral(at) => planner.change(&row, &stored[at], false),
         Match::LeftOut(reason) => Decision::left_out(row.line, reason),
     });
     rows.bad.into_iter().map(|(line, reason)| Decision::left_out(line, reason)).chain(good)
+}
+
+fn stock_digests(digests: &Digests) -> [u32; 4] {
+    [Cell::Place, Cell::Name, Cell::Unit, Cell::Quantity].map(|cell| digests[cell])
 }
 
 struct Planner<'a> {

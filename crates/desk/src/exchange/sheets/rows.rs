@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{EntryId, Kind};
-use floodline_sheets::{Flaw, Heading, Sex, Sheet, Usage, ascii_digits, comparable, one_line};
+use floodline_sheets::{Flaw, Heading, Period, Sex, Sheet, Usage, ascii_digits, comparable, one_line, pairs_taken_for};
 use serde_json::Value;
 
-use super::cells::Cell::*;
+use super::cells::Cell::{self, *};
 use super::cells::{Cells, Digests, Version, digest};
 use super::columns::ARRIVED;
 use super::wording;
@@ -17,16 +17,26 @@ use crate::ids::fingerprint;
 /// Lists of what a cell may say, with bars between the texts.
 const YES: &str = "yes|y|true|1|x|si|sí|oui";
 const NO: &str = "no|n|false|0|non";
-const NOTHING: &str = "|-|n/a|na|none";
-/// How a status begins if its guest has gone. Any status that is in neither this list nor the next is asked about.
-const GONE: &str = "left|checked out|departed|discharged|transferred|moved|returned home|went home|deceased|dead|died";
-/// These begin like a departure, but may tell of an arrival.
-const MAY_HAVE_COME: &str =
-    "transferred in|transferred from|transferred here|moved in|moved into|moved from|moved here";
+/// How a status begins if its guest has gone. Any status that says neither that nor one of `PRESENT` is asked about.
+const GONE: &str = "left|checked out|departed|discharged|transferred|moved|returned home|went home";
+const DEAD: &str = "deceased|dead|died";
+/// What may follow one of `GONE`. Anything else may tell of an arrival or an injury, as in "Left arm broken".
+const AFTER_GONE: &str = "on|at|to|for|out|away|home|shelter|camp|today|yesterday";
+/// A guest who has moved to one of these is still here.
+const WITHIN_A_SHELTER: &str = "bed|cot|room|tent|ward|block|floor";
 const PRESENT: &str = "here|still here|present|in|checked in|active|staying|sheltered|registered|arrived|transferred in|moved in|new|ok|safe|\
     well|alive|injured|resident|evacuee|displaced|idp|refugee|presente|activo|présent";
 /// What a list of beds has for a name where a bed is free.
-const NOBODY: &str = "vacant|empty|unoccupied|n/a|none";
+const NOBODY: &str = "vacant|empty|unoccupied";
+/// The columns that a row's name, age and other details are made of. A cell in any other is kept as a note.
+const DETAILS: &str = "place|camp|name|given name|middle name|family name|second family name|age|bed|item|quantity|unit|\
+    id|updated|notes";
+/// These are acted on, and are notes too.
+const ALWAYS_NOTED: [&str; 5] = ["born", "left", "status", "do not disclose", "consent"];
+/// An arrival, a departure or a sighting with an earlier year has a slip in it, or is dated by another calendar.
+const FIRST_YEAR: i16 = 2000;
+/// So is a departure that is further ahead than this.
+const MAX_PLANNED_S: i64 = 366 * 86_400;
 /// Leaves room in a field's name for the guest's id.
 const MAX_HEADING_BYTES: usize = 60;
 
@@ -43,6 +53,8 @@ pub struct Row {
     pub line: u64,
     /// Names this row of this file, on every device and however the file was saved.
     pub key: String,
+    /// Stands for the row's cells, whatever their columns are taken for.
+    pub source: u32,
     /// Empty if the file does not say.
     pub camp: String,
     pub names_its_camp: bool,
@@ -50,6 +62,8 @@ pub struct Row {
     pub digests: Digests,
     /// Each note that is not blank, after the field that it goes in.
     pub notes: Vec<(String, String)>,
+    /// The fields of the notes whose cells cannot be read, and which therefore stay as they are.
+    pub unread_notes: Vec<String>,
     /// Nothing if the date is missing, unreadable or in the future.
     pub as_of: Option<AsOf>,
     /// For a row of some fleet's export: its `version`, and its cell under `disputed`.
@@ -90,6 +104,16 @@ impl Row {
         self.there_until().map_or(true.into(), Value::from)
     }
 
+    /// Puts back what an export had in a cell, if `written` is a placeholder that it had, or the date that a spreadsheet
+    /// has made of it. Returns whether it did.
+    fn restore(&mut self, cell: Cell, written: &str) -> bool {
+        let exported = self.version.as_ref().map(|version| version.digests[cell]);
+        let Some(exported) = exported.filter(|&it| it != 0 && it != digest(&self.texts[cell])) else { return false };
+        let placeholder = self.texts[cell].is_empty().then(|| one_line(written));
+        let original = pairs_taken_for(written).into_iter().chain(placeholder).find(|it| digest(it) == exported);
+        original.map(|original| self.texts[cell] = original).is_some()
+    }
+
     pub fn place_key(&self) -> String {
         comparable(&self.texts[Place])
     }
@@ -116,7 +140,7 @@ impl Rows {
 }
 
 /// Each column has a field of its own, so that one sheet's notes never take the place of another's.
-fn note_field(heading: &str) -> String {
+pub fn note_field(heading: &str) -> String {
     let heading = comparable(heading).replace('/', " ");
     match heading.len() {
         ..=MAX_HEADING_BYTES => format!("{NOTES}/{heading}"),
@@ -165,7 +189,7 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         Row { line: from.line(), camp: text("camp"), version: Version::parse(&text("version")), ..Row::default() };
     (row.texts[Id], row.texts[Place], row.texts[Updated]) = (plain(from, "id"), text("place"), text("updated"));
     row.names_its_camp = !row.camp.is_empty() || row.version.is_some();
-    let date = from.date("updated").filter(|date| date.first <= now);
+    let date = recent_date(from, "updated").filter(|date| date.first <= now);
     row.as_of = date.map(|date| AsOf { first: date.first, last: date.last.min(now) });
     let noted = from.cells().filter(|(heading, _)| is_a_note(heading));
     let mut noted: Vec<_> = noted.map(|(heading, cell)| (&*heading.text, one_line(cell))).collect();
@@ -177,15 +201,12 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
     } else {
         (row.texts[Name], row.texts[Age], row.texts[Bed]) = (name(from)?, age(from, now), plain(from, "bed"));
         row.texts[Sex] = sex(from).into();
-        let arrived = from.date(ARRIVED.name).map(|date| date.first).filter(|&first| first <= now);
+        let arrived = recent_date(from, ARRIVED.name).map(|date| date.first).filter(|&first| first <= now);
         row.arrived = Some(text(ARRIVED.name)).filter(|cell| !cell.is_empty()).map(|cell| arrived.ok_or(cell));
         row.left_by = left_by(from, now)?;
         row.is_withheld = is_withheld(from);
         let unread_sex = sex(from).is_empty().then_some("sex");
-        ["born", "left", "status", "do not disclose", "consent"]
-            .into_iter()
-            .chain(unread_sex)
-            .for_each(&mut keep_as_note);
+        ALWAYS_NOTED.into_iter().chain(unread_sex).for_each(&mut keep_as_note);
     }
     match &row.version {
         // Another system's sheet may have columns of its own with these headings.
@@ -196,6 +217,13 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
             row.texts[Age] = age_in_dispute(&row.texts[Age], &text("disputed"));
         }
     }
+    let spare = spare_cells(from, &row.texts[Age]).filter(|(column, _)| {
+        let is_kept = [ARRIVED.name, "sex", "version", "disputed"].contains(column) || ALWAYS_NOTED.contains(column);
+        !is_kept && !is_among(DETAILS, column)
+    });
+    noted.extend(spare.map(|(column, cell)| (column, one_line(cell))));
+    row.unread_notes = from.unreadable().map(note_field).collect();
+    row.source = digest(&from.cells().map(|(_, cell)| cell).collect::<Vec<_>>().join("\t"));
     row.notes.extend(Some((NOTES.into(), text("notes"))).filter(|(_, note)| !note.is_empty()));
     for (heading, cell) in noted.into_iter().filter(|(_, cell)| !cell.is_empty()) {
         let (field, note) = (note_field(heading), format!("{heading}: {cell}"));
@@ -205,6 +233,15 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         }
     }
     row.texts[Notes] = row.notes.iter().map(|(_, note)| &**note).collect::<Vec<_>>().join("; ");
+    let rewritable: &[_] = if kind == Kind::Supply { &[(Unit, "unit")] } else { &[(Age, "age"), (Bed, "bed")] };
+    for &(cell, column) in rewritable.iter().chain(&[(Place, "place")]) {
+        row.restore(cell, from.written(column));
+    }
+    if row.restore(Notes, from.written("notes")) {
+        row.notes.retain(|(field, _)| field != NOTES);
+        row.notes.insert(0, (NOTES.into(), row.texts[Notes].clone()));
+        row.texts[Notes] = row.notes.iter().map(|(_, note)| &**note).collect::<Vec<_>>().join("; ");
+    }
     row.digests = row.texts.digests();
     if kind == Kind::Roster
         && text("age").is_empty()
@@ -219,22 +256,38 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
 
 /// A name that may be spread over several columns. A part that the column `name` has already is not repeated.
 pub fn name(row: floodline_sheets::Row) -> Result<String, String> {
-    let whole = format!(" {} ", comparable(row.text("name")).replace(',', " "));
-    let part = |column| Some(row.text(column)).filter(|part| !whole.contains(&format!(" {} ", comparable(part))));
-    let parts = match part("given name") {
-        // The column `name` has the family name, as in "Prénom, Nom".
-        Some(given) if !given.is_empty() => {
-            [Some(given), part("middle name"), Some(row.text("name")), part("family name")]
-        }
-        _ => [None, Some(row.text("name")), part("middle name"), part("family name")],
-    };
-    let name =
-        one_line(&parts.into_iter().flatten().chain([row.text("second family name")]).collect::<Vec<_>>().join(" "));
+    let whole = if row.is_one_column(["name", "given name"]) { "" } else { row.text("name") };
+    // Beside only one of these, `name` can be the other, and the two can be alike, as in Hassan Hassan.
+    let may_be_a_part = row.heading("given name").is_some() != row.heading("family name").is_some();
+    let mut unmatched = format!(" {} ", one_line(&comparable(whole).replace(',', " ")));
+    let [given, middle, family, second] =
+        ["given name", "middle name", "family name", "second family name"].map(|column| {
+            let part = format!(" {} ", comparable(row.text(column)));
+            if !unmatched.contains(&part) || (may_be_a_part && part.trim() == comparable(whole)) {
+                return row.text(column);
+            }
+            unmatched = unmatched.replacen(&part, " ", 1);
+            ""
+        });
+    // With a given name beside it, the column `name` has the family name, as in "Prénom, Nom".
+    let parts =
+        if given.is_empty() { [given, whole, middle, family, second] } else { [given, middle, whole, family, second] };
+    let name = one_line(&parts.join(" "));
     if name.contains(char::is_alphanumeric) && !is_among(NOBODY, &comparable(&name)) {
         Ok(name)
     } else {
         Err(wording::flaw(Flaw::Lacks("name")))
     }
+}
+
+/// Each wanted column that has a value, but for the parts of an age that are in `age`. The caller keeps as a note whichever
+/// of them it has no other use for, so no cell is dropped by default.
+pub fn spare_cells<'a>(row: floodline_sheets::Row<'a>, age: &str) -> impl Iterator<Item = (&'static str, &'a str)> {
+    row.wanted().filter(move |&(column, _)| match column {
+        "age in months" => !matches!(&*plain(row, "age"), "" | "0") || !age.starts_with(&plain(row, column)),
+        "age unit" => !age.ends_with(&plain(row, column)),
+        _ => true,
+    })
 }
 
 /// A cell that may be a number, without the `.0` that some programs write after one.
@@ -249,6 +302,8 @@ fn plain(row: floodline_sheets::Row, column: &str) -> String {
 /// An age as the desk stores it, from years, or else months, or else a date of birth.
 pub fn age(row: floodline_sheets::Row, now: i64) -> String {
     let plain = |column| plain(row, column);
+    // A birthday with no year gives no age.
+    let has_year = plain("born").matches(char::is_numeric).count() > 2;
     match (plain("age"), plain("age in months")) {
         (years, months) if matches!(&*years, "" | "0") && months.ends_with(char::is_numeric) => {
             format!("{months} months")
@@ -256,12 +311,13 @@ pub fn age(row: floodline_sheets::Row, now: i64) -> String {
         (number, _) if !number.is_empty() && !plain("age unit").is_empty() => format!("{number} {}", plain("age unit")),
         (years, months) if years.is_empty() && !months.is_empty() => months,
         (years, _) if years.is_empty() => {
-            // A birthday with no year gives no age.
-            let has_year = plain("born").matches(char::is_numeric).count() > 2;
             let born = row.date("born").filter(|_| has_year).map_or_else(|| plain("born"), |born| born.day.to_string());
             age::Age::born(&born, now).to_text()
         }
-        (years, _) => years,
+        (years, _) => {
+            let born = row.date("born").filter(|_| has_year).map(|born| age::Age::born(&born.day.to_string(), now));
+            younger_if_a_child(&years, born.map(|age| age.to_text().into()))
+        }
     }
 }
 
@@ -278,26 +334,48 @@ fn is_among(list: &str, text: &str) -> bool {
     list.split('|').any(|listed| listed == text)
 }
 
+pub fn is_yes_or_no(cell: &str) -> bool {
+    [YES, NO].iter().any(|list| is_among(list, &comparable(cell)))
+}
+
 /// Whatever is not plainly permission counts as a refusal, since a mark can be lifted and a disclosure cannot.
 pub fn is_withheld(row: floodline_sheets::Row) -> bool {
-    let says_other_than = |column, list| {
-        let cell = comparable(row.text(column));
-        !is_among(list, &cell) && !is_among(NOTHING, &cell)
+    let says_other_than = |cell: &str, list| !cell.is_empty() && !is_among(list, &comparable(cell));
+    // Not even "n/a" is consent.
+    says_other_than(row.text("do not disclose"), NO) || says_other_than(row.written("consent"), YES)
+}
+
+/// Nothing for a date that is too early to be that of any news.
+pub fn recent_date(row: floodline_sheets::Row, column: &str) -> Option<Period> {
+    row.date(column).filter(|date| date.day.year() >= FIRST_YEAR)
+}
+
+/// Whether a cell says that its guest has left or died.
+pub fn says_gone(cell: &str) -> bool {
+    let cell = comparable(cell);
+    let words: Vec<_> = cell.split(|letter: char| !letter.is_alphanumeric()).filter(|word| !word.is_empty()).collect();
+    let after = |list: &'static str| {
+        list.split('|').find_map(|start| words.strip_prefix(&Vec::from_iter(start.split(' '))[..]))
     };
-    says_other_than("do not disclose", NO) || says_other_than("consent", YES)
+    match after(GONE) {
+        Some([]) => true,
+        Some([next, rest @ ..]) => {
+            (is_among(AFTER_GONE, next) || next.starts_with(char::is_numeric))
+                && !rest.iter().any(|word| is_among(WITHIN_A_SHELTER, word))
+        }
+        None => after(DEAD).is_some(),
+    }
 }
 
 /// A date in the future is only a plan.
 fn left_by(row: floodline_sheets::Row, now: i64) -> Result<Option<i64>, String> {
     let [left, status] = ["left", "status"].map(|column| comparable(row.text(column)));
-    let begins_with_one_of = |list: &str, cell: &str| {
-        list.split('|').any(|words| format!("{} ", cell.replace(['-', '_'], " ")).starts_with(&format!("{words} ")))
-    };
-    let is_gone = |cell: &str| begins_with_one_of(GONE, cell) && !begins_with_one_of(MAY_HAVE_COME, cell);
-    let is_present = |cell: &str| is_among(NOTHING, cell) || is_among(PRESENT, &cell.replace(['-', '_'], " "));
-    match row.date("left") {
+    // A year such as 2999 is how databases say that no departure is planned.
+    let is_believable = |date: &Period| date.first <= now + MAX_PLANNED_S || date.day.year() % 100 == 99;
+    let is_present = |cell: &str| cell.is_empty() || is_among(PRESENT, &cell.replace(['-', '_'], " "));
+    match recent_date(row, "left").filter(is_believable) {
         Some(date) if date.first <= now => Ok(Some(date.last)),
-        _ if is_among(YES, &left) || is_gone(&left) || is_gone(&status) => Ok(Some(i64::MIN)),
+        _ if is_among(YES, &left) || says_gone(&left) || says_gone(&status) => Ok(Some(i64::MIN)),
         None if !is_among(NO, &left) && !is_present(&left) => {
             Err(say!("exchange.unclear_check_out", cell = row.text("left")))
         }
@@ -309,6 +387,11 @@ fn left_by(row: floodline_sheets::Row, now: i64) -> Result<Option<i64>, String> 
 /// A guest who is a child by another fleet's other account gets an age that says so, which keeps them off the kiosk.
 fn age_in_dispute(age: &str, accounts: &str) -> String {
     let others = accounts.split("; ").filter_map(|it| serde_json::from_str::<Value>(it).ok()?.get("age").cloned());
+    younger_if_a_child(age, others)
+}
+
+/// An age that allows for the others, if one of those is a child's and it is not.
+fn younger_if_a_child(age: &str, others: impl IntoIterator<Item = Value>) -> String {
     let ages: Vec<_> = [age.into()].into_iter().chain(others).collect();
     let (all, own) = (age::Age::of(ages.iter()), age::Age::of(ages[..1].iter()));
     if all.suggests_a_child() && !own.suggests_a_child() { all.to_text() } else { age.into() }

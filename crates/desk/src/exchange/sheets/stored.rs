@@ -8,7 +8,7 @@ use serde_json::{Map, Value, json};
 
 use super::cells::{Cell, Cells, Digests, GUEST_PARTS, digest};
 use super::rows::{AsOf, Row};
-use crate::entry::{CHECKED_OUT, Entry, NOTES};
+use crate::entry::{CHECKED_OUT, Entry, LEFT_BY, NOTES};
 use crate::fields::{field, text, values_here};
 use crate::words::term;
 
@@ -26,13 +26,16 @@ pub struct Mark<'a> {
     pub as_of: Option<AsOf>,
     /// For a row of an export, how many updates its record had there.
     pub updates: Option<u32>,
+    /// The row's `source`. Marks from earlier releases have none.
+    pub source: Option<u32>,
 }
 
 impl<'a> Mark<'a> {
     /// The name and the value of a row's mark. It is a list, because a summary has room for a longer list than text.
     pub fn of(row: &Row) -> (String, Value) {
         let (as_of, updates) = (row.as_of, row.version.as_ref().and_then(|version| version.updates));
-        let value = json!([row.digests.to_string(), as_of.map(|it| it.first), as_of.map(|it| it.last), updates]);
+        let value =
+            json!([row.digests.to_string(), as_of.map(|it| it.first), as_of.map(|it| it.last), updates, row.source]);
         (format!("{IMPORTED}/{}", row.key), value)
     }
 
@@ -45,6 +48,7 @@ impl<'a> Mark<'a> {
             // The first importer noted only the start of a date, which may have been a whole day.
             as_of: first.map(|first| AsOf { first, last: stored.value[2].as_i64().unwrap_or(first + 86_399) }),
             updates: stored.value[3].as_u64().and_then(|updates| updates.try_into().ok()),
+            source: stored.value[4].as_u64().and_then(|source| source.try_into().ok()),
             digests,
         })
     }
@@ -133,8 +137,16 @@ impl<'a> Stored<'a> {
         self.values(&self.id.guest_field()?).next()
     }
 
+    /// When a guest left: by the date that their sheet gave, or else when they were checked out.
     pub fn left_at(&self) -> Option<i64> {
-        self.view.departed.get(&self.id.guest_field()?).map(|left| left.at)
+        let left = self.view.departed.get(&self.id.guest_field()?)?;
+        let dates = self.values(&self.id.mark(LEFT_BY)).filter(|date| date.by == Some(left.by));
+        Some(dates.filter_map(|date| date.value.as_i64()).fold(left.at, i64::min))
+    }
+
+    /// When any of a guest's marks or notes was last written.
+    pub fn last_marked_at(&self) -> Option<i64> {
+        fields_under(self.view, self.id.mark("")).flat_map(|(_, values)| values).map(|value| value.at).max()
     }
 
     pub fn note_fields(&self) -> impl Iterator<Item = &'a String> + use<'a> {
@@ -166,18 +178,25 @@ impl<'a> Stored<'a> {
         others.map(account).collect::<Vec<_>>().join("; ")
     }
 
-    /// Whether a row made it, and nothing but receiving and handing out has happened to it since.
+    /// Whether nothing but imports, receiving and handing out has happened to it.
     pub fn is_untouched(&self) -> bool {
-        let [Mark { key: Some(_), by, ref digests, .. }] = self.marks[..] else { return false };
+        if self.marks.is_empty() || self.marks.iter().any(|mark| mark.key.is_none()) {
+            return false;
+        }
+        let is_imported = |value: &ValueView| self.marks.iter().any(|mark| mark.by == value.by);
         match self.id.guest_field() {
             None => {
-                let has_its_cells = [Cell::Unit, Cell::Notes].iter().all(|&it| self.digests[it] == digests[it]);
-                let has_only_amounts = has_its_cells && self.view.fields.values().flatten().all(|value| value.by == by);
-                self.view.version.updates == 1 || (has_only_amounts && self.view.pending.is_empty())
+                let has_its_cells =
+                    |mark: &Mark| [Cell::Unit, Cell::Notes].iter().all(|&it| self.digests[it] == mark.digests[it]);
+                let has_only_amounts = self.marks.iter().any(has_its_cells)
+                    && self.values("quantity").count() == 1
+                    && self.view.fields.values().flatten().all(is_imported);
+                self.view.version.updates as usize == self.marks.len()
+                    || (has_only_amounts && self.view.pending.is_empty())
             }
             Some(guest) => {
-                let mut own = fields_under(self.view, self.id.mark("")).flat_map(|(_, values)| values);
-                matches!(values_here(self.view, &guest), [only] if only.by == by) && own.all(|value| value.by == by)
+                let own = fields_under(self.view, self.id.mark("")).flat_map(|(_, values)| values);
+                self.guest().is_some() && own.chain(values_here(self.view, &guest)).all(is_imported)
             }
         }
     }

@@ -1,6 +1,6 @@
 //! What the reader finds, in the desk's own words, which can be translated.
 
-use floodline_sheets::{Flaw, MAX_FILE_BYTES, MAX_ROWS, Question, Unreadable};
+use floodline_sheets::{Fault, Flaw, MAX_FILE_BYTES, MAX_ROWS, Question, Remark, Unreadable, column_letters};
 
 use super::cells::{Cell, Cells};
 
@@ -13,9 +13,41 @@ pub fn flaw(flaw: Flaw) -> String {
         Flaw::ExtraCells => say!("exchange.extra_cells"),
         Flaw::OtherTable { line } => say!("exchange.other_table", line = line),
         Flaw::Lacks(column) => say!("exchange.lacks", field = column),
-        Flaw::ErrorValue(column) => say!("exchange.error_value", field = column),
+        Flaw::ErrorValue(column) => fault(Fault::Error, column),
         Flaw::Merged(column) => say!("exchange.merged_cell", field = column),
         Flaw::Rejected => say!("exchange.rejected"),
+        Flaw::Uncalculated(column) => fault(Fault::Uncalculated, column),
+        Flaw::Struck(column) => fault(Fault::Struck, column),
+        Flaw::FarCell { column } => say!("exchange.far_cell", column = column_letters(column)),
+        Flaw::SentAgain { line } => say!("exchange.sent_again", line = line),
+        Flaw::Labelled => say!("exchange.labelled"),
+        Flaw::MayBeATitle => say!("exchange.may_be_a_title"),
+        Flaw::MayBeAFooter => say!("exchange.may_be_a_footer"),
+    }
+}
+
+fn fault(fault: Fault, column: &str) -> String {
+    match fault {
+        Fault::Error => say!("exchange.error_value", field = column),
+        Fault::Uncalculated => say!("exchange.uncalculated", field = column),
+        Fault::Struck => say!("exchange.struck", field = column),
+    }
+}
+
+pub fn remark(remark: &Remark) -> String {
+    match remark {
+        Remark::NotData(text) => say!("exchange.not_data", text = text),
+        Remark::TakenForHeadings(text) => say!("exchange.taken_for_headings", text = text),
+        Remark::SentTwice { line } => say!("exchange.sent_twice", line = line),
+        Remark::HiddenRow => say!("exchange.hidden_row"),
+        Remark::HiddenColumn(heading) => say!("exchange.hidden_column", heading = heading),
+        Remark::FurtherPeople(heading) => say!("exchange.further_people", heading = heading),
+        Remark::Placeholders { heading, text, count } => {
+            say!("exchange.placeholders", heading = heading, text = text, count = count)
+        }
+        Remark::FaultyCell { heading, fault: why } => {
+            say!("exchange.cell_left_out", reason = fault(*why, &format!("“{heading}”")))
+        }
     }
 }
 
@@ -25,6 +57,12 @@ pub fn unreadable(cause: Unreadable) -> String {
         Unreadable::NotText => say!("exchange.not_text"),
         Unreadable::BadWorkbook(reason) => say!("exchange.bad_workbook", reason = reason),
         Unreadable::TooLarge => say!("exchange.sheet_too_large", rows = MAX_ROWS, megabytes = MAX_FILE_BYTES >> 20),
+        Unreadable::TooManyNotes => say!("exchange.too_many_notes"),
+        Unreadable::TooComplex => say!("exchange.too_complex"),
+        Unreadable::Password => say!("exchange.password"),
+        Unreadable::OtherFormat(format) => say!("exchange.other_format", format = format),
+        Unreadable::Headings { line, flaw: why } => say!("exchange.bad_headings", line = line, reason = flaw(why)),
+        Unreadable::NoSuchLine(line) => say!("exchange.no_such_line", line = line),
         Unreadable::StrayQuotes => say!("exchange.stray_quotes"),
         Unreadable::NoSuch(name) => say!("exchange.no_such_column", name = name),
     }
@@ -39,6 +77,7 @@ pub fn question(question: &Question) -> String {
             say!("exchange.ask_which_column", column = column, headings = candidates.join(", "))
         }
         Question::Sheet { names } => say!("exchange.ask_sheet", names = names.join(", ")),
+        Question::Headings { line, text } => say!("exchange.ask_headings", line = line, text = text),
         Question::Dates { line, cell } => say!("exchange.ask_dates", line = line, cell = cell),
         Question::Decimal { line, cell } => say!("exchange.ask_decimal", line = line, cell = cell),
         Question::MIs { line } => say!("exchange.ask_m_is", line = line),

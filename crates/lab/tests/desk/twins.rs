@@ -1,0 +1,124 @@
+//! Twins of which a page or a search has only one.
+
+use floodline_api::RecordId;
+use serde_json::{Value, json};
+
+use crate::exchange::import;
+use crate::laptop::Laptop;
+use crate::misread::exported;
+
+/// North's laptop, after each of two has imported its file and they have met.
+fn after_imports(subject: &str, files: [&str; 2]) -> Laptop {
+    let (mut north, south) = Laptop::two_camps();
+    import(&north, subject, files[0]);
+    import(&south, subject, files[1]);
+    north.exchange_with(&south);
+    north
+}
+
+fn records(laptop: &Laptop, kind: &str) -> Vec<(RecordId, Value)> {
+    let listing: Value =
+        serde_json::from_str(&laptop.page(&format!("/v1/records?kind={kind}&limit=500")).source).unwrap();
+    let records = listing["records"].as_array().unwrap().iter();
+    records.map(|it| (it["id"].as_str().unwrap().parse().unwrap(), it["fields"].clone())).collect()
+}
+
+const GUESTS: &str =
+    "camp,place,name,age,bed\nNorth,Gym,Kofi Mensah,40,1\nNorth,Gym,Helen Brandt,34,2\nNorth,Gym,Omar Said,50,3\n";
+
+#[test]
+fn a_guests_twin_does_not_outlive_a_correction_or_a_check_out() {
+    let north = after_imports("rosters", [GUESTS; 2]);
+    let [(first, fields), (second, _)] = &records(&north, "roster")[..] else { panic!("there are two rosters") };
+    let field =
+        |name: &str| fields.as_object().unwrap().iter().find(|it| it.1[0]["value"]["name"] == name).unwrap().0.clone();
+    north.edit(*first, json!({ "set": { field("Helen Brandt"): { "name": "Miriam Vogel", "age": 34 } }, "unset": [field("Kofi Mensah")] }));
+    north.edit(*second, json!({ "set": { "guest/9": { "name": "Olga Petrova", "age": 61 } } }));
+    assert!(north.kiosk("Miriam Vogel").contains("Gym") && !north.kiosk("Helen Brandt").contains("Gym"));
+    assert!(!north.page("/?q=Kofi Mensah").text().contains("In a shelter"));
+}
+
+#[test]
+fn twin_stock_is_one_row_at_the_end_of_a_page() {
+    let items: String = (0..76).map(|item| format!("North,Gym,Item {item:02},100\n")).collect();
+    let file = format!("camp,place,item,quantity\n{items}");
+    let north = after_imports("supplies", [&file, &format!("{file}North,Gym,Axes,1\n")]);
+    for (supply, _) in records(&north, "supply").into_iter().filter(|it| it.1["item"][0]["value"] == "Item 74") {
+        north.edit(supply, json!({ "add": { "quantity": -15 } }));
+    }
+    let page = north.page("/supplies");
+    let next = page.source.split("&amp;after=").nth(1).unwrap().split('"').next().unwrap();
+    let list = page.text() + &north.page(&format!("/supplies?after={next}")).text();
+    assert!(list.contains("Item 74 70") && list.matches("Item 74").count() == 1, "{list}");
+}
+
+#[test]
+fn counts_from_two_versions_of_a_file_are_a_dispute_that_either_side_or_a_stocktake_settles() {
+    let file = |count: u32| {
+        format!("camp,place,item,quantity\nNorth,Gym,Oil,{count}\nNorth,Gym,Rice,{count}\nNorth,Gym,Tea,{count}\n")
+    };
+    let north = after_imports("supplies", [&file(100), &file(90)]);
+    for (supply, _) in records(&north, "supply") {
+        north.edit(supply, json!({ "add": { "quantity": -1 } }));
+    }
+    let list = |item: &str| north.page(&format!("/supplies?q={item}"));
+    for (item, count) in [("Oil", "98"), ("Rice", "88")] {
+        let source = list(item).source;
+        let supply = source.split("href=\"/records/").nth(1).unwrap().split('"').next().unwrap();
+        north.record(supply).send(&format!(">{count}<"), &[]);
+        assert!(list(item).text().contains(&format!("{item} {count} ")), "{}", list(item).text());
+    }
+    north.says(&[
+        "import",
+        "supplies",
+        &north.file("tea", "camp,place,item,quantity\nNorth,Gym,Tea,70\n"),
+        "--replace",
+    ]);
+    let all = north.page("/supplies").text();
+    assert!(all.contains("Tea 70") && ["Oil", "Rice", "Tea"].iter().all(|it| all.matches(it).count() == 1), "{all}");
+}
+
+#[test]
+fn twins_stay_one_when_both_laptops_import_the_next_days_file_too() {
+    let (mut north, south) = Laptop::two_camps();
+    for (laptop, day) in [(&north, 1), (&north, 2), (&south, 1), (&south, 2)] {
+        import(
+            laptop,
+            "rosters",
+            &format!("camp,place,name,age,bed,updated\nNorth,Gym,Ana Ruiz,34,{day},2026-03-0{day}\n"),
+        );
+        import(
+            laptop,
+            "supplies",
+            &format!("camp,place,item,quantity,updated\nNorth,Gym,Rice,{day}00,2026-03-0{day}\n"),
+        );
+    }
+    for laptop in [&north, &south] {
+        laptop.page("/supplies").send("Hand out", &[("amount", "10"), ("way", "out")]);
+    }
+    north.exchange_with(&south);
+    assert_eq!(exported(&north, "rosters", "Gym", &["name", "bed"]), ["Ana Ruiz|2"]);
+    assert_eq!(exported(&north, "supplies", "Gym", &["quantity", "disputed"]), ["180|"]);
+}
+
+#[test]
+#[should_panic(expected = "one guest is listed twice")]
+fn known_bug_two_versions_of_a_roster_that_are_imported_apart_give_one_guest() {
+    let north = after_imports("rosters", [GUESTS, &GUESTS.replace(",3\n", ",4\n")]);
+    let export = north.page("/exchange/rosters").source;
+    assert_eq!(export.matches("Kofi Mensah").count(), 1);
+    assert!(
+        export.lines().filter(|line| line.contains("Omar Said")).count() == 1,
+        "one guest is listed twice: {export}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the other copy is listed")]
+fn known_bug_a_stock_that_is_renamed_keeps_its_twin_out_of_the_list() {
+    let north = after_imports("supplies", ["camp,place,item,quantity\nNorth,Gym,Rcie,100\n"; 2]);
+    north.edit(records(&north, "supply")[0].0, json!({ "set": { "item": "Rice" } }));
+    let list = north.page("/supplies").text();
+    assert!(list.contains("Rice 100"));
+    assert!(!list.contains("Rcie"), "the other copy is listed: {list}");
+}

@@ -1,0 +1,269 @@
+//! What each row under the headings is: data, data with a flaw, or something else that gets a remark.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::cell::{Cell, Fault, Kind, is_a_dash};
+use crate::columns::{Column, Holds, is_hashtag_row};
+use crate::layout::{Layout, Usage};
+use crate::merged::FillDown;
+use crate::table::{RawRow, Table};
+use crate::text::{comparable, is_a_label, words};
+use crate::{Flaw, MAX_FILE_BYTES, MAX_NOTES_BYTES, Remark, Unreadable};
+
+/// What people write for "the same as in the row above".
+const DITTO_MARKS: [&str; 12] =
+    ["\"", "''", "“", "”", "„", "〃", ",,", "ditto", "-do-", "idem", "ídem", "same as above"];
+const TOTAL_WORDS: &str =
+    "total totals subtotal totales totaux totale summe gesamt jumlah итого всего المجموع 合计 合計";
+/// Words that go with one of those, and name no guest or item.
+const WORDS_BESIDE_A_TOTAL: &str = "sum grand sub sous general geral all of number items stock guests people";
+/// Bounds the work for a file in which every item's name has the word "total".
+const MAX_ROWS_SUMMED: usize = 500;
+/// More rows than this under the last blank line are taken for more of the table.
+const MAX_FOOTER_ROWS: usize = 4;
+/// About what a note takes in the importer's memory, besides its text and three copies of its heading.
+const NOTE_OVERHEAD_BYTES: usize = 100;
+
+/// Every row is in `rows` or in `not_data`.
+#[derive(Debug, Default)]
+pub struct Sifted {
+    pub rows: Vec<RawRow>,
+    /// Each of these lines has a remark.
+    pub not_data: Vec<u64>,
+    pub remarks: Vec<(u64, Remark)>,
+}
+
+impl Sifted {
+    pub fn pass_over(&mut self, line: u64, why: Remark) {
+        self.not_data.push(line);
+        self.remarks.push((line, why));
+    }
+}
+
+struct Sieve<'a> {
+    columns: &'static [Column],
+    layout: &'a Layout,
+    /// The wanted columns that the file has, after their positions.
+    wanted: Vec<(usize, &'static Column)>,
+    /// What each of the file's columns holds, unless it is not imported.
+    holds: Vec<Option<Holds>>,
+    /// The columns that have a "+", and in which a dash is therefore a minus.
+    signed: BTreeSet<usize>,
+    /// The position among the rows of the first with each submission's id and required cells.
+    submissions: BTreeMap<Vec<String>, usize>,
+    /// For each column: the first line with a placeholder, its text, and how many there are.
+    placeholders: BTreeMap<usize, (u64, String, u64)>,
+    sifted: Sifted,
+}
+
+/// Goes on from `sifted`, which accounts for the titles. `table` has only the rows under the headings.
+pub fn sift(table: Table, layout: &Layout, columns: &'static [Column], sifted: Sifted) -> Result<Sifted, Unreadable> {
+    let wanted: Vec<_> = columns.iter().filter_map(|it| Some((*layout.positions.get(it.name)?, it))).collect();
+    let holds = layout.headings.iter().enumerate().map(|(at, heading)| {
+        let own = wanted.iter().find(|it| it.0 == at).map(|it| it.1.holds);
+        own.or((heading.usage == Usage::Other).then_some(Holds::Words))
+    });
+    let signed =
+        table.rows.iter().flat_map(RawRow::filled).filter(|(_, cell)| *cell == "+").map(|(at, _)| at).collect();
+    let (holds, (submissions, placeholders)) = (holds.collect(), Default::default());
+    let mut sieve = Sieve { columns, layout, wanted, holds, signed, submissions, placeholders, sifted };
+    let titles = sieve.merged_titles(&table);
+    let (mut other_table, mut merged, mut bytes, mut notes_bytes) = (None, FillDown::new(table.merges), 0, 0);
+    for row in table.rows {
+        let is_a_title = titles.contains(&row.line) && row.filled().count() == 1;
+        let (row, shared) = merged.fill(row);
+        let repeats_headings = layout.repeats_headings(&row, columns);
+        if let Some(has_same_columns) = repeats_headings {
+            other_table = (!has_same_columns).then_some(row.line);
+        }
+        if repeats_headings.is_some() || is_a_title || (row.flaw.is_none() && sieve.is_not_data(&row)) {
+            sieve.sifted.pass_over(row.line, Remark::NotData(row.quotation()));
+            continue;
+        }
+        let mut row = sieve.classified(sieve.without_ditto_marks(row));
+        row.flaw = row.flaw.or(other_table.map(|line| Flaw::OtherTable { line })).or_else(|| sieve.flaw(&row, &shared));
+        // Merged cells and ditto marks can make the rows far larger than the file.
+        bytes += row.bytes();
+        let notes = row.filled().filter_map(|(at, _)| layout.headings.get(at)).filter(|it| it.usage == Usage::Other);
+        notes_bytes += notes.map(|heading| NOTE_OVERHEAD_BYTES + 3 * heading.text.len()).sum::<usize>();
+        if bytes > MAX_FILE_BYTES {
+            return Err(Unreadable::TooLarge);
+        } else if notes_bytes > MAX_NOTES_BYTES {
+            return Err(Unreadable::TooManyNotes);
+        }
+        let is_hidden = table.hidden_lines.binary_search(&row.line).is_ok();
+        sieve.keep(row, is_hidden);
+    }
+    sieve.doubt_section_titles();
+    sieve.doubt_the_footer(&table.after_blanks);
+    for (at, (line, text, count)) in sieve.placeholders {
+        let heading = layout.headings[at].text.clone();
+        sieve.sifted.remarks.push((line, Remark::Placeholders { heading, text, count }));
+    }
+    Ok(sieve.sifted)
+}
+
+impl Sieve<'_> {
+    fn required(&self) -> impl Iterator<Item = (usize, &'static Column)> {
+        self.wanted.iter().copied().filter(|(_, column)| column.is_required())
+    }
+
+    fn names<'a>(&self, row: &'a RawRow) -> impl Iterator<Item = (usize, &'a str)> {
+        row.filled().filter(|(at, _)| self.holds.get(*at) == Some(&Some(Holds::Name)))
+    }
+
+    /// The lines on which a cell is merged across columns that are not all parts of one name.
+    fn merged_titles(&self, table: &Table) -> BTreeSet<u64> {
+        let across = table.merges.iter().filter(|it| it.last_column > it.first_column);
+        let is_no_name = |at| self.holds.get(at) != Some(&Some(Holds::Name));
+        let is_headed = |at: usize| self.layout.headings.get(at).is_some_and(|it| it.text != (at + 1).to_string());
+        let spans = |first, last: usize| (first..=last.min(self.holds.len())).any(|at| is_no_name(at) && is_headed(at));
+        across.filter(|it| spans(it.first_column, it.last_column)).map(|it| it.first_line).collect()
+    }
+
+    fn is_not_data(&self, row: &RawRow) -> bool {
+        let mut filled = row.filled();
+        let is_a_remark = filled.next().is_some_and(|(_, cell)| is_a_label(cell)) && filled.next().is_none();
+        (is_a_remark && self.required().count() > 1 && row.cells().any(|it| it.ends_with([':', '：'])))
+            || is_hashtag_row(row, self.columns)
+            || self.is_a_total(row)
+    }
+
+    /// A row is a total if one of its required cells says only that, or a person's name says it. So is one such as "Total
+    /// food", if it is the sum of the rows since the last line that was not data.
+    fn is_a_total(&self, row: &RawRow) -> bool {
+        let is_among = |list: &str, word: &str| list.split(' ').any(|known| known == word);
+        let is_plain = |word: &String| {
+            is_among(TOTAL_WORDS, word) || is_among(WORDS_BESIDE_A_TOTAL, word) || word.parse::<u64>().is_ok()
+        };
+        let is_the_sum = || {
+            let (at, _) = *self.wanted.iter().find(|(_, column)| column.holds == Holds::Count)?;
+            let count = |row: &RawRow| row.cell(at).replace([',', '.', ' '], "").parse::<i64>().ok();
+            let above = self.sifted.rows.iter().rev().take_while(|it| Some(&it.line) > self.sifted.not_data.last());
+            Some(count(row)? == above.take(MAX_ROWS_SUMMED).filter_map(count).fold(0, i64::saturating_add))
+        };
+        let says_total = |at: usize| {
+            let (words, is_a_name) = (words(row.cell(at)), self.holds.get(at) == Some(&Some(Holds::Name)));
+            words.iter().any(|word| is_among(TOTAL_WORDS, word))
+                && (words.iter().all(is_plain)
+                    || (is_a_name && is_among(TOTAL_WORDS, &words[0]))
+                    || is_the_sum() == Some(true))
+        };
+        self.required().map(|(at, _)| at).chain(row.filled().next().map(|(at, _)| at)).any(says_total)
+    }
+
+    fn without_ditto_marks(&self, row: RawRow) -> RawRow {
+        let is_ditto = |cell: &str| !cell.is_empty() && cell.len() < 16 && DITTO_MARKS.contains(&&*comparable(cell));
+        if !row.cells().any(is_ditto) {
+            return row;
+        }
+        let above =
+            self.sifted.rows.last().into_iter().flat_map(RawRow::typed).chain(std::iter::repeat(Cell::default()));
+        let cells = row.typed().zip(above).map(|(cell, above)| if is_ditto(cell.text) { above } else { cell });
+        RawRow::of(row.line, cells.map(|cell| (cell.text, cell.kind)), row.flaw)
+    }
+
+    fn classified(&self, mut row: RawRow) -> RawRow {
+        let kind = |(at, cell): (usize, Cell)| {
+            let case = |text: &str| [text.contains(char::is_lowercase), text.contains(char::is_uppercase)];
+            let could_be_a_name = || {
+                let mut rest = self.names(&row).filter(|(_, other)| *other != cell.text);
+                rest.any(|(_, other)| case(other) == case(cell.text))
+            };
+            match self.holds.get(at).copied().flatten() {
+                Some(holds) if !(is_a_dash(cell.text) && self.signed.contains(&at)) => {
+                    cell.kind_in(holds, could_be_a_name)
+                }
+                _ => cell.kind,
+            }
+        };
+        let kinds: Vec<_> = row.typed().enumerate().map(kind).collect();
+        row.set_kinds(kinds);
+        row
+    }
+
+    /// `shared` are the columns in which the row is merged with the one above.
+    fn flaw(&self, row: &RawRow, shared: &[usize]) -> Option<Flaw> {
+        if row.width() > self.layout.headings.len() {
+            return Some(Flaw::ExtraCells);
+        } else if self.layout.form.is_rejected(row) {
+            return Some(Flaw::Rejected);
+        } else if let Some((_, column)) = self.required().find(|(at, it)| !it.spans_rows && shared.contains(at)) {
+            return Some(Flaw::Merged(column.name));
+        }
+        let faulty = self.wanted.iter().find_map(|&(at, column)| match row.kind(at) {
+            Kind::Faulty(Fault::Error) => Some(Flaw::ErrorValue(column.name)),
+            Kind::Faulty(Fault::Uncalculated) => Some(Flaw::Uncalculated(column.name)),
+            Kind::Faulty(Fault::Struck) => Some(Flaw::Struck(column.name)),
+            _ => None,
+        });
+        let lacking = || self.required().find(|&(at, _)| row.value(at).is_empty()).map(|(_, it)| Flaw::Lacks(it.name));
+        let begins_with_a_label = || row.filled().next().is_some_and(|(_, cell)| cell.ends_with([':', '：']));
+        let is_labelled = || begins_with_a_label() || self.names(row).any(|(_, name)| is_a_label(name));
+        faulty.or_else(lacking).or_else(|| is_labelled().then_some(Flaw::Labelled))
+    }
+
+    fn keep(&mut self, mut row: RawRow, is_hidden: bool) {
+        if let Some(id) = self.layout.form.identity.filter(|&at| row.flaw.is_none() && !row.cell(at).is_empty()) {
+            // The members of one household share its submission's id, so their names count too.
+            let key = self.required().map(|(at, _)| at).chain(self.names(&row).map(|(at, _)| at)).chain([id]);
+            let key = key.map(|at| row.cell(at).to_owned()).collect();
+            let first = *self.submissions.entry(key).or_insert(self.sifted.rows.len());
+            if let Some(first) = self.sifted.rows.get(first) {
+                let is_an_answer = |(at, _): &(usize, &str)| self.holds[*at].is_some();
+                if first.filled().filter(is_an_answer).eq(row.filled().filter(is_an_answer)) {
+                    return self.sifted.pass_over(row.line, Remark::SentTwice { line: first.line });
+                }
+                row.flaw = Some(Flaw::SentAgain { line: first.line });
+            }
+        }
+        if row.flaw.is_none() {
+            self.sifted.remarks.extend(is_hidden.then_some((row.line, Remark::HiddenRow)));
+            for (at, cell) in row.typed().enumerate().filter(|(at, _)| self.holds[*at].is_some()) {
+                match cell.kind {
+                    Kind::Placeholder => {
+                        self.placeholders.entry(at).or_insert_with(|| (row.line, cell.text.into(), 0)).2 += 1
+                    }
+                    Kind::Faulty(fault) => {
+                        let heading = self.layout.headings[at].text.clone();
+                        self.sifted.remarks.push((row.line, Remark::FaultyCell { heading, fault }));
+                    }
+                    Kind::Text | Kind::Number(_) => {}
+                }
+            }
+        }
+        self.sifted.rows.push(row);
+    }
+
+    /// CSV has lost the merges that show a title. But a list that begins with a lone cell, and has fuller rows under each
+    /// of several such cells, may be in sections.
+    fn doubt_section_titles(&mut self) {
+        let filled: Vec<_> = self.sifted.rows.iter().map(|row| row.filled().count()).collect();
+        let lone: Vec<_> = (0..filled.len()).filter(|&at| filled[at] == 1).collect();
+        if lone.len() > 1 && lone[0] == 0 && lone.iter().all(|at| filled.get(at + 1) > Some(&1)) {
+            lone.into_iter().for_each(|at| _ = self.sifted.rows[at].flaw.get_or_insert(Flaw::MayBeATitle));
+        }
+    }
+
+    /// A few rows under the table's only blank line may be signatures, in any language. One is doubted if it has nothing
+    /// in some column that every row above has filled, and no required cell in common with them.
+    fn doubt_the_footer(&mut self, after_blanks: &[u64]) {
+        let Some(first) = self.sifted.rows.first() else { return };
+        let Some(gap) = after_blanks.iter().find(|&&line| line > first.line) else { return };
+        let required: Vec<_> = self.required().map(|(at, _)| at).collect();
+        let above = self.sifted.rows.partition_point(|row| row.line < *gap);
+        let (body, footer) = self.sifted.rows.split_at_mut(above);
+        if footer.len() > MAX_FOOTER_ROWS {
+            return;
+        }
+        let body = || body.iter().filter(|row| row.flaw.is_none());
+        let optional = self.wanted.iter().map(|(at, _)| *at).filter(|at| !required.contains(at));
+        let usual: Vec<_> = optional.filter(|&at| body().all(|row| !row.cell(at).is_empty())).collect();
+        for row in footer.iter_mut().filter(|_| !usual.is_empty() && body().next().is_some()) {
+            let is_familiar = body().any(|above| required.iter().any(|&at| above.cell(at) == row.cell(at)));
+            if !is_familiar && usual.iter().all(|&at| row.cell(at).is_empty()) {
+                row.flaw.get_or_insert(Flaw::MayBeAFooter);
+            }
+        }
+    }
+}
