@@ -1,0 +1,9 @@
+# A guest was taken for the hashtags
+
+Status: fixed
+
+**How it showed.** Room #B2 and bed #A12 lost two guests. It was found by an independent test of imported files.
+
+**Cause and fix.** See [import-as-shown-drops-rows.md](import-as-shown-drops-rows.md).
+
+**Test.** `no_row_of_data_is_taken_for_headings_or_hashtags` in `crates/lab/tests/desk/misread.rs`.

@@ -1,0 +1,9 @@
+# A list with no headings lost its first person
+
+Status: fixed
+
+**How it showed.** The first row became the headings, with no remark. It was found by an independent test of imported files.
+
+**Cause and fix.** See [import-as-shown-drops-rows.md](import-as-shown-drops-rows.md).
+
+**Test.** `no_row_of_data_is_taken_for_headings_or_hashtags` in `crates/lab/tests/desk/misread.rs`.

@@ -1,0 +1,9 @@
+# A phone number lost its zero
+
+Status: fixed
+
+**How it showed.** 0712345678 became 712345678. It was found by an independent test of imported files.
+
+**Cause and fix.** See [unsaved-formula-lifts-protection.md](unsaved-formula-lifts-protection.md).
+
+**Test.** `a_workbook_keeps_its_types` in `crates/lab/tests/desk/misread.rs`.

@@ -1,0 +1,9 @@
+# A section's title was reported missing
+
+Status: fixed
+
+**How it showed.** Two villages became reports. It was found by an independent test of imported files.
+
+**Cause and fix.** See [repeated-headings-become-people.md](repeated-headings-become-people.md).
+
+**Test.** `titles_totals_and_signatures_are_nobody` in `crates/lab/tests/desk/misread.rs`.

@@ -1,0 +1,9 @@
+# A guest who was struck through was checked in
+
+Status: fixed
+
+**How it showed.** There was no remark. It was found by an independent test of imported files.
+
+**Cause and fix.** See [unsaved-formula-lifts-protection.md](unsaved-formula-lifts-protection.md).
+
+**Test.** `a_workbook_keeps_its_types` in `crates/lab/tests/desk/misread.rs`.
