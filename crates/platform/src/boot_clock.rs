@@ -21,3 +21,32 @@ pub fn boot_clock() -> Duration {
     static ORIGIN: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now);
     ORIGIN.elapsed()
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::Write;
+    use std::process::Command;
+
+    use super::*;
+
+    /// The test runs itself again in a time namespace, where the computer seems to have slept for 30 years.
+    #[test]
+    fn the_boot_clock_counts_sleep() -> std::io::Result<()> {
+        const SLEPT_S: u64 = 1_000_000_000;
+        if std::env::var_os("FLOODLINE_HAS_SLEPT").is_some() {
+            assert!(boot_clock().as_secs() >= SLEPT_S);
+            return Ok(());
+        }
+        let after_a_sleep = || {
+            let mut command = Command::new("unshare");
+            command.args(["-r", "-T", "--boottime", &SLEPT_S.to_string(), "--fork"]).env("FLOODLINE_HAS_SLEPT", "1");
+            command
+        };
+        if !after_a_sleep().arg("true").output().is_ok_and(|output| output.status.success()) {
+            return writeln!(std::io::stderr(), "SKIPPED: no time namespace can be made");
+        }
+        let output = after_a_sleep().arg(std::env::current_exe()?).arg("the_boot_clock_counts_sleep").output()?;
+        assert!(output.status.success(), "{output:?}");
+        Ok(())
+    }
+}

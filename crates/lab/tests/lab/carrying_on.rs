@@ -62,6 +62,42 @@ impl Played {
 }
 
 #[test]
+fn a_phone_that_is_switched_off_each_night_is_told_that_what_it_showed_is_lost() {
+    let mut valley = Played::until(
+        72,
+        "camp north s0 h0 h1 h2 h3 h4
+         camp south s1 h5 h6
+         camp east s2
+         camp west s3
+         alone t0
+         wait 1m
+         create h4 ana person name=Ana_Ruiz status=missing
+         wait 1m
+         round
+         edit s0 ana status=found
+         wait 5s
+         read h4 ana
+         wait 5s
+         lose s0
+         lose h0
+         lose h1
+         declare-lost s1 s0
+         declare-lost s1 h0
+         declare-lost s1 h1
+         move h4 south
+         repeat 4
+         crash h4 6h
+         wait 7h
+         round
+         wait 10h
+         round
+         end
+         wait 6h",
+    );
+    assert!(valley.status("h4").has_shown_lost);
+}
+
+#[test]
 fn a_drowned_laptops_edit_is_kept_and_then_written_again_on_real_processes() {
     let processes = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
     let mut valley = Played::on(

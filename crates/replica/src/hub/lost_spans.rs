@@ -22,9 +22,10 @@ use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
 use crate::storage::rows::Rows;
 use crate::version::{Span, Stream, VersionVector};
-use crate::{LinkId, Millis};
+use crate::{LinkId, Millis, waits};
 
 const KEY: &[u8] = b"forsaken";
+const AWAITED: &str = "what members have shown";
 /// Time for a vehicle to bring positions that seem lost, before they are given up.
 const GRACE: Millis = Millis::hours(24);
 /// With fewer than three witnesses, one or two absences are enough, so they prove less.
@@ -44,11 +45,17 @@ pub(crate) struct LostSpans {
     /// Streams of which something is awaited, and none of whose witnesses can bring it.
     absent: BTreeMap<Stream, Absence>,
     vector: VersionVector,
+    /// How much of those streams is awaited. It has a row of its own.
+    #[serde(skip)]
+    awaited: VersionVector,
 }
 
 impl LostSpans {
     pub fn open(disk: &dyn Disk) -> Self {
-        disk.load(Table::State, KEY).unwrap_or_default()
+        Self {
+            awaited: waits::load(disk, AWAITED).unwrap_or_default(),
+            ..disk.load(Table::State, KEY).unwrap_or_default()
+        }
     }
 
     pub fn note_contact(&mut self, disk: &mut dyn Disk) {
@@ -95,7 +102,9 @@ impl LostSpans {
             _ => None,
         });
         let (mut absent, mut lost) = (BTreeMap::new(), VersionVector::default());
+        let (awaited_before, mut named) = (self.awaited.clone(), VersionVector::default());
         for (needs, witnesses) in parked.filter(|_| duty.is_sequencing()) {
+            named.merge(needs);
             if self.meets(log, needs) || witnesses.iter().any(|&witness| hub.may_yet_bring(membership, witness)) {
                 continue;
             }
@@ -107,10 +116,21 @@ impl LostSpans {
             {
                 let absence = *self.absent.get(&stream).unwrap_or(&Absence { since: cx.now, contacts: 0 });
                 absent.insert(stream, absence);
+                self.awaited.raise(stream, n);
                 if cx.now - absence.since >= grace && absence.contacts >= LEAST_CONTACTS {
                     lost.raise(stream, n);
                 }
             }
+        }
+        // The wait goes on while the member that named a stream is switched off.
+        absent.extend(self.absent.iter().filter(|&(&stream, _)| {
+            let known = log.known(stream).max(self.vector.get(stream));
+            (named.get(stream)..self.awaited.get(stream)).contains(&known)
+                && !is_on_its_way(gossip, hub, membership, log, stream)
+        }));
+        self.awaited.retain(|stream, _| absent.contains_key(&stream));
+        if self.awaited != awaited_before {
+            waits::store(cx, AWAITED, Some(&self.awaited));
         }
         if absent != self.absent || !lost.is_empty() {
             self.absent = absent;

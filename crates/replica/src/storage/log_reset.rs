@@ -136,3 +136,29 @@ pub(crate) fn unsupported(membership: &Membership, gossip: &GossipState, floor: 
     }
     floor.beyond(&pledged)
 }
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use serde_json::json;
+
+    use crate::Millis;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_blockage_is_found_by_a_device_that_restarts_between_contacts() {
+        let mut bed = Testbed::new(&[Handheld, Shelter, Handheld]);
+        bed.create(2, json!({"name": "Ana Ruiz"}));
+        bed.meet(0, 2);
+        let phone = &mut bed.devices[0];
+        let offsets = Vec::from_iter(phone.log.items_from(0).map(|(offset, _)| offset));
+        phone.log.drop_segments(&mut phone.cx, &offsets);
+        let after_each_contact = [(); 4].map(|()| {
+            bed.restart(0, false);
+            bed.skip(Millis::hours(5));
+            bed.meet(0, 1);
+            bed.devices[0].log_reset.is_blocked(&bed.devices[0].cx)
+        });
+        assert_eq!(after_each_contact, [false, false, false, true]);
+    }
+}
