@@ -28,8 +28,8 @@ pub enum Command {
     Lost {
         #[command(flatten)]
         subject: Subject,
-        /// Also give up its long values that have not arrived here, and write again what they replaced. It is off
-        /// because another device may still have them: use it once `fetch` has failed to bring them
+        /// Also send for its long values that have not arrived here. Repeat it later to give up those that no device has,
+        /// and to write again what they replaced. It is off because a value that is given up cannot come back
         // How often that gains anything was not measured. See journal/bugs/lost-body-hides-a-lasting-value.md.
         #[arg(long)]
         restore: bool,
@@ -160,9 +160,8 @@ impl Roll<'_> {
             );
             error.context(text)
         })?;
-        let Undone { edits, elsewhere, by_hand, counts, .. } = undone.unwrap_or_default();
-        let report =
-            json!({"device": device, "cut_off": cut_off, "undone": edits.len(), "recount": counts, "by_hand": by_hand});
+        let Undone { edits, elsewhere, awaited, by_hand, counts, .. } = undone.unwrap_or_default();
+        let report = json!({"device": device, "cut_off": cut_off, "undone": edits.len(), "recount": counts, "by_hand": by_hand, "awaited": awaited});
         self.global.output().show(&report, || {
             let mut text = format!("Done. Word about {name} goes out ahead of all else.{notes}");
             if undo_since.is_some() {
@@ -170,6 +169,14 @@ impl Roll<'_> {
             }
             if !by_hand.is_empty() {
                 text += &format!("\nIt also changed these fields, so correct them by hand:\n{}", fields(&by_hand));
+            }
+            if !awaited.is_empty() {
+                text += &format!(
+                    "\nAnother device may have its text for these fields, so they were sent for and left as they are. If \
+                     they have not come after 2 days with vehicles passing (10 days in a fleet with districts), declare \
+                     any other destroyed devices lost, and repeat this to give them up:\n{}",
+                    fields(&awaited)
+                );
             }
             if !counts.is_empty() {
                 text += &format!("\nIt also changed these counts, so count them again:\n{}", fields(&counts));

@@ -56,6 +56,10 @@ impl FetchRequests {
         Asks { bodies: self.bodies.keys().copied().collect(), inquiries: inquiries.collect() }
     }
 
+    pub fn wanted_since(&self, record: RecordId) -> Option<Millis> {
+        self.whole.get(&record).copied()
+    }
+
     pub fn is_answered(&self, name: &str, now: Millis) -> bool {
         self.answered.get(name).is_some_and(|&when| now - when < OUTLASTS_NEWS_FOR)
     }

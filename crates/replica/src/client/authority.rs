@@ -30,7 +30,7 @@ pub(super) fn created_again(membership: &Membership, id: RecordId, record: &Reco
 
 /// Whether a `withheld` field of the record `id` is in force. Only a shelter can lift a mark, and any other value
 /// counts as one, since it may have replaced one. A create has replaced nothing.
-pub(super) fn is_in_force(membership: &Membership, id: RecordId, record: &Record, field: &Field) -> bool {
+pub(crate) fn is_in_force(membership: &Membership, id: RecordId, record: &Record, field: &Field) -> bool {
     let lifts = |value: &Value| {
         let says_no = match &value.slot {
             Slot::Short(json) => is_explicit_false(&json.parse()),

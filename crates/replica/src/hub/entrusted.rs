@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use floodline_disk::Disk;
 
+use crate::Millis;
 use crate::context::Context;
 use crate::member::STUCK_AFTER;
 use crate::version::Position;
@@ -28,8 +29,12 @@ impl Entrusted {
         self.news.restart(cx);
     }
 
+    pub fn age_of_news(&self, cx: &Context) -> Option<Millis> {
+        self.news.since().map(|since| cx.elapsed() - since)
+    }
+
     pub fn has_recent_news(&self, cx: &Context) -> bool {
-        self.news.since().is_some() && self.news.waited(cx) < STUCK_AFTER
+        self.age_of_news(cx).is_some_and(|age| age < STUCK_AFTER)
     }
 
     fn is_overdue(&self, since: Option<Elapsed>) -> bool {

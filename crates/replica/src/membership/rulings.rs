@@ -10,10 +10,10 @@ use floodline_record::{DeviceId, RecordId, Timestamp};
 use rand_chacha::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 
-use super::undoing::{Undoer, Undoing, add_to_count};
+use super::undoing::{LostTexts, Undoer, Undoing, add_to_count};
 use crate::Replica;
 use crate::gossip::state::{NoticeKey, Topic};
-use crate::link::message::Answer;
+use crate::link::message::{Answer, Bond};
 use crate::storage::rows::{decode, encode, fingerprint};
 
 const ANNULMENT: &str = "annulment";
@@ -351,7 +351,20 @@ impl Replica {
 
     /// Does a short step of the search for what a device overwrote. Returns whether there is more to do.
     pub fn go_on_undoing(&mut self, search: &mut Undoing) -> bool {
-        Undoer { local: self.local(), bodies: self.bodies(), membership: &self.membership }.step(search)
+        let Self { cx, membership, gossip, fetch_requests, .. } = &*self;
+        let is_carrier = |id| self.links.peer(id).is_some_and(|it| it.role > Role::Handheld && it.bond != Bond::Camp);
+        let has_news_now = self.exchanges.iter().any(|(&id, exchange)| exchange.peer_drained && is_carrier(id));
+        let last_news =
+            if has_news_now { Some(cx.now) } else { self.entrusted.age_of_news(cx).map(|age| cx.now - age) };
+        let lost_texts = LostTexts { me: self.me.device, membership, gossip, fetch_requests, last_news };
+        let has_more = Undoer { local: self.local(), bodies: self.bodies(), membership, lost_texts }.step(search);
+        for &(record, _) in search.undone.awaited.iter().filter(|_| !has_more) {
+            // The rest have their turn when the command is repeated.
+            if self.fetch_requests.has_few() {
+                self.fetch_requests.request_fetch(&mut self.cx, record);
+            }
+        }
+        has_more
     }
 }
 

@@ -4,8 +4,10 @@
 //! A record keeps no history, but a shelter's log does. It is read twice: for the device's edits, and then for every
 //! update to the records that they touched.
 
+mod departures;
 mod details;
 mod lineage;
+mod lost_texts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,11 +20,14 @@ use serde_json::Value as JsonValue;
 
 use self::details::Details;
 use self::lineage::Lineage;
+pub(super) use self::lost_texts::LostTexts;
 use crate::bodies::BodyReader;
-use crate::client::authority::{is_by_revoked, is_by_shelter};
+use crate::client::authority::{is_by_revoked, is_by_shelter, is_in_force};
+use crate::custody::holdings::{BodyRange, Lane};
 use crate::log::Offset;
 use crate::member::LocalView;
 use crate::membership::Membership;
+use crate::version::Span;
 
 /// The items of the log, or the records, that one step deals with.
 const STEP: usize = 32;
@@ -36,6 +41,8 @@ pub struct Undoing {
     /// Where it is in the log, in the first pass and then in the second. A pass that is over has nothing.
     passes: [Option<Offset>; 2],
     suspect: BTreeSet<UpdateId>,
+    /// Those of them whose bodies never came here, and are covered by another device's receipt.
+    pledged: BTreeSet<UpdateId>,
     /// The updates to each record that has a suspect edit, in causal order.
     histories: BTreeMap<RecordId, Vec<Update>>,
     collected: BTreeSet<UpdateId>,
@@ -51,6 +58,8 @@ pub struct Undone {
     pub sums: Vec<(RecordId, String, i64)>,
     /// Fields whose earlier value is long, and not on this device.
     pub elsewhere: Vec<(RecordId, String)>,
+    /// Fields whose present value is long, and may be on another device. They have been sent for, and stay as they are.
+    pub awaited: Vec<(RecordId, String)>,
     /// Fields that cannot be put back, such as one whose name leaves no room for the stamp that its earlier value needs.
     pub by_hand: Vec<(RecordId, String)>,
     /// Counts that the device added to, or took from. Only a new count can put those right.
@@ -76,8 +85,8 @@ type Tainted = BTreeMap<UpdateId, Option<JsonValue>>;
 impl Undoing {
     /// For the edits that the device itself stamped with that time or later.
     pub fn new(device: DeviceId, since: Timestamp) -> Self {
-        let (suspect, histories, collected, undone) = Default::default();
-        Self { device, since, passes: [Some(0); 2], suspect, histories, collected, undone }
+        let (suspect, pledged, histories, collected, undone) = Default::default();
+        Self { device, since, passes: [Some(0); 2], suspect, pledged, histories, collected, undone }
     }
 }
 
@@ -220,6 +229,7 @@ pub(super) struct Undoer<'a> {
     pub local: LocalView<'a>,
     pub bodies: BodyReader<'a>,
     pub membership: &'a Membership,
+    pub lost_texts: LostTexts<'a>,
 }
 
 impl Undoer<'_> {
@@ -228,7 +238,7 @@ impl Undoer<'_> {
         let Some((pass, from)) = search.passes.iter().enumerate().find_map(|(pass, at)| Some((pass, (*at)?))) else {
             for _ in 0..STEP {
                 let Some((id, history)) = search.histories.pop_first() else { return false };
-                self.plan_undoing(id, &history, &search.suspect, &mut search.undone);
+                self.plan_undoing(id, &history, &search.suspect, &search.pledged, &mut search.undone);
             }
             return true;
         };
@@ -238,7 +248,7 @@ impl Undoer<'_> {
         for (_, span) in items {
             let membership = self.membership;
             let has_body = |id| self.bodies.body_store.has_body(self.local.disk, id);
-            self.local.log.visit(self.local.disk, span, |_, update| {
+            self.local.log.visit(self.local.disk, span, |n, update| {
                 let writer = update.id.writer.device;
                 if pass == 0 {
                     let is_unreadable = || membership.is_lost(writer) && update.body.is_some() && !has_body(update.id);
@@ -248,6 +258,11 @@ impl Undoer<'_> {
                     if is_its && !update.is_create() && update.at >= search.since {
                         search.suspect.insert(update.id);
                         search.histories.entry(update.record()).or_default();
+                        let body = BodyRange { lane: Lane::of(update), span: Span { first: n, last: n, ..span } };
+                        // A receipt also covers a body that was left out of its bundle because it had been replaced.
+                        if !self.bodies.body_store.held().covers(body) && self.lost_texts.is_pledged(body) {
+                            search.pledged.insert(update.id);
+                        }
                     }
                 } else if let Some(history) = search.histories.get_mut(&update.record())
                     && search.collected.insert(update.id)
@@ -259,7 +274,14 @@ impl Undoer<'_> {
         true
     }
 
-    fn plan_undoing(&self, id: RecordId, arrived: &[Update], suspect: &BTreeSet<UpdateId>, undone: &mut Undone) {
+    fn plan_undoing(
+        &self,
+        id: RecordId,
+        arrived: &[Update],
+        suspect: &BTreeSet<UpdateId>,
+        pledged: &BTreeSet<UpdateId>,
+        undone: &mut Undone,
+    ) {
         let history = &after_what_they_replace(arrived)[..];
         let (mut record, lineages) = replay(self.membership, history);
         // Edits that claim to replace each other leave no value. One of them is taken to stand until there is another.
@@ -286,18 +308,30 @@ impl Undoer<'_> {
         let copied =
             self.copied_details(history, |by| suspect.contains(&by) && is_by_revoked(self.membership, &record, by));
         for (name, lineage) in &lineages {
+            let field = &record.fields[name];
             // A mark may have been set in good faith, and only a person should lift it. A revoked device cannot have
             // lifted one, whereas anything that a shelter wrote in its place could.
             let is_mark = [WITHHELD, WITHHELD_AS].iter().any(|mark| EntryId::with_mark(id, name, mark).is_some());
+            if EntryId::with_mark(id, name, WITHHELD).is_some()
+                && field.values.iter().any(|value| is_thiefs(value.by))
+                && is_in_force(self.membership, id, &record, field)
+            {
+                undone.by_hand.push((id, name.to_string()));
+            }
             // A stamp belongs to the update that wrote it, so writing it again would only hide that it was tampered with.
             if is_mark || name.starts_with(RESTORED) || name.starts_with(AGAIN) {
                 continue;
             }
-            let field = &record.fields[name];
-            let is_void = |value: &Value| {
-                let is_unreadable = || value.slot != Slot::Removed && self.json_of(field, value).is_none();
-                is_thiefs(lineage.first_writer(value.by)) || (suspect.contains(&value.by) && is_unreadable())
+            let is_unreadable = |value: &Value| {
+                suspect.contains(&value.by) && value.slot != Slot::Removed && self.json_of(field, value).is_none()
             };
+            let is_void = |value: &Value| {
+                let is_gone = || !pledged.contains(&value.by) && self.lost_texts.were_fetched_in_vain(id);
+                is_thiefs(lineage.first_writer(value.by)) || (is_unreadable(value) && is_gone())
+            };
+            if field.values.iter().any(|value| is_unreadable(value) && !is_void(value)) {
+                undone.awaited.push((id, name.to_string()));
+            }
             let mut earlier =
                 lineage.to_bring_back(&field.values, is_void, |by| !is_by_revoked(self.membership, &record, by));
             let mut originals = BTreeSet::new();
@@ -356,6 +390,15 @@ impl Undoer<'_> {
         // Only the last replaces the void values, so a run that is cut short can be repeated.
         let seen = edits.last_mut().and_then(|last| last.seen.as_mut());
         seen.into_iter().for_each(|seen| seen.extend(void.iter().map(|value| value.by)));
+        let leaves_no_guest = name.starts_with(GUEST)
+            && edits.iter().all(|edit| !edit.unset.is_empty())
+            && sound.iter().all(|value| value.slot == Slot::Removed);
+        if let Some(unset) = edits.pop_if(|_| leaves_no_guest) {
+            let Some(all) = departures::edits(&plan, &wanted, unset) else {
+                return undone.by_hand.push((id, name.into()));
+            };
+            edits = all;
+        }
         if !name.starts_with(GUEST) && edits.iter().any(|edit| edit.set.get(name).is_none_or(JsonValue::is_i64)) {
             undone.sums.push((id, name.into(), field.added));
         }
@@ -500,8 +543,8 @@ mod tests {
     use crate::log::{Handed, PreviousHash, Write};
     use crate::testbed::Testbed;
 
-    const DESK: usize = 0;
-    const PHONE: usize = 1;
+    pub(super) const DESK: usize = 0;
+    pub(super) const PHONE: usize = 1;
 
     #[test]
     fn a_revoked_devices_edit_is_undone_though_a_ruling_wrote_it_again() {
@@ -524,7 +567,7 @@ mod tests {
     }
 
     /// Revokes a phone, and works out how to undo all its edits.
-    fn plan(bed: &mut Testbed, phone: usize) -> Undone {
+    pub(super) fn plan(bed: &mut Testbed, phone: usize) -> Undone {
         let thief = bed.devices[phone].me.device;
         bed.ask(DESK, Request::Revoke(thief));
         let mut search = Undoing::new(thief, Timestamp(i64::MIN));
@@ -532,14 +575,14 @@ mod tests {
         search.undone
     }
 
-    fn undo(bed: &mut Testbed, phone: usize) -> Undone {
+    pub(super) fn undo(bed: &mut Testbed, phone: usize) -> Undone {
         let undone = plan(bed, phone);
         undone.edits.iter().for_each(|(record, edit)| _ = bed.ask(DESK, Request::Edit(*record, edit.clone())));
         undone
     }
 
     /// The desk makes a record, and the phone then edits it.
-    fn vandalised(fields: JsonValue, edit: JsonValue) -> (Testbed, RecordId) {
+    pub(super) fn vandalised(fields: JsonValue, edit: JsonValue) -> (Testbed, RecordId) {
         let mut bed = Testbed::new(&[Shelter, Handheld]);
         let record = bed.create(DESK, fields);
         bed.meet(PHONE, DESK);
@@ -609,6 +652,13 @@ mod tests {
         undo(&mut bed, PHONE);
         assert_eq!(statuses(&mut bed, DESK, report), json!(["alive"]));
         assert!(plan(&mut bed, PHONE).edits.is_empty());
+    }
+
+    #[test]
+    fn a_thiefs_mark_stays_and_is_listed() {
+        let (mut bed, sighting) = vandalised(json!({"name": "Ana Ruiz"}), json!({"set": {WITHHELD: true}}));
+        assert_eq!(undo(&mut bed, PHONE).by_hand, [(sighting, WITHHELD.to_owned())]);
+        assert!(bed.read(DESK, sighting).unwrap().withheld.contains_key(WITHHELD));
     }
 
     #[test]

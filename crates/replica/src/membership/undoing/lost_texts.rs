@@ -1,0 +1,109 @@
+//! When a lost device's text may be given up.
+//!
+//! Giving it up replaces it on every device. A body need reach only three shelters, so its absence here proves nothing.
+
+use floodline_fleet::Role;
+use floodline_record::{DeviceId, RecordId};
+
+use crate::Millis;
+use crate::bodies::FetchRequests;
+use crate::custody::holdings::BodyRange;
+use crate::gossip::state::GossipState;
+use crate::membership::Membership;
+
+/// Time for a fetch request to reach the other shelters, and for an answer to come back.
+const ANSWERED_WITHIN: Millis = Millis::hours(48);
+/// In a divided fleet, a request goes to every district only after four days.
+const ANSWERED_WITHIN_IF_DIVIDED: Millis = Millis::hours(10 * 24);
+
+/// What this shelter knows of the copies on other devices.
+pub(in crate::membership) struct LostTexts<'a> {
+    pub me: DeviceId,
+    pub membership: &'a Membership,
+    pub gossip: &'a GossipState,
+    pub fetch_requests: &'a FetchRequests,
+    /// The running time at which a carrier last brought all its news.
+    pub last_news: Option<Millis>,
+}
+
+impl LostTexts<'_> {
+    /// Whether a device that is not lost has given a receipt for it.
+    pub fn is_pledged(&self, body: BodyRange) -> bool {
+        self.gossip.holders_of(self.membership, body).count() > 0
+    }
+
+    /// Whether the record's texts would have come by now, if any shelter or vehicle had them.
+    pub fn were_fetched_in_vain(&self, record: RecordId) -> bool {
+        let mut others = self.membership.certificates().map(|it| &it.claims).filter(|it| it.device != self.me);
+        let is_alone = others.all(|it| it.role == Role::Handheld || self.membership.is_lost(it.device));
+        let patience = if self.membership.is_divided() { ANSWERED_WITHIN_IF_DIVIDED } else { ANSWERED_WITHIN };
+        let asked = self.fetch_requests.wanted_since(record);
+        is_alone || asked.zip(self.last_news).is_some_and(|(asked, news)| news - asked >= patience)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::Request;
+    use floodline_fleet::Role::{Handheld, Shelter, Truck};
+    use floodline_record::Timestamp;
+    use serde_json::json;
+
+    use super::*;
+    use crate::Undoing;
+    use crate::testbed::{Testbed, noise};
+
+    const DESK: usize = 0;
+    const PHONE: usize = 1;
+    const FAR: usize = 2;
+    const TRUCK: usize = 3;
+
+    /// The phone replaces a text, and is lost. The desk has only the summary of that edit.
+    fn lose_the_phone(has_met_far: bool) -> (Testbed, RecordId) {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Shelter, Truck]);
+        let report = bed.create(DESK, json!({"name": "Ana Ruiz", "text": noise(0, 100)}));
+        bed.meet(PHONE, DESK);
+        bed.read(PHONE, report).unwrap();
+        let edit = bed.edit(PHONE, report, json!({"set": {"text": noise(1, 30_000)}})).update;
+        if has_met_far {
+            bed.meet(PHONE, FAR);
+        }
+        bed.meet_until(PHONE, DESK, |devices| devices[DESK].log.heads().has(edit));
+        bed.ask(DESK, Request::DeclareLost(edit.writer.device));
+        (bed, report)
+    }
+
+    /// How many texts the desk would give up, and how many it waits for.
+    fn restore(bed: &mut Testbed) -> (usize, usize) {
+        let mut search = Undoing::new(bed.devices[PHONE].me.device, Timestamp(i64::MIN));
+        while bed.devices[DESK].go_on_undoing(&mut search) {}
+        (search.undone.edits.len(), search.undone.awaited.len())
+    }
+
+    #[test]
+    fn a_text_that_another_shelter_has_is_sent_for_and_not_given_up() {
+        let (mut bed, report) = lose_the_phone(true);
+        assert_eq!(restore(&mut bed), (0, 1));
+        bed.skip(ANSWERED_WITHIN + ANSWERED_WITHIN);
+        assert_eq!(restore(&mut bed), (0, 1), "nobody has passed who could have brought it");
+        bed.meet(FAR, DESK);
+        assert_eq!(restore(&mut bed), (0, 0));
+        assert_eq!(bed.read(DESK, report).unwrap().value("text"), Some(&noise(1, 30_000)));
+    }
+
+    #[test]
+    fn a_text_is_given_up_after_a_fetch_has_failed_unless_a_receipt_covers_it() {
+        for (has_met_far, expected) in [(false, (1, 0)), (true, (0, 1))] {
+            let (mut bed, _) = lose_the_phone(has_met_far);
+            assert_eq!(restore(&mut bed), (0, 1));
+            bed.skip(ANSWERED_WITHIN);
+            let far = &bed.devices[FAR];
+            let receipts = far.gossip.volumes_of(far.me.device).filter_map(|(pin, _)| far.gossip.get(pin).cloned());
+            for receipt in Vec::from_iter(receipts) {
+                bed.devices[DESK].take_notice(crate::link::LOCAL, receipt).unwrap();
+            }
+            bed.meet(TRUCK, DESK);
+            assert_eq!(restore(&mut bed), expected);
+        }
+    }
+}
