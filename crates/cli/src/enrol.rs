@@ -8,8 +8,8 @@ use anyhow::{Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use floodline_api::DeviceId;
-use floodline_fleet::{Applicant, DistrictMap, Enrolment, Fleet, Role, is_good_name};
-use floodline_node::stamped::FileError;
+use floodline_fleet::{Applicant, Certificate, DistrictMap, Enrolment, Fleet, Role, is_good_name};
+use floodline_node::stamped::{self, FileError};
 use floodline_node::{Config, Folder, random};
 use floodline_sheets::{Answers, Column, Heading, Need, Row, Sheet, Usage, comparable, normalise};
 use indicatif::ProgressBar;
@@ -296,6 +296,23 @@ impl<'a> Staging<'a> {
     }
 }
 
+/// Brings the fleet file up to date in each shelter's folder that is still in `out`. A shelter that knew only of those
+/// enrolled before it would call a write lasting at too few.
+fn tell_earlier_shelters(out: &Path, fleet: &Fleet) {
+    for shelter in fleet.members.values().filter(|member| member.claims.role == Role::Shelter) {
+        let path = out.join(&shelter.claims.name).join("fleet");
+        let is_behind = |known: Fleet| {
+            let is_known = |member: &Certificate| fleet.members.get(&member.claims.device) == Some(member);
+            known.members.len() < fleet.members.len() && known.members.values().all(is_known)
+        };
+        if stamped::read(&path, "fleet").is_ok_and(is_behind)
+            && let Err(error) = stamped::write(&path, "fleet", fleet)
+        {
+            eprintln!("Warning: {error}. {} will hear of the new shelter by radio.", shelter.claims.name);
+        }
+    }
+}
+
 /// What the coordinator should know about the fleet, now that these devices are in it.
 fn warnings(fleet: &Fleet, newcomers: &[Newcomer]) -> Vec<String> {
     let mut warnings = Vec::new();
@@ -370,6 +387,9 @@ impl Enrol {
                 .map_err(|error| anyhow!("{error}. Put that right, and repeat the command to finish"))?;
             let claims = enrolments.iter().map(|enrolment| &enrolment.certificate.claims);
             numbers.extend(claims.map(|claims| (claims.name.clone(), claims.device)));
+        }
+        if listed.iter().any(|newcomer| newcomer.role == Role::Shelter) {
+            tell_earlier_shelters(&out, &authority.fleet);
         }
         warnings(&authority.fleet, &listed).iter().for_each(|warning| eprintln!("Warning: {warning}"));
         let row =

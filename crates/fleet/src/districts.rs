@@ -142,6 +142,12 @@ impl DistrictMap {
             .is_some_and(|it| it.publishers.contains(&device) || it.former_publishers.contains(&device))
     }
 
+    pub fn certifies_all_of(&self, earlier: &Self) -> bool {
+        earlier.numbered().all(|(id, district)| {
+            district.publishers.iter().chain(&district.former_publishers).all(|&device| self.is_certified(device, id))
+        })
+    }
+
     /// Gives each district its first three shelters among `candidates`, which are in order of preference. Two in one
     /// camp could be lost together, so a camp's second shelter is taken only if the district has too few camps.
     pub fn appoint_publishers<'a>(&mut self, candidates: impl IntoIterator<Item = &'a Claims>) {

@@ -74,7 +74,7 @@ impl Testbed {
         Self::of(enrolments)
     }
 
-    fn of(enrolments: Vec<Enrolment>) -> Self {
+    pub fn of(enrolments: Vec<Enrolment>) -> Self {
         let open = |(enrolment, n)| {
             let disk = Box::new(MemoryDisk::new(1 << 30));
             Replica::open(enrolment, disk, Options::default(), [n; 32], Now::default()).unwrap()

@@ -346,7 +346,7 @@ fn drives_that_are_filled_in_a_busy_camp_restore_every_field() {
 fn a_drive_that_is_filled_after_a_revocation_is_closed_to_the_revoked() {
     let mut site = Site::with(&["north,shelter,North", "south,shelter,South", "stolen,truck,"]);
     site.plug_in("usb");
-    site.run("", "enrol later --role shelter --camp East");
+    site.enrol_late_shelter("later", "East");
     site.configure("later", "discovery = false");
     ["north", "south", "stolen", "later"].into_iter().for_each(|device| site.serve(device));
     site.run("north", "revoke stolen --yes");
@@ -381,7 +381,7 @@ fn a_thiefs_box_is_refused_even_if_it_comes_before_the_revocation() {
 fn a_thiefs_box_waits_while_its_revocation_is_in_a_locked_one() {
     let mut site = Site::with(&["north,shelter,North", "stolen,shelter,South"]);
     site.plug_in("usb");
-    site.run("", "enrol later --role shelter --camp East");
+    site.enrol_late_shelter("later", "East");
     site.configure("later", "discovery = false");
     ["north", "stolen", "later"].into_iter().for_each(|shelter| site.serve(shelter));
     site.run("north", "revoke stolen --yes");

@@ -232,7 +232,7 @@ fn a_check_out_by_name_counts_the_guests_whose_details_have_not_arrived() {
 #[test]
 fn a_camp_that_was_added_later_is_listed() {
     let mut site = shelter();
-    site.run("", "enrol east --role shelter --camp East");
+    site.enrol_late_shelter("east", "East");
     site.configure("east", &format!("discovery = false\npeers = ['{}']", site.addresses("desk").links.unwrap()));
     site.serve("east");
     site.write("east", "sighting 'Ana Ruiz'");

@@ -84,7 +84,7 @@ fn revoking_a_shelter_shuts_out_the_volunteers_that_it_enrols() {
 #[test]
 fn a_device_that_is_enrolled_later_is_accepted_by_those_that_never_heard_of_it() {
     let mut site = Site::with(&["north,shelter,North"]);
-    site.run("", "enrol east --role shelter --camp East");
+    site.enrol_late_shelter("east", "East");
     site.run("", "enrol phone --camp East");
     site.tune(&["east", "phone"], radio());
     site.serve("east");

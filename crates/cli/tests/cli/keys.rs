@@ -68,7 +68,7 @@ fn a_camp_that_a_stale_key_has_given_a_second_number_is_still_one_camp() {
     let mut enrolment = earlier.enrol([applicant]).remove(0);
     enrolment.fleet = Arc::new(Fleet { founders, ..earlier.fleet });
     Folder::create(site.path("devices/east"), &enrolment, 64_000_000).unwrap();
-    site.run("", "enrol east-1 --role shelter --camp East");
+    site.enrol_late_shelter("east-1", "East");
 
     site.tune(&["north", "south", "east", "east-1"], radio());
     ["north", "east", "east-1"].into_iter().for_each(|shelter| site.serve(shelter));
@@ -95,7 +95,7 @@ fn a_camp_that_a_stale_key_has_given_a_second_number_is_still_one_camp() {
 #[test]
 fn a_founder_learns_the_names_of_camps_that_were_added_later() {
     let mut site = Site::with(&["north,shelter,North"]);
-    site.run("", "enrol west --role shelter --camp West");
+    site.enrol_late_shelter("west", "West");
     site.run("", "enrol hill-1 --camp Hill");
     site.tune(&["north", "west", "hill-1"], radio());
     ["north", "west", "hill-1"].into_iter().for_each(|device| site.serve(device));
@@ -206,7 +206,9 @@ fn an_enrolment_that_fails_half_way_can_be_repeated() {
 #[test]
 fn a_founder_hears_of_later_shelters_from_its_camp() {
     let mut site = Site::with(&["north,shelter,North"]);
-    for line in ["south --role shelter --camp South", "east --role shelter --camp East", "one", "two"] {
+    for line in
+        ["south --role shelter --camp South --out away", "east --role shelter --camp East --out away", "one", "two"]
+    {
         site.run("", &format!("enrol {line}"));
     }
     site.tune(&["north", "one", "two"], radio());
@@ -215,6 +217,14 @@ fn a_founder_hears_of_later_shelters_from_its_camp() {
     site.run("north", &format!("stage {record} --until custodied"));
     assert!(site.json("north", &format!("stage {record}"))["stage"] == "custodied");
     site.shows("north", "devices", &["south", "east"]);
+}
+
+#[test]
+fn a_shelter_knows_of_those_that_were_enrolled_before_its_folder_was_moved() {
+    let mut site = Site::with(&["north,shelter,North"]);
+    site.run("", "enrol south --role shelter --camp South");
+    site.serve("north");
+    site.shows("north", "devices", &["south"]);
 }
 
 #[test]

@@ -137,7 +137,7 @@ fn a_name_that_looks_like_a_number_never_revokes_another_device() {
 fn a_volunteer_cannot_pass_for_one_of_the_fleets_devices() {
     let mut site = Site::with(&["north,shelter,North", "south-desk,shelter,South"]);
     site.run("", "delegate north");
-    site.run("", "enrol east-desk --role shelter --camp East");
+    site.enrol_late_shelter("east-desk", "East");
     site.tune(&["east-desk", "impostor"], radio());
     ["north", "east-desk"].into_iter().for_each(|shelter| site.serve(shelter));
     let join = site.invite("north");

@@ -78,6 +78,12 @@ impl Site {
         self.attempt(device, line).unwrap()
     }
 
+    /// Enrols a shelter as if the other devices' folders had been moved away, so that they do not know of it.
+    pub fn enrol_late_shelter(&self, name: &str, camp: &str) {
+        self.run("", &format!("enrol {name} --role shelter --camp {camp} --out late"));
+        std::fs::rename(self.path("late").join(name), self.path("devices").join(name)).unwrap();
+    }
+
     #[track_caller]
     pub fn json(&self, device: &str, line: &str) -> Value {
         serde_json::from_str(&self.run(device, &format!("{line} --json"))).unwrap()

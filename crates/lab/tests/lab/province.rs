@@ -72,3 +72,10 @@ fn known_bug_the_writes_of_a_fleets_only_laptop_gain_custody_among_small_phones(
 fn known_bug_a_posted_phones_status_always_names_the_news_that_it_waits_for() {
     assert_eq!(broken_in(&[13_112], &[]), []);
 }
+
+/// The late shelter has met nobody, and nobody else knows of it.
+#[test]
+#[should_panic(expected = "(5000031, Lasting), (5000031, Pledged)")]
+fn known_bug_a_lasting_mark_waits_for_a_shelter_that_was_enrolled_late() {
+    assert_eq!(broken_in(&[5_000_031], &[]), []);
+}

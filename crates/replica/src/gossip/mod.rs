@@ -1,8 +1,11 @@
 //! Publishing this device's notices, and passing on everyone's.
 
+mod later_shelters;
+#[cfg(test)]
+mod map_tests;
 pub(crate) mod state;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodline_fleet::{Certificate, Role};
@@ -11,15 +14,14 @@ use serde::Serialize;
 
 use crate::camp::election;
 use crate::custody::holdings::Holdings;
+use crate::custody::volumes;
 use crate::custody::volumes::Volume;
-use crate::custody::{COPIES, volumes};
 use crate::districts::Addressed;
 use crate::gossip::state::{Content, GossipState, MAP, Notice, NoticeKey, Topic, Versions};
 use crate::hub::asking_writers;
 use crate::link::fault::Fault;
 use crate::link::message::{Message, SyncMessage};
 use crate::link::refusal;
-use crate::membership::Membership;
 use crate::membership::rulings::Ruling;
 use crate::repair::spare_certificates;
 use crate::storage::eviction::Use;
@@ -30,19 +32,6 @@ use crate::{LinkId, Millis, Replica};
 const EVIDENCE_DELAY: Millis = Millis::seconds(5);
 /// A device with no room on its disk still takes notices up to this size in all, so that it can learn what to evict.
 const MAX_UNSAVED_BYTES: usize = 2 << 20;
-
-/// Shelters that were enrolled after the founders, as far as they bring the number of sites up to three. A founder
-/// that did not know of them would call a write lasting at fewer.
-fn later_shelters(membership: &Membership) -> Vec<Certificate> {
-    let shelters = membership.fleet.members.values().filter(|it| it.claims.role == Role::Shelter);
-    let (founders, later): (Vec<_>, Vec<_>) = shelters.partition(|it| membership.is_founder(it.claims.device));
-    let mut sites: BTreeSet<_> = founders.iter().map(|it| membership.site_of(&it.claims)).collect();
-    later
-        .into_iter()
-        .filter(|it| sites.len() < COPIES && sites.insert(membership.site_of(&it.claims)))
-        .cloned()
-        .collect()
-}
 
 impl Replica {
     /// Pins a notice of this device's, unless the last one says the same.
@@ -81,9 +70,8 @@ impl Replica {
 
     /// A device that joined after the fleet set out tells everyone, since they must verify its writes.
     pub(crate) fn announce_self(&mut self) {
-        if !self.membership.is_founder(self.me.device) {
-            let mut certificates = later_shelters(&self.membership);
-            certificates.push(self.enrolment.certificate.clone());
+        let certificates = later_shelters::to_announce(&self.membership, &self.enrolment.certificate);
+        if !certificates.is_empty() {
             self.publish(Topic::Enrolled, &self.gossip.certificates_with(self.me.device, certificates));
         }
         let forgotten = spare_certificates::review(&mut *self.cx.disk, self.me.role, &self.membership, &self.gossip);
@@ -248,8 +236,11 @@ impl Replica {
         }
         if pin == MAP {
             self.districts.adopt(&mut self.cx, self.membership.map.clone());
+            for superseded in Vec::from_iter(self.gossip.on(Topic::Map).filter(|it| it.pin != MAP).cloned()) {
+                self.pin(superseded, Content::Map);
+            }
         }
-        if pin.0 == Topic::Enrolled {
+        if matches!(pin.0, Topic::Enrolled | Topic::Map) {
             if let Some(Content::Enrolled(certificates)) = self.gossip.content_of(pin.1, pin.0) {
                 spare_certificates::keep(&mut *self.cx.disk, self.me.role, &self.membership, &certificates);
             }
@@ -258,6 +249,9 @@ impl Replica {
         }
         if let Topic::Ruling(ruling) = pin.0 {
             refusal::review_refusal(&mut *self.cx.disk, self.me.device, &self.membership, ruling);
+            if !self.is_read_only {
+                self.announce_self();
+            }
             self.recount_anchored();
             self.await_again();
             self.fetch_requests.review_soon(&mut self.cx);
@@ -326,7 +320,9 @@ impl Replica {
         } else {
             self.exchanges.get_mut(&id).and_then(|exchange| exchange.their_notices.as_mut())
         };
-        if let Some(versions) = versions.filter(|_| pin == MAP || self.membership.get(pin.1).is_some()) {
+        if let Some(versions) =
+            versions.filter(|_| pin == MAP || self.gossip.get(pin).is_some() || self.membership.get(pin.1).is_some())
+        {
             let known = versions.entry(pin).or_default();
             *known = version.max(*known);
         }

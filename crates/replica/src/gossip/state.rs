@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{Certificate, DistrictId, PublicKey, Role, SecretKey, Signature, SignedMap};
+use floodline_fleet::{Certificate, DistrictId, PublicKey, Role, SecretKey, Signature, SignedMap, edition_alias};
 use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
@@ -49,7 +49,7 @@ pub(crate) enum Topic {
     Found,
     /// The name of its author's camp, if that was added after the founders set out.
     CampName,
-    /// The district map. The fleet's key signs it, so its one pin is [`MAP`].
+    /// The district map. The fleet's key signs it, so the pin of the latest is [`MAP`].
     Map,
     /// The positions that staff have given camps at this shelter.
     Positions,
@@ -144,11 +144,19 @@ impl Notice {
         Self { pin: MAP, version, content: encode(&map.map), signature: map.signature, holdings: OnceLock::new() }
     }
 
+    /// An earlier map that still certifies some publisher. Its pin has a number that no device has.
+    fn of_superseded_map(map: &SignedMap) -> Self {
+        let [a, b, c, d, ..] = fingerprint(&map.signature);
+        Self { pin: (Topic::Map, edition_alias(DeviceId(u32::from_be_bytes([a, b, c, d])))), ..Self::of_map(map) }
+    }
+
     /// The map in this notice, if the fleet's key signed it.
     fn verified_map(&self, membership: &Membership) -> Result<Arc<SignedMap>, Fault> {
         membership.checks.once(&[b"map", &encode(self)], || {
             let map = SignedMap { map: decode(&self.content).ok_or(Fault::Garbled)?, signature: self.signature };
-            if Self::of_map(&map) == *self && map.is_issued_by(&membership.fleet.root) {
+            if [Self::of_map(&map), Self::of_superseded_map(&map)].contains(self)
+                && map.is_issued_by(&membership.fleet.root)
+            {
                 Ok(map)
             } else {
                 Err(Fault::Forged)
@@ -280,11 +288,21 @@ impl GossipState {
             let Ok(notice) = membership.checks.once(&input, || Ok::<_, Infallible>(Notice::of_map(&map)));
             if notice.version > gossip.version(MAP) {
                 gossip.notices.insert(MAP, notice);
-                membership.map = Some(map);
+                gossip.adopt_map(membership, map);
             }
         }
         gossip.read_audiences(membership);
         gossip
+    }
+
+    /// A map from an old copy of the fleet's key may leave out a publisher. The last map is then kept and passed on too,
+    /// since that publisher's editions, and all that depends on them, could otherwise never be taken.
+    fn adopt_map(&mut self, membership: &mut Membership, map: Arc<SignedMap>) {
+        if let Some(last) = membership.map.replace(map.clone()).filter(|last| !map.certifies_all_of(last)) {
+            let notice = Notice::of_superseded_map(&last);
+            membership.superseded_maps.insert(notice.pin.1, last);
+            self.notices.insert(notice.pin, Arc::new(notice));
+        }
     }
 
     fn read_audiences(&mut self, membership: &Membership) {
@@ -377,7 +395,10 @@ impl GossipState {
             // Two sites may turn out to be one.
             (Content::CampName(name), _) => membership.name_camp_of(author, name),
             (Content::Map, _) => {
-                membership.map = self.notices[&(topic, author)].verified_map(membership).ok();
+                match self.notices[&(topic, author)].verified_map(membership) {
+                    Ok(map) if (topic, author) == MAP => self.adopt_map(membership, map),
+                    map => membership.superseded_maps.extend(map.map(|map| (author, map))),
+                }
                 self.read_audiences(membership);
                 false
             }

@@ -64,9 +64,9 @@ impl Draft {
             && self.cut.iter().map(|&span| length(span)).sum::<Option<usize>>() == count
     }
 
-    /// Nothing, unless the map certifies the stream's owner as a publisher of the draft's district.
+    /// Nothing, unless a map certifies the stream's owner as a publisher of the draft's district.
     pub fn publisher(&self, membership: &Membership) -> Option<DeviceId> {
-        membership.map.as_ref()?.district(self.district)?.publisher_numbered(self.span.stream.0.device)
+        membership.maps().find_map(|map| map.district(self.district)?.publisher_numbered(self.span.stream.0.device))
     }
 
     pub fn hash(&self, packed: &[u8]) -> EditionHash {

@@ -1,5 +1,7 @@
 //! Who is in the fleet, and who no longer is.
 
+#[cfg(test)]
+mod camp_tests;
 pub(crate) mod rulings;
 pub(crate) mod undoing;
 
@@ -37,6 +39,8 @@ pub(crate) struct Membership {
     pub checks: Checks,
     /// The latest district map on the gossip state.
     pub map: Option<Arc<SignedMap>>,
+    /// Earlier maps that certify a publisher which their successors left out, by the numbers in their pins.
+    pub superseded_maps: BTreeMap<DeviceId, Arc<SignedMap>>,
     /// The level of border carriers' calls that each publisher has announced.
     pub border_levels: BTreeMap<DeviceId, u8>,
     /// The camps of the devices in `fleet`.
@@ -73,6 +77,7 @@ impl Membership {
             fleet: enrolment.fleet.clone(),
             checks,
             map: None,
+            superseded_maps: BTreeMap::new(),
             camps: enrolment.fleet.camp_numbers(),
             positional_camps: enrolment.fleet.later_camps_numbered_by_position(),
             border_levels: BTreeMap::new(),
@@ -182,13 +187,13 @@ impl Membership {
         self.count_sites();
     }
 
-    /// Devices that were enrolled earlier know only the number of a later camp. So its shelters announce its name, or if
-    /// it has none, one other device does.
+    /// Devices that were enrolled earlier know only the number of a later camp. So each of its devices announces the name,
+    /// unless it has heard another do so. Any one that was chosen might never be switched on.
     pub fn camp_name_to_announce(&self, me: &Claims) -> Option<String> {
         let camp = me.camp.filter(|&camp| !self.fleet.is_founding_camp(camp))?;
-        let neighbours = self.fleet.members.values().map(|it| &it.claims).filter(|it| it.camp == Some(camp));
-        let first = neighbours.min_by_key(|it| (it.role != Role::Shelter, it.device))?;
-        self.fleet.camp_name(camp).filter(|_| me.role == Role::Shelter || first.device == me.device).cloned()
+        let is_needed = me.role == Role::Shelter
+            || !(self.announced_camps.contains_key(&camp) || self.fleet.is_later_position(camp));
+        self.fleet.camp_name(camp).filter(|_| is_needed).cloned()
     }
 
     /// A device has announced the name of its camp. Returns whether two sites may have become one.
@@ -262,10 +267,15 @@ impl Membership {
         self.map.as_ref()?.first_district(self.get(device)?)
     }
 
+    /// Every map on whose word an edition is valid, the latest first.
+    pub fn maps(&self) -> impl Iterator<Item = &Arc<SignedMap>> {
+        self.map.iter().chain(self.superseded_maps.values())
+    }
+
     /// The hub of a camp's stream, or the publisher of a stream of editions.
     pub fn signer_of(&self, stream: Stream) -> DeviceId {
         let number = stream.0.device;
-        let mut districts = self.map.iter().filter(|_| edition_alias(number) == number).flat_map(|map| &map.districts);
+        let mut districts = self.maps().filter(|_| edition_alias(number) == number).flat_map(|map| &map.districts);
         districts.find_map(|district| district.publisher_numbered(number)).unwrap_or(number)
     }
 

@@ -1,0 +1,23 @@
+# A write is called lasting without a shelter that nobody has heard of
+
+Status: open
+
+**How it showed.** The hostile world of districts with seed 5000031 has three founding shelters and a late one. One founder is declared lost before the late shelter has met anybody.
+Writes are then called lasting at two shelters (`Lasting`), and their writers let go of them (`Pledged`). They are still custodied, and go on to the late shelter once it is heard of.
+
+**Cause.** With shelters in fewer than three camps, a write is lasting at all that there are, and a device counts those that it knows of.
+
+**What is fixed.** Devices could stay ignorant of a shelter although somebody could have told them.
+
+- A later device announced later shelters only until there were three sites, counting lost ones. Every device now announces those in its fleet file until five sites survive, and counts again at each ruling.
+- In a fleet that was enrolled one device at a time, the first shelter knew of no other. `enrol` now updates the fleet file of each shelter whose folder has not been moved yet.
+
+This costs up to four more certificates in such a device's notice, in a fleet with later shelters and fewer than five founding sites.
+
+**Why the rest cannot be fixed.** Take two runs that differ only in whether the coordinator, who has no network, has enrolled a shelter that has met nobody since. Every other device has the same inputs in both, and so gives the same marks.
+Without that shelter, the write must become lasting at the two that are left. With it, the write must not. No rule can do both.
+
+A signed list of shelters on each ruling does not help, because the shelter that rules has not heard of the late one either. Always asking for three sites would make the mark true, but no write in a smaller fleet would ever be lasting or leave its outbox.
+
+**Test.** `two_shelters_are_not_enough_after_losses_if_a_phone_knows_of_a_later_one` and `a_shelter_knows_of_those_that_were_enrolled_before_its_folder_was_moved` show the fixes.
+`known_bug_a_lasting_mark_waits_for_a_shelter_that_was_enrolled_late` is expected to fail, on both clauses.
