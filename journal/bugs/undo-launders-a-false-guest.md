@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The field was emptied by an unset, which a roster takes for a check-out. It keeps the value that the unset replaced.
 
-**Fix.** The command first sets the details that the roster should keep, and then unsets the field. For a false guest those are empty.
+**Fix.** The command first sets the details that the roster should keep, and then unsets the field. A false guest gets an empty name. A first version left the name out, and a search then listed the stay under every name that it had had.
 
 **Cost.** Two edits for such a field, and the roster keeps a stay with no name. If the command is killed between the two, the guest shows as present, and must be checked out by hand.
 

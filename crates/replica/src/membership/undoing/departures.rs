@@ -23,7 +23,8 @@ fn details_at(plan: &FieldPlan, check_out: &Value) -> Option<Vec<JsonValue>> {
 pub(super) fn edits(plan: &FieldPlan, check_outs: &[Value], unset: Edit) -> Option<Vec<Edit>> {
     let mut details = check_outs.iter().map(|it| details_at(plan, it)).collect::<Option<Vec<_>>>()?.concat();
     if details.is_empty() {
-        details.push(json!({}));
+        // With no name at all, a search would list the stay under every name that the field has had.
+        details.push(json!({"name": ""}));
     }
     let standing = Vec::from_iter(plan.void.iter().chain(&plan.sound).map(|value| value.by));
     let set = |guest| {
@@ -50,6 +51,8 @@ mod tests {
         undo(&mut bed, PHONE);
         let view = serde_json::to_string(&bed.read(DESK, roster).unwrap()).unwrap();
         assert!(!view.contains("Ana Ruiz"), "{view}");
+        let record = bed.devices[DESK].local().own_copy(roster).unwrap();
+        assert!(!crate::index::is_listed(&record, "guest/1", "Ana Ruiz", true));
         assert!(plan(&mut bed, PHONE).edits.is_empty());
     }
 
