@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The wait is for updates in either form (`Log::had`). A camp also gives its own shelter the segments that no edition covers. A repaired shelter's preview and the test for lost positions made the same mistake, and were changed with it, without tests of their own.
 
-**Test.** `a_wiped_laptop_of_a_camp_that_has_moved_catches_up_from_its_phone` in `crates/replica/src/repair/kept_tests.rs`.
+**Test.** `a_wiped_laptop_catches_up_from_the_editions_of_what_it_had_pledged` in `crates/replica/src/repair/kept_tests.rs`.

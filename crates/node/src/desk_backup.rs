@@ -12,7 +12,8 @@ const EDITION: &[u8] = b"\0backup/edition";
 /// With the id of each backup that this store has made or restored. These rows are backed up too, so a backup says
 /// which older ones it has absorbed.
 const ABSORBED: &[u8] = b"\0backup/absorbed/";
-/// With the key of each row that a backup has restored. The value is the `Edition` of that row alone.
+/// With the key of each row that a backup has restored, and of each account that one has saved.
+/// The value is the `Edition` of that row alone.
 const RESTORED: &[u8] = b"\0backup/restored/";
 const SIGN_IN: &[u8] = b"sign-in/";
 const SEARCH: &[u8] = b"watch/";
@@ -45,6 +46,7 @@ impl DeskBackup {
     pub(crate) fn make(rows: &mut DeskRows) -> Result<Option<Self>, DiskError> {
         let (shared, private) = (under(rows, &[SEARCH]), under(rows, &PRIVATE));
         let digest = *blake3::hash(&encode(&(&shared, &private))).as_bytes();
+        let is_new = edition(rows).is_none_or(|last| last.digest != digest);
         let edition = match edition(rows) {
             None if shared.is_empty() && private.is_empty() => return Ok(None),
             Some(last) if last.digest == digest => last,
@@ -55,6 +57,14 @@ impl DeskBackup {
                 new
             }
         };
+        // If this disk is ever put back, a later backup can then tell which accounts are older than its own.
+        for (key, value) in private.iter().filter(|(key, _)| is_new && key.starts_with(STAFF)) {
+            let (note, digest) = ([RESTORED, key].concat(), *blake3::hash(value).as_bytes());
+            let noted = rows.get(&note).and_then(|noted| postcard::from_bytes::<Edition>(&noted).ok());
+            if noted.is_none_or(|noted| noted.digest != digest) {
+                rows.put_reserved(&note, &encode(&Edition { id: edition.id, digest }))?;
+            }
+        }
         Ok(Some(Self { edition, absorbed: under(rows, &[ABSORBED]), shared, private }))
     }
 
@@ -154,6 +164,21 @@ mod tests {
     use floodline_disk::MemoryDisk;
 
     use super::*;
+
+    #[test]
+    fn a_later_backup_corrects_the_accounts_on_an_older_disk() {
+        let mut disk = MemoryDisk::new(1 << 20);
+        let keys = [&b"staff/leaked"[..], b"staff/sacked"];
+        keys.iter().for_each(|key| DeskRows(&mut disk).put(key, b"old").unwrap());
+        DeskBackup::make(&mut DeskRows(&mut disk)).unwrap();
+        let mut copy = MemoryDisk::new(1 << 20);
+        let (later, older) = (&mut DeskRows(&mut disk), &mut DeskRows(&mut copy));
+        under(later, &[b""]).iter().for_each(|(key, value)| older.put_reserved(key, value).unwrap());
+        later.put(keys[0], b"new").unwrap();
+        later.delete(keys[1]);
+        DeskBackup::make(later).unwrap().unwrap().restore(older).unwrap();
+        assert_eq!(keys.map(|key| older.get(key)), [Some(b"new".to_vec()), None]);
+    }
 
     #[test]
     fn a_backup_restores_what_a_repair_has_lost_even_after_the_next_backup() {

@@ -7,7 +7,7 @@ use crate::link::message::Load;
 use crate::storage::rows::{decode, encode};
 use crate::sync::transit;
 
-/// Every key of the table is made from one of these, so each says here whether its row is a copy.
+/// Every key of the table is one of these, and each says here whether its row is a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SharedKey {
     Answer(Load),

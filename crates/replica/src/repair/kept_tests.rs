@@ -3,15 +3,15 @@
 use floodline_api::{Coordinates, Locate, Reply, Request, Status};
 use floodline_disk::{MemoryDisk, Table};
 use floodline_fleet::Role::{Handheld, Shelter, Truck};
-use floodline_fleet::{Applicant, Authority, CampId, DistrictId};
+use floodline_fleet::{Applicant, Authority, CampId};
 use floodline_record::{RecordId, Timestamp};
 use serde_json::json;
 
 use crate::encounters::positions::Positions;
-use crate::gossip::state::Notice;
 use crate::link::LOCAL;
 use crate::link::message::{Bond, SyncMessage};
 use crate::storage::rows::Rows;
+use crate::sync::drives::segment_in;
 use crate::testbed::{Testbed, doubt_about_marks, noise};
 use crate::{Millis, Now, Options, Replica, Source};
 
@@ -147,33 +147,37 @@ fn a_repair_forgets_neither_a_fetch_nor_the_text_that_it_brought() {
     let sighting = bed.create(ABROAD, json!({"name": "Ana Ruiz", "text": noise(1, 500)}));
     bring_news(&mut bed);
     bed.ask(LAPTOP, Request::Fetch(sighting));
-    for stops in [&[LAPTOP, ABROAD][..], &[LAPTOP, ABROAD, LAPTOP]] {
-        stops.iter().for_each(|&stop| bed.meet(TRUNK, stop));
-        bed.repair(LAPTOP, |_, _| false);
-        bed.wait(Millis::minutes(1));
-    }
+    bed.wait(Millis::seconds(1));
+    bed.repair(LAPTOP, |_, _| false);
+    bed.wait(Millis::minutes(1));
+    let laptop = &bed.devices[LAPTOP];
+    assert!(laptop.gossip.asks().get(&laptop.me.device).is_some_and(|asks| asks.bodies.contains(&sighting)));
+    [LAPTOP, ABROAD, LAPTOP].into_iter().for_each(|stop| bed.meet(TRUNK, stop));
+    bed.repair(LAPTOP, |_, _| false);
+    bed.wait(Millis::minutes(1));
     assert_eq!(bed.read(LAPTOP, sighting).unwrap().value("text"), Some(&noise(1, 500)));
 }
 
 #[test]
-fn a_wiped_laptop_of_a_camp_that_has_moved_catches_up_from_its_phone() {
+fn a_wiped_laptop_catches_up_from_the_editions_of_what_it_had_pledged() {
     let mut bed = two_districts();
     let sighting = bed.create(LAPTOP, json!({"name": "Ana Ruiz"}));
     for stop in [LAPTOP, 6, 7, 6, LAPTOP] {
         bed.meet(WITNESSES[0], stop);
     }
     bed.meet(TRUNK, LAPTOP);
-    gather_camp(&mut bed, |_| {});
-    let mut map = bed.devices[LAPTOP].membership.map.as_ref().unwrap().map.clone();
-    [0, 1].into_iter().for_each(|camp| map.camps.get_mut(&CampId(camp)).unwrap().district = DistrictId(1));
-    let mut authority = Authority::found("province", Timestamp(0), [255; 32]);
-    map.version += 1;
-    authority.fleet.map = bed.devices[LAPTOP].membership.map.clone();
-    bed.devices[LAPTOP].take_notice(LOCAL, Notice::of_map(&authority.issue_map(map)).into()).unwrap();
-    gather_camp(&mut bed, |_| {});
-    assert_eq!(bed.devices[PHONE].districts.own(), Some(DistrictId(1)));
+    let laptop = &bed.devices[LAPTOP];
+    let (pin, pledged) = laptop.gossip.volumes_of(laptop.me.device).next().unwrap();
+    let (receipt, pledged) = (laptop.gossip.get(pin).unwrap().clone(), pledged.ends());
     bed.wipe(LAPTOP);
-    gather_camp(&mut bed, |_| {});
+    bed.devices[LAPTOP].take_notice(LOCAL, receipt).unwrap();
+    assert!(status(&mut bed, LAPTOP).catching_up);
+
+    // Editions are all that its phones give it, once a map has moved their camp to another district.
+    let mut editions = bed.fill_drive(TRUNK);
+    editions.retain(|piece| segment_in(&bed.devices[TRUNK].membership, piece).is_some_and(|it| !it.cut.is_empty()));
+    bed.take_drive(LAPTOP, &editions, Source::Trusted);
+    assert!(!bed.devices[LAPTOP].log.vector().covers(&pledged));
     assert!(bed.shown(LAPTOP, sighting).is_some());
 }
 
