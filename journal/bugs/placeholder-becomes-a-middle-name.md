@@ -8,6 +8,6 @@ Status: fixed
 believed.
 
 **Fix.** `crates/sheets/src/cell.rs` classes every cell. Errors are known by their shape, in any language. A date of news must be
-from 2000 on, and a planned departure within a year.
+from 2005 on, and a planned departure within a year.
 
 **Test.** `errors_placeholders_and_impossible_dates_are_never_values` in `crates/lab/tests/desk/misread.rs`.

@@ -12,8 +12,6 @@ const OTHER_PEOPLE: &str = "reporter enumerator interviewer respondent informant
 /// Names of a form's groups that say nothing of what is in them. Any other may, as "birth" does in `birth/place`.
 const PLAIN_GROUPS: &str = "group grp section page part form data details info information general basic personal \
     demographics intake registration guest person beneficiary individual name";
-/// With one of these, a heading such as "Other names" is for more of the same person's name.
-const FURTHER_NAMES: &str = "second third fourth other additional 2nd 3rd";
 /// Common tags of HXL's core vocabulary. Those of the wanted columns are known too.
 const CORE_HASHTAGS: &str = "#adm1 #adm2 #adm3 #adm4 #adm5 #country #region #geo #loc #affected #beneficiary #inneed \
     #population #reached #targeted #activity #contact #item #org #sector #date #description #group #indicator #meta #status";
@@ -224,11 +222,11 @@ impl Label {
         let is_numbered = |word: &String| word.trim_start_matches(char::is_alphabetic).parse::<u8>().is_ok();
         let is_a_question_number = |word: &&String| is_numbered(word) && word.matches(char::is_alphabetic).count() < 2;
         self.words.iter().skip_while(is_a_question_number).any(|word| is_numbered(word) && !word.starts_with("adm"))
-            && !self.words.iter().any(|word| is_among(OTHER_PEOPLE, word))
+            && !self.is_of_somebody_else()
     }
 
-    pub fn is_a_further_name(&self) -> bool {
-        self.words.iter().any(|word| is_among(FURTHER_NAMES, word))
+    pub fn is_of_somebody_else(&self) -> bool {
+        self.words.iter().any(|word| is_among(OTHER_PEOPLE, word))
     }
 }
 

@@ -173,7 +173,9 @@ impl Layout {
                     is_beside && (is_a_name(at) || self.labels[at].is_blank()) && holds_mostly(data, first, is_one_word)
                 }
                 (false, _) => {
-                    is_beside && is_a_name(at) && (self.labels[at].is_a_further_name() || (first..last).contains(&at))
+                    is_beside
+                        && is_a_name(at)
+                        && (!self.labels[at].is_of_somebody_else() || (first..last).contains(&at))
                 }
             }
         };

@@ -246,7 +246,7 @@ impl Sieve<'_> {
     }
 
     /// A few rows under the table's only blank line may be signatures, in any language. One is doubted if it has nothing
-    /// in some column that every row above has filled, and no required cell in common with them.
+    /// that fits in the columns that every row above has filled, and no required cell in common with them.
     fn doubt_the_footer(&mut self, after_blanks: &[u64]) {
         let Some(first) = self.sifted.rows.first() else { return };
         let Some(gap) = after_blanks.iter().find(|&&line| line > first.line) else { return };
@@ -259,9 +259,14 @@ impl Sieve<'_> {
         let body = || body.iter().filter(|row| row.flaw.is_none());
         let optional = self.wanted.iter().map(|(at, _)| *at).filter(|at| !required.contains(at));
         let usual: Vec<_> = optional.filter(|&at| body().all(|row| !row.cell(at).is_empty())).collect();
+        let has_digits = |row: &RawRow, at| row.cell(at).contains(char::is_numeric);
         for row in footer.iter_mut().filter(|_| !usual.is_empty() && body().next().is_some()) {
             let is_familiar = body().any(|above| required.iter().any(|&at| above.cell(at) == row.cell(at)));
-            if !is_familiar && usual.iter().all(|&at| row.cell(at).is_empty()) {
+            if !is_familiar
+                && usual
+                    .iter()
+                    .all(|&at| row.cell(at).is_empty() || (!has_digits(row, at) && body().all(|it| has_digits(it, at))))
+            {
                 row.flaw.get_or_insert(Flaw::MayBeAFooter);
             }
         }

@@ -18,7 +18,6 @@ use crate::fields::{is_disputed, setting, values_here};
 use crate::news::{Side, account_writers, date_of, has_rival_statuses, is_account_field};
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
-use crate::stock::QUANTITY;
 use crate::visit::Visitor;
 use crate::words::since;
 
@@ -149,9 +148,7 @@ pub async fn resolve(
         let (edit, left) = accounts.iter().find(is_named).ok_or_else(already_resolved)?.keeping(&view);
         seen.retain(|update| !left.contains(update));
         edit
-    } else if field == QUANTITY
-        && let Some(edit) = Twins::keeping(&visit.device, &view, typed.get("keep").parse().ok()).await?
-    {
+    } else if let Some(edit) = Twins::keeping(&visit.device, &view, field, typed.get("keep").parse().ok()).await? {
         seen.retain(|update| values_here(&view, field).iter().any(|own| own.by == Some(*update)));
         edit
     } else {

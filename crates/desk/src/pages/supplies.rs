@@ -2,7 +2,7 @@
 
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Form};
-use floodline_api::{Edit, ITEM, Kind, Place, RecordId, RecordView, SortKey, Window};
+use floodline_api::{Edit, GUEST, ITEM, Kind, Place, RecordId, RecordView, SortKey, Window};
 use floodline_names::fold;
 use maud::{Markup, html};
 
@@ -67,13 +67,11 @@ fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup 
     }
 }
 
-/// Reads any record. An imported supply gets the quantity that the list gives it, which includes its twins' amounts.
+/// Reads any record. An imported supply or guest gets the values that the lists give it, which allow for its twins.
 pub async fn read_as_listed(device: &Device, id: RecordId) -> Outcome<Option<RecordView>> {
     let Some(mut view) = device.read(id).await? else { return Ok(None) };
-    if view.kind == Some(Kind::Supply) {
-        let listed = Twins::merge(device, vec![view.clone()]).await?.pop().flatten();
-        view.fields.extend(listed.and_then(|mut row| row.fields.remove_entry(QUANTITY)));
-    }
+    let listed = Twins::merge_one(device, view.clone()).await?.fields.into_iter();
+    view.fields.extend(listed.filter(|(field, _)| field == QUANTITY || field.starts_with(GUEST)));
     Ok(Some(view))
 }
 

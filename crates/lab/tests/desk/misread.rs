@@ -227,7 +227,7 @@ fn errors_placeholders_and_impossible_dates_are_never_values() {
                 ("place,name,score\n@@,Ana Ruiz,#DIV/0!", &["Ana Ruiz|North|"], "was not imported"),
                 ("place,name,left\n@@,Ana Ruiz,12/30/1899", &["Ana Ruiz|North|"], "read as blank"),
                 (
-                    "place,name,left\n@@,Sita Rai,2082-11-17\n@@,Omar Said,1447-09-12\n@@,Bo Chen,1970-01-01",
+                    "place,name,left\n@@,Sita Rai,2082-11-17\n@@,Omar Said,1447-09-12\n@@,Bo Chen,1970-01-01\n@@,Cy Dee,1/1/00",
                     &[],
                     "2082",
                 ),
@@ -285,6 +285,7 @@ fn every_filled_cell_is_stored_or_has_a_remark() {
             ("place,first name,last name\n@@,Hassan,Hassan", &["Hassan Hassan||"], ""),
             ("place,name,surname\n@@,Hassan,Hassan", &["Hassan Hassan||"], ""),
             ("place,name,age,age in months\n@@,Ana Ruiz,2,6", &["Ana Ruiz|2|age in months: 6"], ""),
+            ("place,name,age\n@@,Ana Ruiz,3.4E+01", &["Ana Ruiz|34|"], ""),
             ("place,name,id\n@@,Ana Ruiz,R-17", &["Ana Ruiz||"], "not shown or exported"),
         ],
     );
@@ -324,6 +325,7 @@ fn titles_totals_and_signatures_are_nobody() {
     for file in [
         as_csv("Name,Age\nAna Ruiz,30\nName,Age\nBo Chen,40\nTotal missing: 2,"),
         as_csv("Name,Age\nElm Ford,\nAna Ruiz,31\nMill Ward,\nBo Chen,41"),
+        as_csv("Name,Age\nAna Ruiz,33\nBo Chen,43\n,\nPrepared by,Tom Vega"),
         as_workbook("Name,Age,Sex\nAna Ruiz,32,f\nMill Ward\nBo Chen,42,m\n=A3:C3"),
     ] {
         let report = give(&laptop, "people?status=missing", file);

@@ -102,8 +102,7 @@ fn twins_stay_one_when_both_laptops_import_the_next_days_file_too() {
 }
 
 #[test]
-#[should_panic(expected = "one guest is listed twice")]
-fn known_bug_two_versions_of_a_roster_that_are_imported_apart_give_one_guest() {
+fn two_versions_of_a_roster_that_are_imported_apart_give_one_guest() {
     let north = after_imports("rosters", [GUESTS, &GUESTS.replace(",3\n", ",4\n")]);
     let export = north.page("/exchange/rosters").source;
     assert_eq!(export.matches("Kofi Mensah").count(), 1);
@@ -111,6 +110,11 @@ fn known_bug_two_versions_of_a_roster_that_are_imported_apart_give_one_guest() {
         export.lines().filter(|line| line.contains("Omar Said")).count() == 1,
         "one guest is listed twice: {export}"
     );
+    let [omar] = &exported(&north, "rosters", "Gym", &["name", "id", "disputed"])[2..] else { panic!("{export}") };
+    assert!(omar.contains("\"bed\":"), "the other bed is not shown: {omar}");
+    let twin = records(&north, "roster")[1].0;
+    north.record(omar.split('|').nth(1).unwrap()).send(&format!("name=\"keep\" value=\"{twin}\""), &[]);
+    assert_eq!(exported(&north, "rosters", "Gym", &["name", "bed", "disputed"])[2..], ["Omar Said|4|"]);
 }
 
 #[test]
@@ -121,4 +125,13 @@ fn known_bug_a_stock_that_is_renamed_keeps_its_twin_out_of_the_list() {
     let list = north.page("/supplies").text();
     assert!(list.contains("Rice 100"));
     assert!(!list.contains("Rcie"), "the other copy is listed: {list}");
+}
+
+#[test]
+#[should_panic(expected = "one guest is listed twice")]
+fn known_bug_two_versions_of_a_roster_whose_notes_differ_give_one_guest() {
+    let file = |note| format!("camp,place,name,age,notes\nNorth,Gym,Omar Said,50,{note}\n");
+    let guests = exported(&after_imports("rosters", [&file("asthma"), &file("insulin")]), "rosters", "Gym", &["name"]);
+    assert!(!guests.is_empty());
+    assert!(guests.len() == 1, "one guest is listed twice");
 }

@@ -67,7 +67,8 @@ pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
     let (now, fleet, twins) = (device.now(), fleet_mark(device), twins(device, Kind::Roster).await?);
     let (mut screen, mut rosters) = (Screen::open(device).await?, device.every(Kind::Roster));
     download.begin_with(header(Kind::Roster));
-    while let Some(page) = rosters.next_page(|_| true).await? {
+    while let Some(mut page) = rosters.next_page(|_| true).await? {
+        page.values_mut().for_each(|roster| twins.add_beds(roster, now));
         let stored: Vec<_> = page.values().flat_map(|roster| Stored::all_in(roster, now)).collect();
         let redundant: BTreeSet<_> = stored.iter().filter(|it| twins.is_redundant(it)).map(|it| &it.id).collect();
         let guests =

@@ -33,8 +33,9 @@ const DETAILS: &str = "place|camp|name|given name|middle name|family name|second
     id|updated|notes";
 /// These are acted on, and are notes too.
 const ALWAYS_NOTED: [&str; 5] = ["born", "left", "status", "do not disclose", "consent"];
-/// An arrival, a departure or a sighting with an earlier year has a slip in it, or is dated by another calendar.
-const FIRST_YEAR: i16 = 2000;
+/// An arrival, a departure or a sighting with an earlier year has a slip in it, is a spreadsheet's first day (1/1/00 or
+/// 1/1/04), or is dated by another calendar.
+const FIRST_YEAR: i16 = 2005;
 /// So is a departure that is further ahead than this.
 const MAX_PLANNED_S: i64 = 366 * 86_400;
 /// Leaves room in a field's name for the guest's id.
@@ -290,9 +291,12 @@ pub fn spare_cells<'a>(row: floodline_sheets::Row<'a>, age: &str) -> impl Iterat
     })
 }
 
-/// A cell that may be a number, without the `.0` that some programs write after one.
+/// A cell that may be a number, without the `.0` or the exponent that some programs write after a small one.
 fn plain(row: floodline_sheets::Row, column: &str) -> String {
     let text = ascii_digits(&one_line(row.text(column)));
+    if let Some(number) = text.parse::<f64>().ok().filter(|it| text.contains("E+") && *it < 1e6) {
+        return number.to_string();
+    }
     let whole = text
         .split_once(['.', ','])
         .filter(|(whole, zeros)| whole.parse::<u64>().is_ok() && matches!(*zeros, "0" | "00"));

@@ -6,29 +6,26 @@
 //! was left out proves to have been used elsewhere, it is simply shown again.
 //!
 //! Twin supplies are one stock, so what has been received or handed out on any of them counts on the one that is kept.
-//! If they come from two versions of a file and their counts differ, the one that is kept shows both, as a dispute.
+//! If they come from two versions of a file and their counts or beds differ, the one that is kept shows both, as a dispute.
 //!
 //! A page or a search may have only one of two twins, so those ask [`Twins::around`], which looks up the rest.
+
+mod look_up;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, EntryId, Kind, MAX_RESULTS, RecordId, RecordView, SortKey, UpdateId, ValueView, Window};
+use floodline_api::{EntryId, Kind, RecordId, RecordView, ValueView, WITHHELD};
 use floodline_sheets::comparable;
-use futures_util::future::try_join_all;
 
 use super::cells::{Cell, digest};
-use super::stored::{IMPORTED, Mark, Stored};
-use crate::device::Device;
+use super::merge::is_marked;
+use super::stored::{Mark, Stored, cell_text};
 use crate::fields::field;
-use crate::problem::Outcome;
 use crate::stock::QUANTITY;
 
 /// Written with an imported stocktake: the sum of the amounts that it had seen on each twin, and takes the place of.
 pub const TWINS_COUNTED: &str = "imported-twins";
-
-/// Leaves room for the device's other clients.
-const LOOK_UPS_AT_ONCE: usize = 32;
 
 /// Each group of twins, under each of its `keys`.
 #[derive(Default)]
@@ -37,13 +34,13 @@ pub struct Twins(BTreeMap<String, Group>);
 struct Group {
     /// The entry that is kept, after whether it is untouched, how many rows it has had, and whether it has no amounts.
     kept: (bool, (Reverse<usize>, bool), EntryId),
-    /// Its count was imported, so it says which of the others' amounts it includes.
+    /// Its `main_field` was imported, so it says which of the others' amounts it includes.
     takes_amounts: bool,
-    /// When its count was written.
+    /// When its `main_field` was last written.
     counted_at: Option<i64>,
     /// For each untouched supply that has had amounts: their sum, and the age of the last.
     amounts: BTreeMap<RecordId, (i64, floodline_api::Age)>,
-    /// For each untouched supply: the count that it was imported with, and the last second of that count's date.
+    /// For each untouched twin: the count or the guest as imported, and the last second of that row's date.
     counts: BTreeMap<RecordId, (ValueView, Option<i64>)>,
 }
 
@@ -52,13 +49,17 @@ fn amounts(supply: &RecordView) -> i64 {
     count.and_then(|count| Some(count.value.as_i64()?.saturating_sub(count.counted?))).unwrap_or(0)
 }
 
+fn is_later(mark: &Mark, as_of: Option<i64>) -> bool {
+    mark.as_of.zip(as_of).is_some_and(|(ours, theirs)| ours.first > theirs)
+}
+
 /// Whether the count that a twin was imported with still stands against the one that is kept.
 fn is_a_rival(kept: &Stored, twin: RecordId, count: &ValueView, as_of: Option<i64>) -> bool {
     let is_current = |by| kept.values(QUANTITY).any(|own| own.by == by);
     let has_count = |mark: &Mark| mark.digests[Cell::Quantity] == digest(&count.value.to_string());
-    let is_later = |mark: &Mark| mark.as_of.zip(as_of).is_some_and(|(ours, theirs)| ours.first > theirs);
-    let settles =
-        |mark: &Mark| (is_current(mark.by) || mark.by == Some(kept.id.record)) && (has_count(mark) || is_later(mark));
+    let settles = |mark: &Mark| {
+        (is_current(mark.by) || mark.by == Some(kept.id.record)) && (has_count(mark) || is_later(mark, as_of))
+    };
     let has_seen_it = |note: &ValueView| is_current(note.by) && note.value.get(twin.to_string()).is_some();
     twin != kept.id.record && !kept.marks.iter().any(settles) && !kept.values(TWINS_COUNTED).any(has_seen_it)
 }
@@ -71,7 +72,7 @@ pub(super) fn is_a_twins(supply: &RecordView, count: &ValueView) -> bool {
 /// What twins have in common: a row of one file, or equal rows of two versions of a file. They are always in one camp,
 /// since two camps may each load the same allocation for a "Gym" of their own.
 fn keys<'a>(stored: &'a Stored) -> impl Iterator<Item = String> + 'a {
-    stored.marks.iter().flat_map(|mark| row_keys(stored, mark)).chain(stock_keys(stored))
+    stored.marks.iter().flat_map(|mark| row_keys(stored, mark)).chain(entry_key(stored))
 }
 
 fn row_keys(stored: &Stored, mark: &Mark) -> Vec<String> {
@@ -79,99 +80,43 @@ fn row_keys(stored: &Stored, mark: &Mark) -> Vec<String> {
     rows.map(|row| format!("{row} {}", comparable(&stored.place.camp))).collect()
 }
 
-/// What supplies have in common whose rows differ only in their counts or dates. An export's ids tell its rows apart.
-fn stock_keys<'a>(stored: &'a Stored) -> impl Iterator<Item = String> + 'a {
-    let founding = stored.marks.iter().filter(|mark| stored.id.guest.is_none() && mark.by == Some(stored.id.record));
-    founding.map(|Mark { digests, updates, .. }| {
-        let names = [Cell::Place, Cell::Name, Cell::Unit].map(|cell| comparable(&stored.texts[cell]));
-        format!(
-            "{names:?} {} {} {:?}",
-            comparable(&stored.place.camp),
-            digests[Cell::Notes],
-            updates.map(|_| digests[Cell::Id])
-        )
-    })
+/// What entries have in common whose rows differ only in a count, a bed or a date. An export's ids tell its rows apart.
+fn entry_key(stored: &Stored) -> Option<String> {
+    let camp = comparable(&stored.place.camp);
+    match &stored.id.guest {
+        // A guest's field has its name from their place, name, age and id. With no age, another bed may be a namesake's.
+        Some(guest) => {
+            let Mark { digests, .. } = stored.marks.iter().find(|mark| mark.digests[Cell::Age] != 0)?;
+            Some(format!("{guest} {camp} {} {}", digests[Cell::Sex], digests[Cell::Notes]))
+        }
+        None => {
+            let Mark { digests, updates, .. } = stored.marks.iter().find(|mark| mark.by == Some(stored.id.record))?;
+            let names = [Cell::Place, Cell::Name, Cell::Unit].map(|cell| comparable(&stored.texts[cell]));
+            Some(format!("{names:?} {camp} {} {:?}", digests[Cell::Notes], updates.map(|_| digests[Cell::Id])))
+        }
+    }
 }
 
-/// Whether a supply has one count, and no import has changed its notes.
-fn differs_only_by_counts(stored: &Stored) -> bool {
+/// The field in which twins may differ.
+fn main_field(stored: &Stored) -> String {
+    stored.id.guest_field().unwrap_or(QUANTITY.into())
+}
+
+/// Whether that field has one value, no import has changed the entry's notes, and it has no mark that would be lost.
+fn differs_only_by_a_value(stored: &Stored) -> bool {
     let notes = |mark: &Mark| mark.digests[Cell::Notes];
-    stored.values(QUANTITY).count() == 1 && stored.marks.iter().all(|mark| notes(mark) == notes(&stored.marks[0]))
+    stored.values(&main_field(stored)).count() == 1
+        && stored.marks.iter().all(|mark| notes(mark) == notes(&stored.marks[0]))
+        && !is_marked(stored.view, &stored.id.mark(WITHHELD))
 }
 
 /// Whether another twin can stand for it. A supply with amounts must be one that any twin can stand for, since its amounts
 /// would count twice if it were still listed.
 fn is_dispensable(stored: &Stored) -> bool {
-    stored.is_untouched() && (amounts(stored.view) == 0 || differs_only_by_counts(stored))
-}
-
-/// The rosters or supplies between two keys of their list.
-async fn listed_between(device: &Device, kind: Kind, after: SortKey, before: SortKey) -> Outcome<Vec<RecordView>> {
-    let (mut window, mut found, mut next) = (Window::new("", device.camp()), Vec::new(), None);
-    (window.after, window.before) = (Some(after), Some(before));
-    loop {
-        let listing = device.list_sorted(kind, next, &window, MAX_RESULTS as usize).await?;
-        found.extend(listing.records);
-        next = listing.next;
-        if next.is_none() {
-            return Ok(found);
-        }
-    }
+    stored.is_untouched() && (amounts(stored.view) == 0 || differs_only_by_a_value(stored))
 }
 
 impl Twins {
-    /// As [`Self::among`], but with every other record that the device has for the same places and items.
-    pub async fn around(device: &Device, views: Vec<&RecordView>) -> Outcome<(Self, BTreeSet<EntryId>)> {
-        let (window, mut known) = (Window::new("", device.camp()), BTreeMap::<_, BTreeSet<_>>::new());
-        for view in views.iter().filter(|view| view.fields.keys().any(|field| field.contains(IMPORTED))) {
-            if let (Some(kind @ (Kind::Roster | Kind::Supply)), Some(key)) = (view.kind, window.key(view)) {
-                known.entry((kind, key.text.clone())).or_default().insert(key);
-            }
-        }
-        // Twins are next to each other in their list. Only the gaps are asked for, so no roster is read a second time.
-        let mut gaps = Vec::new();
-        for ((kind, text), keys) in known {
-            let [first, last] = [text.clone(), text + "\0"].map(|text| SortKey { text, record: RecordId::default() });
-            let bounds = Vec::from_iter([first].into_iter().chain(keys).chain([last]));
-            gaps.extend(bounds.windows(2).map(|pair| listed_between(device, kind, pair[0].clone(), pair[1].clone())));
-        }
-        let mut others = Vec::new();
-        while !gaps.is_empty() {
-            let batch = gaps.split_off(gaps.len().saturating_sub(LOOK_UPS_AT_ONCE));
-            for summary in try_join_all(batch).await?.concat() {
-                others.push(device.filled_in(summary, |field| field == "item").await?);
-            }
-        }
-        Ok(Self::among(views.into_iter().chain(&others), device.now()))
-    }
-
-    /// Rosters without the guests who are listed on another, and supplies with their twins' amounts. A record that has
-    /// nothing but redundant entries gives nothing.
-    pub async fn merge(device: &Device, views: Vec<RecordView>) -> Outcome<Vec<Option<RecordView>>> {
-        let (twins, redundant) = Self::around(device, views.iter().collect()).await?;
-        let merged = |mut view: RecordView| {
-            let (first, before) = (EntryId::from(view.id), view.fields.len());
-            for guest in redundant.range(&first..).take_while(|it| it.record == first.record) {
-                guest.guest_field().and_then(|field| view.fields.remove(&field));
-            }
-            let is_emptied = view.fields.len() < before && view.guests() + view.departed.len() == 0;
-            twins.add_amounts(&mut view, device.now());
-            (!is_emptied && !redundant.contains(&first)).then_some(view)
-        };
-        Ok(views.into_iter().map(merged).collect())
-    }
-
-    /// The edit that keeps one of the counts that a supply and its twins show. Nothing if
-    /// no twin has a part in that count.
-    pub async fn keeping(device: &Device, supply: &RecordView, keep: Option<UpdateId>) -> Outcome<Option<Edit>> {
-        let merged = Self::merge(device, vec![supply.clone()]).await?.pop().flatten();
-        Ok(merged.and_then(|merged| {
-            let count = merged.values(QUANTITY).find(|count| count.by == keep)?.value.clone();
-            let set = [(QUANTITY.into(), count), (TWINS_COUNTED.into(), merged.value(TWINS_COUNTED)?.clone())].into();
-            Some(Edit { set, version: Some(supply.version), ..Edit::default() })
-        }))
-    }
-
     /// The twins among these rosters, supplies or summaries of hits, and those of their entries that are redundant.
     pub fn among<'a>(views: impl Iterator<Item = &'a RecordView>, now: i64) -> (Self, BTreeSet<EntryId>) {
         let mut by_place = BTreeMap::<_, Vec<_>>::new();
@@ -198,10 +143,12 @@ impl Twins {
                 || view.values(TWINS_COUNTED).any(|it| it.by == count.by)
                 || is_a_twins(view, count)
         };
-        let takes_amounts = view.fields.get("quantity").is_some_and(|counts| counts.iter().all(is_imported));
-        let counted_at = view.values(QUANTITY).map(|count| count.at).max();
+        let main = main_field(stored);
+        let takes_amounts = view.fields.get(&main).is_some_and(|counts| counts.iter().all(is_imported));
+        let counted_at =
+            view.values(&main).map(|count| count.at).max().or(view.departed.get(&main).map(|left| left.at));
         let first_count =
-            view.values(QUANTITY).next().filter(|_| rank.0 && differs_only_by_counts(stored)).map(|count| {
+            view.values(&main).next().filter(|_| rank.0 && differs_only_by_a_value(stored)).map(|count| {
                 let value = count.counted.map_or(count.value.clone(), Into::into);
                 let as_of = stored.marks.iter().filter_map(|mark| Some(mark.as_of?.last)).max();
                 (ValueView { value, counted: None, by: Some(view.id), ..count.clone() }, as_of)
@@ -227,14 +174,34 @@ impl Twins {
         let is_replaced =
             |group: &Group| group.kept.2 != stored.id && (group.takes_amounts || amounts(stored.view) == 0);
         let has_row = |mark| row_keys(stored, mark).iter().filter_map(|key| self.0.get(key)).any(is_replaced);
-        // The twin that is kept can show one other count, unless its own was made at a desk before that.
-        let has_stock = |group: &Group| {
+        // The twin that is kept can show one other value, unless its own was made at a desk before that.
+        let has_entry = |group: &Group| {
             let is_shown = |count: &ValueView| group.takes_amounts || Some(count.at) <= group.counted_at;
-            is_replaced(group) && differs_only_by_counts(stored) && stored.values(QUANTITY).all(is_shown)
+            is_replaced(group) && differs_only_by_a_value(stored) && stored.values(&main_field(stored)).all(is_shown)
         };
         is_dispensable(stored)
             && (stored.marks.iter().all(has_row)
-                || stock_keys(stored).filter_map(|key| self.0.get(&key)).any(has_stock))
+                || entry_key(stored).and_then(|key| self.0.get(&key)).is_some_and(has_entry))
+    }
+
+    /// Puts the bed that a redundant twin has beside that of a guest who is kept, unless their own lists have had it, or
+    /// are later.
+    pub(super) fn add_beds(&self, roster: &mut RecordView, now: i64) {
+        if roster.kind != Some(Kind::Roster) || self.0.is_empty() {
+            return;
+        }
+        let mut rivals = Vec::new();
+        for kept in Stored::all_in(roster, now) {
+            let group = entry_key(&kept).and_then(|key| self.0.get(&key));
+            let own = group.filter(|group| group.takes_amounts && group.kept.2 == kept.id);
+            for (guest, as_of) in own.iter().flat_map(|group| group.counts.values()) {
+                let bed = digest(&cell_text(&guest.value["bed"]));
+                if bed != 0 && !kept.marks.iter().any(|mark| mark.digests[Cell::Bed] == bed || is_later(mark, *as_of)) {
+                    rivals.push((main_field(&kept), guest.clone()));
+                }
+            }
+        }
+        rivals.into_iter().for_each(|(field, guest)| roster.fields.entry(field).or_default().push(guest));
     }
 
     /// Adds its redundant twins' amounts to a supply that is kept, and puts their sums in `TWINS_COUNTED`. Their

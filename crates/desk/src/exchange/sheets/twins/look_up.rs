@@ -1,0 +1,98 @@
+//! Asking the device for the twins of the records that a page or a search has.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::{Edit, EntryId, Kind, MAX_RESULTS, RecordId, RecordView, SortKey, UpdateId, Window};
+use futures_util::future::try_join_all;
+
+use super::{TWINS_COUNTED, Twins};
+use crate::device::Device;
+use crate::exchange::IMPORTED;
+use crate::fields::setting;
+use crate::problem::Outcome;
+use crate::stock::QUANTITY;
+
+/// Leaves room for the device's other clients.
+const LOOK_UPS_AT_ONCE: usize = 32;
+
+/// The rosters or supplies between two keys of their list.
+async fn listed_between(device: &Device, kind: Kind, after: SortKey, before: SortKey) -> Outcome<Vec<RecordView>> {
+    let (mut window, mut found, mut next) = (Window::new("", device.camp()), Vec::new(), None);
+    (window.after, window.before) = (Some(after), Some(before));
+    loop {
+        let listing = device.list_sorted(kind, next, &window, MAX_RESULTS as usize).await?;
+        found.extend(listing.records);
+        next = listing.next;
+        if next.is_none() {
+            return Ok(found);
+        }
+    }
+}
+
+impl Twins {
+    /// As [`Self::among`], but with every other record that the device has for the same places and items.
+    pub async fn around(device: &Device, views: Vec<&RecordView>) -> Outcome<(Self, BTreeSet<EntryId>)> {
+        let (window, mut known) = (Window::new("", device.camp()), BTreeMap::<_, BTreeSet<_>>::new());
+        for view in views.iter().filter(|view| view.fields.keys().any(|field| field.contains(IMPORTED))) {
+            if let (Some(kind @ (Kind::Roster | Kind::Supply)), Some(key)) = (view.kind, window.key(view)) {
+                known.entry((kind, key.text.clone())).or_default().insert(key);
+            }
+        }
+        // Twins are next to each other in their list. Only the gaps are asked for, so no roster is read a second time.
+        let mut gaps = Vec::new();
+        for ((kind, text), keys) in known {
+            let [first, last] = [text.clone(), text + "\0"].map(|text| SortKey { text, record: RecordId::default() });
+            let bounds = Vec::from_iter([first].into_iter().chain(keys).chain([last]));
+            gaps.extend(bounds.windows(2).map(|pair| listed_between(device, kind, pair[0].clone(), pair[1].clone())));
+        }
+        let mut others = Vec::new();
+        while !gaps.is_empty() {
+            let batch = gaps.split_off(gaps.len().saturating_sub(LOOK_UPS_AT_ONCE));
+            for summary in try_join_all(batch).await?.concat() {
+                others.push(device.filled_in(summary, |field| field == "item").await?);
+            }
+        }
+        Ok(Self::among(views.into_iter().chain(&others), device.now()))
+    }
+
+    /// Rosters without the guests who are listed on another, and supplies with their twins' amounts. A record that has
+    /// nothing but redundant entries gives nothing.
+    pub async fn merge(device: &Device, views: Vec<RecordView>) -> Outcome<Vec<Option<RecordView>>> {
+        let (twins, redundant) = Self::around(device, views.iter().collect()).await?;
+        let merged = |mut view: RecordView| {
+            let (first, before) = (EntryId::from(view.id), view.fields.len());
+            for guest in redundant.range(&first..).take_while(|it| it.record == first.record) {
+                guest.guest_field().and_then(|field| view.fields.remove(&field));
+            }
+            let is_emptied = view.fields.len() < before && view.guests() + view.departed.len() == 0;
+            twins.add_amounts(&mut view, device.now());
+            twins.add_beds(&mut view, device.now());
+            (!is_emptied && !redundant.contains(&first)).then_some(view)
+        };
+        Ok(views.into_iter().map(merged).collect())
+    }
+
+    /// One record as `merge` gives it, or as it is if all of it is redundant.
+    pub async fn merge_one(device: &Device, view: RecordView) -> Outcome<RecordView> {
+        Ok(Self::merge(device, vec![view.clone()]).await?.pop().flatten().unwrap_or(view))
+    }
+
+    /// The edit that keeps one of the values that an entry and its twins show in a field. Nothing if no twin has a part in it.
+    pub async fn keeping(
+        device: &Device,
+        view: &RecordView,
+        field: &str,
+        keep: Option<UpdateId>,
+    ) -> Outcome<Option<Edit>> {
+        let merged = Self::merge_one(device, view.clone()).await?;
+        let Some(kept) = merged.values(field).find(|value| value.by == keep) else { return Ok(None) };
+        let mut edit = setting(field, kept.value.clone());
+        Ok(match merged.value(TWINS_COUNTED).filter(|_| field == QUANTITY) {
+            Some(sums) => {
+                edit.set.insert(TWINS_COUNTED.into(), sums.clone());
+                Some(Edit { version: Some(view.version), ..edit })
+            }
+            None => view.values(field).all(|own| own.by != keep).then_some(edit),
+        })
+    }
+}
