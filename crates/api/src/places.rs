@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde_json::Value;
 
-use crate::{DeviceId, EntryId, Kind, MESSAGE, READ, RecordId, RecordView, SAME, SOURCE_DATE, ValueView};
+use crate::{DeviceId, EntryId, Kind, MESSAGE, READ, RESTORED, RecordId, RecordView, SAME, SOURCE_DATE, ValueView};
 
 /// The field that holds the name of a place.
 pub const PLACE: &str = "place";
@@ -98,9 +98,12 @@ fn camp_of(view: &RecordView, place: &ValueView, home_camp: impl Fn(DeviceId) ->
     // Another system's place may be anywhere, whichever camp imported it.
     let is_imported = view.values(SOURCE_DATE).any(|date| is_with_it(SOURCE_DATE, date))
         || (written.by == view.id && view.fields.contains_key(SOURCE_DATE));
+    // A revoked device's word on who first wrote a place is not taken, but nor is the place its own.
+    let is_put_back =
+        place.revoked && view.values(&format!("{RESTORED}{PLACE}")).any(|note| note.by == Some(written.by));
     let stated = view.details(CAMP, PLACE, place);
     let certain = stated_camp(view, stated.certain.iter().copied())
-        .or_else(|| home_camp(written.by.writer.device).filter(|_| !is_imported));
+        .or_else(|| home_camp(written.by.writer.device).filter(|_| !is_imported && !is_put_back));
     let camps = BTreeSet::from_iter(stated.possible.iter().map(|camp| text(&camp.value)).chain(certain));
     Some(Vec::from_iter(camps.into_iter().filter(|camp| !camp.is_empty())).join(" / "))
 }
@@ -114,10 +117,11 @@ impl RecordView {
         for (place, camp) in self.fields.get_mut(PLACE).into_iter().flatten().zip(camps) {
             place.camp = camp.filter(|camp| !camp.is_empty());
         }
-        for (field, values) in &mut self.fields {
-            if is_between_camps(self.id, field) {
-                values.iter_mut().for_each(|value| value.camp = value.by.and_then(|by| home_camp(by.writer.device)));
-            }
+        for field in Vec::from_iter(self.fields.keys().filter(|field| is_between_camps(self.id, field)).cloned()) {
+            // A value that was written again, or put back, is still from its first writer's camp.
+            let camp = |value| home_camp(self.stamp(&field, value)?.by.writer.device);
+            let camps = Vec::from_iter(self.fields[&field].iter().map(camp));
+            self.fields.get_mut(&field).into_iter().flatten().zip(camps).for_each(|(value, camp)| value.camp = camp);
         }
         self
     }
@@ -189,6 +193,15 @@ mod tests {
         let kept = ("kept/place", json!({ "at": 5, "by": SOUTHERN_EDIT }), settlement, 9);
         let rejected = (CAMP, json!("East"), NORTHERN_EDIT, 7);
         assert_eq!(places("person", &[clinic(settlement, 9), kept, rejected]), ["Clinic (South)"]);
+    }
+
+    #[test]
+    fn a_place_that_a_revoked_shelter_had_put_back_does_not_move_to_its_camp() {
+        let value = |value| json!([{ "value": value, "by": SOUTHERN_EDIT, "at": 9, "revoked": true }]);
+        let fields =
+            json!({ PLACE: value(json!("Clinic")), "restored/place": value(json!({ "at": 0, "by": CREATE })) });
+        let view = RecordView { fields: serde_json::from_value(fields).unwrap(), ..RecordView::default() };
+        assert_eq!(Place::of(&view.with_camps(|_| Some("South".into()))).to_string(), "Clinic");
     }
 
     #[test]

@@ -36,8 +36,9 @@ fn age(view: &RecordView) -> String {
 
 /// When a record's person was seen, if it says, and otherwise when their status was written.
 fn news_time(view: &RecordView) -> Option<(i64, Option<Seen>)> {
-    let status = view.values("status").filter_map(|status| view.stamp("status", status)).max_by_key(|it| it.at)?;
-    let seen = Seen::of(view, status).filter(|seen| seen.is_known());
+    let statuses = view.values("status").filter_map(|value| Some((value, view.stamp("status", value)?)));
+    let (value, status) = statuses.max_by_key(|(_, stamp)| stamp.at)?;
+    let seen = Seen::of(view, value).filter(|seen| seen.is_known());
     Some((seen.map_or(status.at, |seen| seen.from), seen))
 }
 

@@ -9,6 +9,7 @@ use floodline_api::{
     is_explicit_false,
 };
 pub use floodline_api::{DATED, EntryId, KEPT, SAME, SOURCE_DATE, WITHHELD};
+use floodline_names::fold;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -139,6 +140,8 @@ pub struct Entry {
     /// Its age and sex are as they were first logged, or as a shelter has corrected them.
     pub has_trusted_traits: bool,
     pub links: BTreeMap<EntryId, Link>,
+    /// None of its verdicts is still on its way.
+    pub has_every_verdict: bool,
     pub imported: Option<Imported>,
 }
 
@@ -252,6 +255,8 @@ impl Entry {
             mark: view.withheld.get(&mark).cloned().or_else(|| view.pending.contains(&mark).then(Vec::new)),
             has_trusted_traits: false,
             links: links(&id, view),
+            has_every_verdict: view.kind.is_some()
+                && !view.pending.iter().any(|field| field.starts_with(&id.mark(SAME))),
             imported: Imported::of(view).filter(|_| guest.is_none()),
             id,
         };
@@ -284,6 +289,24 @@ impl Entry {
         if let Some(Stamp { at, by }) = check_in(view, &self.id) {
             (self.at, self.timings) = (at, vec![Timing::new(self.label.clone(), at, Clock::Writer(by))]);
         }
+        if let Some(Stamp { at, by }) = self.left.filter(|_| self.sheet_says(view, &["deceased", "dead", "died"])) {
+            (self.at, self.timings) = (at, vec![Timing::new(by.to_string(), at, Clock::Writer(by))]);
+            self.statuses = vec!["dead".into()];
+        } else if is_here && self.sheet_says(view, &["injured"]) {
+            self.statuses = vec!["injured".into()];
+        }
+    }
+
+    /// Whether a guest's cell under "status" or "left" began with one of these words. An import keeps both as notes.
+    fn sheet_says(&self, view: &RecordView, words: &[&str]) -> bool {
+        let notes = ["status", "left"].map(|column| self.id.mark(&format!("{NOTES}/{column}")));
+        let mut cells = notes.iter().flat_map(|note| view.values(note)).map(|note| fold(&text(&note.value)));
+        cells.any(|note| note.split(' ').nth(1).is_some_and(|word| words.contains(&word)))
+    }
+
+    /// Whether it is of a guest who is no longer on their roster, for whatever reason.
+    pub fn has_left(&self) -> bool {
+        self.left.is_some() || self.says(CHECKED_OUT)
     }
 
     /// From each concurrent value of a guest, which may be a name alone.
@@ -369,7 +392,8 @@ impl Entry {
         let original = original.map(|value| Stamp { at: value.at, by: view.id });
         let Some(Stamp { at, by }) = stamps("status").max_by_key(|stamp| stamp.at).or(original) else { return };
         let written_with_it = |field| written_by(view, field, by);
-        let latest = Timing::of(view, None, Stamp { at, by });
+        let status = view.values("status").find(|status| view.stamp("status", status) == Some(Stamp { at, by }));
+        let latest = Timing::of(view, status, Stamp { at, by });
         let timing = |status| Some(Timing::of(view, Some(status), view.stamp("status", status)?));
         self.timings = view.values("status").filter_map(timing).collect();
         if self.timings.is_empty() {

@@ -38,9 +38,9 @@ impl Seen {
         Some(Self { from, until: if from % 60 == 0 { from + 59 } else { from } })
     }
 
-    /// What a record says of when the status that was written at `status` was seen. A time that was given for an earlier
+    /// What a record says of when one of its statuses was seen. A time that was given for an earlier
     /// status says nothing of it. One that cannot be read, or is after its own writing, may stand for any time before.
-    pub fn of(view: &RecordView, status: Stamp) -> Option<Self> {
+    pub fn of(view: &RecordView, status: &ValueView) -> Option<Self> {
         let read = |value: &ValueView| {
             let given = view.stamp(SEEN_AT, value)?;
             let text = Some(text(&value.value)).filter(|text| !text.trim().is_empty())?;
@@ -50,14 +50,11 @@ impl Seen {
                 None => Self { from: i64::MIN, until: given.at },
             })
         };
-        let mut spans = Vec::new();
-        for value in view.values(STATUS).filter(|value| view.stamp(STATUS, value) == Some(status)) {
-            let dates = view.details(SEEN_AT, STATUS, value);
-            spans.extend(dates.all().filter_map(read));
-            // The date may be another status's. This one would then be of the time of its writing.
-            if dates.certain.is_empty() && !spans.is_empty() {
-                spans.push(Self { from: status.at, until: status.at });
-            }
+        let dates = view.details(SEEN_AT, STATUS, status);
+        let mut spans = Vec::from_iter(dates.all().filter_map(read));
+        // The date may be another status's. This one would then be of the time of its writing.
+        if dates.certain.is_empty() && !spans.is_empty() {
+            spans.extend(view.stamp(STATUS, status).map(|Stamp { at, .. }| Self { from: at, until: at }));
         }
         spans.into_iter().reduce(|a, b| Self { from: a.from.min(b.from), until: a.until.max(b.until) })
     }

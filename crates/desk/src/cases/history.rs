@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use floodline_api::{
     Edit, EntryId, GUEST, MAX_FIELD_NAME_BYTES, PLACE, RecordId, RecordView, SAME, SHORT_OBJECT_CHARS, UpdateId,
-    WITHHELD, Written,
+    ValueView, WITHHELD, Written,
 };
 use serde_json::Value;
 
@@ -33,7 +33,7 @@ pub struct Event {
     pub staff: Option<String>,
     /// Its wording is under `did`.
     pub action: String,
-    /// Each field that it changed, with the new value of a status or a place.
+    /// Each field that it changed, with the new value of a status, a place or a contact.
     pub changes: Vec<(String, String)>,
 }
 
@@ -67,7 +67,7 @@ pub fn note_of(record: RecordId, edit: &Edit, replaces: bool, staff: &str, key: 
             mark if mark.starts_with(MESSAGE) => action = "message",
             mark if mark.starts_with(READ) => action = "read",
             WITHHELD if action == CHANGED => action = either("withheld", "released"),
-            name @ ("status" | PLACE) => {
+            name @ ("status" | PLACE | "contact") => {
                 changes.insert(0, format!("{name}={}", shortened(&value.map(text).unwrap_or_default())));
             }
             name => changes.extend(is_for_people(name).then(|| name.to_owned())),
@@ -106,12 +106,17 @@ pub fn author(view: &RecordView, entry: &EntryId, by: Option<UpdateId>) -> Optio
     marks(view, entry, HISTORY).into_iter().find(|(_, note)| note.by == by).map(|(_, note)| text(&note.value[0]))
 }
 
+/// A write and those that were made in its place are one event.
+fn original(view: &RecordView, value: &ValueView) -> Option<UpdateId> {
+    value.by.map(|by| if view.is_create(by) { view.id } else { value.stands_for.unwrap_or(by) })
+}
+
 /// Every write to an entry that has left a note, and every other write that still has a value in it.
 pub fn events(view: &RecordView, entry: &EntryId) -> Vec<Event> {
     let mut events = BTreeMap::new();
     let own = view.fields.iter().filter(|(field, _)| EntryId::owning(view.id, field) == *entry);
     for (field, value) in own.flat_map(|(field, values)| values.iter().map(move |value| (field, value))) {
-        let Some(by) = value.by else { continue };
+        let Some(by) = original(view, value) else { continue };
         let event = events.entry(by).or_insert_with(|| Event {
             by,
             at: value.at,
@@ -128,7 +133,7 @@ pub fn events(view: &RecordView, entry: &EntryId) -> Vec<Event> {
         }
     }
     for (_, note) in marks(view, entry, HISTORY) {
-        if let Some(event) = note.by.and_then(|by| events.get_mut(&by))
+        if let Some(event) = original(view, note).and_then(|by| events.get_mut(&by))
             && let Some([staff, action, changes @ ..]) = note.value.as_array().map(Vec::as_slice)
         {
             let change = |change: String| match change.split_once('=') {

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{DeviceId, Edit, EntryId, RecordView, SAME, UpdateId, ValueView, is_explicit_false};
+use floodline_api::{DeviceId, Edit, EntryId, RecordView, SAME, Stamp, UpdateId, ValueView, is_explicit_false};
 pub use floodline_api::{MESSAGE, READ};
 
 use super::history::author;
@@ -33,9 +33,10 @@ pub struct Signature {
 }
 
 impl Signature {
-    fn of(view: &RecordView, entry: &EntryId, value: &ValueView) -> Option<Self> {
+    fn of(view: &RecordView, entry: &EntryId, mark: &str, value: &ValueView) -> Option<Self> {
+        let Stamp { at, by } = view.stamp(&entry.mark(mark), value)?;
         let (device, staff) = (value.device.clone().unwrap_or_default(), author(view, entry, value.by));
-        Some(Self { by: value.by?, at: value.at, device, staff, revoked: value.revoked, camp: value.camp.clone() })
+        Some(Self { by, at, device, staff, revoked: value.revoked, camp: value.camp.clone() })
     }
 
     fn is_from(&self, camp: &str) -> bool {
@@ -77,7 +78,11 @@ impl Case {
         for (entry, view) in entries {
             for (id, value) in marks(view, &entry.id, MESSAGE) {
                 let words = text(value.value.get(0).unwrap_or(&value.value));
-                let Some(copy) = Notice::new(view, entry, Content::Message(words.clone()), value) else { continue };
+                let Some(copy) =
+                    Notice::new(view, entry, &format!("{MESSAGE}{id}"), Content::Message(words.clone()), value)
+                else {
+                    continue;
+                };
                 messages.entry((id, words)).and_modify(|first| first.reads.extend(copy.reads.clone())).or_insert(copy);
             }
         }
@@ -104,7 +109,7 @@ impl Case {
                 let is_on_a_card =
                     entry.source == Source::Report && graph.get(&other).is_none_or(|it| !it.is_a_familys_report());
                 if changes_a_link && !is_logged_with_it && !is_on_a_card {
-                    notices.extend(Notice::new(view, entry, Content::Verdict(other), value));
+                    notices.extend(Notice::new(view, entry, &format!("{SAME}{other}"), Content::Verdict(other), value));
                 }
             }
         }
@@ -113,13 +118,15 @@ impl Case {
 }
 
 impl Notice {
-    fn new(view: &RecordView, entry: &Entry, content: Content, value: &ValueView) -> Option<Self> {
-        let from = Signature::of(view, &entry.id, value)?;
-        let receipt = |value: &ValueView| {
-            let camp = value.value.as_str().filter(|camp| !camp.is_empty()).map(String::from);
-            Some(Signature { camp: camp.or(value.camp.clone()), ..Signature::of(view, &entry.id, value)? })
+    fn new(view: &RecordView, entry: &Entry, mark: &str, content: Content, value: &ValueView) -> Option<Self> {
+        let from = Signature::of(view, &entry.id, mark, value)?;
+        let receipt = |(notice, receipt): (&str, &ValueView)| {
+            notice.parse().ok().filter(|by| [Some(from.by), value.by].contains(&Some(*by)))?;
+            let camp = receipt.value.as_str().filter(|camp| !camp.is_empty()).map(String::from);
+            let signature = Signature::of(view, &entry.id, &format!("{READ}{notice}"), receipt)?;
+            Some(Signature { camp: camp.or(receipt.camp.clone()), ..signature })
         };
-        let reads = view.values(&entry.id.mark(&format!("{READ}{}", from.by))).filter_map(receipt).collect();
+        let reads = marks(view, &entry.id, READ).into_iter().filter_map(receipt).collect();
         Some(Self { entry: entry.id.clone(), content, from, to: camps_of(entry, view), reads })
     }
 
@@ -157,4 +164,21 @@ impl Reader<'_> {
 
 pub fn is_same_camp(one: &str, other: &str) -> bool {
     one.to_lowercase() == other.to_lowercase()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::entry::tests::sighting;
+
+    #[test]
+    fn a_message_that_its_recipient_wrote_again_is_still_unread_there() {
+        let message = json!({ "value": ["Insulin"], "by": "1-0000000a-2", "stands_for": "2-0000000b-1", "at": 0 });
+        let home_camp = |device: DeviceId| Some(if device.0 == 1 { "South" } else { "North" }.into());
+        let view = RecordView { camp: Some("South".into()), ..sighting(json!({ "message/1": [message] })) };
+        let case = Case(vec![(Entry::new(view.id.into(), &view, 0).unwrap(), view.with_camps(home_camp))]);
+        assert!(case.messages("South")[0].is_unread_at(&Reader { camp: "South", device: DeviceId(1) }));
+    }
 }

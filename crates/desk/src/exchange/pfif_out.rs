@@ -314,7 +314,7 @@ impl Dossier {
             let aliases = view.fields.keys().filter(|field| field.starts_with(ALIAS)).flat_map(|it| all(view, it));
             person.set("alternate_names", aliases.filter(|it| !names.contains(it)).collect::<Vec<_>>().join("\n"));
         }
-        let description = all(view, "description").into_iter().chain([head.appearance.looks.clone()]);
+        let description = all(view, "description").into_iter().chain(appearance(head));
         person.set("description", crate::fields::distinct(description).join("\n"));
         person.set("sex", SEXES.iter().find(|sex| sex.1 == head.sex).map_or("", |sex| sex.0));
         for (field, parts) in [("name", ["given_name", "family_name"]), ("age", ["age", "date_of_birth"])] {
@@ -371,6 +371,9 @@ impl Dossier {
         } else {
             entry.statuses.join(OR)
         };
+        // Nobody vouches for news from a revoked device, so it goes out as one side of a dispute does.
+        let is_suspect = entry.revoked && has_news(entry) && !entry.says("missing");
+        let status = if is_suspect { format!("{status}{OR}unknown") } else { status };
         // Several of their statuses are one of ours, so the original is kept while it still holds.
         if their_status(our_status(note.get("status")), false) != their_status(&status, is_disputed)
             || entry.status() == DISPUTED
@@ -383,7 +386,7 @@ impl Dossier {
         let mut prose = Vec::new();
         if entry.source != Source::Guest {
             prose.extend(all(view, "text"));
-            prose.extend(Some(entry.appearance.looks.clone()).filter(|looks| !looks.is_empty()));
+            prose.extend(appearance(entry));
             prose.extend(
                 all(view, "description")
                     .into_iter()
@@ -400,6 +403,7 @@ impl Dossier {
             words.extend(words.is_empty().then(|| term("status", "unknown")));
             let doubts = [
                 (is_disputed || may_have_left, say!("exchange.accounts_differ")),
+                (is_suspect, say!("record.from_revoked")),
                 (note.extra.is_partial, say!("exchange.text_lacking")),
                 (seen.is_some(), say!("person.sighted_on", date = note.extra.seen_at.as_deref().unwrap_or_default())),
             ];
@@ -458,6 +462,14 @@ fn take_twins_corrections(person: &mut Person, views: &mut BTreeMap<RecordId, Re
         }
         views.insert(view.id, view);
     }
+}
+
+/// What an entry says of its person that PFIF has no field for, as lines of text.
+fn appearance(entry: &Entry) -> Vec<String> {
+    let (looks, relatives) = (&entry.appearance.looks, &entry.appearance.relatives);
+    let relatives = (!relatives.is_empty()).then(|| format!("{}: {relatives}", say!("field.relatives")));
+    let alone = entry.is_unaccompanied.then(|| say!("field.unaccompanied"));
+    crate::fields::distinct([looks.clone()].into_iter().chain(relatives).chain(alone))
 }
 
 fn has_news(entry: &Entry) -> bool {

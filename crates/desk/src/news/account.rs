@@ -97,6 +97,8 @@ pub struct ShownAccount {
     place: Option<Part>,
     /// An imported person's place is their home, which goes with no status.
     is_home: bool,
+    /// The camp of a report's place, if that is where the person is.
+    present_camp: Option<String>,
     disputed: Vec<String>,
     details: Vec<String>,
 }
@@ -112,6 +114,7 @@ impl ShownAccount {
             status: part.map(|part| Part { value: statuses.join(OR).into(), ..part }),
             place: view.values(PLACE).next().and_then(|place| Part::of(view, PLACE, place)),
             is_home: entry.source == Source::Report && is_as_imported(view, PLACE),
+            present_camp: (entry.source == Source::Report && !entry.place_is_stale).then(|| entry.place.camp.clone()),
             disputed: named([(STATUS, has_rival_statuses(view)), (PLACE, is_disputed(view, PLACE))]),
             details: named([SEEN_AT, CAMP].map(|field| (field, view.fields.contains_key(field)))),
         }
@@ -125,6 +128,7 @@ impl ShownAccount {
             edit.set.insert(BEFORE_REUNION.into(), json!(earlier));
             edit.set.insert(FOLLOWED_BEFORE_REUNION.into(), json!(self.follows));
         }
+        let is_redated = edit.set.contains_key(SEEN_AT);
         for (field, part) in [(STATUS, &self.status), (PLACE, &self.place)] {
             let is_corrected = touches(edit, detail_of(field));
             let is_disputed = self.disputed.iter().any(|it| it == field);
@@ -136,6 +140,14 @@ impl ShownAccount {
                 }
                 _ => {}
             }
+        }
+        // A status with another date is other news than those who have answered it saw. Its place stays with it.
+        if is_redated
+            && edit.set.remove(&format!("{KEPT}{STATUS}")).is_some()
+            && let Some(camp) = &self.present_camp
+            && edit.set.remove(&format!("{KEPT}{PLACE}")).is_some()
+        {
+            edit.set.entry(CAMP.into()).or_insert_with(|| camp.clone().into());
         }
         clear_details(edit, |detail| self.details.iter().any(|it| it == detail));
         Ok(())

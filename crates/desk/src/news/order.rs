@@ -138,11 +138,12 @@ fn is_dated_later(one: Account, other: Account, was_shown: bool, now: i64) -> bo
     let (from, until) = (ours.span().from, theirs.span().until);
     // The order in which sightings were typed in says nothing of the order in which they were made.
     let are_undated = ours.seen.is_none() && theirs.seen.is_none();
-    if are_undated && let Some((a, b)) = on_one_device {
+    if let Some((a, b)) = on_one_device {
         // A device numbers its writes in order, unless it has lost its disk. Then its clock must agree.
-        if a.writer == b.writer || (a.seq > b.seq && from >= until) {
-            return a.seq > b.seq;
-        } else if !other.entry.is_as_filed || from == until {
+        let is_written_later = a.seq > b.seq && (a.writer == b.writer || ours.written >= theirs.written);
+        if is_written_later && (are_undated || (ours.seen.is_none() && !one.entry.is_as_filed)) {
+            return true;
+        } else if are_undated && (a.writer == b.writer || !other.entry.is_as_filed || from == until) {
             return false;
         }
     }
@@ -161,9 +162,10 @@ fn is_dated_later(one: Account, other: Account, was_shown: bool, now: i64) -> bo
             > if on_one_device.is_some() || are_foreign { until } else { theirs.seen.map_or(until, |it| it.end()) };
     }
     let is_beyond_error = from > until.saturating_add(CLOCKS_AGREE_WITHIN_S);
-    // A clock can be wrong by any amount, so it never brings the dead to life unless somebody knew of the death.
-    if other.entry.says("dead") && one.entry.status() != "dead" && theirs.clock != Clock::Foreign {
-        return is_beyond_error && (was_shown || on_one_device.is_some());
+    // A clock can be wrong by any amount, so it puts nothing after a death of which the writer did not know. Even
+    // another death could itself be contradicted, and would then take this one with it.
+    if other.entry.says("dead") && theirs.clock != Clock::Foreign {
+        return is_beyond_error && was_shown;
     }
     // Such an answer does not say which of the entry's statuses its writer had seen.
     let is_about_it = ours.follows.is_empty() && one.entry.about.is_some_and(|about| other.entry.id == about.into());
@@ -174,7 +176,7 @@ fn is_dated_later(one: Account, other: Account, was_shown: bool, now: i64) -> bo
 /// that was logged at the same place meanwhile. It says nothing of other news from that time.
 fn ends(guest: &Entry, other: &Entry) -> bool {
     let Some(left) = guest.left.or(guest.may_have_left) else {
-        return guest.status() == "sheltered" && other.is_as_filed;
+        return guest.source == Source::Guest && !guest.has_left() && other.is_as_filed;
     };
     let is_an_answer = other.links.get(&guest.id).is_some_and(|link| link.is_answer);
     let is_before_it = |timing: &Timing| match timing.clock {

@@ -47,7 +47,7 @@ impl Timing {
         };
         let lists = view.values(FOLLOWS).filter(is_its_own).filter_map(|list| list.value.as_array());
         Self {
-            seen: Seen::of(view, Stamp { at, by }),
+            seen: status.and_then(|status| Seen::of(view, status)),
             follows: lists.flatten().map(text).collect(),
             ..Self::new(label(view, by), written, clock)
         }

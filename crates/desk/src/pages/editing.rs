@@ -17,7 +17,7 @@ use super::question::{Question, contradictions};
 use super::{dispute, parts, rosters};
 use crate::address::{Path, address};
 use crate::device::Device;
-use crate::entry::{CHECKED_OUT, Entry, EntryId, FOLLOWS, PLACE_FOLLOWS, Source};
+use crate::entry::{Entry, EntryId, FOLLOWS, PLACE_FOLLOWS, Source};
 use crate::fields::{seen, setting, values_here, writers_of};
 use crate::news::{ShownAccount, account_writers};
 use crate::people::{Graph, keep_check_in};
@@ -265,7 +265,7 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
             return Ok(visit.ask("find", question, &asked).await);
         }
         if let Some(field) = id.guest_field() {
-            if entry.status() == CHECKED_OUT {
+            if entry.has_left() {
                 return Err(Problem::invalid(say!("record.checked_out_meanwhile")));
             }
             let mut guest: Map<String, Value> = serde_json::from_str(typed.get(GUEST_SHOWN)).unwrap_or_default();
@@ -274,7 +274,7 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
             guest.entry("name").or_insert(typed.get("name").into());
             edit = setting(field, guest);
             keep_check_in(&visit.device, &id).await?;
-        } else if edit.set.contains_key("status") {
+        } else if edit.set.contains_key("status") || edit.set.contains_key(SEEN_AT) {
             edit.set.extend(typed.follows());
         } else if edit.set.contains_key("place")
             && entry.source == Source::Report

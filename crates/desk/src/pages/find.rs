@@ -15,7 +15,7 @@ use super::icons::icon;
 use super::parts::{self, entry_line};
 use super::{coverage, describe, kiosk};
 use crate::address::address;
-use crate::entry::{CHECKED_OUT, Entry, EntryId};
+use crate::entry::{Entry, EntryId};
 use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::{Caution, cautions};
@@ -55,7 +55,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     // Guests who have left come after everybody else, so that they crowd nobody out.
     let traced =
         visit.device.search_for(Search { name: name.into(), limit, departed: true, ..Search::default() }).await?;
-    let has_left = |hit: &Hit| hit.score >= LIKELY && Entry::of_hit(hit, now).is_some_and(|it| it.says(CHECKED_OUT));
+    let has_left = |hit: &Hit| hit.score >= LIKELY && Entry::of_hit(hit, now).is_some_and(|it| it.has_left());
     found.hits.extend(traced.hits.into_iter().filter(has_left));
 
     let (ages, place) = (query.age(), fold(query.get("place")));

@@ -12,7 +12,7 @@ use super::photos;
 use super::reasons::reasons;
 use crate::address::address;
 use crate::device::{Depth, Device};
-use crate::entry::{CHECKED_OUT, Entry, EntryId, Source, Verdict};
+use crate::entry::{Entry, EntryId, Source, Verdict};
 use crate::matching::{self, Candidate};
 use crate::news::Person;
 use crate::people::Graph;
@@ -63,7 +63,7 @@ impl Others {
             }
         }
         // Guests who have left are offered last.
-        alike.sort_by_key(|other| other.says(CHECKED_OUT));
+        alike.sort_by_key(|other| other.has_left());
         candidates.extend(alike);
 
         let candidates = crate::people::without_hidden_notes(device, candidates).await?;

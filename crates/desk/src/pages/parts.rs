@@ -45,6 +45,7 @@ pub fn standing(entry: &Entry) -> Markup {
             (status(entry.status()))
             @if entry.disputed { (disputed()) }
         }
+        @if entry.revoked { span.pill data-status="disputed" { (icon("warning")) (say!("record.from_revoked")) } }
     }
 }
 

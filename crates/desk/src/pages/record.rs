@@ -18,7 +18,7 @@ use super::{case, describe, dispute, photos, supplies};
 use crate::address::{Path, address, escaped};
 use crate::cases::{Case, is_case_field};
 use crate::entry::{
-    CHECKED_OUT, Entry, EntryId, FOLLOWS, KEPT, NOTES, PLACE_FOLLOWS, SAME, SOURCE_DATE, Source, WITHHELD, has_expired,
+    Entry, EntryId, FOLLOWS, KEPT, NOTES, PLACE_FOLLOWS, SAME, SOURCE_DATE, Source, WITHHELD, has_expired,
 };
 use crate::exchange::IMPORTED;
 use crate::fields::{field, text};
@@ -118,7 +118,7 @@ fn deeds(visit: &Visit, view: &RecordView, entry: &Entry, person: &Person, marks
         @else if entry.source == Source::Report { (reunite_button(view, entry, person)) }
         // The device forgets what the address stands for when it restarts, and the link must outlast that.
         a.button href={ (visit.address_with("/sighting", &known)) "&about=" (escaped(&about)) } { (icon("sighting")) (say!("record.log_sighting")) }
-        @if entry.status() != CHECKED_OUT { a.button href={ (here) "/edit" } { (icon("edit")) (say!("record.edit")) } }
+        @if !entry.has_left() { a.button href={ (here) "/edit" } { (icon("edit")) (say!("record.edit")) } }
         @if entry.source == Source::Guest { a.button href={ "/rosters/" (view.id) } { (icon("rosters")) (say!("rosters.open")) } }
         a.button href=(describe::search_address(if entry.name.is_empty() { "/describe" } else { "/" }, Some(entry))) {
             (icon("find")) (say!("record.find_match"))

@@ -162,11 +162,13 @@ fn check_in_form(roster: RecordId, typed: &Typed) -> Markup {
 pub async fn print(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcome<Markup> {
     let now = visit.device.now();
     let (roster, guests) = open(&visit, id, now).await?;
+    let present = guests.len();
     let (shown, _) = Screen::default().public(&visit.device, guests, now).await?;
     let place = parts::places_text(&Place::all(&roster));
     let absent = roster.pending.iter().filter(|field| field.starts_with(GUEST)).count();
     let body = html! {
         (list::print_heading(&place, now))
+        @if shown.len() < present { p.notice.screen-only { (say!("rosters.print_withholds", n = present - shown.len())) } }
         @if absent > 0 { p.notice.warning { (say!("rosters.print_lacks", count = absent)) } }
         (table(&roster, &shown, &BTreeMap::new(), now, false))
     };

@@ -7,7 +7,7 @@ use maud::{Markup, html};
 use super::form::{self, Typed};
 use super::frame::Page;
 use super::sign_in::{credentials, password};
-use crate::problem::Outcome;
+use crate::problem::{Outcome, Problem};
 use crate::staff;
 use crate::visit::{Visit, Visitor};
 
@@ -66,6 +66,11 @@ pub async fn check_own_password(visit: &Visit, typed: &Typed) -> Outcome<()> {
 
 pub async fn add(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
     check_own_password(&visit, &typed).await?;
+    let is_nearly_it =
+        |name: &String| name != typed.get("name") && name.to_lowercase() == typed.get("name").to_lowercase();
+    if let Some(name) = staff::names(&visit.device).await?.into_iter().find(is_nearly_it) {
+        return Err(Problem::invalid(say!("staff.name_taken", name = name)));
+    }
     staff::add(&visit.desk.hashing, &visit.device, typed.get("name"), password(&typed)).await?;
     Ok(Redirect::to("/staff"))
 }

@@ -118,7 +118,9 @@ impl Reports {
 /// The camp and the fate of a report's person, unless an earlier report is theirs too.
 fn latest_news(report: &EntryId, graph: &Graph) -> Option<(String, Fate)> {
     let person = graph.person(report)?;
-    if person.entries.iter().any(|other| other.source == Source::Report && other.id < *report) {
+    // A file gives a person with no status for somebody who was only seen, and whom nobody has reported.
+    let is_a_report = |it: &&Entry| it.source == Source::Report && !(it.is_as_imported() && it.status() == "unknown");
+    if person.entries.iter().filter(is_a_report).map(|entry| &entry.id).min() != Some(report) {
         return None;
     }
     Some((person.latest()[0].place.key().0, person.fate()?))

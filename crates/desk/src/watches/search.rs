@@ -44,6 +44,8 @@ struct Findings {
     news: BTreeMap<EntryId, String>,
     /// What the records say of the matches that had been offered before.
     verdicts: BTreeMap<EntryId, Verdict>,
+    /// Those matches on which the records have no verdict, though there is a report to hold one.
+    unjudged: BTreeSet<EntryId>,
     /// For each entry that was found by its name.
     probabilities: BTreeMap<EntryId, f32>,
     /// Every entry that was linked or had a likely name, whether or not it was offered.
@@ -69,6 +71,7 @@ impl Findings {
                 (Some(Verdict::Different), Some(true)) => (found.verdict, found.is_unread) = (Some(false), true),
                 // One that is confirmed on another page, or is in dispute, needs a look here, where the family is.
                 (Some(Verdict::Same), Some(false)) | (Some(Verdict::Disputed), Some(_)) => found.verdict = None,
+                (None, Some(_)) if self.unjudged.contains(&found.entry) => found.verdict = None,
                 _ => {}
             }
             found.probability = found.probability.or(self.probabilities.get(&found.entry).copied());
@@ -82,6 +85,22 @@ impl Findings {
 
 pub fn is_news(entry: &Entry) -> bool {
     entry.source != Source::Report || entry.statuses.iter().any(|status| status != "missing")
+}
+
+/// The notes that an imported person came with, which are no news. If those say that the person had been found, nor is
+/// anything else as it was first imported.
+fn imported_history<'a>(report: &'a Entry, graph: &'a Graph, now: i64) -> BTreeSet<&'a EntryId> {
+    if !report.is_as_imported() {
+        return BTreeSet::new();
+    }
+    let linked = graph.possibly(&report.id).into_iter().filter_map(|id| graph.shown(id));
+    let imported = Vec::from_iter(linked.filter(|entry| entry.is_as_first_imported()));
+    let notes = imported.iter().copied().filter(|entry| entry.about == Some(report.id.record));
+    let own = crate::news::Person::new(notes.chain([report]).cloned().collect(), now);
+    let is_own = |entry: &Entry| {
+        own.entries.iter().any(|it| it.id == entry.id || (it.is_twin_of(entry) && it.gist() == entry.gist()))
+    };
+    imported.into_iter().filter(|entry| !own.is_missing() || is_own(entry)).map(|entry| &entry.id).collect()
 }
 
 impl Search<'_> {
@@ -145,14 +164,21 @@ impl Search<'_> {
                 None => report.links.get(&found.entry).filter(|link| link.says_different).map(|_| Verdict::Different),
             });
             findings.verdicts.extend(verdict.map(|verdict| (found.entry.clone(), verdict)));
+            let is_unjudged = |report: &Entry| {
+                verdict.is_none()
+                    && report.id != found.entry
+                    && !report.links.contains_key(&found.entry)
+                    && report.has_every_verdict
+            };
+            findings.unjudged.extend(report.is_some_and(is_unjudged).then(|| found.entry.clone()));
             findings.looked_at.insert(found.entry.clone());
         }
 
         let roots = report.map_or_else(|| confirmed.iter().collect(), |report| vec![&report.id]);
         let people = graph.people(roots.iter().copied());
         let is_rejected = |entry: &Entry| report.is_some_and(|it| it.verdict_on(entry) == Some(Verdict::Different));
-        // The notes that an imported person came with are their history, and no news.
-        let is_history = |entry: &Entry| report.is_some_and(Entry::is_as_imported) && entry.is_as_first_imported();
+        let history = report.map(|report| imported_history(report, &graph, self.device.now())).unwrap_or_default();
+        let is_history = |entry: &Entry| history.contains(&entry.id);
         let is_contested = people.iter().any(|person| person.is_contested);
         let linked = roots.into_iter().flat_map(|id| graph.possibly(id)).collect::<BTreeSet<_>>();
         for id in linked.iter().copied().chain(&confirmed) {

@@ -134,3 +134,13 @@ fn undoing_a_reunion_puts_the_person_back_as_they_were() {
         laptop.comes_to_say("/waiting", "Stadium");
     }
 }
+
+#[test]
+fn an_answer_does_not_outdate_a_death_that_has_since_been_given_a_later_date() {
+    let laptop = Laptop::start();
+    let body = laptop.sees("", "dead", "The weir", &[("seen_day", &hours_ago(240, "%F"))]);
+    laptop.sees(body, "alive", "Market", &[]);
+    assert!(!laptop.card(body).contains("not known which"));
+    laptop.form(body).send("/edit", &[("seen_day", &hours_ago(0, "%F"))]);
+    assert!(laptop.card(body).contains("not known which"));
+}

@@ -3,6 +3,7 @@
 use floodline_api::RecordId;
 use serde_json::json;
 
+use crate::exchange::import;
 use crate::laptop::Laptop;
 use crate::latest::NAME;
 use crate::seen::hours_ago;
@@ -133,4 +134,30 @@ fn a_disputed_match_is_not_announced_as_confirmed() {
     Laptop::apart([&mut north, &mut south], judge(true), judge(false));
     south.comes_to_say("/messages", "kept apart");
     assert!(!south.page("/messages").text().contains("confirmed"));
+}
+
+#[test]
+fn a_match_comes_back_when_a_thiefs_verdict_is_undone() {
+    let (laptop, phone) = Laptop::with_phone();
+    let (report, sighting) = (laptop.reports(), laptop.sees("", "alive", "Clinic", &[]));
+    laptop.comes_to_say("/waiting", "Clinic");
+    laptop.takes_edit_from(&phone, report, json!({ "set": { format!("same/{sighting}"): false } }));
+    laptop.comes_to_say("/waiting", "has been ruled out");
+    laptop.revoke_and_undo(&phone);
+    laptop.comes_to_say("/waiting", "Clinic");
+}
+
+#[test]
+fn an_imported_sighting_that_is_linked_to_an_imported_report_is_news() {
+    let (laptop, mut second) = Laptop::with_neighbour("second", &["--role", "shelter", "--camp", "North"]);
+    second.kill();
+    for status in ["missing", "alive"] {
+        import(&laptop, "people", &format!("name,age,status,place\n{NAME},58,{status},Stadium\n"));
+    }
+    let [report, sighting] = ["person", "sighting"].map(|kind| crate::pfif::first(&laptop, kind));
+    // A second shelter of the camp first hears of the two when they are linked already.
+    laptop.record(report).judge(sighting, true);
+    second.start_again();
+    second.exchange_with(&laptop);
+    second.comes_to_say("/waiting", "Confirmed on another page");
 }

@@ -168,7 +168,10 @@ impl Laptop {
 
     /// Builds one of the libraries beside this file, for a program to preload.
     fn library(&self, name: &str) -> PathBuf {
-        let library = self.scratch.path().join(format!("{name}.so"));
+        let library = self.scratch.path().join(format!("{name}-{}.so", self.clock_ahead));
+        if library.exists() {
+            return library;
+        }
         let source = &format!("{}/tests/desk/{name}.rs", env!("CARGO_MANIFEST_DIR"));
         let mut rustc = Command::new("rustc");
         rustc.args(["--edition=2024", "--crate-type=cdylib", source, "-o"]).arg(&library);

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use floodline_api::{Kind, RecordId};
 use serde_json::json;
 
+use crate::exchange::import;
 use crate::laptop::Laptop;
 use crate::plain::Values;
 use crate::seen::hours_ago;
@@ -168,4 +169,36 @@ fn a_range_of_ages_is_searched_for_and_shown_whole() {
     let sighting = laptop.sees("", "alive", "Town hall", &[("age", "60-65")]);
     assert!(laptop.card(sighting).contains("60 to 65 years old"));
     laptop.comes_to_say("/waiting", "Town hall");
+}
+
+#[test]
+fn a_guest_whom_a_sheet_calls_deceased_or_injured_is_not_given_as_well() {
+    let laptop = Laptop::start();
+    let report = laptop.reports();
+    import(&laptop, "rosters", &format!("place,name,age,status\nGym,{NAME},58,Deceased\nGym,Li Wei,41,injured\n"));
+    laptop.comes_to_say("/waiting", "Gym");
+    laptop.page("/waiting").send("/decide", &[("same", "yes")]);
+    assert!(laptop.card(report).contains("years old Dead") && !laptop.kiosk("Li Wei").contains("Gym"));
+    assert!(laptop.says(&["export", "people"]).contains("believed_dead"));
+}
+
+#[test]
+fn news_from_a_revoked_phone_is_flagged_on_cards_and_is_unconfirmed_in_another_fleet() {
+    let ((laptop, phone), far) = (Laptop::with_phone(), Laptop::start());
+    let sighting = phone.sees("", "alive", "Quarry", &[]);
+    until("the laptop has it", || !laptop.values(sighting, "place").is_empty());
+    laptop.says(&["revoke", "phone", "--yes"]);
+    assert!(laptop.card(sighting).contains("revoked"));
+    import(&far, "people", &laptop.says(&["export", "people"]));
+    assert!(far.kiosk(NAME).contains(&format!("{NAME} Ask at the desk")));
+}
+
+#[test]
+fn an_export_has_a_childs_relatives_and_adds_nobody_to_another_fleets_reported_people() {
+    let (laptop, far) = (Laptop::start(), Laptop::start());
+    laptop.sees("", "alive", "Bridge", &[("relatives", "Mama Zawadi"), ("unaccompanied", "true")]);
+    let file = laptop.says(&["export", "people"]);
+    assert!(file.contains("Relatives: Mama Zawadi") && file.contains("Unaccompanied"));
+    import(&far, "people", &file);
+    assert_eq!(far.fates(), [0; 4]);
 }

@@ -22,6 +22,7 @@ mod places;
 mod plain;
 mod ports;
 mod protecting;
+mod random_casework;
 mod random_tables;
 mod reuniting;
 mod roll_out;

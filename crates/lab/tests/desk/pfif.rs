@@ -361,7 +361,7 @@ fn a_retraction_outlasts_a_persons_expiry_of_1970() {
 }
 
 /// The id of the first record of a kind.
-fn first(laptop: &Laptop, kind: &str) -> RecordId {
+pub fn first(laptop: &Laptop, kind: &str) -> RecordId {
     let listing: Value = serde_json::from_str(&laptop.page(&format!("/v1/records?kind={kind}")).source).unwrap();
     listing["records"][0]["id"].as_str().unwrap().parse().unwrap()
 }

@@ -106,9 +106,16 @@ impl Page<'_> {
     /// The first card that has `mark` anywhere in it.
     #[track_caller]
     pub fn article(&self, mark: &str) -> Self {
-        let mut cards = self.source.split("<article").skip(1).map(|card| card.split("</article>").next().unwrap());
-        let card = cards.find(|card| card.contains(mark)).unwrap_or_else(|| panic!("no {mark} in: {}", self.text()));
-        Self { source: format!("<article{card}"), ..*self }
+        self.parts("article")
+            .find(|card| card.source.contains(mark))
+            .unwrap_or_else(|| panic!("no {mark} in: {}", self.text()))
+    }
+
+    /// Each element with this tag and some attributes.
+    pub fn parts(&self, tag: &str) -> std::vec::IntoIter<Self> {
+        let (start, end) = (format!("<{tag} "), format!("</{tag}>"));
+        let part = |rest: &str| Self { source: start.clone() + rest.split(&end).next().unwrap(), ..*self };
+        Vec::from_iter(self.source.split(&start).skip(1).map(part)).into_iter()
     }
 
     /// Sends the first form that has `mark` anywhere in it, as it is but for what is `typed`.
