@@ -24,8 +24,6 @@ const NOTE_LETTERS: usize = 3000;
 /// A random letter holds 4.7 bits, so this is a note once it is compressed.
 const NOTE_BYTES: usize = NOTE_LETTERS * 47 / 80;
 const WRITERS_A_FAR_CAMP: usize = 200;
-/// With under three shelters in the fleet, keepers would link to the truck too, to become third holders.
-const MIN_FAR_CAMPS: usize = 2;
 /// The simulated time in which everything is written. The truck then spends `LOADING` in each far camp.
 const WRITING: Time = Time::hours(2);
 const LOADING: Time = Time::minutes(5);
@@ -41,6 +39,8 @@ pub struct Pass {
     pub existing: usize,
     /// The handhelds of other camps that wrote what the truck brings.
     pub far_writers: usize,
+    /// The fewest camps that those are in, each with a shelter. It must be 1 or more.
+    pub min_far_camps: usize,
     /// Where to keep the simulated data folders, or to find the ones that were kept before.
     pub backlog: Option<PathBuf>,
 }
@@ -176,8 +176,8 @@ impl Pass {
         let visit = |start, b| Contact { start, end: start + LOADING, a: "truck".into(), b, bits_per_s: 1e9 };
         scenario.contacts = vec![visit(Time::minutes(1), recipe.camp(0))];
         scenario.devices.push(DeviceSpec::usual("truck", Role::Truck, None));
-        let (writing_starts, far_writers) = (LOADING + LOADING, self.far_writers.max(MIN_FAR_CAMPS));
-        let far_camps = far_writers.div_ceil(WRITERS_A_FAR_CAMP).max(MIN_FAR_CAMPS);
+        let (writing_starts, far_writers) = (LOADING + LOADING, self.far_writers.max(self.min_far_camps));
+        let far_camps = far_writers.div_ceil(WRITERS_A_FAR_CAMP).max(self.min_far_camps);
         let mut end = writing_starts + WRITING + LOADING;
         for writer in 0..far_writers {
             let camp = format!("Far{}", writer % far_camps);

@@ -7,15 +7,32 @@ use std::time::Duration;
 use floodline_lab::real_time::{Pass, Radio};
 use floodline_lab::{Processes, Settings, find_program};
 
-/// How soon and how full are for `floodline-lab pass` to say: a busy computer must not fail this.
 #[test]
 fn a_lossy_pass_carries_news_and_no_more_than_its_rate_allows() {
+    check_a_lossy_pass(2);
+}
+
+/// What the truck brings is then on too few disks, and the camp's phones must still leave it to their laptop.
+#[test]
+fn a_camp_meets_a_truck_as_one_in_a_fleet_of_two_shelters() {
+    check_a_lossy_pass(1);
+}
+
+/// How soon and how full are for `floodline-lab pass` to say: a busy computer must not fail this.
+#[expect(clippy::explicit_write, reason = "the test runner hides what a passing test prints")]
+fn check_a_lossy_pass(min_far_camps: usize) {
     let radio = Radio { bits_per_s: 1e6, round_trip: Duration::from_millis(100), loss: 0.01 };
-    let pass =
-        Pass { radio, lasts: Duration::from_secs(6), camp_devices: 4, existing: 100, far_writers: 3, backlog: None };
+    let pass = Pass {
+        radio,
+        lasts: Duration::from_secs(6),
+        camp_devices: 4,
+        existing: 100,
+        far_writers: 3,
+        min_far_camps,
+        backlog: None,
+    };
     let host = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
     let report = match pass.measure(&host, &Settings::default(), |_| {}) {
-        // Straight to the terminal, because the test runner hides what a passing test prints.
         Err(error @ floodline_lab::LabError::NoNamespaces(_)) => {
             return writeln!(std::io::stderr(), "SKIPPED: {error}").unwrap();
         }

@@ -108,9 +108,11 @@ impl Replica {
         }
     }
 
-    /// Then it deals with vehicles itself, since its hub may have no room.
+    /// Then it deals with vehicles itself, since its hub may have no room. A shelter that has room takes all that a
+    /// vehicle brings and offers it to its keepers, so a second link would only share the pass with it.
     pub(crate) fn could_stop_a_gap(&self) -> bool {
-        self.gaps().next().is_some()
+        let has_shelter = self.duty.hub_beacon(&self.hearing).is_some_and(|hub| hub.role == Role::Shelter && hub.fit);
+        !has_shelter && self.gaps().next().is_some()
     }
 
     pub(crate) fn review_remains(&mut self) {

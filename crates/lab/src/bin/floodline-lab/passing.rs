@@ -48,7 +48,15 @@ pub fn measure(arguments: Arguments) -> Result<(), LabError> {
     let (lasts, camp_devices, existing) =
         (Duration::from_secs(arguments.seconds), arguments.devices, arguments.existing);
     let (pass, settings) = (
-        Pass { radio, lasts, camp_devices, existing, far_writers: arguments.far_writers, backlog: arguments.backlog },
+        Pass {
+            radio,
+            lasts,
+            camp_devices,
+            existing,
+            far_writers: arguments.far_writers,
+            min_far_camps: 2,
+            backlog: arguments.backlog,
+        },
         Settings::default(),
     );
     stop_on_ctrl_c(settings.progress.clone())?;
