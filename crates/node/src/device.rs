@@ -460,8 +460,12 @@ mod tests {
         let (answer, answered) = tokio::sync::oneshot::channel();
         let errand = Errand::Request(Box::new(Request::Search(search)), None, answer, None);
         node.block_on(node.handle().send(errand)).unwrap();
+        let mut feed = node.handle().follow_changes();
         drop(gate);
-        answered.blocking_recv().unwrap().is_ok()
+        let is_answered = answered.blocking_recv().unwrap().is_ok();
+        let mut told = std::iter::from_fn(|| feed.try_recv().ok());
+        assert!(told.any(|changes| matches!(changes, Changes::Missed)), "the feed does not tell of the failure");
+        is_answered
     }
 
     #[test]

@@ -10,9 +10,10 @@ use crate::address::address;
 use crate::age::Age;
 use crate::entry::{DISPUTED, Entry, EntryId, Source};
 use crate::fields::{distinct, text};
-use crate::news::Person;
+use crate::news::{Person, Timing};
 use crate::people::Graph;
 use crate::privacy::Caution;
+use crate::seen::Seen;
 use crate::words::{since, term};
 
 pub fn ticks(stage: Stage) -> Markup {
@@ -168,14 +169,23 @@ pub fn whereabouts(entry: &Entry) -> Markup {
     }
 }
 
+fn sighted_on(seen: Seen) -> String {
+    let (day, time) = seen.day_and_time();
+    say!("person.sighted_on", date = format!("{day} {time}").trim())
+}
+
 pub fn what_and_when(entry: &Entry, now: i64) -> String {
     let when = since(entry.at, now);
+    let of_one_account = |timing: &Timing| match timing.seen.filter(|seen| seen.is_known()) {
+        Some(seen) => sighted_on(seen),
+        None if timing.seen.is_some() => say!("person.undated", when = since(timing.written, now)),
+        None => say!("person.sighted", when = since(timing.written, now)),
+    };
     match entry.source {
-        _ if entry.seen.is_some_and(|seen| !seen.is_known()) => say!("person.undated", when = when),
-        _ if entry.time_seen().is_some() => {
-            let (day, time) = entry.time_seen().unwrap_or(entry.span()).day_and_time();
-            say!("person.sighted_on", date = format!("{day} {time}").trim())
+        _ if entry.timings.iter().any(|timing| timing.seen.is_some()) => {
+            either(distinct(entry.timings.iter().map(of_one_account)))
         }
+        _ if entry.time_seen().is_some() => sighted_on(entry.time_seen().unwrap_or(entry.span())),
         Source::Report => say!("person.reported", when = when),
         Source::Sighting if entry.is_as_filed => say!("person.reported", when = when),
         Source::Sighting => say!("person.sighted", when = when),

@@ -188,6 +188,7 @@ impl Search<'_> {
                 continue;
             };
             findings.news.insert(id.clone(), news_of(entry, is_contested));
+            findings.looked_at.extend(entry.links.keys().filter(|other| other.is_a_key()).cloned());
             let has_moved = entry.has_new_place && !entry.is_as_imported();
             if linked.contains(id) && (is_news(entry) || has_moved) && !is_rejected(entry) && !is_history(entry) {
                 findings.offer(entry);

@@ -216,6 +216,12 @@ impl Task {
         let (is_missing, is_imported) = (says_missing(change), is_import(change));
         let is_new_report = change.created() == Some(Kind::Person);
         let (person, urgency) = wake_searches(change, &mut self.schedule, &mut self.unmatched, &mut self.unread);
+        // An imported note names the person whom it links to by their key.
+        let linked = change.fields().filter_map(|field| EntryId::linked_by(record, field));
+        let keys = Vec::from_iter(linked.map(|(_, other)| other).filter(EntryId::is_a_key));
+        if !keys.is_empty() {
+            device.links(keys).await?.pairs.iter().for_each(|(_, entry)| self.schedule.entry_changed(entry, urgency));
+        }
         if (is_new_report || (is_missing && change.created().is_none())) && self.is_local(device, record).await? {
             match (is_new_report, if is_imported { Urgency::Imported } else { Urgency::New }) {
                 (true, first_run) => self.schedule.add_report(record, person.unwrap_or_default(), first_run),
@@ -330,13 +336,14 @@ fn wake_searches(
         own.insert(EntryId::owning(record, field));
         others.extend(EntryId::linked_by(record, field).map(|(_, other)| other));
     }
+    others.extend(change.value(IMPORT_KEY).and_then(|key| key.as_str().map(EntryId::imported_as)));
     if own.contains(&record.into()) {
         schedule.record_changed(record, urgency);
     }
     own.iter().chain(&others).for_each(|entry| schedule.entry_changed(entry, urgency));
     let is_corrected = change.created().is_none()
         && change.fields().any(|field| MATCHED_FIELDS.contains(&field) || field.starts_with(ALIAS));
-    if is_corrected || (!others.is_empty() && change.created() != Some(Kind::Sighting)) {
+    if is_corrected || (others.iter().any(|other| !other.is_a_key()) && change.created() != Some(Kind::Sighting)) {
         others.extend(own);
     }
     for entry in others.iter().filter(|entry| entry.guest.is_none()) {

@@ -1,6 +1,7 @@
 //! A status, its date, a place and its camp are written, disputed and settled together.
 
 use floodline_api::RecordId;
+use serde_json::json;
 
 use crate::laptop::Laptop;
 use crate::latest::NAME;
@@ -47,6 +48,7 @@ fn a_status_is_kept_with_its_own_date_and_place() {
     {
         let death = [("status", "dead"), ("seen_day", &day), ("place", "Morgue")];
         let (north, entry) = edited_apart(injured, &[("status", "alive")], &death);
+        assert_eq!(north.card(entry).matches("Seen ").count(), 2, "each account has its own time");
         let card = keep(&north, entry, kept);
         assert!(card.contains::<&str>(&shown) && card.contains(&day) == (kept == "Dead"), "{card}");
     }
@@ -143,4 +145,15 @@ fn an_answer_does_not_outdate_a_death_that_has_since_been_given_a_later_date() {
     assert!(!laptop.card(body).contains("not known which"));
     laptop.form(body).send("/edit", &[("seen_day", &hours_ago(0, "%F"))]);
     assert!(laptop.card(body).contains("not known which"));
+}
+
+#[test]
+#[should_panic(expected = "nobody wrote this")]
+fn known_bug_a_status_and_a_place_that_api_clients_write_apart_are_not_mixed() {
+    let laptop = Laptop::start();
+    let sighting = injured(&laptop);
+    for change in [json!({ "status": "dead" }), json!({ "place": "Ward" })] {
+        laptop.edit(sighting, json!({ "set": change, "seen": [sighting] }));
+    }
+    assert!(!laptop.card(sighting).contains("Dead Ward"), "nobody wrote this");
 }

@@ -94,3 +94,28 @@ fn a_note_from_a_phone_that_was_enrolled_later_is_not_announced_in_its_own_camp(
     until("the laptop has it", || laptop.record(report).text().contains("Ask again at noon"));
     assert!(!laptop.record(report).text().contains("Mark as read"), "announced as another camp's");
 }
+
+#[test]
+fn a_contact_that_was_replaced_is_still_in_the_history() {
+    let laptop = Laptop::start();
+    let report = laptop.reports();
+    for contact in ["Sister, 555 0202", "Son, 555 0101"] {
+        laptop.form(report).send("/edit", &[("contact", contact)]);
+    }
+    assert!(laptop.page(&format!("/records/{report}/history")).text().contains("555 0202"));
+}
+
+#[test]
+fn whoever_prints_a_roster_is_told_how_many_it_leaves_out() {
+    let laptop = Laptop::start();
+    let roster = laptop.create(Kind::Roster, json!({"place": "Gym"}));
+    laptop.page(&format!("/rosters/{roster}")).send(&roster.to_string(), &[("name", "Ana Ruiz"), ("withheld", "yes")]);
+    assert!(laptop.page(&format!("/rosters/{roster}/print")).text().contains("1 guest is left out"));
+}
+
+#[test]
+fn a_new_member_of_staff_does_not_take_over_an_account_whose_name_differs_in_case() {
+    let laptop = Laptop::start();
+    let add = |name| laptop.page("/staff").post("action=\"/staff\"", &[("name", name), ("password", "correct horse")]);
+    assert_eq!(["Omar", "omar", "Omar"].map(|name| add(name).status()), [303, 422, 303]);
+}

@@ -766,3 +766,17 @@ fn another_fleet_shows_when_a_person_was_seen_though_their_note_was_dated_later(
     assert!(there.page("/?q=Ana Ruiz").text().contains("Seen on 2024-03-01 14:30"));
     assert!(export(&there).contains("Dead (Seen on 2024-03-0"));
 }
+
+#[test]
+fn a_waiting_person_who_is_found_under_another_id_and_name_is_news() {
+    let link = |from, to| {
+        element("note", 3, &[("note_record_id", "x/l"), ("person_record_id", from), ("linked_person_record_id", to)])
+    };
+    for (earlier, later) in [(link("x/1", "x/2"), String::new()), (String::new(), link("x/2", "x/1"))] {
+        let laptop = Laptop::start();
+        load(&laptop, &[adult("x/1", 1, "Ana Ruiz"), earlier]);
+        laptop.comes_to_say("/waiting", "Still looking");
+        load(&laptop, &[adult("x/2", 1, "Peggy Brandt"), note("x/n", "x/2", 4, "believed_alive", "Ferry hall"), later]);
+        laptop.comes_to_say("/news", "Ana Ruiz");
+    }
+}
