@@ -253,7 +253,7 @@ impl Replica {
         // A family is told of guests who have left too. Those are searched for apart, so that they crowd out nobody.
         for (name, departed) in inquiry.names.iter().take(MAX_INQUIRY_NAMES).flat_map(|it| [(it, false), (it, true)]) {
             let search = Search { name: name.clone(), limit: MATCHES_PER_NAME.1 as u32, departed, ..Search::default() };
-            let ranked = self.log.index().search(disk, &search).0.into_iter().enumerate();
+            let ranked = self.log.index().search(disk, &self.log, &search).0.into_iter().enumerate();
             let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.likeness.score == 1.0);
             named.extend(
                 kept.map(|(rank, found)| (rank > 0 && found.likeness.score < LIKELY, rank, found.record, Some(name))),
@@ -271,7 +271,7 @@ impl Replica {
                 && !too_large.contains(&id)
                 && let Some(record) = self.log.index().get(disk, id)
             {
-                let mut group = self.log.index().subjects(disk, &record).unwrap_or_default();
+                let mut group = self.log.index().subjects(disk, &self.log, &record).unwrap_or_default();
                 group.retain(|(id, _)| !records.contains_key(id));
                 group.push((id, record));
                 let size = encode(&group).len();

@@ -142,7 +142,7 @@ impl FetchRequests {
         self.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
         self.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
         for id in self.whole.keys().copied().collect::<Vec<_>>() {
-            let Some(record) = held.log.index().showable(held.disk, id) else {
+            let Some(record) = held.log.index().showable(held.disk, held.log, id) else {
                 if !held.log.index().is_complete() && held.log.writers().may_have(id) {
                     self.inquire_after_record(id);
                 }

@@ -10,6 +10,8 @@ pub(crate) mod marks;
 mod news;
 mod old_answers;
 mod paging;
+#[cfg(test)]
+mod past_tests;
 mod pending;
 mod read;
 mod retries;
@@ -56,7 +58,7 @@ use crate::encounters::positions::Positions;
 use crate::gossip::state::Topic;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
-use crate::member::{Cache, Settled, recovery};
+use crate::member::{Cache, ReleasedSubjects, Settled, recovery};
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
 use crate::timers::Timer;
@@ -425,11 +427,20 @@ impl Replica {
         if self.cache.records().any(is_about_it) {
             // Its summary must stay visible for as long as that record is.
             Cache::drop_bodies(&mut *self.cx.disk, record);
+            ReleasedSubjects::add(&mut *self.cx.disk, record);
         } else if self.cache.owns(record) {
+            let subject = self.local().own_copy(record).and_then(|copy| copy.subject());
             self.recorder().note_unkept(record);
             crate::repair::RecentChanges::note_release(&mut *self.cx.disk);
             if self.cache.give_up(&mut self.cx, record) {
                 self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
+            }
+            if let Some(subject) = subject.filter(|&subject| self.cache.owns(subject))
+                && (ReleasedSubjects::remove(&mut *self.cx.disk, subject)
+                    || (self.cache.keeps(subject) && !self.local().may_have_written_to(subject)))
+                && let Err(refusal) = self.release(subject, &Answer::Custodied)
+            {
+                tracing::warn!(%subject, "a record that was released is still kept: {refusal}");
             }
         } else if self.local().own_copy(record).is_none() && !self.has_known(record) {
             return Err(Refusal::Invalid(format!("this device keeps no record {record}: check the id")));

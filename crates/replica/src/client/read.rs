@@ -18,7 +18,7 @@ use crate::client::counts::Counts;
 use crate::index::{Match, headline, is_listed};
 use crate::link::LOCAL;
 use crate::link::message::Answer;
-use crate::member::{Cache, Outbox, Pinning, blind_edits, list};
+use crate::member::{Cache, Outbox, Pinning, blind_edits, list, replaced_bodies};
 use crate::storage::rows::fingerprint;
 
 pub(super) fn for_the_hub(search: &Search) -> Search {
@@ -158,6 +158,9 @@ impl Replica {
             return Err(Refusal::CatchingUp);
         }
         self.recorder().note_version(id, &record);
+        if self.cache.keeps(id) {
+            replaced_bodies::let_go(&mut *self.cx.disk, id, &record);
+        }
         let mut view = self.view(&self.presenter().news().latest(self.districts.own()), id, &record, &bodies, copy_of);
         view.pending_values =
             pending::pending_values(&self.membership, &self.outdated, self.me.device, id, &record, &bodies);
@@ -249,7 +252,7 @@ impl Replica {
         let (mut hits, mut given, mut next) = (Vec::new(), self.clients.paging.given_before(search), search.skip);
         let (latest, mut shown) = (self.presenter().news().latest(self.districts.own()), Vec::new());
         for (Match { record, field, name, likeness, copy, .. }, own_count) in merged {
-            let chosen = self.choose(record, copy);
+            let chosen = self.choose(record, copy.clone());
             let is_current = match &chosen {
                 Some((copy, _)) => is_listed(copy, &field, &name, search.departed),
                 None => !self.local().contradicts(record, &field, &name),
@@ -265,6 +268,17 @@ impl Replica {
                 continue;
             }
             given.insert(hit);
+            if chosen.is_none() && !self.withholding().may_be_rolled_back(record) {
+                // A bare name is shown too. The index of names does not say who wrote it, so with no copy that has
+                // the name, only the whole view is sure to include that update.
+                let mut copies = self.local().own_copy(record).into_iter().chain(copy);
+                let source = copies.find(|copy| copy.names_in(&field).any(|held| held == name));
+                let writers = source.as_ref().map(|copy| copy.fields[&*field].values.iter().map(|value| value.by));
+                self.recorder().note_updates(writers);
+                if source.is_none_or(|copy| copy.origin.is_some()) && !self.cache.owns(record) {
+                    self.recorder().note_unkept(record);
+                }
+            }
             let summary = chosen.map(|(copy, of)| {
                 let copy = headline(copy, &field);
                 let summary = self.view(&latest, record, &copy, &BTreeMap::new(), of);

@@ -13,7 +13,7 @@ use crate::Replica;
 use crate::context::Context;
 use crate::link::message::{Answer, ToHub};
 use crate::log::{Handed, PreviousHash, Write};
-use crate::member::{Outbox, Pinning, blind_edits, cache_bytes};
+use crate::member::{Outbox, Pinning, ReleasedSubjects, blind_edits, cache_bytes};
 use crate::repair::{AloneSince, name_lost_offsets};
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
@@ -216,6 +216,9 @@ impl Replica {
                 .tell_hub(&mut self.cx, if record == id { ToHub::WatchNew(record) } else { ToHub::Watch(record) });
         }
         self.recorder().note_kept(record);
+        if self.has_cache() && record != id {
+            ReleasedSubjects::remove(&mut *self.cx.disk, record);
+        }
         if is_blind {
             blind_edits::add(&mut *self.cx.disk, &write.update);
         }

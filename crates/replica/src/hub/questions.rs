@@ -3,7 +3,7 @@
 //! Every answer follows a refresh. So whatever a member shows of the hub's, the records in its own
 //! cache are at least as new as that depends on, and it can go on showing them when it is alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{MAX_LINKS_ASKED, Scope, Search};
 use floodline_record::{Record, RecordId, UpdateId};
@@ -17,10 +17,11 @@ use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Answer, Answered, Query, ToMember};
 use crate::log::indexed::IndexedLog;
+use crate::storage::rows::encode;
 use crate::version::HighWaterMarks;
 use crate::{LinkId, Replica};
 
-/// An answer brings about this much of what its records are about. The rest must be asked for.
+/// A search brings about this much of what its records are about, and the rest must be asked for. Other answers bring it all.
 const MAX_SUBJECT_BYTES: usize = 64 << 10;
 /// A page for a member takes about half a second at 2 Mbps, so that it arrives while the member is still waiting.
 const MAX_SENT_PAGE_BYTES: usize = 128 << 10;
@@ -65,8 +66,12 @@ impl Replica {
         }
         self.refresh(id);
         let is_too_large = matches!(query, Query::Marks { .. }) && !marks::can_send_marks(&self.log);
-        let mut answer =
-            if is_too_large { Answer::Nothing } else { shortened(self.answer(query), MAX_SENT_PAGE_BYTES) };
+        let answer = if is_too_large { Answer::Nothing } else { self.answer(query) };
+        let mut counted = BTreeSet::new();
+        let mut answer = shortened(answer, MAX_SENT_PAGE_BYTES, |record| {
+            let subjects = self.log.index().subjects(&*self.cx.disk, &self.log, record).into_iter().flatten();
+            subjects.filter(|&(id, _)| counted.insert(id)).map(|(_, copy)| encode(&copy).len()).sum()
+        });
         if let (Query::Read { record, .. }, Answer::Copy { bodies, .. }) = (query, &mut answer)
             && let Some(member) = self.hub.members.get(&id).filter(|_| id != LOCAL && bodies.len() > 1)
             && let Some(record) = self.log.index().get(&*self.cx.disk, *record)
@@ -83,10 +88,14 @@ impl Replica {
         };
         let (leases, mut subjects, mut bytes) = (answered.leases(), BTreeMap::new(), 0);
         let is_sent = |record| leases.iter().any(|&(lent, _)| lent == record);
+        let is_search = matches!(answered.answer, Answer::Matches { .. });
         for (_, record) in &leases {
-            for (subject, copy) in self.log.index().subjects(&*self.cx.disk, record).into_iter().flatten() {
-                if bytes < MAX_SUBJECT_BYTES && !is_sent(subject) && !subjects.contains_key(&subject) {
-                    bytes += crate::storage::rows::encode(&copy).len();
+            if is_search && bytes >= MAX_SUBJECT_BYTES {
+                break;
+            }
+            for (subject, copy) in self.log.index().subjects(&*self.cx.disk, &self.log, record).into_iter().flatten() {
+                if !is_sent(subject) && !subjects.contains_key(&subject) {
+                    bytes += encode(&copy).len();
                     subjects.insert(subject, copy);
                 }
             }
@@ -110,7 +119,7 @@ impl Replica {
             Query::Vouch(_) => Answer::Vouched,
             Query::Known => Answer::Known(Known::by(&self.log)),
             Query::Read { record: id, kept_with, gathered, fetch } => {
-                let record = self.log.index().showable(disk, *id);
+                let record = self.log.index().showable(disk, &self.log, *id);
                 let except = &[kept_with.as_deref().unwrap_or_default(), gathered].concat();
                 let bodies = record.as_ref().map(|record| self.bodies().of_record(record, except)).unwrap_or_default();
                 let lacks =
@@ -123,7 +132,7 @@ impl Replica {
                 Answer::Copy { record: record.filter(|_| kept_with.is_none()).map(|record| (*id, record)), bodies }
             }
             Query::Search(search) => {
-                let (matches, more) = self.log.index().search(disk, search);
+                let (matches, more) = self.log.index().search(disk, &self.log, search);
                 let sent_out = search.send_out
                     && !self.log.index().is_complete()
                     && self.fetch_requests.inquire_after_name(&mut self.cx, &search.name);
@@ -165,19 +174,19 @@ impl Replica {
             }
             Query::List(list) => {
                 let (records, next) = self.log.list(disk, list, &self.membership);
-                shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES)
+                shortened(Answer::Page { records, next, scope }, MAX_ANSWER_BYTES, |_| 0)
             }
         }
     }
 }
 
-/// Ends a page with the record that takes it past `most` bytes. Any other answer is left as it is.
-fn shortened(mut answer: Answer, most: usize) -> Answer {
+/// Ends a page with the record that takes it past `most` bytes, counting what each `brings` besides. Any other answer is left as it is.
+fn shortened(mut answer: Answer, most: usize, mut brings: impl FnMut(&Record) -> usize) -> Answer {
     if let Answer::Page { records, next, .. } = &mut answer {
         let mut bytes = 0;
         let fits = |(_, record): &&(RecordId, Record)| {
             let fits = bytes < most;
-            bytes += crate::storage::rows::encode(record).len();
+            bytes += encode(record).len() + brings(record);
             fits
         };
         let fit = records.iter().take_while(fits).count();

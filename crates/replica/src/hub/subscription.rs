@@ -12,7 +12,7 @@ use crate::link::fault::Fault;
 use crate::link::message::{Lack, Refresh, Subscribe, ToMember};
 use crate::link::{LOCAL, Links};
 use crate::log::indexed::IndexedLog;
-use crate::member::{FIRM_LEASES, rescue, with_subjects};
+use crate::member::{FIRM_LEASES, Missed, rescue, with_subjects};
 use crate::storage::log_holes::Holes;
 use crate::timers::Timer;
 use crate::version::{HighWaterMarks, VersionVector};
@@ -22,6 +22,8 @@ use crate::{LinkId, Millis, Replica};
 const MAX_REPLAYED: usize = 8192;
 /// A cache that can only be sent copies of everything keeps this many of its leases.
 const MAX_RESENT_LEASES: usize = 1024;
+/// What a hub says of leases that it cannot copy must fit in one message.
+const MAX_MISSED_BYTES: usize = 1 << 20;
 /// An idle member is refreshed when this much has gathered for it, or at the hub's next tidying.
 const MAX_GATHERED_WEIGHT: usize = 128 << 10;
 /// A handheld hub has no memory for more than this, for all its members together.
@@ -30,6 +32,8 @@ const MAX_GATHERED_FOR_ALL: usize = 640 << 10;
 const IDLE_REFRESH: Millis = Millis::hours(6);
 /// A cache that is ahead of the log waits this long for keepers to bring the rest.
 const AFRESH_AFTER: Millis = Millis::minutes(2);
+/// One look at the parked subscriptions does for all the writes that are placed in this long.
+const RETRY_PARKED_AFTER: Millis = Millis::seconds(2);
 /// Bounds the memory for the records that all members' caches follow.
 pub(super) const MAX_WATCHED: usize = 1 << 20;
 /// The leases that a shelter, or a smaller hub, feeds before it holds members to even shares. They take its memory, and
@@ -84,6 +88,22 @@ pub(crate) fn missed(
         true if wanted.is_empty() => Some(Vec::new()),
         true => log.since_to(disk, &subscribe.vector, &wanted, |update| !has.has(update.id)),
     }
+}
+
+/// What a cache at that vector needs in order to keep leases of which it is sent no copies.
+fn missed_by_leases(
+    disk: &dyn Disk,
+    log: &IndexedLog,
+    vector: &VersionVector,
+    own: &HighWaterMarks,
+    leases: &[RecordId],
+) -> Option<Missed> {
+    if leases.is_empty() || !log.peer_meets(vector, log.floor()) {
+        return None;
+    }
+    let updates = log.since_to(disk, vector, &leases.iter().copied().collect(), |update| !own.has(update.id))?;
+    let missed = Missed { heads: log.heads().clone(), updates };
+    (crate::storage::rows::encode(&missed).len() <= MAX_MISSED_BYTES).then_some(missed)
 }
 
 impl Hub {
@@ -204,7 +224,9 @@ impl Replica {
         let has_waited = self.hub.parked.get(&id).is_some_and(|&since| self.cx.now - since >= AFRESH_AFTER);
         // A full vehicle's cache is ahead of its log because a peer has brought it up to date.
         let stays_behind = self.me.role.is_vehicle() && self.is_full();
-        let is_due = (has_waited && !stays_behind && !self.log.vector().is_empty())
+        // A device that cannot show what it has edited is not kept waiting by a shelter, which has a copy of everything.
+        let is_urgent = self.log.index().is_complete() && !subscribe.inexact.is_empty();
+        let is_due = ((has_waited || is_urgent) && !stays_behind && !self.log.vector().is_empty())
             || self.lost_spans.meets(&self.log, &subscribe.vector);
         let is_ready = is_due && self.duty.is_sequencing() && !self.past.is_behind(self.log.vector());
         includes(&self.log, subscribe)
@@ -230,7 +252,7 @@ impl Replica {
         let has_copies =
             || subscribe.records().all(|record| self.log.copy_with_subjects(&*self.cx.disk, record).is_some());
         let subscription = if is_ready && (has_updates || has_copies()) {
-            let Subscribe { vector, exact, inexact, mut lent, .. } = subscribe;
+            let Subscribe { vector, own, exact, inexact, mut lent, .. } = subscribe;
             let all: BTreeSet<_> = exact.into_iter().chain(inexact.iter().copied()).collect();
             lent.retain(|record| !all.contains(record));
             let mut feed = Feed { owed: inexact.into_iter().collect(), ..Feed::default() };
@@ -242,6 +264,11 @@ impl Replica {
                     lent.extract_if(.., |record| self.log.copy_with_subjects(&*self.cx.disk, *record).is_none()),
                 );
                 feed.owed = all.iter().chain(&lent).copied().collect();
+                if let Some(missed) = missed_by_leases(&*self.cx.disk, &self.log, &vector, &own, &feed.lapsed) {
+                    // The member returns those that it cannot keep.
+                    lent.extend(&feed.lapsed);
+                    self.send(id, ToMember::Missed(Box::new(missed)));
+                }
             } else if feed.gathered.len() > MAX_REPLAYED && self.log.index().is_complete() {
                 // From far behind, copies of the records that have changed are the shorter way.
                 feed.owed.extend(feed.gathered.drain(..).map(|update| update.record()));
@@ -379,6 +406,11 @@ impl Replica {
             }
         }
         due.into_iter().for_each(|id| self.refresh(id));
+        // A member's own writes are part of its past, and are placed only after it has subscribed.
+        let mut parked = self.hub.parked.keys().filter_map(|id| self.hub.members.get(id));
+        if parked.any(|member| updates.iter().any(|update| update.id.writer.device == member.device)) {
+            self.cx.timers.set(Timer::Parked, self.cx.now + RETRY_PARKED_AFTER);
+        }
     }
 
     /// Refreshes the members for which something has gathered, and the rest too if `all` or if it has been long.

@@ -65,7 +65,7 @@ mod tests {
             }
             let (desk, search) =
                 (&bed.devices[0], Search { name: "Mohammed Khan".into(), limit: 50, ..Search::default() });
-            let matches = desk.log.index().search(&*desk.cx.disk, &search).0;
+            let matches = desk.log.index().search(&*desk.cx.disk, &desk.log, &search).0;
             assert_eq!(matches.len(), 40);
             for found in matches {
                 let (fields, own) = (found.copy.unwrap().fields, format!("{}/", found.field.replace("guest", "of")));

@@ -212,16 +212,18 @@ impl Index {
     }
 
     /// The record, if it may be shown: that takes the record that it is about as well.
-    pub fn showable(&self, disk: &dyn Disk, id: RecordId) -> Option<Record> {
+    pub fn showable(&self, disk: &dyn Disk, log: &Log, id: RecordId) -> Option<Record> {
         let record = self.get(disk, id)?;
-        (self.is_complete() || self.subjects(disk, &record).is_some()).then_some(record)
+        (self.is_complete() || self.subjects(disk, log, &record).is_some()).then_some(record)
     }
 
     /// The record that this one is about, if its writer had seen it, and so on. Nothing if one is not here.
-    pub fn subjects(&self, disk: &dyn Disk, record: &Record) -> Option<Vec<(RecordId, Record)>> {
+    /// A writer may only suspect that it showed its subject. A log has each write's past, so a subject that the log has never
+    /// heard of was not shown, and is given as an empty record.
+    pub fn subjects(&self, disk: &dyn Disk, log: &Log, record: &Record) -> Option<Vec<(RecordId, Record)>> {
         let (mut subjects, mut next) = (Vec::new(), record.subject());
         while let Some(id) = next.filter(|_| subjects.len() < MAX_ABOUT_DEPTH) {
-            let subject = self.get(disk, id)?;
+            let subject = self.exact(disk, log, id)?;
             next = subject.subject();
             subjects.push((id, subject));
         }
@@ -332,7 +334,7 @@ impl Index {
     }
 
     /// The best matches, and whether the search stopped short of others.
-    pub fn search(&self, disk: &dyn Disk, search: &Search) -> (Vec<Match>, bool) {
+    pub fn search(&self, disk: &dyn Disk, log: &Log, search: &Search) -> (Vec<Match>, bool) {
         // The rounds below depend on the limit alone, so every page of one search meets the names in the same order.
         let (query, limit) = (&search.name, search.limit.clamp(1, MAX_RESULTS) as usize);
         let (mut matches, mut bytes) = (Vec::new(), 0);
@@ -355,7 +357,8 @@ impl Index {
                     continue;
                 }
                 let (copy, abridged) =
-                    copies.entry(record).or_insert_with(|| self.copies(disk, record, &fields[&record]))[&field].clone();
+                    copies.entry(record).or_insert_with(|| self.copies(disk, log, record, &fields[&record]))[&field]
+                        .clone();
                 let is_current =
                     copy.as_ref().map_or(!is_superseded, |copy| is_listed(copy, &field, &name, search.departed));
                 if !is_current || !listed.insert((record, field.clone())) || listed.len() <= search.skip as usize {
@@ -380,10 +383,11 @@ impl Index {
     fn copies(
         &self,
         disk: &dyn Disk,
+        log: &Log,
         id: RecordId,
         fields: &BTreeSet<String>,
     ) -> BTreeMap<String, (Option<Record>, bool)> {
-        match self.showable(disk, id) {
+        match self.showable(disk, log, id) {
             Some(whole) if whole.fields.len() > MAX_UNABRIDGED_FIELDS => {
                 let headlines = Headlines::new(whole);
                 fields.iter().map(|field| (field.clone(), (Some(headlines.of(field)), true))).collect()
@@ -393,7 +397,7 @@ impl Index {
     }
 
     /// A page of records, and where the next one starts.
-    pub fn list(&mut self, disk: &dyn Disk, list: &List, membership: &Membership) -> Page {
+    pub fn list(&mut self, disk: &dyn Disk, log: &Log, list: &List, membership: &Membership) -> Page {
         let limit = list.limit.clamp(1, MAX_RESULTS) as usize;
         let from = Sources { disk, records: &self.records, membership };
         if let Some(window) = list.window.as_ref().filter(|_| self.is_complete())
@@ -405,7 +409,7 @@ impl Index {
         let most = if list.window.is_some() { MAX_SORTED } else { limit };
         let is_wanted = |device| list.camp.is_none() || home_camp(device).is_none_or(|it| Some(it) == list.camp);
         let (ids, next) = self.records.page(disk, list.kind, is_wanted, list.after, most);
-        let records = ids.into_iter().filter_map(|id| Some((id, self.showable(disk, id)?)));
+        let records = ids.into_iter().filter_map(|id| Some((id, self.showable(disk, log, id)?)));
         let Some(window) = &list.window else { return (records.collect(), next) };
         let mut first = First::new(window, limit);
         records.for_each(|(id, record)| first.offer(id, record, home_camp));
@@ -476,7 +480,7 @@ mod tests {
     /// For each of the hub's matches, whether it has its record.
     fn matches(bed: &Testbed, name: &str, departed: bool) -> Vec<bool> {
         let (hub, search) = (&bed.devices[HUB], Search { name: name.into(), limit: 9, departed, ..Search::default() });
-        hub.log.index().search(&*hub.cx.disk, &search).0.iter().map(|found| found.copy.is_some()).collect()
+        hub.log.index().search(&*hub.cx.disk, &hub.log, &search).0.iter().map(|found| found.copy.is_some()).collect()
     }
 
     #[test]

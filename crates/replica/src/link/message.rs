@@ -580,6 +580,8 @@ pub(crate) enum ToMember {
     Unserved(Lack),
     /// I have given up on these positions in your cache, and you may have shown something in them.
     LostSpans(Vec<Span>),
+    /// My first refresh will end some leases, since I have no copies. With this you may be able to keep them.
+    Missed(Box<crate::member::Missed>),
     /// The camp has too many leases. Keep only this many of yours.
     Recall(usize),
     /// I had no update to that new record of yours, and will send you each as it comes.

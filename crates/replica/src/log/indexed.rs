@@ -79,7 +79,7 @@ impl IndexedLog {
         list: &List,
         membership: &Membership,
     ) -> (Vec<(RecordId, Record)>, Option<RecordId>) {
-        self.index.list(disk, list, membership)
+        self.index.list(disk, &self.log, list, membership)
     }
 
     /// See [`Index::catalogue_some`].
@@ -233,7 +233,8 @@ impl IndexedLog {
     /// The record as of the log's vector, with the records that it is about, if this device has them all.
     pub fn copy_with_subjects(&self, disk: &dyn Disk, id: RecordId) -> Option<Vec<(RecordId, Record)>> {
         let record = self.index().exact(disk, self, id)?;
-        let mut copies = self.index().subjects(disk, &record).or_else(|| self.index().is_complete().then(Vec::new))?;
+        let mut copies =
+            self.index().subjects(disk, self, &record).or_else(|| self.index().is_complete().then(Vec::new))?;
         copies.push((id, record));
         Some(copies)
     }

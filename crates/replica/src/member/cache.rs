@@ -12,7 +12,7 @@ use floodline_record::{Action, Body, DeviceId, Record, RecordId, Timestamp, Upda
 use serde::{Deserialize, Serialize};
 
 use super::leases::Leases;
-use super::{Spares, Tail, amounts, blind_edits};
+use super::{Spares, Tail, amounts, blind_edits, replaced_bodies};
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Contents, Refresh, Subscribe};
 use crate::storage::rows::{Rows, encode, number_in};
@@ -360,7 +360,9 @@ impl Cache {
 
     /// Folds the journal in, if it has grown long. `is_beyond` tells own writes that the cut does not include yet.
     pub fn tidy(&mut self, disk: &mut dyn Disk, is_beyond: impl Fn(UpdateId) -> bool) {
-        if disk.bytes(Table::CacheJournal) >= MAX_JOURNAL_BYTES.min(disk.capacity() / 128) {
+        // The room to rewrite a large record may not be there later.
+        let is_large = Self::room_to_rewrite(disk, self.unfolded.keys().copied()) > 0;
+        if is_large || disk.bytes(Table::CacheJournal) >= MAX_JOURNAL_BYTES.min(disk.capacity() / 128) {
             self.fold(disk, is_beyond);
         }
     }
@@ -382,11 +384,10 @@ impl Cache {
                 self.save(disk, id, pinning, &record);
             }
             if self.unswept.contains(&id) || updates.iter().any(|update| !update.replaces.is_empty()) {
-                let needed = record.bodies();
-                for body in
-                    self.body_ids(disk, id).into_iter().filter(|&body| !needed.contains_key(&body) && !is_beyond(body))
-                {
-                    disk.delete(Table::CacheBodies, &body_key(id, body));
+                let mut needed = replaced_bodies::list(disk, id);
+                needed.extend(record.bodies().into_keys());
+                for body in self.body_ids(disk, id).into_iter().filter(|it| !needed.contains(it) && !is_beyond(*it)) {
+                    Self::drop_body(disk, id, body);
                 }
             }
         }
@@ -395,6 +396,10 @@ impl Cache {
         self.unswept.clear();
         Spares::save_with_row(disk, CUT, &self.cut);
         (0..std::mem::take(&mut self.pages)).for_each(|page| disk.delete(Table::CacheJournal, &page.to_be_bytes()));
+    }
+
+    pub(super) fn drop_body(disk: &mut dyn Disk, record: RecordId, id: UpdateId) {
+        disk.delete(Table::CacheBodies, &body_key(record, id));
     }
 
     pub fn drop_bodies(disk: &mut dyn Disk, record: RecordId) {

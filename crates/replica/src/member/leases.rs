@@ -10,7 +10,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{Record, RecordId};
 use serde::{Deserialize, Serialize};
 
-use super::{Cache, Pinning};
+use super::{Cache, Missed, Pinning};
 use crate::Millis;
 use crate::context::Context;
 use crate::link::Links;
@@ -30,6 +30,8 @@ const JUST_SHOWN: Millis = Millis::seconds(30);
 const TERM: Millis = Millis::hours(24);
 /// A restart may shorten a term by this much, so that showing a lease over and over seldom writes to the disk.
 const SAVE_EVERY: Millis = Millis::hours(1);
+/// For the same reason, a restart may put a lease behind this many that were shown before it.
+const MAX_OVERTAKEN: u64 = 32;
 
 #[derive(Clone, Copy)]
 struct Allowance {
@@ -45,6 +47,9 @@ struct Lease {
     /// The present hub's last answer that had a copy.
     #[serde(skip)]
     answer: u64,
+    /// `Leases::saved_renewals` when its renewal was last saved, if that was in this run.
+    #[serde(skip)]
+    saved_at: Option<u64>,
 }
 
 #[derive(Default)]
@@ -53,6 +58,10 @@ pub(super) struct Leases {
     /// It never stands still or goes back, so that it gives an order.
     clock: Millis,
     unsaved: BTreeSet<RecordId>,
+    /// How many renewals have been worth a write in this run.
+    saved_renewals: u64,
+    /// For the present hub's first refresh.
+    pub missed: Option<Missed>,
 }
 
 impl Leases {
@@ -60,7 +69,7 @@ impl Leases {
         let mut leases = BTreeMap::<_, Lease>::new();
         disk.each(Table::State, KEY, |key, lease| leases.extend(RecordId::from_key(key).map(|id| (id, lease))));
         let clock = leases.values().map(|lease| lease.shown).max().unwrap_or_default();
-        Self { leases, clock, unsaved: BTreeSet::new() }
+        Self { leases, clock, ..Self::default() }
     }
 
     pub fn save(&mut self, disk: &mut dyn Disk) {
@@ -87,6 +96,7 @@ impl Leases {
 
     pub fn change_hub(&mut self) {
         self.leases.values_mut().for_each(|lease| lease.answer = 0);
+        self.missed = None;
     }
 
     /// Says whether that is worth a write of its own.
@@ -94,7 +104,13 @@ impl Leases {
         self.clock = now.max(self.clock + Millis(1));
         let Some(lease) = self.leases.get_mut(&id) else { return false };
         self.unsaved.insert(id);
-        std::mem::replace(&mut lease.shown, self.clock).0 / SAVE_EVERY.0 != self.clock.0 / SAVE_EVERY.0
+        let is_old = std::mem::replace(&mut lease.shown, self.clock).0 / SAVE_EVERY.0 != self.clock.0 / SAVE_EVERY.0;
+        let is_due = is_old || lease.saved_at.is_none_or(|at| self.saved_renewals - at >= MAX_OVERTAKEN);
+        if is_due {
+            self.saved_renewals += 1;
+            lease.saved_at = Some(self.saved_renewals);
+        }
+        is_due
     }
 
     pub fn latest_first(&self) -> Vec<RecordId> {
@@ -219,7 +235,8 @@ impl Cache {
 
     /// A record that is released is like any other that was shown lately. Returns whether it is now leased.
     pub(crate) fn give_up(&mut self, cx: &mut Context, id: RecordId) -> bool {
-        if self.pinning(id) != Some(Pinning::Exact) {
+        let has_room = cx.disk.room() >= Self::room_to_rewrite(&*cx.disk, [id].into_iter());
+        if self.pinning(id) != Some(Pinning::Exact) || !has_room {
             self.release(&mut *cx.disk, vec![id]);
             return false;
         }

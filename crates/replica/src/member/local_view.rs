@@ -88,6 +88,12 @@ impl<'a> LocalView<'a> {
         copy.is_some_and(|copy| copy.names_in(field).all(|held| held != name))
     }
 
+    /// Whether the device may have created or edited a record that it keeps.
+    pub fn may_have_written_to(&self, id: RecordId) -> bool {
+        let is_own = |update: &UpdateId| update.writer.device == self.me.device;
+        is_own(&id) || self.own_copy(id).is_some_and(|copy| copy.last_edits().is_none_or(|it| it.iter().any(is_own)))
+    }
+
     pub fn remembers(&self, write: UpdateId) -> bool {
         self.outbox.write_cursor.written.has(write) || self.heads().has(write)
     }

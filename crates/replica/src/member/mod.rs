@@ -4,6 +4,8 @@ mod amounts;
 pub(crate) mod blind_edits;
 mod cache;
 mod damage;
+mod going_back;
+mod headroom;
 mod leases;
 mod local_view;
 mod outbox;
@@ -12,6 +14,7 @@ mod parity;
 pub(crate) mod recovery;
 pub(crate) mod refresh;
 mod releases;
+pub(crate) mod replaced_bodies;
 pub(crate) mod rescue;
 mod settled;
 mod spares;
@@ -22,12 +25,13 @@ use floodline_record::{Record, RecordId, UpdateId};
 
 pub(crate) use self::amounts::LostEdits;
 pub(crate) use self::cache::{Cache, Cut, Pinning, cache_bytes, list};
+pub(crate) use self::going_back::Missed;
 pub(crate) use self::leases::FIRM_LEASES;
 pub(crate) use self::local_view::LocalView;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::outdated::Outdated;
 pub(crate) use self::recovery::{BODIES_A_REQUEST, Recovery};
-pub(crate) use self::releases::PendingReleases;
+pub(crate) use self::releases::{PendingReleases, ReleasedSubjects};
 pub(crate) use self::rescue::{Rescue, with_subjects};
 pub(crate) use self::settled::Settled;
 pub(crate) use self::spares::Spares;
@@ -208,7 +212,11 @@ impl Replica {
             ToMember::Evidence(evidence) => self.weigh(evidence)?,
             ToMember::Subscribed(echo) if echo != self.subscription => return Err(Fault::Garbled),
             ToMember::Subscribed(_) => {}
-            ToMember::Refresh(refresh) => {
+            ToMember::Missed(missed) => self.cache.leases.missed = Some(*missed),
+            ToMember::Refresh(mut refresh) => {
+                if let Some(missed) = self.cache.leases.missed.take() {
+                    missed.keep_leases(&self.cache, &*self.cx.disk, &mut refresh);
+                }
                 self.take_refresh(refresh)?;
                 self.note_served();
                 if let Some(hub) = self.links.upstream.filter(|_| self.subscribed) {
@@ -285,7 +293,9 @@ impl Replica {
             let growth = Cache::growth(&*self.cx.disk, id, record);
             // A page of large records is not worth letting anything else go.
             let is_modest = growth <= share || copies.len() <= 2;
-            if self.subscribed && self.make_room_for(if is_modest { Use::Refresh } else { Use::Spare }, growth) {
+            let kept_for_good = pinning.map_or(0, |_| self.cache.others_part(record, growth));
+            let needed = growth + self.cache.room_for_own_writes(&*self.cx.disk, kept_for_good);
+            if self.subscribed && self.make_room_for(if is_modest { Use::Refresh } else { Use::Spare }, needed) {
                 self.cache.replace(
                     &mut *self.cx.disk,
                     id,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use floodline_disk::Disk;
 use floodline_record::{RecordId, Update, UpdateId};
 
-use super::{Cache, Outbox, Pinning, cache_bytes};
+use super::{Cache, Outbox, Pinning, cache_bytes, replaced_bodies};
 use crate::client::NO_REQUEST;
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
@@ -58,6 +58,16 @@ impl Cache {
         }
         refresh.updates.retain(|update| copies.get_mut(&update.record()).map(|copy| copy.apply(update)).is_none());
         refresh.copies.extend(copies);
+    }
+
+    /// The room that must be free for a refresh to be taken.
+    fn room_needed(&self, disk: &dyn Disk, refresh: &Refresh) -> u64 {
+        let copied = refresh.copies.iter().map(|&(id, _)| id);
+        let records: BTreeSet<_> = refresh.updates.iter().map(|update| update.record()).chain(copied).collect();
+        let edits = refresh.updates.iter().filter(|it| !self.is_own(it.id)).map(|it| cache_bytes(it));
+        let copies = refresh.copies.iter().map(|(id, copy)| self.others_part(copy, Self::growth(disk, *id, copy)));
+        let for_own_writes = self.room_for_own_writes(disk, edits.chain(copies).sum());
+        room_for(disk, refresh) + Self::room_to_rewrite(disk, records.into_iter()).max(for_own_writes)
     }
 }
 
@@ -148,8 +158,13 @@ impl Replica {
             remerge::note_mended_copies(&mut *self.cx.disk, &self.cache, &copied);
             self.cache.refresh(&mut *self.cx.disk, refresh);
             for (id, before) in touched {
-                if !self.local().own_bodies(id).is_superset(&before) {
+                let replaced = &before - &self.local().own_bodies(id);
+                let are_kept = replaced.is_empty()
+                    || (self.has_room_to_spare() && replaced_bodies::keep(&mut *self.cx.disk, id, &replaced));
+                if !are_kept {
                     self.recorder().pin(id);
+                    let copy = self.local().own_copy(id).unwrap_or_default();
+                    replaced_bodies::let_go(&mut *self.cx.disk, id, &copy);
                 }
             }
             for id in begun {
@@ -252,10 +267,10 @@ impl Replica {
     /// Takes out of a refresh what the cache does not need, and says whether there is room for the rest.
     fn can_take(&mut self, refresh: &mut Refresh) -> bool {
         refresh.updates.retain(|update| self.cache.pinning(update.record()).is_some());
-        if !self.fits(Use::Refresh, room_for(&*self.cx.disk, refresh)) {
+        if !self.fits(Use::Refresh, self.cache.room_needed(&*self.cx.disk, refresh)) {
             self.cache.condense(&*self.cx.disk, refresh);
         }
-        let bytes = room_for(&*self.cx.disk, refresh);
+        let bytes = self.cache.room_needed(&*self.cx.disk, refresh);
         if !self.make_room_for(Use::Refresh, bytes) {
             self.drop_lasting_orphans();
         }

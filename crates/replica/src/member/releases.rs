@@ -43,6 +43,28 @@ impl PendingReleases {
     }
 }
 
+/// Records that have been released, and stay only because a record that is kept is about them.
+pub(crate) struct ReleasedSubjects;
+
+impl ReleasedSubjects {
+    fn key(record: RecordId) -> Vec<u8> {
+        [&b"released subject "[..], &record.to_key()].concat()
+    }
+
+    pub fn add(disk: &mut dyn Disk, record: RecordId) {
+        disk.put(Table::State, &Self::key(record), &[0]);
+    }
+
+    /// Returns whether it was one.
+    pub fn remove(disk: &mut dyn Disk, record: RecordId) -> bool {
+        let is_released = disk.get(Table::State, &Self::key(record)).is_some();
+        if is_released {
+            disk.delete(Table::State, &Self::key(record));
+        }
+        is_released
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use floodline_api::{Reply, Request, Search, Stage};
@@ -88,6 +110,31 @@ mod tests {
         let (mut bed, record) = camp_with_a_custodied_write();
         assert_eq!(bed.try_to_ask(PHONE, Request::Release(record)), Ok(Reply::Done));
         assert!(!bed.devices[PHONE].cache.owns(record));
+    }
+
+    #[test]
+    fn a_subject_goes_with_the_last_record_about_it_unless_it_is_still_the_phones_own() {
+        let (mut bed, released) = camp_with_a_custodied_write();
+        let [edited_since, own, foreign] = [PHONE, PHONE, 0].map(|by| bed.create(by, json!({"name": "Cy Dunn"})));
+        let subjects = [released, edited_since, own, foreign];
+        let sightings = subjects.map(|about| {
+            let create = json!({"kind": "sighting", "about": about, "fields": {"status": "alive"}});
+            match bed.ask(PHONE, Request::Create(serde_json::from_value(create).unwrap())) {
+                Reply::Written(written) => written.record,
+                other => panic!("not a write: {other:?}"),
+            }
+        });
+        bed.wait(Millis::seconds(30));
+        for record in [released, edited_since] {
+            bed.ask(PHONE, Request::Release(record));
+        }
+        bed.edit(PHONE, edited_since, json!({"set": {"age": 4}}));
+        bed.wait(Millis::seconds(30));
+        assert_eq!(subjects.map(|it| bed.devices[PHONE].cache.owns(it)), [true; 4]);
+        for record in sightings {
+            bed.ask(PHONE, Request::Release(record));
+        }
+        assert_eq!(subjects.map(|it| bed.devices[PHONE].cache.owns(it)), [false, true, true, false]);
     }
 
     #[test]

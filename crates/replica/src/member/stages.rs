@@ -111,7 +111,10 @@ impl Replica {
                 .into_iter()
                 .for_each(|it| _ = self.log.visit(&*self.cx.disk, it.into(), |_, _| {}));
             let is_held = is_firm && self.body_store.body(&*self.cx.disk, &self.log, update.id).is_some();
-            let needed = || self.local().own_copy(record).is_some_and(|copy| copy.bodies().contains_key(&update.id));
+            let needed = || {
+                self.local().own_copy(record).is_some_and(|copy| copy.bodies().contains_key(&update.id))
+                    || super::replaced_bodies::list(&*self.cx.disk, record).contains(&update.id)
+            };
             if let Some(body) = body.filter(|_| (self.has_cache() || !is_held) && needed()) {
                 Cache::put_body(&mut *self.cx.disk, record, update.id, &body);
             }

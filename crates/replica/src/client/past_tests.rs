@@ -1,0 +1,147 @@
+//! A phone's past is what it has written or shown, and it can go on showing that.
+
+use floodline_api::{Create, Kind, List, Reply, Request, Search};
+use floodline_fleet::Role::{Handheld, Shelter};
+use floodline_record::{RecordId, UpdateId};
+use serde_json::json;
+
+use crate::Millis;
+use crate::testbed::Testbed;
+
+const DESK: usize = 0;
+const PHONE: usize = 1;
+
+fn create_about(bed: &mut Testbed, device: usize, subject: RecordId) -> RecordId {
+    let fields = [("status".into(), json!("alive"))].into();
+    match bed.ask(device, Request::Create(Create { kind: Kind::Person, about: Some(subject), fields, key: None })) {
+        Reply::Written(written) => written.record,
+        other => panic!("not a write: {other:?}"),
+    }
+}
+
+fn camp() -> Testbed {
+    let mut bed = Testbed::new(&[Shelter, Handheld]);
+    bed.gather();
+    bed.wait(Millis::seconds(30));
+    bed
+}
+
+/// Leaves the phone with no hub but itself, and with no records but its cache.
+fn leave(bed: &mut Testbed) {
+    bed.scatter();
+    bed.wait(Millis::seconds(30));
+    let phone = &mut bed.devices[PHONE];
+    while !phone.log.trim_records(&mut phone.cx, 0, |_| false) {}
+}
+
+#[test]
+fn a_write_depends_on_a_bare_name_that_a_search_has_shown() {
+    let mut bed = Testbed::new(&[Shelter, Handheld, Shelter]);
+    let ana = bed.create(DESK, json!({"name": "Ana Ruiz"}));
+    bed.meet(PHONE, DESK);
+    leave(&mut bed);
+    let search = Search { name: "Ana Ruiz".into(), limit: 5, ..Search::default() };
+    let Reply::Found(found) = bed.ask(PHONE, Request::Search(search)) else { panic!("not a search") };
+    assert_eq!((found.hits[0].record, &found.hits[0].summary), (ana, &None));
+    let (unrelated, report) = (bed.create(PHONE, json!({"name": "Bo Chen"})), create_about(&mut bed, PHONE, ana));
+    let phone = &bed.devices[PHONE];
+    let handed = |id| phone.outbox.handed(&*phone.cx.disk, id).unwrap();
+    assert_eq!([DESK, 2].map(|shelter| handed(unrelated).seen.is_in(&bed.devices[shelter].log)), [true, false]);
+    assert_eq!(handed(report).write.update.subject(), Some(ana));
+}
+
+#[test]
+fn a_lone_phone_reads_all_that_it_has_listed_with_its_subjects() {
+    let mut bed = camp();
+    for _ in 0..12 {
+        let subject = bed.create(DESK, (0..200).map(|n| (format!("bed {n}"), json!("x".repeat(40)))).collect());
+        create_about(&mut bed, DESK, subject);
+    }
+    bed.wait(Millis::seconds(10));
+    let list: List = serde_json::from_value(json!({"kind": "person", "limit": 500})).unwrap();
+    let Reply::Listing(listing) = bed.ask(PHONE, Request::List(list)) else { panic!("not a list") };
+    assert!(listing.records.len() >= 10);
+    leave(&mut bed);
+    for view in listing.records {
+        assert!(bed.read(PHONE, view.id).is_some() && bed.read(PHONE, view.about.unwrap()).is_some());
+    }
+}
+
+#[test]
+fn a_subject_that_no_log_has_hides_nothing() {
+    let mut bed = camp();
+    let typo = UpdateId { seq: 99, ..UpdateId::default() };
+    // As when the list of the records that a device has shown is full.
+    bed.devices[DESK].recorder().note_unkept(typo);
+    let [read, unread] = [(); 2].map(|()| create_about(&mut bed, DESK, typo));
+    bed.wait(Millis::seconds(10));
+    assert!(bed.read(PHONE, read).is_some());
+    bed.scatter();
+    bed.wait(Millis::minutes(3));
+    assert!(bed.read(PHONE, unread).is_some(), "a handheld hub does not show it");
+    leave(&mut bed);
+    assert!(bed.read(PHONE, read).is_some() && bed.read(PHONE, typo).is_none());
+}
+
+#[test]
+fn a_restart_keeps_the_order_in_which_records_were_last_read() {
+    let mut bed = camp();
+    let records: Vec<_> = (0..40).map(|age| bed.create(DESK, json!({"age": age}))).collect();
+    records.iter().for_each(|&id| assert!(bed.read(PHONE, id).is_some()));
+    leave(&mut bed);
+    assert!(bed.read(PHONE, records[0]).is_some());
+    bed.restart(PHONE, false);
+    assert_eq!(bed.devices[PHONE].cache.subscription().lent[0], records[0]);
+}
+
+#[test]
+fn a_hub_that_lacks_unshown_news_ends_only_the_leases_that_it_changed() {
+    let other = 2;
+    let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+    let [unchanged, edited_here, edited_there] = [1, 2, 3].map(|age| bed.create(DESK, json!({"age": age})));
+    [PHONE, other].into_iter().for_each(|phone| bed.meet(phone, DESK));
+    [unchanged, edited_here, edited_there].into_iter().for_each(|id| assert!(bed.read(PHONE, id).is_some()));
+    // The cache takes an edit from the shelter, and the phone's own log does not.
+    let unshown = bed.edit(DESK, edited_there, json!({"set": {"age": 9}})).update;
+    let (desk, cut) = (&bed.devices[DESK], &bed.devices[PHONE].cache.cut);
+    let mut refresh = crate::hub::subscription::refresh_from(
+        &desk.log,
+        &desk.log_holes,
+        desk.me.device,
+        &cut.vector,
+        Default::default(),
+    );
+    refresh.updates.push(desk.outbox.handed(&*desk.cx.disk, unshown).unwrap().write.update.into());
+    leave(&mut bed);
+    let phone = &mut bed.devices[PHONE];
+    phone.cache.refresh(&mut *phone.cx.disk, refresh);
+    bed.restart(PHONE, false);
+    bed.edit(other, edited_here, json!({"add": {"age": 5}}));
+    bed.wait(Millis::seconds(30));
+    bed.meet(PHONE, other);
+    bed.wait(Millis::minutes(3));
+    let mut age = |id| bed.read(PHONE, id).map(|view| view.fields["age"][0].value.clone());
+    assert_eq!([age(unchanged), age(edited_here), age(edited_there)], [Some(json!(1)), Some(json!(7)), None]);
+}
+
+#[test]
+#[should_panic(expected = "the last record that it read is unavailable")]
+fn known_bug_a_lone_phone_reads_the_last_of_a_long_trail() {
+    let mut bed = camp();
+    let first = bed.create(DESK, json!({"name": "Ana Ruiz"}));
+    let last = (0..70).fold(first, |subject, _| create_about(&mut bed, DESK, subject));
+    assert!(bed.read(PHONE, last).is_some());
+    leave(&mut bed);
+    assert!(bed.read(PHONE, last).is_some(), "the last record that it read is unavailable");
+}
+
+#[test]
+#[should_panic(expected = "it depends on a record that was never shown")]
+fn known_bug_an_edit_with_no_seen_does_not_depend_on_a_record_that_was_never_shown() {
+    let mut bed = camp();
+    let bo = bed.create(DESK, json!({"status": "missing"}));
+    let edit = bed.edit(PHONE, bo, json!({"set": {"status": "reunited"}})).update;
+    let phone = &bed.devices[PHONE];
+    let seen = phone.outbox.handed(&*phone.cx.disk, edit).unwrap().seen;
+    assert!(!seen.updates.has(bo), "it depends on a record that was never shown");
+}

@@ -1,0 +1,46 @@
+//! A device's own long values that others have replaced, in versions that it has not shown.
+//!
+//! A hub that lacks those edits may take the cache back to before them, and the device must then show its own text again.
+//! So the bodies stay until it has shown the record without them. Letting one go sooner adds the edit to its past.
+
+use std::collections::BTreeSet;
+
+use floodline_disk::{Disk, Table};
+use floodline_record::{Record, RecordId, UpdateId};
+
+use super::Cache;
+use crate::storage::rows::Rows;
+
+/// The most for one record, so that they do not pile up on a device that only writes.
+const MAX_KEPT: usize = 64;
+
+/// It is beside the record's bodies, and goes with them.
+fn key(record: RecordId) -> Vec<u8> {
+    [&record.to_key()[..], b"~"].concat()
+}
+
+pub(super) fn list(disk: &dyn Disk, record: RecordId) -> BTreeSet<UpdateId> {
+    disk.load(Table::CacheBodies, &key(record)).unwrap_or_default()
+}
+
+/// Returns whether they will be kept.
+pub(super) fn keep(disk: &mut dyn Disk, record: RecordId, replaced: &BTreeSet<UpdateId>) -> bool {
+    let all = &list(disk, record) | replaced;
+    if all.len() <= MAX_KEPT {
+        disk.save(Table::CacheBodies, &key(record), &all);
+    }
+    all.len() <= MAX_KEPT
+}
+
+/// The cache can no longer go back to before this copy.
+pub(crate) fn let_go(disk: &mut dyn Disk, record: RecordId, copy: &Record) {
+    let kept = list(disk, record);
+    if kept.is_empty() {
+        return;
+    }
+    let needed = copy.bodies();
+    for body in kept.into_iter().filter(|body| !needed.contains_key(body)) {
+        Cache::drop_body(disk, record, body);
+    }
+    disk.delete(Table::CacheBodies, &key(record));
+}
