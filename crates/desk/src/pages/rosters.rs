@@ -19,6 +19,7 @@ use super::parts;
 use super::question::Question;
 use crate::address::{Path, address};
 use crate::entry::{Entry, EntryId};
+use crate::exchange::Twins;
 use crate::fields::{distinct, is_disputed, seen, setting, text};
 use crate::people::{Graph, keep_check_in};
 use crate::privacy::{Caution, Screen, cautions};
@@ -43,6 +44,7 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
             at_hand.extend(device.read(roster).await?);
         }
     }
+    let at_hand: Vec<_> = Twins::merge(device, at_hand).await?.into_iter().flatten().collect();
     let list = List::read(device, Kind::Roster, list::window(&visit), ROWS).await?;
     let others =
         list.rows.iter().map(|(_, roster)| roster).filter(|roster| at_hand.iter().all(|shown| shown.id != roster.id));
@@ -101,6 +103,7 @@ async fn open(visit: &Visit, roster: RecordId, now: i64) -> Outcome<(RecordView,
         .await?
         .filter(|view| view.kind == Some(Kind::Roster))
         .ok_or_else(Problem::not_here)?;
+    let roster = Twins::merge_one(&visit.device, roster).await?;
     let mut guests = Entry::all_in(&roster, now);
     guests.sort_by_cached_key(|guest| fold(&guest.name));
     Ok((roster, guests))

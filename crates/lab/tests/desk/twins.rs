@@ -36,6 +36,10 @@ fn a_guests_twin_does_not_outlive_a_correction_or_a_check_out() {
     north.edit(*second, json!({ "set": { "guest/9": { "name": "Olga Petrova", "age": 61 } } }));
     assert!(north.kiosk("Miriam Vogel").contains("Gym") && !north.kiosk("Helen Brandt").contains("Gym"));
     assert!(!north.page("/?q=Kofi Mensah").text().contains("In a shelter"));
+    let pages = [first, second].map(|roster| north.page(&format!("/rosters/{roster}/print")).text()).concat();
+    let counts = ["Kofi Mensah", "Helen Brandt", "Miriam Vogel", "Omar Said", "Olga Petrova"]
+        .map(|it| pages.matches(it).count());
+    assert_eq!(counts, [0, 0, 1, 1, 1], "{pages}");
 }
 
 #[test]
@@ -134,4 +138,11 @@ fn known_bug_two_versions_of_a_roster_whose_notes_differ_give_one_guest() {
     let guests = exported(&after_imports("rosters", [&file("asthma"), &file("insulin")]), "rosters", "Gym", &["name"]);
     assert!(!guests.is_empty());
     assert!(guests.len() == 1, "one guest is listed twice");
+}
+
+#[test]
+fn a_guest_whose_twin_has_another_bed_is_checked_out_once() {
+    let north = after_imports("rosters", [GUESTS, &GUESTS.replace(",3\n", ",4\n")]);
+    north.page(&format!("/rosters/{}", records(&north, "roster")[0].0)).send("Omar Said", &[]);
+    assert_eq!(exported(&north, "rosters", "Gym", &["name"]), ["Helen Brandt", "Kofi Mensah"]);
 }
