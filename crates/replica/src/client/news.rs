@@ -89,7 +89,8 @@ impl<'a> News<'a> {
     /// Each camp of this device's `own` district, and then each other district as a whole.
     pub fn by_camp_or_district(&self, own: Option<DistrictId>) -> Vec<CampNews> {
         let Some(map) = self.membership.map.as_ref().filter(|map| map.is_divided()) else { return self.by_camp() };
-        let others = map.numbered().filter(|&(district, _)| Some(district) != own);
+        let has_camps = |district| map.camps.values().any(|camp| camp.district == district);
+        let others = map.numbered().filter(|&(district, _)| Some(district) != own && has_camps(district));
         let others =
             others.map(|(id, it)| (id, CampNews { district: true, ..silent(format!("{} (district)", it.name)) }));
         let mut news = self.of_camps(|camp| map.of_camp(camp).is_none_or(|district| Some(district) == own));
@@ -128,12 +129,28 @@ impl<'a> News<'a> {
 #[cfg(test)]
 mod tests {
     use floodline_fleet::Role::{Handheld, Shelter};
-    use floodline_fleet::{Applicant, Authority};
+    use floodline_fleet::{Applicant, Authority, District, DistrictMap, MappedCamp};
     use floodline_record::Writer;
 
     use super::*;
 
     const NOW: Timestamp = Timestamp(1_000_000);
+
+    #[test]
+    fn a_district_that_has_no_camps_left_is_not_listed() {
+        let authority = || Authority::found("valley", Timestamp(0), [255; 32]);
+        let desk = Applicant { name: "desk".into(), role: Shelter, camp: Some("North".into()), seed: [0; 32] };
+        let enrolment = authority().enrol([desk]).remove(0);
+        let north = enrolment.certificate.claims.camp.unwrap();
+        let districts = ["Hills", "Coast"].map(|name| District { name: name.into(), ..District::default() }).into();
+        let camps = [(north, MappedCamp { name: "North".into(), district: DistrictId(0), position: None })].into();
+        let map = authority().issue_map(DistrictMap { districts, camps, ..DistrictMap::default() });
+
+        let (mut membership, written) = (Membership::new(&enrolment, Default::default()), BTreeMap::new());
+        membership.map = Some(map);
+        let listed = News::new(&membership, NOW, &written).by_camp_or_district(None);
+        assert_eq!(Vec::from_iter(listed.into_iter().map(|it| it.camp)), ["Hills (district)"]);
+    }
 
     #[test]
     fn each_age_names_the_hub_that_it_rests_on() {

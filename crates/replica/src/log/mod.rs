@@ -5,6 +5,7 @@
 mod abridged;
 mod advice;
 mod cuts;
+mod dates;
 mod deltas;
 mod edition;
 mod entry;
@@ -32,6 +33,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::abridged::Omitted;
 pub(crate) use self::advice::needing_advice;
 pub(crate) use self::cuts::Cuts;
+pub(crate) use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
+use self::dates::{date_of, later_date};
 pub(crate) use self::deltas::{Deltas, delta_header};
 pub(crate) use self::edition::{Draft, MAX_CUT_SPANS, header_for, may_witness};
 pub(crate) use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, Write};
@@ -55,16 +58,6 @@ pub(crate) type Offset = u64;
 /// The basis keeps entries that only `own` items imply, up to this many.
 const MAX_BASIS_EXCESS: usize = 8;
 
-/// Clocks that differ by less than this are not called wrong.
-pub(crate) const CLOCK_SLACK_S: i64 = 600;
-/// Stands for the time of entries that arrived with a date in the future. That date must not be believed once it has
-/// passed, or a camp with a fast clock would seem to have sent news while it was silent.
-pub(crate) const UNDATED: Timestamp = Timestamp(-1);
-
-pub(crate) fn is_in_the_future(at: Timestamp, now: Timestamp) -> bool {
-    at.0 > now.0.saturating_add(CLOCK_SLACK_S)
-}
-
 /// A segment or a loose entry.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Item {
@@ -76,7 +69,7 @@ pub(crate) struct Item {
     new_from: u32,
     /// Places whose update the log already had. A writer that is unsure hands an update in again.
     repeats: Vec<(u32, UpdateId)>,
-    /// About when its last entries were written. The default, if none of them dates the stream's news.
+    /// When its latest entry was written. The default, if no entry dates the stream's news.
     written: Timestamp,
     /// It has only this device's own writes, as this device placed them.
     own: bool,
@@ -367,8 +360,8 @@ impl Log {
         let dates_news = |writer| {
             !cut.is_empty() || membership.is_none_or(|membership| membership.dates_news(span.stream.0.device, writer))
         };
-        let written = typical_time(updates.iter().map(Arc::as_ref).filter(|it| dates_news(it.id.writer.device)));
-        let written = if self.wall.is_some_and(|now| is_in_the_future(written, now)) { UNDATED } else { written };
+        let writes = updates.iter().map(|it| (it.id.writer.device, it.at));
+        let written = date_of(writes.filter(|&(writer, _)| dates_news(writer)), self.wall);
         let (sealed, own) = (matches!(form, Form::Sealed), matches!(form, Form::Loose { own: true }));
         let item = Item { span, needs: needs.clone(), sealed, bytes: bytes as u32, new_from, repeats, written, own };
         let overlap = Trailing(Some(overlap).filter(|overlap| *overlap != Overlap::default()));
@@ -528,17 +521,4 @@ impl Log {
         }
         true
     }
-}
-
-/// A stream keeps its last good date through items that have none.
-fn later_date(before: Timestamp, next: Timestamp) -> Timestamp {
-    let is_dated = |at| at != UNDATED && at != Timestamp::default();
-    if is_dated(next) || before == Timestamp::default() { next } else { before }
-}
-
-/// The median time of the last few updates, so that one wrong clock does not count.
-fn typical_time<'a>(updates: impl IntoIterator<Item = &'a Update, IntoIter: DoubleEndedIterator>) -> Timestamp {
-    let mut times: Vec<_> = updates.into_iter().rev().take(5).map(|update| update.at).collect();
-    times.sort();
-    times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_default()
 }
