@@ -262,6 +262,7 @@ impl Entry {
         };
         // What staff have found out since is not withdrawn with an entry that its source has only filed elsewhere.
         entry.expired &= !entry.imported.as_ref().is_some_and(|it| it.is_merged && it.is_corrected);
+        entry.expired |= is_a_void_stay(view, &entry.id);
         match &guest {
             Some(guest) => entry.fill_in_guest(view, guest),
             None => entry.fill_in_record(view, now),
@@ -543,6 +544,12 @@ impl Entry {
     pub fn could_be(&self, ages: Age, sex: &str, years_out: u32) -> bool {
         self.ages.is_within(years_out, ages) && !matches!((&*self.sex, sex), ("f", "m") | ("m", "f"))
     }
+}
+
+/// Whether this is all that is left of a guest whom a thief made up, once that has been undone.
+pub fn is_a_void_stay(view: &RecordView, guest: &EntryId) -> bool {
+    let kept = guest.guest_field().and_then(|field| view.left_as.get(&field));
+    kept.is_some_and(|kept| *kept == [json!({ "name": "" })]) && !view.fields.contains_key(&guest.mark(LEFT_AS))
 }
 
 /// When a guest was checked in, as nearly as the roster tells.

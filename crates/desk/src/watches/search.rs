@@ -9,7 +9,7 @@ use floodline_names::Person;
 use super::schedule::{Interests, Urgency};
 use super::{Cards, Match, Search, Sending, Sought, Watch};
 use crate::device::{Depth, Device};
-use crate::entry::{Entry, EntryId, Source, Verdict};
+use crate::entry::{Entry, EntryId, Source, Verdict, is_a_void_stay};
 use crate::matching::{Candidate, candidates};
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER, without_hidden_notes};
 use crate::problem::Outcome;
@@ -46,6 +46,8 @@ struct Findings {
     verdicts: BTreeMap<EntryId, Verdict>,
     /// Those matches on which the records have no verdict, though there is a report to hold one.
     unjudged: BTreeSet<EntryId>,
+    /// The undecided matches that have proved to be made up.
+    void: BTreeSet<EntryId>,
     /// For each entry that was found by its name.
     probabilities: BTreeMap<EntryId, f32>,
     /// Every entry that was linked or had a likely name, whether or not it was offered.
@@ -58,9 +60,10 @@ impl Findings {
         self.offered.push(entry.id.clone());
     }
 
-    /// Nothing that has been offered leaves the card, and any change to a confirmed match calls for attention.
+    /// Nothing real that has been offered leaves the card, and any change to a confirmed match calls for attention.
     /// `before` is the row as the run began, so that no verdict which staff have given meanwhile is overruled.
     fn add_to(&self, watch: &mut Watch, before: &[Match]) {
+        watch.matches.retain(|found| found.verdict.is_some() || !self.void.contains(&found.entry));
         let mut known: BTreeSet<_> = watch.matches.iter().map(|found| found.entry.clone()).collect();
         let arrivals = self.offered.iter().filter(|&entry| known.insert(entry.clone()));
         watch.matches.splice(0..0, arrivals.cloned().map(Match::new));
@@ -138,6 +141,14 @@ impl Search<'_> {
             person = report.as_ref().map_or_else(|| watch.person(), Entry::person);
             self.send_out(&watch, &person.names).await?;
             self.match_names(&person, &watch, report.as_ref(), urgency, &mut findings).await?;
+        }
+        let may_be_void = |it: &&Match| is_open && it.verdict.is_none() && it.entry.guest.is_some();
+        for Match { entry, .. } in watch.matches.iter().filter(may_be_void) {
+            if !findings.news.contains_key(entry)
+                && device.read(entry.record).await?.is_some_and(|it| is_a_void_stay(&it, entry))
+            {
+                findings.void.insert(entry.clone());
+            }
         }
         let entries = std::mem::take(&mut findings.looked_at).into_iter().collect();
         if is_open && (row.is_some() || !findings.offered.is_empty()) {

@@ -161,3 +161,13 @@ fn an_imported_sighting_that_is_linked_to_an_imported_report_is_news() {
     second.exchange_with(&laptop);
     second.comes_to_say("/waiting", "Confirmed on another page");
 }
+
+#[test]
+fn a_guest_whom_a_thief_made_up_leaves_the_card_when_that_is_undone() {
+    let (laptop, phone) = Laptop::with_phone();
+    let (_, roster) = (laptop.reports(), laptop.create(floodline_api::Kind::Roster, json!({ "place": "Hall" })));
+    laptop.takes_edit_from(&phone, roster, json!({ "set": { "guest/1": { "name": NAME } } }));
+    laptop.comes_to_say("/waiting", "Hall");
+    laptop.revoke_and_undo(&phone);
+    laptop.comes_to_say("/waiting", "Still looking");
+}
