@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** A report that said "missing" was never news.
 
-**Fix.** It is news once its place or its camp has changed.
+**Fix.** It is news once its place or its camp has changed, unless that was typed at this desk. Our first fix lacked that exception, and announced the staff's own corrections of spelling.
 
 **Test.** `a_new_place_on_a_report_is_news_while_it_says_missing` in `crates/lab/tests/desk/announcing.rs`.

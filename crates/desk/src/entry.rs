@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{
-    ALIAS, GUEST, Hit, Kind, LEFT_AS, LeftAs, Place, RecordId, RecordView, Stamp, UpdateId, ValueView, WITHHELD_AS,
-    is_explicit_false,
+    ALIAS, DeviceId, GUEST, Hit, Kind, LEFT_AS, LeftAs, Place, RecordId, RecordView, Stamp, UpdateId, ValueView,
+    WITHHELD_AS, is_explicit_false,
 };
 pub use floodline_api::{DATED, EntryId, KEPT, SAME, SOURCE_DATE, WITHHELD};
 use floodline_names::fold;
@@ -15,12 +15,13 @@ use serde_json::{Value, json};
 
 use crate::age::Age;
 use crate::appearance::{Appearance, is_unaccompanied};
+use crate::cases::history::author;
 use crate::fields::{distinct, is_disputed, says_where, text};
 use crate::imported::{
     AS_FILED, BORN, FOREIGN_REST, FOREIGN_SEEN, Imported, as_last_imported, has_copied_expiry, imports_of,
     is_from_a_superseded_import,
 };
-use crate::news::{Clock, Timing, has_rival_statuses};
+use crate::news::{BEFORE_REUNION, Clock, Timing, has_rival_statuses};
 use crate::seen::{CLOCKS_AGREE_WITHIN_S, Seen};
 
 /// The time, in RFC 3339, after which a record is hidden.
@@ -93,8 +94,8 @@ pub struct Entry {
     /// A report's status has changed since its place was written. So the place is where the person went missing, and
     /// must not be given as where they are.
     pub place_is_stale: bool,
-    /// Its place or its camp has been changed since the record was made.
-    pub has_new_place: bool,
+    /// For each standing change of its place or its camp: the device on whose pages it was made, if on any.
+    pub moved_on: Vec<Option<DeviceId>>,
     /// Its place or its camp is long, and is not in this view of its record.
     pub awaits_place: bool,
     /// The lowest, where there is a range or a disagreement, so that a child is never taken for an adult.
@@ -229,7 +230,7 @@ impl Entry {
             place: Place::of(view),
             places: Place::all(view),
             place_is_stale: false,
-            has_new_place: false,
+            moved_on: Vec::new(),
             awaits_place: view.pending.iter().any(|field| says_where(field)),
             age: None,
             ages: Age::Unknown,
@@ -386,9 +387,10 @@ impl Entry {
     fn fill_in_times(&mut self, view: &RecordView) {
         let stamps = |field| view.values(field).filter_map(move |value| view.stamp(field, value));
         // A status brings its place and its camp along unchanged.
-        let is_alone = |camp: Stamp| view.values("status").all(|status| status.by != Some(camp.by));
-        self.has_new_place = stamps("place").any(|place| place.by != view.id)
-            || stamps("camp").any(|camp| camp.by != view.id && is_alone(camp));
+        let is_alone =
+            |camp: &Stamp| view.values("status").chain(view.values(BEFORE_REUNION)).all(|it| it.by != Some(camp.by));
+        let moves = stamps("place").chain(stamps("camp").filter(is_alone)).filter(|change| change.by != view.id);
+        self.moved_on = moves.map(|it| author(view, &self.id, Some(it.by)).map(|_| it.by.writer.device)).collect();
         let original = view.fields.values().flatten().find(|value| value.by.is_some_and(|by| view.is_create(by)));
         let original = original.map(|value| Stamp { at: value.at, by: view.id });
         let Some(Stamp { at, by }) = stamps("status").max_by_key(|stamp| stamp.at).or(original) else { return };

@@ -1,6 +1,6 @@
 //! When a person was seen, where that is not when the sighting was typed in.
 
-use floodline_api::{RecordView, SEEN_AT, STATUS, Stamp, ValueView};
+use floodline_api::{RecordView, SEEN_AT, STATUS, ValueView};
 use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ZonedDateTime};
@@ -50,13 +50,9 @@ impl Seen {
                 None => Self { from: i64::MIN, until: given.at },
             })
         };
-        let dates = view.details(SEEN_AT, STATUS, status);
-        let mut spans = Vec::from_iter(dates.all().filter_map(read));
-        // The date may be another status's. This one would then be of the time of its writing.
-        if dates.certain.is_empty() && !spans.is_empty() {
-            spans.extend(view.stamp(STATUS, status).map(|Stamp { at, .. }| Self { from: at, until: at }));
-        }
-        spans.into_iter().reduce(|a, b| Self { from: a.from.min(b.from), until: a.until.max(b.until) })
+        view.details(SEEN_AT, STATUS, status)
+            .filter_map(read)
+            .reduce(|a, b| Self { from: a.from.min(b.from), until: a.until.max(b.until) })
     }
 
     /// The margin allows for a watch that is a little ahead of the device's clock.

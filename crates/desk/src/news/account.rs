@@ -13,7 +13,7 @@ use crate::fields::{distinct, is_disputed, seen, text};
 use crate::imported::is_as_imported;
 
 /// Written with "reunited": the `Part` that it replaced, for undoing it.
-const BEFORE_REUNION: &str = "kept/before-reunion";
+pub const BEFORE_REUNION: &str = "kept/before-reunion";
 /// Written with that: what the replaced status followed.
 const FOLLOWED_BEFORE_REUNION: &str = "kept/before-reunion/follows";
 
@@ -48,7 +48,7 @@ impl Part {
     fn of(view: &RecordView, field: &str, value: &ValueView) -> Option<Self> {
         let detail = match field {
             STATUS => date_of(view, value),
-            _ => view.details(CAMP, PLACE, value).all().next().map(|_| value.camp.clone().unwrap_or_default()),
+            _ => view.details(CAMP, PLACE, value).next().map(|_| value.camp.clone().unwrap_or_default()),
         };
         let first = view.stamp(field, value).filter(|_| !value.removed)?;
         Some(Self { value: value.value.clone(), detail, first })
@@ -66,7 +66,7 @@ impl Part {
 
 /// The date of one status, as it was written. Several are joined, which leaves the order open.
 pub fn date_of(view: &RecordView, status: &ValueView) -> Option<String> {
-    let dates = distinct(view.details(SEEN_AT, STATUS, status).all().map(|date| text(&date.value)));
+    let dates = distinct(view.details(SEEN_AT, STATUS, status).map(|date| text(&date.value)));
     (!dates.is_empty()).then(|| dates.join(OR))
 }
 

@@ -303,7 +303,7 @@ fn candidate(family: &Family, found: &Match, shown: Option<ShownMatch>, caution:
                     }
                     (entry_line(entry, &entry.name, now))
                     (other_news)
-                    @if found.verdict.is_none() { (reasons(&sought, &entry.person(), found.probability)) }
+                    @if found.verdict.is_none() && !is_the_report { (reasons(&sought, &entry.person(), found.probability)) }
                     @if let Some((report, _)) = pair.filter(|_| !is_the_report) { (photos::side_by_side([report, entry])) }
                     @if !view.pending.is_empty() { p.aside { (say!("waiting.details_coming")) } }
                     @else if !field(view, "text").is_empty() { p.prose.excerpt dir="auto" { (field(view, "text")) } }

@@ -200,7 +200,9 @@ impl Search<'_> {
             };
             findings.news.insert(id.clone(), news_of(entry, is_contested));
             findings.looked_at.extend(entry.links.keys().filter(|other| other.is_a_key()).cloned());
-            let has_moved = entry.has_new_place && !entry.is_as_imported();
+            // Staff have seen what they typed at this desk.
+            let here = Some(self.device.handle.claims().device);
+            let has_moved = entry.moved_on.iter().any(|desk| *desk != here) && !entry.is_as_imported();
             if linked.contains(id) && (is_news(entry) || has_moved) && !is_rejected(entry) && !is_history(entry) {
                 findings.offer(entry);
             }

@@ -86,7 +86,7 @@ impl Sweep {
         let Some(report) = graph.get(&view.id.into()) else { return };
         let is_linked = graph.cut_short || graph.possibly(&report.id).into_iter().any(|id| *id != report.id);
         let id = view.id.to_string();
-        if is_linked || is_news(report) || report.has_new_place {
+        if is_linked || is_news(report) || !report.moved_on.is_empty() {
             self.unmatched.push(report.person());
         } else if report.says("missing")
             && stands_here(device, cards, view)

@@ -157,3 +157,13 @@ fn known_bug_a_status_and_a_place_that_api_clients_write_apart_are_not_mixed() {
     }
     assert!(!laptop.card(sighting).contains("Dead Ward"), "nobody wrote this");
 }
+
+#[test]
+fn a_camp_and_a_date_that_a_client_of_another_device_corrects_alone_count() {
+    let ((laptop, phone), day) = (Laptop::with_phone(), hours_ago(72, "%F"));
+    let sighting = injured(&laptop);
+    laptop.edit(sighting, json!({ "set": { "status": "alive", "place": "Clinic" } }));
+    next_second();
+    laptop.takes_edit_from(&phone, sighting, json!({ "set": { "camp": "East", "seen_at": day } }));
+    assert!(laptop.card(sighting).contains(&format!("Alive Clinic (East) Seen on {day}")));
+}

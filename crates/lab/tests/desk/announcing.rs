@@ -171,3 +171,17 @@ fn a_guest_whom_a_thief_made_up_leaves_the_card_when_that_is_undone() {
     laptop.revoke_and_undo(&phone);
     laptop.comes_to_say("/waiting", "Still looking");
 }
+
+#[test]
+fn a_place_that_staff_correct_at_the_familys_desk_is_no_news_and_nor_is_an_undone_reunion() {
+    let laptop = Laptop::start();
+    let report = laptop.report(&[("name", "Ana Ruiz"), ("place", "Old brige"), ("camp", "East")]);
+    laptop.form(report).send("/edit", &[("place", "Old bridge")]);
+    laptop.record(report).send("/reunite", &[]);
+    laptop.record(report).send("/undo-reunion", &[]);
+    laptop.comes_to_say("/waiting", "Ana Ruiz");
+    // Once a later search has had its match, the first has run too.
+    laptop.sees(laptop.reports(), "alive", "Clinic", &[]);
+    note_the_news(&laptop, "Possible match for");
+    assert!(!laptop.page("/waiting").text().contains("There is news"));
+}
