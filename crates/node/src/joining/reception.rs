@@ -1,12 +1,13 @@
 //! The shelter's side of joining.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use floodline_fleet::{Certificate, Delegation, Signature, Volunteer, are_alike, is_good_name};
 use floodline_record::DeviceId;
+use floodline_replica::Replica;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -262,23 +263,51 @@ pub fn enrolled_here(rows: &DeskRows) -> Vec<Certificate> {
 /// Gives a volunteer a number that is not in use, and returns once that is on disk.
 async fn certify(volunteer: Volunteer, delegation: Delegation, handle: &Handle) -> io::Result<Certificate> {
     let shelter = handle.enrolment.clone();
-    let noted = handle.desk(move |rows| {
-        loop {
-            let device = delegation.number(u32::from_le_bytes(crate::random()));
-            let key = [NUMBERS_GIVEN, &device.0.to_be_bytes()].concat();
-            if rows.get(&key).is_none() {
-                let certificate = delegation.enrol(volunteer, device, &shelter.secret);
-                let value = postcard::to_stdvec(&certificate).expect("a certificate always encodes");
-                break rows.put(&key, &value).map(|()| certificate);
-            }
-        }
+    let noted = handle.with_replica(move |replica| {
+        let device = unused_number(replica, || delegation.number(u32::from_le_bytes(crate::random())));
+        let certificate = delegation.enrol(volunteer, device, &shelter.secret);
+        let value = postcard::to_stdvec(&certificate).expect("a certificate always encodes");
+        DeskRows::on(replica.disk()).put(&key_of(device), &value).map(|()| certificate)
     });
     noted.await.map_err(io::Error::other)?.map_err(io::Error::other)
 }
 
+fn key_of(device: DeviceId) -> Vec<u8> {
+    [NUMBERS_GIVEN, &device.0.to_be_bytes()].concat()
+}
+
+/// The desk's rows lack the numbers that a lost store gave out, and the membership lacks phones that have yet to link.
+fn unused_number(replica: &mut Replica, mut draw: impl FnMut() -> DeviceId) -> DeviceId {
+    let members = BTreeSet::from_iter(replica.devices().iter().map(|member| member.device));
+    loop {
+        let device = draw();
+        if !members.contains(&device) && DeskRows::on(replica.disk()).get(&key_of(device)).is_none() {
+            return device;
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use floodline_disk::MemoryDisk;
+    use floodline_fleet::{Applicant, Authority, Role};
+    use floodline_record::Timestamp;
+
     use super::*;
+
+    #[test]
+    fn a_number_is_not_given_again_though_the_desk_has_no_row_for_it() {
+        let applicant =
+            |n| Applicant { name: format!("desk-{n}"), role: Role::Shelter, camp: Some("north".into()), seed: [n; 32] };
+        let mut enrolments = Authority::found("valley", Timestamp(0), [9; 32]).enrol((0..2).map(applicant));
+        let [member, given, free] = [enrolments[1].certificate.claims.device, DeviceId(700), DeviceId(800)];
+        let disk = Box::new(MemoryDisk::new(1 << 30));
+        let mut replica =
+            Replica::open(enrolments.remove(0), disk, Default::default(), [0; 32], Default::default()).unwrap();
+        DeskRows::on(replica.disk()).put(&key_of(given), &[]).unwrap();
+        let mut draws = [member, given, free].into_iter();
+        assert_eq!(unused_number(&mut replica, || draws.next().unwrap()), free);
+    }
 
     #[test]
     fn a_code_ages_while_the_steady_clock_stands_still() {
