@@ -256,11 +256,8 @@ impl<'a> Staging<'a> {
                 }
                 Ok(())
             };
-            std::thread::scope(|scope| {
-                let starts = (1..newcomers.len()).take(FOLDERS_AT_ONCE);
-                let threads: Vec<_> = starts.map(|start| scope.spawn(move || create_share(start))).collect();
-                threads.into_iter().try_for_each(|thread| thread.join().expect("making a folder does not panic"))
-            })?;
+            let starts = (1..newcomers.len()).take(FOLDERS_AT_ONCE);
+            floodline_platform::in_parallel(starts, create_share).into_iter().collect::<Result<()>>()?;
         }
         self.sync()
     }

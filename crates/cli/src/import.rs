@@ -90,7 +90,8 @@ impl Import {
         let report = std::thread::scope(|scope| {
             let bar = &bar;
             // The bytes sent run far ahead of the rows written, so the device is asked how far it has got.
-            scope.spawn(move || {
+            // If no thread can start, the bar only stands still.
+            let _ = std::thread::Builder::new().spawn_scoped(scope, move || {
                 while waiting.recv_timeout(POLL_EVERY) == Err(RecvTimeoutError::Timeout) {
                     let asked = client.download("/exchange/progress").ok();
                     if let Some(progress) = asked.and_then(|body| serde_json::from_reader::<_, Progress>(body).ok()) {

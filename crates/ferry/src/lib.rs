@@ -18,6 +18,7 @@ mod tests;
 mod tour;
 mod traffic;
 
+use floodline_platform::in_parallel;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
@@ -117,11 +118,4 @@ fn flyable_groups(network: &Network, distances: &Distances) -> Result<Vec<Vec<us
     }
     groups.retain(|group| group.len() >= 2);
     if groups.is_empty() { Err(PlanError::RangeTooShort) } else { Ok(groups) }
-}
-
-fn in_parallel<T: Send, R: Send>(items: impl IntoIterator<Item = T>, work: impl Fn(T) -> R + Sync) -> Vec<R> {
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("the search does not panic")).collect()
-    })
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use floodline_fleet::{Certificate, Delegation, Enrolment, Fleet, SecretKey, SignedMap};
-use floodline_platform::{create_private_folder, make_private, sync_folder};
+use floodline_platform::{create_private_folder, make_private, open_or_create, sync_folder};
 use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
 use serde::{Deserialize, Serialize};
 
@@ -259,14 +259,15 @@ impl Folder {
 
     /// Opening the store may take the last of a full drive, and commands must still be able to find the device.
     pub(crate) fn keep_room_for_addresses(&self) {
-        let _ = fs::write(self.0.join(ADDRESSES_DRAFT), " ");
+        let draft = open_or_create(fs::File::options().write(true), &self.0.join(ADDRESSES_DRAFT));
+        let _ = draft.and_then(|mut draft| draft.write_all(b" "));
     }
 
     /// It writes over a block that a file already has, so it works on a full drive.
     pub(crate) fn note_addresses(&self, addresses: Addresses) -> Result<(), FolderError> {
         let (path, text) = (self.0.join(ADDRESSES), serde_json::to_vec(&addresses).expect("addresses always encode"));
         let write = |path: &Path| {
-            let mut file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
+            let mut file = open_or_create(fs::File::options().write(true), path)?;
             file.write_all(&text).and_then(|()| file.set_len(text.len() as u64))
         };
         let draft = self.0.join(ADDRESSES_DRAFT);

@@ -63,6 +63,8 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
         fs::remove_file(&draft)
             .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
         let mut file = floodline_platform::create_private_file(&draft)?;
+        let model = if path.try_exists()? { path } else { floodline_platform::parent_folder(path) };
+        floodline_platform::give_to_owner_of(&file, model);
         file.write_all(bytes)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;

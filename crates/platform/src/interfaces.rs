@@ -60,9 +60,14 @@ impl Interface {
     }
 
     /// Whether that host is reached by this interface with no router in between.
-    pub fn has_in_ipv4_subnet(&self, host: IpAddr) -> bool {
-        let (IpAddr::V4(own), IpAddr::V4(host)) = (self.address, host) else { return false };
-        (own.to_bits() ^ host.to_bits()) & !self.host_mask() == 0
+    pub fn has_in_subnet(&self, host: SocketAddr) -> bool {
+        let common_bits = match (self.address, host) {
+            (_, SocketAddr::V6(host)) if host.ip().is_unicast_link_local() => return host.scope_id() == self.index,
+            (IpAddr::V4(own), SocketAddr::V4(host)) => (own.to_bits() ^ host.ip().to_bits()).leading_zeros(),
+            (IpAddr::V6(own), SocketAddr::V6(host)) => (own.to_bits() ^ host.ip().to_bits()).leading_zeros(),
+            _ => return false,
+        };
+        common_bits >= self.prefix_length.into()
     }
 
     fn host_mask(&self) -> u32 {

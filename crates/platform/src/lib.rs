@@ -3,6 +3,7 @@
 //! `unix/` and `windows/` implement the same items, which are exported here. No other crate of the `floodline` program
 //! uses `std::os`, outside its tests. This crate knows nothing of records, devices or links.
 
+use std::fs::{File, OpenOptions};
 use std::io;
 use std::path::Path;
 
@@ -16,16 +17,20 @@ mod linux;
 mod system;
 #[cfg(test)]
 mod tests;
+mod threads;
 
 pub use boot_clock::boot_clock;
 pub use deadline::DeadlineTimer;
 pub use interfaces::{Interface, interfaces, send_to};
 pub use system::files::{file_id, open_folder_lock, read_at, read_exact_at, sync_folder, write_all_at};
 pub use system::pinned::PinnedFolder;
-pub use system::private::{create_private_file, create_private_folder, make_private, private_file_options};
+pub use system::private::{
+    create_private_file, create_private_folder, give_to_owner_of, make_private, private_file_options,
+};
 pub use system::{
     LocalSocket, StopSignals, allow_quick_restart, data_folder, share_udp_port, state_folder, stdin_socket,
 };
+pub use threads::{in_parallel, spawn_or_run};
 
 /// Tells a file from every other file on this computer, including its own copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,4 +48,16 @@ pub fn parent_folder(path: &Path) -> &Path {
 /// Makes the creation or renaming of `path` survive a power cut.
 pub fn sync_parent_folder(path: &Path) -> io::Result<()> {
     sync_folder(parent_folder(path))
+}
+
+/// Opens a file in a data folder. If it has to be created, it belongs to the folder's owner.
+pub fn open_or_create(options: &mut OpenOptions, path: &Path) -> io::Result<File> {
+    // Only a file that is certainly new changes hands, since a name that exists may be a link to any other file.
+    match options.clone().create_new(true).open(path) {
+        Ok(file) => {
+            give_to_owner_of(&file, parent_folder(path));
+            Ok(file)
+        }
+        Err(_) => options.create(true).open(path),
+    }
 }

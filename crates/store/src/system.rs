@@ -25,9 +25,12 @@ impl SystemFile {
         #[cfg(test)]
         faults::before(if opening == Opening::Create { Call::Create(path) } else { Call::Look })?;
         let mut options = floodline_platform::private_file_options();
-        options.read(true).write(opening != Opening::Read).create(opening == Opening::Create);
+        options.read(true).write(opening != Opening::Read);
         Ok(Self {
-            file: options.open(path)?,
+            file: match opening {
+                Opening::Create => floodline_platform::open_or_create(&mut options, path)?,
+                Opening::Read | Opening::Write => options.open(path)?,
+            },
             #[cfg(test)]
             number: faults::number_of(path),
         })
@@ -112,5 +115,27 @@ pub fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::os::unix::fs::{MetadataExt, chown, symlink};
+
+    use super::*;
+
+    /// Only root can give the folder away. For any other user, the owners are the same in any case.
+    #[test]
+    fn a_new_file_belongs_to_the_folders_owner_and_a_links_target_keeps_its_own() {
+        let [folder, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let _ = chown(&folder, Some(999), Some(999));
+        let owner = |path: &Path| fs::metadata(path).unwrap().uid();
+        let [new, link] = ["store-repaired.db", "store.mark"].map(|name| folder.path().join(name));
+        fs::write(elsewhere.path().join("target"), "").unwrap();
+        symlink(elsewhere.path().join("target"), &link).unwrap();
+        for path in [&new, &link] {
+            SystemFile::open(path, Opening::Create).unwrap();
+        }
+        assert_eq!([owner(&new), owner(&link)], [owner(folder.path()), owner(elsewhere.path())]);
     }
 }

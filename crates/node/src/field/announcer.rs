@@ -77,7 +77,7 @@ impl Announcer {
     }
 
     fn is_thin(&self, network: &Interface) -> bool {
-        self.config.interfaces.is_empty() && self.thin_networks.is_thin(network)
+        self.config.interfaces.is_empty() && self.thin_networks.spares(network, Instant::now())
     }
 
     /// Asks resting hubs for their beacons, so that this device does not take their silence for absence.

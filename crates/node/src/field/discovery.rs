@@ -136,7 +136,10 @@ impl Discovery {
     fn hear_announcement(&mut self, announcement: Announcement, from: SocketAddr, is_broadcast: bool) -> bool {
         let (Announcement { sender, query, pace, beacon }, now) = (announcement, Instant::now());
         let is_fixed = self.announcer.reachability.note_heard(from, now) || query == Query::FixedPeer;
-        if !is_fixed && self.announcer.config.interfaces.is_empty() && !self.announcer.thin_networks.admit(from) {
+        if !is_fixed
+            && self.announcer.config.interfaces.is_empty()
+            && !self.announcer.thin_networks.admit(sender, from, now)
+        {
             return false;
         }
         let has_beacon = !beacon.is_empty();

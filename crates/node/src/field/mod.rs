@@ -118,12 +118,13 @@ impl Field {
         let reporter = Reporter { reports: sender, bell: handle.bell.clone(), stopwatch: watchdog.stopwatch().clone() };
         let hub_tag = watch::Sender::new(None);
         let cadence = Cadence::new(handle.claims().role.is_vehicle(), Instant::now().into());
-        let thin_networks = thin::ThinNetworks::of(config);
+        let name = Address(u64::from_le_bytes(crate::random()));
+        let thin_networks = thin::ThinNetworks::of(config, name);
         let announcer = Announcer {
             socket: Arc::new(own),
             config: Arc::new(config.clone()),
             seal: Seal::of(handle.fleet()),
-            name: Address(u64::from_le_bytes(crate::random())),
+            name,
             beacon: beacon.subscribe(),
             cadence: cadence.clone(),
             reachability: handle.reachability.clone(),
@@ -228,7 +229,7 @@ fn workers_for(role: Role, bell: Bell) -> Workers {
     }
     Workers::new(move |work| {
         let bell = bell.clone();
-        std::thread::spawn(move || {
+        floodline_platform::spawn_or_run(move || {
             work();
             bell.ring();
         });

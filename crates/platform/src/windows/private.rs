@@ -43,6 +43,9 @@ pub fn create_private_file(path: &Path) -> io::Result<File> {
     }
 }
 
+/// Access follows a list, and an elevated command runs as the same user, so there is nothing to do.
+pub fn give_to_owner_of(_: &File, _: &Path) {}
+
 pub fn create_private_folder(path: &Path) -> io::Result<()> {
     fs::create_dir_all(crate::parent_folder(path))?;
     let descriptor = private_descriptor()?;

@@ -1,9 +1,10 @@
 //! A thin link over TCP. The end that lists it dials the other's ordinary port, and begins by stating the link's class.
+//! Each end then gives the name in its announcements, so that the other knows them under any address.
 
 use std::io;
 use std::time::Duration;
 
-use floodline_replica::LinkClass;
+use floodline_replica::{Address, LinkClass};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
 use tokio::net::TcpStream;
@@ -22,10 +23,12 @@ const PROBES: u32 = 5;
 
 pub(super) async fn dial(peer: &str, class: LinkClass, reporter: &Reporter, networks: &ThinNetworks) -> io::Result<()> {
     let addresses = look_up(peer.into()).await?;
-    addresses.iter().for_each(|address| networks.note_peer(address.ip(), true));
+    addresses.iter().for_each(|&address| networks.note_listed(address));
     let mut socket = TcpStream::connect(&addresses[..]).await?;
     let usable = class.usable_bits_per_s() as u32;
-    socket.write_all(&[&[GREETING][..], &usable.to_be_bytes()].concat()).await?;
+    socket.write_all(&[&[GREETING][..], &usable.to_be_bytes(), &networks.own_name.0.to_be_bytes()].concat()).await?;
+    keep_alive(&socket)?;
+    let _open = networks.note_link(socket.peer_addr()?, Address(socket.read_u64().await?));
     carry(socket, class, true, reporter).await
 }
 
@@ -40,15 +43,23 @@ pub(in crate::field) async fn accept(
     if class.usable_bits_per_s() < LEAST_BITS_PER_S {
         return Err(io::ErrorKind::InvalidData.into());
     }
-    networks.note_peer(socket.peer_addr()?.ip(), false);
+    let open = networks.note_link(socket.peer_addr()?, Address(socket.read_u64().await?));
+    keep_alive(&socket)?;
+    socket.write_u64(networks.own_name.0).await?;
     // The replica bounds the links that have not proved who they are, and this task ends with its link.
-    tokio::spawn(async move { carry(socket, class, false, &reporter).await });
+    tokio::spawn(async move {
+        let _open = open;
+        carry(socket, class, false, &reporter).await
+    });
     Ok(())
 }
 
-async fn carry(mut socket: TcpStream, class: LinkClass, is_dialler: bool, reporter: &Reporter) -> io::Result<()> {
+fn keep_alive(socket: &TcpStream) -> io::Result<()> {
     let keepalive = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AGAIN).with_retries(PROBES);
-    SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)
+}
+
+async fn carry(mut socket: TcpStream, class: LinkClass, is_dialler: bool, reporter: &Reporter) -> io::Result<()> {
     #[cfg(any(target_os = "linux", target_os = "android"))]
     SockRef::from(&socket).set_tcp_notsent_lowat(super::QUEUE_BYTES as u32)?;
     let (mut from_replica, mut to_replica) = split(super::hand_over(reporter, class, is_dialler).await);
