@@ -22,7 +22,7 @@ it changes what every place in a stream means.
 **The replica paces the link.** A host's buffer of 16 KB takes two minutes to drain at 1,200 bit/s, and a summary would wait
 behind it at every hop. A daily budget is only a lower rate, so it needs no clock and no stored counter.
 
-**Answers follow the ask back.** They are not offered in the direction in which their ask was sent.
+**Answers flood, as on any other link.** At first they only followed their ask back, which [failed in a ring](bugs/thin-ring-loses-an-answer.md).
 
 ## Simulated results
 
@@ -61,7 +61,7 @@ Stop-and-wait was chosen over a sliding window because most radio modems are hal
 | Not taking noise for a long round trip | 0.86 | 0.68 | 0.37 | 0.072 |
 
 The first trial over TCP carried nothing, because both shelters broadcast their beacons on the radio's network interface.
-The end that is dialled cannot know beforehand which interface that is, so for now the operator sets `interfaces`.
+The end that is dialled cannot know beforehand which interface that is, so it [learns that from the link](bugs/thin-radio-is-guessed-from-the-order-of-events.md).
 
 ## A headquarters that holds everything
 

@@ -453,11 +453,9 @@ impl Replica {
 
     /// The host has connected a thin link to another shelter. Exactly one of its two ends must be the dialler.
     pub fn open_thin(&mut self, class: LinkClass, is_dialler: bool) -> LinkId {
-        let id = self.add_link(is_dialler.then_some(link::THIN_DIAL), None);
+        let bond = if self.is_read_only { link::message::Bond::Handover } else { link::message::Bond::Thin };
+        let id = self.add_link(is_dialler.then_some((link::THIN_ADDRESS, bond)), None);
         self.links.declare_thin(&mut self.cx, id, class);
-        if self.is_read_only {
-            self.hang_up(id);
-        }
         id
     }
 
@@ -587,6 +585,7 @@ impl Replica {
     fn ring(&mut self, timer: Timer) {
         match timer {
             Timer::Greeting(link) | Timer::Overflow(link) => self.drop_link(link, Fault::Overloaded),
+            Timer::Paced(link) => _ = self.links.sendable.insert(link),
             Timer::Duty | Timer::Unanswered(_) if self.is_read_only => self.review_handovers(),
             _ if self.is_read_only && timer != Timer::Requests => {}
             Timer::Follow(link) => self.review_following(link),

@@ -311,6 +311,7 @@ impl Testbed {
     }
 
     pub fn cut(&mut self, contact: Contact) {
+        self.thin.retain(|thin| thin.0 != contact.0);
         contact.0.into_iter().for_each(|(device, link)| self.devices[device].closed(link));
     }
 

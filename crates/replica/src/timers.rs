@@ -16,6 +16,8 @@ pub(crate) enum Timer {
     KeepAlive(LinkId),
     /// Too much is queued for this link.
     Overflow(LinkId),
+    /// This thin link may send again.
+    Paced(LinkId),
     /// Think again about who is the hub, and whom to dial.
     Duty,
     /// Think again about following this peer's log.

@@ -199,11 +199,12 @@ impl Replica {
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
         // A hub's keepers are on the way to nobody but themselves.
         let walks = self.hub.is_carrier(id) || (self.districts.is_divided() && self.hub.is_walker(id));
-        let relays = peer.bond == Bond::Far || self.links.upstream == Some(id) || walks;
-        let thin = self.exchanges.get(&id).filter(|exchange| exchange.bond == Bond::Thin);
-        let is_beyond = |asker| asker == peer.device || thin.is_some_and(|it| !it.askers_behind.contains(&asker));
-        let askers =
-            self.gossip.asks().iter().filter(|&(&asker, _)| asker != self.me.device && (relays || is_beyond(asker)));
+        let relays = matches!(peer.bond, Bond::Far | Bond::Thin) || self.links.upstream == Some(id) || walks;
+        let askers = self
+            .gossip
+            .asks()
+            .iter()
+            .filter(|&(&asker, _)| asker != self.me.device && (relays || asker == peer.device));
         // A report that is older than its asker's log cannot be brought up to date, and the ask came ahead of that log.
         let reports =
             self.log.index().is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);

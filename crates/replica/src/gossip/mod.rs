@@ -20,7 +20,7 @@ use crate::districts::Addressed;
 use crate::gossip::state::{Content, GossipState, MAP, Notice, NoticeKey, Topic, Versions};
 use crate::hub::asking_writers;
 use crate::link::fault::Fault;
-use crate::link::message::{Message, SyncMessage};
+use crate::link::message::{Bond, Message, SyncMessage};
 use crate::link::refusal;
 use crate::membership::rulings::Ruling;
 use crate::repair::spare_certificates;
@@ -129,7 +129,7 @@ impl Replica {
             verdict => verdict?,
         };
         if let Some(exchange) = self.exchanges.get_mut(&from) {
-            exchange.askers_behind.remove(&author);
+            exchange.has_new_asks |= exchange.bond == Bond::Thin && topic == Topic::Asks;
         }
         if author == self.me.device && matches!(content, Content::Retracted) {
             // It is from a disk that has since been lost too, and voids what this one has pledged at lower versions.
@@ -186,7 +186,7 @@ impl Replica {
             Content::Asks(_) => self.publish_above(version, topic, &self.fetch_requests.asks()),
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
             Content::Holdings(old) => {
-                self.past.learn_of_past(&mut self.cx, self.me.role, &self.log, &old);
+                self.past.learn_of_past(&mut self.cx, self.me.role, &self.log, &old.ends());
                 let pledged = self.pledged_volumes().into_iter().find(|&(volume, _)| Topic::Holdings(volume) == topic);
                 self.publish_above(version, topic, &pledged.unwrap_or_default().1);
                 if let Topic::Holdings(volume) = topic
@@ -292,14 +292,23 @@ impl Replica {
         }
     }
 
-    /// Notices about the membership go at once, ahead of all bulk.
+    /// Notices about the membership go ahead of all bulk. On a thin link, a camp's new phones can take a day to
+    /// announce, so theirs wait for any others, such as a revocation.
     fn tell_of_membership(&mut self, id: LinkId, pin: NoticeKey) {
         let theirs = self.links.peer(id).and_then(|peer| peer.membership_versions.as_ref());
         if let (Some(theirs), Some(notice)) = (theirs, self.gossip.get(pin).cloned())
             && theirs.get(&pin).is_none_or(|&version| version < notice.version)
         {
             self.note_peer_has(id, pin, notice.version);
-            self.send(id, Message::Notice(notice));
+            let may_wait =
+                pin.0 == Topic::Enrolled && self.membership.get(pin.1).is_some_and(|it| it.role == Role::Handheld);
+            match self.links.get_mut(&id).filter(|link| may_wait && link.pacer.is_some()) {
+                Some(link) => {
+                    link.enrolments_due.push_back(notice);
+                    self.links.sendable.insert(id);
+                }
+                None => self.send(id, Message::Notice(notice)),
+            }
         }
     }
 

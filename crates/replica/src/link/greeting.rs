@@ -186,12 +186,21 @@ impl Replica {
     ) -> Result<(), Fault> {
         let link = self.links.get(&id).filter(|link| !link.greeted).ok_or(Fault::OutOfTurn)?;
         let ((_, role), dialled) = (link.certified.ok_or(Fault::OutOfTurn)?, link.address.is_some());
-        let is_agreed =
-            if dialled { link.bond == Some(bond) } else { self.duty.welcomes(self.is_read_only, bond, role) };
-        let joins_shelters = role == Role::Shelter && self.me.role == Role::Shelter;
-        let suits_link = if link.pacer.is_some() { bond == Bond::Thin && joins_shelters } else { bond != Bond::Thin };
-        if !is_agreed || !suits_link {
+        let is_thin = link.pacer.is_some();
+        let is_agreed = if is_thin {
+            matches!(bond, Bond::Thin | Bond::Handover) && role == Role::Shelter && self.me.role == Role::Shelter
+        } else if dialled {
+            link.bond == Some(bond)
+        } else {
+            bond != Bond::Thin && self.duty.welcomes(self.is_read_only, bond, role)
+        };
+        if !is_agreed {
             return Err(Fault::OutOfTurn);
+        }
+        // The host says who dials a thin link, so either end makes it a handover if its disk takes no writes.
+        let bond = if is_thin && self.is_read_only { Bond::Handover } else { bond };
+        if self.links.peer(id).is_some_and(|peer| peer.bond != bond) {
+            self.end_exchange(id);
         }
         refusal::note_accepted(&mut *self.cx.disk, &self.links, id);
         if !dialled {
@@ -199,7 +208,7 @@ impl Replica {
         }
         let shared = if self.links.peer(id).is_none() { self.bond_with(id, bond)? } else { Shared::default() };
         if let Some(Link { peer: Some(peer), greeted, .. }) = self.links.get_mut(&id) {
-            (peer.reach, *greeted) = (reach, true);
+            (peer.bond, peer.reach, *greeted) = (bond, reach, true);
         }
         self.cx.timers.cancel(Timer::Greeting(id));
         self.cx.timers.cancel(Timer::Unanswered(id));
@@ -208,8 +217,8 @@ impl Replica {
         match (bond, dialled) {
             (Bond::Camp, true) => self.attach(Some(id)),
             (Bond::Camp, false) => self.admit_member(id, holds_data, room, free_mb),
+            (Bond::Handover, _) if !self.is_read_only => self.invite_handover(id),
             (_, true) => {}
-            (Bond::Handover, false) => self.invite_handover(id),
             (_, false) => self.open_exchange(id, shared),
         }
         if bond == Bond::Far {

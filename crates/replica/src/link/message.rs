@@ -245,6 +245,10 @@ pub(crate) enum SyncMessage {
     WantEverything,
     /// This bundle comes next, though you have not asked for it. You have just been sent its summaries.
     Unasked(Offer),
+    /// The receiver's log once had these positions, and no longer does. It goes ahead of any segment.
+    Forgotten(VersionVector),
+    /// The sender has saved the positions that it had forgotten.
+    Reminded,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

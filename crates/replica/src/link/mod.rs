@@ -11,6 +11,7 @@ mod table;
 mod tunnel;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use floodline_api::{Contact, Traffic};
 use floodline_fleet::{DistrictId, Role};
@@ -33,7 +34,7 @@ use crate::context::Context;
 use crate::custody::copies::Copying;
 use crate::districts::Affiliation;
 use crate::encounters::Surroundings;
-use crate::gossip::state::Versions;
+use crate::gossip::state::{Notice, Versions};
 use crate::link::fault::Fault;
 use crate::link::message::ToHub;
 use crate::storage::rows::encode;
@@ -45,7 +46,7 @@ use crate::{Action, Address, LinkClass, LinkId, Millis, Replica};
 pub(crate) const LOCAL: LinkId = LinkId(0);
 
 /// The host connects a thin link, so the end that speaks first has no beacon's address for it.
-pub(crate) const THIN_DIAL: (Address, Bond) = (Address(u64::MAX - 1), Bond::Thin);
+pub(crate) const THIN_ADDRESS: Address = Address(u64::MAX - 1);
 
 /// Well above the largest camp. Beyond it, links that have not proved who they are get dropped.
 const MAX_LINKS: usize = 1024;
@@ -101,6 +102,8 @@ pub(crate) struct Link {
     is_own_turn: bool,
     /// If it is a thin link.
     pub pacer: Option<Pacer>,
+    /// The certificates that a thin link has yet to send. They go after what is queued, and ahead of bulk.
+    pub enrolments_due: VecDeque<Arc<Notice>>,
 }
 
 impl Link {
@@ -143,7 +146,8 @@ pub(crate) struct Inbox {
 
 impl Links {
     pub(crate) fn declare_thin(&mut self, cx: &mut Context, id: LinkId, class: LinkClass) {
-        self.open.entry(id).and_modify(|link| link.pacer = Some(Pacer::new(class, cx.now)));
+        let pacer = self.debts.pacer_for(class, cx.now);
+        self.open.entry(id).and_modify(|link| link.pacer = Some(pacer));
         self.await_hello(cx, id);
     }
 
@@ -217,6 +221,7 @@ impl Replica {
             ready: VecDeque::new(),
             is_own_turn: false,
             pacer: None,
+            enrolments_due: VecDeque::new(),
         };
         self.links.insert(id, link);
         self.links.sendable.extend(dial.map(|_| id));
@@ -257,11 +262,12 @@ impl Replica {
                 link.channel.send(&encode(&message));
             }
             let (before, Some(link)) = (out.len(), self.links.get_mut(&id)) else { break };
-            link.channel.transmit(&mut out, room);
+            let allowed = link.pacer.as_ref().map_or(room, |pacer| before + pacer.allowance(self.cx.now));
+            link.channel.transmit(&mut out, room.min(allowed));
             link.sent += (out.len() - before) as u64;
             if let Some(pacer) = &mut link.pacer {
                 pacer.note_sent(self.cx.now, out.len() - before);
-                pacer.next_change(self.cx.now).into_iter().for_each(|at| self.cx.timers.set(Timer::Offer, at));
+                pacer.next_change(self.cx.now).into_iter().for_each(|at| self.cx.timers.set(Timer::Paced(id), at));
             }
             if out.len() == before {
                 break;
@@ -272,6 +278,9 @@ impl Replica {
 
     fn next_in_turn(&mut self, id: LinkId) -> Option<Message> {
         let link = self.links.get_mut(&id)?;
+        if let Some(notice) = link.enrolments_due.pop_front() {
+            return Some(Message::Notice(notice));
+        }
         link.is_own_turn = !link.is_own_turn;
         match link.is_own_turn {
             true => self.next_bulk(id).or_else(|| self.next_tunnelled(id)),
@@ -332,6 +341,8 @@ impl Replica {
             Message::Handover(message) if is_handover => self.take_handover(id, message),
             Message::Handover(_) => Err(Fault::OutOfTurn),
             Message::Tunnel(_) if is_handover => Err(Fault::OutOfTurn),
+            // The dialler of a thin link opens its exchange before it hears that this disk takes no writes.
+            Message::Exchange(_) if is_handover && self.links.class(id).is_some() => Ok(()),
             Message::Exchange(message) => self.trade(id, message).or_else(|fault| self.exchanges.skip_item(id, fault)),
             Message::Copying(message) => self.take_copying(id, message),
             Message::ToHub(message) => self.serve(id, message),
@@ -455,7 +466,11 @@ impl Replica {
         self.links.sendable.remove(&id);
         self.cx.timers.cancel(Timer::Greeting(id));
         self.cx.timers.cancel(Timer::Unanswered(id));
+        self.cx.timers.cancel(Timer::Paced(id));
         let Some(link) = self.links.remove(&id) else { return };
+        if let Some(pacer) = &link.pacer {
+            self.links.debts.note_closed(pacer);
+        }
         self.end_tunnels(id, &link);
         if let Some(peer) = link.peer.as_ref().filter(|peer| peer.bond != Bond::Camp) {
             let (lasted_s, bytes) = ((self.cx.now - link.opened).as_seconds(), link.received + link.sent);

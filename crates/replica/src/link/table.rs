@@ -7,6 +7,7 @@ use floodline_fleet::Role;
 
 use super::{Link, Peer};
 use crate::link::message::{Bond, Message};
+use crate::thin::Debts;
 use crate::{Address, LinkClass, LinkId, Millis};
 
 #[derive(Default)]
@@ -22,6 +23,7 @@ pub(crate) struct Links {
     pub loopback: VecDeque<Message>,
     /// The links that have bytes to send, of which the next poll tells the host.
     pub sendable: BTreeSet<LinkId>,
+    pub(super) debts: Debts,
 }
 
 impl Deref for Links {

@@ -4,6 +4,8 @@
 //! name. A receipt travels ahead of the log, so it may name offsets that were on the lost disk alone. The shelter
 //! therefore waits only for the part that can still be fetched: what its camp has, and what a vehicle has shown that it
 //! has. Session tokens go on protecting the clients that saw more.
+//!
+//! A neighbour by a thin link has no receipts, and sends back the shelter's version vector instead (`thin::neighbours`).
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Role, edition_alias};
@@ -11,7 +13,6 @@ use floodline_record::DeviceId;
 
 use crate::camp::election;
 use crate::context::Context;
-use crate::custody::holdings::Holdings;
 use crate::link::Links;
 use crate::link::message::Bond;
 use crate::log::indexed::IndexedLog;
@@ -36,6 +37,19 @@ pub(crate) struct CampLogs {
     pub union: VersionVector,
     /// One of them has sent all that it can.
     pub is_any_drained: bool,
+}
+
+impl CampLogs {
+    pub fn of(links: &Links, exchanges: &Exchanges) -> Self {
+        let mut camp = Self::default();
+        for (&id, exchange) in exchanges.iter() {
+            if links.peer(id).is_some_and(|peer| peer.bond == Bond::Camp) {
+                camp.union.merge(&exchange.confirmed);
+                camp.is_any_drained |= exchange.peer_drained;
+            }
+        }
+        camp
+    }
 }
 
 pub(crate) struct CatchUp {
@@ -82,6 +96,12 @@ impl CatchUp {
     /// Whether a vehicle that has given all that it has would end a wait.
     pub fn awaits_a_vehicle(&self, log: &VersionVector) -> bool {
         self.is_behind(log) || self.has_lost_disk
+    }
+
+    /// Whether its camp has some of what it is waiting for.
+    pub fn awaits_its_camp(&self, log: &IndexedLog, camp: &CampLogs) -> bool {
+        let had = log.had(&self.pledged);
+        self.pledged.iter().any(|(stream, last)| had.get(stream) < last.min(camp.union.get(stream)))
     }
 
     pub fn is_behind(&self, log: &VersionVector) -> bool {
@@ -201,10 +221,10 @@ impl CatchUp {
         }
     }
 
-    /// A peer has a receipt of this device's that its disk does not remember.
-    pub(crate) fn learn_of_past(&mut self, cx: &mut Context, role: Role, log: &IndexedLog, pledged: &Holdings) {
+    /// A peer remembers that this device had these positions, and its disk does not.
+    pub(crate) fn learn_of_past(&mut self, cx: &mut Context, role: Role, log: &IndexedLog, had: &VersionVector) {
         if role == Role::Shelter {
-            self.note_receipt(&mut *cx.disk, &pledged.ends(), log.vector(), cx.now);
+            self.note_receipt(&mut *cx.disk, had, log.vector(), cx.now);
             self.note_lost_disk(cx, role);
         }
     }
@@ -239,13 +259,7 @@ impl CatchUp {
         if !self.is_waiting() {
             return;
         }
-        let mut camp = CampLogs::default();
-        for (&id, exchange) in exchanges.iter() {
-            if links.peer(id).is_some_and(|peer| peer.bond == Bond::Camp) {
-                camp.union.merge(&exchange.confirmed);
-                camp.is_any_drained |= exchange.peer_drained;
-            }
-        }
+        let camp = CampLogs::of(links, exchanges);
         if self.has_lost_disk {
             self.await_editions(cx, log, &camp);
         }

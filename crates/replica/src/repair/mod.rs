@@ -384,7 +384,7 @@ impl Replica {
             self.exchanges.invalidate_offers();
             self.fetch_requests.review_soon(&mut self.cx);
             // A peer may have sent all that it has while these were still on their way back.
-            let drained = self.exchanges.iter().filter(|&(&id, it)| it.peer_drained && !self.exchanges.is_thin(id));
+            let drained = self.exchanges.iter().filter(|(_, it)| it.peer_drained);
             for id in Vec::from_iter(drained.map(|(&id, _)| id)) {
                 self.settle_past(id);
             }

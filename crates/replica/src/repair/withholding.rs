@@ -4,6 +4,7 @@ use floodline_api::{Doubt, Found, Refusal};
 use floodline_fleet::Role;
 use floodline_record::{Draft, RecordId, original_in};
 
+use super::catch_up::CampLogs;
 use super::wait::View;
 use crate::client::{Loss, NO_REQUEST, Seen, StrandedWrites};
 use crate::index::MAX_ABOUT_DEPTH;
@@ -171,9 +172,13 @@ impl Replica {
                 }
             }
             super::restored_writes::forget_lasting(&mut *self.cx.disk, &self.gossip, &self.membership);
-            if self.past.awaits_a_vehicle(self.log.vector())
-                && self.links.peer(id).is_some_and(|peer| peer.bond != Bond::Camp)
-            {
+            let is_last_resort = self.links.peer(id).is_some_and(|peer| match peer.bond {
+                Bond::Camp => false,
+                // It may be hours behind the camp's keepers.
+                Bond::Thin => !self.past.awaits_its_camp(&self.log, &CampLogs::of(&self.links, &self.exchanges)),
+                Bond::Far | Bond::Aside | Bond::Handover => true,
+            });
+            if self.past.awaits_a_vehicle(self.log.vector()) && is_last_resort {
                 self.past.give_up_past(&mut self.cx);
             }
         }

@@ -15,6 +15,8 @@
 //!
 //! A shelter that a repair has set back sends its own vector before it hangs up. The receiver answers with some of the
 //! segments beyond that and an empty offer, so that the shelter can tell which of its records it may show.
+//!
+//! A thin link carries a handover too, whichever end dialled it. It then stays open, for news of the membership.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::discriminant;
@@ -74,13 +76,19 @@ fn first_offer(queue: &VecDeque<Queued>) -> Vec<Label> {
 impl Replica {
     /// Keeps one link open to each hub and vehicle in range that is due a handover.
     pub(crate) fn review_handovers(&mut self) {
-        let silent = self.links.iter().filter(|(_, link)| self.cx.now - link.last_heard >= GIVE_UP_AFTER);
+        // The host watches over a thin link, which may be silent for hours.
+        let ordinary = self.links.iter().filter(|(_, link)| link.pacer.is_none());
+        let silent = ordinary.filter(|(_, link)| self.cx.now - link.last_heard >= GIVE_UP_AFTER);
         silent.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.hang_up(id));
         self.handovers.queues.retain(|id, _| self.links.contains_key(id));
         self.handovers.finished.retain(|_, when| self.cx.now - *when < AGAIN_AFTER);
 
-        let mut served: BTreeSet<_> =
-            self.links.values().filter_map(|link| self.hearing.expected_peer(self.cx.now, link)).collect();
+        let mut served: BTreeSet<_> = self
+            .links
+            .values()
+            .filter(|link| link.pacer.is_none())
+            .filter_map(|link| self.hearing.expected_peer(self.cx.now, link))
+            .collect();
         let ways = self.hearing.audible(&self.membership).filter(|&(address, _)| !self.links.is_dialling(address)).map(
             |(address, heard)| {
                 let again = self.handovers.finished.get(&heard.beacon.device).map(|&when| when + AGAIN_AFTER);
@@ -95,7 +103,7 @@ impl Replica {
                 self.open_link(Some((address, Bond::Handover)));
             }
         }
-        if let Some(heard) = self.links.values().map(|link| link.last_heard).min() {
+        if let Some(heard) = self.links.values().filter(|link| link.pacer.is_none()).map(|link| link.last_heard).min() {
             self.cx.timers.set(Timer::Duty, heard + GIVE_UP_AFTER);
         }
     }
@@ -124,7 +132,11 @@ impl Replica {
                     .iter()
                     .for_each(|segment| self.repair_wait.look_at(segment, &self.log));
             }
-            (Handover::Offer(items), true) if items.is_empty() => self.hang_up(id),
+            (Handover::Offer(items), true) if items.is_empty() => {
+                if self.links.class(id).is_none() {
+                    self.hang_up(id);
+                }
+            }
             _ => return Err(Fault::OutOfTurn),
         }
         Ok(())
@@ -145,6 +157,7 @@ impl Replica {
             self.handovers.finished.extend(self.links.peer(id).map(|peer| (peer.device, self.cx.now)));
             match self.repair_wait.preview_from() {
                 Some(vector) => self.send(id, Message::Handover(Handover::VersionVector(vector))),
+                None if self.links.class(id).is_some() => {}
                 None => self.hang_up(id),
             }
             return Ok(());

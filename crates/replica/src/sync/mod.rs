@@ -26,7 +26,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use floodline_disk::Disk;
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, UpdateId};
+use floodline_record::UpdateId;
 
 use self::blocked::Unblocking;
 use self::bodies::Loading;
@@ -50,6 +50,7 @@ use crate::log::{Base, Handed, Log, Opening, Segment};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::storage::eviction::Use;
 use crate::sync::transit::{Elsewhere, Relaying, Transit};
+use crate::thin::neighbours;
 use crate::timers::Timer;
 use crate::version::{Position, Span, Stream, VersionVector};
 use crate::{LinkClass, LinkId, Millis, Replica, districts};
@@ -103,8 +104,8 @@ pub(crate) struct Exchange {
     pub bond: Bond,
     /// If the link is thin.
     class: Option<LinkClass>,
-    /// The devices whose asks have gone to the peer over a thin link. They are on this side of it, so their answers stay.
-    pub askers_behind: BTreeSet<DeviceId>,
+    /// An ask has crossed a thin link, where it may have waited behind an offer that was declined for want of it.
+    pub has_new_asks: bool,
     /// The peer is a shelter that has asked for every bundle.
     pub wants_everything: bool,
     shared: Shared,
@@ -141,6 +142,8 @@ pub(crate) struct Exchange {
     proofs_wanted: BTreeSet<NoticeKey>,
     drained: bool,
     pub peer_drained: bool,
+    /// The peer has sent all that it can, but the log has yet to gain some of that, as from a thin link's batch.
+    is_catching_up: bool,
     overdue: bool,
     is_peer_overdue: bool,
     ration: Ration,
@@ -342,7 +345,7 @@ impl Replica {
         let exchange = Exchange {
             bond,
             class: self.links.class(id),
-            askers_behind: BTreeSet::new(),
+            has_new_asks: false,
             wants_everything: false,
             shared,
             scope: self.editions.scope(self.cx.now, around, &self.links, id),
@@ -363,6 +366,7 @@ impl Replica {
             proofs_wanted: BTreeSet::new(),
             drained: false,
             peer_drained: false,
+            is_catching_up: false,
             overdue,
             is_peer_overdue: false,
             ration: if is_rationed { Ration::new(overdue) } else { Ration::lifted() },
@@ -543,6 +547,20 @@ impl Replica {
             SyncMessage::SendWholeVector => {}
             SyncMessage::Have(grown) => {
                 self.exchanges.note_confirmed(&mut self.hub, id, &grown)?;
+                if let Some(peer) = self.links.peer(id).filter(|peer| peer.bond == Bond::Thin) {
+                    let budget = self.budget();
+                    neighbours::note_had(&mut *self.cx.disk, budget, peer.device, &grown);
+                }
+            }
+            SyncMessage::Forgotten(_) if self.links.peer(id).is_none_or(|peer| peer.role != Role::Shelter) => {
+                return Err(Fault::OutOfTurn);
+            }
+            SyncMessage::Forgotten(positions) => {
+                self.past.learn_of_past(&mut self.cx, self.me.role, &self.log, &positions);
+                self.send(id, SyncMessage::Reminded);
+            }
+            SyncMessage::Reminded => {
+                neighbours::note_reminded(&mut *self.cx.disk, self.links.peer(id).ok_or(Fault::OutOfTurn)?.device);
             }
             SyncMessage::SummariesSent => exchange.ration.finish_receiving(&mut self.cx),
             SyncMessage::Drained => {
@@ -577,10 +595,9 @@ impl Replica {
                     // The records that it wrote on a lost disk get their room before the bodies that are offered next.
                     self.refresh_members(true);
                 }
-                // A thin link brings no receipts, so it cannot show that a device with a new disk has caught up.
-                if !self.exchanges.is_thin(id) {
-                    self.settle_past(id);
-                }
+                self.settle_past(id);
+                let is_catching_up = self.exchanges.is_thin(id) && !self.exchanges.has_caught_up_with(&self.log, id);
+                self.exchanges.entry(id).and_modify(|exchange| exchange.is_catching_up = is_catching_up);
                 self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
                 election::reconsider(&mut self.cx);
             }
@@ -741,6 +758,10 @@ impl Replica {
         }
         for id in self.exchanges.keys().copied().collect::<Vec<_>>() {
             self.confirm(id);
+            if self.exchanges[&id].is_catching_up && self.exchanges.has_caught_up_with(&self.log, id) {
+                self.exchanges.entry(id).and_modify(|exchange| exchange.is_catching_up = false);
+                self.settle_past(id);
+            }
             let has_waiting = !self.exchanges[&id].waiting_due.is_empty();
             let more = has_waiting
                 || self.exchanges.next_item(&self.log, id).is_some()
@@ -752,6 +773,10 @@ impl Replica {
             else {
                 continue;
             };
+            if exchange.has_new_asks && exchange.loading.has_nothing_to_send() && exchange.outgoing.is_none() {
+                exchange.has_new_asks = false;
+                exchange.loading.start_afresh();
+            }
             if !exchange.drained && !more && exchange.outgoing.is_none() {
                 exchange.drained = true;
                 exchange.ration.finish_sending();
@@ -991,7 +1016,7 @@ impl Replica {
             let notice = self.gossip.get(pin)?.clone();
             let exchange = self.exchanges.get_mut(&id)?;
             exchange.their_notices.as_mut()?.insert(pin, notice.version);
-            exchange.askers_behind.extend((exchange.bond == Bond::Thin).then_some(pin.1));
+            exchange.has_new_asks |= exchange.bond == Bond::Thin;
             exchange.early_notice_bytes += if exchange.drained { 0 } else { notice.bytes() };
             bytes += notice.bytes();
             batch.push(notice);

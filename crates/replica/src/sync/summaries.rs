@@ -20,7 +20,7 @@ use crate::storage::rows::encode;
 use crate::storage::{log_holes, log_reset};
 use crate::sync::transit::Transit;
 use crate::sync::{Exchange, Exchanges};
-use crate::thin::Batch;
+use crate::thin::{Batch, neighbours};
 use crate::timers::Timer;
 use crate::version::{Position, Span, Stream, VersionVector};
 use crate::{LinkId, Millis, Replica};
@@ -348,6 +348,16 @@ impl Replica {
         }
         self.exchanges.note_confirmed(&mut self.hub, id, &sent)?;
         self.past.suspect_past(&mut self.cx, self.me.role, &self.log, &self.links, id, &sent);
+        if let Some(shelter) = self.links.peer(id).filter(|peer| peer.role == Role::Shelter).map(|peer| peer.device) {
+            let forgotten = neighbours::forgotten_by(&*self.cx.disk, shelter, &sent);
+            if !forgotten.is_empty() {
+                self.send(id, SyncMessage::Forgotten(forgotten));
+            }
+            if self.exchanges.is_thin(id) {
+                let budget = self.budget();
+                neighbours::note_had(&mut *self.cx.disk, budget, shelter, &sent);
+            }
+        }
         if follow.lean && self.exchanges[&id].bond == Bond::Camp {
             self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
         }
@@ -544,7 +554,8 @@ impl Replica {
             self.exchanges.note_confirmed(&mut self.hub, id, &[(span.stream, span.last)].into_iter().collect())?;
             // With no loose entry there is no segment to cut short. A full disk must refuse the segment while the peer listens.
             let may_wait = self.log.loose_spans().next().is_some() && segment.cut.is_empty() && !self.is_full();
-            if may_wait {
+            // A shelter that is catching up shows nothing until the segment is in its log.
+            if may_wait && !self.waits_after_repair() {
                 self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval));
                 return Ok(self.batch.add(&self.log, *span, needs, bytes));
             }

@@ -5,6 +5,9 @@
 //! See journal/thin-links.md.
 
 mod batch;
+#[cfg(test)]
+mod fault_tests;
+pub(crate) mod neighbours;
 mod pacer;
 #[cfg(test)]
 mod tests;
@@ -12,7 +15,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::Batch;
-pub(crate) use self::pacer::Pacer;
+pub(crate) use self::pacer::{Debts, Pacer};
 use crate::Millis;
 
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;

@@ -75,8 +75,7 @@ fn a_backlog_at_both_ends_keeps_to_the_daily_budget() {
 }
 
 #[test]
-#[should_panic(expected = "over the budget")]
-fn known_bug_a_link_that_keeps_reconnecting_keeps_to_the_daily_budget() {
+fn a_link_that_keeps_reconnecting_keeps_to_the_daily_budget() {
     const BUDGET_FOR_TEN_MINUTES: u64 = 1000;
     let (mut bed, mut total) = (Testbed::new(&[Shelter, Shelter]), 0);
     for _ in 0..20 {

@@ -706,7 +706,7 @@ fn a_restart_does_not_end_a_restored_shelters_wait_and_a_person_can() {
         bed.devices[DAMAGED].cx.disk = Box::new(floodline_disk::MemoryDisk::new(1 << 30));
         bed.restart(DAMAGED, false);
         let crate::Replica { cx, me, log, past, .. } = &mut bed.devices[DAMAGED];
-        past.learn_of_past(cx, me.role, log, &pledged);
+        past.learn_of_past(cx, me.role, log, &pledged.ends());
         for _ in 0..2 {
             assert_eq!(bed.try_to_ask(DAMAGED, Request::Read(ana)), Err(Refusal::CatchingUp));
             bed.restart(DAMAGED, false);
