@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use floodline_api::{Age, DeviceId, Kind, RecordId, Scope, Stage, UpdateId, VersionView};
 use floodline_fleet::Role;
+use floodline_replica::audit::CopyKind;
 use serde::{Deserialize, Serialize};
 
 const FORMAT: &[u8] = b"floodline history 5\n";
@@ -109,8 +110,12 @@ pub enum What {
     ShowedOthers(usize),
     /// A person told the device to stop waiting for what it had lost, whether or not it then did.
     ToldToCarryOn,
-    /// One commit deleted these rows, which the device was only carrying for others.
-    DroppedFromTransit(Vec<u32>),
+    /// The same as `Disk`, for one kind of the copies that no receipt speaks of.
+    Carried {
+        kind: CopyKind,
+        gained: Vec<u32>,
+        dropped: Vec<u32>,
+    },
     /// On being told to carry on, the device made this write again, without the part of its past that is gone.
     WroteAgain(UpdateId),
     /// It was asked to send for the whole of this record. Its answer is a `Read`.

@@ -21,10 +21,8 @@ impl History {
             }));
             // Every part has the censuses and the closing, under the first device.
             for mut event in part.events.into_iter().filter(|event| owners[index(event.device)] == number) {
-                if let What::Disk { gained, dropped, .. } = &mut event.what {
+                if let What::Disk { gained, dropped, .. } | What::Carried { gained, dropped, .. } = &mut event.what {
                     gained.iter_mut().chain(dropped).for_each(|row| *row = numbers[*row as usize]);
-                } else if let What::DroppedFromTransit(rows) = &mut event.what {
-                    rows.iter_mut().for_each(|row| *row = numbers[*row as usize]);
                 }
                 events.push(event);
             }

@@ -579,3 +579,20 @@ fn a_write_is_excused_only_for_what_its_repaired_disk_had_shown_and_only_until_i
         assert_eq!(tale.broken().contains(&Clause::Arrives), !is_excused, "case {case}");
     }
 }
+
+#[test]
+fn a_copy_that_no_receipt_speaks_of_goes_only_once_three_other_devices_have_it() {
+    use floodline_replica::audit::CopyKind::{BundleInTransit, SecondCopy, SegmentInTransit, WriteInTransit};
+    for kind in [SecondCopy, WriteInTransit, SegmentInTransit, BundleInTransit] {
+        for (others, is_broken) in [(1, true), (2, false)] {
+            let mut tale = Tale::new();
+            let [shelter, writer, third, carrier] = [0, 1, 2, 3].map(|n| tale.history.device_ids().nth(n).unwrap());
+            let write = tale.write(writer, None);
+            [shelter, third].into_iter().take(others).for_each(|device| tale.store(device, write));
+            tale.tell(carrier, What::Carried { kind, gained: vec![0], dropped: Vec::new() });
+            tale.tell(carrier, What::Carried { kind, gained: Vec::new(), dropped: vec![0] });
+            let broken = judge(&tale.history).violated().any(|(clause, _)| clause == Clause::Eviction);
+            assert_eq!(broken, is_broken, "{kind:?}");
+        }
+    }
+}

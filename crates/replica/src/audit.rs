@@ -23,15 +23,6 @@ pub struct Contents {
 /// The tables of the copies that a device answers for. It only carries the other kinds, and no receipt speaks of those.
 pub const HOLDING: [Table; 5] = [Table::Outbox, Table::Waiting, Table::Loose, Table::Segments, Table::Bundles];
 
-/// If the row with that key is a segment or a bundle in transit, the table to decode it as. No receipt speaks of such a copy.
-pub fn in_transit(table: Table, key: &[u8]) -> Option<Table> {
-    match CopyKind::of_row(table, key)? {
-        CopyKind::SegmentInTransit => Some(Table::Segments),
-        CopyKind::BundleInTransit => Some(Table::Bundles),
-        _ => None,
-    }
-}
-
 /// Decodes one row of a table in `HOLDING`.
 pub fn row(table: Table, value: &[u8]) -> Option<Contents> {
     contents(CopyKind::of_row(table, &[])?, &[], value)

@@ -165,6 +165,12 @@ impl Copies {
         Hold { parts: held.fold(lost, |all, (_, parts)| all | parts) }
     }
 
+    /// Each row that has a part of the write, with all that it has of it.
+    pub fn rows_of(&self, number: WriteNo) -> impl Iterator<Item = (u32, Hold)> {
+        let rows = self.rows_of[number].chunk_by(|(a, _), (b, _)| a == b);
+        rows.map(|pieces| (pieces[0].0, Hold { parts: pieces.iter().fold(0, |all, (_, parts)| all | parts) }))
+    }
+
     pub fn has_summary(&self, number: WriteNo, device: DeviceId) -> bool {
         self.rows_with(number, SUMMARY | IN_EDITION)
             .any(|(holders, _)| holders.contains_key(&self.ranks[index(device)]))

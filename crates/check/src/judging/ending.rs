@@ -160,7 +160,10 @@ impl<'h> Judge<'h> {
     fn cut_off_from(&self, members: &BTreeSet<DeviceId>) -> Vec<bool> {
         let away = self.history.device_ids().filter(|id| !members.contains(id) && !self.losses.contains(id));
         let is_covered = self.losses.len() + away.count() <= LOSSES_COVERED;
-        let is_beyond = |earlier| !self.copies.summary_holders(earlier).any(|holder| members.contains(&holder));
+        let is_beyond = |earlier| {
+            let carriers = self.carriers(earlier).map(|(carrier, _)| carrier);
+            !self.copies.summary_holders(earlier).chain(carriers).any(|holder| members.contains(&holder))
+        };
         let is_unmarked = |&number: &WriteNo| self.holders.stages[number] == Stage::Saved;
         let held_back: BTreeSet<_> = self.repairs.held_back(is_beyond).filter(is_unmarked).collect();
         let resting = self.pasts.resting_on(|earlier| is_beyond(earlier) || held_back.contains(&earlier));
@@ -219,7 +222,10 @@ impl<'h> Judge<'h> {
 
     /// The group has the write, and all that it depends on.
     fn is_due(&self, group: &Group, number: WriteNo) -> bool {
-        !self.pasts.stranded[number] && !group.cut_off[number] && self.whole_holders(group, number).next().is_some()
+        let carriers =
+            self.carriers(number).filter(|(carrier, hold)| hold.is_whole() && group.members.contains(carrier));
+        let mut holders = self.whole_holders(group, number).chain(carriers.map(|(carrier, _)| carrier));
+        !self.pasts.stranded[number] && !group.cut_off[number] && holders.next().is_some()
     }
 
     fn homes_due(&self, group: &Group) -> usize {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
 use floodline_record::Writer;
+use floodline_replica::audit::CopyKind;
 use foldhash::{HashMap, HashSet};
 
 use crate::history::{Change, Fate, History, Part, What, Write, index};
@@ -160,7 +161,8 @@ impl<'h> Ledger<'h> {
             let disk = &mut disks[index(event.device)];
             match &event.what {
                 What::Befell(Fate::DiskLost | Fate::Salvaged | Fate::Destroyed) => disk.clear(),
-                What::Disk { gained, dropped, .. } => {
+                What::Disk { gained, dropped, .. }
+                | What::Carried { kind: CopyKind::SecondCopy | CopyKind::WriteInTransit, gained, dropped } => {
                     gained.iter().for_each(|row| *disk.entry(*row).or_default() += 1);
                     dropped.iter().for_each(|row| *disk.entry(*row).or_default() -= 1);
                 }

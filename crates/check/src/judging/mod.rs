@@ -1,6 +1,7 @@
 //! The judge: one pass through a history, in which each event is held against the clauses that it bears on.
 
 mod ages;
+mod carried;
 mod copies;
 mod districts;
 mod ending;
@@ -12,7 +13,6 @@ mod past;
 mod repairs;
 mod sights;
 mod stories;
-mod transit;
 mod unsampled;
 mod values;
 mod versions;
@@ -47,6 +47,7 @@ pub fn judge(history: &History) -> Verdict {
         judge.consider(event, &mut verdict);
         if history.every_commit || matches!(event.what, What::Census) {
             judge.check_holders(&mut verdict);
+            judge.check_carried_drops(&mut verdict);
         }
     }
     judge.check_unproven(&mut verdict);
@@ -75,6 +76,7 @@ struct Judge<'h> {
     /// Each wait for a copy that only a record outside the sample explains.
     unsampled_waits: RefCell<Vec<String>>,
     copies: copies::Copies,
+    carried: carried::Carried,
     holders: holders::Holders,
     sights: sights::Sights<'h>,
     values: values::Values<'h>,
@@ -150,6 +152,7 @@ impl<'h> Judge<'h> {
             unsampled: unsampled::UnsampledPasts::new(&history.unsampled),
             unsampled_waits: RefCell::default(),
             copies: copies::Copies::new(history, ledger),
+            carried: carried::Carried::default(),
             holders: holders::Holders::new(ledger),
             sights: sights::Sights::new(history.devices.len()),
             values: values::Values::default(),
@@ -197,7 +200,7 @@ impl<'h> Judge<'h> {
             }
             What::Befell(fate) => self.befell(device, fate, verdict),
             What::Disk { gained, dropped, bytes } => self.disk_changed(device, gained, dropped, *bytes, verdict),
-            What::DroppedFromTransit(rows) => self.dropped_from_transit(device, rows, verdict),
+            What::Carried { kind, gained, dropped } => self.carried.change(device, *kind, gained, dropped),
             What::Fetched(record) => {
                 let now = self.now;
                 self.standing_mut(device).fetched.entry(*record).or_insert(now);
@@ -239,6 +242,7 @@ impl<'h> Judge<'h> {
                 }
                 self.standing_mut(device).forgotten.extend(past);
                 self.copies.lose_disk(device);
+                self.carried.lose_disk(device);
                 self.standing_mut(device).vanished = self.vanished_with(device);
             }
         }

@@ -85,6 +85,11 @@ impl Judge<'_> {
                     (gained, dropped) if gained.is_empty() => format!("drops {dropped:?}"),
                     (gained, dropped) => format!("stores {gained:?}, and drops {dropped:?}"),
                 },
+                What::Carried { kind, gained, dropped } => match (parts(gained), parts(dropped)) {
+                    (gained, dropped) if gained == dropped => continue,
+                    (gained, dropped) if gained.is_empty() => format!("drops {dropped:?} as a {kind:?}"),
+                    (gained, _) => format!("stores {gained:?} as a {kind:?}"),
+                },
                 What::Reached(id, stage) if *id == entry.write.id => format!("says {stage:?}"),
                 _ => continue,
             };

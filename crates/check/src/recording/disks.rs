@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodline_api::DeviceId;
 use floodline_disk::{Disk, Table};
-use floodline_replica::audit;
+use floodline_replica::audit::{self, Contents, CopyKind};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::{Recorder, lock, reduce};
@@ -30,10 +30,29 @@ pub struct Rows {
 #[derive(Default)]
 pub struct Known {
     rows: BTreeMap<Key, u32>,
-    /// The same, for the copies that it only carries.
-    in_transit: BTreeMap<Vec<u8>, u32>,
+    /// The same, for each kind of the copies that no receipt speaks of.
+    carried: BTreeMap<CopyKind, BTreeMap<Key, u32>>,
     /// How full it was last noted to be, in 64ths.
     level: u64,
+}
+
+/// For each kind, the row that is now under each key.
+type CarriedChanges = BTreeMap<CopyKind, BTreeMap<Key, Option<u32>>>;
+
+/// Returns the rows that were gained, and those that were dropped.
+fn apply(rows: &mut BTreeMap<Key, u32>, changes: impl IntoIterator<Item = (Key, Option<u32>)>) -> (Vec<u32>, Vec<u32>) {
+    let (mut gained, mut dropped) = (Vec::new(), Vec::new());
+    for (key, new) in changes {
+        let old = match new {
+            Some(row) => rows.insert(key, row),
+            None => rows.remove(&key),
+        };
+        if old != new {
+            gained.extend(new);
+            dropped.extend(old);
+        }
+    }
+    (gained, dropped)
 }
 
 impl Recorder {
@@ -46,45 +65,38 @@ impl Recorder {
         bytes: u64,
     ) {
         self.every_commit.store(true, Ordering::Relaxed);
-        let (mut changes, mut dropped) = (Vec::new(), Vec::new());
+        let (mut changes, mut carried) = (Vec::new(), CarriedChanges::new());
         for (table, key, value) in rows {
             if audit::HOLDING.contains(&table) {
                 changes.push((key_of(table, key), value.and_then(|value| self.held_row(at, device, table, value))));
-            } else if let Some(layout) = audit::in_transit(table, key) {
-                let new = value.and_then(|value| self.row(layout, value));
-                let known = &mut lock(&self.disks[index(device)]).in_transit;
-                match new {
-                    Some(row) => _ = known.insert(key.to_vec(), row),
-                    None => dropped.extend(known.remove(key)),
-                }
+            } else if let Some(kind) = CopyKind::of_row(table, key) {
+                let row = value.and_then(|value| self.carried_row(kind, key, value));
+                carried.entry(kind).or_default().insert(key_of(table, key), row);
             }
         }
         self.changed(at, device, changes, bytes);
-        if !dropped.is_empty() {
-            self.note(at, device, What::DroppedFromTransit(dropped));
-        }
+        self.carried_changed(at, device, carried);
     }
 
     /// Looks through a disk that has nothing uncommitted. `bytes` is the size of all the device's files.
     pub fn inspected(&self, at: Duration, device: DeviceId, disk: &dyn Disk, bytes: u64) {
         let before: Vec<_> = lock(&self.disks[index(device)]).rows.keys().copied().collect();
         let mut changes: BTreeMap<_, _> = before.into_iter().map(|key| (key, None)).collect();
-        let mut in_transit = BTreeMap::new();
-        disk.scan(Table::Answers, &[], &mut |key, value| {
-            let row = audit::in_transit(Table::Answers, key).and_then(|layout| self.row(layout, value));
-            in_transit.extend(row.map(|row| (key.to_vec(), row)));
-            true
-        });
-        lock(&self.disks[index(device)]).in_transit = in_transit;
-        for table in audit::HOLDING {
+        let all_gone =
+            |(&kind, rows): (&CopyKind, &BTreeMap<Key, u32>)| (kind, rows.keys().map(|&key| (key, None)).collect());
+        let mut carried: CarriedChanges = lock(&self.disks[index(device)]).carried.iter().map(all_gone).collect();
+        for table in Table::ALL.into_iter().filter(|&table| CopyKind::ALL.iter().any(|kind| kind.table() == table)) {
             disk.scan(table, &[], &mut |key, value| {
-                if let Some(row) = self.held_row(at, device, table, value) {
-                    changes.insert(key_of(table, key), Some(row));
+                if audit::HOLDING.contains(&table) {
+                    changes.extend(self.held_row(at, device, table, value).map(|row| (key_of(table, key), Some(row))));
+                } else if let Some(kind) = CopyKind::of_row(table, key) {
+                    carried.entry(kind).or_default().insert(key_of(table, key), self.carried_row(kind, key, value));
                 }
                 true
             });
         }
         self.changed(at, device, changes, bytes);
+        self.carried_changed(at, device, carried);
     }
 
     /// Every disk is inspected at this instant.
@@ -93,23 +105,23 @@ impl Recorder {
     }
 
     /// The row's number, if it holds part of a followed update.
-    fn row(&self, table: Table, value: &[u8]) -> Option<u32> {
-        self.hashed_row(xxh3_128_with_seed(value, table as u64), table, value)
+    fn carried_row(&self, kind: CopyKind, key: &[u8], value: &[u8]) -> Option<u32> {
+        self.hashed_row(xxh3_128_with_seed(value, xxh3_64(key)), || audit::contents(kind, key, value))
     }
 
     /// The same, for a row that the device holds.
     fn held_row(&self, at: Duration, device: DeviceId, table: Table, value: &[u8]) -> Option<u32> {
         let hash = xxh3_128_with_seed(value, table as u64);
-        let row = self.hashed_row(hash, table, value);
+        let row = self.hashed_row(hash, || audit::row(table, value));
         self.note_unsampled_gain(at, device, hash as u64);
         row
     }
 
-    fn hashed_row(&self, hash: u128, table: Table, value: &[u8]) -> Option<u32> {
+    fn hashed_row(&self, hash: u128, open: impl FnOnce() -> Option<Contents>) -> Option<u32> {
         if let Some(&row) = lock(&self.rows).by_hash.get(&hash) {
             return row;
         }
-        let contents = audit::row(table, value)?;
+        let contents = open()?;
         self.note_unsampled_row(hash as u64, contents.summaries.iter().map(|update| (update.record(), update.id)));
         let summaries = contents.summaries.iter().filter(|update| self.follows(update.record()));
         let mut pieces = Vec::new();
@@ -131,6 +143,15 @@ impl Recorder {
         })
     }
 
+    fn carried_changed(&self, at: Duration, device: DeviceId, changes: CarriedChanges) {
+        for (kind, changes) in changes {
+            let (gained, dropped) = apply(lock(&self.disks[index(device)]).carried.entry(kind).or_default(), changes);
+            if !gained.is_empty() || !dropped.is_empty() {
+                self.note(at, device, What::Carried { kind, gained, dropped });
+            }
+        }
+    }
+
     fn changed(
         &self,
         at: Duration,
@@ -139,17 +160,7 @@ impl Recorder {
         bytes: u64,
     ) {
         let known = &mut *lock(&self.disks[index(device)]);
-        let (mut gained, mut dropped) = (Vec::new(), Vec::new());
-        for (key, new) in changes {
-            let old = match new {
-                Some(row) => known.rows.insert(key, row),
-                None => known.rows.remove(&key),
-            };
-            if old != new {
-                gained.extend(new);
-                dropped.extend(old);
-            }
-        }
+        let (gained, dropped) = apply(&mut known.rows, changes);
         let level = (bytes * 64).div_ceil(self.devices[index(device)].capacity_bytes.max(1));
         if std::mem::replace(&mut known.level, level) != level || !gained.is_empty() || !dropped.is_empty() {
             self.note(at, device, What::Disk { gained, dropped, bytes });

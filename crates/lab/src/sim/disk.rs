@@ -1,5 +1,6 @@
 //! A disk in memory that loses what was not committed, can be copied and damaged, and charges for its rows.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_api::DeviceId;
@@ -114,6 +115,24 @@ impl SimDisk {
 
     pub fn report_to(&self, observer: Arc<dyn Observer>, device: DeviceId) {
         self.state.lock().observer = Some((observer, device));
+    }
+
+    /// Tells the observer of the copies that have come into the device's memory or left it, as if they were rows. Those that
+    /// a restart takes are lost and not dropped, so `known` starts out empty in each run.
+    pub fn report_memory<'a>(&self, known: &mut BTreeSet<Vec<u8>>, copies: impl Iterator<Item = (Vec<u8>, &'a [u8])>) {
+        let (state, table) = (self.state.lock(), Table::Answers);
+        let Some((observer, device)) = &state.observer else { return };
+        let copies = BTreeMap::from_iter(copies);
+        let gained = copies.iter().filter(|(key, _)| !known.contains(*key)).map(|(key, &row)| (key, Some(row)));
+        let dropped = known.iter().filter(|key| !copies.contains_key(*key)).map(|key| (key, None));
+        let changes = gained
+            .chain(dropped)
+            .filter(|(key, _)| !matches!(state.image.cell(table, &Key::new(key)), Some(Cell::Value(_))));
+        let rows = Vec::from_iter(changes.map(|(key, value)| RowChange { table, key, value }));
+        if !rows.is_empty() {
+            observer.observe(state.now, *device, Happening::Commit { rows: &rows, bytes: state.image.used });
+        }
+        *known = copies.into_keys().collect();
     }
 
     pub fn digest_into(&self, digest: Option<Digest>) {

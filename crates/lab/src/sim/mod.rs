@@ -7,7 +7,7 @@ mod rows;
 mod supply;
 mod values;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, OnceLock};
 
@@ -104,6 +104,8 @@ struct Running {
     switchboard: Switchboard,
     /// The engine's ticket for each of the replica's.
     tickets: BTreeMap<Ticket, Ticket>,
+    /// The keys of the copies that it had only in memory after its last step.
+    in_memory: BTreeSet<Vec<u8>>,
 }
 
 impl Device for Simulated {
@@ -112,13 +114,18 @@ impl Device for Simulated {
         self.disk.repair_if_found_damaged(&self.enrolment.certificate.claims);
         let disk = Box::new(self.disk.clone());
         let replica = Replica::open(self.enrolment.clone(), disk, self.options.clone(), seed, now)?;
-        self.running = Some(Running { replica, switchboard: Switchboard::default(), tickets: BTreeMap::new() });
+        self.running = Some(Running {
+            replica,
+            switchboard: Switchboard::default(),
+            tickets: BTreeMap::new(),
+            in_memory: BTreeSet::new(),
+        });
         Ok(())
     }
 
     fn step(&mut self, at: Time, now: Now, inputs: Vec<Input>, calls: Vec<Call>) -> Result<Turn, Trouble> {
         self.disk.set_time(at);
-        let Running { replica, switchboard, tickets } =
+        let Running { replica, switchboard, tickets, in_memory } =
             self.running.as_mut().expect("the engine steps only what it has started");
         switchboard.deliver(replica, now, inputs);
         for consignment in self.supply.iter().flat_map(Receiver::try_iter) {
@@ -134,6 +141,7 @@ impl Device for Simulated {
                 action => switchboard.act(action),
             }
         }
+        self.disk.report_memory(in_memory, replica.copies_in_memory().map(|(_, key, row)| (key, row)));
         let room = self.ragged.as_mut().map_or(SEND_BUFFER_BYTES, |rng| {
             let scale = 64 << rng.gen_range(0..8);
             rng.gen_range(1..=scale)

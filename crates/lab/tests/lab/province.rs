@@ -55,6 +55,11 @@ fn a_world_whose_walkers_have_dropped_what_a_small_hub_lacks_heals() {
     assert_eq!(hostile::trial(3130..3131, draw, || {}).unwrap().failures, Default::default());
 }
 
+#[test]
+fn a_tiny_phone_at_a_border_keeps_on_its_disk_what_is_not_custodied() {
+    assert_eq!(broken_in(&[5_000_153], &[]), []);
+}
+
 /// The other body was written abroad and published here, so it never spreads to the first body's third shelter.
 #[test]
 fn a_record_is_made_whole_at_a_shelter_that_gets_its_first_body_after_the_summaries() {

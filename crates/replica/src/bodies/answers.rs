@@ -1,4 +1,4 @@
-//! Answers to other devices' asks. They are spare copies, flooded for as long as the ask stays up.
+//! Answers to other devices' asks. They are flooded for as long as the ask stays up. A shelter keeps the texts for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +13,7 @@ use super::fetch_requests::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
 use super::sent_body::SentBody;
 use crate::bodies::{BodyStore, FetchRequests};
 use crate::context::Context;
+use crate::custody::release::{Grounds, Release, permit};
 use crate::gossip::state::{Asks, GossipState, Inquiry, Topic};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Offer, Urgency};
@@ -133,15 +134,21 @@ impl Answers {
         self.0.insert(load, bytes.len() as u32);
     }
 
-    fn remove(&mut self, disk: &mut dyn Disk, load: Load) {
-        disk.delete(Table::Answers, &encode(&load));
-        self.0.remove(&load);
+    fn remove(&mut self, disk: &mut dyn Disk, release: Release<Load>) {
+        disk.delete(Table::Answers, &encode(&release.copy()));
+        self.0.remove(&release.copy());
+    }
+
+    fn remove_report(&mut self, disk: &mut dyn Disk, load: Load) {
+        if let (Load::Report(..), Some(release)) = (load, permit(load, Grounds::Derived)) {
+            self.remove(disk, release);
+        }
     }
 
     /// A report can wait for days until the log has caught up with it. It is sent again while its inquiry stays up.
     pub fn drop_reports(&mut self, disk: &mut dyn Disk) {
-        for load in Vec::from_iter(self.0.keys().copied().filter(|load| matches!(load, Load::Report(..)))) {
-            self.remove(disk, load);
+        for load in Vec::from_iter(self.0.keys().copied()) {
+            self.remove_report(disk, load);
         }
     }
 
@@ -364,7 +371,7 @@ impl Replica {
             let as_of = report.as_ref().map(|report| report.vector.clone());
             let adopted = report.is_some_and(|report| self.adopt_report(report));
             let is_out_of_date = as_of.is_none_or(|as_of| !self.log.peer_meets(&as_of, self.log.floor()));
-            self.answers.remove(&mut *self.cx.disk, load);
+            self.answers.remove_report(&mut *self.cx.disk, load);
             // Whatever record is still lacking is asked for again in any case, but a write in a gap names none yet.
             if let Some((inquiry, _)) = self.fetch_requests.inquiries.remove(&number) {
                 if !adopted {
@@ -436,9 +443,12 @@ impl Replica {
             Load::Body(id) => low || expired.contains(&id) || (self.me.role.is_vehicle() && !self.pushes.needs(id)),
             _ => true,
         };
-        let spare = |load: &Load| is_done_with(load) && !is_awaited(load);
-        for load in self.answers.0.keys().copied().filter(spare).collect::<Vec<_>>() {
-            self.answers.remove(&mut *self.cx.disk, load);
+        let release = |&load: &Load| {
+            permit(load, if matches!(load, Load::Body(_)) { Grounds::Cached(self.me.role) } else { Grounds::Derived })
+        };
+        let is_spare = |it: &Release<Load>| is_done_with(&it.copy()) && !is_awaited(&it.copy());
+        for release in Vec::from_iter(self.answers.0.keys().filter_map(release).filter(is_spare)) {
+            self.answers.remove(&mut *self.cx.disk, release);
         }
     }
 
@@ -468,5 +478,20 @@ impl Replica {
         if asks != Asks::default() || self.gossip.version((Topic::Asks, self.me.device)) > 0 {
             self.publish(Topic::Asks, &asks);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_shelter_keeps_a_fetched_text_however_short_of_room_it_is() {
+        let (mut bed, id) = (Testbed::new(&[Role::Shelter]), UpdateId::default());
+        let shelter = &mut bed.devices[0];
+        shelter.answers.put(&mut *shelter.cx.disk, Load::Body(id), &[0; 100]);
+        shelter.drop_answers(true);
+        assert!(Answers::open(&*shelter.cx.disk).has_body(id));
     }
 }

@@ -11,6 +11,7 @@ use super::bundle::Bundle;
 use super::unpacked::Unpacked;
 use crate::Millis;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
+use crate::custody::release::Release;
 use crate::link::fault::Fault;
 use crate::log::{Entry, Log};
 use crate::membership::Membership;
@@ -328,9 +329,10 @@ impl BodyStore {
     }
 
     /// Lets go of bundles that are safe elsewhere.
-    pub fn evict(&mut self, disk: &mut dyn Disk, log: &Log, body_ranges: &[BodyRange]) {
+    pub fn evict(&mut self, disk: &mut dyn Disk, log: &Log, releases: &[impl Into<Release<BodyRange>> + Copy]) {
         let mut bodies = Vec::new();
-        for body_range in body_ranges {
+        for &release in releases {
+            let body_range = &release.into().copy();
             let bundle = disk.load::<Bundle>(Table::Bundles, &encode(body_range));
             bodies.extend(bundle.and_then(|bundle| bundle.open()).into_iter().flatten().map(|(id, _)| id));
             disk.delete(Table::Bundles, &encode(body_range));
@@ -338,7 +340,7 @@ impl BodyStore {
             self.bundles.remove(body_range);
             self.note_change(*body_range);
         }
-        if !body_ranges.is_empty() {
+        if !releases.is_empty() {
             self.recount(log);
             self.unpacked.take();
         }

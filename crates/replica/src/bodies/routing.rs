@@ -26,6 +26,7 @@ use crate::gossip::state::GossipState;
 use crate::link::message::{Bond, Load, Offer, Urgency};
 use crate::link::{Links, Peer};
 use crate::membership::{Membership, Site};
+use crate::storage::budget::Budget;
 use crate::storage::eviction::Use;
 use crate::sync::transit::{CarriedBundle, Elsewhere, Retention};
 use crate::{LinkId, Millis, Policy, Replica};
@@ -66,6 +67,13 @@ pub(crate) fn is_due_somewhere(
     let holders = Holders::sufficient(membership, gossip.holders(body_range));
     (body_range.lane != Lane::Remains && !(holders.is_spread() && holders.is_custodied()))
         || (body_range.lane != Lane::Creates && waiting.iter().any(lacks))
+}
+
+/// Whether a vehicle should not pledge a bundle that has this many other `copies`. In a fleet of one shelter and one vehicle,
+/// a pledge relieves no phone and is never taken over. The room is then kept for the bundles that need a third copy.
+pub(crate) fn is_surplus(me: &Claims, membership: &Membership, budget: impl FnOnce() -> Budget, copies: usize) -> bool {
+    let mut firm = membership.certificates().filter(|it| it.claims.role > Role::Handheld);
+    me.role.is_vehicle() && copies >= COPIES && firm.nth(COPIES - 1).is_none() && !budget().is_nearly_empty()
 }
 
 /// The sites that a handheld hub is better placed to reach than this device is. Two routes may meet only in its camp.
@@ -391,7 +399,14 @@ impl Replica {
                 }
             };
             if let Some(urgency) = urgency {
-                queue.insert(body_range, Offer { urgency, load: Load::Bundle(body_range), bytes: manifest.bytes, age });
+                // Only among few shelters can a carrier need to count on phones.
+                let is_holder = self.membership.has_few_shelters() && self.log.retains(body_range.span);
+                let others = || self.hub.members_holding(&self.membership, body_range).take(COPIES).count();
+                let copies = if is_holder { 1 + others() as u8 } else { 0 };
+                queue.insert(
+                    body_range,
+                    Offer { urgency, load: Load::Bundle(body_range), bytes: manifest.bytes, age, copies },
+                );
             }
         }
         offers.extend(queue.first(count, |body_range| !self.exchanges.has_offered(id, Load::Bundle(body_range))));
@@ -449,7 +464,12 @@ impl Replica {
                 && !budget.fits(if offer.urgency < Urgency::Spare { Use::Carry } else { Use::Spare }, bytes)
         };
         let is_new = !self.body_store.held().covers(body_range) && !self.transit.has_bundle(body_range);
-        if !carries || !is_new || (self.log.retains(body_range.span) && !stays_full()) {
+        if !carries
+            || !is_new
+            || (self.log.retains(body_range.span)
+                && !stays_full()
+                && !is_surplus(&self.me, &self.membership, || budget, offer.copies.into()))
+        {
             return None;
         }
         let holders = self.gossip.holders_of(&self.membership, body_range);
@@ -463,7 +483,10 @@ impl Replica {
         let retention =
             Elsewhere::new(self.me.device, &self.membership, &self.gossip, self.log_holes.sound_vector(&self.log))
                 .retention_of_bundle(body_range);
+        // One that every shelter has may never find a third holder, and must leave room for those that are undelivered.
+        let is_in_the_way = worth < 0.0 && self.transit.pinned_bytes() + bytes > budget.for_transit().pinned / 4;
         (is_due_somewhere(body_range, &self.gossip, &self.membership, &waiting)
+            && !(is_in_the_way && retention == Retention::Pinned)
             && self.transit.has_room_for_bundle(bytes, worth, retention, budget.for_transit()))
         .then_some((worth, retention))
     }

@@ -34,7 +34,7 @@ impl Replica {
         self.body_store.note_loose(&mut *self.cx.disk, entry);
         self.pushes.note_entry(&mut self.cx, &entry.write.update);
         let (id, lane) = (entry.write.update.id, Lane::of(&entry.write.update));
-        if self.waiting.remove(&mut *self.cx.disk, id) && entry.position.stream != self.stream {
+        if self.waiting.remove_duplicate(&mut *self.cx.disk, id) && entry.position.stream != self.stream {
             // Another hub had placed it after all, and its writer may not know.
             self.report_placed(None, id, lane, entry.position);
         }

@@ -6,6 +6,7 @@ pub(crate) mod copies;
 pub(crate) mod holdings;
 #[cfg(test)]
 mod model;
+pub(crate) mod release;
 pub(crate) mod sheltered;
 pub(crate) mod volumes;
 

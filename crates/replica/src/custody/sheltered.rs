@@ -13,6 +13,7 @@ use hashbrown::HashMap;
 
 use crate::bodies::BodyStore;
 use crate::custody::COPIES;
+use crate::custody::release::{Grounds, Release, permit};
 use crate::gossip::state::GossipState;
 use crate::log::indexed::IndexedLog;
 use crate::log::{Item, Offset};
@@ -90,7 +91,7 @@ impl Sheltered {
         log: &IndexedLog,
         body_store: &BodyStore,
         mut excess: u64,
-    ) -> Vec<Offset> {
+    ) -> Vec<Release<Offset>> {
         self.find(gossip, membership, log);
         let mut spare = Vec::new();
         // Receipts speak of an edition only through the segments that depend on it, and a border carrier or a quiet district
@@ -105,11 +106,13 @@ impl Sheltered {
             }
             // A body that is held here is no use without its summary.
             let is_spare_edition = Some(offset) > last_exposed && cuts.is_of_editions(span.stream);
-            let is_sheltered = self.has(span) || is_spare_edition;
-            if (is_sheltered && !body_store.has_any_of(span)) || gossip.is_safe_elsewhere(membership, span, role) {
-                spare.push(offset);
+            let sheltered =
+                permit(offset, if is_spare_edition { Grounds::Derived } else { Grounds::Summaries(self, span) });
+            let release = sheltered.filter(|_| !body_store.has_any_of(span));
+            if let Some(release) = release.or_else(|| gossip.release_span(offset, membership, span, role)) {
+                spare.push(release);
                 excess = excess.saturating_sub(bytes.into());
-            } else if !is_sheltered && !log.floor().has(span) && cuts.covered(span.stream) < span.last {
+            } else if sheltered.is_none() && !log.floor().has(span) && cuts.covered(span.stream) < span.last {
                 // A published segment stays without holding up the rest. No receipt comes from a former district.
                 break;
             }

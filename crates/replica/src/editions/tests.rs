@@ -181,7 +181,8 @@ fn a_border_carrier_may_drop_editions_without_receipts_and_a_home_truck_may_not_
     bed.meet(TRUNK[0], TOWN[0]);
     let mut spare_at = |device: usize| {
         let crate::Replica { me, membership, gossip, log, body_store, sheltered, .. } = &mut bed.devices[device];
-        sheltered.spare_segments(me.role, membership, gossip, log, body_store, u64::MAX)
+        let spare = sheltered.spare_segments(me.role, membership, gossip, log, body_store, u64::MAX);
+        Vec::from_iter(spare.into_iter().map(|release| release.copy()))
     };
     assert_eq!(spare_at(TRUNK[0]), [0]);
     assert_eq!(spare_at(LOCAL_TRUCK), [1]);
@@ -521,10 +522,11 @@ fn a_truck_does_not_give_a_write_a_new_position_at_every_pass() {
 }
 
 #[test]
-fn an_edition_in_transit_is_never_pinned_and_a_segment_is_until_it_has_custody() {
+fn an_edition_and_a_segment_in_transit_are_each_pinned_until_they_have_custody() {
     let mut bed = province();
     sighting_in_town(&mut bed);
     bed.meet(TRUNK[0], TOWN[0]);
+    let third = bed.devices[TOWN[1]].me.device;
     let [town, phone] = bed.devices.get_disjoint_mut([TOWN[0], PHONE]).unwrap();
     let room = phone.budget().for_transit();
     // The phone's vector counts both, as it would after a skip.
@@ -535,5 +537,8 @@ fn an_edition_in_transit_is_never_pinned_and_a_segment_is_until_it_has_custody()
         assert!(phone.transit.put_segment(&mut phone.cx, (item.span, &bytes), town.me.device, &elsewhere, room));
         sizes.push(bytes.len() as u64);
     }
+    assert_eq!(phone.transit.droppable_bytes(), 0, "only the publisher and its witness are known to have the edition");
+    phone.transit.note_log(&mut *phone.cx.disk, third, town.log.vector());
+    phone.transit.review_custody(&elsewhere);
     assert_eq!(sizes, [phone.transit.pinned_bytes(), phone.transit.droppable_bytes()]);
 }

@@ -7,7 +7,7 @@ use floodline_record::DeviceId;
 
 use crate::camp::discovery::Hearing;
 use crate::context::Context;
-use crate::custody::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Wanted};
+use crate::custody::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Progress, Wanted};
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Standing};
 use crate::hub::Hub;
@@ -15,6 +15,7 @@ use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond};
 use crate::link::{LOCAL, Link, Links, PONG_WITHIN, Shared};
 use crate::log::{Handed, Write};
+use crate::member::Settled;
 use crate::membership::Membership;
 use crate::storage::eviction::Use;
 use crate::sync::{Exchange, Exchanges};
@@ -187,7 +188,7 @@ impl Replica {
                 }
                 self.send(from, Copying::Absent(absent));
             }
-            Copying::Absent(writers) if is_from_hub => self.second_copies.note_absent(&writers, self.cx.now),
+            Copying::Absent(writers) if is_from_hub => self.second_copies.note_absent(&mut self.cx, &writers),
             Copying::Recall(id) if is_from_hub => {
                 if self.outbox.get(id).is_none() && !self.outbox.write_cursor.written.has(id) {
                     self.send(from, Copying::Forgotten(id.writer));
@@ -199,7 +200,37 @@ impl Replica {
                     member.forgotten.insert(writer);
                 }
             }
+            Copying::AreCustodied(holder, writes) if holder == device && self.hub.has_member(from) => {
+                for (link, writer) in Vec::from_iter(self.hub.members.iter().map(|(&link, it)| (link, it.device))) {
+                    let its_own = Vec::from_iter(writes.iter().copied().filter(|id| id.writer.device == writer));
+                    if !its_own.is_empty() {
+                        self.send_packed(link, Copying::AreYoursCustodied(holder, its_own));
+                    }
+                }
+            }
+            Copying::AreYoursCustodied(holder, mut writes) if is_from_hub => {
+                writes.retain(|&id| match self.outbox.get(id) {
+                    Some(own) => own.standing() > Standing::Saved,
+                    None => Settled::has(&*self.cx.disk, id),
+                });
+                self.send_packed(from, Copying::MineAreCustodied(holder, writes));
+            }
+            Copying::MineAreCustodied(_, writes) if writes.iter().any(|id| id.writer.device != device) => {
+                return Err(Fault::Forged);
+            }
+            Copying::MineAreCustodied(holder, writes) if self.hub.has_member(from) => {
+                if let Some((&link, _)) = self.hub.members.iter().find(|(_, it)| it.device == holder) {
+                    self.send_packed(link, Copying::Custodied(writes));
+                }
+            }
+            Copying::Custodied(writes) if is_from_hub => {
+                self.second_copies.hand_over(&mut self.cx, &Progress::custodied(writes));
+            }
             Copying::Request(..)
+            | Copying::AreCustodied(..)
+            | Copying::AreYoursCustodied(..)
+            | Copying::MineAreCustodied(..)
+            | Copying::Custodied(_)
             | Copying::Fetch(_)
             | Copying::BodyStore { .. }
             | Copying::Second(_)

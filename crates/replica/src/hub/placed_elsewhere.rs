@@ -62,7 +62,7 @@ impl Waiting {
                 }
             }
             for (_, write) in run {
-                self.remove(&mut *cx.disk, write.update.id);
+                self.remove_duplicate(&mut *cx.disk, write.update.id);
             }
         }
     }

@@ -13,6 +13,7 @@ use crate::camp::election::Duty;
 use crate::client::Seen;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
+use crate::custody::release::{Grounds, Release, permit};
 use crate::custody::{COPIES, Standing};
 use crate::hub::{Hub, intake};
 use crate::index::Mentions;
@@ -135,8 +136,14 @@ impl Waiting {
     }
 
     /// Returns whether it was here.
-    pub fn remove(&mut self, disk: &mut dyn Disk, id: UpdateId) -> bool {
+    pub fn remove(&mut self, disk: &mut dyn Disk, release: Release<UpdateId>) -> bool {
+        let id = release.copy();
         self.writes.remove(&id).inspect(|_| disk.delete(Table::Waiting, &id.to_key())).is_some()
+    }
+
+    /// The same, for a write that the log and the hold now have whole.
+    pub fn remove_duplicate(&mut self, disk: &mut dyn Disk, id: UpdateId) -> bool {
+        permit(id, Grounds::Duplicate).is_some_and(|release| self.remove(disk, release))
     }
 
     /// The writes that are to be placed as soon as their past is here.
@@ -401,7 +408,7 @@ impl Replica {
                         self.cx.now,
                     );
                     if !bodies.is_empty() {
-                        self.waiting.remove(&mut *self.cx.disk, id);
+                        self.waiting.remove_duplicate(&mut *self.cx.disk, id);
                         moved += write.bytes();
                     }
                     self.exchanges.invalidate_offers();
@@ -413,11 +420,12 @@ impl Replica {
     pub(crate) fn drop_relieved_waiting(&mut self) {
         let is_held_twice =
             |body_range: BodyRange| self.body_store.held().covers(body_range) && self.log.retains(body_range.span);
-        let relieved = |&(_, body_range): &(_, BodyRange)| {
-            is_held_twice(body_range) || self.gossip.is_safe_elsewhere(&self.membership, body_range.span, self.me.role)
+        let release = |(id, body_range): (_, BodyRange)| match is_held_twice(body_range) {
+            true => permit(id, Grounds::Duplicate),
+            false => self.gossip.release_span(id, &self.membership, body_range.span, self.me.role),
         };
-        for (id, _) in self.waiting.placed().filter(relieved).collect::<Vec<_>>() {
-            self.waiting.remove(&mut *self.cx.disk, id);
+        for release in Vec::from_iter(self.waiting.placed().filter_map(release)) {
+            self.waiting.remove(&mut *self.cx.disk, release);
         }
     }
 

@@ -70,7 +70,10 @@ impl SharedKey {
                 transit::Key::Segment(_) => Some(CopyKind::SegmentInTransit),
                 transit::Key::Bundle(_) => Some(CopyKind::BundleInTransit),
                 transit::Key::Write(_) => Some(CopyKind::WriteInTransit),
-                transit::Key::Placed(_) | transit::Key::Needs | transit::Key::ShelterLogs => None,
+                transit::Key::Placed(_)
+                | transit::Key::Needs
+                | transit::Key::PeerLogs
+                | transit::Key::Whereabouts(_) => None,
             },
             Self::Reporters(_) | Self::Labels(_) => None,
         }

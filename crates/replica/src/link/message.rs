@@ -198,6 +198,9 @@ pub(crate) enum SyncMessage {
     SecondCopies(Vec<UpdateId>),
     /// How far those have got.
     SecondCopyProgress(crate::custody::copies::Progress),
+    /// I carry these writes in transit. Which do you hold whole?
+    Carrying(Vec<UpdateId>),
+    Holding(Vec<UpdateId>),
     /// I have placed that write of yours.
     Placed(UpdateId, Position),
     Piece(Piece),
@@ -211,6 +214,8 @@ pub(crate) enum SyncMessage {
     Want(Vec<(u16, u32)>),
     /// I have these spans only through editions, so send their segments ahead of their bundles. A `Want` comes next.
     WantSegments(Vec<Span>),
+    /// Offer me at most this many bytes of this end of a bundle that is too large for me. A `Want` comes next.
+    WantPart(BodyRange, u32),
     /// It is on my disk.
     Got(Load),
     /// Offer again what I declined.
@@ -332,11 +337,13 @@ pub(crate) struct Offer {
     pub bytes: u32,
     /// Hours since it was sealed, added up by its holders, so that no two clocks need agree.
     pub age: u8,
+    /// How many devices in the offerer's camp have pledged this bundle. It is zero unless the offerer is one of them.
+    pub copies: u8,
 }
 
 impl Offer {
     pub fn new(urgency: Urgency, load: Load, bytes: u32) -> Self {
-        Self { urgency, load, bytes, age: 0 }
+        Self { urgency, load, bytes, age: 0, copies: 0 }
     }
 
     /// Lowest first. On the way to lasting, age makes up for urgency, so that a backlog leaves no bundle behind.

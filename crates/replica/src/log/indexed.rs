@@ -14,6 +14,7 @@ use floodline_record::{DeviceId, Kind, Record, RecordId, Target, Timestamp, Upda
 
 use crate::Checks;
 use crate::context::Context;
+use crate::custody::release::Release;
 use crate::index::{Index, MAX_ABOUT_DEPTH};
 use crate::link::fault::Fault;
 use crate::log::{Base, Deltas, Entry, Log, Offset, Opened, Opening, Segment, needing_advice};
@@ -185,9 +186,9 @@ impl IndexedLog {
     }
 
     /// Lets go of these segments, once the index has stored what it needs of them. See [`Log::drop_segments`].
-    pub fn drop_segments(&mut self, cx: &mut Context, offsets: &[Offset]) {
+    pub fn drop_segments(&mut self, cx: &mut Context, releases: &[impl Into<Release<Offset>> + Copy]) {
         self.fold_all(cx);
-        self.log.drop_segments(&mut *cx.disk, offsets);
+        self.log.drop_segments(&mut *cx.disk, &Vec::from_iter(releases.iter().map(|&it| it.into().copy())));
     }
 
     /// Keeps a segment from below the floor. It brings no new update.

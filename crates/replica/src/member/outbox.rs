@@ -14,6 +14,7 @@ use crate::client::Seen;
 use crate::custody::Standing;
 use crate::custody::copies::{Backlog, Wanted};
 use crate::custody::holdings::Lane;
+use crate::custody::release::{Grounds, permit};
 use crate::link::message::Awaited;
 use crate::log::{Handed, PreviousHash, Write};
 use crate::storage::rows::{Rows, number_in};
@@ -480,7 +481,8 @@ impl Outbox {
     /// Takes out the next write that is no longer needed here.
     pub fn take_settled(&mut self, disk: &mut dyn Disk) -> Option<(Write, Option<Position>)> {
         while let Some(id) = self.leaving.pop() {
-            if let Some(number) = self.get(id).filter(|own| own.standing() == Standing::Settled).map(|own| own.number) {
+            if let Some(release) = self.get(id).and_then(|own| permit(own.number, Grounds::Written(own.standing()))) {
+                let number = release.copy();
                 let handed = Self::row(disk, number);
                 disk.delete(Table::Outbox, &number.to_be_bytes());
                 disk.delete(Table::State, &mark_key(number));

@@ -48,6 +48,8 @@ pub(crate) enum Room {
     Full,
 }
 
+/// With this percentage free, a vehicle pledges even what it can never let go of, since that brings marks sooner.
+const NEARLY_EMPTY: u64 = 99;
 /// With less than this percentage free, everything that is safe elsewhere is let go.
 const LOW: u64 = 32;
 /// A device becomes full with less than this percentage free, a little before it has to refuse a pledged copy.
@@ -236,6 +238,10 @@ impl Budget {
     /// Whether a hub may keep the text of a second copy.
     pub fn hub_can_spare_room(&self) -> bool {
         self.free >= self.share(HUB_TEXT_LEAVES)
+    }
+
+    pub fn is_nearly_empty(&self) -> bool {
+        self.free >= self.share(NEARLY_EMPTY)
     }
 
     /// Whether there is room for what is only nice to have.

@@ -6,6 +6,7 @@ use floodline_fleet::{Claims, Role};
 use crate::camp::election;
 use crate::custody::backing::Backing;
 use crate::custody::holdings::BodyRange;
+use crate::custody::release::{Grounds, Release, permit};
 use crate::custody::{COPIES, Holders, volumes};
 use crate::gossip::state::GossipState;
 use crate::link::message::{Load, Offer, ToHub, Urgency};
@@ -41,9 +42,24 @@ pub(crate) struct Eviction {
 impl GossipState {
     /// Whether a device of that role could let go of the whole of this span.
     pub(crate) fn is_safe_elsewhere(&self, membership: &Membership, span: Span, role: Role) -> bool {
-        let (both, mut backing) = (BodyRange::both(span), self.backing(membership));
-        both.into_iter().all(|it| backing(it) >= Backing::Firm)
-            && both.into_iter().all(|it| Holders::sufficient(membership, self.holders(it)).relieve(role))
+        self.release_span((), membership, span, role).is_some()
+    }
+
+    /// For a `copy` of that span which a device of that role has pledged.
+    pub(crate) fn release_span<T: Copy>(
+        &self,
+        copy: T,
+        membership: &Membership,
+        span: Span,
+        role: Role,
+    ) -> Option<Release<T>> {
+        let ([creates, edits], mut backing) = (BodyRange::both(span), self.backing(membership));
+        let release = |lane| permit(copy, Grounds::Pledged(role, &Holders::sufficient(membership, self.holders(lane))));
+        // Backings are remembered, and so are far quicker than counting.
+        if backing(creates) < Backing::Firm || backing(edits) < Backing::Firm {
+            return None;
+        }
+        release(creates).and_then(|_| release(edits))
     }
 }
 
@@ -244,7 +260,7 @@ impl Replica {
         let (mut census, mut backing) = (self.gossip.census(), self.gossip.backing(&self.membership));
         let must_be_spread = !low || role.is_vehicle();
         let enough = if must_be_spread { Backing::Spread } else { Backing::Firm };
-        let mut body_ranges = Vec::new();
+        let mut releases = Vec::new();
         for (&body_range, manifest) in &self.body_store.bundles {
             let is_useful = || match role.is_vehicle() {
                 true => manifest.spreads(body_range),
@@ -253,12 +269,12 @@ impl Replica {
             let must_stay = manifest.is_passing_through(self.cx.now) && !self.is_full();
             if !must_stay && (low || !is_useful()) && backing(body_range) >= enough {
                 let holders = Holders::sufficient(&self.membership, census.holders(body_range));
-                if holders.relieve(role) && (holders.is_spread() || !must_be_spread) {
-                    body_ranges.push(body_range);
+                if holders.is_spread() || !must_be_spread {
+                    releases.extend(permit(body_range, Grounds::Pledged(role, &holders)));
                 }
             }
         }
         drop(backing);
-        self.body_store.evict(&mut *self.cx.disk, &self.log, &body_ranges);
+        self.body_store.evict(&mut *self.cx.disk, &self.log, &releases);
     }
 }

@@ -39,7 +39,7 @@ impl Unblocking {
     }
 
     pub fn take_progress(&mut self, cx: &mut Context, copies: &mut SecondCopies, progress: &Progress) {
-        let due = copies.hand_over(&mut *cx.disk, progress, cx.now);
+        let due = copies.hand_over(cx, progress);
         if self.unsealed.is_empty() {
             self.unsealed = due.into();
         }

@@ -4,16 +4,19 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use floodline_disk::Table;
+use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
+use floodline_record::MAX_PACKED;
 
 use super::pieces::Outgoing;
 use super::rate::Rate;
+use super::transit::Elsewhere;
 use super::turns::LOOK_AGAIN;
 use super::unasked::Unasked;
 use super::{Exchange, Exchanges, MemoryRelay};
+use crate::bodies::parts::first_part;
 use crate::bodies::push::{Phase, PushLink, parts};
-use crate::bodies::{BodyStore, OfferQueue, Provenance, answers, remains};
+use crate::bodies::{BodyStore, OfferQueue, Provenance, answers, is_surplus, remains};
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::editions::Surroundings;
@@ -21,6 +24,7 @@ use crate::link::Links;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, Offer, SyncMessage, Urgency};
 use crate::log::{Log, Offset};
+use crate::membership::Membership;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{encode, fingerprint};
 use crate::timers::Timer;
@@ -30,6 +34,8 @@ use crate::{LinkId, Millis, Replica};
 /// Bounds one message of offers, and so what a peer can make this device look up at once.
 const MAX_OFFERS: usize = 256;
 const MAX_EXPECTED: usize = 16 * MAX_OFFERS;
+/// Bounds the bundles that a peer can have cut down in one contact.
+const MAX_PARTS: usize = 8;
 /// What may go ahead of summaries: in any contact, and once bodies have waited several contacts for them.
 const EARLY_BYTES: u64 = 96 << 10;
 const OVERDUE_BYTES: u64 = 512 << 10;
@@ -60,6 +66,10 @@ pub(super) struct Loading {
     wanted: VecDeque<(Offer, u32)>,
     /// The segments that the peer wants ahead of their bundles, with their offsets unless they are only in memory.
     enclosures: BTreeMap<Span, Option<Offset>>,
+    /// The parts of bundles that have been cut for the peer, each with its offer.
+    parts: BTreeMap<BodyRange, (Offer, Vec<u8>)>,
+    /// How many the peer has asked for, and how many it has been asked for.
+    parts_requested: (usize, usize),
     /// A full offer has been made, after the summaries.
     has_offered: bool,
     /// What the peer wanted before that.
@@ -123,6 +133,35 @@ impl Loading {
             }
             self.enclosures.extend(relay.segments_in(span).map(|segment| (segment, None)));
             self.enclosures.extend(log.segments_in(span).map(|(offset, segment)| (segment, Some(offset))));
+        }
+        Ok(())
+    }
+
+    /// Cuts down a bundle that is on offer, for the next offer. Only a bundle whose summaries are here can be cut.
+    pub fn cut_part(
+        &mut self,
+        disk: &dyn Disk,
+        log: &Log,
+        membership: &Membership,
+        wanted: BodyRange,
+        most_bytes: u32,
+    ) -> Result<(), Fault> {
+        self.parts_requested.0 += 1;
+        let offers =
+            self.unanswered.as_ref().filter(|_| self.parts_requested.0 <= MAX_PARTS).ok_or(Fault::OutOfTurn)?;
+        let ends_with_it = |offer: &Offer| match offer.load {
+            Load::Bundle(whole) if (whole.span.first..=whole.span.last).contains(&wanted.span.first) => {
+                (rest_of(whole, wanted.span.first) == wanted).then_some((*offer, whole))
+            }
+            _ => None,
+        };
+        let (offer, whole) = offers.iter().find_map(ends_with_it).ok_or(Fault::Garbled)?;
+        if let Some(bytes) = disk.get(Table::Bundles, &encode(&whole))
+            && let Ok(bodies) = BodyStore::unpack(disk, log, membership, whole, &bytes)
+            && let Some((part, bytes)) = first_part(wanted, &bodies, most_bytes)
+        {
+            self.parts.insert(part, (Offer { load: Load::Bundle(part), bytes: bytes.len() as u32, ..offer }, bytes));
+            self.more = true;
         }
         Ok(())
     }
@@ -204,6 +243,10 @@ impl Loading {
     pub fn backlog_bytes(&self) -> u64 {
         self.queued_bytes() + self.expected_bytes() + self.pushing.pressing_bytes()
     }
+}
+
+fn rest_of(body_range: BodyRange, first: u32) -> BodyRange {
+    BodyRange { span: Span { first, ..body_range.span }, ..body_range }
 }
 
 /// Whether a vehicle has brought something that it placed itself. It has no keepers, so this device finds it some.
@@ -385,6 +428,7 @@ impl Replica {
             self.memory_relay.offer(peer, &mut offers);
         }
         let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return Vec::new() };
+        offers.splice(..0, loading.parts.values().map(|&(offer, _)| offer));
         offers.retain(|offer| !loading.offered.contains(&offer.load));
         let mut room = loading.offer_bytes().saturating_sub(loading.queued_bytes());
         let fit = offers.iter().take(MAX_OFFERS).take_while(|offer| {
@@ -419,13 +463,23 @@ impl Replica {
         let takes_segments = self.exchanges[&id].following.is_some();
         let is_on_route = self.exchanges[&id].is_on_route;
         let is_expected = |segment| self.exchanges.expects_bundle_in(segment);
-        self.memory_relay.review(self.cx.now, (&self.gossip, &self.membership), is_expected);
-        for (index, offer) in offers.into_iter().enumerate() {
+        let elsewhere =
+            Elsewhere::new(self.me.device, &self.membership, &self.gossip, self.log_holes.sound_vector(&self.log));
+        self.memory_relay.review((self.me.role, &elsewhere), (&self.gossip, &self.membership), is_expected);
+        for (index, offer) in offers.iter().copied().enumerate() {
             let holders = (&self.gossip, &self.membership, &self.body_store);
             let in_memory =
                 is_on_route && self.memory_relay.wants(&*self.cx.disk, holders, || self.budget(), offer, promised);
             let is_spread =
                 in_camp && matches!(offer.load, Load::Bundle(body_range) if self.leaves_to_members(body_range, offer));
+            if let Load::Bundle(body_range) = offer.load
+                && self.membership.has_few_shelters()
+                && let holders = self.gossip.holders_of(&self.membership, body_range)
+                && holders.is_custodied()
+                && is_surplus(&self.me, &self.membership, || self.budget(), holders.count())
+            {
+                continue;
+            }
             // A bundle is checked against its segment, and pledged with it. An edition will not do for either.
             let segment = match offer.load {
                 Load::Bundle(BodyRange { span, .. }) if in_memory => (!self.log.retains(span)).then_some(span),
@@ -472,7 +526,32 @@ impl Replica {
                 self.refuse_load(id, offer);
             }
         }
+        // A bundle that can never be pinned beside another would wait for good, so the peer is asked to cut it down.
+        let room = self.budget().for_transit();
+        let most_bytes =
+            self.transit.room_to_pin_a_bundle(room).saturating_sub(promised).try_into().unwrap_or(u32::MAX);
+        let is_too_large = |offer: &&Offer| {
+            u64::from(offer.bytes) > room.pinned / 2
+                && (1..offer.bytes).contains(&most_bytes)
+                && !coming.contains(&offer.load)
+                && expected.iter().all(|(load, _)| *load != offer.load)
+        };
+        let parts = offers.iter().filter(is_too_large).filter_map(|&offer| {
+            let Load::Bundle(whole) = offer.load else { return None };
+            let offer = Offer { bytes: most_bytes, ..offer };
+            self.worth_in_transit(id, whole, offer, promised)?;
+            let is_due = |&n: &u32| {
+                let one = BodyRange { span: Span { first: n, last: n, ..whole.span }, ..whole };
+                let is_carried = |it: BodyRange| it.lane == one.lane && it.span.overlaps(one.span);
+                !self.transit.bundles().any(|it| is_carried(it.body_range))
+                    && self.worth_in_transit(id, one, offer, promised).is_some()
+            };
+            Some(rest_of(whole, (whole.span.first..=whole.span.last).take(MAX_PACKED).find(is_due)?))
+        });
+        let parts = Vec::from_iter(parts.take(MAX_PARTS - self.exchanges[&id].loading.parts_requested.1));
+        parts.iter().for_each(|&rest| self.send(id, SyncMessage::WantPart(rest, most_bytes)));
         if let Some(exchange) = self.exchanges.get_mut(&id) {
+            exchange.loading.parts_requested.1 += parts.len();
             exchange.loading.expected.extend(expected);
             exchange.loading.has_answered |= !early;
         }
@@ -562,6 +641,7 @@ impl Replica {
 
     fn lacks(&self, load: Load) -> bool {
         match load {
+            Load::Bundle(body_range) if self.transit.awaits_receipts(body_range, self.cx.now) => false,
             Load::Bundle(body_range) => self.log.retains(body_range.span) && !self.body_store.held().covers(body_range),
             Load::Body(_) | Load::Report(..) => self.lacks_answer(load),
             Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Pushed(_) => false,
@@ -587,6 +667,9 @@ impl Replica {
         }
         let (Offer { load, bytes: length, .. }, offset) = loading.wanted.pop_front()?;
         let bytes = match load {
+            Load::Bundle(part) if loading.parts.contains_key(&part) => {
+                loading.parts.remove(&part).map(|(_, bytes)| bytes)
+            }
             Load::Bundle(body_range) if self.transit.has_bundle(body_range) => {
                 self.transit.send_bundle(&*self.cx.disk, body_range)
             }
@@ -625,13 +708,15 @@ impl Replica {
         if let Some(peer) = self.links.peer(id).filter(|_| in_memory) {
             self.memory_relay.put(&self.cx, &self.log, peer.device, offer, bytes);
         }
-        let has_no_room = self.lacks(load) && !self.make_room_for_offer(offer, 0);
+        let is_surplus = is_surplus(&self.me, &self.membership, || self.budget(), offer.copies.into())
+            && matches!(load, Load::Bundle(body_range) if self.worth_in_transit(id, body_range, offer, 0).is_some());
+        let has_no_room = !is_surplus && self.lacks(load) && !self.make_room_for_offer(offer, 0);
         if has_no_room {
             self.keep_part(load, bytes)?;
             self.refuse_load(id, offer);
         }
         // Making room may have let go of its summaries.
-        if has_no_room || !self.lacks(load) {
+        if is_surplus || has_no_room || !self.lacks(load) {
             let (Load::Bundle(body_range), Some(source)) = (load, self.links.peer(id).map(|peer| peer.device)) else {
                 return Ok(false);
             };
@@ -640,6 +725,7 @@ impl Replica {
                 return Ok(in_memory);
             };
             self.transit.put_bundle(&mut self.cx, body_range, bytes, (source, worth), retention);
+            self.transit.note_copies_at_source(body_range, offer.copies, is_surplus);
             return Ok(true);
         }
         if let Load::Bundle(body_range) = load {
@@ -655,6 +741,7 @@ impl Replica {
                 _ => Provenance::Charge,
             };
             self.body_store.store_bundle(&mut *self.cx.disk, body_range, bytes, &bodies, provenance, self.cx.now);
+            self.transit.note_pledged(&mut *self.cx.disk, body_range);
             self.note_bodies(body_range, &bodies, offer.age);
             self.body_store.note_age(&mut *self.cx.disk, body_range, offer.age);
             if offer.urgency == Urgency::Spread && self.me.role == Role::Handheld {

@@ -13,6 +13,7 @@ use crate::Millis;
 use crate::bodies::{BodyStore, answers};
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
+use crate::custody::release::{Grounds, Release, permit};
 use crate::districts::ADRIFT_AFTER;
 use crate::gossip::state::GossipState;
 use crate::link::Peer;
@@ -20,15 +21,15 @@ use crate::link::message::{Load, Offer, Urgency};
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::storage::budget::{Budget, Use};
+use crate::sync::transit::Elsewhere;
 use crate::version::Span;
 
 /// The memory for these copies, and as much again for segments in transit. It holds three of the largest of either.
 const MEMORY_BYTES: u64 = 1 << 20;
 /// A disk of this size always keeps about that much for transit.
 const SMALL_DISK_BYTES: u64 = 32 << 20;
-/// Word of a delivery may never come back. A load that is still needed after this long is offered here again.
-const KEEP_FOR: Millis = Millis::hours(4 * 24);
-/// A load is not verified here, and a false one would end every contact in which it was sent.
+/// A load is not verified here, and a false one would end every contact in which it was sent. One that has been sent this
+/// often goes after all others.
 const MAX_SENDS: u8 = 4;
 
 /// How many bytes a device may carry in memory. In one district, shelters and trucks make up for a small device.
@@ -39,7 +40,6 @@ pub(crate) fn memory_allowance(disk: &dyn Disk, membership: &Membership) -> u64 
 struct Carried {
     bytes: Vec<u8>,
     source: DeviceId,
-    since: Millis,
     /// In hours, when it came.
     age: u8,
     sends: u8,
@@ -95,8 +95,7 @@ impl MemoryRelay {
                 self.segments.extend(cx.disk.get(Table::Segments, &offset.to_be_bytes()).map(|bytes| (span, bytes)));
             }
         }
-        self.loads
-            .insert(offer.load, Carried { bytes: bytes.to_vec(), source, since: cx.now, age: offer.age, sends: 0 });
+        self.loads.insert(offer.load, Carried { bytes: bytes.to_vec(), source, age: offer.age, sends: 0 });
     }
 
     /// Keeps a verified segment whose bundle is on its way. Returns whether there was room.
@@ -106,15 +105,24 @@ impl MemoryRelay {
         has_room
     }
 
-    /// Drops the loads that have arrived or had their chance, and the segments that no bundle needs.
+    fn remove(&mut self, release: Release<Load>) {
+        self.loads.remove(&release.copy());
+    }
+
+    /// Drops the loads that have arrived or had their chance, if they are safe elsewhere. A segment goes with its bundles.
     pub(super) fn review(
         &mut self,
-        now: Millis,
+        (role, elsewhere): (Role, &Elsewhere),
         (gossip, membership): (&GossipState, &Membership),
         is_bundle_expected: impl Fn(Span) -> bool,
     ) {
-        self.loads
-            .retain(|&load, it| it.sends < MAX_SENDS && now - it.since < KEEP_FOR && is_due(gossip, membership, load));
+        let done = self.loads.iter().filter(|&(&load, it)| it.sends >= MAX_SENDS || !is_due(gossip, membership, load));
+        let releases = done.filter_map(|(&load, _)| match load {
+            Load::Bundle(body_range) => elsewhere.release_bodies(load, body_range, None),
+            Load::Body(_) => permit(load, Grounds::Cached(role)),
+            _ => permit(load, Grounds::Derived),
+        });
+        Vec::from_iter(releases).into_iter().for_each(|release| self.remove(release));
         let bundles = Vec::from_iter(self.body_ranges());
         self.segments.retain(|&span, _| bundles.iter().any(|it| it.span.overlaps(span)) || is_bundle_expected(span));
     }
@@ -133,12 +141,12 @@ impl MemoryRelay {
     pub(super) fn offer(&self, peer: &Peer, offers: &mut Vec<Offer>) {
         for (&load, it) in self.loads.iter().filter(|(_, it)| it.source != peer.device) {
             let urgency = match load {
-                Load::Bundle(_) if peer.role == Role::Shelter => Urgency::Delivery,
+                Load::Bundle(_) if peer.role == Role::Shelter && it.sends < MAX_SENDS => Urgency::Delivery,
                 Load::Bundle(_) => Urgency::Spread,
                 _ => Urgency::Asked,
             };
             if offers.iter().all(|offer| offer.load != load) {
-                offers.push(Offer { urgency, load, bytes: it.bytes.len() as u32, age: it.age });
+                offers.push(Offer { urgency, load, bytes: it.bytes.len() as u32, age: it.age, copies: 0 });
             }
         }
     }

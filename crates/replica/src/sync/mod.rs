@@ -37,8 +37,9 @@ use self::ration::Ration;
 pub(crate) use self::sealed_writes::SealedWrites;
 use self::summaries::{Feeding, Following};
 pub(crate) use self::table::Exchanges;
-use crate::bodies::is_due_somewhere;
+use crate::bodies::{BodyStore, is_due_somewhere};
 use crate::camp::election;
+use crate::custody::copies::Copying;
 use crate::editions::{self, Scope, Surroundings};
 use crate::gossip::state::{NoticeKey, Topic, Versions};
 use crate::hub::{Waiting, signer};
@@ -209,6 +210,15 @@ impl Exchange {
             }
         }
         positions
+    }
+
+    /// The positions for which a peer of this role counts as a holder. In a divided fleet, a small device's vector also has
+    /// segments that it skipped or had only in editions.
+    fn logged_by(&self, role: Role, membership: &crate::membership::Membership) -> VersionVector {
+        let mut logged = self.confirmed.clone();
+        let is_exact = role == Role::Shelter || !membership.is_divided();
+        logged.retain(|stream, _| !self.has_holes && (is_exact || membership.signer_of(stream) != stream.0.device));
+        logged
     }
 
     /// The size of a message that has just been chosen, with the rest of the load that it begins.
@@ -456,9 +466,7 @@ impl Replica {
             if exchange.feeding.is_some() || !exchange.confirmed.is_empty() {
                 let others = exchange.relaying.take().into_iter().flat_map(Relaying::into_needs).collect();
                 self.transit.needs.note_contact(peer, exchange.needless(&self.log), others, &self.log, self.cx.now);
-                if peer.1 == Role::Shelter {
-                    self.transit.note_shelter(&mut *self.cx.disk, peer.0, &exchange.confirmed);
-                }
+                self.transit.note_log(&mut *self.cx.disk, peer.0, &exchange.logged_by(peer.1, &self.membership));
             }
             let elsewhere =
                 Elsewhere::new(self.me.device, &self.membership, &self.gossip, self.log_holes.sound_vector(&self.log));
@@ -683,8 +691,9 @@ impl Replica {
                 let (holder, nothing) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, VersionVector::default());
                 self.sheltered.find(&self.gossip, &self.membership, &self.log);
                 let elsewhere = Elsewhere::new(holder, &self.membership, &self.gossip, &nothing);
-                let reached =
-                    |it: crate::custody::holdings::BodyRange| elsewhere.reached(it, self.sheltered.has(it.span));
+                let reached = |it: crate::custody::holdings::BodyRange| {
+                    elsewhere.reached(it, self.me.device, self.sheltered.has(it.span))
+                };
                 let progress = crate::custody::copies::Progress::of(&*self.cx.disk, &self.log, writes, reached);
                 self.send_packed(id, SyncMessage::SecondCopyProgress(progress));
             }
@@ -694,7 +703,31 @@ impl Replica {
                 return Err(Fault::OutOfTurn);
             }
             SyncMessage::SecondCopyProgress(progress) => {
-                exchange.unblocking.take_progress(&mut self.cx, &mut self.second_copies, &progress)
+                exchange.unblocking.take_progress(&mut self.cx, &mut self.second_copies, &progress);
+                if let (Some(hub), untraced @ [_, ..]) = (self.links.upstream, &progress.untraced()[..]) {
+                    self.send_packed(hub, Copying::AreCustodied(self.me.device, untraced.to_vec()));
+                }
+            }
+            SyncMessage::Carrying(mut writes) => {
+                let disk = &*self.cx.disk;
+                let is_logged =
+                    |it| BodyStore::place_of(disk, it).is_some_and(|position| self.log.retains(position.into()));
+                writes.retain(|&it| {
+                    self.outbox.get(it).is_some()
+                        || (self.body_store.has_body(disk, it) && is_logged(it))
+                        || self.waiting.load(disk, it).is_some()
+                        || self.second_copies.is_whole(disk, it)
+                });
+                self.send_packed(id, SyncMessage::Holding(writes));
+            }
+            SyncMessage::Holding(writes) => {
+                let peer = self.links.peer(id).ok_or(Fault::OutOfTurn)?.device;
+                self.transit.note_holder(&mut *self.cx.disk, peer, &BTreeSet::from_iter(writes));
+                let elsewhere = Elsewhere::new(self.me.device, &self.membership, &self.gossip, self.log.vector());
+                self.transit.drop_custodied_writes(&mut *self.cx.disk, &elsewhere);
+            }
+            SyncMessage::WantPart(rest, most_bytes) => {
+                exchange.loading.cut_part(&*self.cx.disk, &self.log, &self.membership, rest, most_bytes)?
             }
             SyncMessage::Placed(write, position) => self.take_placed(id, write, position)?,
             SyncMessage::Piece(piece) => self.take_piece(id, piece)?,
@@ -747,6 +780,7 @@ impl Replica {
             && exchange.feeding.is_some()
         {
             self.transit.save_need(&mut self.cx, peer, &exchange.needless(&self.log), &self.log);
+            self.transit.note_log(&mut *self.cx.disk, peer.0, &exchange.logged_by(peer.1, &self.membership));
         }
         Ok(())
     }
@@ -942,16 +976,21 @@ impl Replica {
             }
             None => self.has_stuck_writes() && !must_wait,
         };
+        let elsewhere = Elsewhere::new(self.me.device, &self.membership, &self.gossip, self.log.vector());
+        let carried = self.transit.writes_for((device, role), &elsewhere);
         let stuck = unsettled.into_iter().filter(|&(_, position)| is_stuck(position));
         let stuck = stuck
             .map(|(number, position)| if position.is_some() { Stuck::Own(number) } else { Stuck::Unplaced(number) })
             .chain(self.waiting.stuck_waiting(self.cx.elapsed(), &self.duty, &self.hearing).map(Stuck::Waiting))
-            .chain(self.transit.writes().filter(|_| role >= Role::Truck).map(Stuck::InTransit))
+            .chain(carried.into_iter().map(Stuck::InTransit))
             .collect();
         if self.me.role.is_vehicle() && exchange.paused.is_some() {
             self.exchanges.pass_waiting_ahead(&self.waiting, id);
         }
         self.exchanges.entry(id).and_modify(|exchange| exchange.stuck = Some(stuck));
+        if self.transit.writes().next().is_some() {
+            self.send_packed(id, SyncMessage::Carrying(self.transit.writes().take(MAX_KEPT_LISTED).collect()));
+        }
         for (write, position) in self.transit.take_positions(&mut *self.cx.disk, device) {
             self.send(id, SyncMessage::Placed(write, position));
         }

@@ -126,7 +126,13 @@ impl Batch {
     fn offer(&self, number: u32) -> Offer {
         let (urgency, age) =
             if self.is_pressing { (Urgency::Delivery, PRESSING_AS_OF_AGE) } else { (Urgency::Spare, 0) };
-        Offer { urgency, load: Load::Pushed(number), bytes: self.labels.iter().map(|it| it.bytes()).sum(), age }
+        Offer {
+            urgency,
+            load: Load::Pushed(number),
+            bytes: self.labels.iter().map(|it| it.bytes()).sum(),
+            age,
+            copies: 0,
+        }
     }
 }
 

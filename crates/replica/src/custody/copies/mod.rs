@@ -75,6 +75,14 @@ pub(crate) enum Copying {
     /// From a hub to a writer: say so if your disk does not remember this write of yours.
     Recall(UpdateId),
     Forgotten(Writer),
+    /// From this holder of second copies to its hub: ask the writers which of these are custodied.
+    AreCustodied(DeviceId, Vec<UpdateId>),
+    /// The same question, from the hub to one writer.
+    AreYoursCustodied(DeviceId, Vec<UpdateId>),
+    /// The writer's answer, for that holder.
+    MineAreCustodied(DeviceId, Vec<UpdateId>),
+    /// The same answer, from the hub to the holder.
+    Custodied(Vec<UpdateId>),
 }
 
 /// What a hub needs to know of a write to tell who holds it.

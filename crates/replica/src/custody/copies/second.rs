@@ -14,13 +14,16 @@ use floodline_record::{MAX_WRITE_BYTES, UpdateId, Writer, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
+use crate::context::Context;
 use crate::custody::holdings::BodyRange;
+use crate::custody::release::{Grounds, Release, permit};
 use crate::inventory::SharedKey;
 use crate::log::{Handed, Log};
 use crate::storage::budget::{Budget, CopySize};
 use crate::storage::rows::{Rows, decode, encode};
 use crate::storage::trailing::Trailing;
 use crate::version::HighWaterMarks;
+use crate::waits::Waits;
 
 const PREFIX: &[u8] = SharedKey::SECOND_COPIES;
 /// A writer that has been away for less may only be restarting. A copy that is handed over needlessly is placed twice.
@@ -53,28 +56,20 @@ impl Row {
     }
 }
 
-/// What the hub last said of a writer.
-#[derive(Clone, Copy, PartialEq)]
-enum Presence {
-    Present,
-    /// The hub has called it absent whenever it was asked since then.
-    AbsentSince(Millis),
-}
-
-#[derive(Default)]
 pub(crate) struct SecondCopies {
     rows: BTreeMap<UpdateId, CopySize>,
     total: CopySize,
-    writers: BTreeMap<Writer, Presence>,
+    /// The writers that the hub has called absent whenever it was asked since then.
+    absent: Waits<Writer>,
 }
 
 /// How far a write has got without the second copy, as a vehicle or a shelter knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Reached {
     NoLog,
-    /// Its log has the summary. A firm holder is a vehicle or a shelter that has the text too.
+    /// Its log has the summary. Only its own copy of the text counts, since any other holder may have been destroyed.
     Log {
-        has_firm_holder: bool,
+        has_text: bool,
         is_summary_custodied: bool,
     },
     /// Its log has let go of the summary, which is therefore safe. It can no longer tell who holds the text.
@@ -107,6 +102,16 @@ impl Progress {
         }
         Self(progress)
     }
+
+    /// A writer's word that these writes of its own are custodied.
+    pub fn custodied(writes: Vec<UpdateId>) -> Self {
+        Self(writes.into_iter().map(|id| (id, Reached::Custody)).collect())
+    }
+
+    /// The writes that the peer can no longer follow. Their writers can.
+    pub fn untraced(&self) -> Vec<UpdateId> {
+        self.0.iter().filter(|(_, reached)| **reached == Reached::BelowFloor).map(|(&id, _)| id).collect()
+    }
 }
 
 fn key(id: UpdateId) -> Vec<u8> {
@@ -115,7 +120,8 @@ fn key(id: UpdateId) -> Vec<u8> {
 
 impl SecondCopies {
     pub fn open(disk: &dyn Disk) -> Self {
-        let mut copies = Self::default();
+        let mut copies =
+            Self { rows: BTreeMap::new(), total: CopySize::default(), absent: Waits::open(disk, "missing writers") };
         disk.scan(Table::Answers, PREFIX, &mut |found, row| {
             let row = found.starts_with(PREFIX).then(|| decode::<Row>(row)).flatten();
             if let Some(row) = row.filter(|row| found == key(row.summary.write.update.id)) {
@@ -141,6 +147,16 @@ impl SecondCopies {
         let size = self.rows.remove(&id).unwrap_or_default();
         self.total.summary -= size.summary;
         self.total.text -= size.text;
+    }
+
+    fn remove(&mut self, disk: &mut dyn Disk, release: Release<UpdateId>) {
+        self.forget(release.copy());
+        disk.delete(Table::Answers, &key(release.copy()));
+    }
+
+    pub fn is_whole(&self, disk: &dyn Disk, id: UpdateId) -> bool {
+        let row = self.rows.get(&id).and_then(|_| disk.load::<Row>(Table::Answers, &key(id)));
+        row.is_some_and(|row| row.compressed_body.0.is_some() || row.summary.write.update.body.is_none())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -174,33 +190,27 @@ impl SecondCopies {
     }
 
     /// The hub has said which of the writers it has no link to, or have lost their disks.
-    pub fn note_absent(&mut self, absent: &BTreeSet<Writer>, now: Millis) {
-        let presence = |writer| match self.writers.get(&writer) {
-            _ if !absent.contains(&writer) => Presence::Present,
-            Some(&since @ Presence::AbsentSince(_)) => since,
-            _ => Presence::AbsentSince(now),
-        };
-        self.writers = self.last_writes().lasts().map(|last| (last.writer, presence(last.writer))).collect();
+    pub fn note_absent(&mut self, cx: &mut Context, absent: &BTreeSet<Writer>) {
+        let lasts = self.last_writes();
+        self.absent.keep_only(cx, lasts.lasts().map(|last| last.writer).filter(|writer| absent.contains(writer)));
     }
 
     /// Drops the copies that are custodied. Returns those that the peer needs, and whose writers are missing.
-    pub fn hand_over(&mut self, disk: &mut dyn Disk, progress: &Progress, now: Millis) -> Vec<Handed> {
+    pub fn hand_over(&mut self, cx: &mut Context, progress: &Progress) -> Vec<Handed> {
+        let (now, disk) = (cx.elapsed(), &mut *cx.disk);
         let mut due = Vec::new();
         for (&id, &reached) in &progress.0 {
             let Some(&size) = self.rows.get(&id) else { continue };
-            let (has_text, writer) = (size.text > 0, self.writers.get(&id.writer).copied());
-            let (is_safe, is_needed) = match reached {
-                Reached::NoLog => (false, true),
-                Reached::Log { is_summary_custodied, .. } if !has_text => (is_summary_custodied, false),
-                Reached::Log { has_firm_holder, .. } => (false, !has_firm_holder),
-                // A writer that is here answers for its text. A missing one's is placed again, and can then be followed.
-                Reached::BelowFloor => (!has_text || writer == Some(Presence::Present), true),
-                Reached::Custody => (true, false),
+            let has_text = size.text > 0;
+            let is_needed = match reached {
+                // A write that is placed again can be followed again.
+                Reached::NoLog | Reached::BelowFloor => true,
+                Reached::Log { has_text: peer_has_text, .. } => has_text && !peer_has_text,
+                Reached::Custody => false,
             };
-            if is_safe {
-                self.forget(id);
-                disk.delete(Table::Answers, &key(id));
-            } else if is_needed && matches!(writer, Some(Presence::AbsentSince(at)) if now - at >= MISSING_AFTER) {
+            if let Some(release) = permit(id, Grounds::Reported { reached, has_text }) {
+                self.remove(disk, release);
+            } else if is_needed && self.absent.waited(id.writer, now) >= MISSING_AFTER {
                 due.push(id);
             }
         }
@@ -219,8 +229,8 @@ mod tests {
     use super::*;
     use crate::testbed::{Testbed, noise};
 
-    const SUMMARY_IS_SAFE: Reached = Reached::Log { has_firm_holder: false, is_summary_custodied: true };
-    const TEXT_IS_CARRIED: Reached = Reached::Log { has_firm_holder: true, is_summary_custodied: true };
+    const SUMMARY_IS_SAFE: Reached = Reached::Log { has_text: false, is_summary_custodied: true };
+    const TEXT_IS_CARRIED: Reached = Reached::Log { has_text: true, is_summary_custodied: true };
 
     fn sighting(has_text: bool) -> Handed {
         let mut bed = Testbed::new(&[Handheld]);
@@ -230,17 +240,18 @@ mod tests {
         handed
     }
 
-    /// Whether a holder that has restarted hands the write over, and whether it keeps it afterwards.
+    /// Whether a holder that restarts between passes hands the write over, and whether it keeps it afterwards.
     fn outcome(handed: &Handed, is_missing: bool, reached: Reached) -> (bool, bool) {
-        let (id, mut disk) = (handed.write.update.id, MemoryDisk::new(1 << 20));
-        let budget = Budget::of(&disk);
-        assert!(SecondCopies::default().keep(&mut disk, budget, handed));
-        let mut copies = SecondCopies::open(&disk);
-        copies.note_absent(&BTreeSet::from_iter(is_missing.then_some(id.writer)), Millis(0));
-        assert!(copies.hand_over(&mut disk, &Progress([(id, Reached::NoLog)].into()), Millis(1)).is_empty());
-        let due = copies.hand_over(&mut disk, &Progress([(id, reached)].into()), MISSING_AFTER);
+        let (id, mut cx) = (handed.write.update.id, Context::in_memory());
+        let (budget, restart) = (Budget::of(&*cx.disk), |cx: &Context| SecondCopies::open(&*cx.disk));
+        assert!(restart(&cx).keep(&mut *cx.disk, budget, handed));
+        restart(&cx).note_absent(&mut cx, &BTreeSet::from_iter(is_missing.then_some(id.writer)));
+        cx.now = Millis(1);
+        assert!(restart(&cx).hand_over(&mut cx, &Progress([(id, Reached::NoLog)].into())).is_empty());
+        cx.now = MISSING_AFTER;
+        let due = restart(&cx).hand_over(&mut cx, &Progress([(id, reached)].into()));
         assert!(due.iter().all(|copy| copy == handed));
-        (!due.is_empty(), !SecondCopies::open(&disk).is_empty())
+        (!due.is_empty(), !restart(&cx).is_empty())
     }
 
     #[test]
@@ -249,7 +260,7 @@ mod tests {
             assert_eq!(outcome(&handed, false, Reached::NoLog), (false, true));
             assert_eq!(outcome(&handed, true, Reached::NoLog), (true, true));
             assert_eq!(outcome(&handed, true, Reached::Custody), (false, false));
-            let logged = Reached::Log { has_firm_holder: true, is_summary_custodied: false };
+            let logged = Reached::Log { has_text: true, is_summary_custodied: false };
             assert_eq!(outcome(&handed, true, logged), (false, true));
         }
     }
@@ -262,6 +273,29 @@ mod tests {
             assert_eq!(outcome(&whole, true, reached), (true, true));
         }
         assert_eq!(outcome(&whole, true, TEXT_IS_CARRIED), (false, true));
+    }
+
+    #[test]
+    fn text_stays_though_its_writer_is_present_and_a_carrier_has_let_go_of_its_summary() {
+        assert_eq!(outcome(&sighting(true), false, Reached::BelowFloor), (false, true));
+    }
+
+    #[test]
+    fn a_writer_releases_the_second_copies_of_only_its_custodied_writes() {
+        for (first, is_custodied) in [(Handheld, false), (floodline_fleet::Role::Shelter, true)] {
+            let (writer, holder) = (1, 2);
+            let mut bed = Testbed::new(&[first, Handheld, Handheld]);
+            bed.gather();
+            let id = bed.create(writer, json!({"name": "Ana Ruiz", "text": noise(1, 2000)}));
+            bed.wait(Millis::minutes(2));
+            let handed = bed.devices[writer].outbox.handed(&*bed.devices[writer].cx.disk, id).unwrap();
+            let phone = &mut bed.devices[holder];
+            let budget = phone.budget();
+            assert!(phone.second_copies.keep(&mut *phone.cx.disk, budget, &handed));
+            phone.send(phone.links.upstream.unwrap(), super::super::Copying::AreCustodied(phone.me.device, vec![id]));
+            bed.wait(Millis::seconds(5));
+            assert_eq!(bed.devices[holder].second_copies.is_empty(), is_custodied);
+        }
     }
 
     #[test]
@@ -278,7 +312,7 @@ mod tests {
     fn a_copy_is_refused_without_room_and_another_parts_row_is_not_taken_for_one() {
         let mut disk = MemoryDisk::new(1000);
         let budget = Budget::of(&disk);
-        assert!(!SecondCopies::default().keep(&mut disk, budget, &sighting(false)));
+        assert!(!SecondCopies::open(&disk).keep(&mut disk, budget, &sighting(false)));
         disk.save(Table::Answers, &key(UpdateId::default()), &vec![7_u16]);
         assert!(SecondCopies::open(&disk).is_empty());
     }

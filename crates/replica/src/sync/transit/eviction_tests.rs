@@ -8,7 +8,7 @@ use crate::Checks;
 use crate::custody::holdings::{Holdings, Lane};
 use crate::gossip::state::{Content, GossipState, Notice, Topic};
 use crate::membership::Membership;
-use crate::version::Stream;
+use crate::version::{Position, Stream};
 
 const ROOM: TransitRoom = TransitRoom { total: 400, pinned: 400 };
 
@@ -135,24 +135,55 @@ fn pinned_segments_that_no_peer_can_take_leave_room_for_earlier_ones() {
 }
 
 #[test]
-fn among_few_shelters_a_delivered_segment_stays_until_its_room_is_needed() {
-    let mut carrier = Carrier::among(1);
-    let (span, shelter) = (body_range(1).span, carrier.id(SHELTERS[0]));
+fn among_few_shelters_a_delivered_segment_stays_until_a_phone_is_its_third_holder() {
+    let mut carrier = Carrier::among(2);
+    let span = body_range(1).span;
     let has_it = VersionVector::from_iter([(span.stream, span.last)]);
+    let [first, second, phone] = [SHELTERS[0], SHELTERS[1], PHONE].map(|device| carrier.id(device));
     assert!(carrier.offer_segment(span));
-    carrier.transit.note_shelter(&mut *carrier.cx.disk, shelter, &has_it);
-    carrier.review();
-    assert_eq!(carrier.transit.droppable_bytes(), 100);
+    [first, second].into_iter().for_each(|shelter| carrier.transit.note_log(&mut *carrier.cx.disk, shelter, &has_it));
+    assert_eq!(carrier.squeeze(), 100);
 
-    carrier.transit.note_shelter(&mut *carrier.cx.disk, shelter, &VersionVector::default());
-    assert_eq!(carrier.squeeze(), 100, "the shelter has lost its disk");
-    carrier.transit.note_shelter(&mut *carrier.cx.disk, shelter, &has_it);
+    carrier.transit.note_log(&mut *carrier.cx.disk, first, &VersionVector::default());
+    carrier.transit.note_log(&mut *carrier.cx.disk, phone, &has_it);
+    assert_eq!(carrier.squeeze(), 100, "a shelter has lost its disk");
+    carrier.transit.note_log(&mut *carrier.cx.disk, first, &has_it);
     assert_eq!(carrier.squeeze(), 0);
 }
 
 #[test]
-#[should_panic(expected = "evicted with only one other holder")]
-fn known_bug_among_few_shelters_a_bundle_stays_until_three_other_devices_have_it() {
+fn a_segment_in_memory_stays_until_three_other_devices_have_it() {
+    let mut carrier = Carrier::among(3);
+    carrier.transit.allow_in_memory(100);
+    assert!(carrier.offer_segment(body_range(1).span) && carrier.offer_segment(body_range(2).span));
+    assert!(!carrier.offer_segment(body_range(3).span));
+    for shelter in SHELTERS {
+        assert!(carrier.transit.segment(&*carrier.cx.disk, body_range(2).span).is_some());
+        carrier.hear_receipt(shelter, body_range(2));
+        let logged = VersionVector::default();
+        carrier.transit.review_custody(&Elsewhere::new(carrier.id(0), &carrier.membership, &carrier.gossip, &logged));
+        carrier.transit.review(&mut *carrier.cx.disk, &Log::default(), KEEP_FOR + KEEP_FOR, |_| true);
+    }
+    assert_eq!(carrier.transit.segments().count(), 0);
+}
+
+#[test]
+fn a_segment_that_is_needed_takes_the_disk_from_delivered_ones_and_outlasts_a_restart() {
+    let (mut carrier, log) = (Carrier::among(3), Log::default());
+    carrier.transit.allow_in_memory(1000);
+    SHELTERS.into_iter().for_each(|shelter| carrier.hear_receipt(shelter, body_range(5)));
+    (1..=4).for_each(|n| assert!(carrier.offer_segment(body_range(n).span)));
+    let (peer, has) = ((DeviceId(99), Role::Shelter), VersionVector::from_iter([(body_range(4).span.stream, 4)]));
+    carrier.transit.needs.note_stall(Millis(0));
+    carrier.transit.needs.note_contact(peer, has, Vec::new(), &log, Millis(0));
+
+    assert!(carrier.offer_segment(body_range(5).span));
+    carrier.transit.trim(&mut *carrier.cx.disk, &log, ROOM.total);
+    assert!(Transit::open(&*carrier.cx.disk, Millis(0)).segment(&*carrier.cx.disk, body_range(5).span).is_some());
+}
+
+#[test]
+fn among_few_shelters_a_bundle_stays_until_three_other_devices_have_it() {
     let mut carrier = Carrier::among(2);
     carrier.hear_receipt(SHELTERS[0], body_range(1));
     assert!(carrier.offer_bundle(body_range(1), 0.5));

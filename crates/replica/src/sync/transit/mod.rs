@@ -7,9 +7,9 @@
 //!
 //! A copy is *pinned* until custody is confirmed elsewhere (`retention`). Pinned copies have a small allowance, beyond
 //! which the device refuses more. The others borrow idle room, and are dropped as soon as anything else needs it.
-//! A write with no position stays until a shelter or a truck has placed it.
 //!
-//! An edition can be larger than all the room on a small disk. A segment that does not fit is then carried in memory.
+//! An edition can be larger than all the room on a small disk. A segment that does not fit is then carried in memory,
+//! under the same rule.
 
 #[cfg(test)]
 mod eviction_tests;
@@ -17,6 +17,7 @@ mod needs;
 mod retention;
 #[cfg(test)]
 mod tests;
+mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,17 +27,19 @@ use floodline_record::{DeviceId, MAX_WRITE_BYTES, UpdateId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::needs::{Needs, Relaying, Request};
-use self::retention::ShelterLogs;
 pub(crate) use self::retention::{Elsewhere, Retention};
+use self::retention::{Origin, PeerLogs};
+use self::writes::Whereabouts;
 use crate::Millis;
 use crate::context::Context;
 use crate::custody::holdings::BodyRange;
+use crate::custody::release::{Grounds, Release, permit};
 use crate::inventory::SharedKey;
 use crate::link::message::Load;
-use crate::log::{Handed, Log, Sealed};
+use crate::log::{Log, Sealed};
 use crate::storage::budget::TransitRoom;
-use crate::storage::rows::{Rows, decode, encode};
-use crate::version::{Position, Span, VersionVector};
+use crate::storage::rows::{Rows, decode};
+use crate::version::{Span, VersionVector};
 
 const PREFIX: &[u8] = SharedKey::TRANSIT;
 /// A peer that has not been met for this long is taken to be off the route, and nothing more is fetched for it.
@@ -44,6 +47,8 @@ const KEEP_FOR: Millis = Millis::hours(7 * 24);
 /// A bundle cannot be checked without its summaries, and a false one would end every contact in which it was sent.
 /// So one that has been sent this often and never confirmed is dropped if it may be, and otherwise goes after all others.
 const MAX_SENDS: u8 = 4;
+/// If its camp's receipts for a surplus bundle have not come in this long, the carrier pledges it after all.
+const RECEIPTS_COME_WITHIN: Millis = Millis::hours(24);
 /// A segment is split above 64 KB, unless it is a single update.
 const LARGEST_SEGMENT_BYTES: u64 = (64 << 10) + MAX_WRITE_BYTES as u64;
 
@@ -55,7 +60,8 @@ pub(crate) enum Key {
     /// Where a write that was carried has been placed, until its writer has been told.
     Placed(UpdateId),
     Needs,
-    ShelterLogs,
+    PeerLogs,
+    Whereabouts(UpdateId),
 }
 
 impl Key {
@@ -73,28 +79,53 @@ struct Row {
     since: Millis,
     /// For a segment, the positions that it depends on.
     needs: VersionVector,
+    /// For an edition.
+    origin: Option<Origin>,
     /// For a bundle, how well placed this device is to deliver it.
     worth: f32,
     source: Option<DeviceId>,
+    /// The source had pledged the bundle, and was not only carrying it.
+    is_source_a_holder: bool,
+    /// This device had room to pledge it, and left that to the phones of its camp.
+    is_surplus: bool,
     sends: u8,
-    /// The segment itself, if it is not on the disk. Such a copy is always spare.
+    /// The segment itself, if it is not on the disk.
     in_memory: Option<Vec<u8>>,
 }
 
 impl Row {
-    fn new(key: Key, value: &[u8], retention: Retention, since: Millis) -> Self {
+    /// A copy starts out pinned.
+    fn new(key: Key, value: &[u8], since: Millis) -> Self {
         let sealed = matches!(key, Key::Segment(_)).then(|| decode::<Sealed>(value)).flatten();
+        let origin = sealed.as_ref().and_then(Origin::of);
         let (bytes, needs) = (value.len() as u64, sealed.map(|segment| segment.needs).unwrap_or_default());
-        Self { bytes, retention, is_due: true, since, needs, worth: 0.0, source: None, sends: 0, in_memory: None }
+        let note = permit(key, Grounds::Derived).filter(|_| matches!(key, Key::Placed(_)));
+        let retention = Retention::of(note);
+        Self {
+            bytes,
+            retention,
+            is_due: true,
+            since,
+            needs,
+            origin,
+            worth: 0.0,
+            source: None,
+            is_source_a_holder: false,
+            is_surplus: false,
+            sends: 0,
+            in_memory: None,
+        }
     }
 
-    /// Whether dropping it is allowed, and would make room on the disk.
-    fn yields_room(&self) -> bool {
-        self.retention != Retention::Pinned && self.in_memory.is_none()
+    /// If dropping it is allowed, and would make room on the disk.
+    fn yields_room(&self) -> Option<Release<Key>> {
+        self.retention.release().filter(|_| self.in_memory.is_none())
     }
 
-    fn pinned_bytes(&self) -> u64 {
-        if self.retention == Retention::Pinned { self.bytes } else { 0 }
+    /// What it takes of the disk's allowance for pinned copies. Writes have their own limit.
+    fn pinned_bytes(&self, key: Key) -> u64 {
+        let counts = self.retention == Retention::Pinned && self.in_memory.is_none() && !matches!(key, Key::Write(_));
+        if counts { self.bytes } else { 0 }
     }
 }
 
@@ -108,7 +139,8 @@ pub(crate) struct Transit {
     pinned_bytes: u64,
     /// How many bytes of segments may be in memory. The totals above leave those out.
     memory_allowance: u64,
-    shelters: ShelterLogs,
+    peers: PeerLogs,
+    whereabouts: BTreeMap<UpdateId, Whereabouts>,
     pub needs: Needs,
 }
 
@@ -150,7 +182,8 @@ impl Transit {
         disk.scan(Table::Answers, PREFIX, &mut |key, value| {
             match key.strip_prefix(PREFIX).and_then(decode) {
                 Some(Key::Needs) => transit.needs = decode(value).unwrap_or_default(),
-                Some(Key::ShelterLogs) => transit.shelters = decode(value).unwrap_or_default(),
+                Some(Key::PeerLogs) => transit.peers = decode(value).unwrap_or_default(),
+                Some(Key::Whereabouts(id)) => transit.whereabouts.extend(decode(value).map(|it| (id, it))),
                 Some(key) => _ = transit.remember(key, value, now),
                 None => {}
             }
@@ -181,16 +214,14 @@ impl Transit {
     }
 
     fn remember(&mut self, key: Key, value: &[u8], since: Millis) -> &mut Row {
-        let retention =
-            if matches!(key, Key::Segment(_) | Key::Bundle(_)) { Retention::Pinned } else { Retention::Spare };
-        let row = Row::new(key, value, retention, since);
+        let row = Row::new(key, value, since);
         *self.total(key) += row.bytes;
-        self.pinned_bytes += row.pinned_bytes();
+        self.pinned_bytes += row.pinned_bytes(key);
         self.rows.entry(key).insert_entry(row).into_mut()
     }
 
     fn put(&mut self, disk: &mut dyn Disk, key: Key, value: &[u8], now: Millis) -> &mut Row {
-        self.remove(disk, key);
+        self.forget(key);
         disk.put(Table::Answers, &key.bytes(), value);
         self.remember(key, value, now)
     }
@@ -205,35 +236,50 @@ impl Transit {
     }
 
     /// Returns whether there was room.
-    fn put_in_memory(&mut self, span: Span, bytes: &[u8], now: Millis) -> bool {
+    fn put_in_memory(&mut self, span: Span, bytes: &[u8], retention: Retention, now: Millis) -> bool {
         let used: u64 = self.rows.values().filter(|row| row.in_memory.is_some()).map(|row| row.bytes).sum();
         let (key, fits) = (Key::Segment(span), used + bytes.len() as u64 <= self.memory_allowance);
         if fits {
-            let row = Row { in_memory: Some(bytes.to_vec()), ..Row::new(key, bytes, Retention::Spare, now) };
+            let row = Row { in_memory: Some(bytes.to_vec()), retention, ..Row::new(key, bytes, now) };
             assert!(self.rows.insert(key, row).is_none(), "a segment is in transit only once");
         }
         fits
     }
 
-    fn remove(&mut self, disk: &mut dyn Disk, key: Key) {
-        if let Some(row) = self.rows.remove(&key).filter(|row| row.in_memory.is_none()) {
-            *self.total(key) -= row.bytes;
-            self.pinned_bytes -= row.pinned_bytes();
+    /// Takes a row out of the totals. Returns whether it is on the disk.
+    fn forget(&mut self, key: Key) -> bool {
+        let Some(row) = self.rows.remove(&key).filter(|row| row.in_memory.is_none()) else { return false };
+        *self.total(key) -= row.bytes;
+        self.pinned_bytes -= row.pinned_bytes(key);
+        true
+    }
+
+    fn remove(&mut self, disk: &mut dyn Disk, release: Release<Key>) {
+        let key = release.copy();
+        if self.forget(key) {
             disk.delete(Table::Answers, &key.bytes());
+        }
+        if let Key::Write(id) = key
+            && self.whereabouts.remove(&id).is_some()
+        {
+            disk.delete(Table::Answers, &Key::Whereabouts(id).bytes());
         }
     }
 
     fn set_retention(&mut self, key: Key, retention: Retention) {
         let row = self.rows.get_mut(&key).expect("only a row that is here has a retention");
-        self.pinned_bytes -= row.pinned_bytes();
-        row.retention = if row.in_memory.is_some() { Retention::Spare } else { retention };
-        self.pinned_bytes += row.pinned_bytes();
+        self.pinned_bytes -= row.pinned_bytes(key);
+        row.retention = retention;
+        self.pinned_bytes += row.pinned_bytes(key);
     }
 
-    /// Whether `bytes` more may be pinned. The rows that are `alike` share one `nth` of the allowance, or have one copy of any size.
-    fn may_pin(&self, bytes: u64, room: TransitRoom, nth: u64, alike: impl Fn(&Key, &Row) -> bool) -> bool {
-        let used: u64 = self.rows.iter().filter(|(key, row)| alike(key, row)).map(|(_, row)| row.pinned_bytes()).sum();
-        self.pinned_bytes + bytes <= room.pinned && (used == 0 || used + bytes <= room.pinned / nth)
+    /// The largest copy that may be pinned. The rows that are `alike` share one `nth` of the allowance, or have one copy of
+    /// any size beside a few tiny ones, such as the empty bundles that come with it.
+    fn room_to_pin(&self, room: TransitRoom, nth: u64, alike: impl Fn(&Key, &Row) -> bool) -> u64 {
+        let alike = self.rows.iter().filter(|(key, row)| alike(key, row));
+        let used: u64 = alike.map(|(&key, row)| row.pinned_bytes(key)).sum();
+        let free = room.pinned.saturating_sub(self.pinned_bytes);
+        if used <= room.pinned / 16 { free } else { free.min((room.pinned / nth).saturating_sub(used)) }
     }
 
     fn get(&self, disk: &dyn Disk, key: Key) -> Option<Vec<u8>> {
@@ -299,23 +345,20 @@ impl Transit {
         room: TransitRoom,
     ) -> bool {
         if elsewhere.membership.get(source).is_some_and(|it| it.role == Role::Shelter) {
-            self.shelters.0.entry(source).or_default().raise(span.stream, span.last);
-            cx.disk.save(Table::Answers, &Key::ShelterLogs.bytes(), &self.shelters);
+            self.peers.0.entry(source).or_default().raise(span.stream, span.last);
+            cx.disk.save(Table::Answers, &Key::PeerLogs.bytes(), &self.peers);
         }
-        let (key, retention) = (Key::Segment(span), elsewhere.retention_of_segment(span, &self.shelters));
+        let (key, origin) = (Key::Segment(span), decode(bytes).as_ref().and_then(Origin::of));
+        let retention = elsewhere.retention_of_segment(span, origin.as_ref(), &self.peers);
+        // A spare copy may overfill the share. `trim` then keeps on the disk those that are needed soonest.
         let fits = retention != Retention::Pinned
-            || self.rows.contains_key(&key)
-            || self.may_pin(bytes.len() as u64, room, 4, |key, row| matches!(key, Key::Segment(_)) && row.is_due);
-        let fits_on_disk = fits && self.segment_bytes + bytes.len() as u64 <= self.room_for_segments(room.total);
-        let is_in_memory = match self.rows.get(&key) {
-            Some(row) => row.in_memory.is_some(),
-            None => !fits_on_disk && self.put_in_memory(span, bytes, cx.now),
-        };
-        if fits && !is_in_memory {
+            || self.rows.get(&key).is_some_and(|row| row.in_memory.is_none())
+            || bytes.len() as u64 <= self.room_to_pin(room, 4, |key, row| matches!(key, Key::Segment(_)) && row.is_due);
+        if fits {
             self.put(&mut *cx.disk, key, bytes, cx.now);
             self.set_retention(key, retention);
         }
-        fits || is_in_memory
+        self.rows.contains_key(&key) || self.put_in_memory(span, bytes, retention, cx.now)
     }
 
     /// The next segment in transit for a peer that `has` those positions.
@@ -330,9 +373,14 @@ impl Transit {
     /// Whether a bundle would fit, in place of any that are worth less and are not pinned.
     pub fn has_room_for_bundle(&self, bytes: u64, worth: f32, retention: Retention, room: TransitRoom) -> bool {
         let lesser = self.rows.iter().filter(|(key, row)| matches!(key, Key::Bundle(_)) && row.worth < worth);
-        let yielded: u64 = lesser.map(|(_, row)| row.bytes - row.pinned_bytes()).sum();
+        let yielded: u64 = lesser.map(|(&key, row)| row.bytes - row.pinned_bytes(key)).sum();
         self.other_bytes + bytes <= self.room_for_others(room.total) + yielded
-            && (retention != Retention::Pinned || self.may_pin(bytes, room, 2, |key, _| matches!(key, Key::Bundle(_))))
+            && (retention != Retention::Pinned || bytes <= self.room_to_pin_a_bundle(room))
+    }
+
+    /// The size of the largest bundle that could be pinned now.
+    pub fn room_to_pin_a_bundle(&self, room: TransitRoom) -> u64 {
+        self.room_to_pin(room, 2, |key, _| matches!(key, Key::Bundle(_))).min(self.room_for_others(room.total))
     }
 
     pub fn put_bundle(
@@ -346,6 +394,26 @@ impl Transit {
         let row = self.put(&mut *cx.disk, Key::Bundle(body_range), bytes, cx.now);
         (row.source, row.worth) = (Some(from.0), from.1);
         self.set_retention(Key::Bundle(body_range), retention);
+    }
+
+    pub fn note_copies_at_source(&mut self, body_range: BodyRange, copies: u8, is_surplus: bool) {
+        self.rows
+            .entry(Key::Bundle(body_range))
+            .and_modify(|row| (row.is_source_a_holder, row.is_surplus) = (copies > 0, is_surplus));
+    }
+
+    /// Whether the bundle has enough holders without this device, which have yet to say so.
+    pub fn awaits_receipts(&self, body_range: BodyRange, now: Millis) -> bool {
+        self.rows
+            .get(&Key::Bundle(body_range))
+            .is_some_and(|row| row.is_surplus && now - row.since < RECEIPTS_COME_WITHIN)
+    }
+
+    /// The hold has taken the bundle.
+    pub fn note_pledged(&mut self, disk: &mut dyn Disk, body_range: BodyRange) {
+        if let Some(release) = permit(Key::Bundle(body_range), Grounds::Duplicate) {
+            self.remove(disk, release);
+        }
     }
 
     pub fn has_bundle(&self, body_range: BodyRange) -> bool {
@@ -376,47 +444,6 @@ impl Transit {
         self.rows.entry(Key::Bundle(body_range)).and_modify(|row| (row.worth, row.sends) = (-1.0, 0));
     }
 
-    /// Keeps a verified write for the next shelter to place, unless writes would then take over half of the `allowance`.
-    /// They cannot be dropped, so the rest of the room that they borrow from the crew must stay within reach.
-    pub fn put_write(&mut self, disk: &mut dyn Disk, handed: &Handed, allowance: u64, now: Millis) {
-        let (id, row) = (handed.write.update.id, encode(handed));
-        if !self.rows.contains_key(&Key::Placed(id)) && self.write_bytes + row.len() as u64 <= allowance / 2 {
-            self.put(disk, Key::Write(id), &row, now);
-        }
-    }
-
-    /// In each writer's order.
-    pub fn writes(&self) -> impl Iterator<Item = UpdateId> {
-        self.rows.keys().filter_map(|key| if let Key::Write(id) = key { Some(*id) } else { None })
-    }
-
-    pub fn write(&self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
-        decode(&self.get(disk, Key::Write(id))?)
-    }
-
-    pub fn note_placed(&mut self, disk: &mut dyn Disk, id: UpdateId, position: Position, now: Millis) {
-        if self.rows.contains_key(&Key::Write(id)) {
-            self.remove(disk, Key::Write(id));
-            self.put(disk, Key::Placed(id), &encode(&position), now);
-        }
-    }
-
-    /// Takes out the positions that have been given to that device's writes. Until it hears of them, it would hand in the
-    /// same writes at every pass, and never its later ones.
-    pub fn take_positions(&mut self, disk: &mut dyn Disk, writer: DeviceId) -> Vec<(UpdateId, Position)> {
-        let its_own = self.rows.keys().filter_map(|key| match key {
-            Key::Placed(id) if id.writer.device == writer => Some(*id),
-            _ => None,
-        });
-        let ids: Vec<_> = its_own.collect();
-        let take = |id| {
-            let position = self.get(disk, Key::Placed(id)).and_then(|row| decode(&row));
-            self.remove(disk, Key::Placed(id));
-            Some((id, position?))
-        };
-        ids.into_iter().filter_map(take).collect()
-    }
-
     /// Saves what a peer needs during a contact, since a vehicle may be switched off before the link closes.
     pub fn save_need(&mut self, cx: &mut Context, peer: (DeviceId, Role), has: &VersionVector, log: &Log) {
         if let Some(needs) = self.needs.if_cut_off(peer, has.clone(), log, cx.now) {
@@ -424,17 +451,16 @@ impl Transit {
         }
     }
 
-    /// Records what a shelter has at the end of a contact. That is less than before if it has lost its disk.
-    pub fn note_shelter(&mut self, disk: &mut dyn Disk, shelter: DeviceId, has: &VersionVector) {
-        let (before, streams) =
-            (self.shelters.clone(), BTreeSet::from_iter(self.segments().map(|(span, _)| span.stream)));
-        self.shelters.0.insert(shelter, streams.iter().map(|&stream| (stream, has.get(stream))).collect());
-        self.shelters.0.retain(|_, has| {
+    /// Records what a peer's log has. That is less than before if the peer has lost its disk.
+    pub fn note_log(&mut self, disk: &mut dyn Disk, peer: DeviceId, has: &VersionVector) {
+        let (before, streams) = (self.peers.clone(), BTreeSet::from_iter(self.segments().map(|(span, _)| span.stream)));
+        self.peers.0.insert(peer, streams.iter().map(|&stream| (stream, has.get(stream))).collect());
+        self.peers.0.retain(|_, has| {
             has.retain(|stream, _| streams.contains(&stream));
             !has.is_empty()
         });
-        if self.shelters != before {
-            disk.save(Table::Answers, &Key::ShelterLogs.bytes(), &self.shelters);
+        if self.peers != before {
+            disk.save(Table::Answers, &Key::PeerLogs.bytes(), &self.peers);
         }
     }
 
@@ -442,8 +468,14 @@ impl Transit {
     pub fn review_custody(&mut self, elsewhere: &Elsewhere) {
         for key in Vec::from_iter(self.rows.keys().copied()) {
             match key {
-                Key::Segment(span) => self.set_retention(key, elsewhere.retention_of_segment(span, &self.shelters)),
-                Key::Bundle(body_range) => self.set_retention(key, elsewhere.retention_of_bundle(body_range)),
+                Key::Segment(span) => {
+                    let retention = elsewhere.retention_of_segment(span, self.rows[&key].origin.as_ref(), &self.peers);
+                    self.set_retention(key, retention);
+                }
+                Key::Bundle(body_range) => {
+                    let source = self.rows[&key].source.filter(|_| self.rows[&key].is_source_a_holder);
+                    self.set_retention(key, Retention::of(elsewhere.release_bodies(key, body_range, source)));
+                }
                 _ => {}
             }
         }
@@ -464,14 +496,17 @@ impl Transit {
             row.is_due = matches!(key, Key::Segment(span) if due.contains(span));
         }
         let is_done = |key: Key, row: &Row| match key {
-            _ if row.retention != Retention::Spare => false,
             Key::Segment(_) => !row.is_due,
             Key::Bundle(body_range) if row.sends >= MAX_SENDS || has_arrived(body_range) => true,
-            Key::Write(_) => false,
             _ => now - row.since >= KEEP_FOR,
         };
-        let done: Vec<_> = self.rows.iter().filter(|&(&key, row)| is_done(key, row)).map(|(&key, _)| key).collect();
-        done.into_iter().for_each(|key| self.remove(disk, key));
+        let done: Vec<_> = self
+            .rows
+            .iter()
+            .filter(|&(&key, row)| is_done(key, row))
+            .filter_map(|(_, row)| row.retention.release())
+            .collect();
+        done.into_iter().for_each(|release| self.remove(disk, release));
     }
 
     /// Drops what is worth least, until no more than `allowance` is left, or only pinned copies. Returns whether it dropped any.
@@ -490,31 +525,30 @@ impl Transit {
                     before += bytes;
                 }
             }
-            let mut spans: Vec<_> = ranks.keys().copied().collect();
-            spans.retain(|&span| self.rows[&Key::Segment(span)].yields_room());
-            spans.sort_by_key(|span| (ranks[span], std::cmp::Reverse(self.rows[&Key::Segment(*span)].since)));
+            let spare = |&span: &Span| Some((span, self.rows[&Key::Segment(span)].yields_room()?));
+            let mut spans: Vec<_> = ranks.keys().filter_map(spare).collect();
+            spans.sort_by_key(|(span, _)| (ranks[span], std::cmp::Reverse(self.rows[&Key::Segment(*span)].since)));
             while self.segment_bytes > self.room_for_segments(allowance)
-                && let Some(span) = spans.pop()
+                && let Some((span, release)) = spans.pop()
             {
                 let is_needed = self.memory_allowance > 0 && ranks[&span] < u64::MAX;
                 let bytes = is_needed.then(|| self.segment(disk, span)).flatten();
                 let since = self.rows[&Key::Segment(span)].since;
-                self.remove(disk, Key::Segment(span));
+                self.remove(disk, release);
                 if let Some(bytes) = bytes {
-                    self.put_in_memory(span, &bytes, since);
+                    self.put_in_memory(span, &bytes, Retention::Spare(release), since);
                 }
             }
         }
         if self.bytes() > allowance {
             let worth = |key: &Key| if matches!(key, Key::Bundle(_)) { self.rows[key].worth } else { f32::MAX };
             // Segments are within their half by now, and give up more only for the sake of pinned bundles.
-            let may_go = |key: &Key| !matches!(key, Key::Write(_)) && self.rows[key].yields_room();
-            let mut others: Vec<_> = self.rows.keys().copied().filter(may_go).collect();
-            others.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
+            let mut others: Vec<_> = self.rows.values().filter_map(Row::yields_room).collect();
+            others.sort_by(|a, b| worth(&b.copy()).total_cmp(&worth(&a.copy())));
             while self.bytes() > allowance
-                && let Some(key) = others.pop()
+                && let Some(release) = others.pop()
             {
-                self.remove(disk, key);
+                self.remove(disk, release);
             }
         }
         assert!(self.bytes() <= allowance.max(self.pinned_bytes), "whatever is not pinned can be dropped");

@@ -1,14 +1,19 @@
 //! Whether a copy in transit may be dropped.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
+use super::Key;
 use crate::custody::Holders;
+use crate::custody::anchor::{Anchor, Anchors};
 use crate::custody::copies::Reached;
 use crate::custody::holdings::{BodyRange, Lane};
-use crate::gossip::state::GossipState;
+use crate::custody::release::{Grounds, Release, permit};
+use crate::gossip::state::{Content, GossipState, Topic};
+use crate::log::Sealed;
 use crate::membership::Membership;
 use crate::version::{Span, VersionVector};
 
@@ -16,17 +21,36 @@ use crate::version::{Span, VersionVector};
 pub(crate) enum Retention {
     /// Custody is not confirmed, so the copy stays, and the carrier refuses new work instead.
     Pinned,
-    /// A shelter has it, in a fleet with fewer than three. Three other devices with room may never exist there, and a
-    /// carrier that waited for them would stop carrying for good. The copy stays until its room is needed.
-    UntilRoomIsNeeded,
     /// It is custodied without this copy.
-    Spare,
+    Spare(Release<Key>),
 }
 
-/// How far each shelter that this carrier has met had got, in the streams that are in transit. A shelter's receipts
-/// speak only of the positions whose bodies it has, and those can be days behind.
+impl Retention {
+    pub(super) fn of(release: Option<Release<Key>>) -> Self {
+        release.map_or(Self::Pinned, Self::Spare)
+    }
+
+    pub(super) fn release(self) -> Option<Release<Key>> {
+        if let Self::Spare(release) = self { Some(release) } else { None }
+    }
+}
+
+/// How far each peer that this carrier has met had got, in the streams that are in transit. Receipts speak only of the
+/// positions whose bodies a device has, which can be days behind, and never of an edition.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct ShelterLogs(pub BTreeMap<DeviceId, VersionVector>);
+pub(super) struct PeerLogs(pub BTreeMap<DeviceId, VersionVector>);
+
+/// What an edition says of where else its summaries are.
+pub(super) struct Origin {
+    witness: DeviceId,
+    cut: Vec<Span>,
+}
+
+impl Origin {
+    pub fn of(sealed: &Sealed) -> Option<Self> {
+        sealed.imprint.0.as_ref().map(|imprint| Self { witness: imprint.witness, cut: imprint.cut.clone() })
+    }
+}
 
 /// What a carrier knows of other devices' copies.
 pub(crate) struct Elsewhere<'a> {
@@ -35,55 +59,84 @@ pub(crate) struct Elsewhere<'a> {
     gossip: &'a GossipState,
     /// The positions that this device's own log has, or has let go of because they were safe.
     logged: &'a VersionVector,
+    anchors: OnceCell<Anchors>,
 }
 
 impl<'a> Elsewhere<'a> {
     pub fn new(me: DeviceId, membership: &'a Membership, gossip: &'a GossipState, logged: &'a VersionVector) -> Self {
-        Self { me, membership, gossip, logged }
+        Self { me, membership, gossip, logged, anchors: OnceCell::new() }
     }
 
     pub fn retention_of_bundle(&self, body_range: BodyRange) -> Retention {
+        Retention::of(self.release_bodies(Key::Bundle(body_range), body_range, None))
+    }
+
+    /// For a `copy` of these bodies that this device has not pledged. It may have come from a `source` that has.
+    pub fn release_bodies<T>(&self, copy: T, body_range: BodyRange, source: Option<DeviceId>) -> Option<Release<T>> {
         if body_range.lane == Lane::Remains {
-            Retention::Spare
+            permit(copy, Grounds::Derived)
         } else {
-            self.retention(self.gossip.holders(body_range))
+            self.release(copy, self.holders(body_range).chain(source))
         }
     }
 
-    /// How far a logged write has got. `is_sheltered` says that three shelters have its summary.
-    pub fn reached(&self, write: BodyRange, is_sheltered: bool) -> Reached {
+    /// How far a write in the log of `reporter` has got. `is_sheltered` says that three shelters have its summary.
+    pub fn reached(&self, write: BodyRange, reporter: DeviceId, is_sheltered: bool) -> Reached {
         let others = Holders::new(self.membership, self.gossip.holders(write).filter(|&holder| holder != self.me));
         if others.is_custodied() {
             return Reached::Custody;
         }
-        let is_summary_custodied =
-            is_sheltered || self.retention_of_segment(write.span, &ShelterLogs::default()) == Retention::Spare;
-        Reached::Log { has_firm_holder: others.has_firm(), is_summary_custodied }
+        let is_summary_custodied = is_sheltered || self.release((), self.summary_holders(write.span)).is_some();
+        Reached::Log { has_text: self.gossip.holders(write).any(|holder| holder == reporter), is_summary_custodied }
     }
 
-    pub(super) fn retention_of_segment(&self, span: Span, shelters: &ShelterLogs) -> Retention {
-        // No receipt ever speaks of an edition, and its publisher's successor can make it again.
-        let is_edition = self.membership.signer_of(span.stream) != span.stream.0.device;
+    /// An edition has an `origin`.
+    pub(super) fn retention_of_segment(&self, span: Span, origin: Option<&Origin>, peers: &PeerLogs) -> Retention {
+        let key = Key::Segment(span);
         // In a divided fleet, a vector also counts segments that the log has never had, and that may be safe nowhere.
-        if is_edition || (self.logged.has(span) && !self.membership.is_divided()) {
-            return Retention::Spare;
+        if self.logged.has(span) && !self.membership.is_divided() {
+            return Retention::of(permit(key, Grounds::Duplicate));
         }
+        let met = || peers.0.iter().filter(move |(_, has)| has.has(span)).map(|(&device, _)| device);
+        let Some(Origin { witness, cut }) = origin else {
+            return Retention::of(self.release(key, self.summary_holders(span).chain(met())));
+        };
+        // Its publisher and its witness each built it from the segments on their own disks.
+        let known = || met().chain([self.membership.signer_of(span.stream), *witness]);
+        let by_receipts = || {
+            let releases = cut.iter().map(|&part| self.release(key, self.summary_holders(part).chain(known())));
+            releases.collect::<Option<Vec<_>>>()?.pop()
+        };
+        Retention::of(self.release(key, known()).or_else(by_receipts))
+    }
+
+    /// Those that have said that they hold these updates whole.
+    pub(super) fn holders(&self, body_range: BodyRange) -> impl Iterator<Item = DeviceId> {
+        self.gossip.holders(body_range).chain(self.anchored(move |anchor| anchor.held.covers(body_range)))
+    }
+
+    fn summary_holders(&self, span: Span) -> impl Iterator<Item = DeviceId> {
         // A receipt for a position also speaks for the summaries before it.
         let rest = BodyRange::both(Span { first: span.last, last: u32::MAX, ..span });
-        let pledgers =
-            self.gossip.holdings().iter().filter(|(_, held)| rest.iter().any(|&body_range| held.touches(body_range)));
-        let met = shelters.0.iter().filter(|(_, has)| has.has(span));
-        self.retention(pledgers.map(|(&device, _)| device).chain(met.map(|(&device, _)| device)))
+        let pledgers = self.gossip.holdings().iter().filter(move |(_, held)| rest.iter().any(|&it| held.touches(it)));
+        let anchored = self.anchored(move |anchor| anchor.vector.has(span) && !self.membership.is_divided());
+        pledgers.map(|(&device, _)| device).chain(anchored)
     }
 
-    fn retention(&self, holders: impl Iterator<Item = DeviceId>) -> Retention {
-        let others = Holders::new(self.membership, holders.filter(|&holder| holder != self.me));
-        if others.is_custodied() {
-            Retention::Spare
-        } else if self.membership.has_few_shelters() && !others.sites().is_empty() {
-            Retention::UntilRoomIsNeeded
-        } else {
-            Retention::Pinned
-        }
+    /// Among few shelters, a device that is short of room says what it has beyond its receipts.
+    fn anchored(&self, has_it: impl Fn(&Anchor) -> bool) -> impl Iterator<Item = DeviceId> {
+        let anchors = self.anchors.get_or_init(|| {
+            let anchors = self.gossip.on(Topic::Anchor).filter_map(|notice| match notice.read()? {
+                Content::Anchor(anchor) => Some((notice.pin.1, anchor)),
+                _ => None,
+            });
+            anchors.collect()
+        });
+        anchors.iter().filter(move |(_, anchor)| has_it(anchor)).map(|(&device, _)| device)
+    }
+
+    pub(super) fn release<T>(&self, copy: T, holders: impl Iterator<Item = DeviceId>) -> Option<Release<T>> {
+        let holders = Vec::from_iter(holders);
+        permit(copy, Grounds::Carried { membership: self.membership, carrier: self.me, holders: &holders })
     }
 }

@@ -4,8 +4,8 @@ use floodline_record::{RecordId, Target, Timestamp, Update, Writer};
 
 use super::*;
 use crate::custody::holdings::Lane;
-use crate::log::{PreviousHash, Write};
-use crate::version::Stream;
+use crate::log::{Handed, PreviousHash, Write};
+use crate::version::{Position, Stream};
 
 const NOW: Millis = Millis(0);
 
@@ -20,7 +20,7 @@ fn body_range(n: u32) -> BodyRange {
 /// A copy of 100 bytes that is custodied elsewhere.
 fn put_spare(transit: &mut Transit, disk: &mut dyn Disk, key: Key) {
     transit.put(disk, key, &[0xff; 100], NOW).worth = 0.5;
-    transit.set_retention(key, Retention::Spare);
+    transit.set_retention(key, Retention::Spare(key.into()));
 }
 
 /// A stalled vehicle with ten segments of 100 bytes in each of two streams. Each of two shelters lacks one stream.
@@ -62,9 +62,10 @@ fn a_bundle_takes_the_room_of_those_that_are_worth_less() {
     let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
     (1..=2).for_each(|n| put_spare(&mut transit, &mut disk, Key::Bundle(body_range(n))));
     let room = TransitRoom { total: 200, pinned: 0 };
-    assert!(!transit.has_room_for_bundle(100, 0.5, Retention::Spare, room));
+    let spare = Retention::Spare(Key::Bundle(body_range(3)).into());
+    assert!(!transit.has_room_for_bundle(100, 0.5, spare, room));
     transit.note_delivered(body_range(1));
-    assert!(transit.has_room_for_bundle(100, 0.5, Retention::Spare, room));
+    assert!(transit.has_room_for_bundle(100, 0.5, spare, room));
     put_spare(&mut transit, &mut disk, Key::Bundle(body_range(3)));
     transit.trim(&mut disk, &log, 200);
     assert_eq!(transit.bundles().map(|it| it.body_range).collect::<Vec<_>>(), [body_range(2), body_range(3)]);
@@ -82,7 +83,7 @@ fn a_spare_bundle_that_no_peer_confirms_is_dropped() {
 }
 
 #[test]
-fn a_write_stays_until_it_has_a_place_however_old_it_is_and_however_short_the_room() {
+fn a_write_stays_however_old_it_is_and_however_short_the_room_even_once_it_has_a_place() {
     let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
     let (id, target) = (UpdateId { seq: 1, ..UpdateId::default() }, Target::Edit(RecordId::default()));
     let update = Update { id, at: Timestamp(0), target, changes: vec![], replaces: vec![], body: None };
@@ -99,8 +100,8 @@ fn a_write_stays_until_it_has_a_place_however_old_it_is_and_however_short_the_ro
 
     let position = Position { stream: span(1, 1).stream, n: 1 };
     transit.note_placed(&mut disk, id, position, NOW);
-    assert_eq!(transit.writes().count(), 0);
     assert_eq!(transit.take_positions(&mut disk, id.writer.device), [(id, position)]);
+    assert!(Transit::open(&disk, NOW).write(&disk, id).is_some(), "one device's position is no custody");
 }
 
 #[test]

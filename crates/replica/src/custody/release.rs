@@ -1,0 +1,75 @@
+//! The one rule for letting go of a copy of an update.
+//!
+//! Whatever deletes a copy, from a table or from memory, takes a [`Release`], and only [`permit`] makes one. Neither age
+//! nor lack of room is among its grounds: a device that is full refuses new work.
+
+use floodline_fleet::Role;
+use floodline_record::DeviceId;
+
+use super::copies::Reached;
+use super::sheltered::Sheltered;
+use super::{COPIES, Holders, Standing};
+use crate::membership::Membership;
+use crate::version::Span;
+
+/// Proof that this device may delete its copy of `T`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Release<T>(T);
+
+impl<T> Release<T> {
+    pub fn copy(self) -> T {
+        self.0
+    }
+}
+
+/// Tests may drop a copy to set a scene.
+#[cfg(test)]
+impl<T> From<T> for Release<T> {
+    fn from(copy: T) -> Self {
+        Self(copy)
+    }
+}
+
+/// What a device knows of the other copies.
+pub(crate) enum Grounds<'a> {
+    /// A device of this role has pledged its copy, so others may be counting on it. It may count only on firmer roles.
+    Pledged(Role, &'a Holders<'a>),
+    /// The copy is the writer's own, and the write has got this far.
+    Written(Standing),
+    /// No receipt speaks of the `carrier`'s copy, so it may count on `holders` of any role.
+    Carried { membership: &'a Membership, carrier: DeviceId, holders: &'a [DeviceId] },
+    /// Another device has counted the holders for one that keeps a second copy, and no receipts.
+    Reported { reached: Reached, has_text: bool },
+    /// The copy has only the summaries of this span, which may go once three shelters have them.
+    Summaries(&'a Sheltered, Span),
+    /// The same disk keeps a pledged copy.
+    Duplicate,
+    /// A shelter made it from what that shelter keeps for good: a report, the remains of a bundle, or an edition.
+    Derived,
+    /// A device of this role has a text to show or to pass to a reader. On a shelter, it makes a record whole.
+    Cached(Role),
+}
+
+pub(crate) fn permit<T>(copy: T, grounds: Grounds) -> Option<Release<T>> {
+    let is_safe = match grounds {
+        Grounds::Pledged(role, holders) => holders.relieve(role),
+        Grounds::Written(standing) => standing == Standing::Settled,
+        Grounds::Carried { membership, carrier, holders } => {
+            let others = Holders::new(membership, holders.iter().copied().filter(|&holder| holder != carrier));
+            // In a fleet of three devices, the other two are all the custody that there can be.
+            let fleet = membership.certificates().map(|it| it.claims.device);
+            let needed = fleet.filter(|&device| device != carrier && !membership.is_lost(device)).take(COPIES).count();
+            others.has_shelter() && others.count() >= needed
+        }
+        Grounds::Reported { reached, has_text } => match reached {
+            Reached::NoLog => false,
+            Reached::Log { is_summary_custodied, .. } => is_summary_custodied && !has_text,
+            Reached::BelowFloor => !has_text,
+            Reached::Custody => true,
+        },
+        Grounds::Summaries(sheltered, span) => sheltered.has(span),
+        Grounds::Duplicate | Grounds::Derived => true,
+        Grounds::Cached(role) => role != Role::Shelter,
+    };
+    is_safe.then_some(Release(copy))
+}
