@@ -12,7 +12,7 @@ We found the causes by printing every device's tables, vector, transit and unset
 | A report that the log had not caught up with took the room for the phone's own writes | Reports give way to own writes | World 3130 |
 | A full walker is no keeper, so hubs offered it nothing | It relays all the same, and carries answers in memory too | `only-walker-is-full` |
 | A truck gave a full phone's write a new position at each pass, and the phone never heard that any was lasting | The truck reports the position that it has | `a_truck_does_not_give_a_write_a_new_position_at_every_pass` |
-| No receipt releases an edition in transit, and a skipped segment was dropped before any shelter had it | Editions are never pinned, and the vector releases no segment | `an_edition_in_transit_is_never_pinned_and_a_segment_is_until_it_has_custody` |
+| No receipt releases an edition in transit, and a skipped segment was dropped before any shelter had it | The vector releases no segment. Editions were never pinned, [which was a bug](bugs/edition-in-transit-dropped-without-custody.md) | `an_edition_and_a_segment_in_transit_are_each_pinned_until_they_have_custody` |
 
 **Why memory.** No receipt speaks of a copy in transit, so nobody counts on it, and a restart costs only another trip. Only a device of a divided fleet with under 32 MB of disk does this, with at most 2 MB.
 We did not build the alternative, which carries one load in fragments over several trips. Each carrier on the way would have to track offsets for peers that it has never met.

@@ -22,7 +22,7 @@ A write with no place may be the only copy outside its phone, so it is never dro
 | --- | --- | --- |
 | Slices | A peer on the route is behind this device's floor, or this vehicle's log has had no room | No remembered peer lacks them |
 | Parcels | The hold lacks their summaries, or has no room and the fleet has few shelters | They are lasting, or one that is worth more needs the room |
-| Writes with no place | A vehicle has no room to place them | A shelter or truck has placed them. The place is carried back to the writer |
+| Writes with no place | A vehicle has no room to place them | At once. Their positions are carried back to the writer |
 
 Transit may use up to a quarter of the disk while that is idle, and gives it back in the commit that needs it. Own writes
 leave it 3%. Peers that wait for slices share the room equally, so one that stays away starves nobody.
@@ -30,8 +30,7 @@ leave it 3%. Peers that wait for slices share the room equally, so one that stay
 Pinned copies cannot give their room back, so they get only that 3%, and whatever is idle beyond the room that is kept for own writes.
 Parcels may take half of that. Slices that some peer can take get a quarter, which leaves room for the earlier slices that a wiped peer needs first.
 
-With fewer than three shelters, a copy that one shelter has may make room. [That falls short of the promise](bugs/transit-drops-what-is-not-custodied.md).
-We considered waiting for every shelter there, and did not build it: one dead shelter would then fill the allowance for good.
+The same rule holds with fewer than three shelters. [One rule for every drop](one-rule-for-drops.md) tells how such a fleet still delivers.
 
 ## What was considered
 

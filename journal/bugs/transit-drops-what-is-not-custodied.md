@@ -1,16 +1,14 @@
 # A carrier drops copies in transit before they are custodied
 
-Status: open, tried
+Status: fixed
 
 **How it showed.** A review compared [copies in transit](../transit.md) with the promise that no device evicts an update unless custody is confirmed elsewhere, and that none is dropped for its age.
 
-**Cause.** A slice or a parcel in transit was dropped when anything else needed its room, after four unconfirmed sends, or after seven days. Nothing asked whether it was custodied, and the checker did not see these copies.
+**Cause.** A segment or a bundle in transit was dropped for room, after four unconfirmed sends, or after seven days. A first fix pinned such copies, but left an exception for fleets with fewer than three shelters, where one shelter was enough.
+Pinning alone had been tried there, and had stalled a small drone. The memory relay also dropped bundles after four days or four sends.
 
-**Fix.** Such a copy is now pinned until receipts show that three other devices have it, one of them a shelter. The checker judges every drop from transit.
+**Fix.** Both now follow [the one rule for drops](../one-rule-for-drops.md), and phones count as holders.
 
-One case is left, in a fleet with fewer than three shelters. There, a carrier that needs the room drops a copy that a shelter has, even if no third device does. It never does so for age.
-Two shelters and a small drone have no three other devices, so the promises on eviction and on convergence cannot both hold: the drone would fill and never carry again. We keep convergence.
-We tried pinning these copies too. In `full-drone-serves-full-phones-and-one-shelter`, with disks of 8 MB, the shelter's edits then never reach the camp.
-A drop leaves a write on no fewer disks than refusing to carry it would have, since the devices that it came from keep their copies until it is custodied.
+**Cost.** A full carrier in a fleet that has no room for third copies stops carrying. That page has the rest.
 
-**Test.** `crates/replica/src/sync/transit/eviction_tests.rs`, in which `known_bug_among_few_shelters_a_parcel_stays_until_three_other_devices_have_it` is expected to fail.
+**Test.** `among_few_shelters_a_bundle_stays_until_three_other_devices_have_it` and the others in `sync/transit/eviction_tests.rs`. `Eviction` has lost its excuse.
