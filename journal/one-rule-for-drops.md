@@ -11,7 +11,7 @@ A carrier there needs phones among its three other holders, and needs to hear of
 | change | why |
 | --- | --- |
 | Anchors, and the logs of the peers that it meets, count as holders | A full phone's receipts leave out much of what it has |
-| An offer says whether its offerer has pledged the bundle | With two shelters, the source is the third holder, and the copy can go within one tour |
+| An offer says whether its offerer has pledged the bundle, and a peer's `Got` counts like its receipt | With two shelters, the source is the third holder, and the copy can go within one tour |
 | The carrier asks each peer which of its carried writes it holds | The writer's own copy and a neighbour's second copy have no receipts |
 | A bundle that is too large is cut into parts by its sender | The room is only 3% of a full disk |
 | A bundle that every shelter has gets at most a quarter of that room | It may never find a third holder |

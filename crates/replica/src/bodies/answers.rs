@@ -494,4 +494,14 @@ mod tests {
         shelter.drop_answers(true);
         assert!(Answers::open(&*shelter.cx.disk).has_body(id));
     }
+
+    #[test]
+    #[should_panic(expected = "it was dropped with no other holder known")]
+    fn known_bug_a_vehicle_keeps_a_fetched_text_until_it_is_custodied() {
+        let (mut bed, id) = (Testbed::new(&[Role::Truck]), UpdateId::default());
+        let truck = &mut bed.devices[0];
+        truck.answers.put(&mut *truck.cx.disk, Load::Body(id), &[0; 100]);
+        truck.drop_answers(false);
+        assert!(truck.answers.has_body(id), "it was dropped with no other holder known");
+    }
 }

@@ -540,13 +540,16 @@ impl Replica {
             let Load::Bundle(whole) = offer.load else { return None };
             let offer = Offer { bytes: most_bytes, ..offer };
             self.worth_in_transit(id, whole, offer, promised)?;
-            let is_due = |&n: &u32| {
-                let one = BodyRange { span: Span { first: n, last: n, ..whole.span }, ..whole };
+            let is_due = |&one: &BodyRange| {
                 let is_carried = |it: BodyRange| it.lane == one.lane && it.span.overlaps(one.span);
                 !self.transit.bundles().any(|it| is_carried(it.body_range))
                     && self.worth_in_transit(id, one, offer, promised).is_some()
             };
-            Some(rest_of(whole, (whole.span.first..=whole.span.last).take(MAX_PACKED).find(is_due)?))
+            let positions = (whole.span.first..=whole.span.last).take(MAX_PACKED);
+            let due =
+                positions.map(|n| BodyRange { span: Span { first: n, last: n, ..whole.span }, ..whole }).filter(is_due);
+            let neediest = due.min_by_key(|&one| self.gossip.holders_of(&self.membership, one).sites().len())?;
+            Some(rest_of(whole, neediest.span.first))
         });
         let parts = Vec::from_iter(parts.take(MAX_PARTS - self.exchanges[&id].loading.parts_requested.1));
         parts.iter().for_each(|&rest| self.send(id, SyncMessage::WantPart(rest, most_bytes)));
@@ -784,7 +787,9 @@ impl Replica {
             }
         } else if let Load::Bundle(body_range) = load {
             self.note_handed(id, body_range);
-            self.transit.note_delivered(body_range);
+            if let Some(peer) = self.links.peer(id) {
+                self.transit.note_delivered(body_range, peer.device);
+            }
             self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
         }
     }

@@ -202,3 +202,15 @@ fn known_bug_bundles_that_no_peer_ever_accepts_make_way_for_others() {
     carrier.review();
     assert!(carrier.offer_bundle(body_range(3), 0.9), "false bundles keep their room");
 }
+
+#[test]
+#[should_panic(expected = "it was only in memory")]
+fn known_bug_a_segment_that_is_larger_than_the_disks_room_outlasts_a_restart() {
+    let mut carrier = Carrier::among(3);
+    carrier.transit.allow_in_memory(1000);
+    let (span, source, logged) = (body_range(1).span, carrier.id(PHONE), VersionVector::default());
+    let elsewhere = Elsewhere::new(carrier.id(0), &carrier.membership, &carrier.gossip, &logged);
+    assert!(carrier.transit.put_segment(&mut carrier.cx, (span, &[0xff; 500]), source, &elsewhere, ROOM));
+    carrier.review();
+    assert!(carrier.transit.segment(&*carrier.cx.disk, span).is_some(), "it was only in memory");
+}

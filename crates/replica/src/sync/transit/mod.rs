@@ -84,8 +84,8 @@ struct Row {
     /// For a bundle, how well placed this device is to deliver it.
     worth: f32,
     source: Option<DeviceId>,
-    /// The source had pledged the bundle, and was not only carrying it.
-    is_source_a_holder: bool,
+    /// The peers that have said in this run that they have pledged the bundle. Their receipts may come a tour later.
+    holders: BTreeSet<DeviceId>,
     /// This device had room to pledge it, and left that to the phones of its camp.
     is_surplus: bool,
     sends: u8,
@@ -110,7 +110,7 @@ impl Row {
             origin,
             worth: 0.0,
             source: None,
-            is_source_a_holder: false,
+            holders: BTreeSet::new(),
             is_surplus: false,
             sends: 0,
             in_memory: None,
@@ -397,9 +397,10 @@ impl Transit {
     }
 
     pub fn note_copies_at_source(&mut self, body_range: BodyRange, copies: u8, is_surplus: bool) {
-        self.rows
-            .entry(Key::Bundle(body_range))
-            .and_modify(|row| (row.is_source_a_holder, row.is_surplus) = (copies > 0, is_surplus));
+        if let Some(row) = self.rows.get_mut(&Key::Bundle(body_range)) {
+            row.holders.extend(row.source.filter(|_| copies > 0));
+            row.is_surplus = is_surplus;
+        }
     }
 
     /// Whether the bundle has enough holders without this device, which have yet to say so.
@@ -440,8 +441,11 @@ impl Transit {
     }
 
     /// A peer has confirmed a copy. Another shelter may want it too, so it stays, but it is the first to make room.
-    pub fn note_delivered(&mut self, body_range: BodyRange) {
-        self.rows.entry(Key::Bundle(body_range)).and_modify(|row| (row.worth, row.sends) = (-1.0, 0));
+    pub fn note_delivered(&mut self, body_range: BodyRange, peer: DeviceId) {
+        if let Some(row) = self.rows.get_mut(&Key::Bundle(body_range)) {
+            (row.worth, row.sends) = (-1.0, 0);
+            row.holders.insert(peer);
+        }
     }
 
     /// Saves what a peer needs during a contact, since a vehicle may be switched off before the link closes.
@@ -473,8 +477,8 @@ impl Transit {
                     self.set_retention(key, retention);
                 }
                 Key::Bundle(body_range) => {
-                    let source = self.rows[&key].source.filter(|_| self.rows[&key].is_source_a_holder);
-                    self.set_retention(key, Retention::of(elsewhere.release_bodies(key, body_range, source)));
+                    let release = elsewhere.release_bodies(key, body_range, self.rows[&key].holders.iter().copied());
+                    self.set_retention(key, Retention::of(release));
                 }
                 _ => {}
             }

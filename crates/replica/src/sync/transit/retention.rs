@@ -71,12 +71,17 @@ impl<'a> Elsewhere<'a> {
         Retention::of(self.release_bodies(Key::Bundle(body_range), body_range, None))
     }
 
-    /// For a `copy` of these bodies that this device has not pledged. It may have come from a `source` that has.
-    pub fn release_bodies<T>(&self, copy: T, body_range: BodyRange, source: Option<DeviceId>) -> Option<Release<T>> {
+    /// For a `copy` of these bodies that this device has not pledged. The peers that it has `met` have said that they have.
+    pub fn release_bodies<T>(
+        &self,
+        copy: T,
+        body_range: BodyRange,
+        met: impl IntoIterator<Item = DeviceId>,
+    ) -> Option<Release<T>> {
         if body_range.lane == Lane::Remains {
             permit(copy, Grounds::Derived)
         } else {
-            self.release(copy, self.holders(body_range).chain(source))
+            self.release(copy, self.holders(body_range).chain(met))
         }
     }
 
