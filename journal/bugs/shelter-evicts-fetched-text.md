@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** `drop_answers` treated a shelter like any other device that is short of room.
 
-**Fix.** Under [the one rule for drops](../one-rule-for-drops.md), a shelter never drops a text.
+**Fix.** Under [the one rule for drops](../one-rule-for-drops.md), a shelter never drops its only copy of a text.
 
 **Cost.** A shelter also keeps the texts that were only pushed or relayed through it. This was not measured.
 

@@ -443,11 +443,13 @@ impl Replica {
             Load::Body(id) => low || expired.contains(&id) || (self.me.role.is_vehicle() && !self.pushes.needs(id)),
             _ => true,
         };
-        let release = |&load: &Load| {
-            permit(load, if matches!(load, Load::Body(_)) { Grounds::Cached(self.me.role) } else { Grounds::Derived })
+        let release = |&load: &Load| match load {
+            Load::Body(id) if self.body_store.has_body(&*self.cx.disk, id) => permit(load, Grounds::Duplicate),
+            Load::Body(_) => permit(load, Grounds::Cached(self.me.role)),
+            _ => permit(load, Grounds::Derived),
         };
-        let is_spare = |it: &Release<Load>| is_done_with(&it.copy()) && !is_awaited(&it.copy());
-        for release in Vec::from_iter(self.answers.0.keys().filter_map(release).filter(is_spare)) {
+        let spare = self.answers.0.keys().filter(|load| is_done_with(load) && !is_awaited(load));
+        for release in Vec::from_iter(spare.filter_map(release)) {
             self.answers.remove(&mut *self.cx.disk, release);
         }
     }
