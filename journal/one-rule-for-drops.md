@@ -32,4 +32,4 @@ Carrying those bundles in transit gained nothing at first, because the drone ple
   That needs fewer than three shelters, full phones and a full vehicle.
 - A carried write goes to each shelter that lacks it until it is custodied, so it can get up to three more positions. The same holds for a missing writer's second copy. Each applies once.
 - A shelter keeps every text that was pushed or relayed through it, unless it has the bundle. The bytes were not measured.
-- The protocol has seven more messages, and an offer has one more byte. A carried write has one more small row. No stored row changed its layout.
+- The protocol has seven more messages, and an offer has one more byte. A carried write or bundle has one more small row. No stored row changed its layout.

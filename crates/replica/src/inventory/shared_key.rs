@@ -73,7 +73,8 @@ impl SharedKey {
                 transit::Key::Placed(_)
                 | transit::Key::Needs
                 | transit::Key::PeerLogs
-                | transit::Key::Whereabouts(_) => None,
+                | transit::Key::Whereabouts(_)
+                | transit::Key::Holders(_) => None,
             },
             Self::Reporters(_) | Self::Labels(_) => None,
         }

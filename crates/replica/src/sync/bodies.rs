@@ -728,7 +728,12 @@ impl Replica {
                 return Ok(in_memory);
             };
             self.transit.put_bundle(&mut self.cx, body_range, bytes, (source, worth), retention);
-            self.transit.note_copies_at_source(body_range, offer.copies, is_surplus);
+            if offer.copies > 0 {
+                self.transit.note_bundle_holder(&mut *self.cx.disk, body_range, source);
+            }
+            if is_surplus {
+                self.transit.note_surplus(body_range);
+            }
             return Ok(true);
         }
         if let Load::Bundle(body_range) = load {
@@ -788,8 +793,9 @@ impl Replica {
         } else if let Load::Bundle(body_range) = load {
             self.note_handed(id, body_range);
             if let Some(peer) = self.links.peer(id) {
-                self.transit.note_delivered(body_range, peer.device);
+                self.transit.note_bundle_holder(&mut *self.cx.disk, body_range, peer.device);
             }
+            self.transit.note_delivered(body_range);
             self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
         }
     }

@@ -152,6 +152,17 @@ fn among_few_shelters_a_delivered_segment_stays_until_a_phone_is_its_third_holde
 }
 
 #[test]
+fn a_carrier_remembers_across_restarts_who_has_pledged_a_bundle() {
+    let mut carrier = Carrier::among(2);
+    assert!(carrier.offer_bundle(body_range(1), 0.5));
+    for holder in [PHONE, SHELTERS[0], SHELTERS[1]].map(|device| carrier.id(device)) {
+        assert_eq!(carrier.squeeze(), 100);
+        carrier.transit.note_bundle_holder(&mut *carrier.cx.disk, body_range(1), holder);
+    }
+    assert_eq!((carrier.squeeze(), carrier.cx.disk.bytes(Table::Answers)), (0, 0));
+}
+
+#[test]
 fn a_segment_in_memory_stays_until_three_other_devices_have_it() {
     let mut carrier = Carrier::among(3);
     carrier.transit.allow_in_memory(100);

@@ -62,6 +62,7 @@ pub(crate) enum Key {
     Needs,
     PeerLogs,
     Whereabouts(UpdateId),
+    Holders(BodyRange),
 }
 
 impl Key {
@@ -84,7 +85,7 @@ struct Row {
     /// For a bundle, how well placed this device is to deliver it.
     worth: f32,
     source: Option<DeviceId>,
-    /// The peers that have said in this run that they have pledged the bundle. Their receipts may come a tour later.
+    /// The peers that have said that they have pledged the bundle. Their receipts may come a tour later.
     holders: BTreeSet<DeviceId>,
     /// This device had room to pledge it, and left that to the phones of its camp.
     is_surplus: bool,
@@ -184,6 +185,13 @@ impl Transit {
                 Some(Key::Needs) => transit.needs = decode(value).unwrap_or_default(),
                 Some(Key::PeerLogs) => transit.peers = decode(value).unwrap_or_default(),
                 Some(Key::Whereabouts(id)) => transit.whereabouts.extend(decode(value).map(|it| (id, it))),
+                // It sorts after its bundle.
+                Some(Key::Holders(body_range)) => {
+                    transit
+                        .rows
+                        .entry(Key::Bundle(body_range))
+                        .and_modify(|row| row.holders = decode(value).unwrap_or_default());
+                }
                 Some(key) => _ = transit.remember(key, value, now),
                 None => {}
             }
@@ -256,6 +264,11 @@ impl Transit {
 
     fn remove(&mut self, disk: &mut dyn Disk, release: Release<Key>) {
         let key = release.copy();
+        if let Key::Bundle(body_range) = key
+            && self.rows.get(&key).is_some_and(|row| !row.holders.is_empty())
+        {
+            disk.delete(Table::Answers, &Key::Holders(body_range).bytes());
+        }
         if self.forget(key) {
             disk.delete(Table::Answers, &key.bytes());
         }
@@ -396,11 +409,17 @@ impl Transit {
         self.set_retention(Key::Bundle(body_range), retention);
     }
 
-    pub fn note_copies_at_source(&mut self, body_range: BodyRange, copies: u8, is_surplus: bool) {
-        if let Some(row) = self.rows.get_mut(&Key::Bundle(body_range)) {
-            row.holders.extend(row.source.filter(|_| copies > 0));
-            row.is_surplus = is_surplus;
+    /// A peer has pledged a bundle. That is saved, since a vehicle may be switched off at every stop.
+    pub fn note_bundle_holder(&mut self, disk: &mut dyn Disk, body_range: BodyRange, peer: DeviceId) {
+        if let Some(row) = self.rows.get_mut(&Key::Bundle(body_range))
+            && row.holders.insert(peer)
+        {
+            disk.save(Table::Answers, &Key::Holders(body_range).bytes(), &row.holders);
         }
+    }
+
+    pub fn note_surplus(&mut self, body_range: BodyRange) {
+        self.rows.entry(Key::Bundle(body_range)).and_modify(|row| row.is_surplus = true);
     }
 
     /// Whether the bundle has enough holders without this device, which have yet to say so.
@@ -441,11 +460,8 @@ impl Transit {
     }
 
     /// A peer has confirmed a copy. Another shelter may want it too, so it stays, but it is the first to make room.
-    pub fn note_delivered(&mut self, body_range: BodyRange, peer: DeviceId) {
-        if let Some(row) = self.rows.get_mut(&Key::Bundle(body_range)) {
-            (row.worth, row.sends) = (-1.0, 0);
-            row.holders.insert(peer);
-        }
+    pub fn note_delivered(&mut self, body_range: BodyRange) {
+        self.rows.entry(Key::Bundle(body_range)).and_modify(|row| (row.worth, row.sends) = (-1.0, 0));
     }
 
     /// Saves what a peer needs during a contact, since a vehicle may be switched off before the link closes.

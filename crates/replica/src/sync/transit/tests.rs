@@ -64,7 +64,7 @@ fn a_bundle_takes_the_room_of_those_that_are_worth_less() {
     let room = TransitRoom { total: 200, pinned: 0 };
     let spare = Retention::Spare(Key::Bundle(body_range(3)).into());
     assert!(!transit.has_room_for_bundle(100, 0.5, spare, room));
-    transit.note_delivered(body_range(1), DeviceId(2));
+    transit.note_delivered(body_range(1));
     assert!(transit.has_room_for_bundle(100, 0.5, spare, room));
     put_spare(&mut transit, &mut disk, Key::Bundle(body_range(3)));
     transit.trim(&mut disk, &log, 200);
