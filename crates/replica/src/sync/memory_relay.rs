@@ -109,7 +109,7 @@ impl MemoryRelay {
         self.loads.remove(&release.copy());
     }
 
-    /// Drops the loads that have arrived or had their chance, if they are safe elsewhere. A segment goes with its bundles.
+    /// Drops the loads that have arrived or had their chance, and the segments that no bundle needs, if they are safe elsewhere.
     pub(super) fn review(
         &mut self,
         (role, elsewhere): (Role, &Elsewhere),
@@ -124,7 +124,8 @@ impl MemoryRelay {
         });
         Vec::from_iter(releases).into_iter().for_each(|release| self.remove(release));
         let bundles = Vec::from_iter(self.body_ranges());
-        self.segments.retain(|&span, _| bundles.iter().any(|it| it.span.overlaps(span)) || is_bundle_expected(span));
+        let is_needed = |span: Span| bundles.iter().any(|it| it.span.overlaps(span)) || is_bundle_expected(span);
+        self.segments.retain(|&span, _| is_needed(span) || elsewhere.release_summaries(span).is_none());
     }
 
     pub fn copies(&self) -> impl Iterator<Item = (Load, &[u8])> {

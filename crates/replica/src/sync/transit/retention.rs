@@ -85,13 +85,18 @@ impl<'a> Elsewhere<'a> {
         }
     }
 
+    /// For a segment that this device has not pledged.
+    pub fn release_summaries(&self, span: Span) -> Option<Release<Span>> {
+        self.release(span, self.summary_holders(span))
+    }
+
     /// How far a write in the log of `reporter` has got. `is_sheltered` says that three shelters have its summary.
     pub fn reached(&self, write: BodyRange, reporter: DeviceId, is_sheltered: bool) -> Reached {
         let others = Holders::new(self.membership, self.gossip.holders(write).filter(|&holder| holder != self.me));
         if others.is_custodied() {
             return Reached::Custody;
         }
-        let is_summary_custodied = is_sheltered || self.release((), self.summary_holders(write.span)).is_some();
+        let is_summary_custodied = is_sheltered || self.release_summaries(write.span).is_some();
         Reached::Log { has_text: self.gossip.holders(write).any(|holder| holder == reporter), is_summary_custodied }
     }
 
