@@ -6,6 +6,7 @@ Status: fixed
 
 **Cause.** A later backup corrected only the rows that an earlier `take` had restored.
 
-**Fix.** A backup also notes each account that it saves, so a later one corrects any that has not changed on that disk since. A standing search that was stopped later still goes on.
+**Fix.** `take` replaces or removes each account for whose very row the backup has a [tombstone](removed-staff-return-after-a-repair.md). Changes made by earlier releases left none.
+A first fix noted the accounts at each fill. An independent test showed that it missed an upgraded folder, and one copied before its first fill. A standing search that was stopped later still goes on.
 
-**Test.** `a_later_backup_corrects_the_accounts_on_an_older_disk` in `crates/node/src/desk_backup.rs`.
+**Test.** `a_later_backup_corrects_the_accounts_on_an_older_disk` and `a_backup_corrects_the_accounts_on_a_disk_that_was_copied_before_any_backup` in `crates/node/src/desk_backup.rs`.

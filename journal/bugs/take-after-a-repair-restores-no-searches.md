@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A repair that may have lost any of the desk's rows forgets which backups the store has absorbed.
 
-**Cost.** As after a wipe, such a `take` also brings back searches and accounts that were removed after the fill.
+**Cost.** This alone [brought back removed accounts](removed-staff-return-after-a-repair.md), so removals now leave tombstones.
 
 **Test.** `a_backup_restores_what_a_repair_has_lost_even_after_the_next_backup` in `crates/node/src/desk_backup.rs`.

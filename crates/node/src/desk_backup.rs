@@ -2,22 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_disk::DiskError;
+use floodline_disk::{DiskError, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::DeskRows;
+use crate::{DeskRows, desk_tombstones};
 
 /// The latest backup that this store has made.
 const EDITION: &[u8] = b"\0backup/edition";
 /// With the id of each backup that this store has made or restored. These rows are backed up too, so a backup says
 /// which older ones it has absorbed.
 const ABSORBED: &[u8] = b"\0backup/absorbed/";
-/// With the key of each row that a backup has restored, and of each account that one has saved.
-/// The value is the `Edition` of that row alone.
+/// With the key of each row that a backup has restored. The value is the `Edition` of that row alone.
 const RESTORED: &[u8] = b"\0backup/restored/";
 const SIGN_IN: &[u8] = b"sign-in/";
-const SEARCH: &[u8] = b"watch/";
-const STAFF: &[u8] = b"staff/";
+pub(crate) const SEARCH: &[u8] = b"watch/";
+pub(crate) const STAFF: &[u8] = b"staff/";
 const PRIVATE: [&[u8]; 2] = [STAFF, b"\0volunteer/"];
 
 type Rows = Vec<(Vec<u8>, Vec<u8>)>;
@@ -45,8 +44,9 @@ impl DeskBackup {
     /// Nothing, if the desk has never had such a row.
     pub(crate) fn make(rows: &mut DeskRows) -> Result<Option<Self>, DiskError> {
         let (shared, private) = (under(rows, &[SEARCH]), under(rows, &PRIVATE));
+        let shared = [shared, under(rows, &[desk_tombstones::OF_SEARCHES])].concat();
+        let private = [private, under(rows, &[desk_tombstones::OF_STAFF])].concat();
         let digest = *blake3::hash(&encode(&(&shared, &private))).as_bytes();
-        let is_new = edition(rows).is_none_or(|last| last.digest != digest);
         let edition = match edition(rows) {
             None if shared.is_empty() && private.is_empty() => return Ok(None),
             Some(last) if last.digest == digest => last,
@@ -57,14 +57,6 @@ impl DeskBackup {
                 new
             }
         };
-        // If this disk is ever put back, a later backup can then tell which accounts are older than its own.
-        for (key, value) in private.iter().filter(|(key, _)| is_new && key.starts_with(STAFF)) {
-            let (note, digest) = ([RESTORED, key].concat(), *blake3::hash(value).as_bytes());
-            let noted = rows.get(&note).and_then(|noted| postcard::from_bytes::<Edition>(&noted).ok());
-            if noted.is_none_or(|noted| noted.digest != digest) {
-                rows.put_reserved(&note, &encode(&Edition { id: edition.id, digest }))?;
-            }
-        }
         Ok(Some(Self { edition, absorbed: under(rows, &[ABSORBED]), shared, private }))
     }
 
@@ -85,19 +77,43 @@ impl DeskBackup {
             return Ok((0, 0));
         }
         let seen_to = self.correct_earlier(rows)?;
+        let keys = self.shared.iter().chain(&self.private).map(|(key, _)| &key[..]);
+        let tombstones: BTreeSet<_> = keys.filter(|key| desk_tombstones::is_tombstone(key)).collect();
+        self.correct_retired_accounts(rows, &tombstones)?;
+        let was_removed_since = |rows: &DeskRows, key: &[u8]| {
+            let here = desk_tombstones::prefix(key).map(|prefix| under(rows, &[&prefix])).unwrap_or_default();
+            here.iter().any(|(tombstone, _)| !tombstones.contains(&tombstone[..]))
+        };
         let (mut searches, mut staff) = (0, 0);
         for (key, value) in self.shared.iter().chain(&self.private) {
             let is_wanted = [SEARCH].iter().chain(&PRIVATE).any(|prefix| key.starts_with(prefix));
-            if is_wanted && rows.get(key).is_none() && !seen_to.contains(key) {
+            if is_wanted && rows.get(key).is_none() && !seen_to.contains(key) && !was_removed_since(rows, key) {
                 self.put(rows, key, value)?;
                 searches += u64::from(key.starts_with(SEARCH));
                 staff += u64::from(key.starts_with(STAFF));
             }
         }
+        for tombstone in tombstones {
+            rows.put_reserved(tombstone, &[0])?;
+        }
         for (key, _) in self.absorbed.iter().filter(|(key, _)| key.starts_with(ABSORBED)) {
             rows.put_reserved(key, &[0])?;
         }
         Ok((searches, staff))
+    }
+
+    /// Replaces or removes each account that this backup knows to be out of date. Its salt makes each password's row unique.
+    fn correct_retired_accounts(&self, rows: &mut DeskRows, tombstones: &BTreeSet<&[u8]>) -> Result<(), DiskError> {
+        for (key, here) in under(rows, &[STAFF]) {
+            if desk_tombstones::key(&key, &here).is_some_and(|it| tombstones.contains(&it[..])) {
+                match self.private.iter().find(|(later, _)| *later == key) {
+                    Some((_, value)) => self.put(rows, &key, value)?,
+                    None => rows.delete(&key),
+                }
+                sign_everybody_out(rows);
+            }
+        }
+        Ok(())
     }
 
     fn put(&self, rows: &mut DeskRows, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
@@ -129,15 +145,20 @@ impl DeskBackup {
             }
             match later {
                 Some(value) => self.put(rows, key, value)?,
-                None => [key, &note].into_iter().for_each(|key| rows.delete(key)),
+                // Its tombstone is the backup's. One made here could differ, and pass for a later removal.
+                None => [key, &note].into_iter().for_each(|key| rows.0.delete(Table::Desk, key)),
             }
             if key.starts_with(STAFF) && later != here.as_ref() {
-                // Somebody may have signed in with the old password.
-                under(rows, &[SIGN_IN]).iter().for_each(|(sign_in, _)| rows.delete(sign_in));
+                sign_everybody_out(rows);
             }
         }
         Ok(seen_to)
     }
+}
+
+/// Somebody may have signed in with an old password.
+fn sign_everybody_out(rows: &mut DeskRows) {
+    under(rows, &[SIGN_IN]).iter().for_each(|(sign_in, _)| rows.delete(sign_in));
 }
 
 fn edition(rows: &DeskRows) -> Option<Edition> {
@@ -186,7 +207,7 @@ mod tests {
         let (repaired, new) = (&mut DeskRows(&mut repaired), &mut DeskRows(&mut new));
         [b"watch/1", b"watch/2"].iter().for_each(|&key| repaired.put(key, b"Ana Ruiz").unwrap());
         let [good, same] = [(); 2].map(|()| DeskBackup::make(repaired).unwrap().unwrap());
-        repaired.delete(b"watch/1");
+        repaired.0.delete(Table::Desk, b"watch/1");
         repaired.note_repair(&floodline_disk::Damage::default());
         DeskBackup::make(repaired).unwrap().unwrap().restore(new).unwrap();
         assert_eq!([good.restore(repaired), same.restore(new)], [Ok((1, 0)), Ok((1, 0))]);
@@ -211,5 +232,35 @@ mod tests {
         assert_eq!(new.get(b"sign-in/token"), None);
         let values = keys.map(|key| new.get(key.as_bytes()));
         assert_eq!(values, [Some(b"later".to_vec()), None, Some(b"here".to_vec()), None, None]);
+    }
+
+    #[test]
+    fn what_was_removed_stays_out_after_a_repair() {
+        let [mut repaired, mut new] = [(); 2].map(|()| MemoryDisk::new(1 << 20));
+        let (repaired, new) = (&mut DeskRows(&mut repaired), &mut DeskRows(&mut new));
+        let keys = ["staff/before", "staff/after", "watch/stopped", "staff/lost"].map(str::as_bytes);
+        keys.iter().for_each(|key| repaired.put(key, b"old").unwrap());
+        let [early, same] = [(); 2].map(|()| DeskBackup::make(repaired).unwrap().unwrap());
+        repaired.delete(keys[0]);
+        repaired.0.delete(Table::Desk, keys[3]);
+        repaired.note_repair(&floodline_disk::Damage::default());
+        keys[1..3].iter().for_each(|key| repaired.delete(key));
+        DeskBackup::make(repaired).unwrap().unwrap().restore(new).unwrap();
+        assert_eq!([early.restore(repaired), same.restore(new)], [Ok((0, 1)), Ok((0, 1))]);
+        assert!(repaired.get(keys[3]).is_some() && new.get(keys[3]).is_some());
+    }
+
+    #[test]
+    fn a_backup_corrects_the_accounts_on_a_disk_that_was_copied_before_any_backup() {
+        let [mut later, mut older] = [(); 2].map(|()| MemoryDisk::new(1 << 20));
+        let (later, older) = (&mut DeskRows(&mut later), &mut DeskRows(&mut older));
+        let keys = ["staff/leaked", "staff/sacked", "staff/back again"].map(str::as_bytes);
+        keys.iter().for_each(|key| later.put(key, b"old").unwrap());
+        later.delete(keys[2]);
+        under(later, &[b""]).iter().for_each(|(key, value)| older.put_reserved(key, value).unwrap());
+        [keys[0], keys[2]].iter().for_each(|key| later.put(key, b"new").unwrap());
+        later.delete(keys[1]);
+        DeskBackup::make(later).unwrap().unwrap().restore(older).unwrap();
+        assert_eq!(keys.map(|key| older.get(key)), [Some(b"new".to_vec()), None, Some(b"new".to_vec())]);
     }
 }

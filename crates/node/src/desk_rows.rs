@@ -2,6 +2,8 @@
 
 use floodline_disk::{Damage, Disk, DiskError, Table};
 
+use crate::desk_tombstones;
+
 const DAMAGED: &[u8] = b"\0damaged";
 
 /// The rows of [`Table::Desk`], which leave this device only in a [`crate::DeskBackup`].
@@ -49,11 +51,15 @@ impl<'a> DeskRows<'a> {
     }
 
     pub fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
-        let growth = (key.len() + value.len()).saturating_sub(self.get(key).map_or(0, |old| key.len() + old.len()));
+        let old = self.get(key);
+        let growth = (key.len() + value.len()).saturating_sub(old.as_ref().map_or(0, |old| key.len() + old.len()));
         if growth as u64 > self.room() {
             return Err(DiskError::Full);
         }
         self.0.put(Table::Desk, key, value);
+        if let Some(old) = old {
+            desk_tombstones::note_change(self, key, &old, Some(value));
+        }
         Ok(())
     }
 
@@ -67,6 +73,10 @@ impl<'a> DeskRows<'a> {
     }
 
     pub fn delete(&mut self, key: &[u8]) {
+        let old = self.get(key);
         self.0.delete(Table::Desk, key);
+        if let Some(old) = old {
+            desk_tombstones::note_change(self, key, &old, None);
+        }
     }
 }

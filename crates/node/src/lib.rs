@@ -9,6 +9,7 @@ mod changes;
 mod config;
 mod desk_backup;
 mod desk_rows;
+mod desk_tombstones;
 mod device;
 pub mod driven;
 mod field;
