@@ -10,6 +10,8 @@ use crate::Millis;
 use crate::storage::rows::Rows;
 
 const KEY: &[u8] = b"downtime";
+/// The save with the latest time of day from which the clock has since gone back.
+const BEFORE_SETBACK: &[u8] = b"downtime before setback";
 /// No wait is longer than this, so a longer gap would add nothing.
 const LONGEST_GAP: Millis = Millis::hours(14 * 24);
 
@@ -34,6 +36,9 @@ impl Sub for Elapsed {
     }
 }
 
+/// One moment, by both clocks.
+type Save = (Elapsed, Timestamp);
+
 /// All the time that the device's running time leaves out.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Downtime(Millis);
@@ -45,15 +50,24 @@ impl Downtime {
         Self(then + gap - running)
     }
 
-    /// When the last `save` was, and how long ago by the time of day.
+    /// When the last `save` was, and how long ago by the time of day. A clock that went back, and is now nearer to its
+    /// reading from before that, has been put right. The gap is then measured from that reading.
     pub fn last_save(disk: &dyn Disk, wall: Timestamp) -> (Elapsed, Millis) {
-        let (then, wall_then) = disk.load(Table::State, KEY).unwrap_or((Elapsed::default(), wall));
-        let gap = wall.0.saturating_sub(wall_then.0).clamp(0, LONGEST_GAP.as_seconds() as i64);
-        (then, Millis::seconds(gap as u64))
+        let last @ (then, wall_then): Save = disk.load(Table::State, KEY).unwrap_or((Elapsed::default(), wall));
+        let is_put_right = |&(_, old): &Save| old > wall_then && wall.0.abs_diff(old.0) < wall.0.abs_diff(wall_then.0);
+        let (from, wall_from) = disk.load(Table::State, BEFORE_SETBACK).filter(is_put_right).unwrap_or(last);
+        let longest = (then - from + LONGEST_GAP).as_seconds() as i64;
+        let since = Millis::seconds(wall.0.saturating_sub(wall_from.0).clamp(0, longest) as u64);
+        (then, (from + since).max(then) - then)
     }
 
     /// Call it whenever the running time is saved.
     pub fn save(self, disk: &mut dyn Disk, running: Millis, wall: Timestamp) {
+        if let Some(last) = disk.load(Table::State, KEY).filter(|last: &Save| last.1 > wall)
+            && disk.load(Table::State, BEFORE_SETBACK).is_none_or(|old: Save| old.1 < last.1)
+        {
+            disk.save(Table::State, BEFORE_SETBACK, &last);
+        }
         disk.save(Table::State, KEY, &(self.after(running), wall));
     }
 

@@ -87,3 +87,14 @@ fn a_held_back_write_spreads_from_a_phone_that_never_runs_for_long() {
     }
     assert!(spreads(&mut bed));
 }
+
+#[test]
+fn putting_a_slow_clock_right_adds_no_time() {
+    let disk = &mut *Context::in_memory().disk;
+    let start_at = |hour: i64| {
+        let downtime = Downtime::open(disk, Millis(0), Timestamp(hour * 3600));
+        downtime.save(disk, Millis(0), Timestamp(hour * 3600));
+        (downtime.after(Millis(0)) - Elapsed::default()).0 / HOUR.0
+    };
+    assert_eq!([9000, 0, 2, 0, 9003, 9004, 0, 9002].map(start_at), [0, 0, 2, 2, 3, 4, 4, 4]);
+}
