@@ -48,7 +48,8 @@ impl Replica {
         let stand_in_for = |id| self.stranded().stand_in_for(id);
         let rewritten = &super::rewritten::numbers(&*self.cx.disk, &self.outbox, self.local().heads(), stand_in_for);
         let own = self.outbox.writes().filter(|own| !rewritten.contains(&own.number));
-        let mut standings = restored_writes::standings(&*self.cx.disk, &self.gossip, &self.membership);
+        let standing_at = |lane, position| self.holders_at(lane, position).0.standing();
+        let mut standings = restored_writes::standings(&*self.cx.disk, standing_at);
         standings.extend(own.map(|own| (own.at, own.standing())));
         let short_of = |goal| standings.iter().filter(move |&&(_, standing)| standing < goal);
         let neighbours = self.links.iter().filter_map(|(&id, link)| {

@@ -331,7 +331,7 @@ impl Replica {
     }
 
     /// Who holds a position, and the last position up to which it is the same devices.
-    pub(super) fn holders_at(&self, lane: Lane, position: Position) -> (Holders<'_>, u32) {
+    pub(crate) fn holders_at(&self, lane: Lane, position: Position) -> (Holders<'_>, u32) {
         let (body_range, mut until, mut devices) = (BodyRange { lane, span: position.into() }, u32::MAX, Vec::new());
         for (device, holdings) in self.pledges(position.stream) {
             until = until.min(holdings.alike_until(body_range));

@@ -25,10 +25,13 @@ pub(crate) fn note(disk: &mut dyn Disk, segment: &Segment, untracked: impl Fn(&U
 }
 
 /// When each was written, and how far receipts show that it has got.
-pub(crate) fn standings(disk: &dyn Disk, gossip: &GossipState, membership: &Membership) -> Vec<(Timestamp, Standing)> {
+pub(crate) fn standings(
+    disk: &dyn Disk,
+    standing_at: impl Fn(Lane, Position) -> Standing,
+) -> Vec<(Timestamp, Standing)> {
     let mut standings = Vec::new();
     disk.each(Table::Retries, PREFIX, |_, (place, at): (BodyRange, Timestamp)| {
-        standings.push((at, gossip.holders_of(membership, place).standing()));
+        standings.push((at, standing_at(place.lane, Position { stream: place.span.stream, n: place.span.first })));
     });
     standings
 }
