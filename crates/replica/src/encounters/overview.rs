@@ -53,10 +53,8 @@ impl Encounters {
         let &Sources { membership, districts, gossip, log, .. } = sources;
         let (positions, reports) = (Positions::of_all(gossip, membership), self.state.reports.by_camp());
         let news: BTreeMap<_, _> = sources.news.iter().map(|news| (&news.camp, news.age_s)).collect();
-        let doubtful = Positions::of_revoked(gossip, membership);
         let describe = |camp: CampId| {
-            let position =
-                positions.get(camp).or_else(|| districts.map()?.camps.get(&camp)?.position).or(doubtful.get(camp));
+            let position = positions.get(camp).or_else(|| districts.map()?.camps.get(&camp)?.position);
             let (name, district) = (membership.camp_name(camp), districts.of_camp(camp));
             CampOverview {
                 district: district_name(districts, district),

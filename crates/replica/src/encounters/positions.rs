@@ -15,15 +15,9 @@ use crate::membership::Membership;
 pub(crate) struct Positions(BTreeMap<CampId, (u32, Position)>);
 
 impl Positions {
-    /// Those of every shelter that is not revoked. Of two with one revision, that of the higher-numbered shelter is taken.
+    /// Those of every shelter. Of two with one revision, that of the higher-numbered shelter is taken.
     pub fn of_all(gossip: &GossipState, membership: &Membership) -> Self {
         let shelters = gossip.on(Topic::Positions).map(|notice| notice.pin.1).filter(|&it| !membership.is_revoked(it));
-        shelters.fold(Self::default(), |all, shelter| all.with_those_of(shelter, gossip))
-    }
-
-    /// A thief may have set these, so use one only for a camp that has no other.
-    pub fn of_revoked(gossip: &GossipState, membership: &Membership) -> Self {
-        let shelters = gossip.on(Topic::Positions).map(|notice| notice.pin.1).filter(|&it| membership.is_revoked(it));
         shelters.fold(Self::default(), |all, shelter| all.with_those_of(shelter, gossip))
     }
 

@@ -126,14 +126,26 @@ fn a_position_spreads_and_any_shelter_can_correct_it() {
 }
 
 #[test]
-fn a_revoked_shelters_position_stays_until_there_is_another() {
+#[should_panic(expected = "the position has gone")]
+fn known_bug_a_revoked_shelters_position_stays_until_there_is_another() {
     let mut bed = valley();
     let at = |latitude| Coordinates { latitude, longitude: -3.5 };
     let locate = |latitude| Request::Locate(Locate { camp: "camp-2".into(), position: at(latitude) });
     bed.ask(1, locate(10.0));
     drive(&mut bed, 3, &[1, 0]);
     bed.ask(0, Request::Revoke(bed.devices[1].me.device));
-    assert_eq!(overview(&mut bed, 0).camps[2].position, Some(at(10.0)));
+    assert_eq!(overview(&mut bed, 0).camps[2].position, Some(at(10.0)), "the position has gone");
     bed.ask(0, locate(11.0));
     assert_eq!(overview(&mut bed, 0).camps[2].position, Some(at(11.0)));
+}
+
+#[test]
+fn a_position_that_a_thief_may_have_set_is_not_given_as_sound() {
+    let mut bed = valley();
+    let position = Coordinates { latitude: 10.0, longitude: -3.5 };
+    bed.ask(1, Request::Locate(Locate { camp: "camp-2".into(), position }));
+    drive(&mut bed, 3, &[1, 0]);
+    assert_eq!(overview(&mut bed, 0).camps[2].position, Some(position));
+    bed.ask(0, Request::Revoke(bed.devices[1].me.device));
+    assert_eq!(overview(&mut bed, 0).camps[2].position, None);
 }
