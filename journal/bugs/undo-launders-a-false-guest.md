@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** The command first sets the details that the roster should keep, and then unsets the field. A false guest gets an empty name. A first version left the name out, and a search then listed the stay under every name that it had had.
 
-**Cost.** Two edits for such a field, and the roster keeps a stay with no name. If the command is killed between the two, the guest shows as present, and must be checked out by hand.
+**Cost.** Two edits for such a field, and the roster keeps a stay with no name. If the command is killed between the two, the guest shows as present until it is repeated.
 
 **Test.** `a_guest_whom_a_thief_made_up_leaves_no_name_behind` in `crates/replica/src/membership/undoing/departures.rs`.

@@ -28,8 +28,8 @@ pub enum Command {
     Lost {
         #[command(flatten)]
         subject: Subject,
-        /// Also send for its long values that have not arrived here. Repeat it later to give up those that no device has,
-        /// and to write again what they replaced. It is off because a value that is given up cannot come back
+        /// Also send for its long values that have not arrived here. Repeat it later to write what they replaced
+        /// beside those that are overdue. It is off because a value that comes after all is then in dispute
         // How often that gains anything was not measured. See journal/bugs/lost-body-hides-a-lasting-value.md.
         #[arg(long)]
         restore: bool,
@@ -174,7 +174,7 @@ impl Roll<'_> {
                 text += &format!(
                     "\nAnother device may have its text for these fields, so they were sent for and left as they are. If \
                      they have not come after 2 days with vehicles passing (10 days in a fleet with districts), declare \
-                     any other destroyed devices lost, and repeat this to give them up:\n{}",
+                     any other destroyed devices lost, and repeat this to show any earlier values beside them:\n{}",
                     fields(&awaited)
                 );
             }

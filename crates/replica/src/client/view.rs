@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Age, EntryId, GUEST, RecordView, Stamp, ValueView, VersionView, WITHHELD};
+use floodline_api::{Age, EntryId, GUEST, RecordView, ValueView, VersionView, WITHHELD};
 use floodline_record::{Body, Field, Record, RecordId, Slot, Timestamp, UpdateId, is_note};
 
 use super::authority::{bears_on_revoked, created_again, is_in_force};
@@ -12,7 +12,7 @@ use crate::log::indexed::IndexedLog;
 use crate::log::{CLOCK_SLACK_S, is_in_the_future};
 use crate::member::{Cache, LocalView, Outdated};
 use crate::membership::Membership;
-use crate::membership::undoing::credit_first_writer;
+use crate::membership::undoing::{credit_first_writer, first_stamp};
 use crate::version::Stream;
 
 /// The coordinator's computer may have been in the wrong time zone when it founded the fleet.
@@ -101,10 +101,11 @@ impl<'a> Presenter<'a> {
             .map(|(name, field)| (name.to_string(), field.values.iter().map(|value| value.by).collect()))
             .collect();
         let gone = record.fields.iter().filter(|(name, field)| name.starts_with(GUEST) && field.is_gone());
-        let removal =
-            |field: &Field| field.values.iter().map(|it| Stamp { at: it.at.0, by: it.by }).max_by_key(|it| it.at);
+        let removal = |name: &str, field: &Field| {
+            field.values.iter().map(|it| first_stamp(self.membership, record, name, it)).max_by_key(|it| it.at)
+        };
         let departed: BTreeMap<_, _> =
-            gone.filter_map(|(name, field)| Some((name.to_string(), removal(field)?))).collect();
+            gone.filter_map(|(name, field)| Some((name.to_string(), removal(name, field)?))).collect();
         let left_as = departed.keys().map(|name| (name.clone(), record.departed_values(name)));
         let left_as = left_as.filter(|(_, values)| !values.is_empty()).collect();
         let (written, by) = record.latest;

@@ -1,13 +1,56 @@
 //! Emptying a guest's field of void values.
 //!
 //! A roster takes an unset for a check-out, and keeps the value that it replaced as a past stay. So a set must replace the
-//! void values first, with the details that the roster is to keep.
+//! void values first, with the details that the roster is to keep. Until the unset follows, that set is itself void, so a
+//! run that is cut short between the two can be repeated.
 
-use floodline_api::Edit;
-use floodline_record::{Record, Value};
+use std::collections::BTreeSet;
+
+use floodline_api::{Edit, GUEST};
+use floodline_record::{Action, Record, Update, UpdateId, Value};
 use serde_json::{Value as JsonValue, json};
 
-use super::FieldPlan;
+use super::{FieldPlan, stamp_in};
+use crate::client::authority::is_by_shelter;
+use crate::membership::Membership;
+
+/// With no name at all, a search would list the stay under every name that the field has had.
+fn nameless() -> JsonValue {
+    json!({ "name": "" })
+}
+
+fn action_on<'a>(update: &'a Update, field: &str) -> Option<&'a Action> {
+    update.changes.iter().find(|change| &*change.field == field).map(|change| &change.action)
+}
+
+/// Whether the update is one of the sets that [`edits`] puts before an unset.
+pub(super) fn is_interim(
+    membership: &Membership,
+    record: &Record,
+    history: &[Update],
+    update: &Update,
+    field: &str,
+) -> bool {
+    let Some(Action::Set(details)) = action_on(update, field).filter(|_| field.starts_with(GUEST)) else {
+        return false;
+    };
+    match stamp_in(membership, record, update, field) {
+        Some(first) => history.iter().any(|it| it.id == first.by && action_on(it, field) == Some(&Action::Unset)),
+        None => is_by_shelter(membership, record, update.id) && details.parse() == nameless(),
+    }
+}
+
+/// The interim sets since the thief's first edit of the field. One that still stands was left by a run that was cut short.
+pub(super) fn unfinished(
+    membership: &Membership,
+    record: &Record,
+    history: &[Update],
+    field: &str,
+    is_thiefs: impl Fn(UpdateId) -> bool,
+) -> BTreeSet<UpdateId> {
+    let since = history.iter().filter(|it| action_on(it, field).is_some()).skip_while(|it| !is_thiefs(it.id));
+    since.filter(|it| is_interim(membership, record, history, it, field)).map(|it| it.id).collect()
+}
 
 /// The guest's details as of a check-out. Nothing if a thief wrote some that cannot be taken out.
 fn details_at(plan: &FieldPlan, check_out: &Value) -> Option<Vec<JsonValue>> {
@@ -23,8 +66,7 @@ fn details_at(plan: &FieldPlan, check_out: &Value) -> Option<Vec<JsonValue>> {
 pub(super) fn edits(plan: &FieldPlan, check_outs: &[Value], unset: Edit) -> Option<Vec<Edit>> {
     let mut details = check_outs.iter().map(|it| details_at(plan, it)).collect::<Option<Vec<_>>>()?.concat();
     if details.is_empty() {
-        // With no name at all, a search would list the stay under every name that the field has had.
-        details.push(json!({"name": ""}));
+        details.push(nameless());
     }
     let standing = Vec::from_iter(plan.void.iter().chain(&plan.sound).map(|value| value.by));
     let set = |guest| {
@@ -68,5 +110,37 @@ mod tests {
         let view = bed.read(DESK, roster).unwrap();
         assert_eq!((view.value("guest/1"), &view.left_as["guest/1"]), (None, &vec![ana]));
         assert!(plan(&mut bed, PHONE).edits.is_empty());
+    }
+
+    #[test]
+    fn an_undo_that_is_cut_short_before_a_check_out_is_finished_by_the_next() {
+        let (mut bed, ana) = (Testbed::new(&[Shelter, Handheld]), json!({"name": "Ana Ruiz", "age": 34}));
+        let roster = bed.create(DESK, json!({"guest/1": ana}));
+        bed.edit(DESK, roster, json!({"unset": ["guest/1"]}));
+        bed.meet(PHONE, DESK);
+        bed.edit(PHONE, roster, json!({"set": {"guest/1": {"name": "Zed Quill"}, "guest/2": {"name": "Bo Chen"}}}));
+        bed.meet(PHONE, DESK);
+        for _ in 0..2 {
+            for (_, set) in plan(&mut bed, PHONE).edits.into_iter().filter(|(_, edit)| edit.unset.is_empty()) {
+                bed.ask(DESK, floodline_api::Request::Edit(roster, set));
+            }
+        }
+        undo(&mut bed, PHONE);
+        let view = bed.read(DESK, roster).unwrap();
+        assert_eq!((view.guests(), view.left_as.get("guest/1")), (0, Some(&vec![ana])));
+        assert!(plan(&mut bed, PHONE).edits.is_empty());
+    }
+
+    #[test]
+    fn a_check_out_that_is_put_back_keeps_its_time() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let roster = bed.create(DESK, json!({"guest/1": {"name": "Ana Ruiz"}}));
+        bed.edit(DESK, roster, json!({"unset": ["guest/1"]}));
+        let before = bed.read(DESK, roster).unwrap().departed;
+        bed.meet(PHONE, DESK);
+        bed.edit(PHONE, roster, json!({"set": {"guest/1": {"name": "Zed Quill"}}}));
+        bed.meet(PHONE, DESK);
+        undo(&mut bed, PHONE);
+        assert_eq!(bed.read(DESK, roster).unwrap().departed, before);
     }
 }

@@ -1,6 +1,7 @@
-//! When a lost device's text may be given up.
+//! What may be done about a lost device's text that has not arrived.
 //!
-//! Giving it up replaces it on every device. A body need reach only three shelters, so its absence here proves nothing.
+//! A body need reach only three shelters, so its absence here proves nothing, however long that lasts. An edit that
+//! replaced it would erase it on every device. So the earlier value is written beside it, unless no other device is left.
 
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId};
@@ -32,8 +33,14 @@ impl LostTexts<'_> {
         self.gossip.holders_of(self.membership, body).count() > 0
     }
 
-    /// Whether the record's texts would have come by now, if any shelter or vehicle had them.
-    pub fn were_fetched_in_vain(&self, record: RecordId) -> bool {
+    /// Whether every other device has been declared lost. Nothing less allows a text to be replaced.
+    pub fn have_no_holder_left(&self) -> bool {
+        let mut devices = self.membership.certificates().map(|it| it.claims.device);
+        devices.all(|device| device == self.me || self.membership.is_lost(device))
+    }
+
+    /// Whether the record's texts are late enough for earlier values to be shown beside them. They may still come.
+    pub fn are_overdue(&self, record: RecordId) -> bool {
         let mut others = self.membership.certificates().map(|it| &it.claims).filter(|it| it.device != self.me);
         let is_alone = others.all(|it| it.role == Role::Handheld || self.membership.is_lost(it.device));
         let patience = if self.membership.is_divided() { ANSWERED_WITHIN_IF_DIVIDED } else { ANSWERED_WITHIN };
@@ -104,6 +111,28 @@ mod tests {
             }
             bed.meet(TRUCK, DESK);
             assert_eq!(restore(&mut bed), expected);
+        }
+    }
+
+    #[test]
+    fn a_text_that_comes_after_it_was_given_up_is_kept() {
+        let (mut bed, report) = lose_the_phone(true);
+        restore(&mut bed);
+        bed.skip(ANSWERED_WITHIN);
+        bed.meet(TRUCK, DESK);
+        for edits in [1, 0] {
+            let mut search = Undoing::new(bed.devices[PHONE].me.device, Timestamp(i64::MIN));
+            while bed.devices[DESK].go_on_undoing(&mut search) {}
+            assert_eq!(search.undone.edits.len(), edits);
+            for (record, edit) in search.undone.edits {
+                bed.ask(DESK, Request::Edit(record, edit));
+            }
+        }
+        assert_eq!(bed.read(DESK, report).unwrap().pending_values["text"].here[0].value, noise(0, 100));
+        bed.meet(FAR, DESK);
+        for shelter in [DESK, FAR] {
+            let view = bed.read(shelter, report).unwrap();
+            assert!(view.values("text").any(|it| it.value == noise(1, 30_000)));
         }
     }
 }

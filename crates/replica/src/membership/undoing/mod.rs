@@ -90,16 +90,27 @@ impl Undoing {
     }
 }
 
+/// The stamp that an update wrote in a `RESTORED` field.
+fn stamp_by(stamps: &Field, by: UpdateId) -> Option<Stamp> {
+    match &stamps.values.iter().find(|it| it.by == by)?.slot {
+        Slot::Short(stamp) => Stamp::deserialize(stamp.parse()).ok(),
+        _ => None,
+    }
+}
+
+/// When a value was written, or first written if a shelter has put it back.
+pub(crate) fn first_stamp(membership: &Membership, record: &Record, field: &str, value: &Value) -> Stamp {
+    let stamps = record.fields.get(&*[RESTORED, field].concat());
+    let believed = stamps.filter(|_| is_by_shelter(membership, record, value.by));
+    believed.and_then(|stamps| stamp_by(stamps, value.by)).unwrap_or(Stamp { at: value.at.0, by: value.by })
+}
+
 /// Gives a value that has been put back the standing of its first writer, in place of the shelter's.
 pub(crate) fn credit_first_writer(membership: &Membership, record: &Record, field: &str, value: &mut ValueView) {
     let Some(stamps) = value.by_shelter.then(|| record.fields.get(&*[RESTORED, field].concat())).flatten() else {
         return;
     };
-    let first = stamps.values.iter().find(|it| Some(it.by) == value.by).and_then(|stamp| match &stamp.slot {
-        Slot::Short(stamp) => Stamp::deserialize(stamp.parse()).ok(),
-        _ => None,
-    });
-    if let Some(Stamp { by, .. }) = first {
+    if let Some(Stamp { by, .. }) = value.by.and_then(|by| stamp_by(stamps, by)) {
         value.by_shelter = is_by_shelter(membership, record, by);
         value.revoked = is_by_revoked(membership, record, by);
     } else if ["age", "sex", "expires"].contains(&field) || field.starts_with(GUEST) || field.contains(SAME) {
@@ -131,6 +142,7 @@ fn replay(membership: &Membership, history: &[Update]) -> (Record, BTreeMap<Box<
             replaced.retain(|&by| values.iter().all(|value| value.by != by));
             replaced.extend(&update.replaces);
             let first = stamp_in(membership, &record, update, name).map(|stamp| stamp.by);
+            let first = first.filter(|_| !departures::is_interim(membership, &record, history, update, name));
             lineages.entry(name.clone()).or_default().add(value.clone(), first, replaced);
         }
     }
@@ -325,15 +337,21 @@ impl Undoer<'_> {
             let is_unreadable = |value: &Value| {
                 suspect.contains(&value.by) && value.slot != Slot::Removed && self.json_of(field, value).is_none()
             };
+            let is_overdue =
+                |value: &Value| is_unreadable(value) && !pledged.contains(&value.by) && self.lost_texts.are_overdue(id);
+            let unfinished = departures::unfinished(self.membership, &record, history, name, is_thiefs);
             let is_void = |value: &Value| {
-                let is_gone = || !pledged.contains(&value.by) && self.lost_texts.were_fetched_in_vain(id);
-                is_thiefs(lineage.first_writer(value.by)) || (is_unreadable(value) && is_gone())
+                is_thiefs(lineage.first_writer(value.by))
+                    || unfinished.contains(&value.by)
+                    || (is_overdue(value) && self.lost_texts.have_no_holder_left())
             };
+            let is_honest = |by| !is_by_revoked(self.membership, &record, by);
+            let mut earlier = lineage.to_bring_back(&field.values, |it| is_void(it) || is_overdue(it), is_honest);
             if field.values.iter().any(|value| is_unreadable(value) && !is_void(value)) {
-                undone.awaited.push((id, name.to_string()));
+                // Beside a text that stays, a removal would give staff nothing to read.
+                earlier.retain(|value| value.slot != Slot::Removed);
+                undone.awaited.extend(earlier.is_empty().then(|| (id, name.to_string())));
             }
-            let mut earlier =
-                lineage.to_bring_back(&field.values, is_void, |by| !is_by_revoked(self.membership, &record, by));
             let mut originals = BTreeSet::new();
             earlier.retain(|value| originals.insert(record.original(lineage.first_writer(value.by))));
             // A count that comes back leaves out the thief's amounts since.
