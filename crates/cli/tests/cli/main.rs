@@ -9,6 +9,8 @@ mod edits;
 mod enrolment;
 mod keys;
 mod links;
+#[path = "../../../lab/tests/desk/ports.rs"]
+mod ports;
 mod records;
 mod roll_out;
 mod rulings;

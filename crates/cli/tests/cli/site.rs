@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::UdpSocket;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -27,7 +26,7 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
 
 /// Devices that are given the same one hear each other's broadcasts.
 pub fn radio() -> u16 {
-    UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+    crate::ports::unused_address().parse::<std::net::SocketAddr>().unwrap().port()
 }
 
 impl Site {

@@ -1,4 +1,4 @@
-//! Ports for the laptops of these tests, which several runs on one machine can share.
+//! Ports for the devices of the desk's and the command line's tests, which several runs on one machine can share.
 
 use std::fs::File;
 use std::net::TcpStream;
