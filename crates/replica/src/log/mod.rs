@@ -34,7 +34,7 @@ pub(crate) use self::abridged::Omitted;
 pub(crate) use self::advice::needing_advice;
 pub(crate) use self::cuts::Cuts;
 pub(crate) use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
-use self::dates::{date_of, later_date};
+use self::dates::{Written, date_of, next_date};
 pub(crate) use self::deltas::{Deltas, delta_header};
 pub(crate) use self::edition::{Draft, MAX_CUT_SPANS, header_for, may_witness};
 pub(crate) use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, Write};
@@ -204,7 +204,8 @@ impl Log {
         self.vector.raise(stream, last);
         self.writers.heads.merge(&heads);
         self.early.extend(early);
-        self.written.insert(stream, later_date(self.last_written(stream), item.written));
+        let is_the_hubs = heads.iter().any(|(writer, _)| writer.device == stream.0.device);
+        self.written.insert(stream, next_date(self.last_written(stream), item.written, is_the_hubs));
         self.by_end.insert(Position { stream, n: last }, offset);
         self.items.insert(offset, item);
         self.next = self.next.max(offset + 1);
@@ -360,8 +361,12 @@ impl Log {
         let dates_news = |writer| {
             !cut.is_empty() || membership.is_none_or(|membership| membership.dates_news(span.stream.0.device, writer))
         };
-        let writes = updates.iter().map(|it| (it.id.writer.device, it.at));
-        let written = date_of(writes.filter(|&(writer, _)| dates_news(writer)), self.wall);
+        let writes = segment.camp_positions().zip(updates).map(|(position, update)| Written {
+            hub: position.stream.0.device,
+            writer: update.id.writer.device,
+            at: update.at,
+        });
+        let written = date_of(&Vec::from_iter(writes.filter(|it| dates_news(it.writer))), self.wall);
         let (sealed, own) = (matches!(form, Form::Sealed), matches!(form, Form::Loose { own: true }));
         let item = Item { span, needs: needs.clone(), sealed, bytes: bytes as u32, new_from, repeats, written, own };
         let overlap = Trailing(Some(overlap).filter(|overlap| *overlap != Overlap::default()));
@@ -413,7 +418,8 @@ impl Log {
                 None => merged = Some(item_row),
                 Some(merged) => {
                     merged.item.span.last = entry.position.n;
-                    merged.item.written = later_date(merged.item.written, item_row.item.written);
+                    let is_the_hubs = entry.write.update.id.writer.device == entry.position.stream.0.device;
+                    merged.item.written = next_date(merged.item.written, item_row.item.written, is_the_hubs);
                     merged.item.own &= item_row.item.own;
                     merged.item.repeats.extend(item_row.item.repeats);
                     merged.heads.merge(&item_row.heads);
