@@ -11,6 +11,6 @@ name repeated, and any heading that PFIF lacks.
 name's parts are matched against a whole name once each. Person Finder's unknown columns get a remark. People who were imported
 earlier are still found by their earlier key.
 
-**Cost.** A row of people has two keys to look up.
+**Cost.** A row of people has three keys to look up.
 
 **Test.** `every_filled_cell_is_stored_or_has_a_remark` in `crates/lab/tests/desk/misread.rs`.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** Only case, spacing and the "s" of a plural may differ.
 
-**Cost.** "Box" and "boxes" now have separate totals.
+**Cost.** Irregular plurals now have separate totals.
 
 **Test.** `different_items_never_share_a_total` in `crates/desk/src/stock.rs`.

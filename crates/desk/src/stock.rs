@@ -23,9 +23,19 @@ pub fn item_key(item: &str) -> String {
 /// What names must share to be added up. Only case, spacing and the "s" of a plural may differ, since any other letter,
 /// accent or sign can make another item, as in O+ and O-.
 pub fn total_key(name: &str) -> String {
-    let is_a_noun = |stem: &&str| stem.len() > 2 && !stem.ends_with('s') && stem.ends_with(char::is_alphabetic);
+    let is_a_noun = |stem: &&str| stem.len() > 1 && !stem.ends_with('s') && stem.ends_with(char::is_alphabetic);
+    let takes_es = |stem: &&str| ["x", "ch", "sh"].iter().any(|end| stem.ends_with(end));
     let name = comparable(name);
-    name.split(' ').map(|word| word.strip_suffix('s').filter(is_a_noun).unwrap_or(word)).collect::<Vec<_>>().join(" ")
+    // A hyphen inside a word is spacing, and one at either end is a sign.
+    let words = name.split(' ').flat_map(|word| word.split(move |it| it == '-' && word.trim_matches('-') == word));
+    let stems = words.map(|word| {
+        word.strip_suffix("es")
+            .filter(takes_es)
+            .or(word.strip_suffix('e').filter(takes_es))
+            .or(word.strip_suffix('s').filter(is_a_noun))
+            .unwrap_or(word)
+    });
+    stems.collect::<Vec<_>>().join(" ")
 }
 
 #[cfg(test)]
@@ -46,6 +56,14 @@ mod tests {
         ] {
             assert_ne!(total_key(a), total_key(b));
         }
-        assert_eq!(total_key("Wool  Blankets"), total_key("wool blanket"));
+        for [a, b] in [
+            ["Wool  Blankets", "wool blanket"],
+            ["box", "boxes"],
+            ["axe", "axes"],
+            ["kg", "kgs"],
+            ["T-shirt", "T shirts"],
+        ] {
+            assert_eq!(total_key(a), total_key(b));
+        }
     }
 }

@@ -182,7 +182,7 @@ fn is_among(list: &str, word: &str) -> bool {
 }
 
 /// A heading and its hashtag, taken apart for matching.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Label {
     words: Vec<String>,
     /// The words after the last group's name, in a form's export.

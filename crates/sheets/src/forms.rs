@@ -17,7 +17,7 @@ const REVIEW_HEADINGS: [&str; 2] = ["validationstatus", "reviewstate"];
 const REJECTIONS: [&str; 2] = ["notapproved", "rejected"];
 
 /// For a file that no form tool made, it has no columns.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Form {
     pub metadata: Vec<usize>,
     pub identity: Option<usize>,

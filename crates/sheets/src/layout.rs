@@ -35,7 +35,7 @@ pub enum Usage {
     Unused,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Layout {
     pub headings: Vec<Heading>,
     pub positions: BTreeMap<&'static str, usize>,

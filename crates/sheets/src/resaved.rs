@@ -72,7 +72,7 @@ fn is_same_number(earlier: &str, later: &str) -> bool {
             format!("{number:.*e}", digits.len().saturating_sub(2))
                 == format!("{digits}e{}", exponent.trim_start_matches('0'))
         }),
-        None => bare(earlier) == bare(later) && !(later.len() > earlier.len() && later.ends_with(earlier)),
+        None => bare(earlier) == bare(later) && later.len() <= earlier.len(),
     }
 }
 
@@ -125,6 +125,7 @@ mod tests {
             ("12345678901234567", "12345678901234568"),
             ("2.000", "2"),
             ("20", "2"),
+            ("2.1", "2.10"),
         ] {
             assert!(!is_resaved(earlier, later), "{earlier} and {later}");
         }

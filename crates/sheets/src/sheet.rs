@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use jiff::ZonedDateTime;
 
-use crate::cell::Kind;
+use crate::cell::{Fault, Kind};
 use crate::columns::{Column, Holds};
 use crate::count::{DecimalMark, Number};
 use crate::date::{self, DateOrder, Period};
@@ -31,6 +31,7 @@ pub struct Sheet {
     /// The person's answers, and those that the file itself gives.
     answers: Answers,
     unread_sheets: Vec<String>,
+    is_literal: bool,
 }
 
 /// Finds these columns in a file. `now` gives the time zone of times that have none, and the year of dates that have none.
@@ -153,8 +154,17 @@ impl Sheet {
         let sifted = sift(table, &layout, columns, sifted)?;
         assert_eq!(sifted.rows.len() + sifted.not_data.len(), rows, "every row is handed over or has a remark");
         let (answers, now) = (Answers { headings: Some(line), ..answers.clone() }, now.clone());
-        let mut sheet =
-            Self { columns, layout, sifted, top, now, counts_from_1904, answers, unread_sheets: Vec::new() };
+        let mut sheet = Self {
+            columns,
+            layout,
+            sifted,
+            top,
+            now,
+            counts_from_1904,
+            answers,
+            unread_sheets: Vec::new(),
+            is_literal: false,
+        };
         sheet.settle_conventions(has_commas);
         Ok(sheet)
     }
@@ -199,6 +209,55 @@ impl Sheet {
         });
         (self.answers.dates, self.answers.decimal, self.answers.m_is) = (dates, decimal, m_is);
         self.layout.questions.extend(questions);
+    }
+
+    /// The same rows with placeholders and errors as text, and numbers without their formats. Release 0.2.0 read files so,
+    /// and what it has stored is known again by these cells.
+    pub fn literal(&self) -> Self {
+        let required =
+            self.columns.iter().filter(|it| it.is_required()).filter_map(|it| self.layout.positions.get(it.name));
+        let literal = |row: &RawRow| {
+            let cells = row.typed().map(|cell| match cell.kind {
+                Kind::Number(number) => number.to_string(),
+                Kind::Faulty(Fault::Uncalculated) => String::new(),
+                _ => cell.text.into(),
+            });
+            let mut plain = if row.typed().all(|it| it.kind == Kind::Text) {
+                row.clone()
+            } else {
+                RawRow::new(row.line, cells, row.flaw)
+            };
+            let is_filled = |&at: &usize| !plain.cell(at).is_empty() && row.kind(at) != Kind::Faulty(Fault::Error);
+            let is_of_a_cell = matches!(
+                row.flaw,
+                Some(Flaw::Lacks(_) | Flaw::ErrorValue(_) | Flaw::Uncalculated(_) | Flaw::Struck(_))
+            );
+            let is_a_doubt = matches!(
+                row.flaw,
+                Some(Flaw::Labelled | Flaw::MayBeATitle | Flaw::MayBeAFooter | Flaw::SentAgain { .. })
+            );
+            if (is_of_a_cell || is_a_doubt) && required.clone().all(is_filled) {
+                plain.flaw = None;
+            }
+            plain
+        };
+        Self {
+            columns: self.columns,
+            layout: self.layout.clone(),
+            sifted: Sifted { rows: self.sifted.rows.iter().map(literal).collect(), ..Sifted::default() },
+            top: Vec::new(),
+            now: self.now.clone(),
+            counts_from_1904: false,
+            answers: self.answers.clone(),
+            unread_sheets: Vec::new(),
+            is_literal: true,
+        }
+    }
+
+    /// Whether every row is sound, and each of its cells is plain text.
+    pub fn is_plain(&self) -> bool {
+        let is_plain = |row: &RawRow| row.flaw.is_none() && row.typed().all(|cell| cell.kind == Kind::Text);
+        !self.counts_from_1904 && self.sifted.rows.iter().all(is_plain)
     }
 
     /// What must be answered before the rows can be used.
@@ -289,6 +348,11 @@ pub struct Row<'a> {
 impl<'a> Row<'a> {
     pub fn line(self) -> u64 {
         self.raw.line
+    }
+
+    /// Whether it is a row of [`Sheet::literal`].
+    pub fn is_literal(self) -> bool {
+        self.sheet.is_literal
     }
 
     /// Why the row must not be used, if it must not.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::cell::{Cell, Fault, Kind, is_a_dash};
 use crate::columns::{Column, Holds, is_hashtag_row};
+use crate::header::MAX_PREAMBLE;
 use crate::layout::{Layout, Usage};
 use crate::merged::FillDown;
 use crate::table::{RawRow, Table};
@@ -49,6 +50,8 @@ struct Sieve<'a> {
     holds: Vec<Option<Holds>>,
     /// The columns that have a "+", and in which a dash is therefore a minus.
     signed: BTreeSet<usize>,
+    /// The columns whose first cells are words in capitals, among which "NA" is a name.
+    in_capitals: BTreeSet<usize>,
     /// The position among the rows of the first with each submission's id and required cells.
     submissions: BTreeMap<Vec<String>, usize>,
     /// For each column: the first line with a placeholder, its text, and how many there are.
@@ -65,8 +68,15 @@ pub fn sift(table: Table, layout: &Layout, columns: &'static [Column], sifted: S
     });
     let signed =
         table.rows.iter().flat_map(RawRow::filled).filter(|(_, cell)| *cell == "+").map(|(at, _)| at).collect();
+    let is_in_capitals = |&at: &usize| {
+        let cells = table.rows.iter().take(MAX_PREAMBLE).map(|row| row.cell(at));
+        let mut words = cells.filter(|cell| cell.matches(char::is_alphabetic).count() > 2).peekable();
+        words.peek().is_some()
+            && words.all(|word| word.contains(char::is_uppercase) && !word.contains(char::is_lowercase))
+    };
+    let in_capitals = wanted.iter().map(|(at, _)| *at).filter(is_in_capitals).collect();
     let (holds, (submissions, placeholders)) = (holds.collect(), Default::default());
-    let mut sieve = Sieve { columns, layout, wanted, holds, signed, submissions, placeholders, sifted };
+    let mut sieve = Sieve { columns, layout, wanted, holds, signed, in_capitals, submissions, placeholders, sifted };
     let titles = sieve.merged_titles(&table);
     let (mut other_table, mut merged, mut bytes, mut notes_bytes) = (None, FillDown::new(table.merges), 0, 0);
     for row in table.rows {
@@ -169,6 +179,7 @@ impl Sieve<'_> {
             let could_be_a_name = || {
                 let mut rest = self.names(&row).filter(|(_, other)| *other != cell.text);
                 rest.any(|(_, other)| case(other) == case(cell.text))
+                    || (cell.text == "NA" && self.in_capitals.contains(&at))
             };
             match self.holds.get(at).copied().flatten() {
                 Some(holds) if !(is_a_dash(cell.text) && self.signed.contains(&at)) => {

@@ -113,3 +113,25 @@ fn rows_that_another_camp_imported_before_there_were_marks_are_not_added_again()
     assert_eq!(import(&laptop, "rosters", "place,name,age\nGym,Helen Brant,17\n").0, json!([0, 0, 1]));
     assert_eq!(import(&laptop, "supplies", "place,item,quantity\nGym,Rice,40\n").1, [2]);
 }
+
+#[test]
+fn a_list_that_is_sorted_or_numbered_afresh_adds_nobody() {
+    let laptop = Laptop::start();
+    for lists in [
+        ["3,Ana Ruiz,30,dead\n1,Bo Lind,31,dead", "1,Bo Lind,31,dead\n3,Ana Ruiz,30,dead"],
+        ["1,王伟,40,missing\n2,김민준,30,missing", "1,김민준,30,missing\n2,王伟,40,missing"],
+    ] {
+        let counts = lists.map(|rows| import(&laptop, "people", &format!("ID,name,age,status\n{rows}\n")).0);
+        assert_eq!(counts, [json!([2, 0, 0]), json!([0, 0, 2])]);
+    }
+}
+
+#[test]
+fn a_new_bed_a_surname_in_capitals_and_a_plain_departure_are_taken_as_written() {
+    let laptop = Laptop::start();
+    for (bed, day, status) in [("2.1", 1, "here"), ("2.10", 2, "Left with family")] {
+        let rows = format!("Gym,NA,Young-mi,30,{bed},2026-03-0{day},\nGym,KIM,Jin,31,,2026-03-0{day},{status}\n");
+        import(&laptop, "rosters", &format!("place,family name,given name,age,bed,updated,status\n{rows}"));
+    }
+    assert_eq!(exported(&laptop, "rosters", "Gym", &["name", "bed"]), ["Young-mi NA|2.10"]);
+}

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::{Index, IndexMut};
 
-use floodline_sheets::is_resaved;
+use floodline_sheets::{is_resaved, pairs_taken_for};
 
 use crate::ids::fingerprint;
 
@@ -65,6 +65,12 @@ pub fn note_parts(note: &str) -> (&str, &str) {
 pub fn is_same_note(earlier: &str, later: &str) -> bool {
     let [(earlier_heading, earlier), (heading, later)] = [earlier, later].map(note_parts);
     earlier_heading == heading && is_resaved(earlier, later)
+}
+
+/// Whether `later` is plainly a date, and the one that a spreadsheet makes of an age or a bed such as 7-8.
+pub fn has_become_a_date(earlier: &str, later: &str) -> bool {
+    let has_a_year = || later.split(['-', '/', '.']).any(|number| number.len() == 4);
+    (later.contains(char::is_alphabetic) || has_a_year()) && pairs_taken_for(later).iter().any(|pair| pair == earlier)
 }
 
 fn from_hex(text: &str) -> Option<u32> {

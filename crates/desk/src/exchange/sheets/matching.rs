@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{GUEST, Kind};
 use floodline_names::{Agreement, compare, fold};
-use floodline_sheets::{comparable, is_resaved};
+use floodline_sheets::comparable;
 
 use super::cells::Cell::{self, *};
+use super::cells::has_become_a_date;
 use super::rows::Row;
 use super::stored::{Mark, Stored};
 use super::twins::Twins;
@@ -72,7 +73,9 @@ fn is_same(stored: &Stored, row: &Row, cell: Cell) -> bool {
     stored.has_had(cell, row)
         || (is_export_of(stored, row) && is_as_exported())
         || (stored.digests[cell] != 0 && comparable(&stored.texts[cell]) == comparable(&row.texts[cell]))
-        || (matches!(cell, Age | Bed) && stored.digests[cell] != 0 && is_resaved(&stored.texts[cell], &row.texts[cell]))
+        || (matches!(cell, Age | Bed)
+            && stored.digests[cell] != 0
+            && has_become_a_date(&stored.texts[cell], &row.texts[cell]))
         || (matches!(cell, Place | Name | Age | Id) && was_made_from(stored, row))
 }
 

@@ -7,12 +7,12 @@
 use std::collections::BTreeSet;
 
 use floodline_api::{Edit, RecordView, UpdateId, ValueView, WITHHELD, WITHHELD_AS};
-use floodline_sheets::{comparable, is_a_placeholder, is_resaved};
+use floodline_sheets::{comparable, is_a_placeholder};
 use serde_json::Value;
 
 use super::Context;
 use super::cells::Cell::{self, *};
-use super::cells::{GUEST_PARTS, Version, digest, is_same_note, note_parts};
+use super::cells::{GUEST_PARTS, Version, digest, has_become_a_date, is_same_note, note_parts};
 use super::matching::{is_export_of, was_made_from};
 use super::rows::{Row, note_field};
 use super::stored::{Mark, Stored, cell_text, details};
@@ -221,7 +221,7 @@ impl Merge<'_> {
         for (cell, part) in GUEST_PARTS {
             let (ours, theirs) = (&row.texts[cell], &stored.texts[cell]);
             let is_same = digest(ours) == digest(theirs)
-                || is_resaved(theirs, ours)
+                || has_become_a_date(theirs, ours)
                 || (self.exported.is_none() && comparable(ours) == comparable(theirs));
             // A roster does not keep the bed of a guest who has left.
             let is_forgotten = first.is_none() && theirs.is_empty() && self.exported.is_none();

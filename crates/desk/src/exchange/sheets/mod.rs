@@ -115,7 +115,8 @@ async fn import_people(import: &Import, sheet: Sheet, options: Options) -> Outco
     if let Some(row) = sheet.rows().find(|&row| people::has_row_number(row)) {
         import.remark(row.line(), say!("exchange.row_numbers", heading = row.heading("id").unwrap_or_default()));
     }
-    let (mut plan, mut claimed) = (people::plan(&sheet, &options, import.now).peekable(), BTreeSet::new());
+    let literal = sheet.literal();
+    let (mut plan, mut claimed) = (people::plan(&sheet, &literal, &options, import.now).peekable(), BTreeSet::new());
     while plan.peek().is_some() {
         let part = plan.by_ref().take(people::ROWS_A_CHECK).collect();
         let part = people::check(&import.device, part, &mut claimed, options.replace).await?;

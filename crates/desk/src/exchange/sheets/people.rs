@@ -36,8 +36,8 @@ const UNNAMED: [&str; 4] = ["unknown", "unidentified", "unnamed", "desconocid"];
 
 /// Says that an import has brought a request for "do not disclose", so that the same one does not undo a lifting.
 const ASKED_TO_WITHHOLD: &str = "imported/asked";
-/// Each row has two keys to look up.
-pub const ROWS_A_CHECK: usize = MAX_LINKS_ASKED / 2;
+/// Each row has three keys to look up.
+pub const ROWS_A_CHECK: usize = MAX_LINKS_ASKED / 3;
 /// A row's number in its list has at most this many digits.
 const MAX_ROW_NUMBER_DIGITS: usize = 4;
 /// The columns that a row's fields are made of. A cell in any other is kept as a note.
@@ -47,48 +47,66 @@ const FIELD_COLUMNS: &str = "name|given name|middle name|family name|second fami
 /// A row's decision, given that none of the file is here yet.
 pub struct Planned {
     decision: Decision,
-    /// Its `IMPORT_KEY`, and then the one that records have which were imported before tags, marks and
-    /// spellings were allowed for.
+    /// Its `IMPORT_KEY`, the one that it has if its id is taken the other way, and the one that release 0.2.0 gave it.
     keys: Vec<EntryId>,
+    id: String,
 }
 
-pub fn plan<'a>(sheet: &'a Sheet, options: &'a Options, now: i64) -> impl Iterator<Item = Planned> + 'a {
-    let mut alike = [BTreeMap::<String, u32>::new(), BTreeMap::new()];
-    sheet.rows().map(move |row| {
+/// Stands for some of a row's fields, with `line` applied to each line of them.
+fn digest(fields: &Fields, names: &[&str], line: impl Fn(&str) -> String) -> String {
+    let whole = |name: &str| fields.get(name).map(text).unwrap_or_default().lines().map(&line).collect::<Vec<_>>();
+    let texts: Vec<_> = names.iter().map(|name| comparable(&whole(name).join(" "))).collect();
+    fingerprint(texts.iter().map(String::as_str))
+}
+
+/// What two rows must share to be one record.
+fn identity(row: Row, fields: &Fields, tag: &str) -> String {
+    // An age that comes from a date of birth changes every year.
+    let born = row.date("born").filter(|_| row.text("age").is_empty());
+    let age = born.map_or_else(|| digest(fields, &["age"], str::to_owned), |born| born.day.to_string());
+    let mark = if row.is_literal() { WITHHELD } else { "" };
+    let news = digest(fields, &["name", "sex", "status", "place", CAMP, SEEN_AT, mark], str::to_owned);
+    // Two bodies called "Unknown", or two families' reports that give only a common name, are not one person.
+    let is_vague = !fields.contains_key("age") || is_unnamed(row) || !text(&fields["name"]).contains(' ');
+    let line = |line: &str| match note_parts(line).1 {
+        _ if is_a_number_tag(line) => String::new(),
+        _ if row.is_literal() => line.into(),
+        cell => line[..line.len() - cell.len()].to_owned() + &any_spelling(cell),
+    };
+    age + &news + tag + &if is_vague { digest(fields, &DETAILS, line) } else { String::new() }
+}
+
+/// `literal` is `sheet.literal()`.
+pub fn plan<'a>(
+    sheet: &'a Sheet,
+    literal: &'a Sheet,
+    options: &'a Options,
+    now: i64,
+) -> impl Iterator<Item = Planned> + 'a {
+    let mut alike: [BTreeMap<String, u32>; 3] = Default::default();
+    sheet.rows().zip(literal.rows()).map(move |(row, literal)| {
         let (mut fields, what) = match row.flaw().map_or_else(|| record(row, options, now), |it| Err(wording::flaw(it)))
         {
             Ok(record) => record,
-            Err(reason) => return Planned { decision: Decision::left_out(row.line(), reason), keys: Vec::new() },
+            Err(reason) => {
+                return Planned {
+                    decision: Decision::left_out(row.line(), reason),
+                    keys: Vec::new(),
+                    id: String::new(),
+                };
+            }
         };
-        let digest = |names: &[&str], line: &dyn Fn(&str) -> String| {
-            let whole = |name| fields.get(name).map(text).unwrap_or_default().lines().map(line).collect::<Vec<_>>();
-            let texts: Vec<_> = names.iter().map(|&name| comparable(&whole(name).join(" "))).collect();
-            fingerprint(texts.iter().map(String::as_str))
-        };
-        let (tag, as_written) = (tag(row), &str::to_owned);
-        // An age that comes from a date of birth changes every year.
-        let born = row.date("born").filter(|_| row.text("age").is_empty());
-        let age = born.map_or_else(|| digest(&["age"], as_written), |born| born.day.to_string());
-        let [news, marked_news] = ["", WITHHELD]
-            .map(|mark| age.clone() + &digest(&["name", "sex", "status", "place", CAMP, SEEN_AT, mark], as_written));
-        // Two bodies called "Unknown", or two families' reports that give only a common name, are not one person.
-        let is_vague = !fields.contains_key("age") || is_unnamed(row);
-        let details = |line: &dyn Fn(&str) -> String| if is_vague { digest(&DETAILS, line) } else { String::new() };
-        let respelt = |line: &str| {
-            let cell = note_parts(line).1;
-            line[..line.len() - cell.len()].to_owned() + &any_spelling(cell)
-        };
-        let lettered_tag = if tag.parse::<f64>().is_ok() { "" } else { tag };
-        let unnumbered =
-            |line: &str| if lettered_tag.is_empty() && is_a_tag(line) { String::new() } else { line.into() };
-        let identities =
-            [[&news, tag, &details(&respelt)].concat(), [&marked_news, lettered_tag, &details(&unnumbered)].concat()];
+        let id = row.text("id");
+        let other_tag = if tag(row).is_empty() || id.parse::<f64>().is_err() { id } else { "" };
+        let literal_tag = Some(literal.text("id")).filter(|id| id.parse::<f64>().is_err()).unwrap_or_default();
+        let former = record(literal, options, now).ok().map(|(fields, _)| identity(literal, &fields, literal_tag));
+        let identities = [tag(row), other_tag].map(|tag| identity(row, &fields, tag)).into_iter().chain(former);
         let key = |(identity, alike): (String, &mut BTreeMap<String, u32>)| {
             let nth = alike.entry(identity.clone()).and_modify(|nth| *nth += 1).or_default();
             fingerprint(["row", &identity, &nth.to_string()])
         };
-        let keys: Vec<_> = identities.into_iter().zip(&mut alike).map(key).collect();
-        let mark = format!("{IMPORTED}/{}", &digest(&DETAILS, as_written)[..8]);
+        let keys: Vec<_> = identities.zip(&mut alike).map(key).collect();
+        let mark = format!("{IMPORTED}/{}", &digest(&fields, &DETAILS, str::to_owned)[..8]);
         fields.extend([(IMPORT_KEY.into(), keys[0].clone().into()), (mark, true.into())]);
         fields.extend(rows::is_withheld(row).then(|| (ASKED_TO_WITHHOLD.into(), true.into())));
         let kind = if fields["status"] == "missing" { Kind::Person } else { Kind::Sighting };
@@ -96,15 +114,17 @@ pub fn plan<'a>(sheet: &'a Sheet, options: &'a Options, now: i64) -> impl Iterat
         Planned {
             decision: Decision { line: row.line(), fate: Ok(Fate::Added), remark: Some(what), write },
             keys: keys.iter().map(|key| EntryId::imported_as(key)).collect(),
+            id: id.into(),
         }
     })
 }
 
 /// Whether a text has the same lines as an earlier one, as a spreadsheet would write them back.
 fn is_same_text(earlier: &str, later: &str) -> bool {
-    let earlier: Vec<_> =
-        earlier.lines().filter(|line| later.contains(line) || !is_a_placeholder(note_parts(line).1)).collect();
-    earlier.len() == later.lines().count() && later.lines().all(|line| earlier.iter().any(|it| is_same_note(it, line)))
+    let says_something =
+        |line: &&str| !is_a_number_tag(line) && (later.contains(line) || !is_a_placeholder(note_parts(line).1));
+    let [earlier, later] = [earlier, later].map(|text| Vec::from_iter(text.lines().filter(says_something)));
+    earlier.len() == later.len() && later.iter().all(|line| earlier.iter().any(|it| is_same_note(it, line)))
 }
 
 /// The decision for a row whose record is here. Details that no import has brought before stand beside the record's.
@@ -144,7 +164,7 @@ fn plan_again(decision: Decision, view: &RecordView, replace: bool) -> Decision 
 
 fn is_unnamed(row: Row) -> bool {
     let name = comparable(&rows::name(row).unwrap_or_default());
-    !name.contains(' ') || UNNAMED.iter().any(|word| name.contains(word))
+    UNNAMED.iter().any(|word| name.contains(word))
 }
 
 /// Whether a row's id is only its place in a list that may be numbered afresh. Under the heading "ID", even a short number
@@ -156,7 +176,13 @@ pub fn has_row_number(row: Row) -> bool {
     let is_a_count = || id.parse::<f64>().is_ok_and(|number| number <= row.line() as f64);
     let is_dead =
         || STATUSES.iter().any(|(ours, words)| *ours == "dead" && words.contains(&&*comparable(row.text("status"))));
-    is_short && if is_unnamed(row) { is_a_count() && !is_called_id } else { is_a_count() || !is_dead() }
+    let is_one_word = || !rows::name(row).unwrap_or_default().contains(' ');
+    is_short
+        && if is_unnamed(row) || (is_one_word() && is_dead()) {
+            is_a_count() && !is_called_id
+        } else {
+            is_a_count() || !is_dead()
+        }
 }
 
 /// The row's id, if that tells its person from others.
@@ -164,9 +190,9 @@ fn tag(row: Row<'_>) -> &str {
     if has_row_number(row) { "" } else { row.text("id") }
 }
 
-/// Whether a line of a record's text has its row's `tag`.
-fn is_a_tag(line: &str) -> bool {
-    line.starts_with("id: ")
+/// Whether a line of a record's text has a `tag` that is a number.
+fn is_a_number_tag(line: &str) -> bool {
+    line.strip_prefix("id: ").is_some_and(|id| id.parse::<f64>().is_ok())
 }
 
 /// A row's fields, and how to describe it.
@@ -233,13 +259,13 @@ pub async fn check(
         return Err(Problem::no_answer());
     }
     let (imported, mut checked): (BTreeMap<_, _>, _) = (links.pairs.into_iter().rev().collect(), Vec::new());
-    for Planned { decision, keys } in rows {
+    for Planned { decision, keys, id } in rows {
         let mut records = keys.iter().filter_map(|key| imported.get(key)).map(|entry| entry.record);
         let view = match records.find(|record| !claimed.contains(record)) {
             Some(record) => Some(device.read(record).await?.ok_or_else(Problem::no_answer)?),
             None => None,
         };
-        checked.push(match view.filter(|view| imported.contains_key(&keys[0]) || !has_other_tag(view, &decision)) {
+        checked.push(match view.filter(|view| imported.contains_key(&keys[0]) || !has_other_tag(view, &id)) {
             Some(view) => {
                 claimed.insert(view.id);
                 plan_again(decision, &view, replace)
@@ -250,11 +276,8 @@ pub async fn check(
     Ok(checked)
 }
 
-fn has_other_tag(view: &RecordView, decision: &Decision) -> bool {
-    let Some(Write::Create(_, fields)) = &decision.write else { return false };
-    let ours = fields.get("text").map(text).unwrap_or_default();
-    view.values("text")
-        .any(|it| text(&it.value).lines().any(|line| is_a_tag(line) && ours.lines().all(|own| own != line)))
+fn has_other_tag(view: &RecordView, id: &str) -> bool {
+    view.values("text").any(|it| text(&it.value).lines().any(|line| is_a_number_tag(line) && note_parts(line).1 != id))
 }
 
 /// The field of a person or of a note that a heading of Person Finder's CSV stands for.

@@ -67,6 +67,20 @@ pub fn plan<'a>(
     let records = || records.iter().filter(|view| view.kind == Some(Kind::Supply) || !has_expired(view, context.now));
     let stored: Vec<_> = records().flat_map(|view| Stored::all_in(view, context.now)).collect();
 
+    // A row that release 0.2.0 has imported is taken as that release read it, so that it is no news.
+    let old_marks = || stored.iter().flat_map(|it| &it.marks).filter(|mark| mark.source.is_none());
+    let old_rows: BTreeSet<_> =
+        old_marks().flat_map(|it| [it.key.unwrap_or_default().to_owned(), it.digests.to_string()]).collect();
+    for row in &mut rows.good {
+        let Some(literal) = row.literal.take() else { continue };
+        if old_rows.contains(&literal.key) {
+            rows.file = literal.key.split('.').next().unwrap_or_default().into();
+            *row = *literal;
+        } else if literal.digests != row.digests && old_rows.contains(&literal.digests.to_string()) {
+            *row = *literal;
+        }
+    }
+
     // The very first imports left no marks. Their guests are known by their fields' names, and their supplies only by
     // being equal to a row.
     let first_fields: BTreeSet<_> = rows.good.iter().filter_map(|row| fields_for(row).next()).collect();

@@ -20,8 +20,10 @@ const NO: &str = "no|n|false|0|non";
 /// How a status begins if its guest has gone. Any status that says neither that nor one of `PRESENT` is asked about.
 const GONE: &str = "left|checked out|departed|discharged|transferred|moved|returned home|went home";
 const DEAD: &str = "deceased|dead|died";
-/// What may follow one of `GONE`. Anything else may tell of an arrival or an injury, as in "Left arm broken".
-const AFTER_GONE: &str = "on|at|to|for|out|away|home|shelter|camp|today|yesterday";
+/// What may follow "left" or "moved". Anything else may tell of an arrival or an injury, as in "Left arm broken".
+const AFTER_GONE: &str = "on|at|to|for|with|the|early|out|away|home|shelter|camp|today|yesterday";
+/// After any other of `GONE`, only these may tell of an arrival.
+const BEFORE_AN_ORIGIN: &str = "from|in|into|here";
 /// A guest who has moved to one of these is still here.
 const WITHIN_A_SHELTER: &str = "bed|cot|room|tent|ward|block|floor";
 const PRESENT: &str = "here|still here|present|in|checked in|active|staying|sheltered|registered|arrived|transferred in|moved in|new|ok|safe|\
@@ -56,6 +58,8 @@ pub struct Row {
     pub key: String,
     /// Stands for the row's cells, whatever their columns are taken for.
     pub source: u32,
+    /// The row as release 0.2.0 read it, if that release read the file differently.
+    pub literal: Option<Box<Row>>,
     /// Empty if the file does not say.
     pub camp: String,
     pub names_its_camp: bool,
@@ -156,6 +160,20 @@ fn is_a_note(heading: &Heading) -> bool {
 
 /// `fleet` is this fleet's mark.
 pub fn read(sheet: &Sheet, kind: Kind, fleet: &str, now: i64) -> Rows {
+    let mut rows = read_rows(sheet, kind, fleet, now);
+    let has_parts = ["given name", "family name", "born", "age in months", "age unit"].iter().any(|it| sheet.has(it));
+    if has_parts || !sheet.is_plain() {
+        let literal = read_rows(&sheet.literal(), kind, fleet, now);
+        for former in literal.good.into_iter().filter(|_| literal.file != rows.file) {
+            if let Ok(at) = rows.good.binary_search_by_key(&former.line, |row| row.line) {
+                rows.good[at].literal = Some(former.into());
+            }
+        }
+    }
+    rows
+}
+
+fn read_rows(sheet: &Sheet, kind: Kind, fleet: &str, now: i64) -> Rows {
     let (mut rows, mut hasher) = (Rows::default(), blake3::Hasher::new());
     let others = sheet.headings().iter().filter(|heading| is_a_note(heading));
     rows.note_fields = others.map(|heading| note_field(&heading.text)).collect();
@@ -257,14 +275,16 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
 
 /// A name that may be spread over several columns. A part that the column `name` has already is not repeated.
 pub fn name(row: floodline_sheets::Row) -> Result<String, String> {
-    let whole = if row.is_one_column(["name", "given name"]) { "" } else { row.text("name") };
+    let whole = if row.is_one_column(["name", "given name"]) && !row.is_literal() { "" } else { row.text("name") };
     // Beside only one of these, `name` can be the other, and the two can be alike, as in Hassan Hassan.
     let may_be_a_part = row.heading("given name").is_some() != row.heading("family name").is_some();
     let mut unmatched = format!(" {} ", one_line(&comparable(whole).replace(',', " ")));
     let [given, middle, family, second] =
         ["given name", "middle name", "family name", "second family name"].map(|column| {
             let part = format!(" {} ", comparable(row.text(column)));
-            if !unmatched.contains(&part) || (may_be_a_part && part.trim() == comparable(whole)) {
+            if row.is_literal() {
+                return if unmatched.contains(&part) && column != "second family name" { "" } else { row.text(column) };
+            } else if !unmatched.contains(&part) || (may_be_a_part && part.trim() == comparable(whole)) {
                 return row.text(column);
             }
             unmatched = unmatched.replacen(&part, " ", 1);
@@ -285,6 +305,7 @@ pub fn name(row: floodline_sheets::Row) -> Result<String, String> {
 /// of them it has no other use for, so no cell is dropped by default.
 pub fn spare_cells<'a>(row: floodline_sheets::Row<'a>, age: &str) -> impl Iterator<Item = (&'static str, &'a str)> {
     row.wanted().filter(move |&(column, _)| match column {
+        "age in months" | "age unit" | "do not disclose" | "consent" if row.is_literal() => false,
         "age in months" => !matches!(&*plain(row, "age"), "" | "0") || !age.starts_with(&plain(row, column)),
         "age unit" => !age.ends_with(&plain(row, column)),
         _ => true,
@@ -318,6 +339,7 @@ pub fn age(row: floodline_sheets::Row, now: i64) -> String {
             let born = row.date("born").filter(|_| has_year).map_or_else(|| plain("born"), |born| born.day.to_string());
             age::Age::born(&born, now).to_text()
         }
+        (years, _) if row.is_literal() => years,
         (years, _) => {
             let born = row.date("born").filter(|_| has_year).map(|born| age::Age::born(&born.day.to_string(), now));
             younger_if_a_child(&years, born.map(|age| age.to_text().into()))
@@ -364,8 +386,9 @@ pub fn says_gone(cell: &str) -> bool {
     match after(GONE) {
         Some([]) => true,
         Some([next, rest @ ..]) => {
-            (is_among(AFTER_GONE, next) || next.starts_with(char::is_numeric))
-                && !rest.iter().any(|word| is_among(WITHIN_A_SHELTER, word))
+            let is_plain = !matches!(words[0], "left" | "moved") && !is_among(BEFORE_AN_ORIGIN, next);
+            (is_plain || is_among(AFTER_GONE, next) || next.starts_with(char::is_numeric))
+                && (rest.contains(&"hospital") || !rest.iter().any(|word| is_among(WITHIN_A_SHELTER, word)))
         }
         None => after(DEAD).is_some(),
     }

@@ -698,3 +698,35 @@ fn a_file_that_names_no_camp_does_not_change_the_stock_of_another_camp_that_has_
     assert_eq!((desk.replace(&stocktake(500, "")), desk.counts()), ("x".into(), "470".into()));
     assert!(desk.said.contains("imported in camp North"), "{}", desk.said);
 }
+
+#[test]
+fn a_file_that_was_read_literally_before_an_upgrade_is_no_news() {
+    for (kind, subject, file) in [
+        (Kind::Supply, Subject::Supplies, "place,item,quantity,expiry\nGym,Rice,100,May\nGym,Tents,100,N/A\n"),
+        (
+            Kind::Roster,
+            Subject::Rosters,
+            "place,first name,middle name,last name\nGym,Ana,N/A,Ruiz\nGym,Hassan,,Hassan\n",
+        ),
+    ] {
+        let mut desk = Desk::new(kind);
+        let sheet = read(file.as_bytes(), subject, &Answers::default(), desk.now).unwrap().0.literal();
+        let context =
+            Context { kind, options: Options::default(), camp: "North".into(), fleet: "ours".into(), now: desk.now };
+        for decision in plan::plan(rows::read(&sheet, kind, "ours", desk.now), &[], &context) {
+            let Some(Write::Create(_, mut fields) | Write::CheckIn { mut fields, .. }) = decision.write else {
+                panic!("each row is new")
+            };
+            // That release's marks had no source.
+            fields.values_mut().filter_map(Value::as_array_mut).for_each(|mark| mark.truncate(4));
+            fields.insert("place".into(), "Gym".into());
+            desk.create(fields);
+        }
+        if kind == Kind::Supply {
+            desk.hand_out(10);
+        } else {
+            assert_eq!(desk.shown("name"), ["Ana N/A Ruiz", "Hassan"]);
+        }
+        assert_eq!(desk.import(file), "hh");
+    }
+}
