@@ -12,6 +12,8 @@ from machine import Json
 IN_FLIGHT_S = 1
 # By docs/api.md, a retry gets its first answer for this many later keys. A disk of under 1 MB has one for each 300 bytes.
 KEYS_ANSWERED = 4096
+# By the same page, a 64 MB phone remembers this many keys before any expires. Other disks are held to it in proportion.
+KEYS_REMEMBERED_IN_64_MB = 130_000
 
 
 def judge(history: History) -> Verdict:
@@ -111,6 +113,8 @@ def check_refusals(history: History, verdict: Verdict) -> None:
         elif reply["error"] == "key_expired" or "its write was made" in reply.get("message", ""):
             capacity, later = history.devices[device]["capacity"], later_keys(history, event)
             promised = KEYS_ANSWERED if capacity >= 1_000_000 else capacity // 300
+            if reply["error"] == "key_expired":
+                promised = max(promised, KEYS_REMEMBERED_IN_64_MB * capacity // 64_000_000)
             verdict.expect(10, later > promised, event, "is refused after only", later, "later keys")
         elif reply["error"] == "full":
             own = sum(

@@ -10,7 +10,7 @@ use floodline_fleet::Role;
 use floodline_replica::audit::CopyKind;
 use serde::{Deserialize, Serialize};
 
-const FORMAT: &[u8] = b"floodline history 5\n";
+const FORMAT: &[u8] = b"floodline history 6\n";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {

@@ -596,3 +596,18 @@ fn a_copy_that_no_receipt_speaks_of_goes_only_once_three_other_devices_have_it()
         }
     }
 }
+
+#[test]
+fn a_carried_edition_goes_only_once_three_other_devices_have_its_summaries() {
+    let kind = floodline_replica::audit::CopyKind::SegmentInTransit;
+    for (besides_the_writer, broken) in [(&[SHELTER][..], &[Clause::Eviction][..]), (&[SHELTER, BEN], &[])] {
+        let mut tale = Tale::new();
+        let write = tale.write(ANA, None);
+        let edition = tale.history.rows.len();
+        tale.history.rows.push(vec![Piece { in_edition: true, ..tale.history.rows[write][0] }]);
+        besides_the_writer.iter().for_each(|holder| tale.store(*holder, edition));
+        tale.tell(CHE, What::Carried { kind, gained: vec![edition as u32], dropped: Vec::new() });
+        tale.tell(CHE, What::Carried { kind, gained: Vec::new(), dropped: vec![edition as u32] });
+        assert_eq!(tale.broken(), broken, "{besides_the_writer:?}");
+    }
+}

@@ -73,24 +73,31 @@ fn a_hand_out_shows_beside_a_count_that_has_become_text() {
     assert_eq!(valley.values("s0", valley.0.record("water").unwrap(), "quantity"), json!(["plenty", -37]));
 }
 
-/// The answer to a retry after 600 other deliveries, and the count after that.
-fn late_retry() -> (Result<Written, Refusal>, Value) {
+/// The answer to a retry of the first of many deliveries, and the count after that.
+fn late_retry(deliveries: usize, per_minute: usize) -> (Result<Written, Refusal>, Value) {
     let mut valley =
         Played::until(5, "camp north s0 h0 h1\ncapacity 4MB h0\nwait 1m\ncreate h0 rice supply quantity=0\nwait 1d");
     let rice = valley.0.record("rice").unwrap();
     let delivery = |slip: usize| json!({"add": {"quantity": 1}, "key": format!("slip {slip}")});
-    for slip in 0..600 {
+    for slip in 0..deliveries {
         valley.edit("h0", rice, delivery(slip)).unwrap();
-        valley.wait(1);
+        if (slip + 1) % per_minute == 0 {
+            valley.wait(1);
+        }
     }
     (valley.edit("h0", rice, delivery(0)), valley.values("h0", rice, "quantity"))
 }
 
 #[test]
 fn a_retry_counts_once_after_its_key_has_left_the_ring() {
-    let (answer, count) = late_retry();
+    let (answer, count) = late_retry(600, 1);
     assert!(answer.unwrap().retried);
     assert_eq!(count, json!([600]));
+
+    // Past 4,096 later keys, only the key's fingerprint is left.
+    let (answer, count) = late_retry(4500, 10);
+    assert!(answer.unwrap_err().to_string().contains("its write was made then"));
+    assert_eq!(count, json!([4500]));
 }
 
 #[test]
@@ -234,10 +241,16 @@ fn stocktakes_and_hand_outs_with_no_copy_build_on_each_other() {
 fn a_count_that_a_backup_remembers_is_not_believed() {
     let (mut valley, hall) = with_no_copy_of_a_count("rollback h3 10m");
     let before = valley.values("s0", hall, "cots");
-    let refusal = valley.edit("h3", hall, json!({"set": {"cots": 150}, "seen": [hall]})).unwrap_err();
+    let stocktake = json!({"set": {"cots": 150}, "seen": [hall]});
+    let refusal = valley.edit("h3", hall, stocktake.clone()).unwrap_err();
     assert!(refusal.to_string().contains("has forgotten which amounts"), "{refusal}");
     valley.wait(30);
     assert_eq!(valley.values("s0", hall, "cots"), before);
+
+    // The phone is back in range by now.
+    valley.edit("h3", hall, stocktake).unwrap();
+    valley.wait(30);
+    assert_eq!(valley.values("s0", hall, "cots"), json!([150]));
 }
 
 #[test]
