@@ -206,3 +206,20 @@ fn a_restored_laptop_waits_for_the_editions_that_its_camp_has_had() {
     bed.meet(TRUNK, LAPTOP);
     assert_eq!(quantity(&mut bed), Some(json!(70)));
 }
+
+#[test]
+fn a_restored_write_is_custodied_by_the_receipts_of_its_camps_phones() {
+    let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+    bed.gather();
+    bed.wait(Millis::minutes(1));
+    bed.create(LAPTOP, json!({"name": "Ana Ruiz", "text": noise(1, 500)}));
+    bed.wait(Millis::seconds(10));
+    bed.scatter();
+    let backup = bed.fill_drive(LAPTOP);
+    bed.wipe(LAPTOP);
+    bed.take_drive(LAPTOP, &backup, Source::Own);
+    assert_eq!(status(&mut bed, LAPTOP).uncustodied, 1);
+    bed.gather();
+    bed.wait(Millis::minutes(2));
+    assert_eq!(status(&mut bed, LAPTOP).uncustodied, 0);
+}

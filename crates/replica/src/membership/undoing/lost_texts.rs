@@ -113,4 +113,28 @@ mod tests {
             assert_eq!(restore(&mut bed), expected);
         }
     }
+
+    #[test]
+    fn a_text_that_comes_after_it_was_given_up_is_kept() {
+        let (mut bed, report) = lose_the_phone(false);
+        // The far shelter has not heard of the ruling, and its receipt does not reach the desk.
+        bed.meet(PHONE, FAR);
+        restore(&mut bed);
+        bed.skip(ANSWERED_WITHIN);
+        bed.meet(TRUCK, DESK);
+        for edits in [1, 0] {
+            let mut search = Undoing::new(bed.devices[PHONE].me.device, Timestamp(i64::MIN));
+            while bed.devices[DESK].go_on_undoing(&mut search) {}
+            assert_eq!(search.undone.edits.len(), edits);
+            for (record, edit) in search.undone.edits {
+                bed.ask(DESK, Request::Edit(record, edit));
+            }
+        }
+        assert_eq!(bed.read(DESK, report).unwrap().pending_values["text"].here[0].value, noise(0, 100));
+        bed.meet(FAR, DESK);
+        for shelter in [DESK, FAR] {
+            let view = bed.read(shelter, report).unwrap();
+            assert!(view.values("text").any(|it| it.value == noise(1, 30_000)));
+        }
+    }
 }
