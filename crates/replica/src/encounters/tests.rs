@@ -148,4 +148,7 @@ fn a_position_that_a_thief_may_have_set_is_not_given_as_sound() {
     assert_eq!(overview(&mut bed, 0).camps[2].position, Some(position));
     bed.ask(0, Request::Revoke(bed.devices[1].me.device));
     assert_eq!(overview(&mut bed, 0).camps[2].position, None);
+    let position = Coordinates { latitude: 11.0, ..position };
+    bed.ask(0, Request::Locate(Locate { camp: "camp-2".into(), position }));
+    assert_eq!(overview(&mut bed, 0).camps[2].position, Some(position));
 }
