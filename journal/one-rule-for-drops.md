@@ -29,7 +29,7 @@ Carrying those bundles in transit gained nothing at first, because the drone ple
 ## What it costs
 
 - **Availability.** If no third device has room, the carrier's copy is the third for good. When such copies fill its room for transit, it carries no more, where it used to go on.
-  That needs fewer than three shelters and a full vehicle. It [also happens when phones have room](bugs/full-truck-stops-though-phones-have-room.md), which is an open bug.
+  That needs fewer than three shelters, a full vehicle, and phones that are full [or out of reach](bugs/full-truck-stops-though-phones-have-room.md).
 - A carried write goes to each shelter that lacks it until it is custodied, so it can get up to three more positions. The same holds for a missing writer's second copy. Each applies once.
 - A shelter keeps every text that was pushed or relayed through it, unless it has the bundle. The bytes were not measured.
 - The protocol has seven more messages, and an offer has one more byte. A carried write or bundle has one more small row. No stored row changed its layout.

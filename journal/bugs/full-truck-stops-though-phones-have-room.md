@@ -1,6 +1,6 @@
 # With one or two shelters, a full truck stops carrying though phones have room
 
-Status: open
+Status: open, partly fixed
 
 **How it showed.** An independent test of [the one rule for drops](../one-rule-for-drops.md) filled trucks of 1 and 8 MB, and switched them off between stops. In seven small fleets, later texts never arrived, and in some
 neither did the summaries. In another, a full phone's writes never arrived. Release 0.2.0 delivered them all, by dropping copies that were not custodied, so this is a regression.
@@ -8,8 +8,10 @@ neither did the summaries. In another, a full phone's writes never arrived. Rele
 **Cause.** From reading the code and the truck's rows: the truck's pinned copies never get three other holders, so their room never comes back. One bundle may take all of that room, a phone with room is not
 always made the third holder, and a carried write is never offered to a phone. The truck also forgot its bundles' holders at each restart.
 
-**Fix.** Only the last of those is mended, and the test has not been repeated since. A carrier should keep a share for segments, and give each pinned copy to any phone that has room.
+**Fix.** The truck now stores its bundles' holders, keeps a quarter of the room for segments, and gives a delivered write to any device that lacks it. We repeated five of the failing fleets, and four now deliver.
+The fifth has two shelters, and its only phone is switched off. No third holder is within reach there, so the truck refuses more, as the rule requires.
 
-**Cost.** None.
+**Cost.** Pinned copies can take a quarter more of the room that is kept for the crew's writes. A phone may place a carried write again.
 
-**Test.** `crates/lab/tests/stories/open/full-truck-stops-among-two-shelters-and-an-absent-phone.story` is expected to fail.
+**Test.** `a_bundle_that_takes_all_the_room_does_not_keep_out_a_segment`, `a_carrier_remembers_across_restarts_who_has_pledged_a_bundle` and `a_phone_with_room_becomes_the_third_holder_of_a_delivered_write`.
+`crates/lab/tests/stories/open/full-truck-stops-among-two-shelters-and-an-absent-phone.story` is expected to fail.

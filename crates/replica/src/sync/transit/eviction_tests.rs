@@ -163,6 +163,13 @@ fn a_carrier_remembers_across_restarts_who_has_pledged_a_bundle() {
 }
 
 #[test]
+fn a_bundle_that_takes_all_the_room_does_not_keep_out_a_segment() {
+    let mut carrier = Carrier::among(2);
+    carrier.transit.put_bundle(&mut carrier.cx, body_range(1), &[0; 400], (DeviceId(1), 0.5), Retention::Pinned);
+    assert!(carrier.offer_segment(body_range(2).span));
+}
+
+#[test]
 fn a_segment_in_memory_stays_until_three_other_devices_have_it() {
     let mut carrier = Carrier::among(3);
     carrier.transit.allow_in_memory(100);

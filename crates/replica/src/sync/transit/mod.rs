@@ -363,8 +363,11 @@ impl Transit {
         }
         let (key, origin) = (Key::Segment(span), decode(bytes).as_ref().and_then(Origin::of));
         let retention = elsewhere.retention_of_segment(span, origin.as_ref(), &self.peers);
+        // One large bundle may have taken all the room, and names must still cross.
+        let pinned: u64 = self.segments().map(|(span, _)| self.rows[&Key::Segment(span)].pinned_bytes(key)).sum();
         // A spare copy may overfill the share. `trim` then keeps on the disk those that are needed soonest.
         let fits = retention != Retention::Pinned
+            || pinned + bytes.len() as u64 <= room.pinned / 4
             || self.rows.get(&key).is_some_and(|row| row.in_memory.is_none())
             || bytes.len() as u64 <= self.room_to_pin(room, 4, |key, row| matches!(key, Key::Segment(_)) && row.is_due);
         if fits {

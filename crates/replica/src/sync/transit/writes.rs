@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Elsewhere, Key, Transit};
 use crate::Millis;
+use crate::custody::Holders;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::log::Handed;
 use crate::storage::rows::{Rows, decode, encode};
@@ -50,12 +51,16 @@ impl Transit {
         self.rows.keys().filter_map(|key| if let Key::Write(id) = key { Some(*id) } else { None })
     }
 
-    /// Those that the peer should be given. A truck is given only what nobody has placed.
+    /// Those that the peer should be given. Once a shelter has a write, any device will do as a further holder.
     pub fn writes_for(&self, (peer, role): (DeviceId, Role), elsewhere: &Elsewhere) -> Vec<UpdateId> {
-        let is_due = |it: &Whereabouts| {
-            it.placed.is_none() || (role == Role::Shelter && !it.all_holders(elsewhere).contains(&peer))
+        let is_due = |id: &UpdateId| {
+            let Some(it) = self.whereabouts.get(id).filter(|it| it.placed.is_some()) else {
+                return role >= Role::Truck;
+            };
+            let is_sheltered = || !Holders::new(elsewhere.membership, it.holders.iter().copied()).sites().is_empty();
+            (role == Role::Shelter || is_sheltered()) && !it.all_holders(elsewhere).contains(&peer)
         };
-        self.writes().filter(|id| role >= Role::Truck && self.whereabouts.get(id).is_none_or(is_due)).collect()
+        self.writes().filter(is_due).collect()
     }
 
     pub fn write(&self, disk: &dyn Disk, id: UpdateId) -> Option<Handed> {
@@ -147,5 +152,21 @@ mod tests {
         bed.meet(CARRIER, OTHER_TRUCK);
         bed.meet(CARRIER, PHONE);
         assert!(!is_carried(&bed));
+    }
+
+    #[test]
+    fn a_phone_with_room_becomes_the_third_holder_of_a_delivered_write() {
+        let (mut bed, shelter, other_phone) = (Testbed::new(&[Handheld, Truck, Shelter, Handheld]), 2, 3);
+        let id = bed.create(PHONE, json!({"name": "Ana Ruiz", "text": noise(1, 3000)}));
+        let handed = bed.devices[PHONE].outbox.handed(&*bed.devices[PHONE].cx.disk, id).unwrap();
+        let position = Position { stream: bed.devices[shelter].stream, n: 1 };
+        let [shelter, other_phone] = [shelter, other_phone].map(|device| bed.devices[device].me.device);
+        let crate::Replica { transit, cx, me, membership, gossip, log, .. } = &mut bed.devices[CARRIER];
+        let elsewhere = Elsewhere::new(me.device, membership, gossip, log.vector());
+        transit.put_write(&mut *cx.disk, &handed, u64::MAX, Millis(0));
+        assert_eq!(transit.writes_for((other_phone, Handheld), &elsewhere), []);
+        transit.note_placed(&mut *cx.disk, id, position, Millis(0));
+        transit.note_holder(&mut *cx.disk, shelter, &[id].into());
+        assert_eq!(transit.writes_for((other_phone, Handheld), &elsewhere), [id]);
     }
 }
