@@ -5,6 +5,8 @@ mod asking;
 mod audience;
 mod completion;
 mod exports;
+#[cfg(test)]
+mod new_map_tests;
 mod origins;
 mod routes;
 mod scoping;

@@ -1,0 +1,29 @@
+# fails: "expect s0 whole ana"
+# A phone that has changed district still has its own text, but cannot prove it to the laptop beside it.
+camp weir s0 h0 h1
+camp ford s1
+camp mill s2
+camp quay s3 h2 h3 h4
+camp pier s4
+camp dune s5
+alone t0 t1 t2
+district hills weir ford mill t0
+district coast quay pier dune t2
+border t1
+route t0 weir ford mill
+route t1 weir quay
+route t2 quay pier dune
+wait 1m
+create h4 ana sighting name=Ana_Ruiz text=~5000
+repeat 4
+round
+wait 3h
+end
+expect h4 lasting ana
+move h4 weir
+wait 2m
+expect h4 whole ana
+expect s0 partial ana
+fetch s0 ana
+wait 150s
+expect s0 whole ana

@@ -1,0 +1,14 @@
+# A sampled history counts updates where it should name them
+
+Status: open
+
+**How it showed.** A long sampled run broke `OwnWrites` five times, for a phone that had changed camp. The same run made none of those complaints when every
+record was followed.
+
+**Cause.** For a record outside the sample, `find_lacking` in `crates/check/src/judging/unsampled.rs` compares only numbers of updates. Other amounts at the new
+shelter make up the number, so the phone's rightful wait is not excused. A sample also misses an update that is only in the past of what the phone showed.
+
+**Fix.** None has been tried.
+
+**Test.** `known_bug_a_sample_tells_apart_the_amounts_of_a_busy_count` and `known_bug_a_sample_keeps_an_indirect_past`, in
+`crates/lab/tests/lab/false_alarms.rs`, are expected to fail.
