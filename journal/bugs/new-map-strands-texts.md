@@ -10,4 +10,4 @@ one laptop alone had them.
 
 **Fix.** None has been tried.
 
-**Test.** The repository has no test for this.
+**Test.** The repository has no test for this. An attempt on the `Testbed`, with a lone laptop as the writer in place of phones, did not show the bug.
