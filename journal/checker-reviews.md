@@ -531,3 +531,45 @@ A late copy is excused only if the shelter lacked a named update of that past, o
 
 The first version explained 5 of the 8 complaints of `province-light`. In the other 3, a phone had read two updates of a record and then edited it, and the checker let that edit make up the shelter's two.
 With such edits left out, **all 8 were false**: each shelter lacked an update that the phone had read. Histories recorded at `ba4e87d` do not order a read and an edit of one instant, so the read is taken as first. Later ones keep that order.
+
+## An eighteenth review: the changes since `e03c6342`
+
+This is a model's review, by reading. It wrote none of the changes, and built and ran no test, world or planted bug. It covers the commits up to `a2c56f20`,
+and the changes then pending for drops, marks, backups, sheets, last copies and the dates of news. No existing story, seed or time limit changed.
+
+Four tests are gone. Each is judged below.
+
+| gone | successor |
+| --- | --- |
+| `an_edition_in_transit_is_never_pinned_and_a_segment_is_until_it_has_custody` | `an_edition_and_a_segment_in_transit_are_each_pinned_until_they_have_custody` |
+| `among_few_shelters_a_delivered_segment_stays_until_its_room_is_needed` | `among_few_shelters_a_delivered_segment_stays_until_a_phone_is_its_third_holder` |
+| `a_write_stays_until_it_has_a_place_however_old_it_is_and_however_short_the_room` | `a_write_stays_however_old_it_is_and_however_short_the_room_even_once_it_has_a_place` |
+| `the_overlap_of_pages_never_borrows_from_the_count_of_a_phones_own_hits` | `a_check_out_between_two_pages_hides_nobody` |
+
+### Weaker, at least in part
+
+| change | verdict | to make it good |
+| --- | --- | --- |
+| `a_count_that_a_backup_remembers_is_not_believed` demands a refusal. It changed after it failed | Stricter on the count: the old test allowed any wrong value but a lone 130. **Weaker on writing:** it demanded that the stocktake be accepted, as P59 promises. Only a unit test, with no rollback, shows that the refusal ends | Send it again once the phone is back in range, and demand exactly 150. State the cost under P59 |
+| `tools/promise-check` excuses a refused retry after 4,096 later keys | Stricter for "its write was made". **Weaker for `key_expired`**, which broke P59 unless there was an outage or a loss. A 64 MB phone is documented to remember about 130,000 keys | Give `key_expired` a bound of its own, from the disk's size |
+| `a_retry_counts_once_after_its_key_has_left_the_ring` demands the first answer | Stricter at 600 keys. But **it no longer shows that a refused retry leaves the count alone**. Unit tests check only the refusal | Add a case beyond 4,096 keys, with the old assertions |
+| `a_revoked_shelters_position_stays_until_there_is_another` became an expected failure | **Weaker**, because its fix was withdrawn. Both date from after `e03c6342`, and the bug is open again. Its last assertion is no longer reached | Assert in a passing test that another shelter can locate the camp again |
+| `Eviction` lets an edition in transit go once three others have the summary of a write with no body. It changed after world 5000153 failed | **Looser, but the old rule was wrong.** It asked for three whole holders, though the checker never counts an edition as a whole copy. Writes with bodies were already judged this way. That world still breaks `Eviction`, as an expected failure | Add an edition to the judge's test of drops: broken with two other holders, and not with three |
+| `a_radio_is_thin_though_the_peer_is_beyond_a_router` must now pass | **It asks less than the expected failure did.** That asked for no beacons, and this looks only at the first instant. Another test pins 8 beacons in the first 10 minutes | That test bounds it. Call the bug bounded, not gone |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `judging/carried.rs` replaces `transit.rs` | Stricter, but for editions. One holder no longer suffices among few shelters. It also judges second copies, carried writes, a shelter's texts, copies in memory, overwritten rows and drops between censuses. A write that survives only as a carried write or a second copy must arrive. It asks for fewer than three holders only if the fleet has no three other devices. No test of the judge covers that, nor a carried write that counts on second copies |
+| The three gone tests of transit | Stricter. Each allowed a drop before custody, which its successor forbids. A new test shows that a carried write does go in the end. Their fix has a cost: a full truck among few shelters can stop carrying, which has an open story |
+| The gone test of overlapping pages | As strict. Its function was deleted, and its successor tests what the overlap was for, at a shelter |
+| Expected failures that must now pass: a code's last place, two versions of a stock, keys of free text, a reconnecting link's budget, a radio with only IPv6, and a bundle among few shelters | Stricter. Their steps and limits are unchanged. `Testbed::cut` now forgets a thin contact, which took a later link's bytes |
+| `a_key_that_has_left_the_ring_is_still_known` has 5,000 keys on 16 MB | As strict. Its old 1,000 keys now get their first answer |
+| Eight tests of the command line enrol a late shelter into another folder | As strict. That keeps the founders from knowing of it, as before. No assertion changed |
+| Hostile worlds | As strict. Without `--harsh`, a seed makes the same draws and the same story |
+| The real-time pass | Stricter. Its fleet of two shelters, withdrawn in `e03c6342`, is back |
+| `upgrade.py` compares `scope` in more answers, format 11 joins the upgrades, and tests of the feed, dates, totals and resaved cells gained cases | Stricter |
+| An imported age reads "30 to 35" | As strict. The old text was the bug |
+| A backup's test loses its row at the disk. Tests of second copies restart between passes. Others follow new formats, ports, clocks and signatures | As strict, with the same assertions |
+| The planted bugs `drop-from-transit-early` and `date-an-edition-by-its-arrival` | They follow code that moved, and should be played again. The first now disables the rule for all that `Grounds::Carried` covers, so a catch may come from any of those kinds |
