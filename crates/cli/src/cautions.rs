@@ -53,6 +53,8 @@ impl Cautions {
         Some(match own.or_else(|| self.0.as_ref()?.get(entry).copied())? {
             Caution::Marked => "DO NOT DISCLOSE",
             Caution::Alike => "MAY BE SOMEBODY MARKED DO NOT DISCLOSE",
+            // The caveat says so once for all of them.
+            Caution::CannotTell => return None,
         })
     }
 
@@ -62,9 +64,9 @@ impl Cautions {
     }
 
     pub fn caveat(&self) -> &'static str {
-        match self.0 {
-            Some(_) => "",
-            None => "This device cannot tell just now who else a \"do not disclose\" mark covers.\n",
+        match &self.0 {
+            Some(cautions) if cautions.values().all(|it| *it != Caution::CannotTell) => "",
+            _ => "This device cannot tell just now who else a \"do not disclose\" mark covers.\n",
         }
     }
 }

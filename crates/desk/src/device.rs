@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use floodline_api::{
-    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, Locate, MAX_RESULTS, MarkedEntry, Marks, OWN_STEP,
-    Overview, Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, SortKey, Stage, Status,
-    UpdateId, Window, Written,
+    Create, Doubt, Edit, EntryId, Found, Kind, Links, List, Listing, Locate, MAX_RESULTS, MarkedEntry, Marks, Overview,
+    Reading, RecordId, RecordView, Refusal, Reply, Request, Scope, Search, Session, SortKey, Stage, Status, UpdateId,
+    Window, Written,
 };
 use floodline_fleet::Role;
 use floodline_names::{Agreement, LIKELY, Name, THRESHOLD};
@@ -23,8 +23,6 @@ use crate::rows::Rows;
 const LIST_PAGE: u32 = 250;
 /// A rare name costs only a search of the first size, and most others one of the second.
 const FIRST_TRIES: [u32; 2] = [30, 250];
-/// Pages of hits overlap by this much, in case some are withdrawn between one and the next.
-const OVERLAP: u32 = 20;
 const MAX_PAGES_OF_HITS: usize = 16;
 /// A search ranks its candidates by an estimate, so a name that agrees can come after others that score only this much.
 const LOOK_DOWN_TO: f32 = 0.55;
@@ -238,7 +236,7 @@ impl Device {
             }
             (more, pages) = (goes_on(&page, floor), pages + 1);
             found.hits.extend(page.hits);
-            match overlapping(page.next) {
+            match page.next {
                 next if next > skip => skip = next,
                 _ => break,
             }
@@ -356,11 +354,6 @@ impl Device {
     }
 }
 
-/// Where the next page of hits starts. Only the part of `next` that counts the hub's hits may go back.
-fn overlapping(next: u32) -> u32 {
-    next - OVERLAP.min(next % OWN_STEP)
-}
-
 /// Somebody who is known by a single word could be anybody who has it.
 fn is_worth_offering(sought: &Name, agreement: Agreement) -> bool {
     agreement >= Agreement::Possible || (agreement == Agreement::OnePart && sought.is_one_word())
@@ -407,16 +400,5 @@ impl Every<'_> {
             page.insert(summary.id, self.device.filled_in(summary, needed).await?);
         }
         Ok(Some(page))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_overlap_of_pages_never_borrows_from_the_count_of_a_phones_own_hits() {
-        assert_eq!(overlapping(3 * OWN_STEP + 500), 3 * OWN_STEP + 500 - OVERLAP);
-        assert_eq!(overlapping(3 * OWN_STEP + 5), 3 * OWN_STEP);
     }
 }

@@ -39,7 +39,11 @@ pub async fn candidates(device: &Device, sought: &Person, depth: Depth) -> Outco
     let mut candidates = Vec::new();
     for text in &sought.names {
         let name = Name::new(text);
-        for hit in device.alike(text, depth).await?.hits {
+        for mut hit in device.alike(text, depth).await?.hits {
+            // A hit leaves out a guest's value if it is long, and with it the age and the sex that decide a match.
+            if let Some(summary) = hit.summary.take_if(|_| hit.likely) {
+                hit.summary = Some(device.filled_in(summary, |field| field == hit.field).await?);
+            }
             let entry = Entry::of_hit(&hit, device.now());
             let found = entry.as_ref().map(Entry::person).unwrap_or_default();
             let linkage = Linkage::new([&name, &Name::new(&hit.name)], hit.probability, [sought, &found]);

@@ -117,13 +117,15 @@ impl Screen {
 
     /// Whether `other`, which has or had a name like this entry's, is of a marked person who could be this one.
     fn shares_protection(&self, graph: &Graph, id: &EntryId, other: &EntryId) -> bool {
-        let marked: Vec<_> = graph.possibly(other).into_iter().filter(|id| self.is_marked(graph, id)).collect();
-        let could_be = match (graph.get(id), graph.get(other)) {
+        let theirs = graph.possibly(other);
+        let marked: Vec<_> = theirs.iter().filter(|id| self.is_marked(graph, id)).collect();
+        // Any of the person's entries may have the right age and sex, whichever of them has the name.
+        let could_be = theirs.iter().any(|other| match (graph.get(id), graph.get(other)) {
             (Some(entry), Some(other)) if entry.has_trusted_traits && other.has_trusted_traits => {
                 entry.could_be(other.ages, &other.sex, YEARS_OUT_FOR_A_STRANGER)
             }
             _ => true,
-        };
+        });
         could_be && marked.into_iter().any(|marked| !is_ruled_out(graph, id, other) && !is_ruled_out(graph, id, marked))
     }
 }
@@ -132,23 +134,29 @@ impl Screen {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Caution {
+    /// This device cannot tell whether a mark covers it.
+    CannotTell,
     /// It could be of a marked person, though nobody has linked them.
     Alike,
     /// It is marked, or linked to one that is.
     Marked,
 }
 
-/// Those of these entries that the kiosk would withhold. Staff can search while the device may lack marks, so those
-/// that links lead to are then all that it gives.
+/// Those of these entries that the kiosk would withhold. Staff can search while the device may lack marks, and are
+/// then told so of every entry that is not plainly marked.
 pub async fn cautions(device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> Outcome<BTreeMap<EntryId, Caution>> {
     if ids.is_empty() {
         return Ok(BTreeMap::new());
     }
     graph.look_up(device, ids.iter().cloned().collect()).await?;
-    let withheld = Screen::default().withheld(device, graph, ids.clone()).await.unwrap_or_default();
+    let withheld = Screen::default().withheld(device, graph, ids.clone()).await.ok();
     let caution = |id: &EntryId| {
         let is_marked = graph.possibly(id).into_iter().filter_map(|id| graph.get(id)).any(Entry::is_withheld);
-        if is_marked { Some(Caution::Marked) } else { withheld.contains(id).then_some(Caution::Alike) }
+        match &withheld {
+            _ if is_marked => Some(Caution::Marked),
+            Some(withheld) => withheld.contains(id).then_some(Caution::Alike),
+            None => Some(Caution::CannotTell),
+        }
     };
     Ok(ids.iter().filter_map(|id| Some((id.clone(), caution(id)?))).collect())
 }

@@ -7,7 +7,7 @@ use floodline_disk::{Disk, Table};
 use floodline_record::RecordId;
 
 use crate::evidence::Population;
-use crate::likeness::{Likeness, Sought, THRESHOLD};
+use crate::likeness::{AGREEING_RANK, Likeness, Sought, THRESHOLD};
 use crate::pages::Pages;
 use crate::postings::{Block, Tail};
 use crate::query::SAME_WORDS;
@@ -21,6 +21,9 @@ use crate::{Mention, Row, is_small};
 const BLOCK_MENTIONS: (usize, usize) = (1 << 14, 1 << 16);
 /// The estimate for a name that shares just one of two words with the query is below this.
 const NEAR: f32 = 0.6;
+/// The postings cannot tell a likely name from a stranger's that shares one word with the query. So a search that has
+/// found too few names that agree reads up to this many further candidates.
+const MAX_FURTHER_CANDIDATES: usize = 1000;
 
 /// Keeps all its rows in `Table::Names`: about 35 bytes a mention, of which 9 are in memory too.
 pub struct NameIndex {
@@ -47,6 +50,15 @@ impl NameIndex {
         pages.names_from(disk, start, |name| inverted.post(name));
         let shared = Shared::new(InvertedIndex { first: pages.first(), ..inverted });
         Self { pages, superseded: Superseded::default(), shared, saved_blocks, saved_text }
+    }
+
+    /// Makes the words and the postings again from the mentions, as this release divides and spells them.
+    pub fn rebuild(disk: &mut dyn Disk) {
+        if disk.get(Table::Names, &Row::Words.key(0)).is_some() {
+            Row::Words.delete_all(disk);
+            Row::Block.delete_all(disk);
+            Self::open(disk).flush(disk);
+        }
     }
 
     pub fn shortlister(&self) -> Shortlister {
@@ -149,6 +161,11 @@ impl NameIndex {
     ///
     /// A score is as `similarity` gives it, except that the query's rarer words count for more.
     pub fn search(&self, disk: &dyn Disk, query: &str, limit: usize) -> Vec<(Mention, Likeness)> {
+        self.search_some(disk, query, limit).0
+    }
+
+    /// As `search`. It also says whether a higher limit could give other mentions, however few this one gave.
+    pub fn search_some(&self, disk: &dyn Disk, query: &str, limit: usize) -> (Vec<(Mention, Likeness)>, bool) {
         let (enough, mut room) = (limit.saturating_add(SPARE_CANDIDATES), first_room(limit));
         let first = self.shortlist(disk, query, room);
         let sought = Sought::new(query, words(query), first.weights.clone());
@@ -160,28 +177,31 @@ impl NameIndex {
         let later = (first.among.end..self.pages.end()).rev().map(|number| (SAME_WORDS, number));
         let enough = enough.saturating_add(later.len());
         let mut candidates = Vec::from_iter(later.chain(first.candidates.iter().copied()));
-        let mut read = BTreeSet::new();
+        let (mut read, mut agreeing) = (BTreeSet::new(), 0);
         // Repeated mentions can use up the candidates. Then there is another round, with room for more.
-        'rounds: loop {
+        let has_unread = 'rounds: loop {
             for &(estimate, number) in candidates.iter().filter(|&&candidate| read.insert(candidate)) {
-                if namesakes >= limit || (listed.len() >= enough && estimate != SAME_WORDS) {
-                    break 'rounds;
+                let most = if agreeing < limit { enough.saturating_add(MAX_FURTHER_CANDIDATES) } else { enough };
+                if namesakes >= limit || (listed.len() >= most && estimate != SAME_WORDS) {
+                    break 'rounds true;
                 }
                 let Some(mention) = self.pages.get(disk, number) else { continue };
                 if listed.insert((mention.record, mention.field.clone(), mention.name.clone())) {
                     let (likeness, rank) = sought.likeness(&mention.name, &population);
                     namesakes += (likeness.score == 1.0) as usize;
+                    agreeing += usize::from(rank >= AGREEING_RANK);
                     found.extend((likeness.score >= THRESHOLD).then_some((rank, number, mention, likeness)));
                 }
             }
             if candidates.len() < room {
-                break;
+                break false;
             }
             room = room.saturating_mul(16);
             candidates.clone_from(&self.shortlist(disk, query, room).candidates);
-        }
+        };
+        let has_more = has_unread || found.len() > limit;
         found.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
-        found.into_iter().take(limit).map(|(_, _, mention, likeness)| (mention, likeness)).collect()
+        (found.into_iter().take(limit).map(|(_, _, mention, likeness)| (mention, likeness)).collect(), has_more)
     }
 }
 
@@ -199,9 +219,7 @@ fn forget_unused_words(disk: &mut dyn Disk, inverted: &mut InvertedIndex) -> usi
     let InvertedIndex { vocabulary, blocks, tail, first, .. } = inverted;
     let tail = tail.to_block(*first, |_| true);
     vocabulary.retain(|term| blocks.iter().chain([&tail]).any(|block| !block.members(term).is_empty()));
-    let mut rows = Vec::new();
-    Row::Words.each(disk, |key, _| rows.push(key.to_vec()));
-    rows.iter().for_each(|key| disk.delete(Table::Names, key));
+    Row::Words.delete_all(disk);
     if blocks.is_empty() { 0 } else { save_words(disk, vocabulary, 0) }
 }
 

@@ -83,6 +83,12 @@ impl Row {
         [self as u8, a, b, c, d]
     }
 
+    fn delete_all(self, disk: &mut dyn floodline_disk::Disk) {
+        let mut keys = Vec::new();
+        self.each(disk, |key, _| keys.push(key.to_vec()));
+        keys.iter().for_each(|key| disk.delete(floodline_disk::Table::Names, key));
+    }
+
     /// Visits every row of this kind, in order.
     fn each(self, disk: &dyn floodline_disk::Disk, mut visit: impl FnMut(&[u8], &[u8])) {
         disk.scan(floodline_disk::Table::Names, &self.key(0), &mut |key, value| {

@@ -23,7 +23,7 @@ const CONCLUSIVE_BITS: f32 = 30.0;
 const RAISED_BY: f32 = 0.8;
 const LOWERED_BY: f32 = 0.5;
 /// A name that agrees ranks at least this high, so that whoever reads down to a lower score has seen them all.
-const AGREEING_RANK: f32 = 0.56;
+pub(crate) const AGREEING_RANK: f32 = 0.56;
 
 /// How much of a score is for accounting for the query. The rest is for accounting for the name.
 pub(crate) const QUERY_SHARE: f32 = 0.6;

@@ -114,3 +114,12 @@ fn a_like_name_is_linked_however_common_it_is_unless_the_ages_are_over_twelve_ye
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "no alert")]
+fn known_bug_two_words_that_change_when_joined_raise_an_alert() {
+    let called = |name: &str| floodline_names::Person { names: vec![name.into()], ..Default::default() };
+    let mut linker = floodline_names::Linker::default();
+    linker.insert(0, called("Abdul Rahman"));
+    assert!(!linker.matches(&called("Abdurrahman")).is_empty(), "no alert");
+}

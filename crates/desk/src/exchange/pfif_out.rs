@@ -76,7 +76,9 @@ pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
 /// Whether an entry that is left out needs a placeholder. An answer has only ever been a note, unless it has been judged.
 /// An import that has expired gives way to another of the same id that has not.
 fn may_have_gone_out_as_a_person(graph: &Graph, entry: &Entry) -> bool {
-    let is_only_a_note = entry.about.is_some() && entry.links.values().all(|link| !link.says_different);
+    // A verdict of "same" may have replaced a "not them", under which the answer went out as a person.
+    let is_only_a_note =
+        entry.about.is_some() && entry.links.values().all(|link| !link.says_different && !link.says_same);
     let mut others = graph.neighbours(&entry.id).filter_map(|id| graph.shown(id));
     let gives_way = graph.shown(&entry.id).is_none() && others.any(|it| it.is_twin_of(entry) || entry.is_copy_of(it));
     (entry.source == Source::Report || !is_only_a_note) && !gives_way

@@ -88,6 +88,7 @@ pub fn caution(caution: Option<&Caution>) -> Markup {
     html! {
         @match caution {
             Some(Caution::Marked) => (withheld()),
+            Some(Caution::CannotTell) => span.pill data-status="unknown" { (icon("lock")) (say!("record.marks_unknown")) },
             Some(Caution::Alike) => span.pill data-status="withheld" { (icon("lock")) (say!("record.may_be_withheld")) },
             None => {}
         }

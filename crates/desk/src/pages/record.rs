@@ -85,7 +85,7 @@ async fn about_a_person(
     Ok(html! {
         p.summary {
             (parts::standing(entry)) span { (traits_of(entry)) } span { (parts::what_and_when(entry, now)) }
-            (parts::caution(others.cautions.get(&entry.id).filter(|it| **it == Caution::Alike)))
+            (parts::caution(others.cautions.get(&entry.id).filter(|it| **it != Caution::Marked)))
         }
         @if !is_latest { p.notice { (say!("record.later_news")) } }
         (parts::links_lacking(graph.cut_short))

@@ -32,6 +32,18 @@ fn the_desk_says_why_it_suggests_a_match() {
 }
 
 #[test]
+fn age_and_sex_rule_out_a_guest_with_long_notes() {
+    let laptop = Laptop::start();
+    for (place, age, sex) in [("Stadium", 70, "m"), ("Town hall", 6, "f")] {
+        let guest = json!({ "name": "Sam Okafor", "age": age, "sex": sex, "needs": "Insulin twice a day. ".repeat(9) });
+        laptop.create(Kind::Roster, json!({ "place": place, "guest/1": guest }));
+    }
+    laptop.create(Kind::Person, json!({ "name": "Sam Okafor", "age": 6, "sex": "f", "status": "missing" }));
+    comes_to_say(&laptop, "Town hall");
+    assert!(!laptop.page("/waiting").text().contains("Stadium"));
+}
+
+#[test]
 fn among_too_many_reports_to_search_for_one_by_one_each_gets_the_news_that_came_before_it() {
     let laptop = Laptop::start();
     laptop.create(Kind::Sighting, json!({ "name": "Kathryn Mwangy", "status": "alive", "place": "Field clinic" }));

@@ -683,6 +683,22 @@ fn a_mark_withdraws_a_person_from_an_importer_until_it_is_lifted_in_whichever_or
 }
 
 #[test]
+fn a_mark_withdraws_a_sighting_that_went_out_alone_and_was_linked_again() {
+    let (here, there) = (Laptop::start(), Laptop::start());
+    let report = here.create(Kind::Person, json!({ "name": "Kathy Walsh", "age": 34, "status": "missing" }));
+    let seen =
+        here.create_about(report, json!({ "name": "Kathy Walsh", "age": 34, "status": "alive", "place": "Refuge" }));
+    judge(&here, report, seen, false);
+    load_file(&there, &export(&here));
+    assert!(there.kiosk("Kathy Walsh").contains("Refuge"));
+    for (one, other) in [(report, seen), (seen, report)] {
+        here.edit(one, json!({ "set": { format!("same/{other}"): true, "withheld": true } }));
+    }
+    load_file(&there, &export(&here));
+    assert!(!there.kiosk("Kathy Walsh").contains("Refuge"));
+}
+
+#[test]
 fn a_deletion_at_the_source_is_passed_on() {
     let (here, there) = (Laptop::start(), Laptop::start());
     load(&here, &[adult("x/1", 1, "Nora Quist"), note("x/n", "x/1", 2, "believed_alive", "Refuge")]);

@@ -65,6 +65,33 @@ fn a_mark_covers_whoever_matching_would_suggest_on_the_kiosk_on_paper_and_in_fil
 }
 
 #[test]
+fn a_bad_guess_at_her_age_does_not_uncover_her_other_name() {
+    let laptop = Laptop::start();
+    laptop.create_about(marked(&laptop, "Zelda Quist", 34), json!({ "name": "Irene Costa", "age": 50, "sex": "f" }));
+    assert_hidden(&laptop, "Irene Costa", 34);
+}
+
+#[test]
+fn staff_are_told_when_the_device_cannot_tell_whom_a_mark_covers() {
+    let (laptop, phone) = Laptop::with_a_phone_that_it_has_not_met();
+    drop(laptop);
+    marked(&phone, "Mariam Haddad", 30);
+    sighted(&phone, "Mariam Haddad", 30, REFUGE);
+    until("the phone warns of her", || phone.says(&["search", "Mariam Haddad"]).contains("MAY BE SOMEBODY"));
+    phone.edit("1-0000000a-2".parse().unwrap(), json!({ "set": { "withheld": true } }));
+    until("the phone says that it cannot tell", || phone.says(&["search", "Mariam Haddad"]).contains("cannot tell"));
+    assert!(phone.page("/?q=Mariam+Haddad").text().contains("Cannot check"));
+}
+
+#[test]
+#[should_panic(expected = "an unmarked stranger is hidden")]
+fn known_bug_a_mark_hides_no_stranger_with_a_like_name() {
+    let laptop = Laptop::start();
+    marked(&laptop, "Lucia Ferreira", 30);
+    assert_eq!(leaks(&laptop, "Luzia Ferreira", 38), [true; 4], "an unmarked stranger is hidden");
+}
+
+#[test]
 fn anything_but_an_explicit_false_is_a_mark() {
     let laptop = Laptop::start();
     let long = "yes, she has asked us not to tell anybody where she is";

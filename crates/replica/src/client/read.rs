@@ -239,9 +239,11 @@ impl Replica {
         let own = own.into_iter().zip(1..).skip((search.skip / OWN_STEP) as usize);
         let own = own.filter(|((own, _), _)| !theirs.contains(&(own.record, &own.field, &own.name)));
         let own = own.map(|((Mention { record, field, name }, likeness), count)| {
-            (Match { record, field, name, likeness, copy: None, abridged: false }, Some(count))
+            (Match { record, field, name, likeness, copy: None, abridged: false, resume_at: 0 }, Some(count))
         });
         let mut merged: Vec<_> = own.collect();
+        let mut unread: BTreeSet<_> = matches.iter().map(|found| found.resume_at).collect();
+        let after_all = unread.last().copied().unwrap_or(search.skip % OWN_STEP);
         merged.extend(matches.into_iter().map(|found| (found, None)));
         // By a later page the cache has leases of the earlier pages' hits, which must not crowd out the hub's others.
         let is_put_off = |own: &Option<u32>| search.skip > 0 && own.is_some();
@@ -249,9 +251,10 @@ impl Replica {
             is_put_off(&a.1).cmp(&is_put_off(&b.1)).then(b.0.likeness.score.total_cmp(&a.0.likeness.score))
         });
 
-        let (mut hits, mut given, mut next) = (Vec::new(), self.clients.paging.given_before(search), search.skip);
+        let (mut hits, mut given, mut own_read) =
+            (Vec::new(), self.clients.paging.given_before(search), search.skip / OWN_STEP);
         let (latest, mut shown) = (self.presenter().news().latest(self.districts.own()), Vec::new());
-        for (Match { record, field, name, likeness, copy, .. }, own_count) in merged {
+        for (Match { record, field, name, likeness, copy, resume_at, .. }, own_count) in merged {
             let chosen = self.choose(record, copy.clone());
             let is_current = match &chosen {
                 Some((copy, _)) => is_listed(copy, &field, &name, search.departed),
@@ -263,7 +266,10 @@ impl Replica {
                 more = true;
                 break;
             }
-            next = own_count.map_or(next.saturating_add(1), |count| OWN_STEP.saturating_mul(count) | (next % OWN_STEP));
+            match own_count {
+                Some(count) => own_read = count,
+                None => _ = unread.remove(&resume_at),
+            }
             if !is_hit {
                 continue;
             }
@@ -290,6 +296,8 @@ impl Replica {
         }
         self.recorder().note_versions(shown.iter().map(|(id, record)| (*id, record)));
         hits.sort_by(|a, b| b.score.total_cmp(&a.score));
+        let at_hub = unread.first().map_or(after_all, |first| first.saturating_sub(1));
+        let next = OWN_STEP.saturating_mul(own_read) | at_hub.min(OWN_STEP - 1);
         if more && next != search.skip && self.has_cache() {
             self.clients.paging.note(search, next, given);
         }

@@ -20,6 +20,8 @@ use crate::storage::rows::{Rows, decode, encode, fingerprint};
 const LINK: &[u8] = b"l";
 /// Followed by an entry.
 const MARKED: &[u8] = b"m";
+/// Followed by an entry and a name that an edit has replaced. A mark that reaches the entry later covers that name too.
+const FORMER_NAME: &[u8] = b"f";
 /// Present once the rows cover every record. A store from before they existed lacks it. Its value says whether some
 /// mark found no room.
 const INDEXED: &[u8] = b"i";
@@ -121,7 +123,8 @@ pub(super) struct LinkIndex {
     /// The exclusive or of the fingerprints of the entries in `marked`.
     version: u32,
     has_overflowed: bool,
-    unsaved_links: BTreeSet<Vec<u8>>,
+    /// The keys of links and of former names.
+    unsaved_keys: BTreeSet<Vec<u8>>,
     unsaved_marked: BTreeSet<EntryId>,
 }
 
@@ -138,7 +141,7 @@ impl LinkIndex {
             marked_bytes: 0,
             version: 0,
             has_overflowed: indexed == Some(true),
-            unsaved_links: BTreeSet::new(),
+            unsaved_keys: BTreeSet::new(),
             unsaved_marked: BTreeSet::new(),
         };
         disk.each(Table::Names, MARKED, |key, marked| decode(key).into_iter().for_each(|id| index.put(id, &marked)));
@@ -160,7 +163,7 @@ impl LinkIndex {
     pub fn add(&mut self, disk: &dyn Disk, mentions: Mentions, get: &dyn Fn(RecordId) -> Option<Record>) {
         let mut reached = mentions.marked.clone();
         for (one, other) in mentions.links.into_iter().filter(|(one, other)| one != other) {
-            self.unsaved_links.extend([link_key(&one, Some(&other)), link_key(&other, Some(&one))]);
+            self.unsaved_keys.extend([link_key(&one, Some(&other)), link_key(&other, Some(&one))]);
             if self.marked.contains_key(&one) || self.marked.contains_key(&other) {
                 reached.extend([one, other]);
             }
@@ -172,7 +175,8 @@ impl LinkIndex {
             let record = get(entry.record);
             let names = record.iter().flat_map(|record| Mentions::in_record(entry.record, record).names);
             let names = names.filter(|(bearer, _)| *bearer == entry);
-            let names = names.map(|(_, name)| name).take(MAX_NAMES).collect();
+            let former = self.keys_under::<String>(disk, &[FORMER_NAME, &encode(&entry)].concat());
+            let names = names.map(|(_, name)| name).chain(former).take(MAX_NAMES).collect();
             let is_unidentified = record.is_none() && self.role != Role::Shelter && mentions.marked.contains(&entry);
             self.put(entry.clone(), &Marked { names, is_unidentified });
             if self.marked.contains_key(&entry) {
@@ -185,6 +189,18 @@ impl LinkIndex {
                 self.put(entry, &Marked { is_unidentified: false, ..marked });
             }
         }
+    }
+
+    pub fn note_former_name(&mut self, entry: &EntryId, name: &str) {
+        let name: String = name.chars().take(MAX_NAME_CHARS).collect();
+        self.unsaved_keys.insert([FORMER_NAME, &encode(entry), &encode(&name)].concat());
+    }
+
+    /// Whether these mentions may change whom a mark covers.
+    pub fn bears_on_marks(&self, mentions: &Mentions) -> bool {
+        let linked = mentions.links.iter().flat_map(|(one, other)| [one, other]);
+        let mut entries = linked.chain(mentions.names.iter().map(|(entry, _)| entry));
+        !mentions.marked.is_empty() || entries.any(|entry| self.marked.contains_key(entry))
     }
 
     /// The whole of a record is here, so its marked entries have all the names that they will get.
@@ -230,9 +246,13 @@ impl LinkIndex {
     }
 
     fn rows_of(&self, disk: &dyn Disk, entry: &EntryId) -> BTreeSet<EntryId> {
-        let prefix = link_key(entry, None);
-        let saved = disk.keys(Table::Names, &prefix);
-        let unsaved = self.unsaved_links.range(prefix.clone()..).take_while(|key| key.starts_with(&prefix));
+        self.keys_under(disk, &link_key(entry, None))
+    }
+
+    /// What follows the prefix in each key that has it, saved or not.
+    fn keys_under<T: Ord + serde::de::DeserializeOwned>(&self, disk: &dyn Disk, prefix: &[u8]) -> BTreeSet<T> {
+        let saved = disk.keys(Table::Names, prefix);
+        let unsaved = self.unsaved_keys.range(prefix.to_vec()..).take_while(|key| key.starts_with(prefix));
         saved.iter().chain(unsaved).filter_map(|key| decode(&key[prefix.len()..])).collect()
     }
 
@@ -263,7 +283,7 @@ impl LinkIndex {
         for entry in std::mem::take(&mut self.unsaved_marked) {
             disk.save(Table::Names, &[MARKED, &encode(&entry)].concat(), &self.marked[&entry]);
         }
-        for key in std::mem::take(&mut self.unsaved_links) {
+        for key in std::mem::take(&mut self.unsaved_keys) {
             // A small device's index has only what fits, as for records.
             if self.role == Role::Shelter || Budget::of(disk).has_room_to_index(key.len() as u64) {
                 disk.put(Table::Names, &key, &[0]);
@@ -274,11 +294,11 @@ impl LinkIndex {
         }
     }
 
-    /// Forgets the links from records that have been trimmed, and whichever others do not fit in `bytes`.
+    /// Forgets the links and former names of records that have been trimmed, and whichever others do not fit in `bytes`.
     pub fn trim(&mut self, disk: &mut dyn Disk, mut bytes: u64, has: &dyn Fn(&dyn Disk, RecordId) -> bool) {
         self.flush(disk);
-        for key in disk.keys(Table::Names, LINK) {
-            let is_wanted = decode::<EntryId>(&key[LINK.len()..])
+        for key in [LINK, FORMER_NAME].map(|letter| disk.keys(Table::Names, letter)).concat() {
+            let is_wanted = decode::<EntryId>(&key[1..])
                 .is_some_and(|from| self.marked.contains_key(&from) || has(disk, from.record));
             match bytes.checked_sub(key.len() as u64).filter(|_| is_wanted) {
                 Some(left) => bytes = left,

@@ -5,6 +5,8 @@
 
 mod ahead;
 mod catalogue;
+#[cfg(test)]
+mod coverage_tests;
 mod headline;
 mod links;
 mod records;
@@ -13,7 +15,7 @@ mod sorted;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_api::{Doubt, EntryId, LEFT_AS, List, MAX_RESULTS, MarkedEntry, Scope, Search};
+use floodline_api::{ALIAS, Doubt, EntryId, LEFT_AS, List, MAX_RESULTS, MarkedEntry, Scope, Search};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_names::{Likeness, Mention, NameIndex};
@@ -56,6 +58,9 @@ pub(crate) struct Match {
     pub copy: Option<Record>,
     /// The copy leaves out other guests.
     pub abridged: bool,
+    /// The `skip` that resumes the search after it. That counts the names which are no longer listed too, so a check-out
+    /// or a correction between two pages moves nobody to the earlier page.
+    pub resume_at: u32,
 }
 
 pub(crate) struct Index {
@@ -73,8 +78,18 @@ pub(crate) struct Index {
 
 /// About the most that an update adds to an index: its names, and to a complete one its part of a record.
 pub(crate) fn index_bytes(update: &Update, is_complete: bool) -> u64 {
-    let names: usize = update.names().map(|(field, name)| 24 + field.len() + 2 * name.len()).sum();
+    let names: usize = update.names().map(|(field, name)| name_bytes(field, &name)).sum();
     (names + if is_complete { update.weight() } else { 0 }) as u64
+}
+
+fn name_bytes(field: &str, name: &str) -> usize {
+    24 + field.len() + 2 * name.len()
+}
+
+/// The fields in which an update may replace or remove a name.
+fn replaced_name_fields(update: &Update) -> impl Iterator<Item = &str> {
+    let fields = update.changes.iter().filter(|_| !update.replaces.is_empty()).map(|change| &*change.field);
+    fields.filter(|field| *field == "name" || field.starts_with(ALIAS) || field.starts_with(GUEST))
 }
 
 impl Index {
@@ -114,10 +129,21 @@ impl Index {
 
     fn gather(&mut self, disk: &dyn Disk, log: &Log, updates: &[&Arc<Update>]) {
         // A guest who moves bed is named again. A handheld has no room for that, and an old guest is not news.
-        let repeated = match self.role {
-            Role::Handheld => self.records.repeated_names(disk, log, updates),
-            _ => BTreeSet::new(),
-        };
+        let mut repeated = BTreeSet::new();
+        if !self.role.is_vehicle() {
+            self.records.each_renaming(disk, log, updates, |at, update, before| {
+                let names: BTreeMap<_, _> = update.names().collect();
+                for field in replaced_name_fields(update) {
+                    for old in before.names_in(field) {
+                        if names.get(field) != Some(&old) {
+                            self.links.note_former_name(&EntryId::of_field(update.record(), field), &old);
+                        } else if self.role == Role::Handheld && field != "name" {
+                            repeated.insert((at, field));
+                        }
+                    }
+                }
+            });
+        }
         for (at, update) in updates.iter().enumerate() {
             self.gather_one(disk, log, update, |field| repeated.contains(&(at, field)));
         }
@@ -125,13 +151,17 @@ impl Index {
 
     fn gather_one(&mut self, disk: &dyn Disk, log: &Log, update: &Arc<Update>, is_repeated: impl Fn(&str) -> bool) {
         let record = update.record();
-        if !self.role.is_vehicle() {
+        // A vehicle has only the records that its crew has made or has sent for.
+        let is_indexed = !self.role.is_vehicle()
+            || record.writer.device == self.records.device()
+            || (!update.is_create() && Records::has_row(disk, record));
+        if is_indexed {
             self.owed.1 += index_bytes(update, self.is_complete());
             for (field, name) in update.names().filter(|(field, _)| !is_repeated(field)) {
                 self.names.add(Mention { record, field: field.into(), name });
             }
         }
-        if !self.role.is_vehicle() || record.writer.device == self.records.device() {
+        if is_indexed || update.id.writer.device == self.records.device() {
             self.links.add(disk, Mentions::in_update(update), &|id| self.records.get(disk, id));
             if update.origin().is_some() {
                 self.links.identify(record);
@@ -148,8 +178,7 @@ impl Index {
             return;
         }
         let names: BTreeMap<_, _> = update.names().collect();
-        let fields = update.changes.iter().map(|change| &*change.field);
-        for field in fields.filter(|field| *field == "name" || field.starts_with(GUEST)) {
+        for field in replaced_name_fields(update) {
             self.names.supersede(update.record(), field, names.get(field).map(String::as_str));
         }
     }
@@ -240,10 +269,10 @@ impl Index {
     pub fn adopt(&mut self, disk: &mut dyn Disk, records: Vec<(RecordId, Record)>, rank: Millis) {
         self.catalogue = Catalogue::default();
         for (id, record) in records {
-            for (field, name) in record.names().filter(|_| !self.role.is_vehicle()) {
+            for (field, name) in record.names() {
                 self.names.add(Mention { record: id, field: field.into(), name });
             }
-            for field in record.fields.keys().filter(|field| !self.role.is_vehicle() && has_left(&record, field)) {
+            for field in record.fields.keys().filter(|field| has_left(&record, field)) {
                 for name in names_at_check_out(&record, field) {
                     self.names.add(Mention { record: id, field: (**field).into(), name });
                     self.names.supersede(id, field, None);
@@ -295,6 +324,33 @@ impl Index {
         self.names.trim(disk, bytes);
     }
 
+    /// Adds every link, mark and former name that the log still has. Records show only those that were not overwritten.
+    pub fn relink(&mut self, disk: &mut dyn Disk, log: &Log) {
+        let is_wanted = |update: &Update| {
+            let Mentions { links, marked, .. } = Mentions::in_update(update);
+            !links.is_empty() || !marked.is_empty() || replaced_name_fields(update).next().is_some()
+        };
+        let updates = log.since(disk, log.floor(), is_wanted).unwrap_or_default();
+        if updates.is_empty() {
+            return;
+        }
+        let renamed =
+            updates.iter().filter(|it| replaced_name_fields(it).next().is_some()).map(Update::record).collect();
+        let naming = log.since_to(disk, log.floor(), &renamed, |it| it.names().next().is_some()).unwrap_or_default();
+        for (entry, name) in naming.iter().flat_map(|update| Mentions::in_update(update).names) {
+            self.links.note_former_name(&entry, &name);
+        }
+        for update in updates.iter().chain(&naming) {
+            self.links.add(disk, Mentions::in_update(update), &|id| self.records.get(&*disk, id));
+        }
+        self.links.flush(disk);
+    }
+
+    /// Whether an update may change whom a mark of "do not disclose" covers.
+    pub fn bears_on_marks(&self, update: &Update) -> bool {
+        self.links.bears_on_marks(&Mentions::in_update(update))
+    }
+
     /// The entries that this one has ever been linked to, by either of the two.
     pub fn linked_to(&self, disk: &dyn Disk, entry: &EntryId) -> BTreeSet<EntryId> {
         self.links.linked_to(disk, entry)
@@ -343,8 +399,7 @@ impl Index {
         // rounds to get past those.
         let mut asked = first_round(search);
         let more = 'rounds: loop {
-            let mentions = self.names.search(disk, query, asked);
-            let is_exhausted = mentions.len() < asked;
+            let (mentions, has_more) = self.names.search_some(disk, query, asked);
             let found = Vec::from_iter(mentions.iter().map(|(it, _)| it));
             let superseded = self.names.are_superseded(disk, &found, search.departed);
             // A roster is read once for all of its guests in this round.
@@ -361,17 +416,17 @@ impl Index {
                         .clone();
                 let is_current =
                     copy.as_ref().map_or(!is_superseded, |copy| is_listed(copy, &field, &name, search.departed));
-                if !is_current || !listed.insert((record, field.clone())) || listed.len() <= search.skip as usize {
+                if !is_current || !listed.insert((record, field.clone())) || judged.len() <= search.skip as usize {
                     continue;
                 }
                 if matches.len() == limit || bytes >= MAX_ANSWER_BYTES {
                     break 'rounds true;
                 }
                 bytes += encode(&copy).len();
-                matches.push(Match { record, field, name, likeness, copy, abridged });
+                matches.push(Match { record, field, name, likeness, copy, abridged, resume_at: judged.len() as u32 });
             }
-            if is_exhausted || asked >= MAX_CANDIDATES {
-                break !is_exhausted;
+            if !has_more || asked >= MAX_CANDIDATES {
+                break has_more;
             }
             asked = MAX_CANDIDATES.min(4 * asked);
         };
@@ -389,8 +444,13 @@ impl Index {
     ) -> BTreeMap<String, (Option<Record>, bool)> {
         match self.showable(disk, log, id) {
             Some(whole) if whole.fields.len() > MAX_UNABRIDGED_FIELDS => {
-                let headlines = Headlines::new(whole);
-                fields.iter().map(|field| (field.clone(), (Some(headlines.of(field)), true))).collect()
+                let (all_fields, headlines) = (whole.fields.len(), Headlines::new(whole));
+                let cut = |field: &String| {
+                    let copy = headlines.of(field);
+                    let is_abridged = copy.fields.len() < all_fields;
+                    (field.clone(), (Some(copy), is_abridged))
+                };
+                fields.iter().map(cut).collect()
             }
             whole => fields.iter().map(|field| (field.clone(), (whole.clone(), false))).collect(),
         }

@@ -12,6 +12,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, Excerpt, Kind, Origin, Record, RecordId, Update, Writer};
 use serde::{Deserialize, Serialize};
 
+use super::replaced_name_fields;
 use crate::Millis;
 use crate::log::Log;
 use crate::storage::budget::Budget;
@@ -104,9 +105,11 @@ impl Records {
 
     /// Quicker than `get`, and true whenever that finds the record.
     pub fn may_have(&self, disk: &dyn Disk, id: RecordId) -> bool {
-        self.folding.contains_key(&id)
-            || self.gathered.contains_key(&id)
-            || disk.get(Table::Records, &id.to_key()).is_some()
+        self.folding.contains_key(&id) || self.gathered.contains_key(&id) || Self::has_row(disk, id)
+    }
+
+    pub fn has_row(disk: &dyn Disk, id: RecordId) -> bool {
+        disk.get(Table::Records, &id.to_key()).is_some()
     }
 
     pub fn backlog(&self) -> usize {
@@ -147,25 +150,23 @@ impl Records {
         }
     }
 
-    /// Finds the edits that give a guest the name that they already have, among `updates` that are about to be gathered.
-    /// Returns each one's offset and field. Without the roster, that cannot be told from a corrected name.
+    /// Among `updates` that are about to be gathered, visits each that may replace a name, with its offset and with the
+    /// fields that it changes as they were before it. It skips those whose records are not here.
     ///
     /// It reads each record once, and has only one in memory at a time.
-    pub fn repeated_names<'a>(
+    pub fn each_renaming<'a>(
         &self,
         disk: &dyn Disk,
         log: &Log,
         updates: &[&'a Arc<Update>],
-    ) -> BTreeSet<(usize, &'a str)> {
-        let renamed = |update: &'a Update| {
-            let names = (!update.replaces.is_empty()).then(|| update.names());
-            names.into_iter().flatten().filter(|(field, _)| *field != "name")
-        };
+        mut visit: impl FnMut(usize, &'a Update, &Record),
+    ) {
         let mut by_record: Vec<_> = updates.iter().copied().enumerate().collect();
         by_record.sort_by_key(|(_, update)| update.record());
-        let mut repeated = BTreeSet::new();
         for run in by_record.chunk_by(|(_, one), (_, next)| one.record() == next.record()) {
-            let Some(last) = run.iter().rposition(|(_, update)| renamed(update).next().is_some()) else { continue };
+            let Some(last) = run.iter().rposition(|(_, update)| replaced_name_fields(update).next().is_some()) else {
+                continue;
+            };
             let id = run[0].1.record();
             let (unfolded, row) =
                 ([&self.folding, &self.gathered].map(|batch| batch.get(&id)), disk.get(Table::Records, &id.to_key()));
@@ -176,12 +177,10 @@ impl Records {
             let starts = self.starts_with(id, first, self.early.contains(&id) || log.is_early(id));
             let Some(mut record) = record.or_else(|| starts.then(Record::default)) else { continue };
             for &(at, update) in &run[..=last] {
-                let same = renamed(update).filter(|(field, name)| record.names_in(field).any(|old| old == *name));
-                repeated.extend(same.map(|(field, _)| (at, field)));
+                visit(at, update, &record);
                 record.apply(update);
             }
         }
-        repeated
     }
 
     fn row(disk: &dyn Disk, id: RecordId) -> Option<Row> {

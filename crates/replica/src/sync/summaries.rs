@@ -555,7 +555,11 @@ impl Replica {
             // With no loose entry there is no segment to cut short. A full disk must refuse the segment while the peer listens.
             let may_wait = self.log.loose_spans().next().is_some() && segment.cut.is_empty() && !self.is_full();
             // A shelter that is catching up shows nothing until the segment is in its log.
-            if may_wait && !self.waits_after_repair() {
+            // A mark protects its person from when it arrives, and only the index can tell whom it covers.
+            if may_wait
+                && !self.waits_after_repair()
+                && !segment.updates.iter().any(|update| self.log.index().bears_on_marks(update))
+            {
                 self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval));
                 return Ok(self.batch.add(&self.log, *span, needs, bytes));
             }

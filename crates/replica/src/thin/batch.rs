@@ -3,7 +3,7 @@
 //! A camp's segment ends wherever its hub's log gained another camp's segment. If segments entered the log as they trickled in,
 //! each camp's would be cut into fragments, and every fragment would cut the others' again. So they are passed on at
 //! once, but enter the log together, when it is sealed anyway. They are only in memory until then, and the sender has not
-//! been told that they are on disk.
+//! been told that they are on disk. A segment that bears on a mark of "do not disclose" does not wait.
 
 use crate::Millis;
 use crate::log::Log;

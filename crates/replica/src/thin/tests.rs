@@ -47,6 +47,19 @@ fn a_summary_crosses_a_chain_and_its_body_follows_only_when_asked_for() {
 }
 
 #[test]
+fn a_mark_does_not_wait_for_a_busy_shelters_seal() {
+    let mut bed = chain(SLOW);
+    for seed in 0..8 {
+        log_sighting(&mut bed, 1, seed);
+        bed.wait(Millis::seconds(20));
+    }
+    let report = bed.create(0, json!({"name": "Ana Ruiz", "withheld": true}));
+    bed.wait(Millis::minutes(1));
+    assert!(has_summary(&bed, 2, report));
+    assert_eq!(bed.devices[1].log.index().marks().len(), 1);
+}
+
+#[test]
 fn a_busy_shelter_passes_segments_on_at_once_and_adds_them_when_it_seals() {
     let mut bed = chain(SLOW);
     for seed in 0..6 {

@@ -17,6 +17,7 @@ mod cancelled_amounts;
 mod departed;
 mod early_pinning;
 mod horizon;
+mod reindex;
 pub(crate) mod remerge;
 mod repair_wait;
 mod unmarked_stand_ins;
@@ -41,6 +42,7 @@ const STEPS: &[Step] = &[
     repair_wait::convert_repair_wait,
     cancelled_amounts::note_cancelled_amounts,
     backfill::drop_backfill,
+    reindex::derive_indexes_again,
     // Add new steps above this line.
 ];
 
