@@ -36,6 +36,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Forgetting old writers and old receipts](forgetting.md)
 - [Draining a camp that has filled](full-camps.md)
 - [What belongs on a full pass](full-passes.md)
+- [Harsh worlds](harsh-worlds.md)
 - [Hostile worlds of several districts](hostile-districts.md)
 - [What a handheld holds](hubs-keepers-and-pockets.md)
 - [Imports that do not guess](imports-that-do-not-guess.md)
@@ -48,6 +49,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Naming a write's past](naming-the-past.md)
 - [Offering a backlog](offering-a-backlog.md)
 - [The baseline against later commits](old-against-new.md)
+- [One rule for every drop](one-rule-for-drops.md)
 - [A write that is on one disk only](only-copies.md)
 - [Overload](overload.md)
 - [Putting other stores in lockstep](peers.md)

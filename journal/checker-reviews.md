@@ -573,3 +573,5 @@ Four tests are gone. Each is judged below.
 | An imported age reads "30 to 35" | As strict. The old text was the bug |
 | A backup's test loses its row at the disk. Tests of second copies restart between passes. Others follow new formats, ports, clocks and signatures | As strict, with the same assertions |
 | The planted bugs `drop-from-transit-early` and `date-an-edition-by-its-arrival` | They follow code that moved, and should be played again. The first now disables the rule for all that `Grounds::Carried` covers, so a catch may come from any of those kinds |
+
+The first five remedies above were applied in `594207fd` and `0d282a73`. Those commits, and the changes to tests that followed them, have had no independent review.

@@ -4,21 +4,78 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 
 ## Open
 
-- [A phone whose own records have outgrown its disk cannot read its edit of another](blind-edit-exception-is-wider.md)
-- [Beyond fixed bounds, a past or a record can no longer be named exactly](bounds-on-exact-pasts.md)
-- [A modified carrier can have a write shown without its past](carrier-strips-a-writes-past.md)
-- [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md)
-- [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md)
-- [A repaired device on a full drive cannot catch up with its camp](full-repaired-device-cannot-catch-up.md)
-- [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md)
-- [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md)
-- [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md)
-- [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md)
-- [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md)
-- [A carrier drops copies in transit before they are custodied](transit-drops-what-is-not-custodied.md)
-- [A modified device that signs two histories splits the shelters for good](two-histories-split-the-shelters.md)
-- [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md)
-- [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md)
+- [Leaving a change unfinished sends the report without its mark](abandoned-change-sends-an-unmarked-report.md)
+- [An upgraded phone lacks a departed guest](an-upgraded-phone-lacks-a-departed-guest.md)
+- [Relayed answers fill a phone, and block the road between districts](answers-meet-head-on.md)
+- [An API client's edit loses a guest's check-in time](api-edit-loses-a-check-in-time.md)
+- [A status and a place that API clients write apart are shown as one account](api-edits-mix-accounts.md)
+- [A phone whose own records have outgrown its disk cannot read its edit of another](blind-edit-exception-is-wider.md) (tried)
+- [Beyond fixed bounds, a past or a record can no longer be named exactly](bounds-on-exact-pasts.md) (tried)
+- [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md)
+- [A modified carrier can have a write shown without its past](carrier-strips-a-writes-past.md) (tried)
+- [Changing one report erases another that is being typed](change-erases-another-draft.md)
+- [The checker demands a copy of a record that is held back](checker-demands-a-held-back-record.md)
+- [Two copies of the key can still disagree on a camp's number](copies-of-the-key-can-disagree-on-a-camp.md)
+- [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
+- [Status leaves out links that are down](dead-link-is-not-in-status.md)
+- [A delivery lifts the flag from a revoked phone's amount](delivery-lifts-the-flag-from-a-revoked-amount.md)
+- [A double click accepts two reports](double-click-accepts-two-reports.md)
+- [The Drive page shows a doubtful fill as a success](doubtful-fill-is-shown-as-finished.md)
+- [A drive leaves out the reports in the tray](drive-leaves-out-the-tray.md)
+- [A shelter asks only once for the rest of a record](edit-is-never-asked-for-again.md)
+- [A carrier drops an edition, or a segment in memory, without proof of custody](edition-in-transit-dropped-without-custody.md) (partly fixed)
+- [A lone phone cannot read the last of over 65 sightings, each about the one before](end-of-a-long-trail-is-unreadable-alone.md)
+- [Enter sends "I am safe" before the choice of "do not disclose"](enter-sends-before-the-choice-of-a-mark.md)
+- [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (tried)
+- [A family's fetch waits behind the shelters' own asks](family-fetch-waits-behind-completion.md)
+- [Far names pushed out a local report](far-names-pushed-out-a-local-report.md)
+- [Another district's roster travels at many times its size, and stalls the laptop](far-roster-outgrows-a-pass.md)
+- [A phone that was declared lost does not say so](found-phone-is-not-told-it-was-declared-lost.md)
+- [Staff cannot sign in on a full drive](full-drive-locks-staff-out.md)
+- [A nearly full phone waits for an edit that it never showed](full-phone-is-parked-by-an-unshown-edit.md)
+- [A full phone that only drives reach goes on showing an older version](full-phone-stays-stale-when-only-drives-come.md)
+- [A repaired device on a full drive cannot catch up with its camp](full-repaired-device-cannot-catch-up.md) (tried)
+- [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md) (tried)
+- [With one or two shelters, a full truck stops carrying though phones have room](full-truck-stops-though-phones-have-room.md) (partly fixed)
+- [A device on a full XFS drive answers nothing](full-xfs-drive-stops-a-device.md)
+- [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md) (tried)
+- [A write lacks its lasting copies after a shelter is declared lost](hostile-world-730069.md)
+- [A large record stays at two shelters after two losses](hostile-world-7320121.md)
+- [Joined words raise no alert](joined-words-raise-no-alert.md)
+- [A fetch of a record of over 1 MiB never ends](large-roster-is-never-fetched.md)
+- [A write is called lasting without a shelter that nobody has heard of](lasting-before-a-late-shelter-is-heard-of.md)
+- [Deleting a report that staff have accepted seems to work](late-deletion-seems-to-work.md)
+- [A listed peer is dialled only if a hub hears its beacon](listed-peer-is-not-dialled.md)
+- [Marks hide strangers with like names](marks-hide-strangers-with-like-names.md)
+- [A new map strands the texts of the camp that it moves](new-map-strands-texts.md)
+- [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
+- [A parked truck's fetch waits until it leaves and comes back](parked-truck-never-fetches.md)
+- [A wiped phone in a new district cannot release a lasting record](posted-phone-cannot-release.md)
+- [A phone in a new district cannot give out its own text](posted-writer-cannot-give-its-text.md)
+- [A reload loses a visitor's unsent report](reload-loses-an-unsent-report.md)
+- [Renaming a stock or a place shows its twin](renamed-stock-shows-its-twin.md)
+- [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md) (tried)
+- [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md) (tried)
+- [A repeated `take` restores no staff accounts](repeated-take-restores-no-staff.md)
+- [A report that is deleted and sent again never reaches the tray](resent-report-keeps-a-withdrawn-key.md)
+- [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md)
+- [A restore reopens a search that staff had stopped](restore-reopens-a-stopped-search.md)
+- [Revoking a shelter brings back the people whose withdrawal it had imported](revoke-brings-back-the-expired.md)
+- [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md)
+- [The form does not say that a visitor with no age is given no place](safe-visitor-with-no-age-is-not-placed.md)
+- [A sampled history counts updates where it should name them](sample-miscounts-a-past.md)
+- [A district that a map leaves with two camps keeps its texts at two shelters](shrunken-district-keeps-two-copies.md)
+- [Three small faults of the Drive page and of invitations](small-faults-of-the-drive-and-invitation-pages.md)
+- [A standby does not publish for the truck that brings it the ruling](standby-misses-the-truck-with-the-ruling.md)
+- [`take` calls a good drive empty when given its inner folder](take-misjudges-the-drives-own-folder.md)
+- [Thousands of strangers hide a likely match](thousands-of-strangers-hide-a-likely-match.md)
+- [A modified device that signs two histories splits the shelters for good](two-histories-split-the-shelters.md) (tried)
+- [Two versions of a file that are imported apart double a row](two-versions-imported-apart-double-a-row.md)
+- [An edit with no `seen` makes later writes wait for a record that was never shown](unseen-record-delays-a-sighting.md)
+- [An upgrade leaves a nearly full phone read-only](upgrade-leaves-a-phone-read-only.md)
+- [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
+- [A wiped phone's receipt still counts](wiped-phones-receipt-still-counts.md)
+- [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (tried)
 
 ## Shown not to be bugs
 
@@ -26,13 +83,26 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 
 ## Fixed
 
+- [A corrected alias was still a lead](a-corrected-alias-was-still-a-lead.md)
+- [A doubt dropped the warning of a mark](a-doubt-dropped-the-warning-of-a-mark.md)
+- [A guessed age uncovered her other name](a-guessed-age-uncovered-her-other-name.md)
+- [A long guest escaped age and sex](a-long-guest-escaped-age-and-sex.md)
+- [A mark waited in the batch](a-mark-waited-in-the-batch.md)
+- [A phone forgot a report with many fields](a-phone-forgot-a-report-with-many-fields.md)
+- [A rename before a link escaped the mark](a-rename-before-a-link-escaped-the-mark.md)
+- [A laptop's sleep counted as no time](a-sleep-counts-as-no-time.md)
 - [A guest's stay was taken for one moment](a-stay-is-taken-for-one-moment.md)
+- [A truck indexed no names](a-truck-indexed-no-names.md)
 - [A sheet that gains a column while it changes a plain note leaves the old note](added-column-strands-a-note.md)
+- [An adult's age hid a child's date of birth](adult-age-hides-a-childs-birth.md)
 - [A correction that two desks had both made turned the next into a dispute](agreeing-desks-make-a-dispute.md)
 - [A mark that read as an amount was not in force](amount-on-a-lifted-mark.md)
 - [An amount that was added to an age exposed a protected person](amount-on-an-age-exposes.md)
 - [A hand-out was shown nowhere once its count had become text](amount-vanishes-under-a-text-count.md)
 - [A stocktake that is written again can miss amounts that cancelled before the upgrade](amounts-that-cancelled-before-the-upgrade.md)
+- [An export forgot a relinked sighting](an-export-forgot-a-relinked-sighting.md)
+- [Of two confirmed men, a report kept only the dead one](an-id-chose-between-two-confirmed-men.md)
+- [An upgrade kept the old indexes](an-upgrade-kept-the-old-indexes.md)
 - [A thief's annulled rulings made an honest backup refuse to restore](annulled-rulings-block-a-drive.md)
 - [After an interrupted take, any other drive opened the kiosk](another-drive-ends-an-interrupted-take.md)
 - [A sighting did not answer a report whose status had been edited](answer-misses-an-edited-report.md)
@@ -40,11 +110,16 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A handheld passed off the answer to an altered search as complete](answer-to-another-search.md)
 - [A device that had had no news from others showed a count without its stranded hand-outs once any phone was in range](any-phone-ends-the-wait-for-a-stranded-edit.md)
 - [Any handheld could bury a held-back write](any-write-poses-as-a-ruling.md)
+- [A date of arrival disputed itself](arrival-date-disputes-itself.md)
 - [After a repair, `fill` left out the writes behind the gap](backup-after-repair-leaves-out-strays.md)
 - [After a restore, nobody watched for the waiting families](backup-lacks-standing-searches.md)
 - [A backup under a leftover log showed a mixture of two states](backup-over-a-leftover-log.md)
 - [Cut or misaligned files imported with no complaint](bad-files-import-clean.md)
+- [A rejection was announced as "Possible match"](banner-calls-bad-news-a-match.md)
+- [A bare name in a search is not counted as shown](bare-name-is-not-counted-as-shown.md)
 - [Bed 012 was stored as 12](bed-loses-its-zero.md)
+- [A move from bed 2.1 to 2.10 was dropped](bed-with-a-trailing-zero-is-dropped.md)
+- [A birthplace was taken for the shelter](birthplace-is-taken-for-the-shelter.md)
 - [A blind edit to a new record can read as unavailable when it could be partial](blind-edit-needlessly-unavailable.md)
 - [A lone edit was shown as a version of its record](blind-edit-shown-as-version.md)
 - [A phone cannot read its edit of a record that is held back](blind-edit-to-a-held-back-record.md)
@@ -52,21 +127,27 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A cookie, the history or another site betrayed a name](browser-betrays-a-name.md)
 - [A burst on a crowded radio is late to its third disk when devices also fail](burst-on-a-crowded-radio-is-late.md)
 - [After a flood, a count with many editors stayed stale on a phone](busy-count-stays-stale.md)
+- [A corrected camp moved a place that was written meanwhile](camp-edit-moves-a-concurrent-place.md)
 - [A family in a camp with no laptop was never told of a guest whose name was corrected](camp-is-not-told-of-a-corrected-guest.md)
 - [A family in a camp with no laptop was never told of a guest who had left](camp-is-not-told-of-a-departed-guest.md)
 - [A camp's first laptop, or a group of its phones, takes the camp's name with it](camp-is-taken-to-be-with-its-first-laptop.md)
+- [With two shelters, a camp's phones shared a truck's pass with their laptop](camp-of-two-shelters-shares-a-pass.md)
 - [A stolen device could not be revoked until it had been met](cannot-revoke-unmet-device.md)
 - [A power cut after `enrol` lost the device's capacity](capacity-lost-with-the-power.md)
 - [A device whose capacity was below what it held failed every request](capacity-lowered.md)
 - [Carrying on dropped the last copy of an amount](carry-on-drops-amounts.md)
 - [After carrying on, a roster whose place had been corrected stayed partial](carry-on-leaves-a-renamed-roster-partial.md)
+- ["Catching up" outlasted any number of days switched off](catching-up-outlasts-days-switched-off.md)
 - ["Catching up" never ended on a phone that was restarted every 15 minutes](catching-up-through-short-runs.md)
 - [One changed note in 65,536 was ignored](changed-note-has-the-same-key.md)
 - [On a patchy radio with lost disks, devices lacked their own writes](chaos-with-lost-disks.md)
+- [A check-in did not warn of a waiting family](check-in-ignores-a-sighted-child.md)
+- [A check-in split twin rosters](check-in-splits-twin-rosters.md)
 - [A check-out by the command line lost the time of the guest's check-in](check-out-command-forgets-when.md)
 - [A check-out put a child's place on the kiosk, and brought back a corrected name](check-out-forgets-a-child.md)
 - [A check-out at the command line, or one that was kept in a dispute, lost who the guest was](check-out-keeps-too-little.md)
 - [A check-out left standing the value that it named as seen](check-out-leaves-what-it-saw.md)
+- [A check-out put a found woman on the missing list](check-out-makes-the-found-missing.md)
 - [A repeated check-out that got no answer said that there was no such guest](check-out-retry-hides-a-lost-answer.md)
 - [A check-out by name failed when it was sent again with its key](check-out-retry-is-refused.md)
 - [A check-out that was run again with the key from its error took a namesake](check-out-retry-takes-a-namesake.md)
@@ -81,8 +162,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Two copies of the fleet's key gave two camps one number](copies-of-the-key-give-two-camps-one-number.md)
 - [A lost copy was not made again for 8 hours, though empty trucks called](copy-is-not-made-again-for-8-hours.md)
 - [An age that was filled in or corrected in a sheet doubled its guest](corrected-age-doubles-a-guest.md)
+- [A file doubled its guests when its columns were chosen again](corrected-import-doubles-the-guests.md)
 - [The kiosk gave a corrected place of disappearance as where somebody was](corrected-last-seen-goes-on-the-kiosk.md)
 - [Respelling a place made a found person missing again at the importer](corrected-place-makes-the-found-missing.md)
+- [A corrected place made a match only after a restart](corrected-place-raises-no-alert.md)
 - [Correcting a unit or an item in an export doubled the stock](corrected-unit-doubles-stock.md)
 - [A count that came to zero before the upgrade stayed unset at that device](count-of-zero-before-the-upgrade.md)
 - [A count vanished if amounts cancelled after it was unset](count-vanishes-at-zero.md)
@@ -107,14 +190,23 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The kiosk gave the place of a child whose file had only a date of birth](date-of-birth-is-not-an-age.md)
 - [A dated stocktake erased the hand-outs made since its date](dated-stocktake-erases-later-hand-outs.md)
 - [A stocktake with a date could still replace a later count](dated-stocktake-replaces-a-later-count.md)
+- [Day zero checked a guest out](day-zero-checks-a-guest-out.md)
+- [Sorting a list of the dead doubled them](dead-are-doubled-by-their-line.md)
 - [A camp went without a hub for 90 seconds when its listed laptop died](dead-fixed-peer-stalls-the-camp.md)
 - [A phone trusted a dead link for five minutes](dead-link-is-trusted.md)
 - [A silent name server held up the desk](dead-name-server-stalls-the-desk.md)
 - [A death that was logged without knowing of a reunion was shown as a death](death-beats-an-unseen-reunion.md)
+- [A death took an old sighting's date](death-keeps-the-old-date.md)
+- [A guest whom a sheet called deceased was exported as alive](deceased-guest-is-alive.md)
 - [A desk on an old disk showed older news to a browser that had been closed, and to waiting families](desk-on-an-old-disk-shows-older-news.md)
+- [Adding a detail to a place moved a child between camps](detail-of-a-place-moves-a-child.md)
 - [A stay whose check-out was in dispute answered a later report](disputed-check-out-answers-a-later-report.md)
 - [A guest whose check-out was in dispute was exported as plainly there](disputed-check-out-is-exported-as-a-stay.md)
+- [A disputed death counted as found](disputed-death-counts-as-found.md)
 - [A dispute between dead and alive was shown and exported as dead](disputed-death-is-shown-as-a-death.md)
+- [A disputed match was announced as confirmed](disputed-match-is-called-confirmed.md)
+- [Dividing a fleet strands an answer that is on the road](division-strands-a-fetch.md)
+- [A drive left out the copies that a device only carried](drive-leaves-out-carried-copies.md)
 - [A link on a drive destroyed the laptop's store](drive-link-overwrites-store.md)
 - [One odd file on a drive used all memory, or all of the drive](drive-odd-files.md)
 - [A drone in a small fleet fills for good](drone-fills-for-good.md)
@@ -122,12 +214,17 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Another fleet's earlier roster export undid a later one](earlier-roster-export-undoes-a-later-one.md)
 - [The edit form rewrote a place that had a line break](edit-form-rewrites-an-untouched-place.md)
 - [An edit to the id of an edit was acknowledged and shown nowhere](edit-to-an-updates-id.md)
+- [A phone waits two minutes to read what it has edited](edit-waits-two-minutes.md)
 - [Edits' text never crossed a camp with no laptop](edits-stop-at-a-camp-with-no-laptop.md)
 - [Edits to records that do not exist filled other phones for good](edits-to-nothing-fill-phones.md)
+- [A district with no camps was listed as never heard from](emptied-district-is-never-heard.md)
 - [Filling in an empty field made a dispute with "Left empty"](empty-field-makes-a-false-dispute.md)
 - [In a small fleet, an empty truck ended a repaired shelter's wait for its own edit](empty-truck-ends-the-wait-for-an-own-edit.md)
 - [A truck that had been nowhere ended a repaired shelter's wait](empty-truck-ends-the-wait.md)
+- [An ended search gave a protected woman's place with no warning](ended-search-gives-a-marked-place.md)
 - [A failed `enrol` used up names](enrol-cannot-be-repeated.md)
+- [Enrolment took an error for a camp](enrolment-takes-an-error-for-a-camp.md)
+- [An error became a camp or a surname](error-is-a-camp-or-a-surname.md)
 - [A newer PFIF export is left out after its shelter's fast clock is put right](export-after-a-clock-is-put-right.md)
 - [After a shelter was put back from a backup, importers ignored its news](export-after-a-restore-is-ignored.md)
 - [A cell that was corrected back in an export was ignored](export-corrected-back-is-ignored.md)
@@ -137,15 +234,22 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An export gave news of a protected person that came while it ran](export-misses-news-of-the-withheld.md)
 - [A phone's export was empty, and exited with 0](export-on-a-phone-is-silently-empty.md)
 - [An export with no token emptied the earlier file](export-with-no-token-empties-the-file.md)
+- [An exported age came back as a date](exported-age-comes-back-as-a-date.md)
 - [A vehicle that heard a camp before it could reach it wasted the pass](failed-dials-waste-the-pass.md)
+- [The desk's feed missed a write whose sync had failed](failed-sync-hides-a-change-from-the-desk.md)
 - [A power cut took the writes acknowledged after a failed sync](failed-sync-then-power-cut.md)
 - [A false marker made replicas differ on one version of a record](false-marker-makes-replicas-differ.md)
 - [A modified program could make replicas differ by replacing a value that it never saw](false-replaces-makes-replicas-differ.md)
+- [A sighting about a record that never arrives cannot be read without a laptop](false-subject-hides-a-sighting.md)
+- [A family name like the given name was cut](family-name-like-the-given-is-cut.md)
+- [A far cell was blamed on size](far-cell-is-blamed-on-size.md)
 - [A route that falls far behind a camp of phones gets no more news through it](far-route-falls-behind-a-camp-of-phones.md)
 - [A route that falls behind a camp of full phones gets no more news through it](far-route-falls-behind-full-phones.md)
 - [A fast clock made a silent camp's news look fresh](fast-clock-freshens-a-silent-camp.md)
+- [A fast clock showed the dead as alive](fast-clock-outranks-a-death.md)
 - [Cause.** Exports were ordered by when they were made, and by the time of the person's last change, which was capped at the exporter's present time. Both fell when the clock was put right. We first concluded that no fix could tell this from a shelter that had gone back to a backup. That overlooked the records, which still have the wrong time.](fast-export-from-before-the-upgrade.md)
 - [A sheet's row for a father replaced his child of the same name and bed](father-replaces-his-child.md)
+- [Faulty hashtags were checked in](faulty-hashtags-are-a-guest.md)
 - [A fetch was lost if its phone restarted and had another hub](fetch-is-lost-at-a-restart.md)
 - [A drive lacked acknowledged writes](fill-leaves-out-writes.md)
 - [`fill` wrote over another shelter's backup](fill-overwrites-backups.md)
@@ -155,9 +259,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A live page moved the keyboard to another entry's button](focus-jumps-to-another-button.md)
 - [A forged session token disabled the desk](forged-session-cookie.md)
 - [A hub that was declared lost, and turned up, never had its fetches answered](found-hub-is-never-answered.md)
+- [An imported person's card vanished when she was found](found-import-ends-a-search-in-silence.md)
 - [A waiting family was not told when its own report was set to alive](found-on-her-report-alerts-nobody.md)
 - [A phone that was declared lost, and turned up, stopped its camp's marks](found-phone-stops-custody.md)
+- [A found woman seemed to be where she went missing](found-report-gives-the-old-place.md)
+- [A late retry with a key of free text applies twice](free-text-key-applies-twice.md)
 - [An edit to a fresh export is ignored after the desk has undone the same edit](fresh-export-is-taken-for-an-old-one.md)
+- [News of a few seconds ago was called three days old](fresh-news-is-called-old.md)
 - [A phone that was read on a full drive and then restarted said "catching up"](full-drive-and-restart-says-catching-up.md)
 - [A device on a full drive forgot a revocation when it was restarted](full-drive-forgets-a-revocation.md)
 - [A device on a full drive kept a revocation and forgot its annulment](full-drive-forgets-an-annulment.md)
@@ -173,21 +281,29 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A small truck that was full never caught up a wiped shelter](full-truck-never-catches-up-a-wiped-shelter.md)
 - [A full drone went on showing an old version of its crew's record](full-vehicle-shows-a-stale-record.md)
 - [A wiped phone that was full when it caught up never took its old records back](full-wiped-phone-never-takes-its-records-back.md)
+- [A GPX route had longitude 180](gpx-has-longitude-180.md)
 - [Two groups that touched only at two phones took hours to find each other](groups-that-touch-at-two-phones-meet-late.md)
 - [A phone whose records had grown was dropped at every join](grown-records-lock-a-phone-out.md)
 - [A guessed date made a newer stocktake count as older](guessed-date-drops-a-stocktake.md)
 - [A guest who came and went between two passes left no news](guest-between-two-passes-alerts-nobody.md)
 - [Saving a guest's form erased a bed that it showed](guest-edit-drops-what-the-form-showed.md)
+- [A guest was taken for the hashtags](guest-is-taken-for-the-hashtags.md)
 - [A guest who left with no `left-as` is not known as a child, or found from another camp](guest-who-left-with-no-note.md)
 - [A handheld took protection away by writing a date of birth](handheld-birth-date-lifts-protection.md)
 - [A handheld that got no advice on a stand-in guessed](handheld-guesses-without-advice.md)
 - [Any handheld could lift a mark or hide a report, and the kiosk believed a revoked one](handheld-lifts-a-mark.md)
 - [A handheld uncovered a withheld person by editing her sighting](handheld-uncovers-a-namesake.md)
+- [A truck with no disk space did not hand on a last copy](handover-leaves-out-carried-copies.md)
 - [A mark that was held back protected nobody](held-back-mark-protects-nobody.md)
 - [Fetching old slices for a far route held up the devices that did it](helping-a-far-route-holds-up-the-helper.md)
+- [A hidden row was imported with no remark](hidden-row-is-imported-unsaid.md)
+- [A household's members became notes](household-members-become-notes.md)
 - [Phones stayed with a hub that had hung](hub-hangs-with-its-beacon-on.md)
 - [A hub left a parcel to a member that never heard a vehicle](hub-leaves-a-parcel-to-a-member-that-hears-no-vehicle.md)
+- [A handheld hub takes back a record that was just read](hub-takes-back-what-was-just-read.md)
 - [Idle connections to the desk kept phones from linking](idle-browsers-stop-links.md)
+- ["Import as shown" wrote fewer rows than its plan](import-as-shown-drops-rows.md)
+- ["Import as shown" dropped a mark of "do not disclose"](import-as-shown-drops-the-mark.md)
 - [An import checked in again a guest who had left](import-checks-a-departed-guest-in-again.md)
 - [Another fleet took one account of a dispute for the truth](import-drops-a-dispute.md)
 - [A rollback after an import went unnoticed](import-leaves-no-session.md)
@@ -195,24 +311,35 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An imported report stayed missing although she was on a roster](imported-report-is-not-answered-by-a-stay.md)
 - [An import can erase notes that its file never had](imports-erase-later-notes.md)
 - [One interrupted `fill` made a drive look damaged for good](interrupted-fill-spoils-the-drive.md)
+- [An interrupted undo checked departed guests in for good](interrupted-undo-checks-guests-in.md)
 - [`join --at` forgot the address](join-forgets-the-address.md)
 - [A search with no report missed later news of its confirmed match](keep-looking-misses-later-news.md)
 - [Settling a count absorbed a hand-out](keep-this-one-swallows-a-hand-out.md)
+- [A place that staff kept took the rejected account's camp](kept-place-takes-the-rejected-camp.md)
+- [A status that staff kept took the rejected account's date](kept-status-takes-the-rejected-date.md)
 - [A kill during the repair of a store that was over half full lost intact writes](killed-during-a-repair.md)
 - [The kiosk sent a family to the place where she went missing](kiosk-gives-the-flooded-place.md)
 - [The kiosk showed a stranger in place of the person sought](kiosk-hides-one-of-two-people.md)
 - [The kiosk left people out without saying so](kiosk-stops-short-silently.md)
+- [A rejected household was imported](kobo-rejected-household-is-imported.md)
 - [A wiped laptop said "catching up" for good](laptop-catching-up-for-good.md)
 - [A large camp that was cut off for four days left writes unmarked](large-cut-off-camp-stays-unmarked.md)
+- [One large record makes a phone read-only](large-record-makes-a-phone-read-only.md)
 - [A large store served no reads while its repair had no room](large-store-waits-for-room-to-repair.md)
 - [A small store's last block was not mended if it was cut off](last-block-cut-off.md)
+- [The phone that took a code's last place cannot repeat its join](last-place-cannot-repeat-its-join.md)
 - [A write was called lasting at one shelter of three](lasting-at-one-of-three-shelters.md)
+- [A later camp of phones stayed a bare number](late-camp-has-no-name.md)
 - [Taking a later backup removed the alert for an undecided match](later-backup-takes-the-alert.md)
 - [A camp that was added later was missing from status and from searches](later-camp-never-listed.md)
 - [Two copies of the fleet's key gave two later shelters the same range of volunteers' numbers](later-shelters-share-a-range.md)
 - [After a take that left out a stolen laptop's writes, the kiosk gave a protected person's place](left-out-mark-opens-the-kiosk.md)
 - [Lifting a namesake's mark lifted the protected person's](lifting-one-mark-frees-another-person.md)
 - [A linked sighting that was not on the device was passed over in silence](linked-news-that-is-not-here.md)
+- [Linking two parents' reports did not tell the other camp](linked-reports-alert-nobody.md)
+- [A list doubled when it was saved as a workbook](list-saved-as-a-workbook-doubles.md)
+- [A list with no headings lost its first person](list-with-no-headings-loses-a-person.md)
+- [A lone phone cannot read sightings that it has just listed](listed-records-lack-their-subjects.md)
 - [The staff's lists did not say that news was held back, or that links were lacking](lists-do-not-say-what-they-lack.md)
 - [Locking the desk left another tab's roster on the screen](lock-leaves-a-roster-on-screen.md)
 - [A block of the log that was lost while the device ran was folded into the database](log-damaged-while-running.md)
@@ -221,29 +348,47 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A long outbox locked a second laptop out of its camp](long-outbox-locks-laptop-out.md)
 - [A phone could never fetch a long record, and one try spoilt shorter ones](long-record-is-never-whole-on-a-phone.md)
 - [A phone showed a sighting and not the one that it was about](long-trail-hides-the-subject.md)
+- [Long waits started again at every restart](long-waits-start-again-at-a-restart.md)
 - [Replace All with a longer text erased hand-outs](longer-replacement-erases-hand-outs.md)
 - [Damage took a write, and nothing said so](loss-goes-unsaid.md)
 - [`lost+found` in the data folder stopped a device](lost-and-found.md)
 - [A hand-out whose answer was lost counted twice](lost-answer-counts-twice.md)
 - [One lost body hid every other value of its field](lost-body-hides-a-lasting-value.md)
+- [One damaged row kept all of a laptop's later reports from leaving it](lost-certificate-silences-a-laptop.md)
 - [A lost device still counted towards the disks that a write's past is on](lost-devices-anchor-still-counts.md)
 - [After a lost disk, a device caught up without its own records](lost-disk-forgets-own-records.md)
 - [`lost --restore` removed news that had arrived](lost-restore-removes-what-had-arrived.md)
 - [Carrying on brought back a count that had been lowered and then cleared](lost-unset-brings-back-the-first-count.md)
 - [Somebody with over 50 linked notes stayed on the list of the missing](many-notes-keep-the-found-missing.md)
 - [A valley that had had many runs of hubs stopped marking writes](many-streams-stop-the-marks.md)
+- [A workbook with many styles stopped a shelter](many-styles-stop-the-shelter.md)
+- [A mark made a second report](mark-makes-a-second-report.md)
 - [A mark on a guest who had left protected nobody, and invented a sighting](mark-on-a-departed-guest-covers-nobody.md)
 - [A standing search never sent for its matches beyond the first ten](matches-beyond-ten-are-never-fetched.md)
 - [A vehicle's large burst is late to its third disk through a repeater on a slow radio](megabyte-through-a-repeater-on-a-slow-radio.md)
 - [Mending the log corrupted a sound database](mending-the-log-spoils-the-database.md)
+- [A message that was sent before a link was never announced](message-before-the-link-is-silent.md)
+- [A message was read in "South", and unread in "South camp"](message-is-read-and-unread.md)
+- [One camp's receipt silenced a message in another](message-read-elsewhere-is-never-shown.md)
 - [The list of the missing was wrong in both directions](missing-list-is-wrong.md)
 - [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
 - [Namesakes exposed a protected person](namesakes-expose-the-withheld.md)
 - [A narrowed search denied a sighting](narrowed-search-denies-a-sighting.md)
+- [A date of Nepal's calendar kept a guest in](nepali-date-keeps-a-guest-in.md)
 - [One deeply nested value stopped a shelter's searches and lists](nested-value-breaks-every-search.md)
+- [A confirmed match's new date or camp was not announced](new-date-or-camp-is-no-news.md)
+- [A report's new place was not announced](new-place-on-a-report-is-no-news.md)
 - [A new version of an imported person made her home her place](new-version-puts-her-home-on-the-kiosk.md)
+- [A newer error became a name](newer-error-is-a-name.md)
+- [A shelter that could start no thread stopped when a truck came](no-new-thread-stops-the-shelter.md)
 - ["Same person" overruled a concurrent "Not them"](not-them-is-overruled.md)
+- [A note beside the table dropped its guest](note-beside-the-table-drops-a-guest.md)
+- [Two numbered bodies became one](numbered-bodies-become-one.md)
 - [Long numbers and one odd key came back changed](odd-numbers-come-back-changed.md)
+- [ODK's keys became notes](odk-keys-become-notes.md)
+- [ODK's blank status hid the form's own](odk-status-hides-the-forms-own.md)
+- [A man who was known to be dead was offered as "In a shelter"](offered-match-hides-its-death.md)
+- [On an older disk, `take` kept a password that the drive knew was changed](old-disk-keeps-a-changed-password.md)
 - [A fill relied on unsigned boxes, which a take refuses after a revocation](old-drive-is-not-made-whole.md)
 - [An old copy of the fleet's key gave two shelters the same range of volunteers' numbers](old-key-gives-two-shelters-one-range.md)
 - [After the upgrade, a sheet's old note can stand beside its new one](old-note-stands-beside-the-new.md)
@@ -253,19 +398,24 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A token from nine restarts ago made a sound phone say "catching up"](old-token-makes-a-phone-catch-up.md)
 - [An older copy of a file undid a later one](older-copy-undoes-a-later-one.md)
 - [Taking two backups, older first, left an old password and a removed account in force](older-drive-first-keeps-old-staff.md)
+- [A map from an older copy of the key made editions invalid](older-key-voids-editions.md)
 - [A row that was left out for its old bed lost its note of an allergy](older-row-loses-its-notes.md)
+- [An older sheet checked a guest out](older-sheet-checks-out.md)
 - [An older copy of a store did not get its standing searches back](older-store-skips-the-desk.md)
 - [The loss of a root page emptied a shelter](one-block-empties-a-shelter.md)
 - [One failed read of the log lost every write in it](one-failed-read-of-the-log.md)
 - [One failed read made a handheld rebuild a sound store](one-failed-read-rebuilds-the-store.md)
 - [One failed `stat` deleted a sound store](one-failed-stat.md)
+- [One long shared text hung an import](one-long-text-hangs-the-import.md)
 - [One roster made a shelter run out of memory](one-roster-exhausts-shelter.md)
+- [One start with a slow clock ended "catching up"](one-slow-boot-ends-catching-up.md)
 - [A standing search for one word never alerted](one-word-search-never-alerts.md)
 - [One long value stopped `revoke --undo-since` for good](one-write-blocks-the-undo.md)
 - [Only JSON true counted as "do not disclose"](only-json-true-is-a-mark.md)
 - [The OpenAPI description was inexact](openapi-is-inexact.md)
 - [Ordinary stocktakes were refused, or made a dispute](ordinary-stocktakes-are-refused.md)
 - [A write that has been written again stays saved on its writer](originals-stay-saved.md)
+- [Others' edits stop a phone's own writes](others-edits-stop-a-phones-writes.md)
 - [The desk's overlap of pages could skip all of a hub's hits](overlap-of-pages-skips-the-hubs-hits.md)
 - [A busy camp ended a returning phone's cached copies](own-edit-unavailable.md)
 - ["Unavailable here" did not give the id and age of each own edit](own-edits-have-no-ids-or-ages.md)
@@ -276,11 +426,15 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A shelter that had lost its disk could not load its own export](own-sheet-cannot-restore-a-lost-shelter.md)
 - [A full phone stopped again and again after a repair](own-text-takes-the-room-of-parity.md)
 - [After a lost disk, a phone's own text can stay pending though its hub has it](own-text-waits-half-an-hour.md)
+- [A page break split twin stock](page-break-splits-twin-stock.md)
 - [A vehicle that stayed beside a shelter could not read a record that it had edited](parked-vehicle-never-gets-a-copy.md)
 - [A parked vehicle's write stayed on too few disks while the camp's hub hung](parked-vehicle-writes-beside-a-hung-hub.md)
 - [A lone phone's partial record can become unavailable](partial-blind-edit-becomes-unavailable.md)
 - [A desk that was left signed in gave away its account](password-changed-without-old.md)
+- [A column of Person Finder's CSV was not kept](person-finder-column-is-not-kept.md)
+- [A person was taken for the headings](person-is-taken-for-the-headings.md)
 - [Corrections and verdicts never reached an importer](pfif-corrections-never-cross.md)
+- [A PFIF file's encoding was not named](pfif-encoding-is-not-named.md)
 - [An export gave "Alive" in place of notes that had not arrived](pfif-export-makes-up-absent-notes.md)
 - [A disputed death was exported as a death](pfif-exports-a-disputed-death.md)
 - [An export followed only one direct link](pfif-exports-the-found-as-missing.md)
@@ -289,6 +443,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A sighting's new place never reached an importer](pfif-new-place-never-crosses.md)
 - [A note that came again with later news stayed behind an older sighting](pfif-newer-note-stays-behind-an-old-sighting.md)
 - [An older file put a withdrawn person back on the kiosk](pfif-older-file-revives-the-withdrawn.md)
+- [An export left out relatives and "Unaccompanied"](pfif-omits-relatives.md)
 - [A person's other names were dropped, or found nobody](pfif-other-names-are-not-found.md)
 - [A retracted death came back from an older file, and a renamed person kept the old name](pfif-retracted-death-returns.md)
 - [A retracted note returns if its person was withdrawn and has come back](pfif-retraction-of-a-withdrawn-person.md)
@@ -302,19 +457,33 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An import hid the importer's own sighting](pfif-withdrawal-hides-the-importers-own-sighting.md)
 - [A phone beside its laptop could not list 300 rosters](phone-cannot-list-rosters.md)
 - [A phone's kiosk forgot a mark, or gave up on one](phone-kiosk-loses-a-mark.md)
+- [A phone number lost its zero](phone-number-loses-its-zero.md)
 - [A phone that could not hear the hub gave its writes to nobody](phone-out-of-the-hubs-range.md)
+- [A phone that died during a laptop's sleep was last heard "just now"](phone-that-went-in-a-sleep-was-just-heard.md)
 - [The only phone with room stayed behind a repeater that had hung](phone-with-room-is-behind-a-hung-repeater.md)
+- ["N/A" became a middle name](placeholder-becomes-a-middle-name.md)
+- ["n/a" became a shelter and a camp](placeholder-is-a-shelter-and-a-camp.md)
+- [Plain departures were refused](plain-departures-are-refused.md)
 - ["Do not disclose" lapsed with no attacker](protection-is-narrower-than-matching.md)
 - [About a hundred quick restarts ended a wiped phone's day of "catching up" in seconds](quick-restarts-end-the-wait-for-own-text.md)
 - [A repair took read errors for damage](reads-fail-during-a-repair.md)
 - [Reading a record with over 8 MB of bodies dropped a phone's link](record-with-many-bodies-drops-the-link.md)
+- [A recount has the amounts that its phone had shown taken off again](recount-takes-shown-amounts-off-again.md)
 - [A report form that failed after its write was written again](refused-report-is-written-twice.md)
 - [A refused `--undo-since` did not say that the device had been revoked](refused-undoing-hides-the-revocation.md)
+- [A register checked out a guest who had come back](register-checks-out-a-returned-guest.md)
+- [A rejected death left its place behind](rejected-death-leaves-its-morgue.md)
 - [A body that the family had rejected stayed her headline](rejected-death-stays-the-headline.md)
 - [After a wipe, a phone released a report that was never custodied](release-after-a-wipe.md)
+- [A released subject is kept for good](release-of-a-subject-never-takes-effect.md)
 - [A full handheld hub could make a copy that lacked an edit](remade-copy-lacks-a-passed-over-edit.md)
 - [A phone with no copy could still give a wrong count that stood alone](remembered-count-gives-a-lone-wrong-count.md)
+- [After a repair, `take` brought back a removed account](removed-staff-return-after-a-repair.md)
+- [Renumbering doubled names with no space](renumbered-list-doubles-spaceless-names.md)
+- [A repair as root locked the service out](repair-as-root-locks-the-service-out.md)
+- [A repair deleted intact last copies, and reported no loss](repair-deletes-carried-copies.md)
 - [After a repair, a handheld no longer kept the records that it had written](repair-drops-own-records.md)
+- [A repair forgot what staff had sent for](repair-forgets-a-fetch.md)
 - [A repair forgot certificates and revocations](repair-forgets-the-roll.md)
 - [After a repair, a lone handheld showed none of its intact writes](repair-hides-own-records.md)
 - [A repair or a restore showed somebody whose mark it lacked](repair-lifts-a-mark.md)
@@ -329,6 +498,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A repaired drone dropped a copy that phones had counted on](repaired-drone-drops-what-it-pledged.md)
 - [A repaired keeper showed a new session an older version of another device's record](repaired-keeper-shows-an-older-version.md)
 - [A repaired shelter's kiosk showed people whom it had been hiding](repaired-kiosk-tells-too-much.md)
+- [A repaired laptop's kiosk stayed shut after a truck had brought everything back](repaired-kiosk-waits-for-a-second-truck.md)
 - [A stocktake at a repaired laptop had an earlier hand-out taken off again](repaired-laptop-takes-a-hand-out-twice.md)
 - [A repaired phone showed a new session an older count for a moment](repaired-phone-beside-its-hub-shows-an-older-count.md)
 - [A nearly full phone said "catching up" for ever after a repair](repaired-phone-has-no-room-to-catch-up.md)
@@ -338,20 +508,35 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [One earlier record with a like name made a repaired shelter refuse a whole search](repaired-shelter-cannot-find-its-new-records.md)
 - [A shelter that had lost one of its own writes hid the reports that its camp made afterwards](repaired-shelter-hides-new-reports.md)
 - [A repaired vehicle never again showed its edit of a record that had yet to reach it](repaired-vehicle-hides-its-edits-for-good.md)
+- [Repeated headings became people](repeated-headings-become-people.md)
 - [Repeating `revoke` used up a shelter's rulings on a device](repeated-revoke-uses-up-its-rounds.md)
 - [A word that was replaced all through an export was ignored](replace-all-hides-an-edit.md)
 - [A value that was written again and then replaced came back with its original](replaced-stand-in-comes-back.md)
 - [A device that had shown nothing called its own lone edit unavailable](replaced-text-counts-as-shown.md)
+- [A reply alerted nobody](reply-alerts-nobody.md)
+- [A report that was filed after a death outranked it](report-outranks-a-death.md)
 - [A restart silently ended an open search](restart-empties-an-open-search.md)
+- [A restart forgets which records were read last](restart-forgets-the-last-read.md)
 - [An amount on an age that had been unset passed for the unsetting device's word](restarted-count-hides-its-amounts.md)
+- [A phone that restarts between passes never hands over a lost neighbour's sighting](restarts-strand-a-second-copy.md)
+- [A restore or a repair lost the positions that staff had set](restore-drops-positions.md)
+- [A restore dropped the texts that were fetched before the fleet was divided](restore-drops-texts-from-before-the-division.md)
+- [`lost --restore` erased a lasting text](restore-erases-lasting-text.md)
 - [What came from a drive was not copied on](restore-makes-no-copies.md)
 - [A restore left out texts that had fitted before](restore-refuses-what-fitted.md)
 - [A handheld's expiry that had been put back could pass for a shelter's](restored-expiry-passes-for-a-shelters.md)
 - [A full phone that is alone says "catching up" for days after a restore](restored-full-phone-catches-up-for-days.md)
+- [A restored laptop showed another district's count older than it had shown it](restored-laptop-shows-older-far-news.md)
 - [A restart made a restored shelter forget that it was behind, and nothing else could](restored-shelter-forgets-that-it-is-behind.md)
+- [A shelter that had lost its store gave a volunteer's number out again](restored-shelter-gives-a-number-twice.md)
 - [A restored shelter refused every request](restored-shelter-is-mute.md)
+- [Status called a restored write safe, though no other device had it](restored-write-is-called-safe.md)
+- [A restored laptop called custodied writes uncustodied for hours](restored-writes-are-called-unsafe-for-hours.md)
 - [A cut transfer could be finished only from identical compressed bytes](resumed-load-assumes-identical-bytes.md)
+- [The same command with the same key is refused](retried-edit-is-called-different.md)
 - [A retry was told that a lost write existed](retry-of-a-lost-write.md)
+- [A guest who had come back was not checked in](returned-guest-is-not-checked-in.md)
+- [Taking back "reunited" put a found woman on the missing list](reunited-cannot-be-undone.md)
 - [A different write with a used key was answered as a success](reused-key-drops-a-write.md)
 - [Fix.** An import no longer copies the expiry. A note is hidden, when it is read, if the person whom its file put it under has expired. The copies that earlier releases wrote are ignored.](revived-person-loses-her-notes.md)
 - [A stolen shelter could end the fleet for good](revocation-cannot-be-undone.md)
@@ -360,12 +545,14 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Revoking a shelter did not name the volunteers that it had readmitted](revoke-cuts-off-unnamed.md)
 - [The new command line could not revoke at a device that had not been restarted](revoke-fails-at-an-older-device.md)
 - [`revoke 003` revoked the phone called 002](revoke-hits-another-device.md)
+- [Revoking a shelter moved the places that it had put back](revoke-moves-restored-places.md)
 - [A revoked device's amounts were not flagged on a record with over 1,024 editors](revoked-amounts-among-many-editors.md)
 - [A revoked phone's hand-outs and removals were not flagged](revoked-amounts-not-flagged.md)
 - [A revoked device still wrote and ruled through a drive](revoked-device-acts-by-drive.md)
 - [A revoked device could read drives that were filled later](revoked-device-reads-later-drive.md)
 - [A revoked laptop kept its members when only phones were in range of each other](revoked-hub-is-heard-only-through-its-members.md)
 - [A full phone showed a laptop's edit that no shelter could ever get](revoked-laptops-edit-stays-on-a-full-phone.md)
+- [A revoked phone's sighting had no flag on cards or in exports](revoked-sighting-is-unflagged.md)
 - [Revoking a laptop silenced phones that were never revoked](revoking-a-laptop-silences-other-phones.md)
 - [A phone that is under half full takes no third copy](room-set-aside-takes-no-third-copy.md)
 - [Another fleet's newest roster export was refused after a restore](roster-export-after-a-restore-is-refused.md)
@@ -388,6 +575,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An old copy of the fleet's key gave two phones one number](safe-copy-of-key-splits-valley.md)
 - [The same sheet, imported again, settled a dispute over its count](same-sheet-again-resets-a-disputed-count.md)
 - [`search` said "on a roster" of a guest whose check-out was in dispute](search-command-hides-a-check-out.md)
+- [An age of "15-25" was shown as "15 years old"](search-gives-a-range-as-its-lowest.md)
 - [A search did not say that it had stopped short](search-hides-the-rest.md)
 - [A search that was to be sent out never went](search-is-never-sent-out.md)
 - [A search brought back a corrected name, or a guest who had left](search-lists-a-corrected-name.md)
@@ -395,30 +583,40 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Out of range, a search missed a person whom the phone could still read](search-misses-what-it-showed.md)
 - [With no laptop, a search's pages never got past the first](search-pages-never-advance.md)
 - [The pages of a search gave each match twice in a camp with no laptop](search-pages-repeat.md)
+- [Search pages skipped a namesake](search-pages-skipped-a-namesake.md)
 - [A field given twice lost one of its values](second-add-drops-the-first.md)
+- [A passing drone makes a phone drop a second copy that is not custodied](second-copy-dropped-below-the-floor.md)
+- [A second copy is never handed over again once the truck that took it is destroyed](second-copy-waits-for-a-destroyed-truck.md)
 - [A second damage during an unfinished repair stops it](second-damage-stops-a-repair.md)
 - [With laptops in only one or two camps, a record ended whole at fewer than three of them](second-laptops-never-get-the-text.md)
 - [A fixed link was not used if its laptop was not the hub](second-laptops-peer-is-unused.md)
+- ["Second name" became a note](second-name-hides-the-guest.md)
 - [A second repair waits for a write that the first knew to be gone](second-repair-waits-for-a-write-that-is-gone.md)
 - [A second sheet's blank column of notes erased a note with a heading](second-sheet-erases-a-headed-note.md)
 - [A second sheet's blank column of notes erases a note with no heading](second-sheet-erases-a-plain-note.md)
 - [When one truck left in the middle of a transfer, a second with the same text did not finish it](second-truck-does-not-finish-a-transfer.md)
 - [A phone that lost its disk twice showed its own text as pending](second-wipe-forgets-the-session-wrote.md)
+- [A section's title was reported missing](section-title-is-reported-missing.md)
 - [An edit replaced a value that its writer had never seen](seen-overwrites-an-unseen-value.md)
 - [A search that was said to be sent out was lost when the hub changed](sent-out-search-goes-with-its-hub.md)
 - [A search that was sent out never came back](sent-out-search-is-crowded-out.md)
+- [A serial number from 1904 made a child an adult](serial-from-1904-exposes-a-child.md)
 - [The service user's session was not kept](service-user-has-no-session.md)
 - [A place that was kept in a dispute was told as where she was last seen](settled-place-is-not-where-she-is.md)
 - [Settling a dispute at the command line made old news the latest](settling-by-command-makes-news.md)
 - [Settling an old dispute made it the latest news](settling-makes-old-news-the-latest.md)
+- [Settling a count split twin stock](settling-splits-twin-stock.md)
 - [A row was called already here although its guest had not arrived](sheet-at-a-shelter-that-lacks-its-guest.md)
 - [A sheet cannot clear its own note after another sheet's blank column](sheet-cannot-clear-its-note.md)
 - [A sheet's column replaces a note with its heading that staff added before the upgrade](sheet-erases-a-note-from-before-the-upgrade.md)
 - [An undated stocktake from before the upgrade replaces later changes, once](sheet-from-before-the-upgrade.md)
 - [A sheet did not replace its own notes](sheet-keeps-its-own-replaced-notes.md)
+- [A sheet's "do not disclose" was ignored](sheet-mark-is-ignored.md)
 - [Sheets took a disputed or absent value for a plain one](sheets-hide-disputes-and-pending-values.md)
 - [A sheet erased notes that it never had](sheets-still-erase-added-notes.md)
 - [Sheets still undid the desk's work in five ways](sheets-still-undo-the-desk.md)
+- [A shelter that is 71% full drops the texts that it had fetched](shelter-evicts-fetched-text.md)
+- [A time with GMT+3 was not read](short-offset-is-not-a-date.md)
 - [What a phone showed while its drive was full dropped out of its past](shown-on-a-full-drive-is-forgotten.md)
 - [A sighting after a check-out was taken to be before it](sighting-after-a-check-out-is-ranked-before-it.md)
 - [A sighting buried another shelter's status, which its writer had never seen](sighting-buries-an-unseen-status.md)
@@ -427,12 +625,16 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A sighting waited for a lost update if its phone had shown over 256 writers](sighting-waits-after-reading-many-writers.md)
 - [A sighting waited for a lost update that its phone never showed](sighting-waits-for-unrelated-loss.md)
 - [Sightings did not get through, though radio links could carry them](sightings-stop-at-the-edge-of-a-camp.md)
+- [A signature became a guest](signature-line-is-a-guest.md)
 - [A version of a sheet that was skipped undoes a later one](skipped-version-undoes-a-later-one.md)
 - [A very slow link was reset while a phone's writes were still arriving](slow-link-is-reset-while-it-works.md)
 - [A slow link to a fixed peer was dropped again and again](slow-link-stalls-a-phone.md)
 - [A small device took in more than it could index, and then failed every request](small-device-overfills.md)
+- [A small disk refuses a retry after a few hundred keys](small-disk-refuses-early-retries.md)
 - [A small drone's own write can stay on its one disk](small-drones-write-stays-on-one-disk.md)
 - [A small truck brings a wiped shelter its old summaries, but not all of their text](small-truck-brings-a-wiped-shelter-no-old-text.md)
+- [A small full truck never carries a large bundle](small-truck-refuses-a-large-bundle.md)
+- [A small truck that is switched off at each stop never brings the rest of the editions](small-truck-stalls-on-editions.md)
 - [A truck that had been full brought a fourth shelter nothing](small-truck-starves-a-shelter.md)
 - [A device whose key was gone or unreadable did not start, though its spare was sound](spare-key-is-not-used.md)
 - [A cookie copied from the camp's Wi-Fi gave staff rights](staff-cookie-copied.md)
@@ -443,14 +645,18 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Sign-ins that were never finished took unbounded memory](stalled-sign-ins-eat-memory.md)
 - [One vanished browser blocked every import](stalled-upload-blocks-all-imports.md)
 - [An amount that was written again could count twice](stand-in-counts-beside-its-original.md)
+- [A search for "40-60" missed somebody of 60](standing-search-drops-a-range-of-ages.md)
 - [A full name did not match a sighting under a short one](standing-search-misses-a-shorter-name.md)
 - [A family was not told of news under another of their relative's names](standing-search-misses-another-name.md)
 - [A waiting family was never alerted](standing-search-misses.md)
 - [A verdict on a search with no report could not be undone](standing-search-verdict-is-final.md)
+- ["Left arm broken" checked a guest out](status-prefix-checks-out.md)
 - [A status with a capital letter meant nothing to the desk](status-with-a-capital.md)
 - [A stocktake with an ordinary date erased later hand-outs](stocktake-dates-erase-hand-outs.md)
 - [A stocktake was disputed by a hand-out that came before it](stocktake-is-disputed-by-an-earlier-hand-out.md)
 - [A stocktake that is imported on a phone can be disputed by an earlier hand-out](stocktake-on-a-phone-is-needlessly-disputed.md)
+- [A stocktake from an old version swallows later amounts](stocktake-swallows-amounts-that-cancel.md)
+- [A stocktake on a phone with no copy ignores its version](stocktake-with-no-copy-ignores-its-version.md)
 - [A stocktake on a phone with no copy takes old hand-outs off again](stocktake-with-no-copy.md)
 - [Revoking one laptop lost its volunteers' custodied writes](stolen-laptop-loses-custodied.md)
 - [A new enrolment ran on another fleet's store](store-of-another-fleet.md)
@@ -458,36 +664,67 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A lone device showed a count without its stranded hand-out](stranded-hand-out-gives-an-older-count.md)
 - [A stranded write hid its record whenever the drive was full or the hub was lost](stranded-write-hides-its-record.md)
 - [A shelter held stranded writes, and its searches said nothing of them](stranded-writes-go-unseen.md)
+- [Strangers hid a likely match](strangers-hid-a-likely-match.md)
 - [Three small holes were open to strangers](strangers-small-holes.md)
 - [A stray phone made a silent camp's news look fresh](stray-phone-freshens-a-silent-camp.md)
+- [A guest who was struck through was checked in](struck-out-guest-is-checked-in.md)
 - [One stuck interface stopped the beacons on all of them](stuck-interface-silences-the-laptop.md)
+- [A submission that was sent twice made two reports](submission-sent-twice-doubles.md)
 - [An older version's expiry hid a missing person](superseded-version-hides-the-missing.md)
 - [After an interrupted restore, an export of supplies passed for whole](supplies-export-after-half-a-restore.md)
+- [The surname NA was dropped](surname-na-is-dropped.md)
 - [Suspended phones stalled a camp](suspended-phones-stall-the-camp.md)
+- [After a repair, a laptop's drive did not restore its standing searches](take-after-a-repair-restores-no-searches.md)
+- [`take` exited 0 and left texts on the drive](take-skips-texts-behind-an-edition.md)
 - [A desk test's laptop could lose its port while it was stopped](test-laptop-loses-its-port.md)
+- [A text that came by drive was not sent to the waiting family](text-by-drive-is-not-pushed.md)
+- [A count that was text left the totals](text-count-leaves-the-totals.md)
 - [A report's text stays on three phones after its shelter and its truck are lost](text-stays-on-former-keepers.md)
 - [A thief's box was trusted if it came before the revocation](thiefs-box-before-the-revocation.md)
 - [A thief's box was still trusted on a drive that had the thief's revocation](thiefs-box-is-still-trusted.md)
+- [A thief's positions outlasted the revocation, and went into ferry plans](thiefs-positions-steer-the-ferry.md)
+- [A shelter on a full drive hung up its thin link](thin-link-of-a-full-drive-hangs-up.md)
+- [Enrolments and reconnections overran the daily budget](thin-link-overruns-its-budget.md)
+- [A thin link's peer on the camp's network hid phones that had only IPv6](thin-peer-hides-ipv6-phones.md)
+- [A thin link's radio carried beacons, and even an ordinary link](thin-radio-is-guessed-from-the-order-of-events.md)
+- [A repaired laptop's kiosk stayed empty after a thin link had restored it](thin-repaired-kiosk-stays-empty.md)
+- [A text did not come by the surviving side of a ring of thin links](thin-ring-loses-an-answer.md)
+- [The second shelter to ask for a text waited half an hour](thin-second-asker-waits.md)
+- [A wiped laptop showed older versions while a thin link restored it](thin-wiped-laptop-shows-older.md)
 - [A third copy can be late when it has to cross a repeater](third-copy-is-late-through-a-repeater.md)
 - [A write stays saved when its third holder has only its first place](third-holder-has-only-the-first-place.md)
 - [A timer showed a write without what it depended on](timer-shows-write-without-its-past.md)
 - [A lost block was not mended after a kill tore the parity](torn-parity.md)
+- [The totals added up different items](totals-add-up-different-items.md)
+- [The totals counted imported people whom nobody had reported](totals-count-imported-sightings.md)
+- [The totals split "box" and "boxes"](totals-split-box-and-boxes.md)
+- [A carrier drops copies in transit before they are custodied](transit-drops-what-is-not-custodied.md)
 - [A truck's driver is told to drive on before a phone that has just been switched on has its news](truck-drives-on-before-a-lone-phone-is-a-hub.md)
+- [A truck drops a carried write once one other truck has it](truck-drops-a-write-for-one-truck.md)
 - [A truck claimed to search the records that it carried](truck-overstates-its-search.md)
 - [A parked truck's own write stayed on two disks](truck-write-on-two-disks.md)
 - [After a ruling, a phone and the shelters put different values first](twin-changes-the-first-value.md)
+- [A guest's twin escaped the mark](twin-guest-escapes-the-mark.md)
+- [A guest's twin outlived a check-out](twin-guest-outlives-a-check-out.md)
 - [A second shelter's import brought back a rejected death](twins-bring-back-a-rejected-death.md)
+- [Twins doubled on the second day](twins-double-on-the-second-day.md)
 - [Two drills that started together wrote to each other's devices](two-drills-share-their-ports.md)
+- [Two likely columns were both unused](two-likely-columns-are-both-unused.md)
 - [Two lost blocks of the log cost every later commit](two-lost-blocks-of-the-log.md)
 - [Two shelters that ruled on one new record made two records](two-rulings-double-a-record.md)
 - [In two stories a small device ended with an older copy of a record](two-untraced-older-copies.md)
+- [An uncalculated stock was zero](uncalculated-stock-is-zero.md)
 - [An undated stocktake that goes back to an earlier count is misjudged both ways](undated-stocktakes-are-misjudged.md)
 - [Undoing a thief's edits gave the thief's own values a shelter's authority](undo-copies-a-forged-stamp.md)
+- [A check-out that was put back passed for the latest news](undo-dates-a-check-out-now.md)
 - [`revoke --undo-since` removed a count of zero that followed an unset](undo-erases-a-count-of-zero.md)
 - [`revoke --undo-since` removed a supply's count altogether](undo-erases-a-count.md)
 - [Undoing a stolen shelter's edits erased an honest report that it had written again](undo-erases-a-record-that-was-written-again.md)
 - [Undoing a shelter's edits erased its volunteers' too](undo-erases-honest-volunteers.md)
 - [An undo erased staff's details of a guest, or kept a thief's, if one edit touched two guests](undo-follows-the-wrong-earlier-guest.md)
+- [Undoing a thief's edits did not mention the thief's "do not disclose"](undo-is-silent-about-a-thiefs-mark.md)
+- [A past stay that a thief had written over did not come back](undo-keeps-a-thiefs-departed-guest.md)
+- [Undoing a thief's check-in left a true-looking stay](undo-launders-a-false-guest.md)
 - [Undoing put a thief's earlier age of a child back on the shelter's word](undo-launders-a-thiefs-age-for-a-guest.md)
 - [Undoing a thief's edits lifted "do not disclose"](undo-lifts-a-mark.md)
 - [Undoing could lose an honest value, or bring it back twice](undo-loses-an-honest-value.md)
@@ -497,11 +734,19 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Undoing two stolen phones swapped their values for ever](undo-of-two-thieves-never-ends.md)
 - [Hand-outs that were logged during `revoke --undo-since` vanished from the count](undo-swallows-hand-outs.md)
 - [Undoing a thief's edit makes a handheld's earlier value a shelter's](undo-vouches-for-a-handheld.md)
+- [A guest whom a thief made up stayed on a family's card after the undo](undone-guest-stays-on-the-card.md)
+- [A thief's "Not them" still hid a match after it had been undone](undone-verdict-hides-a-match.md)
 - [A sent-out search for a less alike name never came back](unlike-search-is-crowded-out.md)
+- [Rows from before there were marks were imported twice](unmarked-rows-are-imported-twice.md)
 - [A replayed beacon took a camp's hub away](unproved-beacon-deposes-hub.md)
 - [A block that the drive could not read was never mended](unreadable-block.md)
+- [A formula with no value lifted a protection](unsaved-formula-lifts-protection.md)
 - [An edit that unset `again/ID` buried a held-back report](unset-marker-buries-a-held-back-report.md)
+- [An edit that a phone never showed keeps it from reading at its next camp](unshown-edit-parks-a-phone.md)
 - [The upgrade put a found person back on the missing list, or hid her place](upgrade-changes-a-persons-news.md)
+- [An upgrade checked guests in again](upgrade-checks-guests-in-again.md)
+- [An upgrade disputed every hand-out](upgrade-disputes-every-hand-out.md)
+- [An upgrade made the reunited missing](upgrade-makes-the-reunited-missing.md)
 - [After an upgrade, two shelters differed on a record that had been ruled on](upgraded-shelters-differ-on-an-unsure-stand-in.md)
 - [In one valley with faults, some records never became whole at three shelters](valley-100-faults-leaves-records-partial.md)
 - [Revoking a device repaired nothing that it had overwritten](vandalism-outlives-revocation.md)
@@ -512,6 +757,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - ["Not them" could not be undone, and "reunited" did not always end a search](verdicts-and-reunions-stick.md)
 - [`verify` deleted the log of a folder that lacked `store.db`](verify-erases-the-log.md)
 - [`verify` passed a folder that could not be served](verify-passes-a-broken-folder.md)
+- [`verify` called a folder sound when its map or a key was damaged](verify-passes-a-damaged-map.md)
+- [An edit with an old version and no `seen` replaces later values](version-alone-overwrites.md)
 - [Another system's column of versions made a stocktake erase a hand-out](version-column-erases-hand-outs.md)
 - [A stocktake with `seen` and `version` swallowed a later hand-out](versioned-stocktake-swallows-a-hand-out.md)
 - [A second laptop that is away from its camp made that camp's news look fresh](visiting-laptop-freshens-its-camp.md)
@@ -522,12 +769,18 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The waiting card gave a family's contact from before their report was corrected](waiting-card-keeps-the-old-contact.md)
 - [The waiting card gave a protected person's place with no warning](waiting-card-lacks-the-mark.md)
 - [A write that waits for its dependencies stayed in its camp](waiting-write-is-not-carried.md)
+- [A wide roster held up every search and write](wide-roster-hangs-searches.md)
+- [Headings in Windows-1252 lost their columns](windows-headings-lose-their-columns.md)
+- [A wiped laptop's sighting did not answer its own report](wiped-laptop-cannot-answer-its-report.md)
+- [A wiped laptop refused everything beside its own phones, after a map had moved its camp](wiped-laptop-of-a-moved-camp-waits.md)
 - [A wiped phone never learns which records it wrote](wiped-phone-never-learns-its-records.md)
 - [A wiped phone did not take back a record that it only edited, if its hub's log had skipped the edit](wiped-phone-skips-a-record-that-it-edited.md)
 - [A wiped phone on its own did not take back a record that its new log had skipped](wiped-phone-skips-its-own-record.md)
 - [A wiped phone's receipt counted for 30 minutes after it had rejoined](wiped-phones-receipt-counts-for-30-minutes.md)
 - [A very small phone that is wiped, and leaves its camp at once, goes on catching up](wiped-small-phone-walks-off.md)
 - [A truck that had lost its disk was not given a report's text again](wiped-truck-is-not-given-a-text-again.md)
+- [A workbook's number was read a thousandfold](workbook-number-is-read-a-thousandfold.md)
+- [A workbook's password was not named](workbook-password-is-not-named.md)
 - [After heavy damage, a new session's write does not depend on what the device had shown](write-after-a-repair-forgets-what-was-shown.md)
 - [A repaired phone's writes are held back for an update that is gone, even after it carries on](write-after-a-repair-waits-for-what-is-gone.md)
 - [A phone lost its copy of its own text when the write reached the hub by a vehicle](write-overtakes-its-watch.md)
@@ -535,3 +788,4 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)
 - [Writing a stranded write again swallowed hand-outs, and made old news the latest](written-again-changes-its-meaning.md)
 - [An amount that was written again counted twice when the original turned up](written-again-counts-twice.md)
+- [A message that its recipient wrote again was never announced](written-again-message-is-silent.md)
