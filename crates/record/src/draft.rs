@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::again::is_marker;
 use crate::json::{MAX_DEPTH, is_storable};
-use crate::update::{MAX_FIELD_NAME_BYTES, MAX_REPLACED, is_field_name, name_in};
+use crate::update::{MAX_FIELD_NAME_BYTES, MAX_REPLACED, check_size, is_field_name, name_in};
 use crate::{
     Action, Body, Change, Field, GUEST, Json, MAX_FIELDS, MAX_WRITE_BYTES, Record, Target, Timestamp, Update, UpdateId,
     Version,
@@ -194,33 +194,27 @@ fn counts_to_keep(count: &str, fields: &[(&str, &Field)]) -> Option<BTreeSet<Upd
 }
 
 fn check(actions: &[(String, Action)], current: &Record) -> Result<(), BadWrite> {
-    let mut bytes = 0;
     for (field, action) in actions {
         if !is_field_name(field) {
             return Err(BadWrite::FieldName);
         }
-        bytes += field.len();
-        match action {
-            Action::Set(json) => bytes += json.0.len(),
-            Action::Add(amount) => {
-                let total = current.fields.get(&**field).map_or(Some(0), Field::total);
-                let total = total.ok_or_else(|| BadWrite::NotACount(field.clone()))?;
-                if !(-MAX_AMOUNT..=MAX_AMOUNT).contains(amount) || total.checked_add(*amount).is_none() {
-                    return Err(BadWrite::Amount(field.clone()));
-                }
+        if let Action::Add(amount) = action {
+            let total = current.fields.get(&**field).map_or(Some(0), Field::total);
+            let total = total.ok_or_else(|| BadWrite::NotACount(field.clone()))?;
+            if !(-MAX_AMOUNT..=MAX_AMOUNT).contains(amount) || total.checked_add(*amount).is_none() {
+                return Err(BadWrite::Amount(field.clone()));
             }
-            _ => {}
         }
     }
     if let Some(pair) = actions.windows(2).find(|pair| pair[0].0 == pair[1].0) {
         return Err(BadWrite::Twice(pair[0].0.clone()));
     }
-    match actions.len() {
-        0 => Err(BadWrite::Empty),
-        fields if fields > MAX_FIELDS => Err(BadWrite::TooManyFields(fields)),
-        _ if bytes > MAX_WRITE_BYTES => Err(BadWrite::TooLarge(bytes)),
-        _ => Ok(()),
+    if actions.is_empty() {
+        return Err(BadWrite::Empty);
     }
+    check_size(
+        actions.iter().map(|(field, action)| (&**field, if let Action::Set(json) = action { json.0.len() } else { 0 })),
+    )
 }
 
 /// What a summary has of a long value: the name in it. For a guest, that is an object with their age and sex too, since

@@ -287,7 +287,7 @@ impl Unpacker {
         }
         let target = at_most(self.input.number(SHAPE_PARTS)?, EDIT as usize)? as u64;
         let replaces = at_most(self.input.number(SHAPE_PARTS)?, crate::update::MAX_REPLACED)? as u64;
-        let count = at_most(self.input.number(SHAPE_PARTS)?, crate::MAX_FIELDS)?;
+        let count = at_most(self.input.number(SHAPE_PARTS)?, crate::update::MAX_CHANGES)?;
         let templates = (0..count).map(|_| self.template()).collect::<Result<_, _>>()?;
         self.shapes.push(Shape { target, replaces, templates });
         Ok(self.shapes.len() - 1)
@@ -324,7 +324,7 @@ impl Unpacker {
                 }
                 other => text.push(other),
             }
-            at_most((*bytes + text.len()) as u64, 2 * crate::MAX_WRITE_BYTES)?;
+            at_most((*bytes + text.len()) as u64, 2 * crate::update::MAX_SUMMARY_BYTES)?;
         }
         *bytes += text.len();
 

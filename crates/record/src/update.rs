@@ -3,12 +3,16 @@
 use serde::{Deserialize, Serialize};
 
 use crate::json::{has_reserved_key, is_storable};
-use crate::{RecordId, Timestamp, UpdateId};
+use crate::{BadWrite, RecordId, Timestamp, UpdateId};
 
 /// The most that one write may hold, names and values together.
 pub const MAX_WRITE_BYTES: usize = 64 * 1024;
 /// The most fields that one write may touch.
 pub const MAX_FIELDS: usize = 512;
+/// Those limits leave out a stand-in's markers, or a write near them could not be written again. These two include the
+/// markers: one for each count, and a few that name the original.
+pub(crate) const MAX_CHANGES: usize = 2 * MAX_FIELDS + 16;
+pub(crate) const MAX_SUMMARY_BYTES: usize = 2 * MAX_WRITE_BYTES;
 /// Begins each field that holds a further name of a record's person. A search finds them by any of their names.
 pub const ALIAS: &str = "name/";
 pub const MAX_FIELD_NAME_BYTES: usize = 96;
@@ -178,16 +182,14 @@ impl Update {
 
     /// Whether an honest writer could have made this. Only such updates can be packed.
     pub fn is_well_formed(&self) -> bool {
-        let mut bytes = 0;
-        let sound = self.changes.iter().all(|change| {
-            bytes += change.field.len() + change.text().len();
-            is_field_name(&change.field) && !change.text().bytes().any(|byte| byte < b' ')
-        });
+        let sound = self
+            .changes
+            .iter()
+            .all(|change| is_field_name(&change.field) && !change.text().bytes().any(|byte| byte < b' '));
         let has_long = self.changes.iter().any(|change| matches!(change.action, Action::SetLong(_)));
         sound
             && self.id.seq > 0
-            && bytes <= MAX_WRITE_BYTES
-            && self.changes.len() <= MAX_FIELDS
+            && check_size(self.changes.iter().map(|change| (&*change.field, change.text().len()))).is_ok()
             && self.replaces.len() <= MAX_REPLACED
             && self.changes.is_sorted_by(|a, b| a.field < b.field)
             && has_long == self.body.is_some()
@@ -206,6 +208,24 @@ impl Update {
             _ => None,
         })
     }
+}
+
+/// Applies the limits of one write to its fields, each given with the length of its value.
+pub(crate) fn check_size<'a>(fields: impl Iterator<Item = (&'a str, usize)> + Clone) -> Result<(), BadWrite> {
+    for (with_markers, most_fields, most_bytes) in
+        [(false, MAX_FIELDS, MAX_WRITE_BYTES), (true, MAX_CHANGES, MAX_SUMMARY_BYTES)]
+    {
+        let counted = fields.clone().filter(|(name, _)| with_markers || !crate::again::is_marker(name));
+        let (count, bytes) =
+            counted.fold((0, 0), |(count, bytes), (name, value)| (count + 1, bytes + name.len() + value));
+        if count > most_fields {
+            return Err(BadWrite::TooManyFields(count));
+        }
+        if bytes > most_bytes {
+            return Err(BadWrite::TooLarge(bytes));
+        }
+    }
+    Ok(())
 }
 
 /// The name of the person that this value of this field stands for, if it does.

@@ -10,6 +10,8 @@ use floodline_lab::scenario::{Event, Fault, FaultKind, Op};
 use floodline_lab::{Host, Processes, Simulator, Story, Time, Valley, find_program};
 use serde_json::{Value, json};
 
+mod last_copies;
+
 struct Played(Valley);
 
 impl Played {

@@ -11,7 +11,8 @@ use super::tally::{Dictionary, Skew, Tally};
 use super::values::Column;
 use crate::shape::{EDIT, cut_action, split_at_action};
 use crate::template::{self, Filling, NUMBER, WORD};
-use crate::{Change, MAX_FIELDS, Malformed};
+use crate::update::MAX_CHANGES;
+use crate::{Change, Malformed};
 
 /// Stands for the template before an update's first, and the one after its last.
 const EDGE: u32 = u32::MAX;
@@ -101,7 +102,7 @@ impl Forms {
             }
         };
         let mut numbers = Vec::new();
-        while numbers.len() <= MAX_FIELDS {
+        while numbers.len() <= MAX_CHANGES {
             let text = cuts.map(|cuts| cuts.get(numbers.len()).map(|cut| &*cut.template));
             let before = numbers.last().copied().unwrap_or(EDGE);
             let number =

@@ -13,9 +13,7 @@ use super::tally::{Skew, Tally};
 use super::values::Column;
 use super::{Digests, MAX_KEY_FRAME_BYTES, MAX_MODEL_BYTES};
 use crate::shape::{EDIT, cut_target, join_target};
-use crate::{
-    Action, DeviceId, Digest, MAX_PACKED, MAX_PACKED_WEIGHT, MAX_WRITE_BYTES, Malformed, RecordId, Target, Update,
-};
+use crate::{Action, DeviceId, Digest, MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, RecordId, Target, Update};
 
 const COUNTERS: usize = 1 << 13;
 
@@ -118,7 +116,7 @@ impl Tables {
             let change =
                 coder.code(out, number, self.forms.template(number), cuts.as_ref().map(|cuts| &cuts[index]))?;
             bytes += change.text().len();
-            if bytes > MAX_WRITE_BYTES {
+            if bytes > crate::update::MAX_SUMMARY_BYTES {
                 return Err(Malformed);
             }
             changes.push(change);

@@ -144,10 +144,11 @@ fn edit_restoring(
         // Another device may have written it again already.
         let (same, mut older): (Vec<_>, Vec<_>) = writes.partition(|&it| theirs.original(it) == ours.original(by));
         older.retain(|&old| ours.includes(*id, old) == Some(true) && field.values.iter().all(|it| it.by != old));
+        let has_all_amounts = lost.are_all || field.added == surviving.added;
         field.values.retain(|value| {
             let is_missing = is_lost && same.is_empty() && surviving.values.iter().all(|it| it.slot != value.slot);
             // A stocktake may have absorbed amounts that have not been written again.
-            let is_sound = value.absorbed == 0 || lost.are_all;
+            let is_sound = value.absorbed == 0 || has_all_amounts;
             value.by == by && is_sound && (is_missing || (!same.is_empty() && !older.is_empty()))
         });
         field.added = if lost_origin.is_some() { 0 } else { surviving.added };

@@ -259,7 +259,11 @@ impl Replica {
             feed.gathered = updates.into_iter().flatten().map(Arc::new).collect();
             if !has_updates {
                 // Copies are the only way up from below the floor.
-                feed.lapsed = lent.split_off(lent.len().min(MAX_RESENT_LEASES));
+                // A member whose positions are lost compares each lease with the log's copy, to find its last copies.
+                let has_lost_positions = !self.log.meets(&vector) && self.lost_spans.meets(&self.log, &vector);
+                if !has_lost_positions {
+                    feed.lapsed = lent.split_off(lent.len().min(MAX_RESENT_LEASES));
+                }
                 feed.lapsed.extend(
                     lent.extract_if(.., |record| self.log.copy_with_subjects(&*self.cx.disk, *record).is_none()),
                 );

@@ -190,7 +190,10 @@ impl Cache {
 
     /// A vehicle has one pass in which to do it. Alongside a log that is behind, it must be told which edits each record has.
     pub(super) fn lighten_for_rescue(&mut self, budget: Budget, cx: &mut Context, links: &mut Links, is_ahead: bool) {
-        self.return_leases_beyond(budget, cx, links, FIRM);
+        // While the cache has what the log lacks, any lease may be a last copy.
+        if !is_ahead {
+            self.return_leases_beyond(budget, cx, links, FIRM);
+        }
         let is_busy = |&id: &RecordId| self.get(&*cx.disk, id).is_none_or(|it| it.last_edits().is_none());
         self.return_leases(
             cx,

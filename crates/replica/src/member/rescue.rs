@@ -35,6 +35,8 @@ const VEHICLE_ASKS_EVERY: Millis = Millis::minutes(1);
 /// The most of its log that a device reads through for one cache, and the most that it sends.
 const MAX_READ_BYTES: u64 = 24 << 20;
 const MAX_SENT_BYTES: usize = 2 << 20;
+/// Copies of more than the firm leases are sent only within this, so that a refresh still fits in one pass.
+const MAX_BYTES_WITH_LEASES: usize = 512 << 10;
 
 pub(crate) struct Rescue {
     pub is_wanted: bool,
@@ -236,7 +238,14 @@ impl Replica {
             self.log.remake(&*self.cx.disk, cache.records().chain(cache.lent.iter().copied()).collect(), recent);
         let groups: Option<Vec<_>> = cache.records().map(|id| with_subjects(&found, id)).collect();
         let mut copies: BTreeMap<_, _> = groups?.into_iter().flatten().collect();
-        copies.extend(cache.lent.iter().filter_map(|id| found.remove_entry(id)));
+        let mut bytes = encode(&copies).len();
+        for (rank, (id, copy)) in cache.lent.iter().filter_map(|id| found.remove_entry(id)).enumerate() {
+            bytes += encode(&(id, &copy)).len();
+            if rank >= super::FIRM_LEASES && bytes > MAX_BYTES_WITH_LEASES {
+                break;
+            }
+            copies.insert(id, copy);
+        }
         let lapsed = cache.lent.iter().copied().filter(|id| !copies.contains_key(id)).collect();
         Some(Refresh {
             lapsed,
