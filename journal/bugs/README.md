@@ -13,6 +13,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bounds-on-exact-pasts.md) (tried)
 - [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md)
 - [A modified carrier can have a write shown without its past](carrier-strips-a-writes-past.md) (tried)
+- [After carrying on, an amount counts twice once its original turns up](carry-on-counts-an-amount-twice.md)
+- [Carrying on drops a guest who had checked out](carry-on-drops-a-departed-guest.md)
 - [Changing one report erases another that is being typed](change-erases-another-draft.md)
 - [The checker demands a copy of a record that is held back](checker-demands-a-held-back-record.md)
 - [Two copies of the key can still disagree on a camp's number](copies-of-the-key-can-disagree-on-a-camp.md)
@@ -135,6 +137,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A stolen device could not be revoked until it had been met](cannot-revoke-unmet-device.md)
 - [A power cut after `enrol` lost the device's capacity](capacity-lost-with-the-power.md)
 - [A device whose capacity was below what it held failed every request](capacity-lowered.md)
+- [Carrying on dropped the last copy of a large write](carry-on-drops-a-large-write.md)
+- [Carrying on dropped a stocktake](carry-on-drops-a-stocktake.md)
 - [Carrying on dropped the last copy of an amount](carry-on-drops-amounts.md)
 - [After carrying on, a roster whose place had been corrected stayed partial](carry-on-leaves-a-renamed-roster-partial.md)
 - ["Catching up" outlasted any number of days switched off](catching-up-outlasts-days-switched-off.md)
@@ -326,6 +330,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A large camp that was cut off for four days left writes unmarked](large-cut-off-camp-stays-unmarked.md)
 - [One large record makes a phone read-only](large-record-makes-a-phone-read-only.md)
 - [A large store served no reads while its repair had no room](large-store-waits-for-room-to-repair.md)
+- [A large held-back write could not be written again](large-write-cannot-be-written-again.md)
 - [A small store's last block was not mended if it was cut off](last-block-cut-off.md)
 - [The phone that took a code's last place cannot repeat its join](last-place-cannot-repeat-its-join.md)
 - [A write was called lasting at one shelter of three](lasting-at-one-of-three-shelters.md)
@@ -515,6 +520,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A device that had shown nothing called its own lone edit unavailable](replaced-text-counts-as-shown.md)
 - [A reply alerted nobody](reply-alerts-nobody.md)
 - [A report that was filed after a death outranked it](report-outranks-a-death.md)
+- [A rescue made a phone drop the last copies of shown reports](rescue-drops-last-copies.md)
 - [A restart silently ended an open search](restart-empties-an-open-search.md)
 - [A restart forgets which records were read last](restart-forgets-the-last-read.md)
 - [An amount on an age that had been unset passed for the unsetting device's word](restarted-count-hides-its-amounts.md)
