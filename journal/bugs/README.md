@@ -15,6 +15,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A modified carrier can have a write shown without its past](carrier-strips-a-writes-past.md) (tried)
 - [After carrying on, an amount counts twice once its original turns up](carry-on-counts-an-amount-twice.md)
 - [Carrying on drops a guest who had checked out](carry-on-drops-a-departed-guest.md)
+- [Carrying on leaves out long values of records that the phone only read](carry-on-drops-text-that-was-only-read.md)
 - [Changing one report erases another that is being typed](change-erases-another-draft.md)
 - [The checker demands a copy of a record that is held back](checker-demands-a-held-back-record.md)
 - [Two copies of the key can still disagree on a camp's number](copies-of-the-key-can-disagree-on-a-camp.md)
@@ -54,6 +55,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A parked truck's fetch waits until it leaves and comes back](parked-truck-never-fetches.md)
 - [A wiped phone in a new district cannot release a lasting record](posted-phone-cannot-release.md)
 - [A phone in a new district cannot give out its own text](posted-writer-cannot-give-its-text.md)
+- [A device called a record unavailable just after it had read it](record-just-read-becomes-unavailable.md)
 - [A reload loses a visitor's unsent report](reload-loses-an-unsent-report.md)
 - [Renaming a stock or a place shows its twin](renamed-stock-shows-its-twin.md)
 - [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md) (tried)
