@@ -6,16 +6,19 @@ cd "$(dirname "$0")"
 cargo fmt --version >/dev/null 2>&1 || rustup component add rustfmt
 cargo clippy --version >/dev/null 2>&1 || rustup component add clippy
 
-# The browser tests need Chromium, the field test needs `ip`, and the scripts are linted in a Python environment.
+as_root=()
+((EUID == 0)) || as_root=(sudo)
+
+# The browser tests need Chromium, the field test needs `ip`, the check of promises makes ext4 file systems, and the
+# scripts are linted in a Python environment.
 missing=()
 command -v chromium >/dev/null || command -v chromium-browser >/dev/null || command -v google-chrome >/dev/null || missing+=(chromium)
 command -v chromedriver >/dev/null || missing+=(chromium-driver)
 command -v ip >/dev/null || missing+=(iproute2)
+PATH=$PATH:/usr/sbin:/sbin command -v mkfs.ext4 >/dev/null || missing+=(e2fsprogs)
 python3 -c "import ensurepip" 2>/dev/null || missing+=(python3-venv)
 if ((${#missing[@]})); then
     if command -v apt-get >/dev/null; then
-        as_root=()
-        ((EUID == 0)) || as_root=(sudo)
         "${as_root[@]}" apt-get update -qq
         "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "${missing[@]}"
     else
@@ -65,6 +68,16 @@ build() {
     cargo build --locked --workspace --all-targets
 }
 
+# It needs root for its loop devices. A run that fails leaves its record, for `tools/promise-check judge`.
+check_promises() {
+    local folder
+    folder=$(mktemp -d)
+    echo "The record is in $folder."
+    cp target/debug/floodline "$folder" &&
+        "${as_root[@]}" python3 -B tools/promise-check short "$folder/floodline" "$folder" 1 &&
+        "${as_root[@]}" rm -r "$folder"
+}
+
 # Cargo runs test programs one after another, and each ends with a few long tests that leave most cores idle.
 # So they run side by side here, with the longest first.
 run_tests() {
@@ -80,12 +93,15 @@ run_tests() {
 cargo fetch --locked
 stage lint-rust lint_rust &
 stage lint-scripts lint_scripts &
-if stage build build; then (run_tests); fi
+if stage build build; then
+    stage promises check_promises &
+    (run_tests)
+fi
 wait
 
 shopt -s nullglob
 for log in "$logs"/*.log; do
-    [ -e "${log%.log}.failed" ] || grep -E '^(test result|SKIPPED)' "$log" || true
+    [ -e "${log%.log}.failed" ] || grep -E '^(test result|Every check held|SKIPPED)' "$log" || true
 done
 failed=("$logs"/*.failed)
 for marker in "${failed[@]}"; do

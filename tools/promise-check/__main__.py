@@ -1,12 +1,12 @@
 """Checks the promises on real processes in three districts. It shares no code with the lab or its checker.
 
-    python3 tools/promise-check SCENE FLOODLINE FOLDER SEED    records a run of 5 to 10 minutes, and checks it
+    python3 tools/promise-check SCENE FLOODLINE FOLDER SEED    records a run of up to 10 minutes, and checks it
     python3 tools/promise-check judge FOLDER                   checks a recorded run again, and lists every violation
     python3 tools/promise-check doctor FOLDER                  falsifies a recorded run, and expects each lie to be caught
     python3 tools/promise-check upgrade OLD NEW FOLDER SEED    interrupts the migration of an older program's folders
 
-The scenes are publisher, uplink, destroyed, stranded, flood, days, phones, attrition, small and volunteers. A seed fixes
-the choices, but not the timing. It needs Linux, root, loop devices, a C compiler, iproute2 and e2fsprogs.
+The scenes are short, publisher, uplink, destroyed, stranded, flood, days, phones, attrition, small and volunteers.
+A seed fixes the choices, but not the timing. It needs Linux, root, loop devices, a C compiler, iproute2 and e2fsprogs.
 All traffic stays in private network namespaces.
 """
 

@@ -180,6 +180,13 @@ class Scene:
         updates = [reply["update"] for disk, _, _, reply in written if disk == device.disks_lost]
         return sorted(updates, key=lambda it: int(it.split("-")[2]))
 
+    def short(self) -> None:
+        """A busy phone is wiped, in the middle of 40 seconds of load. `check.sh` plays this scene."""
+        time.sleep(25)
+        self.ask_stages()
+        self.devices["mart-1"].lose_disk("wipe")
+        time.sleep(15)
+
     def publisher(self) -> None:
         """A publisher loses its disk at peak load, and so does the only vehicle that crosses borders."""
         self.lose_two(self.devices["crag-desk"], self.devices["border-truck"])
@@ -430,6 +437,7 @@ class Scene:
 SCENES = {
     scene.__name__: scene
     for scene in (
+        Scene.short,
         Scene.publisher,
         Scene.uplink,
         Scene.destroyed,

@@ -24,7 +24,6 @@ pub fn boot_clock() -> Duration {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::io::Write;
     use std::process::Command;
 
     use super::*;
@@ -42,9 +41,8 @@ mod tests {
             command.args(["-r", "-T", "--boottime", &SLEPT_S.to_string(), "--fork"]).env("FLOODLINE_HAS_SLEPT", "1");
             command
         };
-        if !after_a_sleep().arg("true").output().is_ok_and(|output| output.status.success()) {
-            return writeln!(std::io::stderr(), "SKIPPED: no time namespace can be made");
-        }
+        let trial = after_a_sleep().arg("true").output()?;
+        assert!(trial.status.success(), "this test needs a time namespace: {trial:?}");
         let output = after_a_sleep().arg(std::env::current_exe()?).arg("the_boot_clock_counts_sleep").output()?;
         assert!(output.status.success(), "{output:?}");
         Ok(())

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -189,12 +188,9 @@ pub fn in_own_network(script: &str) -> bool {
         unshare
     };
     let test = std::thread::current().name().unwrap().to_owned();
-    if !shell(script).output().is_ok_and(|trial| trial.status.success()) {
-        // Straight to the terminal, because the test runner hides what a passing test prints.
-        let notice = format!("SKIPPED: {test} needs network namespaces, `unshare` and iproute2\n");
-        std::io::stderr().write_all(notice.as_bytes()).unwrap();
-        return false;
-    }
+    let trial = shell(script).output();
+    let is_set_up = trial.as_ref().is_ok_and(|trial| trial.status.success());
+    assert!(is_set_up, "this test needs network namespaces, `unshare` and iproute2: {trial:?}");
     let mut run = shell(&format!("{script}\nexec \"$0\" --exact {test}"));
     let output = run.arg(std::env::current_exe().unwrap()).output().unwrap();
     let printed = String::from_utf8_lossy(&output.stdout);

@@ -29,7 +29,7 @@ pub struct Field {
 }
 
 /// What `field` exits with where it cannot have namespaces, as Automake's tests do when they are skipped.
-pub const NO_NAMESPACES: u8 = 77;
+const NO_NAMESPACES: u8 = 77;
 
 /// Its own processes, mounts and networks: nothing can reach the real network, and nothing is left behind.
 const APART: [&str; 5] = ["--net", "--mount", "--pid", "--fork", "--kill-child"];

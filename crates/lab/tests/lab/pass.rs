@@ -1,7 +1,6 @@
 //! A pass in real time.
 #![cfg(target_os = "linux")]
 
-use std::io::Write;
 use std::time::Duration;
 
 use floodline_lab::real_time::{Pass, Radio};
@@ -19,7 +18,6 @@ fn a_camp_meets_a_truck_as_one_in_a_fleet_of_two_shelters() {
 }
 
 /// How soon and how full are for `floodline-lab pass` to say: a busy computer must not fail this.
-#[expect(clippy::explicit_write, reason = "the test runner hides what a passing test prints")]
 fn check_a_lossy_pass(min_far_camps: usize) {
     let radio = Radio { bits_per_s: 1e6, round_trip: Duration::from_millis(100), loss: 0.01 };
     let pass = Pass {
@@ -32,12 +30,7 @@ fn check_a_lossy_pass(min_far_camps: usize) {
         backlog: None,
     };
     let host = Processes::new(&find_program().unwrap(), &std::env::temp_dir(), false).unwrap();
-    let report = match pass.measure(&host, &Settings::default(), |_| {}) {
-        Err(error @ floodline_lab::LabError::NoNamespaces(_)) => {
-            return writeln!(std::io::stderr(), "SKIPPED: {error}").unwrap();
-        }
-        measured => measured.unwrap(),
-    };
+    let report = pass.measure(&host, &Settings::default(), |_| {}).unwrap();
     assert!(0 < report.useful_bytes && report.useful_bytes < report.aired_bytes, "{report}");
     assert!(report.aired_bytes <= report.room_bytes, "{report}");
     assert!(report.first_useful_s > Some(0.2), "two round trips cannot be beaten: {report}");
