@@ -1,23 +1,29 @@
-//! The desk's rows that go on a drive: the standing searches, and the staff list.
+//! The desk's rows that go on a drive: the standing searches, the tray, and the staff list.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{DiskError, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::{DeskRows, desk_tombstones};
+use crate::{DeskRows, desk_decisions, desk_tombstones};
 
 /// The latest backup that this store has made.
 const EDITION: &[u8] = b"\0backup/edition";
 /// With the id of each backup that this store has made or restored. These rows are backed up too, so a backup says
-/// which older ones it has absorbed.
+/// which older ones it has absorbed. The value is `WHOLE` or `SHARED_PART`.
 const ABSORBED: &[u8] = b"\0backup/absorbed/";
+const WHOLE: &[u8] = &[0];
+/// The backup came without its private rows.
+const SHARED_PART: &[u8] = &[1];
 /// With the key of each row that a backup has restored. The value is the `Edition` of that row alone.
 const RESTORED: &[u8] = b"\0backup/restored/";
 const SIGN_IN: &[u8] = b"sign-in/";
 pub(crate) const SEARCH: &[u8] = b"watch/";
 pub(crate) const STAFF: &[u8] = b"staff/";
 const PRIVATE: [&[u8]; 2] = [STAFF, b"\0volunteer/"];
+/// What visitors have handed in, and which of their drafts have been dealt with.
+const TRAY: [&[u8]; 3] = [IN_TRAY, b"tray/latest/", DeskBackup::RESTORED_TRAY.as_bytes()];
+const IN_TRAY: &[u8] = b"tray/waiting/";
 
 type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 
@@ -40,13 +46,17 @@ pub struct DeskBackup {
 impl DeskBackup {
     /// The most that a drive takes.
     pub const MAX_BYTES: usize = 32 << 20;
+    /// Followed by a backup's id and the key of one of its tray's rows. The desk merges these into its own tray.
+    pub const RESTORED_TRAY: &str = "tray/restored/";
 
     /// Nothing, if the desk has never had such a row.
     pub(crate) fn make(rows: &mut DeskRows) -> Result<Option<Self>, DiskError> {
         let (shared, private) = (under(rows, &[SEARCH]), under(rows, &PRIVATE));
-        let shared = [shared, under(rows, &[desk_tombstones::OF_SEARCHES])].concat();
+        let shared =
+            [shared, under(rows, &[desk_tombstones::OF_SEARCHES, desk_tombstones::OF_DECISIONS]), under(rows, &TRAY)]
+                .concat();
         let private = [private, under(rows, &[desk_tombstones::OF_STAFF])].concat();
-        let digest = *blake3::hash(&encode(&(&shared, &private))).as_bytes();
+        let digest = digest(&shared, &private);
         let edition = match edition(rows) {
             None if shared.is_empty() && private.is_empty() => return Ok(None),
             Some(last) if last.digest == digest => last,
@@ -69,20 +79,35 @@ impl DeskBackup {
         self.shared.iter().filter(|(key, _)| key.starts_with(SEARCH)).count() as u64
     }
 
+    pub fn has_drafts(&self) -> bool {
+        self.shared.iter().any(|(key, _)| key.starts_with(IN_TRAY))
+    }
+
     /// Adds the rows that the desk lacks, and returns how many standing searches and staff accounts those were. It also
     /// corrects what an earlier backup, which this one has absorbed, restored.
-    /// It does nothing if the store has absorbed this backup, so nothing comes back that has been removed since.
-    pub(crate) fn restore(self, rows: &mut DeskRows) -> Result<(u64, u64), DiskError> {
-        if rows.get(&[ABSORBED, &self.edition.id].concat()).is_some() {
-            return Ok((0, 0));
+    /// It skips each part that the store has absorbed, so nothing comes back that has been removed since.
+    pub(crate) fn restore(mut self, rows: &mut DeskRows) -> Result<(u64, u64), DiskError> {
+        // A backup comes without its private rows if it is another laptop's, or if they may be out of date.
+        let is_whole = digest(&self.shared, &self.private) == self.edition.digest || !self.private.is_empty();
+        let absorbed = rows.get(&[ABSORBED, &self.edition.id].concat());
+        match absorbed.as_deref() {
+            None => {}
+            Some(SHARED_PART) if is_whole => self.shared.clear(),
+            Some(_) => return Ok((0, 0)),
         }
-        let seen_to = self.correct_earlier(rows)?;
+        let speaks_for = |key: &[u8]| match PRIVATE.iter().any(|prefix| key.starts_with(prefix)) {
+            true => !self.private.is_empty(),
+            false => absorbed.is_none(),
+        };
+        let seen_to = self.correct_earlier(rows, speaks_for)?;
         let keys = self.shared.iter().chain(&self.private).map(|(key, _)| &key[..]);
         let tombstones: BTreeSet<_> = keys.filter(|key| desk_tombstones::is_tombstone(key)).collect();
         self.correct_retired_accounts(rows, &tombstones)?;
+        let has_later_tombstone = |rows: &DeskRows, prefix: &[u8]| {
+            under(rows, &[prefix]).iter().any(|(tombstone, _)| !tombstones.contains(&tombstone[..]))
+        };
         let was_removed_since = |rows: &DeskRows, key: &[u8]| {
-            let here = desk_tombstones::prefix(key).map(|prefix| under(rows, &[&prefix])).unwrap_or_default();
-            here.iter().any(|(tombstone, _)| !tombstones.contains(&tombstone[..]))
+            desk_tombstones::prefix(key).is_some_and(|prefix| has_later_tombstone(rows, &prefix))
         };
         let (mut searches, mut staff) = (0, 0);
         for (key, value) in self.shared.iter().chain(&self.private) {
@@ -91,15 +116,42 @@ impl DeskBackup {
                 self.put(rows, key, value)?;
                 searches += u64::from(key.starts_with(SEARCH));
                 staff += u64::from(key.starts_with(STAFF));
+            } else if key.starts_with(SEARCH)
+                && let Some(merged) = rows.get(key).and_then(|here| desk_decisions::merged(&here, value))
+                && !has_later_tombstone(rows, &desk_tombstones::prefix_of_decisions(key))
+            {
+                self.put_merged(rows, key, &merged)?;
+                searches += 1;
             }
         }
         for tombstone in tombstones {
             rows.put_reserved(tombstone, &[0])?;
         }
-        for (key, _) in self.absorbed.iter().filter(|(key, _)| key.starts_with(ABSORBED)) {
-            rows.put_reserved(key, &[0])?;
+        self.set_tray_down(rows)?;
+        for (key, part) in self.absorbed.iter().filter(|(key, _)| key.starts_with(ABSORBED)) {
+            if rows.get(key).as_deref() != Some(WHOLE) {
+                rows.put_reserved(key, if is_whole { part } else { SHARED_PART })?;
+            }
         }
         Ok((searches, staff))
+    }
+
+    fn set_tray_down(&self, rows: &mut DeskRows) -> Result<(), DiskError> {
+        let beside = format!("{}{:016x}/", Self::RESTORED_TRAY, u64::from_le_bytes(self.edition.id));
+        for (key, value) in self.shared.iter().filter(|(key, _)| TRAY.iter().any(|prefix| key.starts_with(prefix))) {
+            if rows.get(key).as_ref() != Some(value) {
+                rows.put(&[beside.as_bytes(), key].concat(), value)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A later backup may replace the merged row, unless some of its decisions were made here.
+    fn put_merged(&self, rows: &mut DeskRows, key: &[u8], merged: &[u8]) -> Result<(), DiskError> {
+        match rows.get(key).is_some_and(|here| desk_decisions::has_any(&here)) {
+            true => rows.put(key, merged),
+            false => self.put(rows, key, merged),
+        }
     }
 
     /// Replaces or removes each account that this backup knows to be out of date. Its salt makes each password's row unique.
@@ -124,7 +176,11 @@ impl DeskBackup {
 
     /// Replaces or removes each row that a backup which this one has absorbed restored, unless somebody has changed or
     /// removed it here since. Returns the keys of all such rows.
-    fn correct_earlier(&self, rows: &mut DeskRows) -> Result<BTreeSet<Vec<u8>>, DiskError> {
+    fn correct_earlier(
+        &self,
+        rows: &mut DeskRows,
+        speaks_for: impl Fn(&[u8]) -> bool,
+    ) -> Result<BTreeSet<Vec<u8>>, DiskError> {
         let later: BTreeMap<_, _> = self.shared.iter().chain(&self.private).map(|(key, it)| (&key[..], it)).collect();
         let absorbed: BTreeSet<_> = self.absorbed.iter().filter_map(|(key, _)| key.strip_prefix(ABSORBED)).collect();
         let mut seen_to = BTreeSet::new();
@@ -132,11 +188,10 @@ impl DeskBackup {
             let (key, Ok(restored)) = (&note[RESTORED.len()..], postcard::from_bytes::<Edition>(&restored)) else {
                 continue;
             };
-            // A backup comes without its private rows if it is another laptop's, or if they may be out of date.
-            let is_unknown = self.private.is_empty() && PRIVATE.iter().any(|prefix| key.starts_with(prefix));
             // After a repair, a row may be absent though nobody removed it.
             let (here, later) = (rows.get(key), later.get(key).copied());
-            if is_unknown || !absorbed.contains(&restored.id[..]) || (here.is_none() && rows.may_have_lost_some()) {
+            if !speaks_for(key) || !absorbed.contains(&restored.id[..]) || (here.is_none() && rows.may_have_lost_some())
+            {
                 continue;
             }
             seen_to.insert(key.to_vec());
@@ -159,6 +214,10 @@ impl DeskBackup {
 /// Somebody may have signed in with an old password.
 fn sign_everybody_out(rows: &mut DeskRows) {
     under(rows, &[SIGN_IN]).iter().for_each(|(sign_in, _)| rows.delete(sign_in));
+}
+
+fn digest(shared: &Rows, private: &Rows) -> [u8; 32] {
+    *blake3::hash(&encode(&(shared, private))).as_bytes()
 }
 
 fn edition(rows: &DeskRows) -> Option<Edition> {
@@ -185,6 +244,48 @@ mod tests {
     use floodline_disk::MemoryDisk;
 
     use super::*;
+
+    #[test]
+    fn private_rows_that_were_withheld_are_restored_later_and_nothing_else_comes_back() {
+        let [mut lost, mut new] = [(); 2].map(|()| MemoryDisk::new(1 << 20));
+        let (lost, new) = (&mut DeskRows(&mut lost), &mut DeskRows(&mut new));
+        ["staff/noor", "watch/1", "watch/2"].iter().for_each(|key| lost.put(key.as_bytes(), b"old").unwrap());
+        let [mut first, second, third] = [(); 3].map(|()| DeskBackup::make(lost).unwrap().unwrap());
+        first.private.clear();
+        assert_eq!(first.restore(new), Ok((2, 0)));
+        new.delete(b"watch/1");
+        assert_eq!(second.restore(new), Ok((0, 1)));
+        assert!(new.get(b"watch/1").is_none() && new.get(b"watch/2").is_some());
+        new.delete(b"staff/noor");
+        assert_eq!(third.restore(new), Ok((0, 0)));
+    }
+
+    fn search(is_stopped: bool, verdicts: [Option<bool>; 2]) -> Vec<u8> {
+        let matches = [0, 1].map(|entry| serde_json::json!({ "entry": entry, "verdict": verdicts[entry] }));
+        serde_json::json!({ "is_stopped": is_stopped, "matches": matches }).to_string().into_bytes()
+    }
+
+    #[test]
+    fn a_backups_decisions_join_those_of_a_search_that_was_made_again() {
+        let [mut lost, mut new] = [(); 2].map(|()| MemoryDisk::new(1 << 20));
+        let (lost, new) = (&mut DeskRows(&mut lost), &mut DeskRows(&mut new));
+        lost.put(b"watch/1", &search(true, [Some(false); 2])).unwrap();
+        new.put(b"watch/1", &search(false, [None, Some(true)])).unwrap();
+        DeskBackup::make(lost).unwrap().unwrap().restore(new).unwrap();
+        assert_eq!(new.get(b"watch/1"), Some(search(true, [Some(false), Some(true)])));
+    }
+
+    #[test]
+    fn an_older_backup_does_not_stop_a_search_that_staff_have_started_again() {
+        let mut disk = MemoryDisk::new(1 << 20);
+        let (rows, [open, stopped]) = (&mut DeskRows(&mut disk), [false, true].map(|it| search(it, [None; 2])));
+        [&stopped, &open, &stopped].iter().for_each(|row| rows.put(b"watch/1", row).unwrap());
+        let older = DeskBackup::make(rows).unwrap().unwrap();
+        rows.put(b"watch/1", &open).unwrap();
+        rows.note_repair(&floodline_disk::Damage::default());
+        older.restore(rows).unwrap();
+        assert_eq!(rows.get(b"watch/1"), Some(open));
+    }
 
     #[test]
     fn a_later_backup_corrects_the_accounts_on_an_older_disk() {

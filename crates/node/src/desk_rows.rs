@@ -50,6 +50,11 @@ impl<'a> DeskRows<'a> {
         self.room() >= self.share() / 2
     }
 
+    /// How much is used of the room that `has_room_to_spare` allows, from 0 to 100.
+    pub fn percent_of_spare_room_used(&self) -> u64 {
+        ((self.share() - self.room()) / (self.share() / 200).max(1)).min(100)
+    }
+
     pub fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
         let old = self.get(key);
         let growth = (key.len() + value.len()).saturating_sub(old.as_ref().map_or(0, |old| key.len() + old.len()));

@@ -8,6 +8,7 @@
 mod changes;
 mod config;
 mod desk_backup;
+mod desk_decisions;
 mod desk_rows;
 mod desk_tombstones;
 mod device;
