@@ -23,7 +23,7 @@ Fluent is formatted on the shelter, and the page gets plain strings. No message 
 
 There are two places where a repeat could make two records.
 
-- **Phone to tray.** A draft has a random key. The shelter remembers the hash of the key and the contents in a ring of 50,000, written in the same commit as the item.
+- **Phone to tray.** A draft has a random key and a version number. The shelter remembers the latest version of the last 50,000 drafts, written in the same commit as the item.
   The answer to a repeat is the same whether staff accepted it, discarded it or have not looked, so it discloses nothing.
 - **Tray to log.** The record and the tray are changed in separate commits. The first *Accept* stores a retry key and the name of the member of staff with the item, and any later one repeats exactly that write.
   The name is needed because the record's history has it, and the device refuses a used key with other contents.
@@ -33,7 +33,24 @@ There are two places where a repeat could make two records.
 A draft can wait for days, and then for hours in the tray. Dated by its acceptance, Monday's "I am safe" would outrank Tuesday's "injured".
 A phone's time of day is not trusted, so it sends only how long the draft has waited. The shelter subtracts that from its own clock, and stores the result as `seen_at`.
 
+## One identity, and an order of versions
+
+At first each version of a draft had a key of its own, a change was held only in its form, and the phone dropped a draft once it was answered for. Each case of a lost answer was then handled by itself, and several were wrong.
+
+Now a draft has one key from its first keystroke. *Send*, *Change* and *Delete* each raise its version, and a withdrawal is a version with no contents. `tray::receive` keeps the highest version, and a backup's tray is merged by the same order.
+The phone keeps the contents until the shelter says that the version is closed, and sends it again if the shelter says that it is absent.
+
+| choice | reason |
+| --- | --- |
+| The tray is not replicated | Anybody on the Wi-Fi could then fill every disk of the fleet, with nobody having read a word |
+| *Change* withdraws the earlier version at once | The change may be a mark of "do not disclose". The price is that a change which is never sent leaves nothing in the tray, as the phone says |
+| A draft is bound to a camp, and not to a laptop | A replacement laptop must get it with no question |
+| The kept copy is not shown, and cannot be changed | Phones are passed round |
+| A restore sets the tray's rows down for the desk to merge | The node, which restores, need not know the order of versions |
+
+**Cost.** The browser holds personal data for longer. An open page makes one more request every 15 seconds while it has something in the tray. A backup grows by the tray and by a row for each remembered draft, and is written whole at each fill after a change. None of these was measured.
+
 ## A full tray refuses
 
-Dropping the oldest item would let a flood of nonsense erase real reports that phones had already deleted. A refusal leaves each new draft on its phone.
-Somebody who takes twenty addresses can still fill the tray. Staff then clear it with twenty presses.
+Dropping the oldest item would let a flood of nonsense erase real reports whose phones have left. A refusal leaves each new draft on its phone.
+Each address's allowance [falls as the tray fills](bugs/one-stranger-fills-the-tray.md).

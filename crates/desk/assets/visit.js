@@ -6,8 +6,12 @@ const RETRY_MS = 3000;
 // Slow enough that a phone with many drafts stays within the shelter's rate limit.
 const RETRY_WHEN_BUSY_MS = 15000;
 const ANSWER_WITHIN_MS = 10000;
-// A note that something was handed in has no name in it, and is shown for a day.
+const ASK_AFTER_EVERY_MS = 15000;
+// For this long after a shelter has answered, a draft is sent without first asking who is there.
+const IN_RANGE_FOR_MS = 60000;
+// A note that something was handed in has no name in it. It is shown until a day after staff have dealt with it.
 const RECEIPT_SHOWN_MS = 86400000;
+const MAX_ASKED_AFTER = 200;
 
 const byId = (id) => document.getElementById(id);
 const all = (selector) => [...document.querySelectorAll(selector)];
@@ -33,18 +37,45 @@ function speak(tags) {
   for (const input of all("[name=language]")) input.value = language.code;
 }
 
-// ---- Storage. An item is { key, form, writtenAt }, with `values` while it is a draft and `sentAt` afterwards.
-// A draft that the shelter has refused names the input in `wrong`. One that has been deleted leaves an item that
-// `isWithdrawal`, until the shelter has been told: it may have the draft though its receipt was lost.
+// ---- Storage. A draft has one `key` for life, and is in one `state`:
+//
+//   writing  It is being typed or changed, and is not sent until the visitor says so.
+//   ready    The visitor has pressed Send. It keeps its `values` until staff have dealt with it.
+//   deleted  It has no values. A shelter may have them though its receipt was lost, and must be told.
+//   done     Staff have dealt with it, and it has no values.
+//
+// Each of the visitor's moves between these raises its `version`, and the shelter goes by the highest that it has seen.
+// `told` is the version that the shelter has answered for. `shelter` is stored before anything is sent, and no other
+// takes the draft. `wrong` names an input that was refused, and `isLate` says that staff had accepted another version.
+
+const newDraft = (form) =>
+  ({ key: crypto.getRandomValues(new Uint32Array(4)).join("-"), form, state: "writing", version: 0 });
+const moved = (draft, state, changes) => ({ ...draft, state, version: draft.version + 1, ...changes });
+const deleted = (draft) => draft.shelter === undefined ? null : moved(draft, "deleted", { values: null, wrong: null });
+const isTold = (draft) => draft.told === draft.version;
+const isHandedIn = (draft) => draft.state === "done" || (draft.state === "ready" && isTold(draft));
+
+// The first layout gave each version a key of its own, and did not count them or note who had been sent them.
+function upgrade({ oldVersion, target: { result: database, transaction } }) {
+  if (!oldVersion) {
+    database.createObjectStore("items", { keyPath: "key" });
+    database.createObjectStore("settings");
+  }
+  const items = transaction.objectStore("items");
+  items.getAll().onsuccess = ({ target }) => {
+    items.clear();
+    for (const { key, firstKey = key, isWithdrawal, ...rest } of target.result) {
+      const state = isWithdrawal ? "deleted" : rest.values ? "ready" : "done";
+      items.put({ ...rest, key: firstKey, state, version: firstKey === key ? 0 : 1000, shelter: "", endedAt: rest.sentAt });
+    }
+  };
+}
 
 // Resolves once the transaction is on disk. A connection is not kept, because a phone may close it in the background.
 function transact(store, mode, request) {
   return new Promise((resolve, reject) => {
-    const opening = indexedDB.open("floodline-visit", 1);
-    opening.onupgradeneeded = () => {
-      opening.result.createObjectStore("items", { keyPath: "key" });
-      opening.result.createObjectStore("settings");
-    };
+    const opening = indexedDB.open("floodline-visit", 2);
+    opening.onupgradeneeded = upgrade;
     opening.onerror = () => reject(opening.error);
     opening.onsuccess = () => resolve(opening.result);
   }).then((database) => new Promise((resolve, reject) => {
@@ -56,55 +87,116 @@ function transact(store, mode, request) {
   }));
 }
 
-const forget = (item) => transact("items", "readwrite", (items) => items.delete(item.key));
-
-// Does nothing if the item has been deleted or changed meanwhile, since that takes its key away.
-const update = (item) => transact("items", "readwrite", (items) =>
-  Object.assign(items.get(item.key), { onsuccess: ({ target }) => target.result && items.put(item) }));
-
-const withdraw = ({ key, firstKey = key, writtenAt }) => transact("items", "readwrite", (items) => {
-  items.delete(key);
-  return items.put({ key: `${key}-deleted`, firstKey, writtenAt, isWithdrawal: true, values: { deleted: "yes" } });
-});
+// The drafts that the browser has failed to store. They last only while the page is open.
+const unstored = new Map();
 
 // Oldest first.
-async function stored() {
-  const items = await transact("items", "readonly", (items) => items.getAll()).catch(() => []);
-  return items.sort((one, other) => one.writtenAt - other.writtenAt);
+async function drafts() {
+  const stored = await transact("items", "readonly", (items) => items.getAll()).catch(() => []);
+  const found = [...stored.filter(({ key }) => !unstored.has(key)), ...unstored.values()];
+  return found.filter(Boolean).sort((one, other) => one.writtenAt - other.writtenAt);
 }
+
+// Changes a draft as it now is, which another tab may have made different from `known`, and gives the result.
+// `change` gives nothing to remove the draft. One that has been removed stays so, unless it `isNew`.
+async function modify(known, change, isNew) {
+  let changed;
+  const apply = (stored) => {
+    const current = unstored.has(known.key) ? unstored.get(known.key) : stored;
+    return (changed = current && change(current));
+  };
+  try {
+    await transact("items", "readwrite", (items) => Object.assign(items.get(known.key), {
+      onsuccess: ({ target }) => (apply(isNew ? known : target.result) ? items.put(changed) : items.delete(known.key)),
+    }));
+    unstored.delete(known.key);
+  } catch {
+    unstored.set(known.key, apply(known));
+  }
+  return changed;
+}
+
+const add = (draft) => modify(draft, (same) => same, true);
+// An answer is about one version, and says nothing of any that the visitor has made since.
+const note = (known, news) => modify(known, (draft) => (draft.version === known.version ? { ...draft, ...news } : draft));
 
 // ---- Sending
 
-// The draft that each form holds: one that is being changed, or that could not be stored. It waits meanwhile.
-const inForm = new Map();
-const isInForm = (item) => inForm.has(item.form) && inForm.get(item.form).key === item.key;
-const hasEarlierVersion = ({ key, firstKey = key }) => firstKey !== key;
-let isShelterBusy = false;
+// The shelter that last answered. Two shelters can have one address, each on its own Wi-Fi.
+const nearby = { name: undefined, heardAt: -Infinity, isBusy: false, askedAfterAt: -Infinity };
+const isWithin = (span, time) => Math.abs(Date.now() - time) < span;
+const isForAnother = ({ shelter }) => Boolean(shelter && nearby.name && shelter !== nearby.name);
 
-// Gives the shelter's receipt, or {} if there is none. The shelter counts a draft once, however often it is sent.
-async function send({ key, firstKey, values, writtenAt }) {
-  const body = new URLSearchParams({ ...values, key, waited: Math.floor((Date.now() - writtenAt) / 1000) });
-  if (hasEarlierVersion({ key, firstKey })) body.set("first-key", firstKey);
+function request(address, options) {
   const patience = new AbortController();
   setTimeout(() => patience.abort(), ANSWER_WITHIN_MS);
-  const options = { method: "POST", body, headers: { Accept: "application/json" }, signal: patience.signal };
-  return fetch(location.pathname, options).then((response) => response.json()).catch(() => ({}));
+  return fetch(address, { ...options, signal: patience.signal });
 }
 
-const asSent = ({ key, form, writtenAt }) => ({ key, form, writtenAt, sentAt: Date.now() });
+async function findShelter() {
+  if (isWithin(IN_RANGE_FOR_MS, nearby.heardAt)) return true;
+  const response = await request(`${location.pathname}?who`, { method: "HEAD", cache: "no-store" }).catch(() => null);
+  const name = response && response.headers.get("floodline-shelter");
+  if (name) Object.assign(nearby, { name, heardAt: Date.now() });
+  return Boolean(name);
+}
+
+// Gives the shelter's answer, or {} if there is none.
+async function post(shelter, inputs) {
+  const body = new URLSearchParams({ ...inputs, "floodline-shelter": shelter });
+  const options = { method: "POST", body, headers: { Accept: "application/json" } };
+  const answer = await request(location.pathname, options).then((response) => response.json()).catch(() => ({}));
+  nearby.isBusy = answer.receipt === "busy";
+  if (answer.receipt === "elsewhere" || !(answer.receipt || answer.fates)) nearby.heardAt = -Infinity;
+  return answer;
+}
+
+// A draft that is being changed is withdrawn meanwhile, since the change may be a mark of "do not disclose".
+const isDue = (draft) => !isTold(draft) && draft.state !== "done" &&
+  (draft.state === "ready" ? !draft.wrong : draft.shelter !== undefined);
+
+// Tells the shelter of a draft's latest version, and gives false if it did not take it. A repeat counts once.
+async function send(known) {
+  const draft = await modify(known, (it) => (isDue(it) ? { ...it, shelter: it.shelter || nearby.name } : it));
+  if (!draft || !isDue(draft)) return true;
+  const { key, version, state, values, writtenAt } = draft;
+  const contents = state === "ready" ? { ...values, waited: Math.floor((Date.now() - writtenAt) / 1000) } : { deleted: "yes" };
+  const { receipt, input } = await post(draft.shelter, { ...contents, key, version, ...(draft.wasLost && { again: "yes" }) });
+  if (receipt === "invalid") {
+    await note(draft, { wrong: input });
+    return state === "ready";
+  }
+  if (receipt !== "received" && receipt !== "late") return false;
+  const endedAt = state === "deleted" ? Date.now() : undefined;
+  await note(draft, { told: version, isLate: receipt === "late", sentAt: Date.now(), endedAt });
+  return true;
+}
+
+// Drops the contents of what staff have dealt with. What the tray has lost becomes due again.
+async function askAfter(told) {
+  const { fates } = await post(nearby.name, { "ask-after": told.map(({ key, version }) => `${key}.${version}`).join(" ") });
+  if (!fates) return;
+  nearby.askedAfterAt = Date.now();
+  for (const [index, draft] of told.entries()) {
+    if (fates[index] === "absent") await note(draft, { told: null, wasLost: true, endedAt: undefined });
+    if (fates[index] === "closed" && draft.state === "ready") await note(draft, { state: "done", values: null, endedAt: Date.now() });
+  }
+}
 
 async function sendDrafts() {
-  for (;;) {
-    const unsent = (await stored()).filter((item) => item.values && !item.wrong && !isInForm(item));
-    // A full tray refuses a new draft, which must not hold up one that takes an earlier version back.
-    const draft = unsent.find((item) => item.isWithdrawal) || unsent.find(hasEarlierVersion) || unsent[0];
-    if (!draft) return;
-    const { receipt, input } = await send(draft);
-    isShelterBusy = receipt === "busy";
-    if (receipt === "received") await (draft.isWithdrawal ? forget(draft) : update(asSent(draft)));
-    else if (receipt === "invalid") await update({ ...draft, wrong: input });
-    else return;
-    await showOutbox();
+  const isAwaited = (draft) => isTold(draft) && draft.state !== "done" && !isWithin(ASK_AFTER_EVERY_MS, nearby.askedAfterAt);
+  const forHere = async (test) => (await drafts()).filter((draft) => test(draft) && !isForAnother(draft));
+  const pending = (await drafts()).filter((draft) => isDue(draft) || isAwaited(draft));
+  // No request is made for another shelter's draft, so none would show that the phone is back there.
+  if (pending.some(isForAnother)) nearby.heardAt = -Infinity;
+  if (!pending.length || !(await findShelter())) return;
+  const awaited = await forHere(isAwaited);
+  if (awaited.length) await askAfter(awaited.slice(0, MAX_ASKED_AFTER));
+  // A full tray refuses a new draft, which must not hold up one that takes an earlier version back.
+  const urgency = ({ state, version }) => (state !== "ready" ? 2 : version > 1 ? 1 : 0);
+  for (const draft of (await forHere(isDue)).sort((one, other) => urgency(other) - urgency(one))) {
+    if (!(await send(draft)) && !(nearby.isBusy && urgency(draft))) return;
+    await refresh();
   }
 }
 
@@ -115,50 +207,85 @@ async function keepSending() {
     const woken = new Promise((wake) => (sendNow = wake));
     await sendDrafts().catch(() => {});
     // Another tab may have sent or written something.
-    await showOutbox();
-    setTimeout(sendNow, isShelterBusy ? RETRY_WHEN_BUSY_MS : RETRY_MS);
+    await refresh();
+    setTimeout(sendNow, nearby.isBusy ? RETRY_WHEN_BUSY_MS : RETRY_MS);
     await woken;
   }
 }
 
 // ---- The list of drafts
 
-// What was handed in from a browser that cannot store anything.
-const unstoredReceipts = [];
+// The draft that each form holds, as this tab last stored or read it.
+const inForm = new Map();
+const isInForm = ({ form, key }) => inForm.has(form) && inForm.get(form).key === key;
+const isOnScreen = (draft) => draft.state === "writing" && isInForm(draft) && byId(draft.form).parentElement.open;
 let shown;
 
-async function showOutbox() {
-  const items = [...(await stored()), ...unstoredReceipts].filter((item) => !item.isWithdrawal).reverse();
+function showOutbox(drafts) {
+  // A new draft is not listed while it is being typed, since that would move its form.
+  const isListed = (draft) => (draft.state === "deleted" ? draft.isLate : draft.version > 0 || !isOnScreen(draft));
+  const listed = drafts.filter(isListed).reverse();
+  const items = listed.map((draft) => (draft.state === "deleted" ? showTooLate : isHandedIn(draft) ? showReceipt : showDraft)(draft));
   // A button must not be replaced under a finger unless something has changed.
-  const state = JSON.stringify([items, items.map(isInForm), isShelterBusy, language.code]);
+  const state = JSON.stringify([listed.map(({ key }) => key), items.map((item) => item.textContent)]);
   if (state === shown) return;
   shown = state;
   const list = byId("outbox").querySelector("ul");
   list.textContent = "";
-  list.append(...items.map((item) => (item.values ? showDraft(item) : showReceipt(item))));
+  list.append(...items);
   byId("outbox").hidden = !items.length;
 }
 
-function showReceipt({ form, sentAt }) {
-  const time = new Date(sentAt).toLocaleTimeString(language.code, { hour: "numeric", minute: "2-digit" });
-  return element("li", { className: "item received" },
-    element("strong", {}, say("received")),
-    element("p", {}, say(`form-${form}`), " · ", element("bdi", {}, time)),
-    element("p", { className: "hint" }, say("received-next")));
-}
+const hint = (message) => element("p", { className: "hint" }, say(message));
+const subject = (form, detail) => element("p", {}, ...(form ? [say(`form-${form}`), " · "] : []), element("bdi", {}, detail));
+const timeOf = (at) => new Date(at).toLocaleTimeString(language.code, { hour: "numeric", minute: "2-digit" });
+const lateness = ({ isLate }) => (isLate ? [element("p", { className: "late" }, say("late-change"))] : []);
+
+const showReceipt = (draft) => element("li", { className: "item received" },
+  element("strong", {}, say("received")),
+  subject(draft.form, timeOf(draft.sentAt)),
+  ...lateness(draft),
+  hint("received-next"),
+  ...(draft.values && !unstored.has(draft.key) ? [hint("received-kept")] : []));
+
+const showTooLate = (draft) => element("li", { className: "item too-late" },
+  element("strong", {}, say("late-delete")),
+  subject(draft.form, timeOf(draft.sentAt)),
+  element("p", {}, say("late-delete-next")));
 
 function showDraft(draft) {
-  const why = isInForm(draft) ? "draft-open" : draft.wrong ? "draft-refused" : isShelterBusy ? "draft-busy" : "draft-waits";
-  const remove = () => confirm(say("delete-sure")) && withdraw(draft).then(showOutbox).then(() => sendNow());
+  const why = isOnScreen(draft) ? "draft-open"
+    : draft.state === "writing" ? "draft-unfinished"
+    : draft.wrong ? "draft-refused"
+    : isForAnother(draft) ? "draft-elsewhere"
+    : nearby.isBusy ? "draft-busy" : "draft-waits";
+  const button = (message, action, question) =>
+    element("button", { onclick: () => (!question || confirm(say(question))) && act(() => action(draft)).then(() => sendNow()) }, say(message));
   return element("li", { className: "item" },
     element("strong", {}, say("draft")),
-    element("p", {}, say(`form-${draft.form}`), " · ", element("bdi", {}, draft.values.name || draft.values.looks)),
-    element("p", { className: "hint" }, say(why)),
-    element("button", { onclick: () => change(draft) }, say("change")),
-    element("button", { onclick: remove }, say("delete")));
+    subject(draft.form, draft.values.name || draft.values.looks || "…"),
+    ...lateness(draft),
+    hint(why),
+    ...(why === "draft-elsewhere" ? [button("send-here", sendHere)] : []),
+    button("change", change),
+    button("delete", remove, "delete-sure"));
 }
 
 // ---- The forms
+
+// What the visitor does is carried out one thing at a time, and the page is brought up to date after each.
+let lastAct = Promise.resolve();
+const act = (work) => (lastAct = lastAct.then(work).then(followDrafts).catch(console.error));
+const refresh = () => act(() => {});
+
+const valuesOf = (form) => Object.fromEntries(new FormData(form));
+const inputsOf = (form) => [...form.querySelectorAll("input[name]:not([type=hidden]), textarea")];
+const isChoice = (input) => ["radio", "checkbox"].includes(input.type);
+const isBlank = (form) => inputsOf(form).every((input) => (isChoice(input) && !input.checked) || !input.value);
+const haveSameWords = (...two) => new Set(two.map((values) => JSON.stringify({ ...values, language: "" }))).size === 1;
+const isAsHeld = (draft, held) => draft.version === held.version && haveSameWords(draft.values, held.values);
+// The forms in which something has been typed since they were last stored.
+const touched = new Set();
 
 function complain(form, name, message) {
   const input = form.querySelector(`[name="${name}"]`);
@@ -167,94 +294,150 @@ function complain(form, name, message) {
   for (const event of ["input", "reset"]) form.addEventListener(event, () => input.setCustomValidity(""), { once: true });
 }
 
-function change(draft) {
-  const form = byId(draft.form);
-  inForm.set(draft.form, draft);
-  for (const input of form.querySelectorAll("input:not([type=hidden]), textarea")) {
+function clear(form) {
+  inForm.delete(form.id);
+  touched.delete(form);
+  form.reset();
+}
+
+function fill(form, draft) {
+  clear(form);
+  inForm.set(form.id, draft);
+  for (const input of inputsOf(form)) {
     const value = draft.values[input.name] || "";
-    if (["radio", "checkbox"].includes(input.type)) input.checked = input.value === value;
+    if (isChoice(input)) input.checked = input.value === value;
     else input.value = value;
   }
+}
+
+// A form follows what another tab does to its draft.
+async function followDrafts() {
+  const current = await drafts();
+  for (const draft of current.filter(isInForm)) {
+    const form = byId(draft.form);
+    if (touched.has(form) || isAsHeld(draft, inForm.get(form.id))) continue;
+    if (draft.state === "writing") fill(form, draft);
+    else clear(form);
+  }
+  showOutbox(current);
+}
+
+// Stores what a form has. If another tab has changed its draft meanwhile, both are kept, as two drafts.
+async function keep(form) {
+  touched.delete(form);
+  const [held, values, isEmpty] = [inForm.get(form.id), valuesOf(form), isBlank(form)];
+  let isOurs = false;
+  let kept = held && await modify(held, (draft) => {
+    isOurs = isAsHeld(draft, held);
+    if (!isOurs) return draft;
+    // A report is dated by when it was first finished.
+    return isEmpty ? deleted(draft) : { ...draft, values, writtenAt: draft.version ? draft.writtenAt : Date.now() };
+  });
+  if (isEmpty) return void inForm.delete(form.id);
+  if (!isOurs) kept = await add({ ...newDraft(form.id), values, writtenAt: Date.now() });
+  inForm.set(form.id, kept);
+  return kept;
+}
+
+async function change(known) {
+  const form = byId(known.form);
+  const draft = await modify(known, (it) => (it.state === "ready" ? moved(it, "writing") : it));
+  if (!draft || draft.state !== "writing") return;
+  while (touched.has(form)) await keep(form);
+  if (!isInForm(draft)) fill(form, draft);
   form.parentElement.open = true;
   form.parentElement.scrollIntoView();
   if (draft.wrong) complain(form, draft.wrong, "check-this");
-  showOutbox();
+}
+
+// Words that are on the screen stay there, and make a new draft if they are sent.
+async function remove(known) {
+  if (isOnScreen(known)) inForm.delete(known.form);
+  else if (isInForm(known)) clear(byId(known.form));
+  await modify(known, deleted);
+}
+
+// The first shelter may have the draft, and is told to drop it if the phone is ever there again.
+async function sendHere(known) {
+  const draft = (await drafts()).find(({ key, state }) => key === known.key && state === "ready");
+  if (!draft) return;
+  await add(moved(newDraft(draft.form), "ready", { values: draft.values, writtenAt: draft.writtenAt }));
+  await modify(draft, deleted);
 }
 
 // The draft is stored before it is sent, and the form is cleared only once one of the two has succeeded.
 async function submit(form) {
-  const values = Object.fromEntries(new FormData(form));
-  if (!/[^\s\p{Cf}]/u.test(values.name + (values.looks || ""))) return complain(form, "name", "name-or-looks");
-  const earlier = inForm.get(values.form);
-  // A changed draft gets a new key, so that a late receipt for its earlier words cannot be taken for its own.
-  const isUnchanged = earlier && JSON.stringify(earlier.values) === JSON.stringify(values);
-  const key = isUnchanged ? earlier.key : crypto.getRandomValues(new Uint32Array(4)).join("-");
-  // The shelter may have an earlier version whose receipt was lost, and finds it by the first key.
-  const firstKey = earlier ? earlier.firstKey || earlier.key : key;
-  const draft = { key, firstKey, form: values.form, writtenAt: earlier ? earlier.writtenAt : Date.now(), values };
+  const { name, looks = "" } = valuesOf(form);
+  if (!/[^\s\p{Cf}]/u.test(name + looks)) return complain(form, "name", "name-or-looks");
   byId("problem").hidden = true;
-  try {
-    await transact("items", "readwrite", (items) => {
-      if (earlier) items.delete(earlier.key);
-      return items.put(draft);
-    });
-  } catch {
-    inForm.set(draft.form, draft);
-    const { receipt, input } = await send(draft);
-    if (receipt === "invalid") return complain(form, input, "check-this");
-    if (receipt !== "received") {
-      return Object.assign(byId("problem"), { hidden: false, textContent: `${say("not-sent")} ${say("cannot-keep")}` }).focus();
-    }
-    unstoredReceipts.push(asSent(draft));
+  const kept = await keep(form);
+  let draft = await modify(kept, (it) => moved(it, "ready", { values: kept.values, wrong: null, endedAt: undefined }));
+  if (unstored.has(draft.key)) {
+    if (await findShelter()) await send(draft);
+    draft = await modify(draft, (it) => (isHandedIn(it) ? it : moved(it, "writing")));
   }
-  inForm.delete(draft.form);
-  form.reset();
+  if (draft.state === "writing") {
+    inForm.set(form.id, draft);
+    if (draft.wrong) return complain(form, draft.wrong, "check-this");
+    return Object.assign(byId("problem"), { hidden: false, textContent: `${say("not-sent")} ${say("cannot-keep")}` }).focus();
+  }
+  // Something was typed or ticked while this was under way, which begins a change.
+  if (touched.has(form)) return inForm.set(form.id, await modify(draft, (it) => moved(it, "writing", { values: kept.values })));
+  clear(form);
   form.parentElement.open = false;
   sendNow();
-  await showOutbox();
+  await followDrafts();
   byId("outbox").focus();
   scrollTo(0, 0);
 }
 
 for (const form of all("form")) {
+  form.addEventListener("input", () => {
+    touched.add(form);
+    act(() => touched.has(form) && keep(form));
+  });
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const button = form.querySelector("button");
     button.disabled = true;
-    submit(form).finally(() => (button.disabled = false));
+    act(() => submit(form)).then(() => (button.disabled = false));
   });
-  // Closing a form gives up a change to a draft, which is then sent as it was.
-  form.parentElement.addEventListener("toggle", async () => {
-    const draft = (await stored()).find((item) => item.form === form.id && isInForm(item));
-    if (form.parentElement.open || !draft) return;
-    inForm.delete(draft.form);
-    form.reset();
-    sendNow();
-  });
+  form.parentElement.addEventListener("toggle", refresh);
 }
 
 for (const link of all("nav a")) {
   link.addEventListener("click", (event) => {
     event.preventDefault();
     speak([link.lang]);
-    showOutbox();
+    refresh();
     transact("settings", "readwrite", (settings) => settings.put(link.lang, "language")).catch(() => {});
   });
 }
 
 for (const event of ["online", "visibilitychange"]) addEventListener(event, () => sendNow());
 
+// Puts what was being typed back in its form, and forgets old receipts.
+async function resume() {
+  for (const draft of (await drafts()).reverse()) {
+    const form = byId(draft.form);
+    if (Date.now() - draft.endedAt > RECEIPT_SHOWN_MS) await modify(draft, () => null);
+    if (draft.state !== "writing" || !isBlank(form)) continue;
+    fill(form, draft);
+    if (!document.querySelector("details[open]")) form.parentElement.open = true;
+  }
+}
+
 async function start() {
+  findShelter();
   const preferred = [new URLSearchParams(location.search).get("language"), ...navigator.languages, "en"];
   speak(preferred);
   try {
     speak([await transact("settings", "readonly", (settings) => settings.get("language")), ...preferred]);
     byId("out-of-range").hidden = false;
-    await Promise.all((await stored()).filter(({ sentAt }) => Date.now() - sentAt > RECEIPT_SHOWN_MS).map(forget));
   } catch {
     // A browser with no storage can still send while it is in range.
   }
-  await showOutbox();
+  await act(resume);
   // Brings the browser's copy of this page up to date for next time, if the shelter is in range.
   fetch(location.href, { cache: "no-cache" }).then((response) => response.text()).catch(() => {});
   keepSending();

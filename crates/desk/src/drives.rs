@@ -2,32 +2,45 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
 
+use serde::{Deserialize, Serialize};
+
+use crate::device::Device;
 use crate::problem::{Outcome, Problem};
 
-/// The program that runs the desk does the work. Each call blocks, and gives a report for people, which is an error
-/// unless all was done.
+/// The last `Transfer` that filled a drive, or failed to.
+const LAST_FILL: &str = "drive/last-fill";
+
+/// How a transfer ended, in words for people.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum DriveReport {
+    Done(String),
+    /// All was written, but for these reasons it may be no backup.
+    Doubtful(String),
+    Failed(String),
+}
+
+/// The program that runs the desk does the work. Each call blocks.
 pub trait Drives: Send + Sync {
     /// The folders at which drives seem to be mounted.
     fn plugged_in(&self) -> Vec<PathBuf>;
-    fn fill(&self, drive: &Path) -> Result<String, String>;
-    fn take(&self, drive: &Path) -> Result<String, String>;
+    fn fill(&self, drive: &Path) -> DriveReport;
+    fn take(&self, drive: &Path) -> DriveReport;
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Direction {
     Fill,
     Take,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Transfer {
     pub direction: Direction,
     pub drive: PathBuf,
-    pub began: Instant,
+    pub began: i64,
     /// Missing while it is under way.
-    pub report: Option<Result<String, String>>,
+    pub report: Option<DriveReport>,
 }
 
 /// The transfer that is under way, or else the last one.
@@ -39,24 +52,38 @@ impl LatestTransfer {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn get(&self) -> Option<Transfer> {
-        self.lock().clone()
+    /// After a restart it is the last fill, since staff go by that to tell when a backup is due.
+    pub async fn get(&self, device: &Device) -> Option<Transfer> {
+        let latest = self.lock().clone();
+        match latest {
+            None => device.rows(|rows| Ok(rows.get(LAST_FILL))).await.ok()?,
+            latest => latest,
+        }
     }
 
     /// It gets a thread of its own, since a failing drive can hang, and the runtime's few are needed to check passwords.
-    pub fn start(&self, drives: Arc<dyn Drives>, direction: Direction, drive: PathBuf) -> Outcome<()> {
+    pub fn start(&self, device: Device, drives: Arc<dyn Drives>, direction: Direction, drive: PathBuf) -> Outcome<()> {
         let mut latest = self.lock();
         if latest.as_ref().is_some_and(|transfer| transfer.report.is_none()) {
             return Err(Problem::invalid(say!("drive.busy")));
         }
-        let transfer = Transfer { direction, drive, began: Instant::now(), report: None };
+        let transfer = Transfer { direction, drive, began: device.now(), report: None };
         let (shared, begun) = (self.clone(), transfer.clone());
+        let runtime = tokio::runtime::Handle::current();
         let work = move || {
             let report = match direction {
                 Direction::Fill => drives.fill(&begun.drive),
                 Direction::Take => drives.take(&begun.drive),
             };
-            *shared.lock() = Some(Transfer { report: Some(report), ..begun });
+            let ended = Transfer { report: Some(report), ..begun };
+            runtime.spawn(async move {
+                if direction == Direction::Fill {
+                    let fill = ended.clone();
+                    // The drive is no worse if a full disk cannot note that it was filled.
+                    device.rows(move |rows| rows.put(LAST_FILL, &fill)).await.ok();
+                }
+                *shared.lock() = Some(ended);
+            });
         };
         let thread = std::thread::Builder::new().name("drive".into()).spawn(work);
         thread.map_err(|error| Problem::invalid(say!("problem.unavailable", reason = error)))?;

@@ -71,14 +71,14 @@ pub fn run(boxes: &mut Boxes, device: &Client, me: &Certificate, data_folder: &P
     }
 
     let desk = device.post_packed::<Option<DeskBackup>>("/v1/freight/desk/load", &()).map_err(|error| {
-        anyhow!("the drive has every record, but the desk's staff and standing searches were left out: {error}")
+        anyhow!("the drive has every record, but the desk's staff, standing searches and tray were left out: {error}")
     })?;
     if let Some(desk) = desk {
         let bytes = encode(&desk);
         ensure!(
             bytes.len() <= DeskBackup::MAX_BYTES,
-            "the drive has every record, but the desk's standing searches take more than {}, and were left out: \
-             stop those that are no longer needed, and repeat the command",
+            "the drive has every record, but the desk's standing searches and tray take more than {}, and were left \
+             out: empty the tray, stop the searches that are no longer needed, and repeat the command",
             size(DeskBackup::MAX_BYTES as u64)
         );
         if last_desk != Some(id_of(&bytes)) {
@@ -104,15 +104,25 @@ pub struct Report {
 
 impl Report {
     pub fn describe(&self) -> String {
+        [vec![self.summary()], self.doubts()].concat().join("\n")
+    }
+
+    pub fn summary(&self) -> String {
         let added = size(self.added_bytes);
-        let mut text = format!("Added {added}. The drive has all that this device has, and can be unplugged.");
+        format!("Added {added}. The drive has all that this device has, and can be unplugged.")
+    }
+
+    /// The reasons not to rely on this drive as a backup.
+    pub fn doubts(&self) -> Vec<String> {
+        let mut doubts = Vec::new();
+        if self.same_disk {
+            doubts.push("That folder is on the same disk as this device's own data. Is the drive plugged in?".into());
+        }
         if self.damaged_files > 0 {
             let files = count(self.damaged_files, "damaged file");
-            text += &format!("\nIt has {files}, so other devices' backups on it may not be whole. Replace the drive.");
+            doubts
+                .push(format!("It has {files}, so other devices' backups on it may not be whole. Replace the drive."));
         }
-        if self.same_disk {
-            text += "\nThat folder is on the same disk as this device's own data. Is the drive plugged in?";
-        }
-        text
+        doubts
     }
 }

@@ -19,6 +19,9 @@ pub struct DriveFolder {
 
 impl DriveFolder {
     pub fn open(drive: &Path, create: bool) -> io::Result<Self> {
+        // People name Floodline's own folder as readily as the drive that it is on.
+        let named = drive.canonicalize().ok().filter(|it| it.ends_with(NAME) && !it.join(NAME).exists());
+        let drive = named.as_deref().and_then(Path::parent).unwrap_or(drive);
         Ok(Self { path: drive.join(NAME), handle: PinnedFolder::open(drive, NAME, create)? })
     }
 

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use floodline_client::Client;
+use floodline_desk::DriveReport;
 use floodline_fleet::Certificate;
 use floodline_node::Folder;
 
@@ -56,17 +57,24 @@ impl floodline_desk::Drives for DeskDrives {
         removable_mounts(&mounts, Path::new("/sys/class/block"))
     }
 
-    fn fill(&self, drive: &Path) -> Result<String, String> {
+    fn fill(&self, drive: &Path) -> DriveReport {
         let filled = self
             .open(drive, true)
             .and_then(|(mut boxes, device, me)| fill::run(&mut boxes, &device, &me, self.0.path()));
-        filled.map(|report| report.describe()).map_err(|error| error.to_string())
+        match filled {
+            Ok(report) if report.doubts().is_empty() => DriveReport::Done(report.summary()),
+            Ok(report) => DriveReport::Doubtful(format!("{}\n{}", report.doubts().join("\n"), report.summary())),
+            Err(error) => DriveReport::Failed(error.to_string()),
+        }
     }
 
-    fn take(&self, drive: &Path) -> Result<String, String> {
+    fn take(&self, drive: &Path) -> DriveReport {
         let taken = self.open(drive, false).and_then(|(boxes, device, me)| take::run(&boxes, &device, &me, false));
-        let report = taken.map_err(|error| error.to_string())?;
-        report.check_whole().map(|()| report.describe()).map_err(|error| format!("{}\nBut {error}", report.describe()))
+        match taken.map(|report| (report.describe(), report.check_whole())) {
+            Ok((text, Ok(()))) => DriveReport::Done(text),
+            Ok((text, Err(error))) => DriveReport::Failed(format!("{text}\nBut {error}")),
+            Err(error) => DriveReport::Failed(error.to_string()),
+        }
     }
 }
 

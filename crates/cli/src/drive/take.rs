@@ -28,6 +28,8 @@ pub struct Report {
     staff: u64,
     /// The camp's other laptops whose standing searches are on the drive, and were left there.
     searches_left_of: BTreeSet<String>,
+    /// Likewise for their trays.
+    trays_left_of: BTreeSet<String>,
     /// The fillers whose boxes were left because they have revoked each other, or been revoked by one that has.
     disputed_fillers: Vec<String>,
 }
@@ -234,8 +236,8 @@ impl Taking<'_> {
         Ok(unloaded)
     }
 
-    /// Restores this device's own desk, and the standing searches of any laptop that it replaces. The latest backup
-    /// goes first, since it says which earlier ones it has absorbed.
+    /// Restores this device's own desk, and the standing searches and tray of any laptop that it replaces. The latest
+    /// backup goes first, since it says which earlier ones it has absorbed.
     fn take_desks(&mut self) -> Result<()> {
         for number in self.desks.keys().rev().copied().collect::<Vec<_>>() {
             let Some(Contents { desk: Some(mut desk), filler: Some(filler), .. }) = self.read(number)? else {
@@ -254,6 +256,7 @@ impl Taking<'_> {
                 }
                 let laptop = standing(self.device, &filler)?;
                 if !laptop.lost || (laptop.revoked && !self.trust_revoked) {
+                    self.report.trays_left_of.extend(desk.has_drafts().then(|| laptop.name.clone()));
                     self.report.searches_left_of.extend((desk.searches() > 0).then_some(laptop.name));
                     continue;
                 }
@@ -279,9 +282,14 @@ impl Report {
             text +=
                 &format!("\nStanding searches restored: {}. Staff accounts: {}.", self.standing_searches, self.staff);
         }
-        for laptop in &self.searches_left_of {
+        for laptop in self.searches_left_of.union(&self.trays_left_of) {
+            let what = match (self.searches_left_of.contains(laptop), self.trays_left_of.contains(laptop)) {
+                (true, true) => "the tray and the standing searches",
+                (true, false) => "the standing searches",
+                (false, _) => "the tray",
+            };
             text += &format!(
-                "\nThe drive also has the standing searches of {laptop}. If this laptop replaces it, declare it lost \
+                "\nThe drive also has {what} of {laptop}. If this laptop replaces it, declare it lost \
                  and take the drive again, with --trust-revoked if it is revoked."
             );
         }

@@ -4,6 +4,7 @@ use axum::Extension;
 use axum::response::Redirect;
 use floodline_api::{Kind, LOOKS, PLACE, RELATIVES, SEEN_AT};
 use maud::{Markup, html};
+use serde_json::Value;
 
 use super::frame::{Page, TRAY};
 use super::icons::icon;
@@ -11,7 +12,8 @@ use super::parts::{self, field_label, field_value};
 use super::visitors::{Language, TOLD_BY};
 use super::{form, person};
 use crate::address::Path;
-use crate::entry::WITHHELD;
+use crate::device::Device;
+use crate::entry::{WITHHELD, instant};
 use crate::fields::text;
 use crate::ids::random_text;
 use crate::problem::{Outcome, Problem};
@@ -20,17 +22,23 @@ use crate::tray::{self, Acceptance, Submission, Ticket};
 use crate::visit::Visitor;
 use crate::words::since;
 
-/// The oldest are shown, so that a new arrival does not move the buttons.
+/// They are in order of arrival, so that a new one does not move the buttons.
 const SHOWN: usize = 50;
 /// A phone that has more than this many waiting gets a button that discards them all.
 const MANY: usize = 5;
+/// How many of a name's best hits are compared with a recovered submission.
+const NAMESAKES: u32 = 100;
+/// A phone says only how long a draft has waited, so the date differs a little each time that it is handed in.
+const SAME_TIME_WITHIN_S: u64 = 120;
 /// The order of a card's fields. With its heading, they are all that a visitor can write.
 const FACTS: [&str; 8] = ["age", "sex", PLACE, LOOKS, RELATIVES, "description", "text", "contact"];
 
 pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let read = visit.device.rows(|rows| {
         let tickets = tray::tickets(rows);
-        let oldest = tickets.iter().take(SHOWN).filter_map(|ticket| Some((ticket.clone(), tray::get(rows, ticket)?)));
+        let oldest = tray::foremost(&tickets, SHOWN)
+            .into_iter()
+            .filter_map(|ticket| Some((ticket.clone(), tray::get(rows, ticket)?)));
         Ok((oldest.collect::<Vec<_>>(), tray::is_full(rows, tickets.len()), tickets))
     });
     let (oldest, is_full, tickets) = read.await?;
@@ -65,6 +73,8 @@ fn card(ticket: &Ticket, submission: &Submission, all: &[Ticket], now: i64) -> M
                 @if submission.fields.contains_key(WITHHELD) { (parts::withheld()) }
             }
             p.aside { (say!("tray.written", when = since(submission.written_at, now), language = language)) }
+            @if submission.is_correction { p.notice.warning { (icon("warning")) span { (say!("tray.correction")) } } }
+            @if submission.is_recovered { p.notice { (say!("tray.recovered")) } }
             dl.facts {
                 @for name in FACTS.into_iter().chain([TOLD_BY]) {
                     @if let Some(value) = submission.fields.get(name) { dt { (field_label(name)) } dd { (field_value(name, value)) } }
@@ -90,24 +100,55 @@ fn card(ticket: &Ticket, submission: &Submission, all: &[Ticket], now: i64) -> M
     }
 }
 
+/// Whether a record says all that the submission does, so that accepting it would only make a double.
+async fn is_on_record(device: &Device, submission: &Submission) -> Outcome<bool> {
+    let Some(name) = submission.fields.get("name").map(text) else { return Ok(false) };
+    let is_same = |ours: &Value, theirs: &Value| match (instant(&text(ours)), instant(&text(theirs))) {
+        (Some(ours), Some(theirs)) => ours.abs_diff(theirs) <= SAME_TIME_WITHIN_S,
+        _ => ours == theirs,
+    };
+    for hit in device.search(&name, NAMESAKES, false).await?.hits {
+        let Some(record) = device.read(hit.record).await? else { continue };
+        let says = |(field, ours): (&String, &Value)| record.values(field).any(|theirs| is_same(ours, &theirs.value));
+        if submission.fields.iter().all(says) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+async fn remove(device: &Device, ticket: Ticket) -> Outcome<()> {
+    let removal = device.rows(move |rows| {
+        tray::remove(rows, &ticket);
+        Ok(())
+    });
+    removal.await
+}
+
 /// The submission leaves the tray only once its record is on disk, so a crash in between loses nothing.
 pub async fn accept(Extension(mut visit): Visitor, Path(ticket): Path<Ticket>) -> Outcome<Redirect> {
+    let sought = ticket.clone();
+    let waiting = visit.device.rows(move |rows| Ok(tray::get(rows, &sought))).await?;
+    let is_double = match waiting.filter(|it| it.is_recovered) {
+        Some(submission) => is_on_record(&visit.device, &submission).await?,
+        None => false,
+    };
     let key = visit.desk.handle.key_prefix().await?.key(&random_text());
     let (acceptance, begun) = (Acceptance { staff: visit.staff.clone(), key }, ticket.clone());
     let begun = visit.device.rows(move |rows| tray::begin_accepting(rows, &begun, acceptance)).await?;
     let (Submission { kind, fields, .. }, Acceptance { staff, key }) =
         begun.ok_or_else(|| Problem::invalid(say!("tray.gone")))?;
+    if is_double {
+        remove(&visit.device, ticket).await?;
+        return Ok(Redirect::to(TRAY));
+    }
     let name = fields.get("name").map(text);
     visit.device.author = staff;
     let written = match kind {
         Kind::Person => person::file_report(&visit, fields, key).await?,
         _ => visit.device.create(kind, None, fields, key).await?,
     };
-    let removal = visit.device.rows(move |rows| {
-        tray::remove(rows, &ticket);
-        Ok(())
-    });
-    removal.await?;
+    remove(&visit.device, ticket).await?;
     let entry = written.record.into();
     let (what, next) = match name {
         Some(name) if kind == Kind::Person => (say!("sent.report", name = name), TRAY.into()),

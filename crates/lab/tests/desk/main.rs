@@ -3,6 +3,7 @@
 mod accounts;
 mod announcing;
 mod asking;
+mod backups;
 mod browser;
 mod care;
 mod casework;
@@ -34,6 +35,7 @@ mod twin_stock;
 mod twins;
 mod valley;
 mod visitors;
+mod visitors_drafts;
 mod waiting;
 mod writing;
 #[path = "../../../sheets/tests/xlsx/mod.rs"]

@@ -7,15 +7,15 @@ use crate::laptop::Laptop;
 use crate::plain::{Values, agent};
 use crate::until;
 
-const DRAFT: &str = "Draft: not sent yet";
-const RECEIVED: &str = "Handed in to the shelter";
+pub const DRAFT: &str = "Draft: not sent yet";
+pub const RECEIVED: &str = "Handed in to the shelter";
 
 /// Under a name that is not loopback's, a browser withholds all that needs HTTPS, as it does on a camp's Wi-Fi.
-fn visitors_page(shelter: &Laptop) -> String {
+pub fn visitors_page(shelter: &Laptop) -> String {
     format!("{}/visit", shelter.url.replace("127.0.0.1", "shelter.lan"))
 }
 
-fn write(phone: &Browser, title: &str, inputs: Values) {
+pub fn write(phone: &Browser, title: &str, inputs: Values) {
     let form = format!("//details[contains(summary, '{title}')]");
     phone.press(title);
     phone.fill_within(&form, inputs);
@@ -23,17 +23,17 @@ fn write(phone: &Browser, title: &str, inputs: Values) {
 }
 
 /// Sends a draft as the page's script does, and gives the receipt.
-fn send(shelter: &Laptop, values: Values) -> String {
+pub fn send(shelter: &Laptop, values: Values) -> String {
     let request = agent().post(format!("{}/visit", shelter.url));
     let request = request.header("origin", &shelter.url).header("accept", "application/json");
     request.send_form(values.iter().copied()).unwrap().body_mut().read_to_string().unwrap()
 }
 
-fn in_tray(shelter: &Laptop) -> usize {
+pub fn in_tray(shelter: &Laptop) -> usize {
     shelter.page("/tray").source.matches("/accept\"").count()
 }
 
-fn records(device: &Laptop, kind: &str) -> Vec<Value> {
+pub fn records(device: &Laptop, kind: &str) -> Vec<Value> {
     let listing: Value = serde_json::from_str(&device.page(&format!("/v1/records?kind={kind}")).source).unwrap();
     listing["records"].as_array().unwrap().clone()
 }
@@ -255,8 +255,7 @@ fn quotation_marks_count_as_one_character_and_an_invisible_name_as_none() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier version is in the tray too")]
-fn known_bug_a_draft_that_arrives_after_its_changed_version_stays_out_of_the_tray() {
+fn a_draft_that_arrives_after_its_changed_version_stays_out_of_the_tray() {
     let shelter = Laptop::start();
     let draft = [("form", "safe"), ("name", "Ana Ruiz"), ("place", "Gym")];
     send(&shelter, &[&draft[..], &[("key", "2"), ("first-key", "1"), ("withheld", "yes")]].concat());

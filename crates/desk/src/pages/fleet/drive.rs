@@ -7,7 +7,7 @@ use axum::{Extension, Form};
 use maud::{Markup, html};
 
 use super::tab;
-use crate::drives::{Direction, Transfer};
+use crate::drives::{Direction, DriveReport, Transfer};
 use crate::pages::form::{self, Typed};
 use crate::problem::{Outcome, Problem};
 use crate::visit::Visitor;
@@ -16,13 +16,13 @@ use crate::words::{ago, duration};
 pub const ADDRESS: &str = "/drive";
 
 pub async fn page(Extension(visit): Visitor) -> Markup {
-    let (latest, plugged_in) = (visit.desk.transfer.get(), visit.desk.host.drives.plugged_in());
+    let (latest, plugged_in) = (visit.desk.transfer.get(&visit.device).await, visit.desk.host.drives.plugged_in());
     let last_used = latest.as_ref().map(|transfer| &transfer.drive);
     let is_still_there = |folder: &&PathBuf| plugged_in.iter().any(|drive| folder.starts_with(drive));
     let likeliest = last_used.filter(is_still_there).or(plugged_in.last()).or(last_used);
     let body = html! {
         p.lead { (say!("drive.lead")) }
-        div #transfer .sheet data-live role="status" { @if let Some(transfer) = &latest { (progress(transfer)) } }
+        div #transfer .sheet data-live role="status" { @if let Some(transfer) = &latest { (progress(transfer, visit.device.now())) } }
         section.card.sheet {
             (form::action(ADDRESS, html! {
                 label.field {
@@ -30,6 +30,8 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
                     input name="folder" value=[likeliest.map(|folder| folder.display())] list="drives" required dir="ltr" spellcheck="false";
                 }
                 datalist #drives { @for drive in &plugged_in { option value=(drive.display()) {} } }
+                // Enter presses a form's first button, and cannot say which of the two is meant.
+                input type="submit" disabled hidden;
                 div.actions {
                     button.primary name="direction" value="fill" { (say!("drive.fill")) }
                     button name="direction" value="take" { (say!("drive.take")) }
@@ -40,8 +42,8 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
     visit.show(tab(&visit, "drive", body).live()).await
 }
 
-fn progress(Transfer { direction, drive, began, report }: &Transfer) -> Markup {
-    let (folder, seconds) = (drive.display(), began.elapsed().as_secs());
+fn progress(Transfer { direction, drive, began, report }: &Transfer, now: i64) -> Markup {
+    let (folder, seconds) = (drive.display(), u64::try_from(now - began).unwrap_or(0));
     html! {
         section.card {
             h2 { @match direction {
@@ -50,8 +52,9 @@ fn progress(Transfer { direction, drive, began, report }: &Transfer) -> Markup {
             } }
             @match report {
                 None => { p { (say!("drive.under_way", duration = duration(seconds))) } progress {} }
-                Some(Ok(report)) => p.notice.done.prose { span { (say!("drive.done")) "\n" (report) } },
-                Some(Err(report)) => {
+                Some(DriveReport::Done(report)) => p.notice.done.prose { span { (say!("drive.done")) "\n" (report) } },
+                Some(DriveReport::Doubtful(doubts)) => p.notice.warning.prose { span { (say!("drive.doubtful")) "\n" (doubts) } },
+                Some(DriveReport::Failed(report)) => {
                     p.notice.danger.prose { span { (say!("drive.not_done")) "\n" (report) } }
                     p.aside { (say!("drive.options")) }
                 }
@@ -71,6 +74,6 @@ pub async fn start(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outco
         "take" => Direction::Take,
         _ => return Err(Problem::no_such_page()),
     };
-    visit.desk.transfer.start(visit.desk.host.drives.clone(), direction, drive)?;
+    visit.desk.transfer.start(visit.device.clone(), visit.desk.host.drives.clone(), direction, drive)?;
     Ok(Redirect::to(ADDRESS))
 }

@@ -10,6 +10,7 @@ use maud::{Markup, html};
 use super::{devices, tab};
 use crate::pages::form::{self, Input, Shape, Typed};
 use crate::pages::icons::icon;
+use crate::pages::parts::field_label;
 use crate::pages::staff::{check_own_password, own_password};
 use crate::pages::{downloads, qr};
 use crate::problem::{Outcome, Problem};
@@ -18,7 +19,8 @@ use crate::words::duration;
 
 pub const ADDRESS: &str = "/invite";
 const PHONES: Input = Input::new("phones", Shape::Number(Invitation::MAX_DEVICES)).required();
-const MINUTES: Input = Input::new("minutes", Shape::Number(60)).required();
+const MAX_MINUTES: u32 = 60;
+const MINUTES: Input = Input::new("minutes", Shape::Number(MAX_MINUTES)).required();
 
 pub async fn page(Extension(visit): Visitor) -> Markup {
     let usual = Typed([(PHONES.field.into(), "1".into()), (MINUTES.field.into(), "10".into())].into());
@@ -93,9 +95,14 @@ impl From<InviteError> for Problem {
     }
 }
 
+fn count(typed: &Typed, input: Input, most: u32) -> Outcome<u64> {
+    let number = input.read(typed.get(input.field)).ok().flatten().and_then(|number| number.as_u64());
+    let advice = || Problem::invalid(say!("invite.not_a_count", field = field_label(input.field), most = most));
+    number.filter(|&number| number > 0).ok_or_else(advice)
+}
+
 pub async fn create(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
-    let fields = typed.fields(&[PHONES, MINUTES])?;
-    let [phones, minutes] = [PHONES, MINUTES].map(|input| fields[input.field].as_u64().unwrap_or(0));
+    let (phones, minutes) = (count(&typed, PHONES, Invitation::MAX_DEVICES)?, count(&typed, MINUTES, MAX_MINUTES)?);
     check_own_password(&visit, &typed).await?;
     visit.desk.handle.invite(Duration::from_secs(minutes * 60), phones as u32)?;
     Ok(Redirect::to(ADDRESS))

@@ -35,7 +35,7 @@ pub const FORMS: [Form; 3] = [
         inputs: &[
             NAME.labelled("your-name"),
             PLACE.labelled("your-place").required(),
-            AGE,
+            AGE.labelled("your-age"),
             SEX,
             RELATIVES,
             NOTES.labelled("message"),

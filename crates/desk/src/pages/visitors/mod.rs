@@ -8,7 +8,7 @@ mod languages;
 mod page;
 
 use axum::extract::Query;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Form, Json};
 use floodline_api::{CAMP, SOURCE_DATE};
@@ -18,7 +18,8 @@ pub use self::forms::TOLD_BY;
 pub use self::languages::{LANGUAGES, Language};
 use super::form::Typed;
 use crate::ids::fingerprint;
-use crate::tray::{self, Submission};
+use crate::problem::Outcome;
+use crate::tray::{self, Contents, Submission, Version};
 use crate::visit::{Visit, Visitor};
 
 pub const ADDRESS: &str = "/visit";
@@ -26,10 +27,22 @@ pub const ADDRESS: &str = "/visit";
 const KEEP_A_COPY: &str = "max-age=31536000";
 /// The input in which the script says how many seconds a draft has waited. A phone's time of day is not trusted.
 const WAITED: &str = "waited";
-/// The input in which a changed or deleted draft names the key that it had at first.
+/// The input that has a draft's random key. No other visitor can guess it, and so change the draft or ask after it.
+const KEY: &str = "key";
+/// The input that numbers a draft's versions.
+const VERSION: &str = "version";
+/// The input in which a change that has a key of its own, and no number, names its draft.
 const FIRST_KEY: &str = "first-key";
-/// The input that says that the visitor has deleted the draft.
+/// The input that says that the visitor has taken the draft back.
 const DELETED: &str = "deleted";
+/// The input that says that the tray had the draft, and has lost it.
+const AGAIN: &str = "again";
+/// The input that says which shelter a draft is for, and the header in which the script learns that name.
+const SHELTER: &str = "floodline-shelter";
+/// The input that asks what has become of some drafts: a key, a dot and a version for each, with spaces between.
+const ASK_AFTER: &str = "ask-after";
+/// The script asks after no more than this at once.
+const MAX_ASKED_AFTER: usize = 200;
 /// A draft that seems older than a year was written on a phone whose clock has been set since.
 const MAX_WAIT_S: i64 = 365 * 86_400;
 
@@ -38,6 +51,10 @@ const MAX_WAIT_S: i64 = 365 * 86_400;
 #[serde(tag = "receipt", rename_all = "snake_case")]
 enum Receipt {
     Received,
+    /// It has been received, but staff had already accepted another version of the draft.
+    Late,
+    /// It is for another shelter, which has the same address on its own network.
+    Elsewhere,
     /// The draft has to be changed.
     Invalid {
         input: &'static str,
@@ -46,11 +63,24 @@ enum Receipt {
     Busy,
 }
 
-pub async fn show(Query(query): Query<Typed>, asked: HeaderMap) -> Response {
+impl Receipt {
+    fn is_received(self) -> bool {
+        matches!(self, Self::Received | Self::Late)
+    }
+}
+
+/// It stands for the camp, so that phones hand their drafts in again to a laptop that replaces this one.
+fn shelter_name(visit: &Visit) -> String {
+    fingerprint([&*format!("{:?}", visit.desk.handle.claims().camp.map(|camp| camp.0))])
+}
+
+pub async fn show(Extension(visit): Visitor, Query(query): Query<Typed>, asked: HeaderMap) -> Response {
     let page = page::render(Language::of(query.get("language")), None);
     let version = format!("\"{}\"", fingerprint([&*page.0]));
     let is_current = asked.get(header::IF_NONE_MATCH).is_some_and(|theirs| *theirs == version);
+    let shelter = shelter_name(&visit);
     let headers = [
+        (HeaderName::from_static(SHELTER), shelter.as_str()),
         (header::CONTENT_SECURITY_POLICY, page::POLICY.as_str()),
         (header::CACHE_CONTROL, KEEP_A_COPY),
         (header::ETAG, &version),
@@ -59,9 +89,21 @@ pub async fn show(Query(query): Query<Typed>, asked: HeaderMap) -> Response {
 }
 
 pub async fn submit(Extension(visit): Visitor, asked: HeaderMap, Form(typed): Form<Typed>) -> Response {
-    let receipt = receive(&visit, typed.clone()).await;
+    let is_admitted = visit.has_own_name && visit.desk.submissions.take(visit.address).is_ok();
+    let receipt = if !is_admitted {
+        Receipt::Busy
+    } else if !["", &shelter_name(&visit)].contains(&typed.get(SHELTER)) {
+        Receipt::Elsewhere
+    } else if typed.get(ASK_AFTER).is_empty() {
+        receive(&visit, typed.clone()).await
+    } else if let Ok(fates) = fates(&visit, typed.get(ASK_AFTER)).await {
+        return Json(serde_json::json!({ "fates": fates })).into_response();
+    } else {
+        Receipt::Busy
+    };
     let status = match receipt {
-        Receipt::Received => StatusCode::OK,
+        Receipt::Received | Receipt::Late => StatusCode::OK,
+        Receipt::Elsewhere => StatusCode::CONFLICT,
         Receipt::Invalid { .. } => StatusCode::UNPROCESSABLE_ENTITY,
         Receipt::Busy => StatusCode::TOO_MANY_REQUESTS,
     };
@@ -72,46 +114,60 @@ pub async fn submit(Extension(visit): Visitor, asked: HeaderMap, Form(typed): Fo
     (status, [(header::CONTENT_SECURITY_POLICY, page::POLICY.as_str())], page).into_response()
 }
 
-async fn receive(visit: &Visit, mut typed: Typed) -> Receipt {
-    if !visit.has_own_name || visit.desk.submissions.take(visit.address).is_err() {
-        return Receipt::Busy;
-    }
-    let waited = typed.0.remove(WAITED).and_then(|seconds| seconds.parse::<i64>().ok()).unwrap_or(0);
-    let now = visit.device.now();
-    // The script gives each draft a random key. Only such a key, which no other visitor can guess, withdraws a draft.
-    let first_key = [FIRST_KEY, "key"].map(|input| typed.get(input)).into_iter().find(|key| !key.is_empty());
-    let first_key = first_key.map(|key| fingerprint([key]));
-    // Without the script, the same words from the same phone count once a day.
-    typed.0.entry("key".into()).or_insert_with(|| format!("{} {}", visit.address, now / 86_400));
-    let draft = typed.fingerprint();
-    // The earlier version goes even if this one is then refused, since the phone keeps a draft that has been refused.
-    if let Some(first_key) = first_key.clone().filter(|_| !typed.get(FIRST_KEY).is_empty()) {
-        let successor = draft.clone();
-        let withdrawal = visit.device.rows(move |rows| {
-            tray::withdraw(rows, &first_key, &successor);
-            Ok(())
-        });
-        if withdrawal.await.is_err() {
-            return Receipt::Busy;
-        } else if !typed.get(DELETED).is_empty() {
-            return Receipt::Received;
-        }
-    }
-    let Some(form) = forms::Form::named(typed.get("form")) else { return Receipt::Invalid { input: "form" } };
-    let written_at = now - waited.clamp(0, MAX_WAIT_S);
-    let mut fields = match form.read(&typed, written_at, now) {
-        Ok(fields) => fields,
-        Err(input) => return Receipt::Invalid { input },
+async fn fates(visit: &Visit, asked: &str) -> Outcome<Vec<tray::Fate>> {
+    let version = |text: &str| {
+        let (key, number) = text.rsplit_once('.').unwrap_or((text, ""));
+        (fingerprint([key]), number.parse().unwrap_or(0))
     };
+    let versions: Vec<_> = asked.split(' ').take(MAX_ASKED_AFTER).map(version).collect();
+    visit.device.rows(move |rows| Ok(tray::fates(rows, &versions))).await
+}
+
+async fn receive(visit: &Visit, mut typed: Typed) -> Receipt {
+    let [waited, number, again, _] = [WAITED, VERSION, AGAIN, SHELTER].map(|input| typed.0.remove(input));
+    let Ok(number) = number.map(|number| number.parse()).transpose() else {
+        return Receipt::Invalid { input: VERSION };
+    };
+    let now = visit.device.now();
+    let written_at = now - waited.and_then(|seconds| seconds.parse().ok()).unwrap_or(0).clamp(0, MAX_WAIT_S);
+    let key = [FIRST_KEY, KEY].map(|input| typed.get(input)).into_iter().find(|key| !key.is_empty());
+    let draft = key.map(|key| fingerprint([key]));
+    // Without the script, the same words from the same phone count once a day.
+    typed.0.entry(KEY.into()).or_insert_with(|| format!("{} {}", visit.address, now / 86_400));
+    let (words, number) = (typed.fingerprint(), number.or(typed.get(FIRST_KEY).is_empty().then_some(0)));
+    let version = Version { draft: draft.unwrap_or_else(|| words.clone()), number, words };
+    let (contents, wrong) =
+        match typed.get(DELETED).is_empty().then(|| read(visit, &typed, written_at, again.is_some())) {
+            None => (Contents::Withdrawn, None),
+            Some(Ok(submission)) => (Contents::Valid(submission), None),
+            Some(Err(input)) => (Contents::Invalid, Some(input)),
+        };
+    let sender = visit.address;
+    match (visit.device.rows(move |rows| tray::receive(rows, version, sender, contents)).await, wrong) {
+        (Err(_), _) => Receipt::Busy,
+        (Ok(_), Some(input)) => Receipt::Invalid { input },
+        (Ok(true), None) => Receipt::Late,
+        (Ok(false), None) => Receipt::Received,
+    }
+}
+
+/// The error is the name of the first input that is wrong.
+fn read(visit: &Visit, typed: &Typed, written_at: i64, is_recovered: bool) -> Result<Submission, &'static str> {
+    let form = forms::Form::named(typed.get("form")).ok_or("form")?;
+    let mut fields = form.read(typed, written_at, visit.device.now())?;
     if fields.contains_key(SOURCE_DATE) {
         // A record that has a date of its own does not take its camp from its writer.
         fields.insert(CAMP.into(), visit.device.camp().into());
     }
-    let language = Language::of(typed.get("language")).code.into();
-    let submission = Submission { kind: form.kind, fields, language, written_at, acceptance: None, first_key };
-    let sender = visit.address;
-    match visit.device.rows(move |rows| tray::add(rows, &draft, sender, &submission)).await {
-        Ok(()) => Receipt::Received,
-        Err(_) => Receipt::Busy,
-    }
+    let (kind, language) = (form.kind, Language::of(typed.get("language")).code.into());
+    Ok(Submission {
+        kind,
+        fields,
+        language,
+        written_at,
+        acceptance: None,
+        first_key: None,
+        is_correction: false,
+        is_recovered,
+    })
 }

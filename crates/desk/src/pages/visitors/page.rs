@@ -39,7 +39,7 @@ impl Language {
 /// `answered` is for a browser without scripts: the form that it has just sent, and what became of that.
 pub fn render(language: &Language, answered: Option<(&Typed, Receipt)>) -> Markup {
     let languages = serde_json::to_string(&*LANGUAGES).expect("wording is plain data").replace('<', "\\u003c");
-    let failed = answered.filter(|(_, receipt)| *receipt != Receipt::Received);
+    let failed = answered.filter(|(_, receipt)| !receipt.is_received());
     html! {
         (DOCTYPE)
         html lang=(language.code) dir=(language.direction) {
@@ -99,6 +99,8 @@ fn show_form(form: &Form, language: &Language, failed: Option<(&Typed, Receipt)>
         details name="form" open[failed.is_some()] {
             summary { (icon(picture)) (language.say(&format!("form-{}", form.name))) }
             form id=(form.name) method="post" action=(ADDRESS) autocomplete="off" {
+                // Enter presses a form's first button. It must not send before the choice of "do not disclose".
+                input type="submit" disabled hidden;
                 (hidden("form", form.name))
                 (hidden("language", language.code))
                 @for input in form.inputs {

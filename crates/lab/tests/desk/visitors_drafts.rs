@@ -1,0 +1,244 @@
+//! What the visitors' page does with a draft when answers, laptops and pages are lost.
+
+use crate::browser::Browser;
+use crate::laptop::Laptop;
+use crate::plain::Values;
+use crate::until;
+use crate::visitors::{DRAFT, RECEIVED, in_tray, records, send, visitors_page, write};
+
+const ANA: Values = &[("Your full name", "Ana Ruiz"), ("Where are you", "Gym"), ("Age", "34")];
+const SAFE: &str = "//*[@id='safe']";
+const MARK: &str = "Keep me off public screens";
+/// WebDriver's code for the key.
+pub const ENTER: &str = "\u{e007}";
+
+fn open() -> (Laptop, Browser) {
+    let (shelter, phone) = (Laptop::start(), Browser::phone());
+    reopen(&phone, &shelter);
+    (shelter, phone)
+}
+
+fn reopen(phone: &Browser, shelter: &Laptop) {
+    phone.go(&visitors_page(shelter));
+    phone.sees("you can still write drafts");
+}
+
+/// Until the page is next opened.
+fn go_out_of_range(phone: &Browser) {
+    phone.run("window.fetch = () => Promise.reject('out of range')");
+}
+
+/// Ana's draft reaches the tray, and the phone goes out of range before it hears so.
+fn send_and_lose_the_answer(phone: &Browser, shelter: &Laptop) {
+    phone.run(
+        "const real = fetch;
+         window.fetch = (to, how) => real(to, how).then((answer) => (how.method == 'POST' ? Promise.reject() : answer))",
+    );
+    write(phone, "I am safe", ANA);
+    until("the draft has arrived", || in_tray(shelter) == 1);
+    go_out_of_range(phone);
+}
+
+fn press_change(phone: &Browser) {
+    phone.press("Change");
+    phone.sees("You are changing it below");
+}
+
+/// All that the page keeps in the browser's storage.
+fn stored(phone: &Browser) -> String {
+    let read = "return new Promise((give) => indexedDB.open('floodline-visit').onsuccess = ({ target: { result } }) => {
+        result.transaction('items').objectStore('items').getAll().onsuccess = (all) => give(JSON.stringify(all.target.result));
+        result.close();
+    })";
+    phone.run(read).as_str().unwrap().into()
+}
+
+fn has_only_a_marked_draft(shelter: &Laptop) -> bool {
+    in_tray(shelter) == 1 && shelter.page("/tray").text().contains("Do not disclose")
+}
+
+pub fn wipe(laptop: &mut Laptop) {
+    laptop.kill();
+    let files = std::fs::read_dir(laptop.folder()).unwrap().map(Result::unwrap);
+    for file in files.filter(|file| file.file_name().as_encoded_bytes().starts_with(b"store")) {
+        std::fs::remove_file(file.path()).unwrap();
+    }
+    laptop.start_again();
+}
+
+#[test]
+fn a_phone_hands_its_report_in_again_until_staff_have_dealt_with_it() {
+    let (mut shelter, phone) = open();
+    write(&phone, "I am safe", ANA);
+    phone.sees(RECEIVED);
+    wipe(&mut shelter);
+    reopen(&phone, &shelter);
+    until("the report is back", || in_tray(&shelter) == 1);
+    phone.sees(RECEIVED);
+    shelter.page("/tray").send("/discard", &[]);
+    reopen(&phone, &shelter);
+    until("the phone has dropped its copy", || !stored(&phone).contains("Ana"));
+    phone.sees(RECEIVED);
+    assert_eq!(in_tray(&shelter), 0);
+}
+
+#[test]
+fn an_unfinished_change_keeps_its_mark_and_takes_the_unmarked_version_back() {
+    let (shelter, phone) = open();
+    send_and_lose_the_answer(&phone, &shelter);
+    press_change(&phone);
+    phone.press(MARK);
+    phone.press("I am safe");
+    phone.sees("It is not finished");
+    reopen(&phone, &shelter);
+    until("the unmarked version has gone", || in_tray(&shelter) == 0);
+    phone.press_within(SAFE, "Send");
+    phone.sees(RECEIVED);
+    assert!(has_only_a_marked_draft(&shelter));
+}
+
+#[test]
+fn enter_sends_nothing_and_a_reload_keeps_what_was_typed_and_ticked() {
+    let (shelter, phone) = open();
+    phone.press("I am safe");
+    phone.sees("If you give no age");
+    phone.fill_within(SAFE, &[ANA[0], ANA[1], ("Age", &format!("34{ENTER}"))]);
+    phone.press(MARK);
+    until("the mark is stored", || stored(&phone).contains("\"yes\""));
+    reopen(&phone, &shelter);
+    until("the words are back", || phone.typed("name") == "Ana Ruiz");
+    assert_eq!(in_tray(&shelter), 0);
+    phone.press_within(SAFE, "Send");
+    phone.sees(RECEIVED);
+    assert!(has_only_a_marked_draft(&shelter));
+}
+
+#[test]
+fn a_draft_that_is_deleted_during_a_change_and_then_sent_reaches_the_tray() {
+    let (shelter, phone) = open();
+    send_and_lose_the_answer(&phone, &shelter);
+    press_change(&phone);
+    phone.press("Delete");
+    phone.agree();
+    until("the draft has gone", || !phone.text().contains(DRAFT));
+    phone.press_within(SAFE, "Send");
+    phone.sees(DRAFT);
+    reopen(&phone, &shelter);
+    phone.sees(RECEIVED);
+    assert_eq!(in_tray(&shelter), 1);
+}
+
+#[test]
+fn changing_one_draft_keeps_another_that_is_being_typed() {
+    let (shelter, phone) = open();
+    go_out_of_range(&phone);
+    write(&phone, "I am safe", ANA);
+    phone.sees(DRAFT);
+    phone.press("I am safe");
+    phone.fill_within(SAFE, &[("Your full name", "Bo Chen"), ("Where are you", "Church")]);
+    press_change(&phone);
+    phone.sees("I am safe · Bo Chen");
+    phone.press_within(SAFE, "Send");
+    phone.sees("It waits in this browser");
+    reopen(&phone, &shelter);
+    phone.sees(RECEIVED);
+    phone.press_within(SAFE, "Send");
+    until("both have arrived", || in_tray(&shelter) == 2);
+    assert!(shelter.page("/tray").article("Bo Chen").text().contains("Church"));
+}
+
+#[test]
+fn a_visitor_is_told_when_it_is_too_late_to_delete() {
+    let (shelter, phone) = open();
+    send_and_lose_the_answer(&phone, &shelter);
+    shelter.page("/tray").send("/accept", &[]);
+    phone.press("Delete");
+    phone.agree();
+    until("the draft has gone", || !phone.text().contains(DRAFT));
+    reopen(&phone, &shelter);
+    phone.sees("Too late to delete");
+}
+
+#[test]
+fn a_mark_that_comes_after_acceptance_is_put_before_staff_and_the_visitor_is_told() {
+    let (shelter, phone) = open();
+    send_and_lose_the_answer(&phone, &shelter);
+    shelter.page("/tray").send("/accept", &[]);
+    press_change(&phone);
+    phone.press(MARK);
+    phone.press_within(SAFE, "Send");
+    phone.sees("It waits in this browser");
+    reopen(&phone, &shelter);
+    phone.sees("Staff had already accepted an earlier version");
+    assert!(shelter.kiosk("Ana Ruiz").contains("Gym"));
+    shelter.page("/tray").article("changed this after an earlier version").send("/accept", &[]);
+    assert!(!shelter.kiosk("Ana Ruiz").contains("Gym"));
+}
+
+#[test]
+fn a_draft_that_one_shelter_may_have_goes_to_another_at_the_same_address_only_if_the_visitor_says_so() {
+    let ((mut north, mut south), phone) = (Laptop::two_camps(), Browser::phone());
+    reopen(&phone, &north);
+    send_and_lose_the_answer(&phone, &north);
+    north.kill();
+    south.url = north.url.clone();
+    south.start_again();
+    reopen(&phone, &south);
+    phone.sees("on its way to another shelter");
+    assert_eq!(in_tray(&south), 0);
+    phone.press("Send it here instead");
+    phone.sees(RECEIVED);
+    assert_eq!(in_tray(&south), 1);
+    south.kill();
+    north.start_again();
+    until("the first shelter has dropped it", || in_tray(&north) == 0);
+}
+
+#[test]
+fn drafts_that_an_earlier_page_stored_are_still_sent() {
+    let (shelter, phone) = (Laptop::start(), Browser::phone());
+    for (key, name) in [("1", "Ana Ruiz"), ("3", "Bo Chen")] {
+        send(&shelter, &[("form", "safe"), ("key", key), ("name", name), ("place", "Gym")]);
+    }
+    phone.go(&visitors_page(&shelter).replace("/visit", "/"));
+    phone.run(
+        "const opening = indexedDB.open('floodline-visit', 1);
+         opening.onupgradeneeded = () => {
+             opening.result.createObjectStore('settings');
+             const items = opening.result.createObjectStore('items', { keyPath: 'key' }), writtenAt = Date.now();
+             const values = { form: 'safe', name: 'Ana Ruiz', place: 'Gym', withheld: 'yes' };
+             items.put({ key: '2', firstKey: '1', form: 'safe', writtenAt, values });
+             items.put({ key: '3-deleted', firstKey: '3', writtenAt, isWithdrawal: true, values: { deleted: 'yes' } });
+         };
+         return new Promise((done) => opening.onsuccess = () => done(opening.result.close()))",
+    );
+    reopen(&phone, &shelter);
+    phone.sees(RECEIVED);
+    assert!(has_only_a_marked_draft(&shelter));
+}
+
+#[test]
+fn the_second_half_of_a_double_click_cannot_reach_the_next_card() {
+    let shelter = Laptop::start();
+    for name in ["Ana Ruiz", "Bo Chen"] {
+        send(&shelter, &[("form", "safe"), ("name", name), ("place", "Gym")]);
+    }
+    let desk = shelter.sign_in(Browser::laptop());
+    desk.go(&format!("{}/tray", shelter.url));
+    desk.press("Accept");
+    desk.sees("Logged a sighting of Ana Ruiz");
+    // A busy machine cannot click in time, so the list is shown afresh and held at each age.
+    let reaches_accept = |age_ms: u32| {
+        desk.run(&format!(
+            "const tray = document.getElementById('tray'), button = tray.querySelector('button');
+             tray.parentElement.insertBefore(tray, tray.nextSibling);
+             for (const animation of tray.getAnimations()) {{ animation.pause(); animation.currentTime = {age_ms}; }}
+             button.scrollIntoView({{ block: 'center' }});
+             const {{ x, y }} = button.getBoundingClientRect();
+             return button.contains(document.elementFromPoint(x + 20, y + 20))"
+        ))
+    };
+    assert_eq!([0, 500, 1000].map(reaches_accept), [false, false, true]);
+    desk.press("Accept");
+    until("both are accepted", || records(&shelter, "sighting").len() == 2);
+}
