@@ -27,6 +27,9 @@ pub struct Status {
     /// ruling take none of this one's writes until it is readmitted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub turned_away_by: Option<String>,
+    /// It has heard that it was declared lost. Its writes are still taken, but its copies do not count until it is reinstated.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub declared_lost: bool,
     /// Device numbers that an old copy of the fleet's key has given to two devices, each with their names.
     #[serde(default)]
     pub shared_numbers: BTreeMap<String, String>,

@@ -54,7 +54,14 @@ fn identity(status: &Status) -> String {
              shelter, so keep it safe, and ask the staff of a shelter to readmit it."
         )
     });
-    format!("{name} (device {device}), a {role}{camp}. {duty}{behind}{}\n", cut_off.unwrap_or_default())
+    let lost = match status.declared_lost {
+        true => {
+            "\nIt was DECLARED LOST. Its writes are still taken, but the copies that it holds do not count. \
+                 Ask the coordinator to run `floodline reinstate`."
+        }
+        false => "",
+    };
+    format!("{name} (device {device}), a {role}{camp}. {duty}{behind}{lost}{}\n", cut_off.unwrap_or_default())
 }
 
 fn shared_numbers(status: &Status) -> String {

@@ -104,3 +104,13 @@ fn staff_fill_a_drive_at_one_desk_and_take_it_in_at_another() {
     transfer(&desk, &south, "Take in the drive", "the drive is damaged");
     desk.lacks("Finished.");
 }
+
+#[test]
+fn a_phone_that_was_declared_lost_and_is_in_range_says_so_and_so_does_the_desk() {
+    let (laptop, phone) = Laptop::with_phone();
+    crate::until("the phone is in range", || laptop.page("/devices?name=phone").text().contains("In range"));
+    assert!(!phone.says(&["status"]).contains("DECLARED LOST"));
+    laptop.says(&["lost", "phone", "--yes"]);
+    crate::until("the phone has heard", || phone.says(&["status"]).contains("DECLARED LOST"));
+    crate::until("the desk says what to do", || laptop.page("/devices").text().contains("though declared lost"));
+}

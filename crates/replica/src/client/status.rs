@@ -92,6 +92,7 @@ impl Replica {
             forks: forks::known(&*self.cx.disk, &self.membership),
             has_shown_lost: !self.loss.positions.is_empty() && !self.loss.is_accepted(),
             turned_away_by: refusal::turned_away_by(&*self.cx.disk).map(|peer| self.membership.name(peer)),
+            declared_lost: self.membership.is_declared_lost(self.me.device),
             entries: self.log.vector().total(),
             neighbours: neighbours.collect(),
             failed_links: self.hearing.failed_links(self.cx.now, &self.membership, &linked.collect()),

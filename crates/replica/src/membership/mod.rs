@@ -305,6 +305,11 @@ impl Membership {
         self.verdicts.is_lost(device) || is_ambiguous || self.is_revoked(device)
     }
 
+    /// By a ruling that says only that. A revoked device is not counted.
+    pub fn is_declared_lost(&self, device: DeviceId) -> bool {
+        self.verdicts.is_lost(device) && !self.is_revoked(device)
+    }
+
     pub fn is_revoked(&self, device: DeviceId) -> bool {
         self.verdicts.has_revocations()
             && (self.verdicts.is_revoked(device) || self.later.get(&device).is_some_and(|it| self.is_cut_off(it)))

@@ -99,7 +99,9 @@ fn version(known: &KnownDevice) -> String {
 }
 
 fn last_heard(known: &KnownDevice) -> String {
-    if known.in_range {
+    if known.in_range && known.enrolled.lost && !known.enrolled.revoked {
+        say!("devices.turned_up")
+    } else if known.in_range {
         say!("device.in_range")
     } else {
         known.last_heard_s.map_or_else(|| say!("form.not_known"), ago)
