@@ -1,11 +1,11 @@
 # A stranger with twenty addresses fills the tray
 
-Status: fixed
+Status: open, tried
 
 **How it showed.** It was a documented limit. Real visitors were then refused until staff had cleared the tray.
 
 **Cause.** Each address could have 50 of the 1,000 places, however few were left.
 
-**Fix.** The allowance falls to 1 as the tray fills, so it takes 356 addresses, more than a /24 network has. Staff are shown cards from each address in turn. The cost is that a busy tray takes fewer drafts from one family's phone at a time. Visitors have no identity but their address, so somebody with unlimited addresses cannot be told from a crowd.
+**Fix.** In part. The allowance falls to 1 as the tray fills, so it takes 356 addresses, more than a /24 network has. Staff are shown cards from each address in turn. The cost is that a busy tray takes fewer drafts from one family's phone at a time. Visitors have no identity but their address, so somebody with unlimited addresses cannot be told from a crowd.
 
-**Test.** `a_stranger_with_many_addresses_neither_shuts_a_visitor_out_nor_buries_her` in `crates/desk/src/tray/tests.rs`.
+**Test.** `a_stranger_with_many_addresses_neither_shuts_a_visitor_out_nor_buries_her` in `crates/desk/src/tray/tests.rs`. `known_bug_a_stranger_with_any_number_of_addresses_leaves_a_place_for_a_visitor`, beside it, is expected to fail.

@@ -39,6 +39,8 @@ pub(crate) struct Desk {
     pub wrong_passwords: Ration,
     /// What visitors send to the tray.
     pub submissions: Ration,
+    /// What their open pages ask about it, which must not use up the turns of a new draft.
+    pub enquiries: Ration,
     pub hashing: staff::Hashing,
     pub import: exchange::LatestImport,
     pub exports: Arc<exchange::Exports>,
@@ -62,6 +64,7 @@ impl Desk {
             kiosk_searches: Ration::per_minute(60),
             wrong_passwords: Ration::per_minute(10),
             submissions: Ration::per_minute(20),
+            enquiries: Ration::per_minute(60),
             hashing: Default::default(),
             import: Default::default(),
             exports: Default::default(),

@@ -50,6 +50,8 @@ fn survey(boxes: &Boxes, device: &Client, me: &Certificate) -> Result<Survey> {
 pub fn run(boxes: &mut Boxes, device: &Client, me: &Certificate, data_folder: &Path) -> Result<Report> {
     let Survey { mut pieces, desk: last_desk, damaged } = survey(boxes, device, me)?;
     boxes.lock_out_revoked(device.post_packed("/v1/freight/readers", &())?);
+    // It is read before the records, so that a draft which staff accept meanwhile is in at least one of the two.
+    let desk = device.post_packed::<Option<DeskBackup>>("/v1/freight/desk/load", &());
     let progress =
         ProgressBar::no_length().with_style(ProgressStyle::with_template("{spinner} {decimal_bytes} added")?);
     let (mut bookmark, mut open_box, mut open_bytes) = (Some(Bookmark::default()), Vec::new(), 0);
@@ -70,7 +72,7 @@ pub fn run(boxes: &mut Boxes, device: &Client, me: &Certificate, data_folder: &P
         progress.inc(open_bytes as u64);
     }
 
-    let desk = device.post_packed::<Option<DeskBackup>>("/v1/freight/desk/load", &()).map_err(|error| {
+    let desk = desk.map_err(|error| {
         anyhow!("the drive has every record, but the desk's staff, standing searches and tray were left out: {error}")
     })?;
     if let Some(desk) = desk {

@@ -114,6 +114,13 @@ fn enter_sends_nothing_and_a_reload_keeps_what_was_typed_and_ticked() {
 }
 
 #[test]
+fn pages_that_ask_after_their_drafts_do_not_hold_up_a_new_one_from_the_same_address() {
+    let shelter = Laptop::start();
+    (0..200).for_each(|_| _ = send(&shelter, &[("ask-after", "1.1")]));
+    assert!(send(&shelter, &[("form", "safe"), ("name", "Ana Ruiz"), ("place", "Gym")]).contains("received"));
+}
+
+#[test]
 fn a_draft_that_is_deleted_during_a_change_and_then_sent_reaches_the_tray() {
     let (shelter, phone) = open();
     send_and_lose_the_answer(&phone, &shelter);

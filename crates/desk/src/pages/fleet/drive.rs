@@ -52,10 +52,10 @@ fn progress(Transfer { direction, drive, began, report }: &Transfer, now: i64) -
             } }
             @match report {
                 None => { p { (say!("drive.under_way", duration = duration(seconds))) } progress {} }
-                Some(DriveReport::Done(report)) => p.notice.done.prose { span { (say!("drive.done")) "\n" (report) } },
-                Some(DriveReport::Doubtful(doubts)) => p.notice.warning.prose { span { (say!("drive.doubtful")) "\n" (doubts) } },
+                Some(DriveReport::Done(report)) => p.notice.done.prose { span { (say!("drive.done")) "\n" bdi { (report) } } },
+                Some(DriveReport::Doubtful(doubts)) => p.notice.warning.prose { span { (say!("drive.doubtful")) "\n" bdi { (doubts) } } },
                 Some(DriveReport::Failed(report)) => {
-                    p.notice.danger.prose { span { (say!("drive.not_done")) "\n" (report) } }
+                    p.notice.danger.prose { span { (say!("drive.not_done")) "\n" bdi { (report) } } }
                     p.aside { (say!("drive.options")) }
                 }
             }

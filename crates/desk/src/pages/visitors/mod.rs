@@ -89,12 +89,14 @@ pub async fn show(Extension(visit): Visitor, Query(query): Query<Typed>, asked: 
 }
 
 pub async fn submit(Extension(visit): Visitor, asked: HeaderMap, Form(typed): Form<Typed>) -> Response {
-    let is_admitted = visit.has_own_name && visit.desk.submissions.take(visit.address).is_ok();
+    let is_draft = typed.get(ASK_AFTER).is_empty();
+    let ration = if is_draft { &visit.desk.submissions } else { &visit.desk.enquiries };
+    let is_admitted = visit.has_own_name && ration.take(visit.address).is_ok();
     let receipt = if !is_admitted {
         Receipt::Busy
     } else if !["", &shelter_name(&visit)].contains(&typed.get(SHELTER)) {
         Receipt::Elsewhere
-    } else if typed.get(ASK_AFTER).is_empty() {
+    } else if is_draft {
         receive(&visit, typed.clone()).await
     } else if let Ok(fates) = fates(&visit, typed.get(ASK_AFTER)).await {
         return Json(serde_json::json!({ "fates": fates })).into_response();
