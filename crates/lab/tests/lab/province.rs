@@ -56,8 +56,7 @@ fn a_world_whose_walkers_have_dropped_what_a_small_hub_lacks_heals() {
 }
 
 #[test]
-#[should_panic(expected = "(5000153, Eviction)")]
-fn known_bug_a_tiny_phone_at_a_border_keeps_on_its_disk_what_is_not_custodied() {
+fn a_tiny_phone_at_a_border_keeps_on_its_disk_what_is_not_custodied() {
     assert_eq!(broken_in(&[5_000_153], &[]), []);
 }
 

@@ -67,7 +67,7 @@ pub(crate) fn permit<T>(copy: T, grounds: Grounds) -> Option<Release<T>> {
             Reached::BelowFloor => !has_text,
             Reached::Custody => true,
         },
-        Grounds::Summaries(sheltered, span) => sheltered.has(span),
+        Grounds::Summaries(sheltered, span) => sheltered.has_segment(span),
         Grounds::Duplicate | Grounds::Derived => true,
         Grounds::Cached(role) => role != Role::Shelter,
     };

@@ -5,8 +5,9 @@
 //! depends on, and what it places itself depends on all that it has. So its receipt speaks for nearly its whole log.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use floodline_fleet::Role;
+use floodline_fleet::{Claims, Role};
 use floodline_record::Writer;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -20,9 +21,16 @@ use crate::log::{Item, Offset};
 use crate::membership::{Membership, Site};
 use crate::version::{Span, Stream, VersionVector};
 
-/// The positions that shelters at three sites have, with all their past. It is empty until `find` has worked that out.
+/// It is empty until `find` has worked it out.
 #[derive(Default)]
-pub(crate) struct Sheltered(Option<VersionVector>);
+pub(crate) struct Sheltered(Option<Positions>);
+
+struct Positions {
+    /// Shelters at three sites have had these, with all their past.
+    had: VersionVector,
+    /// In a divided fleet, they have these as segments. A shelter may have had another district's only in editions.
+    as_segments: Option<VersionVector>,
+}
 
 /// For each stream, the three sites that have got furthest in it, the furthest first. Any other site's past through that
 /// stream is in theirs too, so one walk through the log serves for all the sites.
@@ -30,9 +38,9 @@ pub(crate) struct Sheltered(Option<VersionVector>);
 struct Furthest(HashMap<Writer, Vec<(u32, Site)>, FixedState>);
 
 impl Furthest {
-    fn raise(&mut self, stream: Stream, n: u32, sites: &[Site]) {
+    fn raise(&mut self, stream: Stream, n: u32, sites: impl IntoIterator<Item = Site>) {
         let leaders = self.0.entry(stream.0).or_default();
-        for &site in sites {
+        for site in sites {
             let at = leaders.iter().position(|leader| leader.1 == site).unwrap_or(COPIES - 1);
             match leaders.get_mut(at) {
                 Some(leader) if leader.0 >= n => continue,
@@ -44,15 +52,36 @@ impl Furthest {
     }
 
     /// The sites that have any of a span have what it `needs`. Call it for the log's items, the latest first.
-    fn add_past(&mut self, span: Span, needs: &VersionVector) {
+    fn add_past(&mut self, span: Span, needs: &VersionVector, counts: impl Fn(Site, Stream) -> bool) {
         let within = self.0.get(&span.stream.0).into_iter().flatten().filter(|leader| leader.0 >= span.first);
         let sites = Vec::from_iter(within.map(|leader| leader.1));
-        needs.iter().for_each(|(stream, n)| self.raise(stream, n, &sites));
+        needs
+            .iter()
+            .for_each(|(stream, n)| self.raise(stream, n, sites.iter().copied().filter(|&it| counts(it, stream))));
     }
 
     fn reached_by_enough(&self, stream: Stream) -> u32 {
         self.0.get(&stream.0).and_then(|leaders| leaders.get(COPIES - 1)).map_or(0, |leader| leader.0)
     }
+}
+
+/// The positions of the log that shelters at three sites have had, going only by the sites that `count` for each stream.
+fn at_three_sites(
+    gossip: &GossipState,
+    membership: &Membership,
+    log: &IndexedLog,
+    counts: impl Fn(Site, Stream) -> bool,
+) -> VersionVector {
+    let mut pledged = Furthest::default();
+    for (&device, holdings) in gossip.holdings().iter().filter(|&(&device, _)| !membership.is_lost(device)) {
+        if let Some(shelter) = membership.get(device).filter(|holder| holder.role == Role::Shelter) {
+            let site = membership.site_of(shelter);
+            let positions = holdings.last_positions().filter(|&(stream, _)| counts(site, stream));
+            positions.for_each(|(stream, n)| pledged.raise(stream, n, [site]));
+        }
+    }
+    log.items_from(0).rev().for_each(|(_, item)| pledged.add_past(item.span, &item.needs, &counts));
+    log.vector().iter().map(|(stream, _)| (stream, pledged.reached_by_enough(stream))).collect()
 }
 
 impl Sheltered {
@@ -66,20 +95,28 @@ impl Sheltered {
         if self.0.is_some() {
             return;
         }
-        let mut pledged = Furthest::default();
-        for (&device, holdings) in gossip.holdings().iter().filter(|&(&device, _)| !membership.is_lost(device)) {
-            if let Some(shelter) = membership.get(device).filter(|holder| holder.role == Role::Shelter) {
-                let site = membership.site_of(shelter);
-                holdings.last_positions().for_each(|(stream, n)| pledged.raise(stream, n, &[site]));
-            }
-        }
-        log.items_from(0).rev().for_each(|(_, item)| pledged.add_past(item.span, &item.needs));
-        self.0 = Some(log.vector().iter().map(|(stream, _)| (stream, pledged.reached_by_enough(stream))).collect());
+        let had = at_three_sites(gossip, membership, log, |_, _| true);
+        let as_segments = membership.is_divided().then(|| {
+            let district = |it: &Claims| Some((membership.site_of(it), membership.first_district(it.device)?));
+            let (districts, cuts) = (BTreeMap::from_iter(membership.shelters().filter_map(district)), log.cuts());
+            let mut positions = at_three_sites(gossip, membership, log, |site, stream| {
+                let is_home = |&it| membership.first_district(stream.0.device) == Some(it);
+                cuts.is_of_editions(stream) || districts.get(&site).is_some_and(is_home)
+            });
+            cuts.common().iter().for_each(|(stream, n)| positions.raise(stream, n.min(had.get(stream))));
+            positions
+        });
+        self.0 = Some(Positions { had, as_segments });
     }
 
     /// As far as `find` found, if no notice has come since.
     pub(crate) fn has(&self, span: Span) -> bool {
-        self.0.as_ref().is_some_and(|sheltered| sheltered.has(span))
+        self.0.as_ref().is_some_and(|it| it.had.has(span))
+    }
+
+    /// The same, but an edition does not count. It never holds an update whole, as a segment does if there is no body.
+    pub(crate) fn has_segment(&self, span: Span) -> bool {
+        self.0.as_ref().is_some_and(|it| it.as_segments.as_ref().unwrap_or(&it.had).has(span))
     }
 
     /// The oldest segments that may go, so as to free about `excess` bytes.
@@ -112,7 +149,11 @@ impl Sheltered {
             if let Some(release) = release.or_else(|| gossip.release_span(offset, membership, span, role)) {
                 spare.push(release);
                 excess = excess.saturating_sub(bytes.into());
-            } else if sheltered.is_none() && !log.floor().has(span) && cuts.covered(span.stream) < span.last {
+            } else if !is_spare_edition
+                && !self.has(span)
+                && !log.floor().has(span)
+                && cuts.covered(span.stream) < span.last
+            {
                 // A published segment stays without holding up the rest. No receipt comes from a former district.
                 break;
             }
@@ -138,11 +179,11 @@ mod tests {
             let mut logs = [(); 7].map(|()| VersionVector::from_iter([position(), position()]));
             let mut furthest = Furthest::default();
             for (log, camp) in logs.iter().zip(0..) {
-                log.iter().for_each(|(stream, n)| furthest.raise(stream, n, &[Site::Camp(CampId(camp))]));
+                log.iter().for_each(|(stream, n)| furthest.raise(stream, n, [Site::Camp(CampId(camp))]));
             }
             for _ in 0..8 {
                 let ((stream, first), needs) = (position(), VersionVector::from_iter([position(), position()]));
-                furthest.add_past(Span { stream, first, last: first }, &needs);
+                furthest.add_past(Span { stream, first, last: first }, &needs, |_, _| true);
                 logs.iter_mut().filter(|log| log.get(stream) >= first).for_each(|log| log.merge(&needs));
             }
             let streams = VersionVector::from_iter((0..6).map(|n| (stream(n), 0)));
