@@ -11,6 +11,8 @@ use crate::history::Part;
 use crate::{Clause, Verdict};
 
 const THREE_DISKS_WITHIN: Duration = Duration::from_secs(120);
+/// The slowest radio carries this much twice in half of that time. A longer backlog has no deadline.
+const BACKLOG_BYTES: u64 = 900 << 10;
 
 /// Something to check as soon as every disk is known.
 enum Claim {
@@ -24,19 +26,27 @@ enum Claim {
 pub struct Holders {
     pub stages: Vec<Stage>,
     claims: Vec<(WriteNo, Claim)>,
-    /// Writes whose two minutes are running, oldest first.
-    spreading: VecDeque<WriteNo>,
+    /// Writes whose two minutes are running, each with when those began, oldest first.
+    spreading: VecDeque<(Duration, WriteNo)>,
+    /// Those that have yet to be seen on three disks.
+    short: BTreeSet<WriteNo>,
 }
 
 impl Holders {
     pub fn new(ledger: &Ledger) -> Self {
         let writes = ledger.entries.len();
-        Self { stages: vec![Stage::Saved; writes], claims: Vec::new(), spreading: VecDeque::new() }
+        Self {
+            stages: vec![Stage::Saved; writes],
+            claims: Vec::new(),
+            spreading: VecDeque::new(),
+            short: BTreeSet::new(),
+        }
     }
 
-    pub fn acknowledged(&mut self, number: WriteNo) {
+    pub fn acknowledged(&mut self, number: WriteNo, at: Duration) {
         self.claims.push((number, Claim::Acknowledged));
-        self.spreading.push_back(number);
+        self.spreading.push_back((at, number));
+        self.short.insert(number);
     }
 }
 
@@ -97,26 +107,37 @@ impl Judge<'_> {
     }
 
     pub(super) fn pass_time(&mut self, now: Duration) {
-        let is_due = |number: &mut WriteNo| self.ledger.entries[*number].at + THREE_DISKS_WITHIN < now;
-        while let Some(number) = self.holders.spreading.pop_front_if(is_due) {
-            self.holders.claims.push((number, Claim::ThreeDisks(self.company(number))));
+        let is_due = |(since, _): &mut (Duration, _)| *since + THREE_DISKS_WITHIN < now;
+        while let Some((since, number)) = self.holders.spreading.pop_front_if(is_due) {
+            self.holders.claims.push((number, Claim::ThreeDisks(self.company(number, since))));
         }
         self.now = now;
     }
 
-    /// The others with room that have been up and in one camp with the writer ever since the write.
-    fn company(&self, number: WriteNo) -> Vec<DeviceId> {
-        let entry = &self.ledger.entries[number];
+    /// A device has started or arrived. The writes in its camp that are short of copies get another two minutes.
+    pub(super) fn note_arrival(&mut self, device: DeviceId) {
+        let Some(camp) = self.standing(device).camp else { return };
+        let is_here = |&number: &WriteNo| {
+            self.standing(self.ledger.entries[number].device).camp == Some(camp) && !self.lost_disk_since(number)
+        };
+        let backlog = Vec::from_iter(self.holders.short.iter().copied().filter(is_here));
+        let bytes: u64 = backlog.iter().map(|&number| u64::from(self.ledger.entries[number].write.bytes)).sum();
+        if bytes * u64::from(self.history.one_record_in) <= BACKLOG_BYTES {
+            self.holders.spreading.extend(backlog.into_iter().map(|number| (self.now, number)));
+        }
+    }
+
+    /// The others with room that have been up and in one camp with the writer ever `since`.
+    fn company(&self, number: WriteNo, since: Duration) -> Vec<DeviceId> {
+        let writer = self.ledger.entries[number].device;
+        let camp = self.standing(writer).camp;
         let stayed = |device: DeviceId| {
             let standing = self.standing(device);
-            standing.camp == entry.camp
-                && !standing.down
-                && standing.steady_since <= entry.at
-                && !self.is_ruled_out(device)
+            standing.camp == camp && !standing.down && standing.steady_since <= since && !self.is_ruled_out(device)
         };
-        let visitors = entry.camp.into_iter().flat_map(|camp| &self.visitors[camp]).copied();
-        let others = visitors.filter(|&other| other != entry.device && stayed(other) && self.has_room(other));
-        if entry.camp.is_some() && stayed(entry.device) { others.collect() } else { Vec::new() }
+        let visitors = camp.into_iter().flat_map(|camp| &self.visitors[camp]).copied();
+        let others = visitors.filter(|&other| other != writer && stayed(other) && self.has_room(other));
+        if stayed(writer) { others.collect() } else { Vec::new() }
     }
 
     /// A device that is more than half full may refuse carry work.
@@ -126,6 +147,7 @@ impl Judge<'_> {
 
     /// Call it only when every disk is known.
     pub(super) fn check_holders(&mut self, verdict: &mut Verdict) {
+        let mut copied = Vec::new();
         for (number, claim) in std::mem::take(&mut self.holders.claims) {
             let (holders, writer) = (self.copies.counted(number), self.ledger.entries[number].device);
             let mut expect = |clause, holds, device, words: &str| {
@@ -145,19 +167,21 @@ impl Judge<'_> {
                     expect(Clause::Acknowledged, synced || handed_over, writer, "has acknowledged it");
                 }
                 // Between two censuses, they may have filled up.
-                Claim::ThreeDisks(company) if company.iter().filter(|other| self.has_room(**other)).count() < 2 => {}
-                Claim::ThreeDisks(_) => expect(
-                    Clause::ThreeDisks,
-                    holders.clone().nth(2).is_some(),
-                    writer,
-                    "has had company for 2 minutes",
-                ),
-                Claim::Marked(Stage::Lasting) => {
-                    expect(Clause::Lasting, self.is_lasting(holders.clone()), writer, "has called it lasting")
+                Claim::ThreeDisks(company) => {
+                    let copies = company.iter().filter(|other| self.has_room(**other)).take(2).count();
+                    if copies > 0 {
+                        let has_them = holders.clone().nth(copies).is_some();
+                        expect(Clause::ThreeDisks, has_them, writer, "has had company for 2 minutes");
+                    }
+                    copied.extend(holders.clone().nth(2).map(|_| number));
                 }
-                Claim::Marked(_) => {
-                    let pledged = holders.clone().filter(|holder| !self.writer_had_revoked(number, *holder));
-                    expect(Clause::Custodied, self.is_custody(pledged), writer, "has called it custodied")
+                Claim::Marked(stage) => {
+                    let pledged = holders.clone().filter(|holder| !self.writer_had_ruled_out(number, *holder));
+                    if stage == Stage::Lasting {
+                        expect(Clause::Lasting, self.is_lasting(pledged), writer, "has called it lasting");
+                    } else {
+                        expect(Clause::Custodied, self.is_custody(pledged), writer, "has called it custodied");
+                    }
                 }
                 Claim::Dropped(device) => {
                     let others = holders.clone().filter(|holder| *holder != device);
@@ -170,6 +194,16 @@ impl Judge<'_> {
                 }
             }
         }
+        for number in copied {
+            self.holders.short.remove(&number);
+        }
+    }
+
+    /// Whether the write's own device had declared that one lost or revoked it by then, and cannot have forgotten.
+    fn writer_had_ruled_out(&self, number: WriteNo, device: DeviceId) -> bool {
+        let entry = &self.ledger.entries[number];
+        let mut own = self.rulings.iter().filter(|ruling| ruling.by == entry.device && ruling.at < entry.at);
+        own.any(|ruling| ruling.on == device && self.is_remembered(ruling))
     }
 
     pub(super) fn lost_disk_since(&self, number: WriteNo) -> bool {

@@ -246,6 +246,9 @@ impl<'h> Judge<'h> {
                 self.standing_mut(device).vanished = self.vanished_with(device);
             }
         }
+        if matches!(fate, Fate::Up | Fate::Moved(_)) {
+            self.note_arrival(device);
+        }
     }
 
     fn standing(&self, device: DeviceId) -> &Standing<'h> {

@@ -53,7 +53,7 @@ impl<'h> Judge<'h> {
             self.sights.created(device, write.record);
         }
         if write.asked.is_some() {
-            self.holders.acknowledged(number);
+            self.holders.acknowledged(number, self.now);
         }
 
         let is_kept = self.sights.last(device, write.record).is_some_and(|sight| self.is_kept_for_an_edit(sight));
