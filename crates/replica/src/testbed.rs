@@ -157,6 +157,21 @@ impl Testbed {
         self.spread_beacons();
     }
 
+    /// Moves a device's rows to a disk of that capacity, and pads its outbox until that percentage is free.
+    pub fn shrink_disk(&mut self, device: usize, capacity: u64, percent_free: u64) {
+        let (device, mut disk) = (&mut self.devices[device], MemoryDisk::new(capacity));
+        for table in Table::ALL {
+            device.cx.disk.scan(table, &[], &mut |key, value| {
+                disk.put(table, key, value);
+                true
+            });
+        }
+        disk.delete(Table::Outbox, b"ballast");
+        disk.put(Table::Outbox, b"ballast", &vec![0; (disk.room() - capacity / 100 * percent_free) as usize]);
+        device.cx.disk = Box::new(disk);
+        device.make_room();
+    }
+
     /// Opens a device that has no links again, on the same disk.
     pub fn restart(&mut self, device: usize, is_read_only: bool) {
         let mut old = self.devices.remove(device);

@@ -11,7 +11,7 @@ use super::bundle::Bundle;
 use super::unpacked::Unpacked;
 use crate::Millis;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
-use crate::custody::release::Release;
+use crate::custody::release::{Grounds, Release, permit};
 use crate::link::fault::Fault;
 use crate::log::{Entry, Log};
 use crate::membership::Membership;
@@ -29,8 +29,8 @@ const MAX_CHANGES: usize = 1 << 12;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Revision(usize);
 
-/// How a bundle came to be here.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How a bundle came to be here. The earlier ones put more of the duty to deliver it on this device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Provenance {
     /// It was written in this device's camp.
     Native,
@@ -253,9 +253,10 @@ impl BodyStore {
                 &(body_range.lane, Position { stream: body_range.span.stream, n }),
             );
         }
+        let replaced = self.remove_bundles_within(disk, body_range);
         let manifest = Manifest {
             bytes: bytes.len() as u32,
-            provenance,
+            provenance: replaced.iter().map(|it| it.provenance).fold(provenance, Ord::min),
             handed_to: Vec::new(),
             arrived: now,
             age: 0,
@@ -271,6 +272,26 @@ impl BodyStore {
         self.note_change(body_range);
         self.held.insert(body_range);
         self.grown.insert(body_range.span.stream);
+    }
+
+    /// Two devices may cut the same bodies into different bundles. One that is about to be stored replaces those within it.
+    fn remove_bundles_within(&mut self, disk: &mut dyn Disk, whole: BodyRange) -> Vec<Manifest> {
+        let at = |n| BodyRange { span: Span { first: n, last: n, ..whole.span }, ..whole };
+        let starting_within = self.bundles.range(at(whole.span.first)..=at(whole.span.last)).map(|(&part, _)| part);
+        // Two shelters' remains may leave out different bodies.
+        let is_within =
+            |part: &BodyRange| *part != whole && part.span.last <= whole.span.last && part.lane != Lane::Remains;
+        let releases =
+            Vec::from_iter(starting_within.filter(is_within).filter_map(|it| permit(it, Grounds::Duplicate)));
+        releases.into_iter().filter_map(|release| self.remove_bundle(disk, release)).collect()
+    }
+
+    fn remove_bundle(&mut self, disk: &mut dyn Disk, release: Release<BodyRange>) -> Option<Manifest> {
+        let body_range = release.copy();
+        disk.delete(Table::Bundles, &encode(&body_range));
+        disk.delete(Table::Manifest, &encode(&body_range));
+        self.note_change(body_range);
+        self.bundles.remove(&body_range)
     }
 
     pub fn note_setback(&mut self, disk: &mut dyn Disk) {
@@ -335,10 +356,7 @@ impl BodyStore {
             let body_range = &release.into().copy();
             let bundle = disk.load::<Bundle>(Table::Bundles, &encode(body_range));
             bodies.extend(bundle.and_then(|bundle| bundle.open()).into_iter().flatten().map(|(id, _)| id));
-            disk.delete(Table::Bundles, &encode(body_range));
-            disk.delete(Table::Manifest, &encode(body_range));
-            self.bundles.remove(body_range);
-            self.note_change(*body_range);
+            self.remove_bundle(disk, release.into());
         }
         if !releases.is_empty() {
             self.recount(log);

@@ -7,10 +7,9 @@ use floodline_record::DeviceId;
 
 use crate::camp::discovery::Hearing;
 use crate::context::Context;
-use crate::custody::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Progress, Wanted};
+use crate::custody::copies::{Candidate, Copying, FRESH_FOR, LONGEST_PAUSE, Progress, Rank, Unpledged, Wanted};
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::{COPIES, Standing};
-use crate::hub::Hub;
 use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond};
 use crate::link::{LOCAL, Link, Links, PONG_WITHIN, Shared};
@@ -36,23 +35,6 @@ const MAX_FORGOTTEN: usize = 1024;
 
 fn verify_whole_or_bare(write: &Write, membership: &Membership) -> Result<(), Fault> {
     if write.lacks_its_body() { write.verify_summary(membership) } else { write.verify(membership) }
-}
-
-/// Orders second copies by how hard it is to find room for them. Text is refused before any summary is.
-fn size(write: &Write) -> (bool, u64) {
-    (write.body.is_some(), write.bytes())
-}
-
-impl Hub {
-    /// The next member to ask for a second copy. A fixed order keeps a writer's copies together, so that one pass can
-    /// place them all.
-    fn second_holder(&self, write: &Write) -> Option<LinkId> {
-        let holders = self.neighbours().filter(|(_, it)| {
-            it.device != write.update.id.writer.device
-                && it.smallest_refused.is_none_or(|refused| size(write) < refused)
-        });
-        holders.max_by_key(|(_, it)| (it.free_mb, it.device)).map(|(link, _)| link)
-    }
 }
 
 impl Exchanges {
@@ -90,13 +72,6 @@ impl Replica {
             Copying::Done(id, holders) if is_from_hub => {
                 let is_custodied = self.outbox.get(id).is_none_or(|own| own.standing() > Standing::Saved);
                 self.outbox.backlog.note_answer(id, is_custodied || holders.len() >= COPIES);
-                let is_only_copy = !is_custodied && holders == [self.me.device];
-                if is_only_copy
-                    && (from != LOCAL || self.hub.neighbours().next().is_some())
-                    && let Some(handed) = self.outbox.handed(&*self.cx.disk, id)
-                {
-                    self.send_packed(from, Copying::Second(Box::new(handed)));
-                }
                 self.hand_in();
             }
             Copying::Done(id, holders) => self.hub.relay.note_relayed(from, id, &holders),
@@ -153,28 +128,73 @@ impl Replica {
                     self.exchanges.pause_bulk(&mut self.cx, self.me.role, &self.hearing, &mut self.links, span);
                 }
             }
-            Copying::Second(handed) if is_from_hub && from != LOCAL => {
-                verify_whole_or_bare(&handed.write, &self.membership)?;
-                let budget = self.budget();
-                if !self.second_copies.keep(&mut *self.cx.disk, budget, &handed) {
-                    self.send_packed(from, Copying::SecondRefused(handed));
+            Copying::SecondWanted(id, holders) if is_from_hub => {
+                if let Some(own) = self.outbox.get(id).filter(|own| own.standing() == Standing::Saved) {
+                    let is_fresh = own.made.is_some_and(|made| self.cx.now - made < FRESH_FOR);
+                    let (number, other) = (own.number, holders.iter().copied().find(|&it| it != self.me.device));
+                    let earlier = self.outbox.backlog.note_second_holder(number, other);
+                    // Every change of hubs goes through the older writes again, and their second copies need the radio.
+                    if (other.is_none() || is_fresh)
+                        && let Some(handed) = self.outbox.handed(&*self.cx.disk, id)
+                    {
+                        let earlier_holder = earlier.filter(|it| !holders.contains(it));
+                        let copy = Unpledged { handed, holders, earlier_holder };
+                        self.send_packed(from, Copying::Second(Box::new(copy)));
+                    }
                 }
             }
-            Copying::Second(mut handed) | Copying::SecondRefused(mut handed) if self.hub.has_member(from) => {
-                verify_whole_or_bare(&handed.write, &self.membership)?;
-                let (writer, budget) = (handed.write.update.id.writer.device, self.budget());
-                if let Some(member) = self.hub.members.get_mut(&from).filter(|member| member.device != writer) {
-                    member.smallest_refused = member.smallest_refused.into_iter().chain([size(&handed.write)]).min();
+            Copying::Second(copy) if is_from_hub && from != LOCAL => {
+                let write = &copy.handed.write;
+                verify_whole_or_bare(write, &self.membership)?;
+                let what = if copy.rank() == Rank::Third { Use::FreshCopy } else { Use::SecondCopy };
+                self.make_room_for(what, write.bytes());
+                let budget = self.budget();
+                if !self.second_copies.keep_ranked(&mut *self.cx.disk, budget, &copy) {
+                    self.send_packed(from, Copying::SecondRefused(copy));
+                } else if !write.lacks_its_body() {
+                    self.send(from, Copying::SecondKept(write.update.id, copy.holders));
                 }
-                let may_keep =
-                    |it: &Write| writer != self.me.device && (it.body.is_none() || budget.hub_can_spare_room());
-                while !may_keep(&handed.write) || !self.second_copies.keep(&mut *self.cx.disk, budget, &handed) {
-                    if let Some(holder) = self.hub.second_holder(&handed.write) {
-                        self.send_packed(holder, Copying::Second(handed));
+            }
+            Copying::SecondRefused(copy) if self.hub.has_member(from) => {
+                self.hub.note_refusal(from, &copy);
+                self.take_copying(from, Copying::Second(copy))?;
+            }
+            Copying::Second(mut copy) if self.hub.has_member(from) => {
+                verify_whole_or_bare(&copy.handed.write, &self.membership)?;
+                // A hub keeps its index, which answers its camp's searches.
+                self.make_room_for(Use::FreshCopy, copy.handed.write.bytes());
+                let (id, budget) = (copy.handed.write.update.id, self.budget());
+                let earlier = copy.earlier_holder.take().and_then(|holder| self.hub.link_to(holder));
+                loop {
+                    let member = earlier.filter(|&link| link != LOCAL).or_else(|| self.hub.next_holder(&copy));
+                    let is_own_turn = match (earlier, copy.rank()) {
+                        (Some(link), _) => link == LOCAL,
+                        (None, Rank::SecondSummary) => true,
+                        (None, Rank::SecondText) => member.is_none() || budget.hub_can_spare_room(),
+                        (None, Rank::Third) => member.is_none(),
+                    };
+                    if is_own_turn
+                        && !copy.holders.contains(&self.me.device)
+                        && self.second_copies.keep_ranked(&mut *self.cx.disk, budget, &copy)
+                    {
+                        if !copy.handed.write.lacks_its_body() {
+                            self.take_copying(LOCAL, Copying::SecondKept(id, copy.holders))?;
+                        }
                         break;
-                    } else if handed.write.body.take().is_none() {
+                    } else if let Some(member) = member {
+                        self.send_packed(member, Copying::Second(copy));
+                        break;
+                    } else if copy.rank() != Rank::SecondText {
                         break;
                     }
+                    copy.handed.write.body = None;
+                }
+            }
+            Copying::SecondKept(id, mut holders) if from == LOCAL || self.hub.has_member(from) => {
+                holders.push(device);
+                if let Some(writer) = self.hub.link_to(id.writer.device).filter(|_| self.hub.may_find_holder(&holders))
+                {
+                    self.send(writer, Copying::SecondWanted(id, holders));
                 }
             }
             Copying::WhoIsAbsent(writes) if self.hub.has_member(from) => {
@@ -219,7 +239,7 @@ impl Replica {
                 return Err(Fault::Forged);
             }
             Copying::MineAreCustodied(holder, writes) if self.hub.has_member(from) => {
-                if let Some((&link, _)) = self.hub.members.iter().find(|(_, it)| it.device == holder) {
+                if let Some(link) = self.hub.link_to(holder) {
                     self.send_packed(link, Copying::Custodied(writes));
                 }
             }
@@ -233,7 +253,9 @@ impl Replica {
             | Copying::Custodied(_)
             | Copying::Fetch(_)
             | Copying::BodyStore { .. }
+            | Copying::SecondWanted(..)
             | Copying::Second(_)
+            | Copying::SecondKept(..)
             | Copying::SecondRefused(_)
             | Copying::WhoIsAbsent(_)
             | Copying::Absent(_)
@@ -278,7 +300,14 @@ impl Replica {
                 member.holds_data = true;
                 self.start_exchange(to, Shared::default());
             }
+            let further = match &message {
+                Copying::Done(id, holders) if self.hub.has_member(to) && self.hub.may_find_holder(holders) => {
+                    Some(Copying::SecondWanted(*id, holders.clone()))
+                }
+                _ => None,
+            };
             self.send_packed(to, message);
+            further.into_iter().for_each(|further| self.send(to, further));
         }
         review.pause.into_iter().for_each(|span| {
             self.exchanges.pause_bulk(&mut self.cx, self.me.role, &self.hearing, &mut self.links, span)

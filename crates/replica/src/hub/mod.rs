@@ -15,6 +15,8 @@ mod own_receipts;
 mod parts;
 mod placed_elsewhere;
 mod questions;
+mod refused;
+mod second_holders;
 pub(crate) mod subscription;
 mod unshown;
 mod waiting;
@@ -96,9 +98,8 @@ struct Member {
     room: Room,
     /// What was free on its disk when it joined.
     free_mb: u32,
-    /// The smallest second copy that it has refused since it last reported a change of room: whether that had text, and
-    /// its bytes.
-    smallest_refused: Option<(bool, u64)>,
+    /// The rank and bytes of the smallest unpledged copy that it has refused since it last reported a change of room.
+    smallest_refused: Option<(crate::custody::copies::Rank, u64)>,
     /// Its earlier runs whose last writes are no longer on its disk.
     forgotten: BTreeSet<floodline_record::Writer>,
     walker: bool,

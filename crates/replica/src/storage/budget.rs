@@ -16,6 +16,8 @@ pub(crate) enum Use {
     /// The third copy of a write that has just been made. It has a little room that no backlog of bodies can take.
     FreshCopy,
     Summaries,
+    /// The only other copy of a neighbour's text. It may have the room for own writes, as far as those have had theirs.
+    SecondCopy,
     Notice,
     /// What segments leave out. It has a small share of its own.
     Pasts,
@@ -31,7 +33,7 @@ impl Use {
             Self::Spare => 40,
             Self::Carry => 24,
             Self::FreshCopy | Self::Summaries => 22,
-            Self::Notice => 8,
+            Self::SecondCopy | Self::Notice => 8,
             Self::Pasts | Self::OwnWrite => 3,
             Self::Refresh => 1,
         }
@@ -72,10 +74,11 @@ const LEAST_NOTICES: u64 = 2;
 /// The percentage that even own writes leave for copies in transit, and the most that those may take of what is unused.
 /// The first is enough for the largest bundle on a disk of 8 MB.
 const TRANSIT: (u64, u64) = (3, 25);
-/// The most that second copies of others' summaries may take, and what they leave free. A phone with less than that is
-/// filling up with its own writes, and would have to refuse some sooner.
-const SUMMARY_COPIES: (u64, u64) = (4, 16);
-/// A hub takes second copies of text only while this percentage is free. It stops sooner than its members, since the camp
+/// The most that second copies of others' summaries may take, once they need the room that is kept for own writes.
+const SUMMARY_COPIES: u64 = 4;
+/// The least that they leave free. It is less than text leaves, so that a family still finds the name.
+const SUMMARY_COPIES_LEAVE: u64 = 6;
+/// With less than this percentage free, a hub takes a second copy of text only if no member can, since the camp
 /// depends on its room for the names that vehicles bring. See journal/full-camps.md.
 const HUB_TEXT_LEAVES: u64 = 20;
 /// The row of a report or a sighting is within this. A few bulky rows would use up the room that is left for those.
@@ -194,6 +197,11 @@ impl Budget {
         self.left_by_others(percent).max(self.share(percent) + self.set_aside().min(self.share(MOST_WITHHELD)))
     }
 
+    /// The part of the room for own writes that they have yet to take.
+    fn due_to_own_writes(&self) -> u64 {
+        self.share(Use::Summaries.leaves()).saturating_sub(self.outbox)
+    }
+
     pub fn fits(&self, what: Use, bytes: u64) -> bool {
         let least = |used: u64, percent| used.saturating_add(bytes) < self.share(percent);
         let last_of_the_room = self.left_by_others(Use::OwnWrite.leaves());
@@ -207,9 +215,10 @@ impl Budget {
             Use::Summaries if least(self.segments, LEAST_SEGMENTS) => {
                 (self.free, last_of_the_room.max(self.share(what.leaves()).saturating_sub(self.outbox + self.cache)))
             }
-            Use::Summaries => {
-                let for_own_writes = self.share(what.leaves()).saturating_sub(self.outbox);
-                (self.free, self.left_by_others(Use::Notice.leaves()).max(for_own_writes))
+            Use::Summaries => (self.free, self.left_by_others(Use::Notice.leaves()).max(self.due_to_own_writes())),
+            Use::SecondCopy => {
+                let for_firmer_claims = self.due_to_own_writes() + self.share(SUMMARY_COPIES);
+                (self.free, self.left_by_others(what.leaves()).max(for_firmer_claims))
             }
             Use::Notice if least(self.notices, LEAST_NOTICES) => (self.free, last_of_the_room),
             Use::Notice | Use::Pasts => (self.free, self.left_by_others(what.leaves())),
@@ -226,16 +235,28 @@ impl Budget {
 
     /// Whether a second copy may be kept beside those that have `used` so much. Text never costs a summary its room.
     pub fn has_room_for_second_copy(&self, used: CopySize, copy: CopySize) -> bool {
-        let (most, leaves) = (self.share(SUMMARY_COPIES.0), self.share(SUMMARY_COPIES.1));
-        let for_summaries = if copy.text > 0 { most.saturating_sub(used.summary) } else { copy.summary };
-        // The store's overhead on such rows is up to a quarter.
-        let free_without_text = self.free + used.text * 5 / 4;
-        used.summary + copy.summary <= most
-            && free_without_text >= leaves + copy.summary
-            && self.fits(Use::Summaries, for_summaries + copy.text)
+        let has_share = used.summary + copy.summary <= self.share(SUMMARY_COPIES) || self.spares_own_room(copy);
+        let left_by_summary = self.left_by_others(SUMMARY_COPIES_LEAVE).max(self.due_to_own_writes());
+        has_share
+            && match copy.text {
+                0 => self.free >= left_by_summary + self.owed + copy.summary,
+                text => self.fits(Use::SecondCopy, copy.summary + text),
+            }
     }
 
-    /// Whether a hub may keep the text of a second copy.
+    /// The same for a third copy. It leaves second copies the room for own writes, and half of the summaries' share.
+    pub fn has_room_for_third_copy(&self, used: CopySize, copy: CopySize) -> bool {
+        used.summary + copy.summary <= self.share(SUMMARY_COPIES) / 2
+            && self.spares_own_room(copy)
+            && self.has_room_for_second_copy(used, copy)
+    }
+
+    /// Such a copy may have the log's share, since what the log would put there is on other disks.
+    fn spares_own_room(&self, copy: CopySize) -> bool {
+        self.without_log_share().fits(Use::Carry, copy.summary + copy.text)
+    }
+
+    /// Whether a hub should keep the text of a second copy without first asking its members.
     pub fn hub_can_spare_room(&self) -> bool {
         self.free >= self.share(HUB_TEXT_LEAVES)
     }
@@ -384,14 +405,16 @@ mod tests {
 
     #[test]
     fn second_copies_of_text_leave_room_for_summaries_and_for_own_writes() {
-        let mut budget = Budget { outbox: 30 * PERCENT, ..with_free(FULL_BELOW) };
-        let (copy, mut used) = (CopySize { summary: 0, text: PERCENT }, CopySize::default());
-        while budget.has_room_for_second_copy(used, copy) {
-            (budget.free, used.text) = (budget.free - copy.text, used.text + copy.text);
+        for (written, left) in [(0, 26), (10, 16), (30, 8)] {
+            let mut budget = Budget { outbox: written * PERCENT, ..with_free(FULL_BELOW) };
+            let (copy, mut used) = (CopySize { summary: 0, text: PERCENT }, CopySize::default());
+            while budget.has_room_for_second_copy(used, copy) {
+                (budget.free, used.text) = (budget.free - copy.text, used.text + copy.text);
+            }
+            assert_eq!(budget.free, left * PERCENT);
+            assert_eq!(budget.hub_can_spare_room(), written == 0);
+            assert!(budget.has_room_for_second_copy(used, CopySize { summary: 2 * PERCENT, text: 0 }));
+            assert!(budget.fits(Use::OwnWrite, (22_u64.saturating_sub(written)).max(4) * PERCENT));
         }
-        assert_eq!(budget.free, 12 * PERCENT);
-        assert!(with_free(FULL_BELOW).hub_can_spare_room() && !budget.hub_can_spare_room());
-        assert!(budget.has_room_for_second_copy(used, CopySize { summary: SUMMARY_COPIES.0 * PERCENT, text: 0 }));
-        assert!(budget.fits(Use::OwnWrite, CAPACITY / 16));
     }
 }

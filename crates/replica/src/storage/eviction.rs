@@ -106,8 +106,13 @@ impl Replica {
             self.evict(true, bytes);
         }
         // The index can be built again, and a sighting that is refused cannot.
+        let needs_the_index = |budget: Budget| match what {
+            Use::OwnWrite => budget.is_too_full_to_write(bytes),
+            Use::SecondCopy => !budget.fits(what, bytes),
+            _ => false,
+        };
         for table in [Table::Records, Table::Names] {
-            while what == Use::OwnWrite && self.me.role != Role::Shelter && self.budget().is_too_full_to_write(bytes) {
+            while self.me.role != Role::Shelter && needs_the_index(self.budget()) {
                 let used = self.cx.disk.bytes(table);
                 self.shrink(table, used.saturating_sub(bytes + self.budget().share(1)), true);
                 if self.cx.disk.bytes(table) >= used {
@@ -178,6 +183,10 @@ impl Replica {
         self.set_room(self.budget().room(self.room));
         if self.is_full() {
             self.restore_own_writes();
+            let spread = self.hub.take_refused_and_spread(&*self.cx.disk, &self.log, &self.gossip, &self.membership);
+            spread
+                .into_iter()
+                .for_each(|(member, id, lane, position)| self.report_placed(Some(member), id, lane, position));
         }
         self.publish_anchor();
         let resumable: Vec<_> = self.exchanges.keys().copied().filter(|&id| self.may_resume(id)).collect();

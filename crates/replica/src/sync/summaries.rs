@@ -578,6 +578,7 @@ impl Replica {
         if !self.wants_item(id, segment.span, &segment.needs, (!passing).then_some(on_disk), false)? {
             return Ok(false);
         }
+        let had_holes = self.log_holes.has_any();
         if passing
             && !log_holes::may_forget(self.me.role, &self.membership, &self.gossip, &self.sheltered, segment.span)
         {
@@ -603,6 +604,14 @@ impl Replica {
             self.log.pass_over_last(&mut self.cx);
             self.refresh_members(true);
             self.refuse_carry();
+        }
+        if self.log_holes.has_any() && !had_holes {
+            // A carrier counts this device as a holder of all that it confirms, until it hears that the log has holes.
+            let carriers = self.exchanges.iter().filter(|(_, it)| it.is_on_route && it.following.is_some());
+            for carrier in Vec::from_iter(carriers.map(|(&carrier, _)| carrier)) {
+                let follow = self.follow(carrier);
+                self.send(carrier, SyncMessage::Follow(follow));
+            }
         }
         self.fetch_requests.review_soon(&mut self.cx);
         Ok(true)

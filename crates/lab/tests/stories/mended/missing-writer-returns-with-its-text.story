@@ -1,4 +1,5 @@
 # A neighbour hands over the summaries of a phone that has left a full camp. The phone comes back with their text.
+# No neighbour has room for that text.
 camp island h0 h1 h2 h3
 capacity 1MB h0 h1 h2 h3
 camp a s0
@@ -6,7 +7,7 @@ camp b s1
 camp c s2
 alone t0
 wait 1m
-repeat 90
+repeat 96
 create h0 a$ sighting text=~3000
 create h1 b$ sighting text=~3000
 create h2 c$ sighting text=~3000

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use floodline_record::UpdateId;
+use floodline_record::{DeviceId, UpdateId};
 
 use super::{Due, FRESH_FOR, WINDOW_BYTES, cost};
 use crate::Millis;
@@ -29,6 +29,8 @@ struct Uncopied {
     is_bulk: bool,
     /// A hub has found too few holders for it, as when the device was alone.
     was_deferred: bool,
+    /// The neighbour that was last known to have its second copy.
+    second_holder: Option<DeviceId>,
 }
 
 impl Uncopied {
@@ -96,7 +98,8 @@ pub(crate) struct Backlog {
 impl Backlog {
     /// `made` is nothing for a write from before this start.
     pub fn add(&mut self, number: u64, id: UpdateId, bytes: u64, made: Option<Millis>) {
-        let write = Uncopied { number, id, cost: cost(bytes), made, is_bulk: false, was_deferred: false };
+        let write =
+            Uncopied { number, id, cost: cost(bytes), made, is_bulk: false, was_deferred: false, second_holder: None };
         let Some(now) = made else { return self.background.push(write) };
         self.demote_overdue(now);
         let continues_bulk = self.last_bulk.is_some_and(|at| now - at < BURST_GAP) && self.background.waiting_cost > 0;
@@ -163,6 +166,12 @@ impl Backlog {
             Some(_) => (0..2).for_each(|_| self.retry_oldest()),
             None => {}
         }
+    }
+
+    /// Remembers which neighbour has the second copy of a deferred write, if `holder` names one. Returns the one before.
+    pub fn note_second_holder(&mut self, number: u64, holder: Option<DeviceId>) -> Option<DeviceId> {
+        let known = &mut self.deferred.get_mut(&number)?.second_holder;
+        std::mem::replace(known, holder.or(*known))
     }
 
     /// The hub may now have holders for the writes that it could not copy. A camp that is nearly full says so often, so

@@ -8,10 +8,13 @@
 //!   links (`relay`). Writers take turns. The holders keep it with the writes that wait for a position.
 //! - All links share one radio, so while late writes are being relayed, bulk pauses on the other links too.
 //! - If no neighbour has room to pledge a write, one of them keeps a second copy beside its own writes (`second`).
+//!   Another keeps a third in the same way, while that leaves room for later writes' second copies.
 //!
 //! A write then crosses the radio twice, which is the least that three disks take.
 
 mod backlog;
+#[cfg(test)]
+mod full_camp_tests;
 mod relay;
 mod second;
 
@@ -22,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::backlog::Backlog;
 pub(crate) use self::relay::{Candidate, Relay};
-pub(crate) use self::second::{Progress, Reached, SecondCopies};
+pub(crate) use self::second::{Progress, Rank, Reached, SecondCopies, Unpledged};
 use crate::Millis;
 use crate::custody::holdings::Lane;
 use crate::log::{Handed, Write};
@@ -64,11 +67,15 @@ pub(crate) enum Copying {
     Held(UpdateId, bool),
     /// Send no bulk for this long. Late writes need the radio. Zero ends a pause.
     Pause(Millis),
-    /// From a writer to its hub, and from there to a holder: keep this write, which is on only one disk. The hub leaves
-    /// out the text if no holder has room for that.
-    Second(Box<Handed>),
+    /// From a hub to a writer: only these devices have this write. Send it, and a neighbour may keep it unpledged.
+    SecondWanted(UpdateId, Vec<DeviceId>),
+    /// From that writer to its hub, and from there to a holder. The hub leaves out the text of a second copy if no
+    /// holder has room for that.
+    Second(Box<Unpledged>),
     /// From that holder: I have no room for it.
-    SecondRefused(Box<Handed>),
+    SecondRefused(Box<Unpledged>),
+    /// From that holder: I have it whole, and so have these others.
+    SecondKept(UpdateId, Vec<DeviceId>),
     /// From a holder of second copies to its hub: which of these writers are not your members, or have lost these writes?
     WhoIsAbsent(HighWaterMarks),
     Absent(BTreeSet<Writer>),

@@ -2,7 +2,8 @@
 //!
 //! A write that no neighbour could pledge is on its writer's disk alone. One neighbour then keeps a copy in part of the
 //! room that it has reserved for its own writes. The copy is whole if any neighbour has room for the text, and otherwise
-//! has only the signed summary, so that the family still finds the name.
+//! has only the signed summary, so that the family still finds the name. A new write gets a third copy in the same way,
+//! but never in that reserved room.
 //!
 //! If the writer goes missing or loses its disk, the neighbour hands the copy to a vehicle. Otherwise the writer hands
 //! the write over itself. Either way, the neighbour drops its copy only once that is custodied elsewhere.
@@ -10,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{MAX_WRITE_BYTES, UpdateId, Writer, deflate, inflate};
+use floodline_record::{DeviceId, MAX_WRITE_BYTES, UpdateId, Writer, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
@@ -30,6 +31,34 @@ const PREFIX: &[u8] = SharedKey::SECOND_COPIES;
 const MISSING_AFTER: Millis = Millis::hours(1);
 /// So that the list of them is one message.
 const MAX_COPIES: usize = 1 << 14;
+
+/// A write on its way to a neighbour that may keep it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Unpledged {
+    pub handed: Handed,
+    /// The devices that have it whole, including its writer.
+    pub holders: Vec<DeviceId>,
+    /// A neighbour that took it under an earlier hub. It is asked first, so that a change of hubs makes no spare copy.
+    pub earlier_holder: Option<DeviceId>,
+}
+
+/// What a copy adds. As a disk fills, the last of these is refused first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Rank {
+    SecondSummary,
+    SecondText,
+    Third,
+}
+
+impl Unpledged {
+    pub fn rank(&self) -> Rank {
+        match (self.holders.len(), &self.handed.write.body) {
+            (2.., _) => Rank::Third,
+            (_, Some(_)) => Rank::SecondText,
+            (_, None) => Rank::SecondSummary,
+        }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Row {
@@ -176,12 +205,24 @@ impl SecondCopies {
 
     /// Keeps a verified write, with its text if it comes with that. Returns whether there was room.
     pub fn keep(&mut self, disk: &mut dyn Disk, budget: Budget, handed: &Handed) -> bool {
+        self.keep_if(disk, handed, |used, size| budget.has_room_for_second_copy(used, size))
+    }
+
+    /// The same, in the room that a copy of its rank may have.
+    pub fn keep_ranked(&mut self, disk: &mut dyn Disk, budget: Budget, copy: &Unpledged) -> bool {
+        match copy.rank() {
+            Rank::Third => self.keep_if(disk, &copy.handed, |used, size| budget.has_room_for_third_copy(used, size)),
+            _ => self.keep(disk, budget, &copy.handed),
+        }
+    }
+
+    fn keep_if(&mut self, disk: &mut dyn Disk, handed: &Handed, has_room: impl Fn(CopySize, CopySize) -> bool) -> bool {
         let (id, row) = (handed.write.update.id, Row::of(handed));
         let size = row.size();
         if self.rows.get(&id).is_some_and(|kept| kept.text > 0 || size.text == 0) {
             return true;
         }
-        let fits = self.rows.len() < MAX_COPIES && budget.has_room_for_second_copy(self.total, size);
+        let fits = self.rows.len() < MAX_COPIES && has_room(self.total, size);
         if fits {
             disk.save(Table::Answers, &key(id), &row);
             self.remember(id, size);
@@ -311,6 +352,7 @@ mod tests {
     #[test]
     fn a_copy_is_refused_without_room_and_another_parts_row_is_not_taken_for_one() {
         let mut disk = MemoryDisk::new(1000);
+        disk.put(Table::Bundles, &[], &[0; 700]);
         let budget = Budget::of(&disk);
         assert!(!SecondCopies::open(&disk).keep(&mut disk, budget, &sighting(false)));
         disk.save(Table::Answers, &key(UpdateId::default()), &vec![7_u16]);

@@ -13,6 +13,8 @@
 
 #[cfg(test)]
 mod eviction_tests;
+#[cfg(test)]
+mod holder_tests;
 mod needs;
 mod retention;
 #[cfg(test)]

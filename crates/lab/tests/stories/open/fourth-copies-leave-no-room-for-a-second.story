@@ -1,5 +1,6 @@
 # fails: "expect s0 whole ana"
-# No other phone of a cut-off camp has an eighth of its disk free, so the long text of a new write stays on one disk.
+# Each earlier text is on three disks and in its writer's outbox too. With these hubs, that leaves no room for a second copy.
+seed 2
 camp island h0 h1 h2 h3
 capacity 1MB h0 h1 h2 h3
 camp a s0

@@ -1,0 +1,48 @@
+//! Writes that a full hub refused, and that another hub has placed since.
+//!
+//! A vehicle tells their writer the positions, but a drive brings only the segment. Without a position, no receipt can be
+//! matched to a write, and it would stay *saved* for good.
+
+use std::collections::BTreeSet;
+
+use floodline_disk::Disk;
+use floodline_record::UpdateId;
+
+use super::Hub;
+use crate::LinkId;
+use crate::custody::holdings::{BodyRange, Lane};
+use crate::gossip::state::GossipState;
+use crate::log::Log;
+use crate::membership::Membership;
+use crate::version::Position;
+
+impl Hub {
+    /// Takes out the refused writes that have reached their shelters, each with its member and its position.
+    pub(crate) fn take_refused_and_spread(
+        &mut self,
+        disk: &dyn Disk,
+        log: &Log,
+        gossip: &GossipState,
+        membership: &Membership,
+    ) -> Vec<(LinkId, UpdateId, Lane, Position)> {
+        let mut spread = Vec::new();
+        for (&link, member) in &mut self.members {
+            let logged = BTreeSet::from_iter(member.refused.iter().copied().filter(|&id| log.heads().has(id)));
+            if logged.is_empty() {
+                continue;
+            }
+            let (mut earlier, mut found) = (log.heads().of(member.device), BTreeSet::new());
+            logged.iter().for_each(|id| earlier.lower(id.writer, id.seq.saturating_sub(1)));
+            for (id, lane, position) in
+                log.positions_of_writes(disk, member.device, &earlier, |it| logged.contains(&it.id))
+            {
+                let holders = gossip.holders_of(membership, BodyRange { lane, span: position.into() });
+                if holders.is_spread() && found.insert(id) {
+                    spread.push((link, id, lane, position));
+                }
+            }
+            member.refused.retain(|id| !found.contains(id));
+        }
+        spread
+    }
+}
