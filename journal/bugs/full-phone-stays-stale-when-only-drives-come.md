@@ -6,6 +6,6 @@ Status: open
 
 **Cause.** It has not been traced. A vehicle can refresh a phone's cache directly, whereas a drive has only segments, which must first fit in the phone's log.
 
-**Fix.** None has been tried.
+**Fix.** None has been tried for the cause. The lone phone's story passes since the changes to [the use of a full disk](full-camp-makes-too-few-copies.md) and to [marks by drive](full-phone-hears-of-no-mark-by-drive.md).
 
-**Test.** The open stories `full-phone-stays-stale-when-only-drives-come` and `lone-full-phone-stays-stale-when-only-drives-come`.
+**Test.** The open story `full-phone-stays-stale-when-only-drives-come`, and the passing `lone-full-phone-stays-stale-when-only-drives-come`.

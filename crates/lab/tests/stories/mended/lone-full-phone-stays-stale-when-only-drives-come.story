@@ -1,5 +1,4 @@
-# fails: Broken (Identical)
-# Only a drive reaches a small, full phone that is on its own, and it ends with an older version than the shelters.
+# Only a drive reaches a small, full phone that is on its own. It must end with the same version as the shelters.
 by-drive
 camp c0 h1
 camp c0 h2
