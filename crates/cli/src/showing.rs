@@ -186,7 +186,9 @@ pub fn found(found: &Found, cautions: &Cautions) -> String {
             None if view.kind == Some(Kind::Roster) => ("on a roster".into(), String::new()),
             None => (brief(view, "status"), brief(view, "age")),
         };
-        let status = cautions.add_to(status, view, &EntryId::of_field(hit.record, &hit.field));
+        let entry = EntryId::of_field(hit.record, &hit.field);
+        let noted = floodline_desk::noted_statuses(view, &entry).join(" or ").replace('_', " ");
+        let status = cautions.add_to(if noted.is_empty() { status } else { noted }, view, &entry);
         [
             name,
             status,

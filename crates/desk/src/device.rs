@@ -211,8 +211,8 @@ impl Device {
     }
 
     /// Every hit that scores at least `floor`, however many pages that takes. `more` says if it could not get them all.
-    pub async fn search_all(&self, name: &str, floor: f32) -> Outcome<Found> {
-        let mut found = self.search_pages(name, [floor; 2], false).await?;
+    pub async fn search_all(&self, name: &str, floor: f32, departed: bool) -> Outcome<Found> {
+        let mut found = self.search_pages(name, [floor; 2], departed).await?;
         found.hits.retain(|hit| hit.score >= floor);
         Ok(found)
     }

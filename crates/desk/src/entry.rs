@@ -9,7 +9,6 @@ use floodline_api::{
     WITHHELD_AS, is_explicit_false,
 };
 pub use floodline_api::{DATED, EntryId, KEPT, SAME, SOURCE_DATE, WITHHELD};
-use floodline_names::fold;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -22,6 +21,7 @@ use crate::imported::{
     is_from_a_superseded_import,
 };
 use crate::news::{BEFORE_REUNION, Clock, Timing, has_rival_statuses};
+use crate::presence::{PRESENCE_NOTES, mentions_a_death, noted_statuses};
 use crate::seen::{CLOCKS_AGREE_WITHIN_S, Seen};
 
 /// The time, in RFC 3339, after which a record is hidden.
@@ -123,6 +123,8 @@ pub struct Entry {
     pub may_have_left: Option<Stamp>,
     /// A guest was checked out by an earlier release, and this copy of the roster no longer has their age.
     pub has_lost_age: bool,
+    /// A guest's status from a sheet is not in this view of the roster, or mentions a death.
+    pub may_have_bad_news: bool,
     /// How other entries refer to this one's present status, in what they `follow`.
     pub label: String,
     /// It says only that a family has no news yet: a report as it was filed, here or in another system.
@@ -246,6 +248,7 @@ impl Entry {
             is_left_backdated: false,
             may_have_left: None,
             has_lost_age: false,
+            may_have_bad_news: false,
             label: id.to_string(),
             is_as_filed: false,
             about: view.about.filter(|_| guest.is_none()),
@@ -291,19 +294,17 @@ impl Entry {
         if let Some(Stamp { at, by }) = check_in(view, &self.id) {
             (self.at, self.timings) = (at, vec![Timing::new(self.label.clone(), at, Clock::Writer(by))]);
         }
-        if let Some(Stamp { at, by }) = self.left.filter(|_| self.sheet_says(view, &["deceased", "dead", "died"])) {
-            (self.at, self.timings) = (at, vec![Timing::new(by.to_string(), at, Clock::Writer(by))]);
-            self.statuses = vec!["dead".into()];
-        } else if is_here && self.sheet_says(view, &["injured"]) {
-            self.statuses = vec!["injured".into()];
+        let noted = noted_statuses(view, &self.id);
+        if !noted.is_empty() {
+            self.disputed |= noted.len() > 1;
+            self.statuses = noted;
         }
-    }
-
-    /// Whether a guest's cell under "status" or "left" began with one of these words. An import keeps both as notes.
-    fn sheet_says(&self, view: &RecordView, words: &[&str]) -> bool {
-        let notes = ["status", "left"].map(|column| self.id.mark(&format!("{NOTES}/{column}")));
-        let mut cells = notes.iter().flat_map(|note| view.values(note)).map(|note| fold(&text(&note.value)));
-        cells.any(|note| note.split(' ').nth(1).is_some_and(|word| words.contains(&word)))
+        if let Some(Stamp { at, by }) = self.left.filter(|_| self.says("dead")) {
+            (self.at, self.timings) = (at, vec![Timing::new(by.to_string(), at, Clock::Writer(by))]);
+        }
+        self.may_have_bad_news = PRESENCE_NOTES.map(|note| self.id.mark(note)).iter().any(|note| {
+            view.pending.contains(note) || (!is_here && view.values(note).any(|it| mentions_a_death(&text(&it.value))))
+        });
     }
 
     /// Whether it is of a guest who is no longer on their roster, for whatever reason.

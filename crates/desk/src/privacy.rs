@@ -311,7 +311,7 @@ impl Around {
         let has_lost_age = linked.iter().filter_map(|id| graph.get(id)).any(|entry| entry.has_lost_age);
         let all: Vec<_> = others.chain(linked).filter_map(|id| graph.get(id)).collect();
         Ok(Self {
-            has_a_death: all.iter().any(|entry| entry.says("dead")),
+            has_a_death: all.iter().any(|entry| entry.says("dead") || entry.may_have_bad_news),
             has_a_child: has_lost_age || all.iter().any(|entry| entry.ages.suggests_a_child()),
             is_complete,
             lacks_their_news: !graph.absent(person).is_empty(),

@@ -7,6 +7,8 @@ use crate::date;
 const PLACEHOLDERS: [&str; 7] = ["n/a", "n.a.", "n.a", "n\\a", "<na>", "(blank)", "not applicable"];
 /// The same, but each of these is also a name or a place when it is spelt like one, as "Na" and "Nan" are.
 const PLACEHOLDERS_LIKE_NAMES: [&str; 8] = ["NA", "na", "NULL", "null", "NaN", "nan", "NIL", "nil"];
+/// The short forms of `#N/A` in spreadsheets' languages. Any other such cell, as the bed `#A/B` is, is a value.
+const NOT_AVAILABLE: [&str; 9] = ["N/A", "N/D", "N/B", "N/V", "NV", "I/T", "YOK", "Н/Д", "Δ/Υ"];
 
 /// Why a cell that is not blank has no value that can be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -87,7 +89,8 @@ fn is_an_error(text: &str) -> bool {
     };
     let letters = code.matches(char::is_alphabetic).count();
     let is_bare = !code.contains(|it: char| it.is_numeric() || it == ' ');
-    let is_a_code = code.ends_with(['!', '?']) || (is_bare && (code.contains('/') || letters > 3 || code == "NV"));
+    let is_a_code = code.ends_with(['!', '?'])
+        || (is_bare && (NOT_AVAILABLE.contains(&code) || (letters > 3 && !code.contains('/'))));
     (letters > 1 && is_a_code && !code.contains(char::is_lowercase))
         || (code.len() > 1 && code.bytes().all(|it| it == b'#'))
 }

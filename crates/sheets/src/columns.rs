@@ -38,6 +38,8 @@ pub struct Column {
     /// For an optional column: whether a cell is one that must not be missed. A column that only might be this one is
     /// asked about if it has such a cell.
     pub telling: Option<fn(&str) -> bool>,
+    /// A cell of it can keep somebody safe. So a column that fits well does not win, unasked, over another that might be it.
+    pub protects: bool,
 }
 
 impl Column {
@@ -53,6 +55,7 @@ impl Column {
             qualifiers: &[],
             spans_rows: false,
             telling: None,
+            protects: false,
         }
     }
 }
@@ -205,8 +208,8 @@ impl Label {
         let parts =
             hashtag.split('+').map(comparable).filter(|part| !part.starts_with("i_") && !part.starts_with("v_"));
         Self {
-            words: words(&split_camel_case(heading)),
-            last_part: words(last_part),
+            words: without_choices(words(&split_camel_case(heading))),
+            last_part: without_choices(words(last_part)),
             group: words(group),
             hashtag: if is_hashtag(hashtag) { parts.collect() } else { Vec::new() },
         }
@@ -228,6 +231,16 @@ impl Label {
     pub fn is_of_somebody_else(&self) -> bool {
         self.words.iter().any(|word| is_among(OTHER_PEOPLE, word))
     }
+}
+
+/// "Yes/no" in a heading only lists the answers, whereas "no" alone turns its meaning round.
+fn without_choices(mut words: Vec<String>) -> Vec<String> {
+    for choices in [["yes", "no"], ["y", "n"]] {
+        if choices.iter().all(|choice| words.iter().any(|word| word == choice)) && words.len() > choices.len() {
+            words.retain(|word| !choices.contains(&&**word));
+        }
+    }
+    words
 }
 
 fn split_camel_case(heading: &str) -> String {

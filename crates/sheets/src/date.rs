@@ -67,6 +67,15 @@ pub fn read(cell: &str, order: DateOrder, now: &ZonedDateTime) -> Option<Period>
     Some(Period { day, first, last })
 }
 
+/// Whether a word in lower case could be part of a date or a time: a number, a weekday, or a month in English.
+pub fn is_part_of_a_date(word: &str) -> bool {
+    const NAMES: &str = "january february march april may june july august september october november december";
+    let is_a_month = |run: &str| run.len() > 2 && NAMES.split(' ').any(|month| month.starts_with(run));
+    let mut letters = word.split(|letter: char| letter.is_ascii_digit());
+    letters
+        .all(|run| matches!(run, "" | "am" | "pm" | "h") || is_a_month(run) || FILLERS.split(' ').any(|it| it == run))
+}
+
 /// Whether the cell is how a spreadsheet or a database shows a date that it has taken from a blank.
 pub fn is_day_zero(cell: &str) -> bool {
     let numbers = || cell.split(|it: char| !it.is_ascii_digit()).filter(|digits| !digits.is_empty());

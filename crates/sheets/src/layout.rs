@@ -121,6 +121,10 @@ impl Layout {
                 // An empty column does not win over one that has the data.
                 candidates.extend(with(Fit::InAnotherGroup).into_iter().filter(|&at| is_filled(data, at)));
             }
+            if column.protects {
+                let is_a_rival = |&at: &usize| candidates.contains(&at) || is_filled(data, at);
+                candidates = with(Fit::Possible).into_iter().filter(is_a_rival).collect();
+            }
             let is_telling =
                 |&at: &usize| column.telling.is_some_and(|is_it| data.iter().any(|row| is_it(row.cell(at))));
             match (&candidates[..], column.need) {

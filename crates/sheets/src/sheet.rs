@@ -19,6 +19,7 @@ use crate::{Answers, Flaw, MAX_FILE_BYTES, Question, Remark, Unreadable, contain
 
 /// This many lines under the headings are offered in their place.
 const LINES_OFFERED: usize = 5;
+const HALF_A_YEAR: jiff::SignedDuration = jiff::SignedDuration::from_hours(182 * 24);
 
 #[derive(Debug)]
 pub struct Sheet {
@@ -400,9 +401,19 @@ impl<'a> Row<'a> {
     }
 
     pub fn date(self, column: &str) -> Option<Period> {
+        self.date_as_of(column, &self.sheet.now)
+    }
+
+    /// A date that may be a plan. With no year, it is the nearest such day, before today or after it.
+    pub fn nearest_date(self, column: &str) -> Option<Period> {
+        let later = self.sheet.now.timestamp().checked_add(HALF_A_YEAR).ok()?;
+        self.date_as_of(column, &ZonedDateTime::new(later, self.sheet.now.time_zone().clone()))
+    }
+
+    fn date_as_of(self, column: &str, now: &ZonedDateTime) -> Option<Period> {
         let serial = self.sheet.counts_from_1904.then(|| date::serial_from_1904(self.text(column))).flatten();
         let mut orders = self.sheet.answers.dates.into_iter().chain([DateOrder::DayFirst, DateOrder::MonthFirst]);
-        orders.find_map(|order| date::read(serial.as_deref().unwrap_or(self.text(column)), order, &self.sheet.now))
+        orders.find_map(|order| date::read(serial.as_deref().unwrap_or(self.text(column)), order, now))
     }
 
     pub fn sex(self, column: &str) -> Option<Sex> {

@@ -247,12 +247,20 @@ impl Sieve<'_> {
     }
 
     /// CSV has lost the merges that show a title. But a list that begins with a lone cell, and has fuller rows under each
-    /// of several such cells, may be in sections.
+    /// of several such cells, may be in sections. One such cell is doubted if every other row is much fuller. So is any
+    /// lone name with a digit in it among fuller rows, such as "Page 1 of 2".
     fn doubt_section_titles(&mut self) {
         let filled: Vec<_> = self.sifted.rows.iter().map(|row| row.filled().count()).collect();
         let lone: Vec<_> = (0..filled.len()).filter(|&at| filled[at] == 1).collect();
-        if lone.len() > 1 && lone[0] == 0 && lone.iter().all(|at| filled.get(at + 1) > Some(&1)) {
-            lone.into_iter().for_each(|at| _ = self.sifted.rows[at].flaw.get_or_insert(Flaw::MayBeATitle));
+        let is_in_sections = match lone[..] {
+            [0] => filled.len() > 2 && filled[1..].iter().all(|&cells| cells > 2),
+            [0, ..] => lone.iter().all(|at| filled.get(at + 1) > Some(&1)),
+            _ => false,
+        };
+        for &at in lone.iter().filter(|_| lone.len() * 2 <= filled.len()) {
+            if is_in_sections || self.names(&self.sifted.rows[at]).any(|(_, name)| name.contains(char::is_numeric)) {
+                self.sifted.rows[at].flaw.get_or_insert(Flaw::MayBeATitle);
+            }
         }
     }
 

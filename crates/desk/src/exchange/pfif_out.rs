@@ -368,10 +368,10 @@ impl Dossier {
         let may_have_left = guest.is_some_and(|values| values.iter().any(|value| value.removed));
         let status = if may_have_left {
             MAY_HAVE_LEFT.into()
-        } else if entry.says("sheltered") || !has_news(entry) {
-            entry.status().replace("sheltered", "alive")
+        } else if !has_news(entry) {
+            entry.status().into()
         } else {
-            entry.statuses.join(OR)
+            entry.statuses.join(OR).replace("sheltered", "alive")
         };
         // Nobody vouches for news from a revoked device, so it goes out as one side of a dispute does.
         let is_suspect = entry.revoked && has_news(entry) && !entry.says("missing");

@@ -46,15 +46,22 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     // One word is only part of a name, so its hits all score low.
     let floor = if name.split_whitespace().count() == 1 { THRESHOLD } else { LIKELY };
     let mut found = visit.device.search(name, limit, false).await?;
-    let mut is_cut_short = found.more && found.hits.last().is_none_or(|last| last.score >= floor);
+    let stops_above = |found: &Found, floor| found.more && found.hits.last().is_none_or(|last| last.score >= floor);
+    let mut is_cut_short = stops_above(&found, floor);
     if is_cut_short && is_filtered {
-        found = visit.device.search_all(name, floor).await?;
+        found = visit.device.search_all(name, floor, false).await?;
         is_cut_short = found.more;
     }
 
     // Guests who have left come after everybody else, so that they crowd nobody out.
-    let traced =
+    let mut traced =
         visit.device.search_for(Search { name: name.into(), limit, departed: true, ..Search::default() }).await?;
+    if stops_above(&traced, LIKELY) {
+        if is_filtered {
+            traced = visit.device.search_all(name, LIKELY, true).await?;
+        }
+        is_cut_short |= traced.more;
+    }
     let has_left = |hit: &Hit| hit.score >= LIKELY && Entry::of_hit(hit, now).is_some_and(|it| it.has_left());
     found.hits.extend(traced.hits.into_iter().filter(has_left));
 

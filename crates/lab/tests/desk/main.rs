@@ -7,6 +7,7 @@ mod backups;
 mod browser;
 mod care;
 mod casework;
+mod doubtful_cells;
 mod exchange;
 mod imports;
 mod keys;

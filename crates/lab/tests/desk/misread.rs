@@ -18,7 +18,7 @@ fn post(laptop: &Laptop, subject: &str, file: &[u8], choices: &Choices, accept: 
 }
 
 /// `subject` may have a query after it.
-fn give(laptop: &Laptop, subject: &str, file: impl AsRef<[u8]>) -> Value {
+pub fn give(laptop: &Laptop, subject: &str, file: impl AsRef<[u8]>) -> Value {
     serde_json::from_str(&post(laptop, subject, file.as_ref(), &Vec::new(), "application/json")).unwrap()
 }
 

@@ -1,13 +1,13 @@
 //! A number as its cell's format shows it, where the format says something: a leading zero, or a unit.
 
+use std::cmp::Ordering;
+
 /// Grouping and rounding are not applied, since they only lose what the number says.
 pub fn show(number: f64, code: &str) -> String {
     // A spreadsheet shows 15 digits, which hides the rounding errors of its formulas.
     let plain = |number: f64| format!("{number:.14e}").parse().unwrap_or(number).to_string();
-    if number < 0.0 || code.contains("[<") || code.contains("[>") || code.contains("[=") {
-        return plain(number);
-    }
-    let parts = parts(&code.replace("General", "#"));
+    let section = sections(&code.replace("General", "#")).into_iter().find(|section| section.is_for(number));
+    let Some(Section { parts, .. }) = section.filter(|_| number >= 0.0) else { return plain(number) };
     let is_digit = |part: &Part| matches!(part, Part::Code('0' | '#' | '?'));
     let (Some(first), Some(last)) = (parts.iter().position(is_digit), parts.iter().rposition(is_digit)) else {
         return plain(number);
@@ -42,21 +42,47 @@ enum Part {
     Literal(char),
 }
 
-/// The section of a format that is for positive numbers, without its colours and its padding.
-fn parts(code: &str) -> Vec<Part> {
-    let (mut parts, mut letters) = (Vec::new(), code.chars());
+/// A format has sections, and the first whose condition a positive number meets is the one that shows it.
+#[derive(Default)]
+struct Section {
+    /// Such as `<=1`. It is empty if there is none.
+    condition: String,
+    /// Without colours and padding.
+    parts: Vec<Part>,
+}
+
+impl Section {
+    fn is_for(&self, number: f64) -> bool {
+        let Ok(bound) = self.condition.trim_start_matches(['<', '=', '>']).trim().parse::<f64>() else { return true };
+        self.condition.contains(match number.total_cmp(&bound) {
+            Ordering::Less => '<',
+            Ordering::Equal => '=',
+            Ordering::Greater => '>',
+        })
+    }
+}
+
+fn sections(code: &str) -> Vec<Section> {
+    let (mut sections, mut section, mut letters) = (Vec::new(), Section::default(), code.chars());
     while let Some(letter) = letters.next() {
+        let parts = &mut section.parts;
         match letter {
-            ';' => break,
+            ';' => sections.push(std::mem::take(&mut section)),
             '"' => parts.extend(letters.by_ref().take_while(|&it| it != '"').map(Part::Literal)),
             '\\' => parts.extend(letters.next().map(Part::Literal)),
-            '[' => _ = letters.find(|&it| it == ']'),
+            '[' => {
+                let bracket: String = letters.by_ref().take_while(|&it| it != ']').collect();
+                if bracket.starts_with(['<', '=', '>']) {
+                    section.condition = bracket;
+                }
+            }
             '_' | '*' => _ = letters.next(),
             '0' | '#' | '?' | '.' | ',' | '%' | 'E' | 'e' | '/' | '@' => parts.push(Part::Code(letter)),
             _ => parts.push(Part::Literal(letter)),
         }
     }
-    parts
+    sections.push(section);
+    sections
 }
 
 #[cfg(test)]
@@ -70,6 +96,10 @@ mod tests {
             (42.0, r"\B\-0000", "B-0042"),
             (22.0, r#"0" months""#, "22 months"),
             (22.5, r#"General" months""#, "22.5 months"),
+            (22.0, r#"[=1]0" month";0" months""#, "22 months"),
+            (1.0, r#"[=1]0" month";0" months""#, "1 month"),
+            (24.0, r#"[Red][<2]0" week";[<=24]0" weeks";0"#, "24 weeks"),
+            (30.0, r#"[<=24]0" months""#, "30"),
             (0.07, "0%", "7%"),
             (1250.125, "#,##0.00_);[Red](#,##0.00)", "1250.125"),
             (1250.0, "0.00E+00", "1250"),

@@ -31,12 +31,13 @@ fn create(kind: Kind, fields: Fields) -> Request {
     Request::Create(Create { kind, about: None, fields, key })
 }
 
-pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>) -> Outcome<()> {
-    let mut new_rosters = BTreeMap::new();
+/// Gives the lines of the rows that were left out.
+pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>) -> Outcome<Vec<u64>> {
+    let (mut new_rosters, mut left_out) = (BTreeMap::new(), Vec::new());
     loop {
         let mut batch: Vec<_> = plan.by_ref().take(ROWS_A_BATCH).collect();
         if batch.is_empty() {
-            return Ok(());
+            return Ok(left_out);
         }
         let mut failures = BTreeMap::new();
         if !import.dry_run {
@@ -51,6 +52,7 @@ pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>) ->
                 (Ok(_), Some(remark)) => import.remark(line, remark),
                 _ => {}
             }
+            left_out.extend(fate.is_err().then_some(line));
             stop = stop.and(import.tally(line, fate));
         }
         stop?;

@@ -162,20 +162,23 @@ const STATUS: Column = Column {
     hashtags: &["#status"],
     synonyms: &["estado", "statut"],
     qualifiers: &["current", "guest", "person"],
-    telling: Some(super::rows::says_gone),
+    telling: Some(crate::presence::may_say_gone),
     ..Column::new("status", Optional)
 };
 
 const WITHHOLD: Column = Column {
     headings: &["do not share", "do not publish", "withhold", "withheld", "confidential", "protected", "restricted"],
-    qualifiers: &["location", "details", "information", "y", "n", "yes", "no"],
+    synonyms: &["no consent", "no consent share", "no publish", "no share", "no disclosure"],
+    qualifiers: &["to", "location", "details", "information"],
+    protects: true,
     ..Column::new("do not disclose", Important)
 };
 const CONSENT: Column = Column {
     holds: Holds::Words,
     headings: &["consent share", "consent publish", "consent disclose", "may share", "can share", "ok share", "public"],
     synonyms: &["disclose", "publish", "share"],
-    qualifiers: &["to", "given", "location", "details", "information", "y", "n", "yes", "no"],
+    qualifiers: &["to", "given", "location", "details", "information"],
+    protects: true,
     ..Column::new("consent", Important)
 };
 

@@ -141,7 +141,7 @@ fn is_back(stored: &Stored, row: &Row, left_at: i64) -> bool {
 /// The relation of a row that has been imported for this entry with other choices of columns. With another place or another
 /// name, those may have been for a second person or item on the same row.
 fn reread(stored: &Stored, row: &Row, context: &Context) -> Option<Relation> {
-    let is_reread = |mark: &Mark| mark.source == Some(row.source) && mark.digests != row.digests;
+    let is_reread = |mark: &Mark| mark.has_source_of(row) && mark.digests != row.digests;
     if !stored.marks.iter().any(is_reread) || context.options.namesakes == Some(Namesakes::New) {
         return None;
     }
@@ -198,9 +198,12 @@ impl Index {
         {
             return imported.iter().copied().collect();
         }
-        let keys =
-            [Self::name_key(&row.texts[Place], &row.texts[Name]), row.texts[Id].clone(), Self::source_key(row.source)]
-                .into_iter();
+        let keys = [
+            Self::name_key(&row.texts[Place], &row.texts[Name]),
+            row.texts[Id].clone(),
+            Self::source_key(row.source[0]),
+        ]
+        .into_iter();
         let keys = keys.chain([Name, Id].into_iter().filter_map(|cell| Self::digest_key(&row.digests, cell)));
         let keys = keys.chain(fields_for(row).take(NAMESAKES_KNOWN_BY_FIELD));
         keys.filter_map(|key| self.0.get(&key)).flatten().copied().collect()

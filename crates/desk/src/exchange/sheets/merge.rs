@@ -14,11 +14,12 @@ use super::Context;
 use super::cells::Cell::{self, *};
 use super::cells::{GUEST_PARTS, Version, digest, has_become_a_date, is_same_note, note_parts};
 use super::matching::{is_export_of, was_made_from};
-use super::rows::{Row, note_field};
+use super::rows::Row;
 use super::stored::{Mark, Stored, cell_text, details};
 use super::twins::{TWINS_COUNTED, is_a_twins};
 use crate::entry::{LEFT_BY, NOTES, SINCE, check_in_note};
 use crate::fields::values_here;
+use crate::presence::{PRESENCE_NOTES, Presence, noted_cell};
 use crate::words::term;
 
 /// A supply's date in an export is worked out from an age in whole seconds, so it can be a little out.
@@ -328,7 +329,12 @@ impl Merge<'_> {
         for field in named.chain(spoken_for).collect::<BTreeSet<_>>() {
             let new = row.notes.iter().find(|(own, _)| stored.id.mark(own) == field).map(|(_, note)| note.as_str());
             let old = stored.values(&field).next().map(|value| cell_text(&value.value));
+            let is_presence = PRESENCE_NOTES.iter().any(|note| stored.id.mark(note) == field);
             let is_unchanged = match (&old, new) {
+                // However an export's notes were edited, an injury stands while they still mention it.
+                (Some(old), None) if is_presence && Presence::read(noted_cell(old)) == Some(Presence::Injured) => {
+                    comparable(&row.texts[Notes]).contains(Presence::Injured.in_short())
+                }
                 (None, Some(new)) => row.version.is_none() && is_here(new),
                 (Some(old), Some(new)) => old != new && is_same_note(old, new),
                 (Some(old), None) => self.exported.is_none() && is_a_placeholder(note_parts(old).1),
@@ -342,9 +348,8 @@ impl Merge<'_> {
                 // Notes from two sheets are not versions of one fact, so a date counts only against another row's date.
                 let is_later = merge.dated_source(value).is_some() && merge.order(value) == Order::Later;
                 // The cell that checks a guest out takes the place of the one that checked them in.
-                let is_the_check_out = merge.replaces.iter().any(|by| Some(*by) == value.by)
-                    && row.left_by.is_some()
-                    && ["left", "status"].iter().any(|column| stored.id.mark(&note_field(column)) == field);
+                let is_the_check_out =
+                    merge.replaces.iter().any(|by| Some(*by) == value.by) && row.left_by.is_some() && is_presence;
                 is_later || is_the_check_out || merge.has_shown(&[Notes], &field, value)
             });
         }

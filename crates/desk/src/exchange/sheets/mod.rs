@@ -11,6 +11,7 @@ mod matching;
 mod merge;
 mod people;
 mod plan;
+mod refusals;
 mod rows;
 mod stored;
 #[cfg(test)]
@@ -93,12 +94,16 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Vec<u8>, opt
     let read = tokio::task::spawn_blocking(move || read(&file, subject, &answers, now));
     let (sheet, columns) = read.await.expect("reading a sheet does not panic")?;
     describe(import, &sheet, columns)?;
-    match subject {
-        Subject::People if is_person_finders(columns) => return as_pfif(import, sheet).await,
+    if is_person_finders(columns) {
+        return as_pfif(import, sheet).await;
+    }
+    let refusals = if subject == Subject::Supplies { Vec::new() } else { refusals::read(&sheet, now) };
+    let left_out = match subject {
         Subject::People => import_people(import, sheet, options).await?,
         Subject::Rosters => import_entries(import, sheet, Kind::Roster, options).await?,
         Subject::Supplies => import_entries(import, sheet, Kind::Supply, options).await?,
-    }
+    };
+    refusals::honour(import, refusals, &left_out).await?;
     let progress = import.progress().clone();
     assert_eq!(progress.rows_done(), progress.rows, "every row is counted once");
     Ok(())
@@ -108,26 +113,27 @@ fn is_person_finders(columns: &[Column]) -> bool {
     columns[0].name == columns::PERSON_FINDER[0].name
 }
 
-async fn import_people(import: &Import, sheet: Sheet, options: Options) -> Outcome<()> {
+/// Gives the lines of the rows that were left out.
+async fn import_people(import: &Import, sheet: Sheet, options: Options) -> Outcome<BTreeSet<u64>> {
     if !sheet.has("seen") && options.status.as_deref() != Some("missing") {
         import.remark(1, say!("exchange.undated_sightings"));
     }
-    if let Some(row) = sheet.rows().find(|&row| people::has_row_number(row)) {
+    if let Some(row) = sheet.rows().find(|&row| people::has_row_number(row, people::SHORT_NUMBER_DIGITS)) {
         import.remark(row.line(), say!("exchange.row_numbers", heading = row.heading("id").unwrap_or_default()));
     }
-    let literal = sheet.literal();
+    let (literal, mut left_out) = (sheet.literal(), BTreeSet::new());
     let (mut plan, mut claimed) = (people::plan(&sheet, &literal, &options, import.now).peekable(), BTreeSet::new());
     while plan.peek().is_some() {
         let part = plan.by_ref().take(people::ROWS_A_CHECK).collect();
         let part = people::check(&import.device, part, &mut claimed, options.replace).await?;
-        apply::apply(import, part.into_iter()).await?;
+        left_out.extend(apply::apply(import, part.into_iter()).await?);
     }
-    Ok(())
+    Ok(left_out)
 }
 
-/// Imports guests or supplies.
-async fn import_entries(import: &Import, sheet: Sheet, kind: Kind, options: Options) -> Outcome<()> {
-    let now = import.now;
+/// The same for guests or supplies.
+async fn import_entries(import: &Import, sheet: Sheet, kind: Kind, options: Options) -> Outcome<BTreeSet<u64>> {
+    let (now, mut left_out) = (import.now, BTreeSet::new());
     let (camp, fleet) = (import.device.camp().into(), pfif::fleet_mark(&import.device));
     let mut context = Context { kind, options, camp, fleet, now };
     let rows = rows::read(&sheet, kind, &context.fleet, now);
@@ -152,9 +158,9 @@ async fn import_entries(import: &Import, sheet: Sheet, kind: Kind, options: Opti
             let (twins, _) = Twins::among(views.iter(), context.now);
             views.iter_mut().for_each(|view| twins.add_amounts(view, context.now));
         }
-        apply::apply(import, plan::plan(rows, &views, &context)).await?;
+        left_out.extend(apply::apply(import, plan::plan(rows, &views, &context)).await?);
     }
-    Ok(())
+    Ok(left_out)
 }
 
 fn read(file: &[u8], subject: Subject, answers: &Answers, now: i64) -> Outcome<(Sheet, &'static [Column])> {
@@ -216,7 +222,7 @@ async fn records_by_place(device: &Device, rows: &Rows, kind: Kind) -> Outcome<B
     let named: BTreeSet<_> =
         rows.good.iter().filter_map(|row| Some((row.entry_id()?.record, row.place_key()))).collect();
     let by_digest: BTreeMap<_, _> = rows.good.iter().map(|row| (row.digests[Cell::Place], row.place_key())).collect();
-    let by_source: BTreeMap<_, _> = rows.good.iter().map(|row| (row.source, row.digests[Cell::Place])).collect();
+    let by_source: BTreeMap<_, _> = rows.good.iter().map(|row| (row.source[0], row.digests[Cell::Place])).collect();
     let mut records: BTreeMap<_, BTreeSet<_>> =
         by_digest.values().map(|place| (place.clone(), BTreeSet::new())).collect();
     let mut all = device.every(kind);

@@ -35,11 +35,13 @@ const DETAILS: [&str; 3] = ["text", "contact", "description"];
 const UNNAMED: [&str; 4] = ["unknown", "unidentified", "unnamed", "desconocid"];
 
 /// Says that an import has brought a request for "do not disclose", so that the same one does not undo a lifting.
-const ASKED_TO_WITHHOLD: &str = "imported/asked";
+pub const ASKED_TO_WITHHOLD: &str = "imported/asked";
 /// Each row has three keys to look up.
 pub const ROWS_A_CHECK: usize = MAX_LINKS_ASKED / 3;
-/// A row's number in its list has at most this many digits.
-const MAX_ROW_NUMBER_DIGITS: usize = 4;
+/// An id with this many digits may be a row's number, whatever the other rows have.
+pub const SHORT_NUMBER_DIGITS: usize = 4;
+/// No list is so long that its rows' numbers have more.
+const MAX_ROW_NUMBER_DIGITS: usize = 6;
 /// The columns that a row's fields are made of. A cell in any other is kept as a note.
 const FIELD_COLUMNS: &str = "name|given name|middle name|family name|second family name|age|status|seen|place|camp|contact|\
     description|notes";
@@ -84,6 +86,7 @@ pub fn plan<'a>(
     now: i64,
 ) -> impl Iterator<Item = Planned> + 'a {
     let mut alike: [BTreeMap<String, u32>; 3] = Default::default();
+    let digits = row_number_digits(sheet);
     sheet.rows().zip(literal.rows()).map(move |(row, literal)| {
         let (mut fields, what) = match row.flaw().map_or_else(|| record(row, options, now), |it| Err(wording::flaw(it)))
         {
@@ -97,10 +100,11 @@ pub fn plan<'a>(
             }
         };
         let id = row.text("id");
-        let other_tag = if tag(row).is_empty() || id.parse::<f64>().is_err() { id } else { "" };
+        let tag = if has_row_number(row, digits) { "" } else { id };
+        let other_tag = if tag.is_empty() || id.parse::<f64>().is_err() { id } else { "" };
         let literal_tag = Some(literal.text("id")).filter(|id| id.parse::<f64>().is_err()).unwrap_or_default();
         let former = record(literal, options, now).ok().map(|(fields, _)| identity(literal, &fields, literal_tag));
-        let identities = [tag(row), other_tag].map(|tag| identity(row, &fields, tag)).into_iter().chain(former);
+        let identities = [tag, other_tag].map(|tag| identity(row, &fields, tag)).into_iter().chain(former);
         let key = |(identity, alike): (String, &mut BTreeMap<String, u32>)| {
             let nth = alike.entry(identity.clone()).and_modify(|nth| *nth += 1).or_default();
             fingerprint(["row", &identity, &nth.to_string()])
@@ -167,30 +171,39 @@ fn is_unnamed(row: Row) -> bool {
     UNNAMED.iter().any(|word| name.contains(word))
 }
 
+/// The most digits that this sheet's row numbers can have. Longer numbers count its rows only if they are nearly
+/// consecutive, and, under the heading "ID", only if they go on from short ones.
+fn row_number_digits(sheet: &Sheet) -> usize {
+    let numbers: BTreeSet<usize> = sheet.rows().filter_map(|row| row.text("id").parse().ok()).collect();
+    let Some((first, last)) = numbers.first().zip(numbers.last()) else { return SHORT_NUMBER_DIGITS };
+    let [fewest, most] = [first, last].map(|number| number.to_string().len());
+    let is_a_count = (last - first) / 2 < numbers.len()
+        && (fewest <= SHORT_NUMBER_DIGITS || !sheet.rows().take(1).any(is_called_id));
+    if is_a_count { most.clamp(SHORT_NUMBER_DIGITS, MAX_ROW_NUMBER_DIGITS) } else { SHORT_NUMBER_DIGITS }
+}
+
+fn is_called_id(row: Row) -> bool {
+    row.heading("id").is_some_and(|it| comparable(it).contains("id"))
+}
+
 /// Whether a row's id is only its place in a list that may be numbered afresh. Under the heading "ID", even a short number
 /// can be all that tells two bodies apart.
-pub fn has_row_number(row: Row) -> bool {
+pub fn has_row_number(row: Row, digits: usize) -> bool {
     let id = row.text("id");
-    let is_short = id.len() <= MAX_ROW_NUMBER_DIGITS && id.parse::<f64>().is_ok();
-    let is_called_id = row.heading("id").is_some_and(|it| comparable(it).contains("id"));
+    let is_short = id.len() <= digits && id.parse::<f64>().is_ok();
     let is_a_count = || id.parse::<f64>().is_ok_and(|number| number <= row.line() as f64);
     let is_dead =
         || STATUSES.iter().any(|(ours, words)| *ours == "dead" && words.contains(&&*comparable(row.text("status"))));
     let is_one_word = || !rows::name(row).unwrap_or_default().contains(' ');
     is_short
         && if is_unnamed(row) || (is_one_word() && is_dead()) {
-            is_a_count() && !is_called_id
+            is_a_count() && !is_called_id(row)
         } else {
             is_a_count() || !is_dead()
         }
 }
 
-/// The row's id, if that tells its person from others.
-fn tag(row: Row<'_>) -> &str {
-    if has_row_number(row) { "" } else { row.text("id") }
-}
-
-/// Whether a line of a record's text has a `tag` that is a number.
+/// Whether a line of a record's text has an id that is a number.
 fn is_a_number_tag(line: &str) -> bool {
     line.strip_prefix("id: ").is_some_and(|id| id.parse::<f64>().is_ok())
 }
@@ -213,7 +226,7 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
     };
     let (name, age, sex) = (rows::name(row)?, rows::age(row, now), rows::sex(row));
     let is_spare = |&(column, cell): &(&str, &str)| match column {
-        "id" => !has_row_number(row),
+        "id" => !has_row_number(row, SHORT_NUMBER_DIGITS),
         "sex" => sex.is_empty(),
         "do not disclose" | "consent" => !rows::is_yes_or_no(cell),
         _ => !FIELD_COLUMNS.split('|').any(|used| used == column),

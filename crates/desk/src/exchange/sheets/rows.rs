@@ -13,21 +13,11 @@ use super::wording;
 use crate::age;
 use crate::entry::NOTES;
 use crate::ids::fingerprint;
+use crate::presence::{PRESENCE_NOTES, Presence, mentions_a_death};
 
 /// Lists of what a cell may say, with bars between the texts.
 const YES: &str = "yes|y|true|1|x|si|sí|oui";
 const NO: &str = "no|n|false|0|non";
-/// How a status begins if its guest has gone. Any status that says neither that nor one of `PRESENT` is asked about.
-const GONE: &str = "left|checked out|departed|discharged|transferred|moved|returned home|went home";
-const DEAD: &str = "deceased|dead|died";
-/// What may follow "left" or "moved". Anything else may tell of an arrival or an injury, as in "Left arm broken".
-const AFTER_GONE: &str = "on|at|to|for|with|the|early|out|away|home|shelter|camp|today|yesterday";
-/// After any other of `GONE`, only these may tell of an arrival.
-const BEFORE_AN_ORIGIN: &str = "from|in|into|here";
-/// A guest who has moved to one of these is still here.
-const WITHIN_A_SHELTER: &str = "bed|cot|room|tent|ward|block|floor";
-const PRESENT: &str = "here|still here|present|in|checked in|active|staying|sheltered|registered|arrived|transferred in|moved in|new|ok|safe|\
-    well|alive|injured|resident|evacuee|displaced|idp|refugee|presente|activo|présent";
 /// What a list of beds has for a name where a bed is free.
 const NOBODY: &str = "vacant|empty|unoccupied";
 /// The columns that a row's name, age and other details are made of. A cell in any other is kept as a note.
@@ -42,6 +32,8 @@ const FIRST_YEAR: i16 = 2005;
 const MAX_PLANNED_S: i64 = 366 * 86_400;
 /// Leaves room in a field's name for the guest's id.
 const MAX_HEADING_BYTES: usize = 60;
+/// A longer text is not in its record's summary, which is all that a search has.
+const MAX_SHORT_NOTE_CHARS: usize = 40;
 
 /// When a row was true, by its cell under `updated`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +49,7 @@ pub struct Row {
     /// Names this row of this file, on every device and however the file was saved.
     pub key: String,
     /// Stands for the row's cells, whatever their columns are taken for.
-    pub source: u32,
+    pub source: [u32; 2],
     /// The row as release 0.2.0 read it, if that release read the file differently.
     pub literal: Option<Box<Row>>,
     /// Empty if the file does not say.
@@ -117,6 +109,33 @@ impl Row {
         let placeholder = self.texts[cell].is_empty().then(|| one_line(written));
         let original = pairs_taken_for(written).into_iter().chain(placeholder).find(|it| digest(it) == exported);
         original.map(|original| self.texts[cell] = original).is_some()
+    }
+
+    /// An export has all of a guest's notes in one cell. This puts an injury back in the field that the desk reads.
+    fn separate_injury(&mut self) {
+        let has_status = self.notes.iter().any(|(field, _)| field == PRESENCE_NOTES[0]);
+        let Some(at) = self.notes.iter().position(|(field, _)| field == NOTES && !has_status) else { return };
+        let is_an_injury = |note: &&str| matches!(&*comparable(note), "status: injured" | "left: injured");
+        let (injuries, rest): (Vec<_>, Vec<_>) = self.notes[at].1.split("; ").partition(is_an_injury);
+        if let Some(&injury) = injuries.first() {
+            let notes = [(NOTES.to_owned(), rest.join("; ")), (PRESENCE_NOTES[0].into(), injury.into())];
+            self.notes.splice(at..=at, notes.into_iter().filter(|(_, note)| !note.is_empty()));
+        }
+    }
+
+    /// Gives a long status a short form, so that it reaches every search. The cell itself becomes a further note.
+    fn shorten_presence(&mut self) {
+        let mut in_full = Vec::new();
+        for (field, note) in self.notes.iter_mut().filter(|(field, _)| PRESENCE_NOTES.contains(&&**field)) {
+            if note.chars().count() > MAX_SHORT_NOTE_CHARS
+                && let Some((heading, cell)) = note.split_once(": ")
+                && let Some(presence) = Presence::read(cell)
+            {
+                in_full.push((format!("{field} in full"), format!("{heading} in full: {cell}")));
+                *note = format!("{heading}: {}", presence.in_short());
+            }
+        }
+        self.notes.extend(in_full);
     }
 
     pub fn place_key(&self) -> String {
@@ -222,7 +241,7 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         row.texts[Sex] = sex(from).into();
         let arrived = recent_date(from, ARRIVED.name).map(|date| date.first).filter(|&first| first <= now);
         row.arrived = Some(text(ARRIVED.name)).filter(|cell| !cell.is_empty()).map(|cell| arrived.ok_or(cell));
-        row.left_by = left_by(from, now)?;
+        row.left_by = left_by(from, arrived, now)?;
         row.is_withheld = is_withheld(from);
         let unread_sex = sex(from).is_empty().then_some("sex");
         ALWAYS_NOTED.into_iter().chain(unread_sex).for_each(&mut keep_as_note);
@@ -242,7 +261,8 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
     });
     noted.extend(spare.map(|(column, cell)| (column, one_line(cell))));
     row.unread_notes = from.unreadable().map(note_field).collect();
-    row.source = digest(&from.cells().map(|(_, cell)| cell).collect::<Vec<_>>().join("\t"));
+    let cells = from.cells().map(|(_, cell)| cell).collect::<Vec<_>>().join("\t");
+    row.source = [digest(&cells), digest(&(cells + "\t"))];
     row.notes.extend(Some((NOTES.into(), text("notes"))).filter(|(_, note)| !note.is_empty()));
     for (heading, cell) in noted.into_iter().filter(|(_, cell)| !cell.is_empty()) {
         let (field, note) = (note_field(heading), format!("{heading}: {cell}"));
@@ -262,6 +282,10 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         row.texts[Notes] = row.notes.iter().map(|(_, note)| &**note).collect::<Vec<_>>().join("; ");
     }
     row.digests = row.texts.digests();
+    if kind == Kind::Roster {
+        row.separate_injury();
+        row.shorten_presence();
+    }
     if kind == Kind::Roster
         && text("age").is_empty()
         && row.texts[Age] != "?"
@@ -376,37 +400,26 @@ pub fn recent_date(row: floodline_sheets::Row, column: &str) -> Option<Period> {
     row.date(column).filter(|date| date.day.year() >= FIRST_YEAR)
 }
 
-/// Whether a cell says that its guest has left or died.
-pub fn says_gone(cell: &str) -> bool {
-    let cell = comparable(cell);
-    let words: Vec<_> = cell.split(|letter: char| !letter.is_alphanumeric()).filter(|word| !word.is_empty()).collect();
-    let after = |list: &'static str| {
-        list.split('|').find_map(|start| words.strip_prefix(&Vec::from_iter(start.split(' '))[..]))
-    };
-    match after(GONE) {
-        Some([]) => true,
-        Some([next, rest @ ..]) => {
-            let is_plain = !matches!(words[0], "left" | "moved") && !is_among(BEFORE_AN_ORIGIN, next);
-            (is_plain || is_among(AFTER_GONE, next) || next.starts_with(char::is_numeric))
-                && (rest.contains(&"hospital") || !rest.iter().any(|word| is_among(WITHIN_A_SHELTER, word)))
-        }
-        None => after(DEAD).is_some(),
-    }
-}
-
 /// A date in the future is only a plan.
-fn left_by(row: floodline_sheets::Row, now: i64) -> Result<Option<i64>, String> {
+fn left_by(row: floodline_sheets::Row, arrived: Option<i64>, now: i64) -> Result<Option<i64>, String> {
     let [left, status] = ["left", "status"].map(|column| comparable(row.text(column)));
     // A year such as 2999 is how databases say that no departure is planned.
-    let is_believable = |date: &Period| date.first <= now + MAX_PLANNED_S || date.day.year() % 100 == 99;
-    let is_present = |cell: &str| cell.is_empty() || is_among(PRESENT, &cell.replace(['-', '_'], " "));
-    match recent_date(row, "left").filter(is_believable) {
+    let is_believable = |date: &Period| {
+        date.day.year() >= FIRST_YEAR && (date.first <= now + MAX_PLANNED_S || date.day.year() % 100 == 99)
+    };
+    let since_arriving = row.date("left").filter(|date| arrived.is_some_and(|at| at <= date.last));
+    let says_gone = |cell: &str| Presence::read(cell).is_some_and(Presence::has_left);
+    let is_unclear = |cell: &str| !cell.is_empty() && Presence::read(cell).is_none();
+    let unclear_status = || Err(say!("exchange.unclear_presence", cell = row.text("status")));
+    match since_arriving.or_else(|| row.nearest_date("left")).filter(is_believable) {
+        _ if is_unclear(&status) && mentions_a_death(&status) => unclear_status(),
+        Some(date) if Some(date.last) < arrived => Err(say!("exchange.left_before_arriving", cell = row.text("left"))),
         Some(date) if date.first <= now => Ok(Some(date.last)),
         _ if is_among(YES, &left) || says_gone(&left) || says_gone(&status) => Ok(Some(i64::MIN)),
-        None if !is_among(NO, &left) && !is_present(&left) => {
+        None if !is_among(NO, &left) && is_unclear(&left) => {
             Err(say!("exchange.unclear_check_out", cell = row.text("left")))
         }
-        _ if !is_present(&status) => Err(say!("exchange.unclear_presence", cell = row.text("status"))),
+        _ if is_unclear(&status) => unclear_status(),
         _ => Ok(None),
     }
 }

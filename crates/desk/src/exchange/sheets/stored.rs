@@ -26,16 +26,17 @@ pub struct Mark<'a> {
     pub as_of: Option<AsOf>,
     /// For a row of an export, how many updates its record had there.
     pub updates: Option<u32>,
-    /// The row's `source`. Marks from earlier releases have none.
+    /// The two halves of the row's `source`. Marks from earlier releases have neither, or only the first.
     pub source: Option<u32>,
+    rest_of_source: Option<u32>,
 }
 
 impl<'a> Mark<'a> {
     /// The name and the value of a row's mark. It is a list, because a summary has room for a longer list than text.
     pub fn of(row: &Row) -> (String, Value) {
         let (as_of, updates) = (row.as_of, row.version.as_ref().and_then(|version| version.updates));
-        let value =
-            json!([row.digests.to_string(), as_of.map(|it| it.first), as_of.map(|it| it.last), updates, row.source]);
+        let (first, last) = (as_of.map(|it| it.first), as_of.map(|it| it.last));
+        let value = json!([row.digests.to_string(), first, last, updates, row.source[0], row.source[1]]);
         (format!("{IMPORTED}/{}", row.key), value)
     }
 
@@ -49,8 +50,15 @@ impl<'a> Mark<'a> {
             as_of: first.map(|first| AsOf { first, last: stored.value[2].as_i64().unwrap_or(first + 86_399) }),
             updates: stored.value[3].as_u64().and_then(|updates| updates.try_into().ok()),
             source: stored.value[4].as_u64().and_then(|source| source.try_into().ok()),
+            rest_of_source: stored.value[5].as_u64().and_then(|rest| rest.try_into().ok()),
             digests,
         })
+    }
+
+    /// Whether its row had the same cells as this one. Among 80,000 rows, two are likely to share half of a `source`.
+    pub fn has_source_of(&self, row: &Row) -> bool {
+        let shares_a_cell = || [Cell::Place, Cell::Name].iter().any(|&cell| self.digests[cell] == row.digests[cell]);
+        self.source == Some(row.source[0]) && self.rest_of_source.map_or_else(shares_a_cell, |it| it == row.source[1])
     }
 }
 
