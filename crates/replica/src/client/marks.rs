@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Doubt, EntryId, Links, MAX_LINKS_LISTED, MarkedEntry, Marks};
 use floodline_disk::{Disk, Table};
+use floodline_record::Record;
 
 use crate::bodies::FetchRequests;
 use crate::context::Context;
@@ -85,7 +86,8 @@ fn held_back_marks(
             }
             let record = log.index().get(disk, entry.record).unwrap_or_default();
             let names = Mentions::in_record(entry.record, &record).names.into_iter().chain(told.names.clone());
-            let names: Vec<_> = names.filter(|(bearer, _)| *bearer == entry).map(|(_, name)| name).collect();
+            let names = names.filter(|(bearer, _)| *bearer == entry).map(|(_, name)| name);
+            let names: Vec<_> = names.chain(log.index().former_names(disk, &entry)).collect();
             bytes += encode(&(&entry, &names)).len();
             if bytes > MAX_HELD_BACK_BYTES {
                 return None;
@@ -96,6 +98,13 @@ fn held_back_marks(
         }
     }
     Some(marked.into_iter().map(|(entry, names)| MarkedEntry { entry, names }).collect())
+}
+
+/// Whether any of an entry's names was written by an edit, or this copy has none.
+fn may_have_been_renamed(entry: &EntryId, record: &Record) -> bool {
+    let fields = record.names().map(|(field, _)| field).filter(|it| EntryId::of_field(entry.record, it) == *entry);
+    let writers: BTreeSet<_> = fields.flat_map(|field| &record.fields[field].values).map(|value| value.by).collect();
+    writers != [entry.record].into()
 }
 
 impl LocalView<'_> {
@@ -125,7 +134,19 @@ impl LocalView<'_> {
         };
         for entry in self.outbox.beyond().flat_map(|update| Mentions::in_update(update).marked) {
             let copy = self.own_copy(entry.record).unwrap_or_default();
-            let names = Mentions::in_record(entry.record, &copy).names.into_iter();
+            let writes = || self.outbox.beyond().filter(|update| update.record() == entry.record);
+            // Only the hub knows the names that were replaced before these writes, and it lists them once it has the mark.
+            let is_listed = marks.entries.iter().flatten().chain(&marks.held_back).any(|it| it.entry == entry);
+            if self.has_cache()
+                && !is_listed
+                && may_have_been_renamed(&entry, &copy)
+                && !writes().any(|update| update.is_create())
+                && writes().flat_map(Mentions::newly_marked).any(|marked| marked == entry)
+            {
+                marks.doubt.get_or_insert(Doubt::NoAnswer);
+            }
+            let written = writes().flat_map(|update| Mentions::in_update(update).names);
+            let names = Mentions::in_record(entry.record, &copy).names.into_iter().chain(written);
             let names = names.filter(|(named, _)| *named == entry).map(|(_, name)| name).collect();
             marks.own.push(MarkedEntry { entry, names });
         }
@@ -175,7 +196,24 @@ mod tests {
     use floodline_fleet::Role::{Handheld, Shelter};
     use serde_json::json;
 
+    use super::*;
     use crate::testbed::Testbed;
+
+    #[test]
+    fn a_mark_that_the_hub_lacks_covers_former_names_or_raises_a_doubt() {
+        for (writer, name) in [(0, "Wanda Kowalczyk"), (1, "Wanda Kowalczyk"), (1, "")] {
+            let mut bed = Testbed::new(&[Shelter, Handheld]);
+            let sighting = bed.create(writer, json!({"name": "Lucia Ferreira"}));
+            if !name.is_empty() {
+                bed.edit(writer, sighting, json!({"set": {"name": name}}));
+            }
+            bed.meet(1, 0);
+            bed.edit(1, sighting, json!({"set": {"withheld": true}}));
+            let marks = bed.devices[1].local().marks(Answer::Marks(Marks::default()));
+            assert!(marks.own[0].names.contains("Lucia Ferreira") || marks.doubt.is_some());
+            assert!(marks.doubt.is_none() || !name.is_empty(), "an entry that was never renamed raises no doubt");
+        }
+    }
 
     #[test]
     fn a_mark_that_reads_as_an_amount_is_in_force_whether_or_not_the_amount_followed_the_lifting() {

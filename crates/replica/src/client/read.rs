@@ -245,14 +245,15 @@ impl Replica {
         let mut unread: BTreeSet<_> = matches.iter().map(|found| found.resume_at).collect();
         let after_all = unread.last().copied().unwrap_or(search.skip % OWN_STEP);
         merged.extend(matches.into_iter().map(|found| (found, None)));
-        // By a later page the cache has leases of the earlier pages' hits, which must not crowd out the hub's others.
-        let is_put_off = |own: &Option<u32>| search.skip > 0 && own.is_some();
+        // By a later page the cache has leases of the earlier pages' hits. If those pages have been forgotten, their
+        // hits must not crowd out the hub's others.
+        let (mut given, hub_has_more) = (self.clients.paging.given_before(search), more && !unread.is_empty());
+        let is_put_off = |own: &Option<u32>| search.skip > 0 && given.is_empty() && own.is_some();
         merged.sort_by(|a, b| {
             is_put_off(&a.1).cmp(&is_put_off(&b.1)).then(b.0.likeness.score.total_cmp(&a.0.likeness.score))
         });
 
-        let (mut hits, mut given, mut own_read) =
-            (Vec::new(), self.clients.paging.given_before(search), search.skip / OWN_STEP);
+        let (mut hits, mut own_read) = (Vec::new(), search.skip / OWN_STEP);
         let (latest, mut shown) = (self.presenter().news().latest(self.districts.own()), Vec::new());
         for (Match { record, field, name, likeness, copy, resume_at, .. }, own_count) in merged {
             let chosen = self.choose(record, copy.clone());
@@ -262,7 +263,10 @@ impl Replica {
             };
             let hit = fingerprint(&(record, &field));
             let is_hit = is_current && !given.contains(&hit);
-            if is_hit && hits.len() == search.limit.clamp(1, MAX_RESULTS) as usize {
+            // The hub's next match may be better than what is left of this device's own.
+            if is_hit
+                && (hits.len() == search.limit.clamp(1, MAX_RESULTS) as usize || (hub_has_more && unread.is_empty()))
+            {
                 more = true;
                 break;
             }

@@ -175,7 +175,7 @@ impl LinkIndex {
             let record = get(entry.record);
             let names = record.iter().flat_map(|record| Mentions::in_record(entry.record, record).names);
             let names = names.filter(|(bearer, _)| *bearer == entry);
-            let former = self.keys_under::<String>(disk, &[FORMER_NAME, &encode(&entry)].concat());
+            let former = self.former_names(disk, &entry);
             let names = names.map(|(_, name)| name).chain(former).take(MAX_NAMES).collect();
             let is_unidentified = record.is_none() && self.role != Role::Shelter && mentions.marked.contains(&entry);
             self.put(entry.clone(), &Marked { names, is_unidentified });
@@ -189,6 +189,10 @@ impl LinkIndex {
                 self.put(entry, &Marked { is_unidentified: false, ..marked });
             }
         }
+    }
+
+    pub fn former_names(&self, disk: &dyn Disk, entry: &EntryId) -> BTreeSet<String> {
+        self.keys_under(disk, &[FORMER_NAME, &encode(entry)].concat())
     }
 
     pub fn note_former_name(&mut self, entry: &EntryId, name: &str) {

@@ -356,6 +356,11 @@ impl Index {
         self.links.linked_to(disk, entry)
     }
 
+    /// The names of an entry that edits have replaced.
+    pub fn former_names(&self, disk: &dyn Disk, entry: &EntryId) -> BTreeSet<String> {
+        self.links.former_names(disk, entry)
+    }
+
     /// The entries that have ever been marked "do not disclose", or connected to one that has. They are never trimmed.
     pub fn marks(&self) -> Vec<MarkedEntry> {
         self.links.marked()
