@@ -143,6 +143,7 @@ async function importFile(form, button) {
   // The plan's choices belong to the form, so they are read before the plan is taken off the page.
   const query = new URLSearchParams([...new FormData(form)].filter(([name]) => name !== "file"));
   query.set("dry_run", button.value);
+  if (button.dataset.shown) query.set("shown", button.dataset.shown);
   outcome.replaceChildren();
   Object.assign(bar, { hidden: false, max: file.size || 1, value: 0 });
   const poll = setInterval(async () => {

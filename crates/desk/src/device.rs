@@ -178,8 +178,9 @@ impl Device {
 
     async fn leave_out_twins(&self, found: &mut Found) -> Outcome<()> {
         let summaries = found.hits.iter().filter_map(|hit| hit.summary.as_ref()).collect();
-        let (_, twins) = crate::exchange::Twins::around(self, summaries).await?;
-        found.hits.retain(|hit| !twins.contains(&EntryId::of_field(hit.record, &hit.field)));
+        let (twins, redundant) = crate::exchange::Twins::around(self, summaries).await?;
+        found.hits.retain(|hit| !redundant.contains(&EntryId::of_field(hit.record, &hit.field)));
+        found.hits.iter_mut().filter_map(|hit| hit.summary.as_mut()).for_each(|it| twins.add_notes(it, self.now()));
         Ok(())
     }
 

@@ -8,6 +8,7 @@ use floodline_api::{MAX_LINKS_ASKED, MAX_LINKS_LISTED, RecordId, RecordView, Upd
 
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, Link, SAME, Source, Verdict, check_in_note};
+use crate::exchange::Twins;
 use crate::fields::setting;
 use crate::imported::Imported;
 use crate::news::Person;
@@ -104,7 +105,7 @@ impl Graph {
                 continue;
             }
             if last.as_ref().is_none_or(|(record, _)| *record != id.record) {
-                last = Some((id.record, device.read(id.record).await?));
+                last = Some((id.record, Twins::read(device, id.record).await?));
             }
             let view = last.as_ref().and_then(|(_, view)| view.as_ref());
             self.entries.insert(id.clone(), view.and_then(|view| Entry::even_if_expired(id.clone(), view, self.now)));
@@ -360,7 +361,7 @@ pub async fn keep_check_in(device: &Device, entry: &EntryId) -> Outcome<()> {
 
 impl Entry {
     pub async fn read(device: &Device, id: &EntryId, now: i64) -> Outcome<Option<Self>> {
-        Ok(device.read(id.record).await?.and_then(|view| Self::new(id.clone(), &view, now)))
+        Ok(Twins::read(device, id.record).await?.and_then(|view| Self::new(id.clone(), &view, now)))
     }
 
     /// With the record that it is in, for a page that can do nothing without it.

@@ -71,6 +71,9 @@ pub struct Progress {
     pub remarks: Vec<BadRow>,
     /// The first few of the rows that are `added`, as they have been understood.
     pub additions: Vec<BadRow>,
+    /// Stands for what becomes of every row of a sheet, and for what is said of each.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub plan: String,
     /// How a sheet was read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub layout: Option<Layout>,
@@ -169,7 +172,7 @@ impl Import {
                 return pfif_in::import(self, self.parse_pfif(whole)).await;
             }
         }
-        sheets::import(self, subject, file, options).await
+        sheets::import(self, subject, file.into(), options).await
     }
 
     /// Parses on another thread.

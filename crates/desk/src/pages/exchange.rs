@@ -136,7 +136,7 @@ fn outcome(progress: &Progress, subject: Subject, options: &Options) -> Markup {
             section.card.sheet {
                 (choices(layout, subject, options))
                 @if progress.dry_run && !has_questions {
-                    div.actions { button.primary form="import" name="dry_run" value="false" { (say!("exchange.import_as_shown")) } }
+                    div.actions { button.primary form="import" name="dry_run" value="false" data-shown=(progress.plan) { (say!("exchange.import_as_shown")) } }
                 }
             }
         }

@@ -14,13 +14,13 @@ use super::icons::icon;
 use super::marks::{marked, reunite_button, undo_reunion_button};
 use super::others::Others;
 use super::parts::{self, field_label, field_value, traits_of};
-use super::{case, describe, dispute, photos, supplies};
+use super::{case, describe, dispute, photos};
 use crate::address::{Path, address, escaped};
 use crate::cases::{Case, is_case_field};
 use crate::entry::{
     Entry, EntryId, FOLLOWS, KEPT, NOTES, PLACE_FOLLOWS, SAME, SOURCE_DATE, Source, WITHHELD, has_expired,
 };
-use crate::exchange::IMPORTED;
+use crate::exchange::{IMPORTED, Twins};
 use crate::fields::{field, text};
 use crate::news::Person;
 use crate::people::Graph;
@@ -33,7 +33,7 @@ use crate::words::ago;
 
 pub async fn page(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Markup> {
     let now = visit.device.now();
-    let view = supplies::read_as_listed(&visit.device, id.record).await?;
+    let view = Twins::read(&visit.device, id.record).await?;
     let entry = view.as_ref().and_then(|view| Entry::new(id.clone(), view, now));
     let graph = Graph::around(&visit.device, entry.iter().cloned().collect(), now).await?;
     let person = graph.person(&id);

@@ -2,7 +2,7 @@
 
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Form};
-use floodline_api::{Edit, GUEST, ITEM, Kind, Place, RecordId, RecordView, SortKey, Window};
+use floodline_api::{Edit, ITEM, Kind, Place, RecordId, RecordView, SortKey, Window};
 use floodline_names::fold;
 use maud::{Markup, html};
 
@@ -12,7 +12,6 @@ use super::list::{self, List};
 use super::parts;
 use super::question::Question;
 use crate::address::{Path, address, escaped};
-use crate::device::Device;
 use crate::exchange::Twins;
 use crate::fields::{accounts, field, is_disputed};
 use crate::problem::Outcome;
@@ -65,14 +64,6 @@ fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup 
             tbody { @for (_, supply) in stock { (row(supply, query)) } }
         }
     }
-}
-
-/// Reads any record. An imported supply or guest gets the values that the lists give it, which allow for its twins.
-pub async fn read_as_listed(device: &Device, id: RecordId) -> Outcome<Option<RecordView>> {
-    let Some(mut view) = device.read(id).await? else { return Ok(None) };
-    let listed = Twins::merge_one(device, view.clone()).await?.fields.into_iter();
-    view.fields.extend(listed.filter(|(field, _)| field == QUANTITY || field.starts_with(GUEST)));
-    Ok(Some(view))
 }
 
 /// Every count, with its unit.
@@ -172,7 +163,7 @@ pub async fn count(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typ
     };
     if change < 0
         && typed.answer().is_empty()
-        && let Ok(Some(supply)) = read_as_listed(device, id).await
+        && let Ok(Some(supply)) = Twins::read(device, id).await
         && in_stock(&supply).is_some_and(|count| count < amount)
         && !device.has_written(id, typed.key()).await
     {

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use floodline_api::{ITEM, Kind, Place, RecordId, RecordView};
-use floodline_sheets::comparable;
 use futures_util::future::try_join_all;
 
 use crate::device::Device;
@@ -34,8 +33,8 @@ impl Stock {
     }
 }
 
-/// The camp, the place and the item. Only records that share those can be twins, which count once.
-type Group = Arc<[String; 3]>;
+/// One of a record's `Twins::record_keys`. Only records that share one can be twins, which count once.
+type Group = Arc<str>;
 
 enum Amount {
     Guests(i64),
@@ -43,7 +42,7 @@ enum Amount {
 }
 
 struct Holding {
-    group: Group,
+    groups: Vec<Group>,
     camp: Arc<str>,
     amount: Amount,
 }
@@ -109,26 +108,37 @@ impl Holdings {
             && self.changed.is_empty()
             && let Some(group) = self.changed_groups.pop_first()
         {
-            let members = self.groups.get(&group).into_iter().flatten().copied().collect();
-            self.count_together(&group, read_all(device, members).await?, device.now());
+            let members = self.connected_to(group).into_iter().collect();
+            self.count_together(read_all(device, members).await?, device.now());
         }
         Ok(())
     }
 
+    /// A group's records, and those of any other group that a renamed one is in.
+    fn connected_to(&self, group: Group) -> BTreeSet<RecordId> {
+        let (mut records, mut next) = (BTreeSet::new(), vec![&group]);
+        while let Some(group) = next.pop() {
+            let new = self.groups.get(group).into_iter().flatten().filter(|&&record| records.insert(record));
+            next.extend(new.filter_map(|record| self.counted.get(record)).flat_map(|holding| &holding.groups));
+        }
+        records
+    }
+
     fn count_alone(&mut self, view: RecordView, now: i64) {
-        let group = [Place::of(&view).camp, field(&view, "place"), field(&view, ITEM)];
-        let group = Arc::new(group.map(|part| comparable(&part)));
-        if let Some(Holding { group: old, .. }) = self.counted.get(&view.id).filter(|it| it.group != group) {
+        let groups = groups_of(&view);
+        for old in self.counted.get(&view.id).into_iter().flat_map(|it| &it.groups).filter(|it| !groups.contains(it)) {
             self.groups.entry(old.clone()).or_default().remove(&view.id);
             self.changed_groups.insert(old.clone());
         }
-        let members = self.groups.entry(group.clone()).or_default();
-        members.insert(view.id);
-        self.changed_groups.extend((members.len() > 1).then(|| group.clone()));
-        self.count_together(&group, vec![view], now);
+        for group in groups {
+            let members = self.groups.entry(group.clone()).or_default();
+            members.insert(view.id);
+            self.changed_groups.extend((members.len() > 1).then_some(group));
+        }
+        self.count_together(vec![view], now);
     }
 
-    fn count_together(&mut self, group: &Group, views: Vec<RecordView>, now: i64) {
+    fn count_together(&mut self, views: Vec<RecordView>, now: i64) {
         let (twins, redundant) = Twins::among(views.iter(), now);
         for mut view in views {
             self.pending.remove(&view.id);
@@ -143,7 +153,7 @@ impl Holdings {
                 Amount::Stock(stock.filter(|_| !redundant.contains(&view.id.into())))
             };
             self.counted
-                .insert(view.id, Holding { group: group.clone(), camp: Place::of(&view).key().0.into(), amount });
+                .insert(view.id, Holding { groups: groups_of(&view), camp: Place::of(&view).key().0.into(), amount });
         }
     }
 
@@ -169,6 +179,10 @@ impl Holdings {
         }
         sums
     }
+}
+
+fn groups_of(view: &RecordView) -> Vec<Group> {
+    Twins::record_keys(view).into_iter().map(Group::from).collect()
 }
 
 async fn read_all(device: &Device, records: Vec<RecordId>) -> Outcome<Vec<RecordView>> {

@@ -132,3 +132,18 @@ fn narrowing_finds_a_departed_guest_behind_hundreds_of_namesakes() {
     import(&laptop, "rosters", &format!("place,name,age\n{namesakes}"));
     assert!(found(&laptop, "Maria Garcia&age=81").contains("Old mill"));
 }
+
+#[test]
+fn a_plan_that_no_longer_holds_is_shown_again_and_not_imported() {
+    let (laptop, file) = (Laptop::start(), "place,item,quantity\nGym,Rice,100\n");
+    let import_as = |check: &serde_json::Value| {
+        give(&laptop, &format!("supplies?replace=true&shown={}", check["plan"].as_str().unwrap()), file)
+    };
+    let first = give(&laptop, "supplies?replace=true&dry_run=true", file);
+    laptop.create(Kind::Supply, json!({ "place": "Gym", "item": "Rice", "quantity": 7 }));
+    let second = import_as(&first);
+    assert!(second["stopped"].is_string() && second["changed"] == 1, "{second}");
+    assert_eq!(exported(&laptop, "supplies", "Gym", &["quantity"]), ["7"]);
+    import_as(&second);
+    assert_eq!(exported(&laptop, "supplies", "Gym", &["quantity"]), ["100"]);
+}

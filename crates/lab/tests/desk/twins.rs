@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use crate::exchange::import;
 use crate::laptop::Laptop;
 use crate::misread::exported;
+use crate::until;
 
 /// North's laptop, after each of two has imported its file and they have met.
 fn after_imports(subject: &str, files: [&str; 2]) -> Laptop {
@@ -122,8 +123,7 @@ fn two_versions_of_a_roster_that_are_imported_apart_give_one_guest() {
 }
 
 #[test]
-#[should_panic(expected = "the other copy is listed")]
-fn known_bug_a_stock_that_is_renamed_keeps_its_twin_out_of_the_list() {
+fn a_stock_that_is_renamed_keeps_its_twin_out_of_the_list() {
     let north = after_imports("supplies", ["camp,place,item,quantity\nNorth,Gym,Rcie,100\n"; 2]);
     north.edit(records(&north, "supply")[0].0, json!({ "set": { "item": "Rice" } }));
     let list = north.page("/supplies").text();
@@ -132,8 +132,7 @@ fn known_bug_a_stock_that_is_renamed_keeps_its_twin_out_of_the_list() {
 }
 
 #[test]
-#[should_panic(expected = "one guest is listed twice")]
-fn known_bug_two_versions_of_a_roster_whose_notes_differ_give_one_guest() {
+fn two_versions_of_a_roster_whose_notes_differ_give_one_guest() {
     let file = |note| format!("camp,place,name,age,notes\nNorth,Gym,Omar Said,50,{note}\n");
     let guests = exported(&after_imports("rosters", [&file("asthma"), &file("insulin")]), "rosters", "Gym", &["name"]);
     assert!(!guests.is_empty());
@@ -145,4 +144,76 @@ fn a_guest_whose_twin_has_another_bed_is_checked_out_once() {
     let north = after_imports("rosters", [GUESTS, &GUESTS.replace(",3\n", ",4\n")]);
     north.page(&format!("/rosters/{}", records(&north, "roster")[0].0)).send("Omar Said", &[]);
     assert_eq!(exported(&north, "rosters", "Gym", &["name"]), ["Helen Brandt", "Kofi Mensah"]);
+}
+
+#[test]
+fn the_guest_who_is_listed_has_the_notes_of_both_versions_until_staff_choose() {
+    let file = |cells| format!("camp,place,name,age,notes,status\nNorth,Gym,Omar Said,50,{cells}\n");
+    for files in [["asthma,", "insulin,injured"], ["insulin,injured", "asthma,"]] {
+        let north = after_imports("rosters", [&file(files[0]), &file(files[1])]);
+        let cell = |column| exported(&north, "rosters", "Gym", &[column]).concat();
+        assert!(cell("notes").contains("asthma") && cell("notes").contains("insulin"));
+        assert!(north.kiosk("Omar Said").contains("Omar Said Ask at the desk"));
+        north.record(cell("id")).send(">insulin<", &[]);
+        assert_eq!(cell("notes"), "insulin; status: injured");
+    }
+}
+
+#[test]
+fn a_renamed_place_or_item_is_counted_once() {
+    let (mut north, south) = Laptop::two_camps();
+    for laptop in [&north, &south] {
+        import(laptop, "rosters", GUESTS);
+        import(laptop, "supplies", "camp,place,item,quantity\nNorth,Barn,Rcie,100\n");
+    }
+    north.edit(records(&north, "roster")[0].0, json!({ "set": { "place": "Sports hall" } }));
+    north.edit(records(&north, "supply")[0].0, json!({ "set": { "item": "Rice" } }));
+    south.edit(records(&south, "supply")[0].0, json!({ "add": { "quantity": -10 } }));
+    north.exchange_with(&south);
+    assert!(!north.kiosk("Omar Said").contains("Gym") && !north.page("/rosters").text().contains("Gym"));
+    assert!(north.page("/supplies").text().contains("Rice 90"));
+    until("the totals have one stock", || {
+        let totals = north.page("/overview/totals").text();
+        totals.contains("Rice 90") && !totals.contains("Rcie")
+    });
+}
+
+#[test]
+fn twin_stock_has_both_desks_hand_outs_whatever_its_notes() {
+    let (mut north, south) = Laptop::two_camps();
+    let file = "camp,place,item,quantity,shelf,donor\nNorth,Gym,Oil,100,,\nNorth,Gym,Tea,100,top,mill\n\
+        North,Gym,Rice,100,In the back room and the key is with the caretaker,\n";
+    for (laptop, amount) in [(&north, -10), (&south, -30)] {
+        import(laptop, "supplies", file);
+        for (supply, _) in records(laptop, "supply") {
+            laptop.edit(supply, json!({ "add": { "quantity": amount } }));
+        }
+    }
+    north.exchange_with(&south);
+    let list = north.page("/supplies").text();
+    assert!(["Oil", "Tea", "Rice"].iter().all(|item| list.contains(&format!("{item} 60"))), "{list}");
+}
+
+#[test]
+fn neither_a_relative_nor_a_verdict_keeps_a_departed_guests_twin_in_the_shelter() {
+    let (mut north, south) = Laptop::two_camps();
+    let file =
+        "camp,place,name,age\nNorth,Gym,Mariam Haddad,40\nNorth,Gym,Omar Haddad,42\nNorth,Gym,Ingrid Larsen,40\n";
+    _ = [&north, &south].map(|laptop| import(laptop, "rosters", file));
+    let (roster, fields) = records(&north, "roster").remove(0);
+    let field =
+        |name: &str| fields.as_object().unwrap().iter().find(|it| it.1[0]["value"]["name"] == name).unwrap().0.clone();
+    south.create(floodline_api::Kind::Person, json!({ "name": "Ingrid Larsen", "age": 40, "status": "missing" }));
+    south.comes_to_say("/waiting", "Gym");
+    south.page("/waiting").send("/decide", &[("same", "yes")]);
+    north.edit(roster, json!({ "unset": [field("Mariam Haddad"), field("Ingrid Larsen")] }));
+    north.exchange_with(&south);
+    assert_eq!(exported(&north, "rosters", "Gym", &["name"]), ["Omar Haddad"]);
+    for name in ["Mariam Haddad", "Ingrid Larsen"] {
+        let page = north.page(&format!("/?q={name}")).source;
+        let cards = page.split("<article").skip(1).map(|card| card.split("</article").next().unwrap());
+        let own: String = cards.filter(|card| card.contains(name)).collect();
+        assert!(own.contains("Checked out") && !own.contains("In a shelter"), "{own}");
+        assert!(!north.kiosk(name).contains("Gym"));
+    }
 }

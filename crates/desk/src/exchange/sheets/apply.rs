@@ -3,9 +3,10 @@
 
 use std::collections::BTreeMap;
 
-use floodline_api::{Create, Edit, EntryId, Kind, MAX_FIELDS, RecordId, Request};
+use floodline_api::{CAMP, Create, Edit, EntryId, IMPORT_KEY, ITEM, Kind, MAX_FIELDS, Place, RecordId, Request};
 
 use super::plan::{Decision, Fields, Roster, Write, place_fields};
+use super::twins::record_key;
 use crate::entry::LEFT_BY;
 use crate::exchange::{BATCH, Fate, Import};
 use crate::problem::{Outcome, Problem};
@@ -26,8 +27,14 @@ fn edit(record: RecordId, edit: Edit) -> Request {
     Request::Edit(record, Edit { seen: edit.seen.clone().or(Some(Vec::new())), ..edit })
 }
 
-fn create(kind: Kind, fields: Fields) -> Request {
-    let key = fields.get(floodline_api::IMPORT_KEY).map(crate::fields::text);
+fn create(kind: Kind, mut fields: Fields, own_camp: &str) -> Request {
+    let cell = |field| fields.get(field).map(crate::fields::text);
+    let key = cell(IMPORT_KEY);
+    if matches!(kind, Kind::Roster | Kind::Supply) {
+        let place = Place { name: cell("place").unwrap_or_default(), camp: cell(CAMP).unwrap_or(own_camp.into()) };
+        let record_key = record_key(&place, &cell(ITEM).unwrap_or_default());
+        fields.insert(IMPORT_KEY.into(), record_key.into());
+    }
     Request::Create(Create { kind, about: None, fields, key })
 }
 
@@ -40,7 +47,11 @@ pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>) ->
             return Ok(left_out);
         }
         let mut failures = BTreeMap::new();
-        if !import.dry_run {
+        if import.dry_run {
+            let decisions = format!("{:?}", Vec::from_iter(batch.iter().map(|it| (it.line, &it.fate, &it.remark))));
+            let plan = &mut import.progress().plan;
+            *plan = crate::ids::fingerprint([&**plan, &decisions]);
+        } else {
             write(import, &mut batch, &mut new_rosters, &mut failures).await;
         }
         // The rows that were written are counted even if an earlier one stops the import.
@@ -70,7 +81,9 @@ async fn write(
     let (mut jobs, mut guests, mut leavers) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
     for (at, decision) in batch.iter_mut().enumerate() {
         match decision.write.take() {
-            Some(Write::Create(kind, fields)) => jobs.push(Job { request: create(kind, fields), rows: vec![at] }),
+            Some(Write::Create(kind, fields)) => {
+                jobs.push(Job { request: create(kind, fields, import.device.camp()), rows: vec![at] })
+            }
             Some(Write::Edit(record, changes)) => jobs.push(Job { request: edit(record, changes), rows: vec![at] }),
             Some(Write::CheckIn { roster, field, fields, check_out }) => {
                 guests.entry(roster).or_default().push((at, fields));
@@ -81,7 +94,7 @@ async fn write(
     }
     let unmade = guests.iter().filter_map(|(roster, guests)| match roster {
         Roster::New { place, camp } if !new_rosters.contains_key(roster) => {
-            let request = create(Kind::Roster, place_fields(place, camp, import.device.camp()));
+            let request = create(Kind::Roster, place_fields(place, camp, import.device.camp()), import.device.camp());
             Some(Job { request, rows: guests.iter().map(|(at, _)| *at).collect() })
         }
         _ => None,

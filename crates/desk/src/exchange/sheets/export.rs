@@ -14,7 +14,7 @@ use crate::entry::{Entry, has_expired, rfc_3339};
 use crate::exchange::download::{Download, Lack};
 use crate::exchange::pfif::fleet_mark;
 use crate::privacy::Screen;
-use crate::problem::Outcome;
+use crate::problem::{Outcome, Problem};
 
 /// Programs may go by position, so new columns go last.
 const GUEST_COLUMNS: [&str; 11] =
@@ -60,6 +60,10 @@ async fn twins(device: &Device, kind: Kind) -> Outcome<Twins> {
     while let Some(page) = all.next_page(|_| true).await? {
         page.values().flat_map(|view| Stored::all_in(view, device.now())).for_each(|it| twins.note(&it));
     }
+    for record in twins.records() {
+        let view = device.read(record).await?.ok_or_else(Problem::no_answer)?;
+        Stored::all_in(&view, device.now()).iter().for_each(|it| twins.note_copy(it));
+    }
     Ok(twins)
 }
 
@@ -68,6 +72,7 @@ pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
     let (mut screen, mut rosters) = (Screen::open(device).await?, device.every(Kind::Roster));
     download.begin_with(header(Kind::Roster));
     while let Some(mut page) = rosters.next_page(|_| true).await? {
+        page.values_mut().for_each(|roster| twins.add_notes(roster, now));
         page.values_mut().for_each(|roster| twins.add_beds(roster, now));
         let stored: Vec<_> = page.values().flat_map(|roster| Stored::all_in(roster, now)).collect();
         let redundant: BTreeSet<_> = stored.iter().filter(|it| twins.is_redundant(it)).map(|it| &it.id).collect();
@@ -97,6 +102,7 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
         (fleet_mark(device), twins(device, Kind::Supply).await?, device.every(Kind::Supply));
     download.begin_with(header(Kind::Supply));
     while let Some(mut page) = supplies.next_page(|_| true).await? {
+        page.values_mut().for_each(|supply| twins.add_notes(supply, device.now()));
         page.values_mut().for_each(|supply| twins.add_amounts(supply, device.now()));
         let stored: Vec<_> = page.values().flat_map(|supply| Stored::all_in(supply, device.now())).collect();
         for supply in stored.iter().filter(|supply| !twins.is_redundant(supply)) {

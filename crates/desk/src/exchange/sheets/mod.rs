@@ -21,6 +21,7 @@ mod wording;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use axum::body::Bytes;
 use floodline_api::{Kind, RecordId};
 use floodline_sheets::{Answers, Column, Heading, Question, Sheet, Usage, comparable};
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,7 @@ use self::rows::Rows;
 pub use self::stored::IMPORTED;
 use self::stored::Mark;
 pub use self::twins::Twins;
-use super::{Import, ROWS_AHEAD, Subject, pfif, pfif_in};
+use super::{Import, Progress, ROWS_AHEAD, Subject, pfif, pfif_in};
 use crate::device::Device;
 use crate::fields::field;
 use crate::problem::{Outcome, Problem};
@@ -50,6 +51,8 @@ pub struct Options {
     pub namesakes: Option<Namesakes>,
     /// For people: the status of the rows that give none.
     pub status: Option<String>,
+    /// The `plan` of the check that the person has seen. Nothing is written unless the file still has that plan.
+    pub shown: Option<String>,
 }
 
 /// Who a row is, if it has a guest's name and too little else in common with them to be sure.
@@ -89,7 +92,21 @@ struct Context {
     now: i64,
 }
 
-pub(super) async fn import(import: &Import, subject: Subject, file: Vec<u8>, options: Options) -> Outcome<()> {
+pub(super) async fn import(import: &Import, subject: Subject, file: Bytes, options: Options) -> Outcome<()> {
+    if let Some(shown) = options.shown.as_ref().filter(|_| !import.dry_run) {
+        let check =
+            Import { latest: Default::default(), device: import.device.clone(), dry_run: true, now: import.now };
+        plan_and_apply(&check, subject, file.clone(), options.clone()).await?;
+        let checked = check.progress().clone();
+        if checked.plan != *shown {
+            *import.progress() = Progress { running: true, dry_run: true, ..checked };
+            return Err(Problem::invalid(say!("exchange.plan_has_changed")));
+        }
+    }
+    plan_and_apply(import, subject, file, options).await
+}
+
+async fn plan_and_apply(import: &Import, subject: Subject, file: Bytes, options: Options) -> Outcome<()> {
     let (answers, now) = (options.answers.clone(), import.now);
     let read = tokio::task::spawn_blocking(move || read(&file, subject, &answers, now));
     let (sheet, columns) = read.await.expect("reading a sheet does not panic")?;

@@ -8,7 +8,7 @@ use serde_json::{Map, Value, json};
 
 use super::cells::{Cell, Cells, Digests, GUEST_PARTS, digest};
 use super::rows::{AsOf, Row};
-use crate::entry::{CHECKED_OUT, Entry, LEFT_BY, NOTES};
+use crate::entry::{CHECKED_OUT, Entry, LEFT_BY, NOTES, SAME, WITHHELD};
 use crate::fields::{field, text, values_here};
 use crate::words::term;
 
@@ -186,26 +186,32 @@ impl<'a> Stored<'a> {
         others.map(account).collect::<Vec<_>>().join("; ")
     }
 
-    /// Whether nothing but imports, receiving and handing out has happened to it.
+    pub fn has_a_verdict(&self) -> bool {
+        fields_under(self.view, self.id.mark(SAME)).next().is_some()
+    }
+
+    fn is_imported(&self, value: &ValueView) -> bool {
+        self.marks.iter().any(|mark| mark.by == value.by) && self.marks.iter().all(|mark| mark.key.is_some())
+    }
+
+    /// Whether it is a guest whom nobody has corrected or checked out, though they may have verdicts, messages or a mark.
+    pub fn is_as_listed(&self) -> bool {
+        let Some(guest) = self.id.guest_field().filter(|_| self.guest().is_some()) else { return false };
+        let notes = fields_under(self.view, self.id.mark(NOTES)).flat_map(|(_, values)| values);
+        notes.chain(values_here(self.view, &guest)).all(|value| self.is_imported(value))
+    }
+
+    /// Whether nothing but imports, casework, receiving and handing out has happened to it.
     pub fn is_untouched(&self) -> bool {
-        if self.marks.is_empty() || self.marks.iter().any(|mark| mark.key.is_none()) {
-            return false;
+        if self.id.guest.is_some() {
+            let mut marks = fields_under(self.view, self.id.mark(WITHHELD)).flat_map(|(_, values)| values);
+            return self.is_as_listed() && marks.all(|value| self.is_imported(value));
         }
-        let is_imported = |value: &ValueView| self.marks.iter().any(|mark| mark.by == value.by);
-        match self.id.guest_field() {
-            None => {
-                let has_its_cells =
-                    |mark: &Mark| [Cell::Unit, Cell::Notes].iter().all(|&it| self.digests[it] == mark.digests[it]);
-                let has_only_amounts = self.marks.iter().any(has_its_cells)
-                    && self.values("quantity").count() == 1
-                    && self.view.fields.values().flatten().all(is_imported);
-                self.view.version.updates as usize == self.marks.len()
-                    || (has_only_amounts && self.view.pending.is_empty())
-            }
-            Some(guest) => {
-                let own = fields_under(self.view, self.id.mark("")).flat_map(|(_, values)| values);
-                self.guest().is_some() && own.chain(values_here(self.view, &guest)).all(is_imported)
-            }
-        }
+        let has_only_amounts = self.marks.iter().any(|mark| self.digests[Cell::Unit] == mark.digests[Cell::Unit])
+            && self.values("quantity").count() == 1
+            && self.view.pending.iter().all(|field| field.starts_with(NOTES));
+        let values = || self.view.fields.values().flatten();
+        values().all(|value| self.is_imported(value))
+            && (self.view.version.updates as usize == self.marks.len() || has_only_amounts)
     }
 }

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Edit, EntryId, Kind, MAX_RESULTS, RecordId, RecordView, SortKey, UpdateId, Window};
+use floodline_api::{
+    Edit, EntryId, IMPORT_KEY, Kind, MAX_LINKS_ASKED, MAX_RESULTS, RecordId, RecordView, SortKey, UpdateId, Window,
+};
 use futures_util::future::try_join_all;
 
-use super::{TWINS_COUNTED, Twins};
+use super::{TWINS_COUNTED, Twins, sharing_a_key};
 use crate::device::Device;
 use crate::exchange::IMPORTED;
 use crate::fields::setting;
@@ -29,6 +31,20 @@ async fn listed_between(device: &Device, kind: Kind, after: SortKey, before: Sor
     }
 }
 
+/// Those of these records that share an `IMPORT_KEY` with any other, and those others.
+async fn imported_under_the_same_keys(device: &Device, views: &[&RecordView]) -> Outcome<BTreeSet<RecordId>> {
+    let has_a_key = |view: &&&RecordView| {
+        matches!(view.kind, Some(Kind::Roster | Kind::Supply)) && view.fields.contains_key(IMPORT_KEY)
+    };
+    let ids: BTreeSet<EntryId> = views.iter().filter(has_a_key).map(|view| view.id.into()).collect();
+    let mut records = BTreeSet::new();
+    for batch in Vec::from_iter(ids).chunks(MAX_LINKS_ASKED) {
+        let pairs = device.links(batch.to_vec()).await?.pairs;
+        records.extend(pairs.into_iter().flat_map(|(one, other)| [one.record, other.record]));
+    }
+    Ok(records)
+}
+
 impl Twins {
     /// As [`Self::among`], but with every other record that the device has for the same places and items.
     pub async fn around(device: &Device, views: Vec<&RecordView>) -> Outcome<(Self, BTreeSet<EntryId>)> {
@@ -45,14 +61,37 @@ impl Twins {
             let bounds = Vec::from_iter([first].into_iter().chain(keys).chain([last]));
             gaps.extend(bounds.windows(2).map(|pair| listed_between(device, kind, pair[0].clone(), pair[1].clone())));
         }
-        let mut others = Vec::new();
+        let mut whole = BTreeMap::new();
         while !gaps.is_empty() {
             let batch = gaps.split_off(gaps.len().saturating_sub(LOOK_UPS_AT_ONCE));
             for summary in try_join_all(batch).await?.concat() {
-                others.push(device.filled_in(summary, |field| field == "item").await?);
+                whole.insert(summary.id, device.filled_in(summary, |_| true).await?);
             }
         }
-        Ok(Self::among(views.into_iter().chain(&others), device.now()))
+        let mut unread = imported_under_the_same_keys(device, &views).await?;
+        // A hit has only one of its roster's guests, and a list has no long values.
+        let shared = sharing_a_key(views.iter().copied().chain(whole.values()));
+        unread.extend(shared.into_keys());
+        let is_whole = |view: &&&RecordView| view.kind == Some(Kind::Supply) && view.pending.is_empty();
+        whole.extend(views.iter().filter(is_whole).map(|&view| (view.id, view.clone())));
+        unread.retain(|id| !whole.contains_key(id));
+        for batch in Vec::from_iter(unread).chunks(LOOK_UPS_AT_ONCE) {
+            let read = try_join_all(batch.iter().map(|&id| device.read(id))).await?;
+            whole.extend(read.into_iter().flatten().map(|view| (view.id, view)));
+        }
+        let rest = views.into_iter().filter(|view| !whole.contains_key(&view.id));
+        Ok(Self::among(rest.chain(whole.values()), device.now()))
+    }
+
+    /// Reads a record for what its entries say, allowing for their twins. It is not for making an edit from.
+    pub async fn read(device: &Device, id: RecordId) -> Outcome<Option<RecordView>> {
+        let Some(mut view) = device.read(id).await? else { return Ok(None) };
+        let (twins, _) = Self::around(device, vec![&view]).await?;
+        twins.follow_the_kept(&mut view, device.now());
+        twins.add_notes(&mut view, device.now());
+        twins.add_amounts(&mut view, device.now());
+        twins.add_beds(&mut view, device.now());
+        Ok(Some(view))
     }
 
     /// Rosters without the guests who are listed on another, and supplies with their twins' amounts. A record that has
@@ -65,6 +104,7 @@ impl Twins {
                 guest.guest_field().and_then(|field| view.fields.remove(&field));
             }
             let is_emptied = view.fields.len() < before && view.guests() + view.departed.len() == 0;
+            twins.add_notes(&mut view, device.now());
             twins.add_amounts(&mut view, device.now());
             twins.add_beds(&mut view, device.now());
             (!is_emptied && !redundant.contains(&first)).then_some(view)

@@ -6,34 +6,54 @@
 //! was left out proves to have been used elsewhere, it is simply shown again.
 //!
 //! Twin supplies are one stock, so what has been received or handed out on any of them counts on the one that is kept.
-//! If they come from two versions of a file and their counts or beds differ, the one that is kept shows both, as a dispute.
+//! If they come from two versions of a file and their counts, beds or notes differ, the one that is kept shows both, as a dispute.
 //!
 //! A page or a search may have only one of two twins, so those ask [`Twins::around`], which looks up the rest.
 
+mod copies;
 mod look_up;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{EntryId, Kind, RecordId, RecordView, ValueView, WITHHELD};
+use floodline_api::{EntryId, IMPORT_KEY, ITEM, Kind, Place, RecordId, RecordView, ValueView, WITHHELD};
 use floodline_sheets::comparable;
 
+use self::copies::Twin;
 use super::cells::{Cell, digest};
 use super::merge::is_marked;
 use super::stored::{Mark, Stored, cell_text};
-use crate::fields::field;
+use crate::fields::{field, text};
+use crate::ids::fingerprint;
 use crate::stock::QUANTITY;
 
 /// Written with an imported stocktake: the sum of the amounts that it had seen on each twin, and takes the place of.
 pub const TWINS_COUNTED: &str = "imported-twins";
 
-/// Each group of twins, under each of its `keys`.
 #[derive(Default)]
-pub struct Twins(BTreeMap<String, Group>);
+pub struct Twins {
+    /// Each group of twins, under each of its `keys`.
+    groups: BTreeMap<String, Group>,
+    /// What each entry that has a twin says.
+    copies: BTreeMap<EntryId, Twin>,
+}
+
+/// The least of a group's is that of the entry which is kept.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_dispensable: bool,
+    is_still_here: bool,
+    is_unmarked: bool,
+    has_no_verdict: bool,
+    rows: Reverse<usize>,
+    has_no_amounts: bool,
+    id: EntryId,
+}
 
 struct Group {
-    /// The entry that is kept, after whether it is untouched, how many rows it has had, and whether it has no amounts.
-    kept: (bool, (Reverse<usize>, bool), EntryId),
+    kept: Rank,
+    /// The entries that are not kept.
+    others: Vec<EntryId>,
     /// Its `main_field` was imported, so it says which of the others' amounts it includes.
     takes_amounts: bool,
     /// When its `main_field` was last written.
@@ -72,7 +92,7 @@ pub(super) fn is_a_twins(supply: &RecordView, count: &ValueView) -> bool {
 /// What twins have in common: a row of one file, or equal rows of two versions of a file. They are always in one camp,
 /// since two camps may each load the same allocation for a "Gym" of their own.
 fn keys<'a>(stored: &'a Stored) -> impl Iterator<Item = String> + 'a {
-    stored.marks.iter().flat_map(|mark| row_keys(stored, mark)).chain(entry_key(stored))
+    stored.marks.iter().flat_map(|mark| row_keys(stored, mark)).chain(entry_keys(stored))
 }
 
 fn row_keys(stored: &Stored, mark: &Mark) -> Vec<String> {
@@ -80,19 +100,26 @@ fn row_keys(stored: &Stored, mark: &Mark) -> Vec<String> {
     rows.map(|row| format!("{row} {}", comparable(&stored.place.camp))).collect()
 }
 
-/// What entries have in common whose rows differ only in a count, a bed or a date. An export's ids tell its rows apart.
-fn entry_key(stored: &Stored) -> Option<String> {
-    let camp = comparable(&stored.place.camp);
+/// Stands for a roster's place, or for a supply's place and item. An import writes it as the `IMPORT_KEY` of each record
+/// that it makes, so that the device can find that record's twins even after one has been renamed.
+pub(super) fn record_key(place: &Place, item: &str) -> String {
+    fingerprint([&place.camp, &place.name, item].map(comparable).iter().map(String::as_str))
+}
+
+/// What entries have in common whose rows differ only in a count, a bed, a date or notes. An export's ids tell its rows
+/// apart.
+fn entry_keys(stored: &Stored) -> Vec<String> {
+    let first = stored.marks.iter().find(|mark| stored.id.guest.is_some() || mark.by == Some(stored.id.record));
+    let Some(Mark { digests, updates, .. }) = first else { return Vec::new() };
     match &stored.id.guest {
         // A guest's field has its name from their place, name, age and id. With no age, another bed may be a namesake's.
         Some(guest) => {
-            let Mark { digests, .. } = stored.marks.iter().find(|mark| mark.digests[Cell::Age] != 0)?;
-            Some(format!("{guest} {camp} {} {}", digests[Cell::Sex], digests[Cell::Notes]))
+            let bed = stored.marks.iter().all(|mark| mark.digests[Cell::Age] == 0).then_some(digests[Cell::Bed]);
+            vec![format!("{guest} {} {} {bed:?}", comparable(&stored.place.camp), digests[Cell::Sex])]
         }
         None => {
-            let Mark { digests, updates, .. } = stored.marks.iter().find(|mark| mark.by == Some(stored.id.record))?;
-            let names = [Cell::Place, Cell::Name, Cell::Unit].map(|cell| comparable(&stored.texts[cell]));
-            Some(format!("{names:?} {camp} {} {:?}", digests[Cell::Notes], updates.map(|_| digests[Cell::Id])))
+            let (unit, id) = (comparable(&stored.texts[Cell::Unit]), updates.map(|_| digests[Cell::Id]));
+            Twins::record_keys(stored.view).iter().map(|key| format!("{key} {unit} {id:?}")).collect()
         }
     }
 }
@@ -102,12 +129,20 @@ fn main_field(stored: &Stored) -> String {
     stored.id.guest_field().unwrap_or(QUANTITY.into())
 }
 
-/// Whether that field has one value, no import has changed the entry's notes, and it has no mark that would be lost.
+/// Whether that field has one value, and the entry has no mark that would be lost.
 fn differs_only_by_a_value(stored: &Stored) -> bool {
-    let notes = |mark: &Mark| mark.digests[Cell::Notes];
-    stored.values(&main_field(stored)).count() == 1
-        && stored.marks.iter().all(|mark| notes(mark) == notes(&stored.marks[0]))
-        && !is_marked(stored.view, &stored.id.mark(WITHHELD))
+    stored.values(&main_field(stored)).count() == 1 && !is_marked(stored.view, &stored.id.mark(WITHHELD))
+}
+
+/// Those of these records that share one of their `record_keys` with another.
+fn sharing_a_key<'a>(views: impl Iterator<Item = &'a RecordView>) -> BTreeMap<RecordId, &'a RecordView> {
+    let mut by_key = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for view in views.filter(|view| matches!(view.kind, Some(Kind::Roster | Kind::Supply))) {
+        for key in Twins::record_keys(view) {
+            by_key.entry(key).or_default().insert(view.id, view);
+        }
+    }
+    by_key.into_values().filter(|views| views.len() > 1).flatten().collect()
 }
 
 /// Whether another twin can stand for it. A supply with amounts must be one that any twin can stand for, since its amounts
@@ -117,27 +152,34 @@ fn is_dispensable(stored: &Stored) -> bool {
 }
 
 impl Twins {
-    /// The twins among these rosters, supplies or summaries of hits, and those of their entries that are redundant.
+    /// The `record_key` that a record has now, and the one that it was imported with. Twins' records share one.
+    pub fn record_keys(view: &RecordView) -> BTreeSet<String> {
+        let imported = view.values(IMPORT_KEY).map(|key| text(&key.value));
+        imported.chain([record_key(&Place::of(view), &field(view, ITEM))]).collect()
+    }
+
+    /// The twins among these whole rosters or supplies, and those of their entries that are redundant.
     pub fn among<'a>(views: impl Iterator<Item = &'a RecordView>, now: i64) -> (Self, BTreeSet<EntryId>) {
-        let mut by_place = BTreeMap::<_, Vec<_>>::new();
-        for view in views.filter(|view| matches!(view.kind, Some(Kind::Roster | Kind::Supply))) {
-            let place = [field(view, "place"), field(view, "item")].map(|it| comparable(&it));
-            by_place.entry(place).or_default().push(view);
-        }
         // Nearly every place has one record, whose entries then need not be looked at.
-        let shared = by_place.into_values().filter(|views| views.iter().any(|view| view.id != views[0].id)).flatten();
         let (stored, mut twins): (Vec<_>, _) =
-            (shared.flat_map(|view| Stored::all_in(view, now)).collect(), Self::default());
+            (sharing_a_key(views).into_values().flat_map(|view| Stored::all_in(view, now)).collect(), Self::default());
         stored.iter().for_each(|it| twins.note(it));
+        stored.iter().for_each(|it| twins.note_copy(it));
         let redundant = stored.iter().filter(|it| twins.is_redundant(it)).map(|it| it.id.clone()).collect();
         (twins, redundant)
     }
 
     pub(super) fn note(&mut self, stored: &Stored) {
-        let (rank, view) = (
-            (is_dispensable(stored), (Reverse(stored.marks.len()), amounts(stored.view) == 0), stored.id.clone()),
-            stored.view,
-        );
+        let view = stored.view;
+        let rank = Rank {
+            is_dispensable: is_dispensable(stored),
+            is_still_here: stored.left_at().is_none(),
+            is_unmarked: !is_marked(view, &stored.id.mark(WITHHELD)),
+            has_no_verdict: !stored.has_a_verdict(),
+            rows: Reverse(stored.marks.len()),
+            has_no_amounts: amounts(view) == 0,
+            id: stored.id.clone(),
+        };
         let is_imported = |count: &ValueView| {
             stored.marks.iter().any(|mark| mark.by == count.by)
                 || view.values(TWINS_COUNTED).any(|it| it.by == count.by)
@@ -148,7 +190,7 @@ impl Twins {
         let counted_at =
             view.values(&main).map(|count| count.at).max().or(view.departed.get(&main).map(|left| left.at));
         let first_count =
-            view.values(&main).next().filter(|_| rank.0 && differs_only_by_a_value(stored)).map(|count| {
+            view.values(&main).next().filter(|_| rank.is_dispensable && differs_only_by_a_value(stored)).map(|count| {
                 let value = count.counted.map_or(count.value.clone(), Into::into);
                 let as_of = stored.marks.iter().filter_map(|mark| Some(mark.as_of?.last)).max();
                 (ValueView { value, counted: None, by: Some(view.id), ..count.clone() }, as_of)
@@ -156,44 +198,56 @@ impl Twins {
         for key in keys(stored) {
             let new = || Group {
                 kept: rank.clone(),
+                others: Vec::new(),
                 takes_amounts,
                 counted_at,
                 amounts: BTreeMap::new(),
                 counts: BTreeMap::new(),
             };
-            let group = self.0.entry(key).or_insert_with(new);
+            let group = self.groups.entry(key).or_insert_with(new);
+            if rank.id != group.kept.id && !group.others.contains(&rank.id) {
+                group.others.push((&rank).max(&group.kept).id.clone());
+            }
             if rank < group.kept {
                 (group.kept, group.takes_amounts, group.counted_at) = (rank.clone(), takes_amounts, counted_at);
             }
             group.counts.extend(first_count.clone().map(|count| (view.id, count)));
-            group.amounts.extend((rank.0 && amounts(view) != 0).then(|| (view.id, (amounts(view), view.age))));
+            group
+                .amounts
+                .extend((rank.is_dispensable && amounts(view) != 0).then(|| (view.id, (amounts(view), view.age))));
         }
     }
 
     pub(super) fn is_redundant(&self, stored: &Stored) -> bool {
         let is_replaced =
-            |group: &Group| group.kept.2 != stored.id && (group.takes_amounts || amounts(stored.view) == 0);
-        let has_row = |mark| row_keys(stored, mark).iter().filter_map(|key| self.0.get(key)).any(is_replaced);
+            |group: &Group| group.kept.id != stored.id && (group.takes_amounts || amounts(stored.view) == 0);
+        let has_row = |mark| row_keys(stored, mark).iter().filter_map(|key| self.groups.get(key)).any(is_replaced);
         // The twin that is kept can show one other value, unless its own was made at a desk before that.
         let has_entry = |group: &Group| {
             let is_shown = |count: &ValueView| group.takes_amounts || Some(count.at) <= group.counted_at;
             is_replaced(group) && differs_only_by_a_value(stored) && stored.values(&main_field(stored)).all(is_shown)
         };
-        is_dispensable(stored)
+        // A mark that staff have set keeps a twin on the lists, where it can be lifted, but not once its guest has left.
+        let has_left = || stored.is_as_listed() && self.groups_of(stored).any(|group| !group.kept.is_still_here);
+        (is_dispensable(stored) || has_left())
             && (stored.marks.iter().all(has_row)
-                || entry_key(stored).and_then(|key| self.0.get(&key)).is_some_and(has_entry))
+                || entry_keys(stored).iter().filter_map(|key| self.groups.get(key)).any(has_entry))
+    }
+
+    fn groups_of<'a>(&'a self, stored: &'a Stored) -> impl Iterator<Item = &'a Group> {
+        keys(stored).filter_map(|key| self.groups.get(&key))
     }
 
     /// Puts the bed that a redundant twin has beside that of a guest who is kept, unless their own lists have had it, or
     /// are later.
     pub(super) fn add_beds(&self, roster: &mut RecordView, now: i64) {
-        if roster.kind != Some(Kind::Roster) || self.0.is_empty() {
+        if roster.kind != Some(Kind::Roster) || self.groups.is_empty() {
             return;
         }
         let mut rivals = Vec::new();
         for kept in Stored::all_in(roster, now) {
-            let group = entry_key(&kept).and_then(|key| self.0.get(&key));
-            let own = group.filter(|group| group.takes_amounts && group.kept.2 == kept.id);
+            let group = entry_keys(&kept).first().and_then(|key| self.groups.get(key));
+            let own = group.filter(|group| group.takes_amounts && group.kept.id == kept.id);
             for (guest, as_of) in own.iter().flat_map(|group| group.counts.values()) {
                 let bed = digest(&cell_text(&guest.value["bed"]));
                 if bed != 0 && !kept.marks.iter().any(|mark| mark.digests[Cell::Bed] == bed || is_later(mark, *as_of)) {
@@ -207,12 +261,12 @@ impl Twins {
     /// Adds its redundant twins' amounts to a supply that is kept, and puts their sums in `TWINS_COUNTED`. Their
     /// counts that differ from its own, and that no stocktake has replaced, are put beside it.
     pub fn add_amounts(&self, supply: &mut RecordView, now: i64) {
-        if supply.kind != Some(Kind::Supply) || self.0.is_empty() {
+        if supply.kind != Some(Kind::Supply) || self.groups.is_empty() {
             return;
         }
         let stored = Stored::all_in(supply, now);
-        let groups = stored.iter().flat_map(keys).filter_map(|key| self.0.get(&key));
-        let own: Vec<_> = groups.filter(|group| group.takes_amounts && group.kept.2.record == supply.id).collect();
+        let groups = stored.iter().flat_map(keys).filter_map(|key| self.groups.get(&key));
+        let own: Vec<_> = groups.filter(|group| group.takes_amounts && group.kept.id.record == supply.id).collect();
         let others: BTreeMap<_, _> =
             own.iter().flat_map(|group| &group.amounts).filter(|(id, _)| **id != supply.id).collect();
         let counts = own.iter().flat_map(|group| &group.counts);

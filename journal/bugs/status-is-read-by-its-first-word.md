@@ -1,0 +1,13 @@
+# A widow was imported as dead, and guests who were here were checked out
+
+Status: fixed
+
+**How it showed.** An independent test of the clients imported the statuses "Deceased spouse" and "Transferred today from South". A test of the desk had found "Left to fetch water". Each import exited with 0.
+
+**Cause.** The importer and the desk each had a rule that looked at the first word or two.
+
+**Fix.** `Presence::read` is the one rule for both. It reads a cell only if every word is understood, and any other row is left out with a reason.
+
+**Cost.** True departures in free words, such as "Transferred to South camp", are left out until the cell is corrected.
+
+**Test.** `a_status_that_is_not_wholly_understood_is_left_out` in `crates/lab/tests/desk/doubtful_cells.rs`, and the unit test in `crates/desk/src/presence.rs`.
