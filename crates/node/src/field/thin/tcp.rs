@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use floodline_replica::{Address, LinkClass};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, split};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, copy, split};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::ThinNetworks;
 use crate::config::LEAST_BITS_PER_S;
@@ -20,6 +21,9 @@ pub const GREETING: u8 = 0xe2;
 const PROBE_AFTER: Duration = Duration::from_secs(300);
 const PROBE_AGAIN: Duration = Duration::from_secs(60);
 const PROBES: u32 = 5;
+/// The other end has this long to give its name, and the time for so many bytes, which allows for queues and lost packets.
+const ANSWER_WITHIN: Duration = Duration::from_secs(40);
+const ANSWER_BEHIND_BYTES: u64 = 8 << 10;
 
 pub(super) async fn dial(peer: &str, class: LinkClass, reporter: &Reporter, networks: &ThinNetworks) -> io::Result<()> {
     let addresses = look_up(peer.into()).await?;
@@ -28,8 +32,14 @@ pub(super) async fn dial(peer: &str, class: LinkClass, reporter: &Reporter, netw
     let usable = class.usable_bits_per_s() as u32;
     socket.write_all(&[&[GREETING][..], &usable.to_be_bytes(), &networks.own_name.0.to_be_bytes()].concat()).await?;
     keep_alive(&socket)?;
-    let _open = networks.note_link(socket.peer_addr()?, Address(socket.read_u64().await?));
+    let _open = networks.note_link(socket.peer_addr()?, read_name(&mut socket, class).await?);
     carry(socket, class, true, reporter).await
+}
+
+/// A relay on the way may accept a connection, answer its keepalives and carry nothing.
+async fn read_name(socket: &mut (impl AsyncRead + Unpin), class: LinkClass) -> io::Result<Address> {
+    let crossing = Duration::from_secs(ANSWER_BEHIND_BYTES * 8 / u64::from(class.bits_per_s.max(1)));
+    Ok(Address(timeout(ANSWER_WITHIN + crossing, socket.read_u64()).await??))
 }
 
 /// Takes a connection whose first byte, which is still unread, is `GREETING`.
@@ -67,5 +77,18 @@ async fn carry(mut socket: TcpStream, class: LinkClass, is_dialler: bool, report
     tokio::select! {
         ended = copy(&mut from_peer, &mut to_replica) => ended.map(drop),
         ended = copy(&mut from_replica, &mut to_peer) => ended.map(drop),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_dial_that_is_accepted_and_never_answered_is_given_up() {
+        let (mut socket, _silent) = tokio::io::duplex(64);
+        let class = LinkClass { bits_per_s: 2400, bytes_per_day: None };
+        let outcome = timeout(Duration::from_secs(90), read_name(&mut socket, class)).await.expect("it still waits");
+        assert_eq!(outcome.unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 }
