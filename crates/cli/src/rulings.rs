@@ -160,8 +160,8 @@ impl Roll<'_> {
             );
             error.context(text)
         })?;
-        let Undone { edits, elsewhere, awaited, by_hand, counts, .. } = undone.unwrap_or_default();
-        let report = json!({"device": device, "cut_off": cut_off, "undone": edits.len(), "recount": counts, "by_hand": by_hand, "awaited": awaited});
+        let Undone { edits, elsewhere, awaited, queued, by_hand, counts, .. } = undone.unwrap_or_default();
+        let report = json!({"device": device, "cut_off": cut_off, "undone": edits.len(), "recount": counts, "by_hand": by_hand, "awaited": awaited, "queued": queued});
         self.global.output().show(&report, || {
             let mut text = format!("Done. Word about {name} goes out ahead of all else.{notes}");
             if undo_since.is_some() {
@@ -176,6 +176,12 @@ impl Roll<'_> {
                      they have not come after 2 days with vehicles passing (10 days in a fleet with districts), declare \
                      any other destroyed devices lost, and repeat this to show any earlier values beside them:\n{}",
                     fields(&awaited)
+                );
+            }
+            if !queued.is_empty() {
+                text += &format!(
+                    "\nThere was no room to send for these too. They have their turn when you repeat this:\n{}",
+                    fields(&queued)
                 );
             }
             if !counts.is_empty() {

@@ -87,6 +87,15 @@ impl FetchRequests {
         self.whole.len() < MAX_FETCH_REQUESTS / 4
     }
 
+    /// How many more records one command may send for, and still leave room for single requests.
+    pub fn room_for_a_batch(&self) -> usize {
+        (MAX_FETCH_REQUESTS * 3 / 4).saturating_sub(self.whole.len())
+    }
+
+    pub fn withdraw_fetch(&mut self, id: RecordId) {
+        self.whole.remove(&id);
+    }
+
     pub fn inquire_after_record(&mut self, id: RecordId) {
         let asked = self.inquiries.values().any(|(inquiry, _)| inquiry.records.contains(&id));
         if !asked && self.draft.records.len() < MAX_INQUIRY_RECORDS {

@@ -358,11 +358,8 @@ impl Replica {
             if has_news_now { Some(cx.now) } else { self.entrusted.age_of_news(cx).map(|age| cx.now - age) };
         let lost_texts = LostTexts { me: self.me.device, membership, gossip, fetch_requests, last_news };
         let has_more = Undoer { local: self.local(), bodies: self.bodies(), membership, lost_texts }.step(search);
-        for &(record, _) in search.undone.awaited.iter().filter(|_| !has_more) {
-            // The rest have their turn when the command is repeated.
-            if self.fetch_requests.has_few() {
-                self.fetch_requests.request_fetch(&mut self.cx, record);
-            }
+        if !has_more {
+            search.send_for_texts(&mut self.cx, &mut self.fetch_requests);
         }
         has_more
     }

@@ -99,6 +99,21 @@ mod tests {
     }
 
     #[test]
+    fn a_guest_whom_a_thief_checked_in_and_out_leaves_no_stay_and_nothing_to_correct() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let roster = bed.create(DESK, json!({"place": "Hall"}));
+        bed.meet(PHONE, DESK);
+        bed.edit(PHONE, roster, json!({"set": {"guest/1": {"name": "Ana Ruiz"}}}));
+        bed.edit(PHONE, roster, json!({"unset": ["guest/1"]}));
+        bed.meet(PHONE, DESK);
+        undo(&mut bed, PHONE);
+        let record = bed.devices[DESK].local().own_copy(roster).unwrap();
+        assert!(!crate::index::is_listed(&record, "guest/1", "Ana Ruiz", true));
+        let again = plan(&mut bed, PHONE);
+        assert_eq!((again.edits.len(), again.by_hand), (0, vec![]));
+    }
+
+    #[test]
     fn a_past_stay_that_a_thief_wrote_over_comes_back() {
         let (mut bed, ana) = (Testbed::new(&[Shelter, Handheld]), json!({"name": "Ana Ruiz", "age": 34}));
         let roster = bed.create(DESK, json!({"guest/1": ana}));

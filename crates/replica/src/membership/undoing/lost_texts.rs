@@ -6,8 +6,10 @@
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, RecordId};
 
+use super::Undoing;
 use crate::Millis;
 use crate::bodies::FetchRequests;
+use crate::context::Context;
 use crate::custody::holdings::BodyRange;
 use crate::gossip::state::GossipState;
 use crate::membership::Membership;
@@ -49,6 +51,32 @@ impl LostTexts<'_> {
     }
 }
 
+/// The order in which records are sent for, if there is no room for all at once.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Turn {
+    /// An earlier value can be shown only after the request has gone unanswered.
+    HidesAValue,
+    /// The request ends when the text comes.
+    HeldElsewhere,
+    Other,
+    Overdue,
+}
+
+impl Undoing {
+    /// A request for a text that is gone is never answered, so it gives its room to one that has an earlier turn.
+    pub(in crate::membership) fn send_for_texts(&mut self, cx: &mut Context, requests: &mut FetchRequests) {
+        let mut wanted = Vec::from_iter(std::mem::take(&mut self.wanted));
+        let is_out = |record| requests.wanted_since(record).is_some();
+        wanted.sort_by_key(|&(record, turn)| (turn, !is_out(record)));
+        let room = requests.room_for_a_batch() + wanted.iter().filter(|&&(record, _)| is_out(record)).count();
+        let (sent, left) = wanted.split_at(room.min(wanted.len()));
+        left.iter().for_each(|&(record, _)| requests.withdraw_fetch(record));
+        sent.iter().for_each(|&(record, _)| requests.request_fetch(cx, record));
+        let queued = self.undone.awaited.extract_if(.., |(record, _)| requests.wanted_since(*record).is_none());
+        self.undone.queued.extend(queued);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use floodline_api::Request;
@@ -57,7 +85,6 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::Undoing;
     use crate::testbed::{Testbed, noise};
 
     const DESK: usize = 0;
@@ -111,6 +138,32 @@ mod tests {
             }
             bed.meet(TRUCK, DESK);
             assert_eq!(restore(&mut bed), expected);
+        }
+    }
+
+    #[test]
+    fn more_texts_than_can_be_sent_for_at_once_have_their_turns() {
+        const TEXTS: usize = 800;
+        let mut bed = Testbed::new(&[Shelter, Shelter, Shelter, Truck]);
+        let reports = Vec::from_iter((0..TEXTS).map(|_| bed.create(DESK, json!({"text": "Red coat"}))));
+        let link = bed.connect_thin(DESK, PHONE, crate::LinkClass { bits_per_s: 10_000_000, bytes_per_day: None });
+        bed.wait(Millis::seconds(30));
+        reports.iter().for_each(|&report| _ = bed.edit(PHONE, report, json!({"set": {"text": noise(1, 300)}})));
+        bed.wait(Millis::seconds(30));
+        bed.cut(link);
+        bed.ask(DESK, Request::DeclareLost(bed.devices[PHONE].me.device));
+
+        let (restored, sent_for) = restore(&mut bed);
+        assert!(restored == 0 && sent_for > TEXTS / 2 && sent_for < TEXTS, "{sent_for} were sent for");
+        for expected in [sent_for, TEXTS - sent_for] {
+            bed.skip(ANSWERED_WITHIN);
+            bed.meet(TRUCK, DESK);
+            let mut search = Undoing::new(bed.devices[PHONE].me.device, Timestamp(i64::MIN));
+            while bed.devices[DESK].go_on_undoing(&mut search) {}
+            assert_eq!(search.undone.edits.len(), expected);
+            for (record, edit) in search.undone.edits {
+                bed.ask(DESK, Request::Edit(record, edit));
+            }
         }
     }
 

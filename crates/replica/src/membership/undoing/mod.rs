@@ -21,6 +21,7 @@ use serde_json::Value as JsonValue;
 use self::details::Details;
 use self::lineage::Lineage;
 pub(super) use self::lost_texts::LostTexts;
+use self::lost_texts::Turn;
 use crate::bodies::BodyReader;
 use crate::client::authority::{is_by_revoked, is_by_shelter, is_in_force};
 use crate::custody::holdings::{BodyRange, Lane};
@@ -46,6 +47,8 @@ pub struct Undoing {
     /// The updates to each record that has a suspect edit, in causal order.
     histories: BTreeMap<RecordId, Vec<Update>>,
     collected: BTreeSet<UpdateId>,
+    /// The records whose texts are to be sent for.
+    wanted: BTreeMap<RecordId, Turn>,
     pub undone: Undone,
 }
 
@@ -60,6 +63,9 @@ pub struct Undone {
     pub elsewhere: Vec<(RecordId, String)>,
     /// Fields whose present value is long, and may be on another device. They have been sent for, and stay as they are.
     pub awaited: Vec<(RecordId, String)>,
+    /// Those for which there was no room among the device's requests. They have their turn when the search is repeated.
+    #[serde(default)]
+    pub queued: Vec<(RecordId, String)>,
     /// Fields that cannot be put back, such as one whose name leaves no room for the stamp that its earlier value needs.
     pub by_hand: Vec<(RecordId, String)>,
     /// Counts that the device added to, or took from. Only a new count can put those right.
@@ -85,8 +91,8 @@ type Tainted = BTreeMap<UpdateId, Option<JsonValue>>;
 impl Undoing {
     /// For the edits that the device itself stamped with that time or later.
     pub fn new(device: DeviceId, since: Timestamp) -> Self {
-        let (suspect, pledged, histories, collected, undone) = Default::default();
-        Self { device, since, passes: [Some(0); 2], suspect, pledged, histories, collected, undone }
+        let (suspect, pledged, histories, collected, wanted, undone) = Default::default();
+        Self { device, since, passes: [Some(0); 2], suspect, pledged, histories, collected, wanted, undone }
     }
 }
 
@@ -250,7 +256,7 @@ impl Undoer<'_> {
         let Some((pass, from)) = search.passes.iter().enumerate().find_map(|(pass, at)| Some((pass, (*at)?))) else {
             for _ in 0..STEP {
                 let Some((id, history)) = search.histories.pop_first() else { return false };
-                self.plan_undoing(id, &history, &search.suspect, &search.pledged, &mut search.undone);
+                self.plan_undoing(id, &history, search);
             }
             return true;
         };
@@ -286,14 +292,8 @@ impl Undoer<'_> {
         true
     }
 
-    fn plan_undoing(
-        &self,
-        id: RecordId,
-        arrived: &[Update],
-        suspect: &BTreeSet<UpdateId>,
-        pledged: &BTreeSet<UpdateId>,
-        undone: &mut Undone,
-    ) {
+    fn plan_undoing(&self, id: RecordId, arrived: &[Update], search: &mut Undoing) {
+        let Undoing { suspect, pledged, wanted, undone, .. } = search;
         let history = &after_what_they_replace(arrived)[..];
         let (mut record, lineages) = replay(self.membership, history);
         // Edits that claim to replace each other leave no value. One of them is taken to stand until there is another.
@@ -351,6 +351,17 @@ impl Undoer<'_> {
                 // Beside a text that stays, a removal would give staff nothing to read.
                 earlier.retain(|value| value.slot != Slot::Removed);
                 undone.awaited.extend(earlier.is_empty().then(|| (id, name.to_string())));
+                let hidden = lineage.to_bring_back(&field.values, |it| is_void(it) || is_unreadable(it), is_honest);
+                let turn = if field.values.iter().any(|value| is_unreadable(value) && pledged.contains(&value.by)) {
+                    Turn::HeldElsewhere
+                } else if earlier.is_empty() && hidden.iter().any(|value| self.json_of(field, value).is_some()) {
+                    Turn::HidesAValue
+                } else if self.lost_texts.are_overdue(id) {
+                    Turn::Overdue
+                } else {
+                    Turn::Other
+                };
+                wanted.entry(id).and_modify(|first| *first = turn.min(*first)).or_insert(turn);
             }
             let mut originals = BTreeSet::new();
             earlier.retain(|value| originals.insert(record.original(lineage.first_writer(value.by))));
@@ -387,7 +398,10 @@ impl Undoer<'_> {
             undone.by_hand.extend(is_noted.then_some((id, note)));
         }
         if wanted.is_empty() {
-            if void.is_empty() || void.iter().chain(sound).all(|value| value.slot == Slot::Removed) {
+            // A void check-out leaves a past stay, which must go if it has details from a thief.
+            let is_harmless = |value: &&Value| tainted.is_none_or(|tainted| !tainted.contains_key(&value.by));
+            let is_empty = void.iter().chain(sound).all(|value| value.slot == Slot::Removed);
+            if void.is_empty() || (is_empty && void.iter().all(is_harmless)) {
                 return;
             }
             // With nothing to bring back, a value that stands beside the void ones takes their place.
@@ -464,6 +478,9 @@ impl Undoer<'_> {
                 // An update may be named for another field's sake, long after its value in this one was replaced.
                 let named = || update.replaces.iter().filter(has_details);
                 let earlier = named().find(|by| stood.contains(by)).or_else(|| named().max_by_key(|by| positions[*by]));
+                // An undo's own set has none of the details of the void values that it replaces.
+                let earlier =
+                    earlier.filter(|_| !departures::is_interim(self.membership, &record, history, update, name));
                 let earlier = earlier.or(first.iter().find(has_details)).map(|by| &details[by]);
                 let new = if value.slot == Slot::Removed {
                     earlier.cloned().unwrap_or_default()
