@@ -12,6 +12,7 @@ use crate::link::LOCAL;
 use crate::link::message::{Bond, Query, ToHub};
 use crate::member::{LocalView, Pinning};
 use crate::repair::RepairWait;
+use crate::thin::neighbours::is_only_witness;
 use crate::{LinkId, Replica, client};
 
 /// Decides what may be shown while a repair is being made good.
@@ -166,8 +167,14 @@ impl Replica {
             self.note_caught_up_after_repair(id);
             if self.orphans.spans().next().is_none() {
                 // The peer has made good what it could of any marks of "do not disclose" that were lost.
-                client::settle_doubt(&mut *self.cx.disk, Doubt::PartOfADrive);
-                if !self.withholding().is_rolled_back() {
+                let by_thin_link = self.links.peer(id).filter(|peer| peer.bond == Bond::Thin);
+                if by_thin_link.is_none() {
+                    client::settle_doubt(&mut *self.cx.disk, Doubt::PartOfADrive);
+                }
+                let is_enough = by_thin_link.is_none_or(|peer| {
+                    is_only_witness(peer.device, &self.me, &self.membership, &self.gossip, &self.log)
+                });
+                if is_enough && !self.withholding().is_rolled_back() {
                     client::settle_doubt(&mut *self.cx.disk, Doubt::Repaired);
                 }
             }

@@ -1,6 +1,6 @@
 //! The promises that a thin link must keep as any other link does, after a fault.
 
-use floodline_api::{Refusal, Request};
+use floodline_api::{Doubt, Refusal, Request};
 use floodline_disk::Table;
 use floodline_fleet::Role::{Handheld, Shelter};
 use floodline_fleet::{Applicant, Authority};
@@ -8,6 +8,7 @@ use floodline_record::{RecordId, Timestamp};
 use serde_json::json;
 
 use super::*;
+use crate::sync::drives::{Consignment, Source};
 use crate::testbed::{Contact, Testbed, doubt_about_marks, noise};
 
 const RADIO: LinkClass = LinkClass { bits_per_s: 2400, bytes_per_day: None };
@@ -83,6 +84,72 @@ fn a_repaired_shelter_vouches_for_its_marks_once_it_has_caught_up() {
     bed.wait(Millis::seconds(30));
     assert!(bed.shown(0, record).is_some());
     assert_eq!(doubt_about_marks(&mut bed.devices[0]), None);
+}
+
+#[test]
+fn a_wiped_shelter_takes_new_reports_while_its_history_comes_back() {
+    let (mut bed, old, link) = wiped_after_an_edit(1);
+    bed.run(link, Millis::seconds(10), |devices| devices[0].log.heads().has(old));
+    bed.cut(link);
+    let new = bed.create(0, json!({"name": "Bo Chen"}));
+    assert!(bed.shown(0, new).is_some());
+    assert!(matches!(bed.try_to_ask(0, Request::Read(old)), Err(Refusal::CatchingUp)));
+    bed.connect_thin(0, 1, RADIO);
+    bed.wait(Millis::minutes(2));
+    assert!(bed.shown(1, new).is_some() && bed.shown(0, old).is_some());
+}
+
+#[test]
+fn a_thin_link_does_not_vouch_for_marks_that_only_the_camp_had() {
+    const PHONE: usize = 2;
+    let devices = [(Shelter, "north"), (Shelter, "south"), (Handheld, "north")].into_iter().zip(0..);
+    let applicants = devices.map(|((role, camp), n)| Applicant {
+        name: format!("device-{n}"),
+        role,
+        camp: Some(camp.into()),
+        seed: [n; 32],
+    });
+    let mut bed = Testbed::of(Authority::found("valley", Timestamp(0), [255; 32]).enrol(applicants));
+    let record = sighting(&mut bed, 0);
+    let link = bed.connect_thin(0, 1, QUICK);
+    bed.wait(Millis::seconds(20));
+    bed.cut(link);
+    bed.edit(0, record, json!({"set": {"withheld": true}}));
+    bed.meet(PHONE, 0);
+    bed.repair(0, |table, _| {
+        [Table::Segments, Table::Loose, Table::Outbox, Table::State, Table::Notices].contains(&table)
+    });
+    bed.connect_thin(0, 1, QUICK);
+    bed.wait(Millis::minutes(1));
+    assert_eq!(doubt_about_marks(&mut bed.devices[0]), Some(Doubt::Repaired));
+    bed.meet(PHONE, 0);
+    assert_eq!(doubt_about_marks(&mut bed.devices[0]), None);
+}
+
+/// Shelter 0 has taken in part of a drive from shelter 2. Shelter 1 has none of it.
+fn after_part_of_a_drive() -> Testbed {
+    let mut bed = Testbed::new(&[Shelter; 3]);
+    sighting(&mut bed, 2);
+    let freight = bed.fill_drive(2);
+    bed.devices[0].unload(&Consignment { freight, source: Source::Trusted, after_segments: true, last_box: [2; 16] });
+    bed.devices[0].finish_unloading(None);
+    bed
+}
+
+#[test]
+fn a_thin_link_does_not_vouch_for_the_rest_of_a_drive() {
+    let mut bed = after_part_of_a_drive();
+    bed.connect_thin(0, 1, QUICK);
+    bed.wait(Millis::minutes(1));
+    assert_eq!(doubt_about_marks(&mut bed.devices[0]), Some(Doubt::PartOfADrive));
+}
+
+#[test]
+#[should_panic(expected = "the doubt has ended")]
+fn known_bug_no_peer_vouches_for_the_rest_of_a_drive_that_it_never_had() {
+    let mut bed = after_part_of_a_drive();
+    bed.meet(0, 1);
+    assert_eq!(doubt_about_marks(&mut bed.devices[0]), Some(Doubt::PartOfADrive), "the doubt has ended");
 }
 
 #[test]

@@ -4,8 +4,12 @@
 //! receipt, but a thin link carries none. So each end keeps the other's version vector, which it is told in any case.
 
 use floodline_disk::{Disk, Table};
+use floodline_fleet::Claims;
 use floodline_record::DeviceId;
 
+use crate::gossip::state::GossipState;
+use crate::log::indexed::IndexedLog;
+use crate::membership::Membership;
 use crate::storage::budget::Budget;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, encode};
@@ -41,4 +45,20 @@ pub(crate) fn forgotten_by(disk: &dyn Disk, neighbour: DeviceId, its_log: &Versi
 /// The neighbour has saved what it was reminded of. A second reminder would undo a person's decision to carry on.
 pub(crate) fn note_reminded(disk: &mut dyn Disk, neighbour: DeviceId) {
     disk.delete(Table::State, &key(neighbour));
+}
+
+/// Whether a repaired shelter that has caught up over a thin link has nobody else to wait for. The neighbour may be hours
+/// behind what the shelter had, so it cannot speak for the shelter's camp, or for a device whose receipt names more.
+pub(crate) fn is_only_witness(
+    neighbour: DeviceId,
+    me: &Claims,
+    membership: &Membership,
+    gossip: &GossipState,
+    log: &IndexedLog,
+) -> bool {
+    let survives = |device| ![me.device, neighbour].contains(&device) && !membership.is_lost(device);
+    let mut others = membership.certificates().map(|it| &it.claims).filter(|it| survives(it.device));
+    let receipts = gossip.holdings().iter().filter(|&(&holder, _)| survives(holder));
+    others.all(|other| other.camp != me.camp)
+        && receipts.map(|(_, holdings)| holdings.ends()).all(|ends| log.had(&ends).covers(&ends))
 }
