@@ -290,10 +290,10 @@ impl Replica {
         let (theirs, mut lasting) = (self.gossip.holdings().get(&peer.device), Vec::new());
         // Weighing a bundle is slow, and a shelter may hold ten thousand that are not yet lasting.
         let only_keeps = self.hub.is_keeper(id) && !self.hub.is_carrier(id) && peer.role == Role::Handheld;
-        let only_reads = peer.bond == Bond::Camp
-            && peer.role == Role::Handheld
-            && !self.hub.is_keeper(id)
-            && self.links.upstream != Some(id);
+        // Among few shelters a walker may stay too full to be a keeper for good. It then carries bundles in transit.
+        let takes_bundles = self.hub.is_keeper(id) || (self.hub.is_walker(id) && self.membership.has_few_shelters());
+        let only_reads =
+            peer.bond == Bond::Camp && peer.role == Role::Handheld && !takes_bundles && self.links.upstream != Some(id);
         let only_native = only_keeps && !self.membership.has_few_shelters();
         let (exchange, is_home) = (self.exchanges.get(&id), self.districts.is_home_of(peer));
         // Within its district, a peer that lacks a bundle's summaries may carry it in transit. An export goes only where its
@@ -335,7 +335,7 @@ impl Replica {
             own_reach: &own_reach,
             peer,
             peer_is_own_hub: self.links.upstream == Some(id),
-            peer_is_keeper: self.hub.is_keeper(id),
+            peer_is_keeper: takes_bundles,
             prospects: OnceCell::new(),
         };
         let mut census = self.gossip.census();
@@ -413,11 +413,12 @@ impl Replica {
         if let Some(kept) = self.exchanges.offer_queue(id) {
             *kept = queue;
         }
+        let is_a_stop = peer.bond != Bond::Camp || self.exchanges.is_with_a_walker(id);
         let may_offer = |body_range: BodyRange| {
             is_home || self.exchanges.get(&id).is_some_and(|it| it.peer_has(&self.log, body_range.span))
         };
         for CarriedBundle { body_range, bytes, source, is_suspect } in
-            self.transit.bundles().filter(|it| peer.bond != Bond::Camp && may_offer(it.body_range))
+            self.transit.bundles().filter(|it| is_a_stop && may_offer(it.body_range))
         {
             let holders = self.gossip.holders_of(&self.membership, body_range);
             let sites = holders.sites();
@@ -456,7 +457,9 @@ impl Replica {
     ) -> Option<(f32, Retention)> {
         let is_far =
             self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far) && !self.links.is_on_foot(self.me.role, id);
-        let carries = self.me.role.is_vehicle() || (self.me.role == Role::Handheld && is_far);
+        let walks = self.links.upstream == Some(id) && self.exchanges.is_with_a_walker(id);
+        let is_a_link = is_far || (walks && self.membership.has_few_shelters());
+        let carries = self.me.role.is_vehicle() || (self.me.role == Role::Handheld && is_a_link);
         let (bytes, budget) = (u64::from(offer.bytes) + expected, self.budget());
         // With three shelters, what is pledged is let go in the end, and so makes room.
         let stays_full = || {
@@ -494,8 +497,17 @@ impl Replica {
     /// What a handheld pledges to the whole valley: only the bundles whose custody may hang on its copy.
     pub(crate) fn stopgaps(&self) -> Holdings {
         let mut backing = self.gossip.backing(&self.membership);
+        // A small carrier takes a bundle in parts, and has room for the next only once the first has its three holders.
+        let is_partly_delivered = |body_range| {
+            let mut receipts = self.membership.shelters().filter_map(|it| self.gossip.holdings().get(&it.device));
+            self.membership.has_few_shelters() && receipts.any(|held| held.touches(body_range))
+        };
         let is_short = |&(&body_range, manifest): &(&BodyRange, &Manifest)| {
-            self.cx.now - manifest.arrived >= SHORT_AFTER && backing(body_range) == Backing::Short
+            self.cx.now - manifest.arrived >= SHORT_AFTER
+                && match backing(body_range) {
+                    Backing::NoShelter => is_partly_delivered(body_range),
+                    backing => backing == Backing::Short,
+                }
         };
         self.log_holes.pledgeable(
             &self.log,

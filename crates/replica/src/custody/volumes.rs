@@ -111,12 +111,13 @@ pub(crate) fn review_old(
 }
 
 /// The log of a member that was once a keeper stands still, and it begins no volume that is wholly beyond that.
+/// A keeper `passes_on` receipts, and so does a phone that walks between camps, however full it is.
 pub(crate) fn has_use_for(
     membership: &Membership,
     gossip: &GossipState,
     log: &IndexedLog,
     duty: Duty,
-    keeper: bool,
+    passes_on: bool,
     pin @ (_, author): NoticeKey,
     content: &Content,
 ) -> bool {
@@ -126,7 +127,7 @@ pub(crate) fn has_use_for(
     {
         return false;
     }
-    let is_idle = matches!(duty, Duty::Member { .. }) && !keeper;
+    let is_idle = matches!(duty, Duty::Member { .. }) && !passes_on;
     let is_further = gossip.version(pin) == 0 && gossip.volumes_of(author).next().is_some();
     !(is_idle && is_further)
         || volume.body_ranges().any(|body_range| log.vector().get(body_range.span.stream) >= body_range.span.first)

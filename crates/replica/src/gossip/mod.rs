@@ -147,7 +147,7 @@ impl Replica {
                     &self.gossip,
                     &self.log,
                     self.duty,
-                    self.keeper,
+                    self.keeper || self.links.upstream.is_some_and(|hub| self.exchanges.is_with_a_walker(hub)),
                     pin,
                     &content,
                 )

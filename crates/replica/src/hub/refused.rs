@@ -27,15 +27,8 @@ impl Hub {
     ) -> Vec<(LinkId, UpdateId, Lane, Position)> {
         let mut spread = Vec::new();
         for (&link, member) in &mut self.members {
-            let logged = BTreeSet::from_iter(member.refused.iter().copied().filter(|&id| log.heads().has(id)));
-            if logged.is_empty() {
-                continue;
-            }
-            let (mut earlier, mut found) = (log.heads().of(member.device), BTreeSet::new());
-            logged.iter().for_each(|id| earlier.lower(id.writer, id.seq.saturating_sub(1)));
-            for (id, lane, position) in
-                log.positions_of_writes(disk, member.device, &earlier, |it| logged.contains(&it.id))
-            {
+            let (refused, mut found) = (member.refused.iter().copied().collect(), BTreeSet::new());
+            for (id, lane, position) in log.positions_of(disk, &refused, |_| true) {
                 let holders = gossip.holders_of(membership, BodyRange { lane, span: position.into() });
                 if holders.is_spread() && found.insert(id) {
                     spread.push((link, id, lane, position));

@@ -105,6 +105,22 @@ impl Log {
         positions
     }
 
+    /// Every position of those of these writes that are `wanted`, whoever made them.
+    pub fn positions_of(
+        &self,
+        disk: &dyn Disk,
+        writes: &BTreeSet<UpdateId>,
+        wanted: impl Fn(&Update) -> bool,
+    ) -> Vec<(UpdateId, Lane, Position)> {
+        let mut earlier = std::collections::BTreeMap::new();
+        for id in writes.iter().filter(|&&id| self.heads().has(id)) {
+            let known = earlier.entry(id.writer.device).or_insert_with(|| self.heads().of(id.writer.device));
+            known.lower(id.writer, id.seq.saturating_sub(1));
+        }
+        let is_wanted = |update: &Update| writes.contains(&update.id) && wanted(update);
+        earlier.iter().flat_map(|(&device, known)| self.positions_of_writes(disk, device, known, is_wanted)).collect()
+    }
+
     /// The updates that the log has had, and may no longer be able to read back.
     pub fn heads_below_floor(&self) -> &HighWaterMarks {
         &self.floor.writers.heads

@@ -346,7 +346,13 @@ impl Replica {
         let is_stop = self.me.role.is_vehicle() && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
         // A phone drops editions without knowing who has them, so one that links two districts must fetch them again.
         let walks = || self.links.upstream == Some(id) && self.scores.reach(self.cx.now).iter().nth(1).is_some();
-        let is_walk = self.districts.is_divided() && (self.hub.is_walker(id) || walks());
+        // Among few shelters, one that has filled up never gets its room back.
+        let is_walk =
+            (self.districts.is_divided() || self.membership.has_few_shelters()) && (self.hub.is_walker(id) || walks());
+        if is_walk && self.hub.is_walker(id) && !self.hub.is_keeper(id) {
+            // Like a vehicle, it can carry only what is sealed.
+            self.prepare_for_contact(Bond::Far);
+        }
         let is_on_route = is_stop || is_walk || (bond == Bond::Far && !self.links.is_on_foot(self.me.role, id));
         let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
         let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
@@ -712,8 +718,10 @@ impl Replica {
                 let disk = &*self.cx.disk;
                 let is_logged =
                     |it| BodyStore::place_of(disk, it).is_some_and(|position| self.log.retains(position.into()));
+                let bodiless = transit::bodiless_in_log(disk, &self.log, &writes);
                 writes.retain(|&it| {
                     self.outbox.get(it).is_some()
+                        || bodiless.contains(&it)
                         || (self.body_store.has_body(disk, it) && is_logged(it))
                         || self.waiting.load(disk, it).is_some()
                         || self.second_copies.is_whole(disk, it)

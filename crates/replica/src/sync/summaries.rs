@@ -147,7 +147,7 @@ impl Exchange {
         found.map(|(offset, _)| offset)
     }
 
-    /// Whether one end is a phone that walks between camps of a divided fleet, and the other is its hub.
+    /// Whether one end is a phone that walks between camps and may have to carry in transit, and the other is its hub.
     pub(super) fn is_with_a_walker(&self) -> bool {
         self.is_on_route && self.bond == Bond::Camp
     }
@@ -182,6 +182,10 @@ impl Exchanges {
             feeding.note_peer_has(grown);
         }
         if exchange.confirmed.len() > MAX_STREAMS { Err(Fault::Overloaded) } else { Ok(()) }
+    }
+
+    pub(crate) fn is_with_a_walker(&self, id: LinkId) -> bool {
+        self.get(&id).is_some_and(Exchange::is_with_a_walker)
     }
 
     /// Whether the peer follows this log, and if so, whether it takes segments only.
@@ -402,7 +406,7 @@ impl Replica {
                 self.exchanges.entry(id).and_modify(|exchange| exchange.has_holes |= !holes.is_empty());
                 let cuts = base.trailing_cuts();
                 self.send(id, SyncMessage::Base(Box::new(base), holes, cuts));
-            } else if must_skip && self.districts.is_divided() && self.exchanges[&id].is_with_a_walker() {
+            } else if must_skip && self.exchanges[&id].is_with_a_walker() {
                 // The peer can neither follow this log nor skip, and may have no other source.
                 self.transit.needs.note_stall(self.cx.now);
             }

@@ -114,17 +114,10 @@ impl Progress {
     pub fn of(disk: &dyn Disk, log: &Log, writes: Vec<UpdateId>, reached: impl Fn(BodyRange) -> Reached) -> Self {
         let (logged, lacking): (BTreeSet<_>, _) = writes.into_iter().partition(|&id| log.heads().has(id));
         let mut progress: BTreeMap<_, _> = lacking.into_iter().map(|id| (id, Reached::NoLog)).collect();
-        for device in BTreeSet::from_iter(logged.iter().map(|id| id.writer.device)) {
-            let mut earlier = HighWaterMarks::default();
-            for last in log.heads().of(device).lasts() {
-                let first = logged.range(UpdateId { seq: 0, ..last }..=last).next();
-                earlier.add(first.map_or(last, |&first| UpdateId { seq: first.seq.saturating_sub(1), ..first }));
-            }
-            for (id, lane, position) in log.positions_of_writes(disk, device, &earlier, |it| logged.contains(&it.id)) {
-                // A write may have been placed more than once.
-                let furthest = progress.entry(id).or_insert(Reached::NoLog);
-                *furthest = reached(BodyRange { lane, span: position.into() }).max(*furthest);
-            }
+        for (id, lane, position) in log.positions_of(disk, &logged, |_| true) {
+            // A write may have been placed more than once.
+            let furthest = progress.entry(id).or_insert(Reached::NoLog);
+            *furthest = reached(BodyRange { lane, span: position.into() }).max(*furthest);
         }
         for id in logged {
             progress.entry(id).or_insert(Reached::BelowFloor);

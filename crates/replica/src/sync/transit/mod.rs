@@ -32,6 +32,7 @@ pub(crate) use self::needs::{Needs, Relaying, Request};
 pub(crate) use self::retention::{Elsewhere, Retention};
 use self::retention::{Origin, PeerLogs};
 use self::writes::Whereabouts;
+pub(crate) use self::writes::bodiless_in_log;
 use crate::Millis;
 use crate::context::Context;
 use crate::custody::holdings::BodyRange;

@@ -15,7 +15,7 @@ use super::{Elsewhere, Key, Transit};
 use crate::Millis;
 use crate::custody::Holders;
 use crate::custody::holdings::{BodyRange, Lane};
-use crate::log::Handed;
+use crate::log::{Handed, Log};
 use crate::storage::rows::{Rows, decode, encode};
 use crate::version::Position;
 
@@ -33,6 +33,12 @@ impl Whereabouts {
         let pledgers = self.placed.into_iter().flat_map(|placed| elsewhere.holders(placed));
         pledgers.chain(self.holders.iter().copied()).collect()
     }
+}
+
+/// Those of these writes that the log holds whole, because they have no body.
+pub(crate) fn bodiless_in_log(disk: &dyn Disk, log: &Log, writes: &[UpdateId]) -> BTreeSet<UpdateId> {
+    let found = log.positions_of(disk, &writes.iter().copied().collect(), |update| update.body.is_none());
+    found.into_iter().filter(|&(.., position)| log.retains(position.into())).map(|(id, ..)| id).collect()
 }
 
 impl Transit {
@@ -152,6 +158,22 @@ mod tests {
         bed.meet(CARRIER, OTHER_TRUCK);
         bed.meet(CARRIER, PHONE);
         assert!(!is_carried(&bed));
+    }
+
+    #[test]
+    fn a_write_with_no_body_goes_once_a_phone_has_become_its_third_holder() {
+        let (mut bed, shelter, other_phone) = (Testbed::new(&[Handheld, Truck, Shelter, Handheld]), 2, 3);
+        let id = bed.create(PHONE, json!({"name": "Ana Ruiz"}));
+        let handed = bed.devices[PHONE].outbox.handed(&*bed.devices[PHONE].cx.disk, id).unwrap();
+        let carrier = &mut bed.devices[CARRIER];
+        carrier.transit.put_write(&mut *carrier.cx.disk, &handed, u64::MAX, Millis(0));
+        bed.shrink_disk(CARRIER, 1_000_000, 2);
+        for peer in [shelter, shelter, PHONE, other_phone] {
+            assert!(bed.devices[CARRIER].transit.writes().eq([id]));
+            bed.meet(CARRIER, peer);
+        }
+        bed.meet(CARRIER, other_phone);
+        assert_eq!(bed.devices[CARRIER].transit.writes().count(), 0);
     }
 
     #[test]
