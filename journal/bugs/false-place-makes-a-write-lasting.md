@@ -1,21 +1,25 @@
-# A modified program can make a write lasting with a false place
+# A modified program could make a write lasting with a false place
 
-Status: open, tried
+Status: fixed
 
-**How it showed.** In an independent check of the promises, an enrolled truck with a patched program told a lone phone that its report had the first place of another stream. The phone called the report lasting,
+**How it showed.** In an independent check of the promises, an enrolled truck with a patched program told a lone phone that its report had the first position of another stream. The phone called the report lasting,
 though no shelter had it. A phone did the same to its laptop.
 
-**Cause.** Receipts speak of places, and do not name the writes in them. A writer took any peer's `Placed` message at its word, and then took the receipts for that place as its own.
+**Cause.** Receipts speak of positions, and do not name the writes in them. A writer took one device's word for its write's position, and then took the receipts for that position as its own.
 
-**Fix.** The message is now refused on a link within a camp, and wherever the device's own log has another write at that place (`exchange/placed.rs`).
-So is a place in its own stream that it has yet to give out. The writer looks again before each mark, since its log may have gained the place meanwhile. If another write is there, it takes no mark and hands its write in again.
-A liar can still name a place that the writer's log does not have when the receipts come. Most members of a camp keep no log.
+**Fix.** No mark rests on one device's word (`crates/replica/src/sync/placed`). A writer stores who named each position, and believes receipts for it only once a second device has found the write there in its own log.
+That is the writer itself, or a hub that neither named the position nor owns the stream, or any other device, which then signs an *attestation*. A hub asks each peer that has the position for one, usually its keepers.
+A hub with no room for summaries may meet only the truck that named the position. So what stays in doubt for five seconds goes into a notice, and the shelters that hold the write answer in theirs.
+A write whose position proves false is handed in again.
 
-We also built a stricter rule, in which the writer believes nothing until its hub's log agrees. A claim was then lost whenever the writer changed hubs, so an honest write got a second place, and in
-`small-drone-keeps-a-stale-subject.story` three writes were never marked. We took that out. It could not have closed the bug anyway, since a full hub has no room for the summaries that it would check.
-That takes receipts which name the contents of a stream, and would change every stored notice.
+A hub that shows the witness one history and the shelters another has signed both, which is [a bug of its own](two-histories-split-the-shelters.md). Positions that an earlier release stored stay believed.
 
-**Cost.** A writer that keeps a log opens a slice to check receipts for a place in another device's stream.
+**Attempts that failed.** The first fix only refused a position at which the writer's own log had another write. Most members of a camp keep no log.
+A second had the writer believe nothing until its hub's log agreed. It forgot the position whenever it changed hubs, and a full hub could never check it, so in `small-drone-keeps-a-stale-subject.story` three writes were never marked.
+We did not put each stream's hash into receipts: a writer could link its write to that only through the hash of every later entry, which a small hub no longer has.
 
-**Test.** `a_false_place_that_the_log_has_marks_nothing` and `a_false_place_that_the_log_gains_later_marks_nothing` fail without the two checks. `known_bug_a_false_place_that_the_log_never_has_marks_nothing` is expected to fail.
-`a_place_that_the_writer_has_yet_to_give_out_itself_is_refused` covers the writer's own stream. All are in `crates/replica/src/exchange/placed.rs`.
+**Cost.** The protocol has two more messages and two more kinds of notice, and a write's row of progress about 10 more bytes. For each batch of up to 16 members' writes, each keeper makes one more signature,
+and the hub and each writer check one more. The first mark waits for one more round trip within the camp. In a camp with keepers, nothing more crosses a pass.
+
+**Test.** In `crates/replica/src/sync/placed/tests.rs`: `a_false_place_that_the_log_never_has_marks_nothing`, which was the expected failure, `a_false_place_in_the_hubs_own_stream_marks_nothing`,
+and `a_shelter_attests_by_notice_to_a_true_place_and_to_no_other`.

@@ -645,6 +645,11 @@ impl Replica {
                 let unanswered = self.unanswered_bodies().collect();
                 self.hub.ask_writers(&mut self.cx, &mut self.links, unanswered);
             }
+            Timer::PublishDoubts => {
+                if let Some(spans) = self.hub.doubts().to_publish(&mut self.cx, self.me.device, &self.gossip) {
+                    self.publish(gossip::state::Topic::Doubts, &spans);
+                }
+            }
             Timer::Evidence => self.hub.review_all_awaited(&mut self.cx, &mut self.links, &mut self.exchanges),
             Timer::Recount => self.recount_copies(),
             Timer::Roundup => self.round_up(),
@@ -774,7 +779,7 @@ impl Replica {
             // It may be counting on one vehicle's receipt, and those shrink too often to be setbacks.
             self.round_up();
         } else {
-            self.hub.await_other_positions(&*self.cx.disk, &self.log, &self.membership);
+            self.hub.await_other_positions(&*self.cx.disk, self.me.device, &self.log, &self.membership);
         }
         self.log.close_segments();
         repair::scrub::scrub(&mut *self.cx.disk);

@@ -61,6 +61,7 @@ pub(crate) enum Timer {
     Thin,
     Seal,
     PublishHoldings,
+    PublishDoubts,
     PublishAsks,
     /// Receipts have come, so writers may be told more.
     Evidence,

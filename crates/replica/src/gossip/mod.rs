@@ -25,6 +25,7 @@ use crate::link::refusal;
 use crate::membership::rulings::Ruling;
 use crate::repair::spare_certificates;
 use crate::storage::eviction::Use;
+use crate::sync::placed::Attestation;
 use crate::timers::Timer;
 use crate::{LinkId, Millis, Replica};
 
@@ -66,6 +67,10 @@ impl Replica {
         let volumes: BTreeMap<_, _> =
             published.chain(pledged.map(|(volume, it)| (Topic::Holdings(volume), it))).collect();
         volumes.into_iter().for_each(|(topic, holdings)| self.publish(topic, &holdings));
+        let (disk, held) = (&*self.cx.disk, self.body_store.held());
+        if let Some(attestations) = Attestation::to_publish(disk, &self.enrolment, &self.log, held, &self.gossip) {
+            self.publish(Topic::Attestations, &attestations);
+        }
     }
 
     /// A device that joined after the fleet set out tells everyone, since they must verify its writes.
@@ -184,6 +189,14 @@ impl Replica {
             Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
             Content::Asks(_) => self.publish_above(version, topic, &self.fetch_requests.asks()),
+            Content::Doubts(old) => {
+                self.publish_above(version, topic, &old);
+                self.cx.timers.set(Timer::PublishDoubts, self.cx.now);
+            }
+            Content::Attestations(old) => {
+                self.publish_above(version, topic, &old);
+                self.cx.timers.set(Timer::PublishHoldings, self.cx.now);
+            }
             Content::Anchor(_) => self.publish_above(version, topic, &self.anchor()),
             Content::Holdings(old) => {
                 self.past.learn_of_past(&mut self.cx, self.me.role, &self.log, &old.ends());
@@ -260,6 +273,9 @@ impl Replica {
         if let Topic::Ruling(Ruling::Readmitted(..) | Ruling::Annulled(_)) = pin.0 {
             // A device that has been ignored until now may be in range.
             election::reconsider(&mut self.cx);
+        }
+        if pin.0 == Topic::Doubts && self.me.role == Role::Shelter {
+            self.cx.timers.set(Timer::PublishHoldings, self.cx.now + Millis::seconds(1));
         }
         self.exchanges.invalidate_offers();
         if pin.0 == Topic::Asks {

@@ -22,7 +22,8 @@ use crate::link::fault::Fault;
 use crate::membership::Membership;
 use crate::membership::rulings::{Annulment, Ruled, Ruling, Stamp};
 use crate::storage::rows::{Rows, decode, encode, fingerprint};
-use crate::version::Position;
+use crate::sync::placed::Attestation;
+use crate::version::{Position, Span};
 
 const NOTICE: &str = "notice";
 /// One row for each author lists its forgotten volumes. They add up week by week, so each must take few bytes.
@@ -58,6 +59,10 @@ pub(crate) enum Topic {
     Retracted(Volume),
     /// The level of border carriers' calls at a publisher, which ranks it among its district's.
     BorderCalls,
+    /// Positions of writes for which its author, a hub, has found no witness.
+    Doubts,
+    /// A shelter's answers to those.
+    Attestations,
 }
 
 impl Topic {
@@ -128,6 +133,8 @@ pub(crate) enum Content {
     Positions(Positions),
     Retracted,
     BorderCalls(u8),
+    Doubts(Vec<Span>),
+    Attestations(Vec<Attestation>),
 }
 
 impl Notice {
@@ -198,6 +205,8 @@ impl Notice {
             Topic::Positions => Content::Positions(decode(&self.content)?),
             Topic::Retracted(_) => Content::Retracted,
             Topic::BorderCalls => Content::BorderCalls(decode(&self.content)?),
+            Topic::Doubts => Content::Doubts(decode(&self.content)?),
+            Topic::Attestations => Content::Attestations(decode(&self.content)?),
             Topic::CampName => Content::CampName(decode(&self.content)?),
         })
     }
@@ -236,8 +245,10 @@ impl Notice {
                 (Topic::Ruling(Ruling::Annulled(_)), _) => {
                     decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&membership.fleet.root))
                 }
-                (Topic::Ruling(_) | Topic::Positions | Topic::BorderCalls, role) => role == Role::Shelter,
-                (Topic::CampName | Topic::Retracted(_), _) => true,
+                (Topic::Ruling(_) | Topic::Positions | Topic::BorderCalls | Topic::Attestations, role) => {
+                    role == Role::Shelter
+                }
+                (Topic::CampName | Topic::Retracted(_) | Topic::Doubts, _) => true,
                 (Topic::Map, _) => false,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
             };
@@ -410,6 +421,7 @@ impl GossipState {
                     && self.replace_volume(author, volume, None)
                     && membership.counts_towards_lasting(author)
             }
+            (Content::Doubts(_) | Content::Attestations(_), _) => false,
             (Content::Asks(asks), _) => {
                 self.asks.insert(author, asks);
                 false

@@ -293,7 +293,9 @@ impl Replica {
                     && !self.body_store.held().covers(BodyRange { lane, span: position.into() })
                 {
                     // Another hub placed it. If that one and the writer are lost, this hub must ask for the copy.
-                    self.hub.ledger.expect(to, Awaited { id, position, lane, standing: Standing::Lasting });
+                    self.hub
+                        .ledger
+                        .expect(to, Awaited { id, position, lane, standing: Standing::Lasting, teller: None });
                     self.cx.timers.set(Timer::Roundup, self.cx.now + FRESH_FOR);
                 }
                 // A holder needs the notices, to know when it may let go.

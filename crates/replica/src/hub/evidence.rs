@@ -23,6 +23,7 @@ use crate::member::STUCK_AFTER;
 use crate::membership::Membership;
 use crate::storage::eviction::Use;
 use crate::sync::Exchanges;
+use crate::sync::placed::{Doubts, Verdict};
 use crate::timers::Timer;
 use crate::version::{HighWaterMarks, Position, Stream};
 use crate::{LinkId, Millis, Replica};
@@ -48,12 +49,35 @@ pub(super) struct Ledger {
     asked: BTreeMap<LinkId, BTreeSet<Stream>>,
     /// How often a member has left, and its receipts have been forgotten.
     departures: u64,
+    /// The awaited positions that rest on one device's word, and so can bring no mark yet.
+    doubts: Doubts,
 }
 
 impl Ledger {
-    pub fn expect(&mut self, writer: LinkId, Awaited { id, position, lane, standing }: Awaited) {
-        self.awaited.insert((lane, position, writer), (id, standing));
+    pub fn expect(&mut self, writer: LinkId, Awaited { id, position, lane, standing, teller }: Awaited) {
+        let known = self.awaited.insert((lane, position, writer), (id, standing));
+        if let Some(teller) = teller.filter(|_| known.is_none_or(|(known, _)| known != id)) {
+            self.doubts.add(writer, id, position, teller);
+        }
         self.review_from(position);
+    }
+
+    /// Returns the writes whose positions were false, by writer.
+    fn take_verdicts(&mut self, verdicts: Vec<Verdict>) -> BTreeMap<LinkId, Vec<UpdateId>> {
+        let mut misplaced = BTreeMap::<_, Vec<_>>::new();
+        for Verdict { write, position, writer, is_true } in verdicts {
+            if is_true {
+                self.review_from(position);
+                continue;
+            }
+            for key in Lane::BOTH.map(|lane| (lane, position, writer)) {
+                if self.awaited.get(&key).is_some_and(|&(awaited, _)| awaited == write) {
+                    self.awaited.remove(&key);
+                }
+            }
+            misplaced.entry(writer).or_default().push(write);
+        }
+        misplaced
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = BodyRange> {
@@ -99,6 +123,7 @@ impl Ledger {
     pub fn forget(&mut self, link: LinkId, device: DeviceId) {
         self.awaited.retain(|&(.., writer), _| writer != link);
         self.asked.remove(&link);
+        self.doubts.forget(link);
         self.forget_receipts(device);
     }
 
@@ -121,6 +146,10 @@ impl Hub {
         let receipts =
             self.ledger.receipts_for(body_range.span.stream).filter(move |receipt| receipt.holdings.covers(body_range));
         receipts.map(|receipt| receipt.holder).filter(|&holder| !membership.is_lost(holder))
+    }
+
+    pub(crate) fn doubts(&mut self) -> &mut Doubts {
+        &mut self.ledger.doubts
     }
 
     pub(crate) fn departures(&self) -> u64 {
@@ -149,6 +178,7 @@ impl Hub {
                 self.ledger.expect(from, write);
             }
         }
+        self.ledger.doubts.read_notices_soon();
         cx.timers.set(Timer::Roundup, cx.now + ROUNDUP_DELAY);
     }
 
@@ -177,7 +207,13 @@ impl Hub {
 
     /// A writer remembers one position for a write, and its third holder may have it only at another.
     /// In a divided fleet, a phone that comes back from another district may remember a position that is unheard of here.
-    pub(crate) fn await_other_positions(&mut self, disk: &dyn Disk, log: &IndexedLog, membership: &Membership) {
+    pub(crate) fn await_other_positions(
+        &mut self,
+        disk: &dyn Disk,
+        me: DeviceId,
+        log: &IndexedLog,
+        membership: &Membership,
+    ) {
         if self.ledger.awaited.is_empty() || log.repeats().next().is_none() {
             return;
         }
@@ -196,7 +232,8 @@ impl Hub {
         for (position, id) in positions {
             let (lane, writer, standing) = unmarked[&id];
             if !ledger.awaited.contains_key(&(lane, position, writer)) {
-                ledger.expect(writer, Awaited { id, position, lane, standing });
+                let teller = (writer != LOCAL).then_some(me);
+                ledger.expect(writer, Awaited { id, position, lane, standing, teller });
             }
         }
     }
@@ -205,6 +242,7 @@ impl Hub {
     pub(crate) fn review_all_awaited(&mut self, cx: &mut Context, links: &mut Links, exchanges: &mut Exchanges) {
         let streams: BTreeSet<_> = self.ledger.awaited.keys().map(|(_, position, _)| position.stream).collect();
         self.ledger.unreviewed.extend(streams.into_iter().map(|stream| (stream, 0)));
+        self.ledger.doubts.read_notices_soon();
         self.ask_for_receipts(cx, links, exchanges);
     }
 
@@ -360,7 +398,7 @@ impl Replica {
 
     /// Asks writers to hand in again whatever nobody is known to hold, as when a hub was lost just after taking it.
     pub(crate) fn round_up(&mut self) {
-        self.hub.await_other_positions(&*self.cx.disk, &self.log, &self.membership);
+        self.hub.await_other_positions(&*self.cx.disk, self.me.device, &self.log, &self.membership);
         let settling = self.exchanges.values().any(|exchange| exchange.bond == Bond::Camp && !exchange.is_drained());
         if !self.duty.is_sequencing() || (settling && self.cx.now - self.hub.informed < Millis::minutes(2)) {
             if settling {
@@ -433,6 +471,12 @@ impl Replica {
     }
 
     pub(crate) fn send_evidence(&mut self) {
+        let verdicts =
+            self.hub.doubts().review(&mut self.cx, self.me.device, &self.membership, &self.gossip, &self.log);
+        for (writer, writes) in self.hub.ledger.take_verdicts(verdicts) {
+            self.send(writer, ToMember::Resend(writes));
+        }
+        self.hub.doubts().ask_peers(&mut self.cx, &mut self.links, &self.exchanges);
         self.hub.ask_members_for_receipts(&mut self.cx, &mut self.links);
         let mut proofs: BTreeMap<LinkId, (Evidence, BTreeSet<(DeviceId, Stream)>)> = BTreeMap::new();
         let mut done = Vec::new();
@@ -457,10 +501,16 @@ impl Replica {
                     for (&key @ (_, position, writer), (id, told)) in
                         self.hub.ledger.awaited.range_mut(first..=last(until))
                     {
-                        if standing > *told || (is_one_short && *told < Standing::Lasting) {
+                        let (is_due, doubts) = (
+                            standing > *told || (is_one_short && *told < Standing::Lasting),
+                            &mut self.hub.ledger.doubts,
+                        );
+                        if is_due && !doubts.holds_up(&mut self.cx, (position, writer, *id)) {
                             *told = standing.max(*told);
                             let (evidence, needed) = proofs.entry(writer).or_default();
                             evidence.writes.push((*id, position));
+                            let proof = doubts.take_proof((position, writer, *id));
+                            evidence.attestations.extend(proof.filter(|it| evidence.attestations.last() != Some(it)));
                             if is_one_short && evidence.notices.is_empty() {
                                 evidence.notices.extend(self.gossip.on(Topic::Anchor).cloned());
                             }

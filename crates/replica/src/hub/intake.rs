@@ -201,7 +201,8 @@ impl Replica {
         if let Some(writer) = writer {
             self.hub.relay.note_placed(writer, id, position);
             self.tell(writer, ToMember::Taken(id, Some(position)));
-            self.hub.ledger.expect(writer, Awaited { id, position, lane, standing: Default::default() });
+            let teller = (writer != crate::link::LOCAL).then_some(self.me.device);
+            self.hub.ledger.expect(writer, Awaited { id, position, lane, standing: Default::default(), teller });
         }
         let waits_afar = |&link: &LinkId| {
             self.links.peer(link).is_some_and(|peer| {
@@ -220,7 +221,9 @@ impl Replica {
         for holder in holders.collect::<Vec<_>>() {
             self.tell(holder, ToMember::Taken(id, Some(position)));
             if from == Some(holder) {
-                self.hub.ledger.expect(holder, Awaited { id, position, lane, standing: Standing::Lasting });
+                self.hub
+                    .ledger
+                    .expect(holder, Awaited { id, position, lane, standing: Standing::Lasting, teller: None });
             }
         }
     }

@@ -245,6 +245,7 @@ impl Waiting {
             position: Position { stream: span.stream, n: span.first },
             lane,
             standing: Standing::Lasting,
+            teller: None,
         })
     }
 

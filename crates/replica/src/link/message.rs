@@ -29,6 +29,7 @@ use crate::storage::eviction::Room;
 use crate::storage::rows::{decode, encode};
 use crate::storage::trailing::Trailing;
 use crate::sync::handover::Handover;
+use crate::sync::placed::Attestation;
 use crate::version::{HighWaterMarks, Position, Prefixes, Span, Stream, VersionVector};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -254,6 +255,9 @@ pub(crate) enum SyncMessage {
     Forgotten(VersionVector),
     /// The sender has saved the positions that it had forgotten.
     Reminded,
+    /// Say which writes your log has at these positions.
+    Attest(Vec<Position>),
+    Attestation(Attestation),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -402,6 +406,8 @@ pub(crate) struct Awaited {
     pub position: Position,
     pub lane: Lane,
     pub standing: Standing,
+    /// The device that named the position, if the writer has only its word for that.
+    pub teller: Option<DeviceId>,
 }
 
 /// Keep these records up to date for me, from this vector on.
@@ -651,6 +657,8 @@ pub(crate) struct Evidence {
     pub writes: Vec<(UpdateId, Position)>,
     pub receipts: Vec<Receipt>,
     pub notices: Vec<Arc<Notice>>,
+    /// For the positions for which the writer would otherwise have only the hub's word.
+    pub attestations: Vec<Arc<Attestation>>,
 }
 
 /// Brings a cache from one vector to a later one.

@@ -69,6 +69,11 @@ impl Links {
         self.get(&link)?.peer.as_ref()
     }
 
+    /// Nothing while this device is its own hub.
+    pub fn hub_device(&self) -> Option<floodline_record::DeviceId> {
+        Some(self.peer(self.upstream?)?.device)
+    }
+
     /// Whether the peer has been sent every certificate that it lacked. Nothing that others have signed goes before.
     pub fn has_compared_memberships(&self, link: LinkId) -> bool {
         self.peer(link).is_some_and(|peer| peer.membership_versions.is_some())

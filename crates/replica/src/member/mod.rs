@@ -21,7 +21,7 @@ mod spares;
 mod stages;
 mod tail;
 
-use floodline_record::{Record, RecordId, UpdateId};
+use floodline_record::{DeviceId, Record, RecordId, UpdateId};
 
 pub(crate) use self::amounts::LostEdits;
 pub(crate) use self::cache::{Cache, Cut, Pinning, cache_bytes, list};
@@ -184,10 +184,10 @@ impl Replica {
         }
     }
 
-    pub(crate) fn note_placed_afar(&mut self, id: UpdateId, position: Position) {
-        self.outbox.note_taken(&mut *self.cx.disk, id, Some(position), self.cx.now);
+    pub(crate) fn note_placed_afar(&mut self, id: UpdateId, position: Position, teller: DeviceId) {
+        self.outbox.note_taken(&mut *self.cx.disk, id, Some(position), Some(teller), self.cx.now);
         self.waiting.note_placed(&mut *self.cx.disk, id, position);
-        let own = self.outbox.get(id).map(|own| Awaited { id, position, lane: own.lane, standing: own.standing() });
+        let own = self.outbox.get(id).and_then(|own| own.awaited(id));
         if let Some(write) = own.or_else(|| self.waiting.awaited().find(|write| write.id == id)) {
             self.links.tell_hub(&mut self.cx, ToHub::Await(vec![write]));
         }
@@ -198,7 +198,7 @@ impl Replica {
             ToMember::Appoint(keeper) => self.take_appointment(keeper),
             ToMember::Remember(heads) => self.past.heads.merge(&heads.of(self.me.device)),
             ToMember::Taken(id, position) => {
-                self.outbox.note_taken(&mut *self.cx.disk, id, position, self.cx.now);
+                self.outbox.note_taken(&mut *self.cx.disk, id, position, self.links.hub_device(), self.cx.now);
                 position.into_iter().for_each(|position| self.waiting.note_placed(&mut *self.cx.disk, id, position));
                 self.hand_in();
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_api::HeldBack;
 use floodline_disk::{Disk, Table};
-use floodline_record::{Body, RecordId, Timestamp, Update, UpdateId, Writer};
+use floodline_record::{Body, DeviceId, RecordId, Timestamp, Update, UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::parity::Parity;
@@ -18,6 +18,8 @@ use crate::custody::release::{Grounds, permit};
 use crate::link::message::Awaited;
 use crate::log::{Handed, PreviousHash, Write};
 use crate::storage::rows::{Rows, number_in};
+use crate::storage::trailing::Trailing;
+use crate::sync::placed::Tellers;
 use crate::version::{HighWaterMarks, Position, VersionVector};
 
 pub(super) const WRITE_CURSOR: &[u8] = b"pen";
@@ -42,10 +44,28 @@ pub(crate) struct WriteCursor {
 }
 
 /// Apart from the write, so that noting progress does not copy the body.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "StoredMark", into = "StoredMark")]
 struct Mark {
     position: Option<Position>,
     standing: Standing,
+    tellers: Tellers,
+}
+
+/// It has no tellers if its only position is confirmed, as in every row from before format 13.
+#[derive(Serialize, Deserialize)]
+struct StoredMark(Option<Position>, Standing, Trailing<Tellers>);
+
+impl From<Mark> for StoredMark {
+    fn from(Mark { position, standing, tellers }: Mark) -> Self {
+        Self(position, standing, Trailing(Some(tellers).filter(|it| *it != Tellers::confirmed(position))))
+    }
+}
+
+impl From<StoredMark> for Mark {
+    fn from(StoredMark(position, standing, tellers): StoredMark) -> Self {
+        Self { position, standing, tellers: tellers.0.unwrap_or_else(|| Tellers::confirmed(position)) }
+    }
 }
 
 pub(crate) struct Own {
@@ -65,6 +85,22 @@ pub(crate) struct Own {
 impl Own {
     pub fn standing(&self) -> Standing {
         self.mark.standing
+    }
+
+    pub fn tellers(&self) -> &Tellers {
+        &self.mark.tellers
+    }
+
+    /// Nothing if it has no position.
+    pub fn awaited(&self, id: UpdateId) -> Option<Awaited> {
+        let position = self.mark.position?;
+        Some(Awaited {
+            id,
+            position,
+            lane: self.lane,
+            standing: self.standing(),
+            teller: self.tellers().teller_of(position),
+        })
     }
 }
 
@@ -143,11 +179,11 @@ impl Outbox {
     fn remember(&mut self, number: u64, write: &Write, seen: Seen, mark: Mark, made: Option<Millis>) {
         let (Wanted { id, lane, has_body, bytes, .. }, update) = (Wanted::of(write, None), &write.update);
         let (record, at) = (update.record(), update.at);
-        self.writes.insert(id, Own { number, record, lane, at, mark, seen, made, placed: Millis(0), has_body, bytes });
         if mark.standing == Standing::Saved {
             self.backlog.add(number, id, bytes.into(), made);
         }
         self.unplaced.extend((mark.position.is_none() && mark.standing == Standing::Saved).then_some(number));
+        self.writes.insert(id, Own { number, record, lane, at, mark, seen, made, placed: Millis(0), has_body, bytes });
     }
 
     pub fn add(&mut self, disk: &mut dyn Disk, handed: Handed, now: Millis) {
@@ -370,11 +406,7 @@ impl Outbox {
 
     pub fn awaited(&self) -> Vec<Awaited> {
         let unsettled = self.writes.iter().filter(|(_, own)| own.standing() < Standing::Settled);
-        unsettled
-            .filter_map(|(&id, own)| {
-                Some(Awaited { id, position: own.mark.position?, lane: own.lane, standing: own.standing() })
-            })
-            .collect()
+        unsettled.filter_map(|(&id, own)| own.awaited(id)).collect()
     }
 
     pub fn has_unanswered(&self) -> bool {
@@ -410,15 +442,35 @@ impl Outbox {
         self.unplaced.extend(self.writes.get(&id).map(|own| own.number));
     }
 
-    pub fn note_taken(&mut self, disk: &mut dyn Disk, id: UpdateId, position: Option<Position>, now: Millis) {
+    /// `teller` is the device that says so, unless it is this one.
+    pub fn note_taken(
+        &mut self,
+        disk: &mut dyn Disk,
+        id: UpdateId,
+        position: Option<Position>,
+        teller: Option<DeviceId>,
+        now: Millis,
+    ) {
         self.unanswered.remove(&id);
         if let Some(own) = self.writes.get(&id).filter(|_| position.is_some()) {
             self.unplaced.remove(&own.number);
             self.parity.uncover(disk, own.number);
             self.held_back.take_if(|_| self.unplaced.is_empty());
         }
-        if let Some(own) = self.writes.get_mut(&id).filter(|own| position.is_some() && own.mark.position != position) {
-            (own.mark.position, own.placed) = (position, now);
+        if let Some((own, position)) = self.writes.get_mut(&id).zip(position)
+            && own.mark.position != Some(position)
+        {
+            (own.mark.position, own.placed) = (Some(position), now);
+            own.mark.tellers.note(position, teller);
+            disk.save(Table::State, &mark_key(own.number), &own.mark);
+        }
+    }
+
+    /// A second device has found the write at that position.
+    pub fn confirm_position(&mut self, disk: &mut dyn Disk, id: UpdateId, position: Position) {
+        if let Some(own) = self.writes.get_mut(&id)
+            && own.mark.tellers.note(position, None)
+        {
             disk.save(Table::State, &mark_key(own.number), &own.mark);
         }
     }

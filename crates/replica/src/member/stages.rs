@@ -41,12 +41,16 @@ impl Replica {
                 _ => {}
             }
         }
-        let own = self.stream;
-        let false_positions = placed::false_positions(
-            &*self.cx.disk,
-            &self.log,
-            evidence.writes.iter().copied().filter(|(_, position)| position.stream != own),
-        );
+        let (hub, mut attested) = (self.links.hub_device().unwrap_or(self.me.device), BTreeSet::new());
+        for attestation in evidence.attestations.iter().filter(|it| it.witness != hub) {
+            attestation.verify(&self.membership)?;
+            attested.extend(attestation.writes.iter().copied());
+        }
+        let is_seconded =
+            |&(id, position): &_| self.outbox.get(id).is_some_and(|it| it.tellers().suffice_with(hub, position));
+        attested.extend(evidence.writes.iter().copied().filter(is_seconded));
+        let unsure = evidence.writes.iter().filter(|claim| claim.1.stream != self.stream || !attested.contains(claim));
+        let in_log = placed::check(&*self.cx.disk, &self.log, unsure.copied());
         // One write's mark may rest on the one before.
         evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
         for (id, position) in evidence.writes {
@@ -54,10 +58,14 @@ impl Replica {
             else {
                 continue;
             };
-            if false_positions.contains(&(id, position)) {
-                // Whoever named that position lied, so the write may have none.
-                self.heed(ToMember::Resend(vec![id]))?;
-                continue;
+            match in_log.get(&(id, position)) {
+                Some(false) => {
+                    // Whoever named that position lied, so the write may have none.
+                    self.heed(ToMember::Resend(vec![id]))?;
+                    continue;
+                }
+                None if !attested.contains(&(id, position)) => continue,
+                _ => self.outbox.confirm_position(&mut *self.cx.disk, id, position),
             }
             // A pledge of its own may be from before it lost its disk.
             let stands = |holder: &DeviceId| *holder != self.me.device || self.body_store.held().covers(body_range);

@@ -35,7 +35,7 @@ use crate::repair::View;
 use crate::sync::drives;
 use crate::sync::drives::Freight;
 use crate::sync::handover_queue::{Queued, queue_for, take_news};
-use crate::sync::placed::false_positions;
+use crate::sync::placed;
 use crate::timers::Timer;
 use crate::version::{Position, VersionVector};
 use crate::{LinkId, Millis, Replica};
@@ -246,15 +246,14 @@ impl Replica {
             return Err(Fault::OutOfTurn);
         }
         let is_unmade = position.stream == self.stream && !self.log.vector().has(position.into());
-        if is_unmade || !false_positions(&*self.cx.disk, &self.log, [(write, position)].into_iter()).is_empty() {
+        if is_unmade || placed::is_false(&*self.cx.disk, &self.log, (write, position)) {
             return Err(Fault::Forged);
         }
-        self.note_placed_afar(write, position);
+        let teller = self.links.peer(link).ok_or(Fault::OutOfTurn)?.device;
+        self.note_placed_afar(write, position, teller);
         self.transit.note_placed(&mut *self.cx.disk, write, position, self.cx.now);
-        if let Some(device) = self.links.peer(link).map(|peer| peer.device) {
-            self.hub.relay.note_held(link, device, write, true);
-            self.hub.relay.review_soon(&mut self.cx);
-        }
+        self.hub.relay.note_held(link, teller, write, true);
+        self.hub.relay.review_soon(&mut self.cx);
         self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, link);
         Ok(())
     }

@@ -738,6 +738,13 @@ impl Replica {
                 exchange.loading.cut_part(&*self.cx.disk, &self.log, &self.membership, rest, most_bytes)?
             }
             SyncMessage::Placed(write, position) => self.take_placed(id, write, position)?,
+            SyncMessage::Attest(positions) => {
+                if let Some(it) = placed::Attestation::of(&*self.cx.disk, &self.enrolment, &self.log, positions)? {
+                    self.send(id, SyncMessage::Attestation(it));
+                }
+            }
+            SyncMessage::Attestation(it) if it.witness == self.me.device => return Err(Fault::Forged),
+            SyncMessage::Attestation(it) => self.hub.doubts().take_attestation(&self.membership, it)?,
             SyncMessage::Piece(piece) => self.take_piece(id, piece)?,
             SyncMessage::Offer { offers, early } => exchange.loading.take_offer(offers, early)?,
             SyncMessage::Unasked(offer) if exchange.bond == Bond::Far => exchange.loading.expect_unasked(offer)?,

@@ -1,0 +1,85 @@
+//! A witness's signed word on which writes its log has at some positions.
+
+use floodline_disk::Disk;
+use floodline_fleet::{Enrolment, Role, Signature};
+use floodline_record::DeviceId;
+use serde::{Deserialize, Serialize};
+
+use super::{Claim, writes_at};
+use crate::custody::holdings::{BodyRange, Holdings};
+use crate::gossip::state::{Content, GossipState, Topic};
+use crate::link::fault::Fault;
+use crate::log::Log;
+use crate::membership::Membership;
+use crate::storage::rows::encode;
+use crate::version::Position;
+
+const ATTESTATION: &str = "attestation";
+/// Each writer in an attestation is sent the whole of it, so it names only a few writes.
+pub(super) const MAX_ATTESTED: usize = 16;
+/// The most positions that one hub asks about by notice. The rest have their turn once those are answered.
+pub(super) const MAX_DOUBTED: usize = 1 << 10;
+/// The most writes in one shelter's notice, at about 18 bytes each.
+const MAX_PUBLISHED: usize = 1 << 12;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Attestation {
+    pub witness: DeviceId,
+    pub writes: Vec<Claim>,
+    signature: Signature,
+}
+
+impl Attestation {
+    pub(super) fn sign(enrolment: &Enrolment, writes: Vec<Claim>) -> Self {
+        let signature = enrolment.secret.sign(ATTESTATION, &encode(&writes));
+        Self { witness: enrolment.certificate.claims.device, writes, signature }
+    }
+
+    pub fn verify(&self, membership: &Membership) -> Result<(), Fault> {
+        if self.writes.len() > MAX_ATTESTED {
+            return Err(Fault::Garbled);
+        }
+        membership.verify(self.witness, ATTESTATION, &encode(&self.writes), &self.signature)
+    }
+
+    /// Answers a peer. There is nothing to say if the log retains none of the positions.
+    pub fn of(
+        disk: &dyn Disk,
+        enrolment: &Enrolment,
+        log: &Log,
+        positions: Vec<Position>,
+    ) -> Result<Option<Self>, Fault> {
+        if positions.len() > MAX_ATTESTED {
+            return Err(Fault::Overloaded);
+        }
+        let writes = Vec::from_iter(writes_at(disk, log, positions).into_iter().map(|(position, id)| (id, position)));
+        Ok((!writes.is_empty()).then(|| Self::sign(enrolment, writes)))
+    }
+
+    /// What a shelter should publish in answer to other devices' notices of doubts, for the positions that it holds.
+    /// Nothing if it has never had anything to answer.
+    pub fn to_publish(
+        disk: &dyn Disk,
+        enrolment: &Enrolment,
+        log: &Log,
+        held: &Holdings,
+        gossip: &GossipState,
+    ) -> Option<Vec<Self>> {
+        let me = Some(&enrolment.certificate.claims).filter(|me| me.role == Role::Shelter)?.device;
+        let mut asked: Vec<Vec<Position>> = Vec::new();
+        for notice in gossip.on(Topic::Doubts).filter(|notice| notice.pin.1 != me) {
+            let Some(Content::Doubts(spans)) = notice.read() else { continue };
+            let all = spans.into_iter().flat_map(|it| (it.first..=it.last).map(move |n| Position { n, ..it.end() }));
+            let is_held = |&position: &Position| BodyRange::both(position).into_iter().any(|it| held.covers(it));
+            asked.push(all.take(MAX_DOUBTED).filter(is_held).collect());
+        }
+        asked.retain(|positions| !positions.is_empty());
+        // A hub that is lost never takes its notice down, and must not crowd out the others.
+        let share = MAX_PUBLISHED.div_ceil(asked.len().max(1));
+        let found = writes_at(disk, log, asked.into_iter().flat_map(|positions| positions.into_iter().take(share)));
+        let mut writes = Vec::from_iter(found.into_iter().map(|(position, id)| (id, position)));
+        writes.sort_unstable();
+        (!writes.is_empty() || gossip.get((Topic::Attestations, me)).is_some())
+            .then(|| writes.chunks(MAX_ATTESTED).map(|writes| Self::sign(enrolment, writes.to_vec())).collect())
+    }
+}
