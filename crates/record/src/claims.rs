@@ -41,9 +41,11 @@ impl<'a> Claim<'a> {
 }
 
 impl Record {
-    /// Notes the updates that `update` replaces and that the record certainly lacks.
-    pub(crate) fn note_claim(&mut self, update: &Update) {
-        let lacking = update.replaces.iter().filter(|&&id| self.includes(update.record(), id) == Some(false));
+    /// Notes the updates that `update` replaces and that the record certainly lacks. Where it cannot tell, it
+    /// goes by those that the log says are `awaited`.
+    pub(crate) fn note_claim(&mut self, update: &Update, awaited: &[UpdateId]) {
+        let has = |id| self.includes(update.record(), id).unwrap_or_else(|| awaited.binary_search(&id).is_err());
+        let lacking = update.replaces.iter().filter(|&&id| !has(id));
         let mut tags: Vec<_> = lacking.map(|&id| hex_tag(id)).collect();
         if tags.is_empty() || update.rewritten_fields().next().is_none() {
             return;

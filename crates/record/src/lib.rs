@@ -2,6 +2,7 @@
 //!
 //! Nothing here knows of devices meeting, disks or clocks.
 
+mod advice;
 mod again;
 mod claims;
 mod coder;
@@ -21,6 +22,7 @@ mod template;
 mod twins;
 mod update;
 
+pub use advice::Advice;
 pub use again::{AGAIN, Original, add_origin, is_late_marker, late_marker, original_in};
 pub use coder::{Coder, Costs, Digests, pack_adaptive};
 pub use compression::{deflate, deflate_quickly, inflate};

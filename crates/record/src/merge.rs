@@ -150,9 +150,9 @@ pub(crate) fn tag(id: UpdateId) -> i64 {
 impl Record {
     pub fn apply(&mut self, update: &Update) {
         match update.split_advice() {
-            Some((update, advice)) => self.merge_with_twins(&update, Some(advice)),
-            None if self.may_have_twins(update) => self.merge_with_twins(update, None),
-            None => self.merge(update),
+            Some((update, advice)) => self.merge_with_twins(&update, &advice),
+            None if self.may_have_twins(update) => self.merge_with_twins(update, &crate::Advice::default()),
+            None => self.merge(update, &[]),
         }
     }
 
@@ -160,7 +160,8 @@ impl Record {
         note_last(&mut self.valueless, id, MAX_VALUELESS);
     }
 
-    pub(crate) fn merge(&mut self, update: &Update) {
+    /// `awaited` is from the advice.
+    pub(crate) fn merge(&mut self, update: &Update, awaited: &[UpdateId]) {
         if let Target::Create { kind, about } = update.target {
             self.origin = Some(Origin { kind, about, at: update.at });
         }
@@ -184,7 +185,7 @@ impl Record {
         if !update.replaces.is_empty() && update.origin().is_none() {
             self.note_departures(update);
             self.drop_replaced(update.rewritten_fields(), &update.replaces, update.twin_id());
-            self.note_claim(update);
+            self.note_claim(update, awaited);
         }
         let mut indexes = 0..;
         for change in &update.changes {

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use crate::again::{AGAIN, flagged_by, is_marker, is_unsure, origin_in, original_in, parse_amount, stands_apart};
-use crate::{Action, Change, Field, Json, Origin, Record, RecordId, Slot, Update, UpdateId, Value};
+use crate::{Action, Advice, Field, Origin, Record, RecordId, Slot, Update, UpdateId, Value};
 
 pub(crate) const NOTE: &str = "again\0";
 /// The record's origin is a stand-in's.
@@ -29,7 +29,7 @@ pub fn is_note(field: &str) -> bool {
 }
 
 /// The record has that original.
-fn arrival_note(original: UpdateId) -> Box<str> {
+pub(crate) fn arrival_note(original: UpdateId) -> Box<str> {
     format!("{NOTE}{original}").into()
 }
 
@@ -59,26 +59,6 @@ impl Update {
         } else {
             original
         }
-    }
-
-    /// A copy of a stand-in that tells a record whether its original has been applied before it. The advice is not
-    /// signed, and a signed update that has any is not well formed.
-    pub fn with_advice(&self, follows_original: bool) -> Self {
-        let (mut advised, action) = (self.clone(), Action::Set(Json::new(&follows_original.into())));
-        advised.changes.push(Change { field: arrival_note(self.original()), action, absorbed: 0 });
-        advised
-    }
-
-    /// Whether it is a stand-in with no advice.
-    pub fn lacks_advice(&self) -> bool {
-        self.original() != self.id && self.changes.last().is_some_and(|last| !is_note(&last.field))
-    }
-
-    /// The update as it was signed, and the advice. Nothing if it has none.
-    pub fn split_advice(&self) -> Option<(Self, bool)> {
-        let (advice, changes) = self.changes.split_last().filter(|(last, _)| is_note(&last.field))?;
-        let follows_original = matches!(&advice.action, Action::Set(json) if json.parse() == true);
-        Some((Self { changes: changes.to_vec(), replaces: self.replaces.clone(), ..*self }, follows_original))
     }
 
     pub(crate) fn rewritten_fields(&self) -> impl Iterator<Item = &str> {
@@ -145,18 +125,18 @@ impl Record {
         self.fields_under(AGAIN).next().is_some() || update.stands_for().next().is_some()
     }
 
-    pub(crate) fn merge_with_twins(&mut self, update: &Update, advice: Option<bool>) {
+    pub(crate) fn merge_with_twins(&mut self, update: &Update, advice: &Advice) {
         let (original, twin_id) = (update.original(), update.twin_id());
         let affected: BTreeSet<_> = update.stands_for().chain([update.id]).collect();
         self.count_markers(&affected, -1);
         self.unmark_emptied_fields();
 
         if original != update.id && self.stand_in_for(original).is_none() {
-            self.decide_arrival(update, advice);
+            self.decide_arrival(update, advice.follows_original);
         }
         let fallen: Vec<_> = update.rewritten_fields().filter(|field| self.have_fallen(twin_id, field)).collect();
         let is_awaited = self.stand_in_for(update.id).is_some();
-        self.merge(update);
+        self.merge(update, &advice.awaited);
         fallen.into_iter().for_each(|field| self.drop_twins(twin_id, field));
         if twin_id != update.id {
             update.rewritten_fields().for_each(|field| self.note(field_note(twin_id, field)));

@@ -1,4 +1,5 @@
-//! Telling a record whether a stand-in follows its original, which a busy record may be unable to tell by itself.
+//! Telling a record whether a stand-in follows its original, and whether an edit follows all that it replaces. A busy
+//! record may be unable to tell either by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,9 +28,29 @@ pub(crate) fn needing_advice<'a>(
 }
 
 impl Log {
-    /// Gives advice with the stand-ins among `due`, which are the updates in this log that some copies of records have
-    /// yet to apply, in order. Returns each with its index.
+    /// Gives advice with those of `due` that need any, and returns each with its index. They are the updates in this log
+    /// that some copies of records have yet to apply, in order.
     pub fn advise(&self, disk: &dyn Disk, due: &[&Update]) -> Vec<(usize, Update)> {
+        let mut advised = self.advise_on_false_claims(due);
+        for (index, follows_original) in self.advise_on_stand_ins(disk, due) {
+            advised.insert(index, advised.get(&index).unwrap_or(due[index]).with_advice(follows_original));
+        }
+        advised.into_iter().collect()
+    }
+
+    /// An honest edit follows all that it replaces, and needs none.
+    fn advise_on_false_claims(&self, due: &[&Update]) -> BTreeMap<usize, Update> {
+        let (mut advised, mut later) = (BTreeMap::new(), BTreeSet::new());
+        for (index, edit) in due.iter().enumerate().rev().filter(|(_, update)| !update.is_create()) {
+            let is_awaited = |&id: &UpdateId| later.contains(&id) || !self.writers.may_have(id);
+            let awaited = Vec::from_iter(edit.replaces.iter().copied().filter(is_awaited));
+            advised.extend((!awaited.is_empty()).then(|| (index, edit.awaiting(&awaited))));
+            later.insert(edit.id);
+        }
+        advised
+    }
+
+    fn advise_on_stand_ins(&self, disk: &dyn Disk, due: &[&Update]) -> Vec<(usize, bool)> {
         let is_stand_in = |&(_, update): &(usize, &Update)| update.original() != update.id;
         let stand_ins: Vec<_> = due.iter().copied().enumerate().filter(is_stand_in).collect();
         if stand_ins.is_empty() {
@@ -45,7 +66,7 @@ impl Log {
             let follows_original = self.heads().has(original)
                 && indexes.get(&original).is_none_or(|&at| at < index)
                 && records.get(&original).is_none_or(|&record| record == update.record());
-            (index, update.with_advice(follows_original))
+            (index, follows_original)
         });
         advised.collect()
     }
@@ -83,13 +104,45 @@ impl Log {
 mod tests {
     use floodline_api::Edit;
     use floodline_fleet::Role::{Handheld, Shelter};
-    use floodline_record::{Original, Timestamp};
+    use floodline_record::{Draft, Original, Target, Timestamp};
     use serde_json::json;
 
     use super::*;
     use crate::link::message::Answer;
-    use crate::log::PreviousHash;
+    use crate::log::{Entry, Handed, PreviousHash, Segment, Write};
     use crate::testbed::Testbed;
+    use crate::version::Stream;
+
+    /// The record has edits from four later runs of the thief, and so cannot tell whether it has the one that is claimed.
+    #[test]
+    fn shelters_agree_on_a_false_claim_that_their_record_cannot_judge() {
+        let (mut bed, thief) = (Testbed::new(&[Shelter, Shelter, Handheld]), 2);
+        let ana = bed.create(0, json!({"status": "missing"}));
+        bed.meet(0, 1);
+        let (device, secret) = (bed.devices[thief].me.device, bed.devices[thief].enrolment.secret.clone());
+        let id = |run| UpdateId { writer: floodline_record::Writer { device, incarnation: run }, seq: run };
+        let segment = |run, replaces| {
+            let draft =
+                Draft { set: [("status".into(), json!(run))].into(), seen_elsewhere: replaces, ..Draft::default() };
+            let (update, _) = draft.into_update(id(run), Timestamp(0), Target::Edit(ana), &Record::default()).unwrap();
+            let (write, (needs, witnesses, seen, after)) =
+                (Write::sign(&secret, PreviousHash::default(), update, None), Default::default());
+            let (handed, position) =
+                (Handed { write, needs, witnesses, seen, after }, Position { stream: Stream(id(run).writer), n: 1 });
+            let entry = Entry::sign(&secret, Default::default(), position, Default::default(), handed);
+            crate::Freight::of_segment(position.into(), Segment::seal_next(&[entry]).1)
+        };
+        let (claimed, claim) = (segment(1, vec![]), segment(6, vec![id(1)]));
+        for (shelter, last) in [[&claimed, &claim], [&claim, &claimed]].into_iter().enumerate() {
+            let drive = Vec::from_iter((2..6).map(|run| segment(run, vec![])).chain(last.map(Clone::clone)));
+            bed.take_drive(shelter, &drive, crate::Source::Own);
+        }
+        for _ in 0..2 {
+            let [north, south] = [0, 1].map(|shelter| bed.devices[shelter].local().own_copy(ana).unwrap());
+            assert_eq!((north.version.updates, &north.fields), (7, &south.fields));
+            bed.restart(1, false);
+        }
+    }
 
     const RULER: usize = 0;
     const DESK: usize = 1;

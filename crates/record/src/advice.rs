@@ -1,0 +1,59 @@
+//! What a log tells a record about the order of updates, which a busy record may be unable to tell by itself.
+//!
+//! Advice goes with an update as its last changes, under names that no write can have. It is not signed, and a signed
+//! update that has any is not well formed.
+
+use crate::twins::{arrival_note, is_note};
+use crate::{Action, Change, Json, Update, UpdateId};
+
+const AWAITED: &str = "again\0!";
+
+#[derive(Default)]
+pub struct Advice {
+    /// For a stand-in: whether its original has been applied before it.
+    pub(crate) follows_original: Option<bool>,
+    /// The updates that it claims to replace, and that have not been applied before it. They are in order.
+    pub(crate) awaited: Vec<UpdateId>,
+}
+
+fn change(field: Box<str>, value: &serde_json::Value) -> Change {
+    Change { field, action: Action::Set(Json::new(value)), absorbed: 0 }
+}
+
+impl Update {
+    /// A copy of a stand-in that tells a record whether its original has been applied before it.
+    pub fn with_advice(&self, follows_original: bool) -> Self {
+        let mut advised = self.clone();
+        advised.changes.push(change(arrival_note(self.original()), &follows_original.into()));
+        advised
+    }
+
+    /// A copy that tells a record which of the updates that it replaces have yet to come. Any other advice follows this.
+    pub fn awaiting(&self, awaited: &[UpdateId]) -> Self {
+        let mut advised = self.clone();
+        advised.changes.push(change(AWAITED.into(), &serde_json::json!(awaited)));
+        advised
+    }
+
+    /// Whether it is a stand-in with no advice on its original.
+    pub fn lacks_advice(&self) -> bool {
+        let is_other = |last: &Change| !is_note(&last.field) || *last.field == *AWAITED;
+        self.original() != self.id && self.changes.last().is_some_and(is_other)
+    }
+
+    /// The update as it was signed, and the advice. Nothing if it has none.
+    pub fn split_advice(&self) -> Option<(Self, Advice)> {
+        let signed = self.changes.iter().rposition(|it| !is_note(&it.field)).map_or(0, |last| last + 1);
+        let (changes, notes) = Some(self.changes.split_at(signed)).filter(|(_, notes)| !notes.is_empty())?;
+        let mut advice = Advice::default();
+        for note in notes {
+            let value = if let Action::Set(json) = &note.action { json.parse() } else { Default::default() };
+            match &*note.field {
+                AWAITED => advice.awaited = serde_json::from_value(value).unwrap_or_default(),
+                _ => advice.follows_original = Some(value == true),
+            }
+        }
+        advice.awaited.sort_unstable();
+        Some((Self { changes: changes.to_vec(), replaces: self.replaces.clone(), ..*self }, advice))
+    }
+}
