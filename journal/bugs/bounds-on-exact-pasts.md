@@ -2,7 +2,7 @@
 
 Status: open, tried
 
-**How it showed.** These are what is left of [the busy count](busy-count-stays-stale.md) and [the waiting sighting](sighting-waits-for-unrelated-loss.md). We found them by reading the fixes. After a flood, a write can wait for a lost update that its phone never showed, if the phone had shown over 4,096 writers since its last write. The bound is 256 on a laptop, and in the pasts that logs keep for slices that are blocked. A phone's copy of a record with over 1,024 editors stays stale until it carries on, if it has a lost edit that the phone cannot list. A record that cannot tell whether it has an update also keeps no [false claim](false-replaces-makes-replicas-differ.md) on it, so a modified program can still make its replicas differ. That takes over 1,024 editors, or 4 later runs of the update's device that do not follow it.
+**How it showed.** These are what is left of [the busy count](busy-count-stays-stale.md) and [the waiting sighting](sighting-waits-for-unrelated-loss.md). We found them by reading the fixes. After a flood, a write can wait for a lost update that its phone never showed, if the phone had shown over 4,096 writers since its last write. The bound is 256 on a laptop, and in the pasts that logs keep for slices that are blocked. A phone's copy of a record with over 1,024 editors stays stale until it carries on, if it has a lost edit that the phone cannot list.
 
 **Cause.** Naming these exactly takes an entry for every run of every device, in every record and write.
 
@@ -10,4 +10,4 @@ Status: open, tried
 
 No encoding removes these bounds. A phone can be shown any subset of the writers, and each restart of any device adds a writer, so telling all such pasts apart takes a bit for each writer, without limit. A past of bounded size must therefore sometimes name less than was shown, which breaks the promise of order, or more, which is this bug. The same goes for the edits in a record. For pasts there is one way round, which has not been built: a phone could make an empty write whenever its past is full. That is a new kind of update for every device to carry, and it would help only after the loss of places that were never custodied.
 
-**Test.** `known_bug_a_past_of_over_four_thousand_writers_is_named_by_its_places` in `crates/replica/src/client/history.rs`, and `known_bug_a_record_with_over_a_thousand_editors_cannot_name_them` in `crates/record/src/again.rs`, and `known_bug_a_false_claim_merges_alike_in_either_order_in_a_record_that_names_no_editors` in `crates/record/tests/records.rs`. The tests in `crates/replica/src/member/rescue.rs` show what a vehicle can and cannot refresh.
+**Test.** `known_bug_a_past_of_over_four_thousand_writers_is_named_by_its_places` in `crates/replica/src/client/history.rs`, and `known_bug_a_record_with_over_a_thousand_editors_cannot_name_them` in `crates/record/src/again.rs`. The tests in `crates/replica/src/member/rescue.rs` show what a vehicle can and cannot refresh.

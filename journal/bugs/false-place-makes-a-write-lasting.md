@@ -1,6 +1,6 @@
-# A modified program could make a write lasting with a false place
+# A modified program can make a write lasting with a false place
 
-Status: fixed
+Status: open, partly fixed
 
 **How it showed.** In an independent check of the promises, an enrolled truck with a patched program told a lone phone that its report had the first position of another stream. The phone called the report lasting,
 though no shelter had it. A phone did the same to its laptop.
@@ -12,7 +12,9 @@ That is the writer itself, or a hub that neither named the position nor owns the
 A hub with no room for summaries may meet only the truck that named the position. So what stays in doubt for five seconds goes into a notice, and the shelters that hold the write answer in theirs.
 A write whose position proves false is handed in again.
 
-A hub that shows the witness one history and the shelters another has signed both, which is [a bug of its own](two-histories-split-the-shelters.md). Positions that an earlier release stored stay believed.
+**What is left.** The device that places a write can [sign two histories](two-histories-split-the-shelters.md): one with the write, for the witness, and one without it, for the shelters. That is proved once two logs with different histories meet,
+and the witness's history is then copied to the shelters. But receipts that reach the writer before the proof still bring a false mark, and a forger that is the writer's own hub can keep the proof from its camp.
+Closing that needs a shelter's attestation for every write, at about 18 bytes a write for each of three shelters on every pass, which is more than the summaries take. Positions that an earlier release stored stay believed.
 
 **Attempts that failed.** The first fix only refused a position at which the writer's own log had another write. Most members of a camp keep no log.
 A second had the writer believe nothing until its hub's log agreed. It forgot the position whenever it changed hubs, and a full hub could never check it, so in `small-drone-keeps-a-stale-subject.story` three writes were never marked.
@@ -22,4 +24,4 @@ We did not put each stream's hash into receipts: a writer could link its write t
 and the hub and each writer check one more. The first mark waits for one more round trip within the camp. In a camp with keepers, nothing more crosses a pass.
 
 **Test.** In `crates/replica/src/sync/placed/tests.rs`: `a_false_place_that_the_log_never_has_marks_nothing`, which was the expected failure, `a_false_place_in_the_hubs_own_stream_marks_nothing`,
-and `a_shelter_attests_by_notice_to_a_true_place_and_to_no_other`.
+and `a_shelter_attests_by_notice_to_a_true_place_and_to_no_other`. `known_bug_receipts_that_outrun_the_proof_of_a_fork_mark_nothing` in `crates/replica/src/log/forks/tests.rs` is expected to fail.

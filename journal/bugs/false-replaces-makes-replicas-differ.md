@@ -10,7 +10,7 @@ Status: fixed
 
 That would let a thief replace edits that are not written yet, by guessing their ids. So a device whose copy has a claim on its next id starts a new writer, with a random name. And `revoke --undo-since` takes each edit after those that it claims to replace, so it puts back what a false claim took, even if two edits claim each other.
 
-A record that [cannot tell which edits it has](bounds-on-exact-pasts.md) keeps no claims, since it would otherwise grow with honest edits.
+A record that cannot tell which edits it has [is told by the log](busy-record-forgets-a-false-claim.md).
 
 **Cost.** A false claim now takes a concurrent value on every replica, as the same device could have done by waiting for that value. A note takes 16 bytes for each update that it awaits, and the names of the edit's fields. A handheld sets that much more room aside for each update that an edit replaces.
 

@@ -1,28 +1,28 @@
 # A modified device that signs two histories splits the shelters for good
 
-Status: open, tried
+Status: open, partly fixed
 
-**How it showed.** An independent test with a modified phone among plain processes. The phone signed two updates under one id, and gave them to different shelters. They then showed different values with the same version. As a hub, it gave one place to two writes, and an honest phone's sighting reached only one shelter.
+**How it showed.** An independent test with a modified phone among plain processes. The phone signed two updates under one id, and gave them to different shelters. They then showed different values with the same version. As a hub, it gave one position to two writes, and an honest phone's sighting reached only one shelter.
 
-**Cause.** A log takes an id or a place that it has for a repeat, and compares no contents. Version vectors hold only counts, so no contact notices the fork.
+**Cause.** A log takes an id or a position that it has for a repeat, and compares no contents. Version vectors hold only counts, so no contact noticed the fork.
 
-**Fix.** None that makes the shelters agree. A shelter now notices two of the three cases, and names the device in its status and its log (`crates/replica/src/forks.rs`):
+**Fix.** It is in `crates/replica/src/log/forks`.
 
-- Two updates under one id, in different streams. Every half hour it compares each repeat with the update that it had first, and lists the records that differ.
-- Two entries for one place, once either history is longer than the other. A shelter checks that each slice goes on from the hash that the hub signed for the place before.
+- *Noticing.* Two logs that have a stream to the same length compare a salted fingerprint of its last signature. Every log checks that each segment goes on from its last entry, also if the two overlap or the segment begins a new chain.
+  The two signatures then go into a notice that any device can check, so every device with a log names the signer in its status.
+- *Two writes at one position.* Each shelter, vehicle and hub copies its history of that stream into a new stream of its own, with the bodies that it has. Every log then gains the writes that it lacked. Receipts for the forked stream bring no more marks, and writers hand those writes in again.
+- *Two updates under one id.* A shelter that has both writes a stand-in for each, which replaces the values under the shared id. Each stands for an id that is made from its contents, so both sets of values are kept side by side, flagged as written again,
+  with no more say than the device that signed them. A value that somebody had corrected meanwhile comes back beside the correction.
 
-Two histories of one length go unnoticed, since no contact sends either. That needs each stream's hash in every vector. So does a hub that starts a new chain with each slice.
+**What is left.** A stand-in cannot take back what a replica has already counted. Shelters still differ if the two updates add different amounts, and on a record's kind and version if the two are to different records or create different kinds.
+The status lists those records. Mending that needs each record to know which of the two it applied, so ids would have to name their contents in every stored record.
+Two histories of one length are compared only in a radio contact, and not through a drive or a thin link. Receipts for the other history [can still bring a false mark](false-place-makes-a-write-lasting.md) until the proof arrives.
 
-We also built a way to converge: the update with the smaller encoding wins, and the shelter makes its record again from the log. Two shelters then agreed on a short value, but we took it out, because:
+**An attempt that failed.** We first had the update with the smaller encoding win, and the shelter make its record again from the log. A phone's copy kept the loser under the same version, bodies were found by the shared id, and a repair brought the loser back.
+Stand-ins are ordinary updates, and have none of those faults. Our first stand-ins lost one of two long texts, because a cache of bodies is also keyed by id. They now read bodies by position.
 
-- A phone that had a copy kept the losing value under the same version, so it now differed from its own shelter.
-- Bodies are found by id. With long values, the shelter that had the loser first no longer showed either text.
-- A repair made the index again from the log, and brought the loser back.
-- It did nothing for two entries at one place, and any device can be its own hub.
+**Cost.** Nothing for each update. A contact carries about 11 bytes for each stream that both have had from others since they last met, up to 32 streams, and each end reads one row for each. Every log now checks one more signature for each segment, as shelters did.
+A shelter now compares repeats with their originals 10 seconds after they come, where it waited for up to half an hour. That CPU time was not measured.
 
-Merging two histories needs ids and places that depend on contents, which changes all that is stored and signed. An unmodified device draws a new random number for every run, so it does not fork even after a rollback.
-
-**Cost.** A shelter reads one more row and checks one more signature for each slice that it takes, and reads each repeat and its original once more. The status gains `forks`.
-
-**Test.** In `crates/replica/src/forks.rs`, `both_shelters_name_a_device_that_signed_two_updates_under_one_id` and `a_shelter_names_a_hub_whose_stream_goes_on_from_another_history` fail without those checks.
-`known_bug_shelters_notice_two_histories_of_one_length` there, and `known_bug_shelters_agree_though_a_device_signs_two_updates_under_one_id` in `crates/replica/src/hub/unshown.rs`, are expected to fail.
+**Test.** `shelters_agree_though_a_device_signs_two_updates_under_one_id` in `crates/replica/src/hub/unshown.rs` and `shelters_notice_two_histories_of_one_length` were the expected failures. The second is in `crates/replica/src/log/forks/tests.rs`,
+with tests of long texts, counts, marks, repairs and false accusations. `known_bug_shelters_agree_though_a_device_signs_two_amounts_under_one_id` there is expected to fail.

@@ -75,8 +75,8 @@ fn forks(status: &Status) -> String {
     let lines = |Fork { device, name, records }: &Fork| {
         let records: String = records.iter().map(|record| format!("  {record}\n")).collect();
         format!(
-            "{name} (device {device}) HAS SIGNED TWO HISTORIES, so shelters may differ on what it wrote or passed on. \
-             Revoke it, compare those records at each shelter, and set their fields again.\n{records}"
+            "{name} (device {device}) HAS SIGNED TWO HISTORIES, and both are kept. \
+             Revoke it, choose between the values of these records, and compare their counts at each shelter.\n{records}"
         )
     };
     status.forks.iter().map(lines).collect()

@@ -17,6 +17,7 @@ mod id;
 mod json;
 mod merge;
 mod pack;
+mod rival;
 mod shape;
 mod template;
 mod twins;
@@ -34,6 +35,7 @@ pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use json::{Inexact, check_exact};
 pub use merge::{Field, Origin, Record, Slot, Value, Version, cancelled_note};
 pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
+pub use rival::Rival;
 pub use twins::is_note;
 pub use update::{
     ALIAS, About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, MAX_WRITE_BYTES,

@@ -69,6 +69,7 @@ pub use crate::index::SearchAhead;
 use crate::link::fault::Fault;
 use crate::link::{LOCAL, Links, Tunnels};
 pub use crate::link::{Release, WIRE_VERSION};
+use crate::log::forks;
 use crate::log::indexed::{Growth, IndexedLog};
 use crate::log::write_proofs::Pasts;
 use crate::member::{Cache, Outbox, Outdated, PendingReleases, Recovery, Rescue, Spares};
@@ -660,7 +661,35 @@ impl Replica {
                 let parts = push::parts!(self);
                 self.pushes.match_some(parts);
             }
-            Timer::CompareRepeats => log::forks::compare_repeats(&mut self.cx, self.me.role, &self.log),
+            Timer::ReviewForks => {
+                for proof in forks::take_unpublished(&mut *self.cx.disk, &self.gossip) {
+                    self.publish(gossip::state::Topic::Fork(proof.stream()), &proof);
+                }
+                let is_shelter = self.me.role == floodline_fleet::Role::Shelter;
+                if !is_shelter && !self.duty.is_sequencing() {
+                    return;
+                }
+                let (budget, Self { cx, enrolment, membership, log, body_store, gossip, .. }) =
+                    (self.budget(), &mut *self);
+                let forked = gossip.forked_streams().collect();
+                for growth in (forks::Copier { enrolment, membership, budget, log, body_store }).copy(cx, &forked) {
+                    self.log_grew(growth);
+                    self.exchanges.invalidate_offers();
+                }
+                if !is_shelter {
+                    return;
+                }
+                forks::compare_repeats(&mut self.cx, &self.log);
+                // Its own last stand-ins must be in the index, or it would write them again.
+                if self.outbox.beyond().next().is_none() {
+                    for (record, draft) in forks::stand_ins_due(&mut *self.cx.disk, &self.log, &self.body_store) {
+                        match self.write(floodline_record::Target::Edit(record), draft, None, &Default::default()) {
+                            Ok(_) => forks::review_soon(&mut self.cx),
+                            Err(_) => tracing::warn!(%record, "could not write again one of two updates with one id"),
+                        }
+                    }
+                }
+            }
             Timer::Tidy => self.tidy(),
             Timer::Scoping => {
                 let Self { cx, scoping, districts, gossip, membership, body_store, links, exchanges, .. } = self;
@@ -756,7 +785,7 @@ impl Replica {
             &mut self.sheltered,
             &self.orphans,
         );
-        log::forks::compare_repeats(&mut self.cx, self.me.role, &self.log);
+        self.cx.timers.set(Timer::ReviewForks, self.cx.now);
         self.waiting.note_time(&mut self.cx);
         let around = encounters::Surroundings {
             membership: &self.membership,

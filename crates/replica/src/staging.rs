@@ -23,8 +23,8 @@ use crate::index::Index;
 use crate::log::{Base, Chain, Log, Proof, Sealed, Segment};
 use crate::member::{Cache, Cut, Outbox, Pinning};
 use crate::membership::Site;
-use crate::storage::rows::{Rows, encode};
-use crate::version::{HighWaterMarks, Position, Span, Stream, VersionVector};
+use crate::storage::rows::{Rows, decode, encode};
+use crate::version::{HighWaterMarks, Span, Stream, VersionVector};
 
 /// Hands out ids and positions, which must be done in order.
 #[derive(Default)]
@@ -59,6 +59,8 @@ pub struct Batch(Vec<Part>);
 struct Part {
     segment: Segment,
     sealed: Vec<u8>,
+    /// The head of its writer's chain at each update.
+    heads: Vec<Chain>,
     bodies: Vec<Option<Body>>,
     bundles: Vec<(BodyRange, Vec<u8>)>,
 }
@@ -113,25 +115,21 @@ impl Part {
         let (updates, bodies): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
         let span = Span { stream: stream(members), first, last: first + updates.len() as u32 - 1 };
         let (start, needs) = (Chain::default(), VersionVector::default());
-        let (mut order, mut runs, mut chain) = (Vec::new(), BTreeMap::new(), start);
+        let (mut order, mut runs, mut heads) = (Vec::new(), BTreeMap::new(), Vec::new());
         for update in &updates {
             let run = runs.entry(update.id.writer).or_insert_with(|| {
                 order.push(update.id.writer);
                 (update.id, start)
             });
             *run = (update.id, run.1.as_previous().written(update));
-            chain = chain.placed(&needs, run.1);
+            heads.push(run.1);
         }
         let secret = |device| &member(members, device).secret;
         let sealed = Sealed {
             span,
             needs: needs.clone(),
-            proof: Proof::of_positions(
-                secret(span.stream.0.device),
-                start,
-                Position { stream: span.stream, n: span.last },
-                chain,
-            ),
+            // Parts are made in parallel, so `chain_to` signs each again once the one before it is known.
+            proof: Proof::of_positions(secret(span.stream.0.device), start, span.end(), start),
             runs: order
                 .iter()
                 .map(|writer| {
@@ -150,7 +148,16 @@ impl Part {
             .iter()
             .map(|bundle| (bundle.body_range, encode(bundle)))
             .collect();
-        Self { segment, sealed, bodies, bundles }
+        Self { segment, sealed, heads, bodies, bundles }
+    }
+
+    /// Returns the head of the stream's chain after this part.
+    fn chain_to(&mut self, members: &[Enrolment], before: Chain) -> Chain {
+        let Segment { span, needs, .. } = &self.segment;
+        let head = std::mem::take(&mut self.heads).into_iter().fold(before, |chain, write| chain.placed(needs, write));
+        let proof = Proof::of_positions(&member(members, span.stream.0.device).secret, before, span.end(), head);
+        self.sealed = encode(&Sealed { proof, ..decode(&self.sealed).expect("it has just been encoded") });
+        head
     }
 
     fn author(&self) -> DeviceId {
@@ -180,7 +187,8 @@ fn created(update: &Update) -> Record {
 impl Staging {
     /// `batches` are in the order in which they were numbered.
     pub fn new(members: &[Enrolment], batches: Vec<Batch>) -> Self {
-        let parts: Vec<_> = batches.into_iter().flat_map(|batch| batch.0).collect();
+        let mut parts: Vec<_> = batches.into_iter().flat_map(|batch| batch.0).collect();
+        parts.iter_mut().fold(Chain::default(), |before, part| part.chain_to(members, before));
         let (mut base, mut written) = (Base::default(), BTreeMap::<_, Vec<_>>::new());
         for (part, number) in parts.iter().zip(0..) {
             base.vector.raise(part.segment.span.stream, part.segment.span.last);

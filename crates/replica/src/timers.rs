@@ -77,7 +77,7 @@ pub(crate) enum Timer {
     /// Save the running time, early in a run.
     CountRun,
     /// Compare more of the repeats in the log with their originals.
-    CompareRepeats,
+    ReviewForks,
     /// The occasional chores of a device that keeps a log.
     Tidy,
     /// This device has changed its district, or has a new district map.

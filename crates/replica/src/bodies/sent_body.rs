@@ -88,7 +88,7 @@ impl SentBody {
             // It was fetched before the fleet was divided, so its summary goes everywhere with its digest.
             None if self.proof.0.is_none() => {
                 let mut announced = None;
-                log.visit_originals(disk, [id].into(), |update| announced = update.body);
+                log.visit_originals(disk, [id].into(), |_, update| announced = update.body);
                 announced?
             }
             None | Some(Digest::OMITTED) => {

@@ -88,7 +88,7 @@ impl Replica {
             } else if !self.make_room_for(Use::Summaries, segment.bytes_on_disk(&bytes, true)) {
                 return Err(Fault::Overloaded);
             }
-            forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.membership, &bytes);
+            forks::check_continuity(&mut self.cx, &self.log, &self.membership, &bytes);
             let growth = self.log.add_segment(&mut self.cx, &segment, &bytes, &self.membership)?;
             self.tally.contact.updates += growth.updates.len() as u64;
             self.last_segment.restart(&mut self.cx);

@@ -89,7 +89,7 @@ impl Replica {
                 .shared_numbers()
                 .map(|it| (it.to_string(), self.membership.name(it)))
                 .collect(),
-            forks: forks::known(&*self.cx.disk, &self.membership),
+            forks: forks::known(&*self.cx.disk, &self.membership, &self.gossip),
             has_shown_lost: !self.loss.positions.is_empty() && !self.loss.is_accepted(),
             turned_away_by: refusal::turned_away_by(&*self.cx.disk).map(|peer| self.membership.name(peer)),
             declared_lost: self.membership.is_declared_lost(self.me.device),

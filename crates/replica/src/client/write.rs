@@ -101,7 +101,7 @@ impl Replica {
     }
 
     /// `answer` is the hub's, about the record that is edited or that a new one is about.
-    fn write(
+    pub(crate) fn write(
         &mut self,
         target: Target,
         mut draft: Draft,

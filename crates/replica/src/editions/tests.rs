@@ -409,7 +409,9 @@ fn a_shelter_names_a_publisher_that_signed_two_editions_for_one_place() {
     let before = slip_to(&mut bed, hidden, &[LOCAL_TRUCK, TOWN[1]]);
     slip_to(&mut bed, Draft { span: Span { first: 2, last: 2, ..hiding.span }, before, ..hiding }, &[TOWN[1]]);
     tour(&mut bed, TRUNK[0], &[TOWN[1], TOWN[2]]);
-    let named = |town: usize| crate::log::forks::known(&*bed.devices[town].cx.disk, &bed.devices[town].membership);
+    let named = |town: usize| {
+        crate::log::forks::known(&*bed.devices[town].cx.disk, &bed.devices[town].membership, &bed.devices[town].gossip)
+    };
     assert_eq!(Vec::from_iter(named(TOWN[2]).into_iter().map(|fork| fork.name)), ["shelter-0"]);
     assert!(named(TOWN[1]).is_empty());
 }

@@ -189,6 +189,7 @@ impl Replica {
             Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),
             Content::Asks(_) => self.publish_above(version, topic, &self.fetch_requests.asks()),
+            Content::Fork(proof) => self.publish_above(version, topic, &proof),
             Content::Doubts(old) => {
                 self.publish_above(version, topic, &old);
                 self.cx.timers.set(Timer::PublishDoubts, self.cx.now);
@@ -273,6 +274,9 @@ impl Replica {
         if let Topic::Ruling(Ruling::Readmitted(..) | Ruling::Annulled(_)) = pin.0 {
             // A device that has been ignored until now may be in range.
             election::reconsider(&mut self.cx);
+        }
+        if let Topic::Fork(_) = pin.0 {
+            crate::log::forks::review_soon(&mut self.cx);
         }
         if pin.0 == Topic::Doubts && self.me.role == Role::Shelter {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now + Millis::seconds(1));

@@ -19,11 +19,12 @@ use crate::districts::{Audience, Audiences};
 use crate::encounters::positions::Positions;
 use crate::link::Peer;
 use crate::link::fault::Fault;
+use crate::log::forks::ForkProof;
 use crate::membership::Membership;
 use crate::membership::rulings::{Annulment, Ruled, Ruling, Stamp};
 use crate::storage::rows::{Rows, decode, encode, fingerprint};
 use crate::sync::placed::Attestation;
-use crate::version::{Position, Span};
+use crate::version::{Position, Span, Stream};
 
 const NOTICE: &str = "notice";
 /// One row for each author lists its forgotten volumes. They add up week by week, so each must take few bytes.
@@ -63,6 +64,8 @@ pub(crate) enum Topic {
     Doubts,
     /// A shelter's answers to those.
     Attestations,
+    /// Proof that this stream's hub has signed two histories of it.
+    Fork(Stream),
 }
 
 impl Topic {
@@ -135,6 +138,7 @@ pub(crate) enum Content {
     BorderCalls(u8),
     Doubts(Vec<Span>),
     Attestations(Vec<Attestation>),
+    Fork(Box<ForkProof>),
 }
 
 impl Notice {
@@ -205,6 +209,7 @@ impl Notice {
             Topic::Positions => Content::Positions(decode(&self.content)?),
             Topic::Retracted(_) => Content::Retracted,
             Topic::BorderCalls => Content::BorderCalls(decode(&self.content)?),
+            Topic::Fork(_) => Content::Fork(decode(&self.content)?),
             Topic::Doubts => Content::Doubts(decode(&self.content)?),
             Topic::Attestations => Content::Attestations(decode(&self.content)?),
             Topic::CampName => Content::CampName(decode(&self.content)?),
@@ -249,6 +254,11 @@ impl Notice {
                     role == Role::Shelter
                 }
                 (Topic::CampName | Topic::Retracted(_) | Topic::Doubts, _) => true,
+                (Topic::Fork(stream), _) => {
+                    let proof = decode::<ForkProof>(&self.content).ok_or(Fault::Garbled)?;
+                    proof.verify(membership)?;
+                    proof.stream() == stream
+                }
                 (Topic::Map, _) => false,
                 (Topic::Enrolled | Topic::Asks | Topic::Holdings(_) | Topic::Anchor | Topic::Found, _) => true,
             };
@@ -421,7 +431,7 @@ impl GossipState {
                     && self.replace_volume(author, volume, None)
                     && membership.counts_towards_lasting(author)
             }
-            (Content::Doubts(_) | Content::Attestations(_), _) => false,
+            (Content::Doubts(_) | Content::Attestations(_) | Content::Fork(_), _) => false,
             (Content::Asks(asks), _) => {
                 self.asks.insert(author, asks);
                 false
@@ -495,6 +505,12 @@ impl GossipState {
 
     pub fn bytes(&self) -> usize {
         self.notices.values().map(|notice| notice.bytes()).sum()
+    }
+
+    /// The streams that are proved to have two histories. One may come several times.
+    pub fn forked_streams(&self) -> impl Iterator<Item = Stream> {
+        let from_first = self.notices.range((Topic::Fork(Stream::default()), DeviceId(0))..);
+        from_first.map_while(|(&(topic, _), _)| if let Topic::Fork(stream) = topic { Some(stream) } else { None })
     }
 
     pub fn version(&self, pin: NoticeKey) -> u64 {

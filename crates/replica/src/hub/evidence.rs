@@ -62,6 +62,18 @@ impl Ledger {
         self.review_from(position);
     }
 
+    /// Receipts for a position in a forked stream may be for another write, so each such position counts as false.
+    fn verdicts_on_forks(&self, forked: impl Iterator<Item = Stream>, log: &IndexedLog) -> Vec<Verdict> {
+        // A write with a loose entry would only be given that position again.
+        let is_due = |stream: &Stream| self.unreviewed.contains_key(stream);
+        let in_stream =
+            |stream| self.awaited.iter().filter(move |((_, it, _), _)| it.stream == stream && !log.is_loose(*it));
+        let awaited = forked.filter(is_due).flat_map(in_stream);
+        awaited
+            .map(|(&(_, position, writer), &(write, _))| Verdict { write, position, writer, is_true: false })
+            .collect()
+    }
+
     /// Returns the writes whose positions were false, by writer.
     fn take_verdicts(&mut self, verdicts: Vec<Verdict>) -> BTreeMap<LinkId, Vec<UpdateId>> {
         let mut misplaced = BTreeMap::<_, Vec<_>>::new();
@@ -471,8 +483,10 @@ impl Replica {
     }
 
     pub(crate) fn send_evidence(&mut self) {
-        let verdicts =
+        let mut verdicts =
             self.hub.doubts().review(&mut self.cx, self.me.device, &self.membership, &self.gossip, &self.log);
+        let forked = self.gossip.forked_streams().filter(|&stream| stream != self.stream);
+        verdicts.extend(self.hub.ledger.verdicts_on_forks(forked, &self.log));
         for (writer, writes) in self.hub.ledger.take_verdicts(verdicts) {
             self.send(writer, ToMember::Resend(writes));
         }

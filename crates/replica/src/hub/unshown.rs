@@ -249,8 +249,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the shelters differ")]
-    fn known_bug_shelters_agree_though_a_device_signs_two_updates_under_one_id() {
+    fn shelters_agree_though_a_device_signs_two_updates_under_one_id() {
         // The same seeds give the phone's copy the same key, and the same number for its run.
         let [mut bed, mut copy] = [(); 2].map(|()| Testbed::new(&[Shelter, Shelter, Handheld]));
         let ana = bed.create(2, json!({"status": "dead"}));

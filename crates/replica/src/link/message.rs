@@ -22,8 +22,8 @@ use crate::districts::{Affiliation, Routes};
 use crate::encounters::Gossip;
 use crate::gossip::state::{Notice, Versions};
 use crate::index::Match;
-use crate::log::write_proofs;
 use crate::log::{Base, Cuts, Draft, Entry, Handed, Omitted};
+use crate::log::{forks, write_proofs};
 use crate::member::{Edits, Tail};
 use crate::storage::eviction::Room;
 use crate::storage::rows::{decode, encode};
@@ -258,6 +258,9 @@ pub(crate) enum SyncMessage {
     /// Say which writes your log has at these positions.
     Attest(Vec<Position>),
     Attestation(Attestation),
+    /// Do your streams end as these of mine do?
+    Tips(forks::Tips),
+    TipsCompared(Box<forks::Compared>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

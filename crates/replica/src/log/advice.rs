@@ -8,6 +8,7 @@ use floodline_record::{Record, RecordId, Update, UpdateId};
 
 use super::{ItemRow, Log, Offset};
 use crate::storage::rows::{decode, number_in};
+use crate::version::Position;
 
 /// The records that could only guess at one of these updates, since a log that has forgotten its original's writer could
 /// not advise on it. `copy` gives a record as it is before them all.
@@ -74,12 +75,17 @@ impl Log {
     /// The records that these updates are to, for those whose summaries are still on the disk.
     pub fn records_of(&self, disk: &dyn Disk, ids: BTreeSet<UpdateId>) -> BTreeMap<UpdateId, RecordId> {
         let mut records = BTreeMap::new();
-        self.visit_originals(disk, ids, |update| _ = records.insert(update.id, update.record()));
+        self.visit_originals(disk, ids, |_, update| _ = records.insert(update.id, update.record()));
         records
     }
 
     /// Visits each of these updates where the log first had it, if that summary is still on the disk.
-    pub fn visit_originals(&self, disk: &dyn Disk, mut ids: BTreeSet<UpdateId>, mut visit: impl FnMut(&Update)) {
+    pub fn visit_originals(
+        &self,
+        disk: &dyn Disk,
+        mut ids: BTreeSet<UpdateId>,
+        mut visit: impl FnMut(Position, &Update),
+    ) {
         let mut found: BTreeMap<Offset, BTreeSet<UpdateId>> = BTreeMap::new();
         if !ids.is_empty() {
             // A writer's updates enter a log in order, so the first item that reaches one has it.
@@ -94,7 +100,8 @@ impl Log {
         }
         for (offset, ids) in found {
             let Some(segment) = self.contents(disk, offset) else { continue };
-            segment.updates.iter().filter(|it| ids.contains(&it.id)).for_each(|it| visit(it));
+            let originals = segment.entries().filter(|(_, it)| ids.contains(&it.id));
+            originals.for_each(|(n, it)| visit(Position { stream: segment.span.stream, n }, it));
         }
         self.close_segment();
     }

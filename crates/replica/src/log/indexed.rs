@@ -124,6 +124,9 @@ impl IndexedLog {
     }
 
     fn merge(&mut self, cx: &mut Context, mut updates: Vec<Arc<Update>>) -> Growth {
+        if self.index.is_complete() && self.log.items.last_key_value().is_some_and(|(_, it)| !it.repeats.is_empty()) {
+            super::forks::review_soon(cx);
+        }
         let advised = self.log.advise(&*cx.disk, &Vec::from_iter(updates.iter().map(Arc::as_ref)));
         for (at, update) in advised {
             updates[at] = Arc::new(update);

@@ -737,7 +737,13 @@ impl Replica {
             return Ok(true);
         }
         if let Load::Bundle(body_range) = load {
-            let bodies = BodyStore::verify(&*self.cx.disk, &self.log, &self.membership, body_range, bytes)?;
+            let bodies = match BodyStore::verify(&*self.cx.disk, &self.log, &self.membership, body_range, bytes) {
+                // An honest peer may have the stream's other history.
+                Err(Fault::Forged) if self.gossip.forked_streams().any(|it| it == body_range.span.stream) => {
+                    return Ok(false);
+                }
+                verdict => verdict?,
+            };
             let provenance = match offer.urgency {
                 // It may have been written on the way in.
                 Urgency::Custody

@@ -435,7 +435,7 @@ impl Replica {
         {
             return Ok(Outcome::NoRoom);
         }
-        forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.membership, bytes);
+        forks::check_continuity(&mut self.cx, &self.log, &self.membership, bytes);
         let growth = self.log.add_segment(&mut self.cx, &segment, bytes, &self.membership)?;
         let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
         self.editions.note_unloaded(&mut *self.cx.disk, around);

@@ -159,6 +159,8 @@ pub(crate) struct Exchange {
     pub receipts_wanted: BTreeSet<Stream>,
     /// Something that the peer sent could not be used.
     has_skipped: bool,
+    /// The ends of some streams are left for the next contact to compare.
+    has_tips_left: bool,
     /// Segments travel from one camp to another by this link.
     is_on_route: bool,
     /// A handheld or a drone that is behind skips ahead once it has had no segment for a while. A trickle of the old ones
@@ -393,6 +395,7 @@ impl Replica {
             receipts_asked: BTreeSet::new(),
             receipts_wanted: BTreeSet::new(),
             has_skipped: false,
+            has_tips_left: false,
             is_on_route,
             takes_from_transit: is_on_route && (is_firm || self.transit.needs.is_stalled(self.cx.now)),
             has_asked_to_relay: false,
@@ -500,6 +503,10 @@ impl Replica {
                     &self.log,
                     &exchange.confirmed,
                 );
+            }
+            if let Some(peer) = self.links.peer(id).filter(|_| exchange.is_drained() && !exchange.has_tips_left) {
+                let budget = self.budget();
+                crate::log::forks::Tips::note_level(&mut *self.cx.disk, budget, &self.me, &self.log, peer);
             }
             let starved = !exchange.is_drained() && !exchange.overdue;
             self.starved_contacts = if starved { self.starved_contacts + 1 } else { 0 };
@@ -738,6 +745,14 @@ impl Replica {
                 exchange.loading.cut_part(&*self.cx.disk, &self.log, &self.membership, rest, most_bytes)?
             }
             SyncMessage::Placed(write, position) => self.take_placed(id, write, position)?,
+            SyncMessage::Tips(tips) => {
+                self.send(id, SyncMessage::TipsCompared(Box::new(tips.compare(&*self.cx.disk, &self.log)?)))
+            }
+            SyncMessage::TipsCompared(compared) => {
+                exchange.has_tips_left |= compared.has_stopped_early();
+                let (budget, peer) = (self.budget(), self.links.peer(id).ok_or(Fault::OutOfTurn)?);
+                compared.take(&mut self.cx, budget, &self.membership, &self.log, peer)?
+            }
             SyncMessage::Attest(positions) => {
                 if let Some(it) = placed::Attestation::of(&*self.cx.disk, &self.enrolment, &self.log, positions)? {
                     self.send(id, SyncMessage::Attestation(it));

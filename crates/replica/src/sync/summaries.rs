@@ -412,6 +412,12 @@ impl Replica {
             }
         }
         let is_first = self.exchanges[&id].feeding.is_none();
+        if let Some(peer) = self.links.peer(id).filter(|_| is_first)
+            && let Some(tips) = forks::Tips::next(&self.cx, &self.me, &self.log, peer, &self.exchanges[&id].confirmed)
+        {
+            self.exchanges.entry(id).and_modify(|exchange| exchange.has_tips_left = tips.is_full());
+            self.send(id, SyncMessage::Tips(tips));
+        }
         let overtakers = if is_first {
             self.sealed_writes().find_overtakers(self.links.peer(id), &self.exchanges[&id], &sent)
         } else {
@@ -588,7 +594,7 @@ impl Replica {
         {
             self.log_holes.note_hole(&mut *self.cx.disk, &self.log, segment.span);
         }
-        forks::check_continuity(&mut *self.cx.disk, self.me.role, &self.log, &self.membership, bytes);
+        forks::check_continuity(&mut self.cx, &self.log, &self.membership, bytes);
         let growth = self.log.add_segment(&mut self.cx, segment, bytes, &self.membership)?;
         self.traffic(id).updates += growth.updates.len() as u64;
         self.last_segment.restart(&mut self.cx);

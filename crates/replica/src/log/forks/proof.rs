@@ -1,0 +1,91 @@
+//! Proof, which any device can check, that a hub has signed two histories of one stream.
+
+use floodline_disk::{Disk, Table};
+use serde::{Deserialize, Serialize};
+
+use crate::link::fault::Fault;
+use crate::log::segment::Runs;
+use crate::log::{Chain, Log, Proof, Sealed, Segment};
+use crate::membership::Membership;
+use crate::storage::rows::Rows;
+use crate::version::{Position, Stream, VersionVector};
+
+/// What a hub signed for one segment, with a hash in place of each update.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct History {
+    pub end: Position,
+    needs: VersionVector,
+    proof: Proof<Chain>,
+    writes: Vec<Chain>,
+}
+
+/// Two histories that give the stream's chain different values at one position.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ForkProof([History; 2]);
+
+impl History {
+    /// For a camp's segment that has been verified.
+    pub(super) fn of(sealed: &Sealed, segment: &Segment) -> Self {
+        let (mut numbers, mut runs) = (Runs::default(), Vec::from_iter(sealed.runs.iter().map(|run| run.before)));
+        let mut writes = Vec::new();
+        for update in &segment.updates {
+            let run = &mut runs[numbers.of(update.id)];
+            let head = run.written(update);
+            *run = head.as_previous();
+            writes.push(head);
+        }
+        Self { end: sealed.span.end(), needs: sealed.needs.clone(), proof: sealed.proof, writes }
+    }
+
+    /// Of the log's segment that ends at that position, unless that is an edition.
+    pub(super) fn ending_at(disk: &dyn Disk, log: &Log, end: Position) -> Option<Self> {
+        let offset = log.camp_segment_ending_at(end)?;
+        Some(Self::of(&disk.load(Table::Segments, &offset.to_be_bytes())?, &*log.contents(disk, offset)?))
+    }
+
+    /// The same writes, as they would be signed at other positions.
+    pub(super) fn head_after(&self, before: Chain, needs: &VersionVector) -> Chain {
+        chain(before, needs, &self.writes)
+    }
+
+    /// Nothing outside the segment and the position before it.
+    fn chain_at(&self, n: u32) -> Option<Chain> {
+        let count = self.writes.len().checked_sub(self.end.n.checked_sub(n)? as usize)?;
+        Some(chain(self.proof.before, &self.needs, &self.writes[..count]))
+    }
+
+    fn verify(&self, membership: &Membership) -> Result<(), Fault> {
+        self.proof.verify_positions(membership, self.end, self.head_after(self.proof.before, &self.needs))
+    }
+}
+
+/// Only a segment's first entry has needs.
+fn chain(before: Chain, needs: &VersionVector, writes: &[Chain]) -> Chain {
+    let nothing = VersionVector::default();
+    let needs = std::iter::once(needs).chain(std::iter::repeat(&nothing));
+    needs.zip(writes).fold(before, |chain, (needs, &write)| chain.placed(needs, write))
+}
+
+impl ForkProof {
+    /// Nothing if the two agree. It does not check their signatures.
+    pub(super) fn of(one: History, other: History) -> Option<Self> {
+        Some(Self([one, other])).filter(Self::disagrees)
+    }
+
+    pub fn stream(&self) -> Stream {
+        self.0[0].end.stream
+    }
+
+    fn disagrees(&self) -> bool {
+        let Self([one, other]) = self;
+        let n = one.end.n.min(other.end.n);
+        one.end.stream == other.end.stream && one.chain_at(n).zip(other.chain_at(n)).is_some_and(|(a, b)| a != b)
+    }
+
+    pub fn verify(&self, membership: &Membership) -> Result<(), Fault> {
+        if !self.disagrees() {
+            return Err(Fault::Forged);
+        }
+        self.0.iter().try_for_each(|history| history.verify(membership))
+    }
+}
