@@ -14,6 +14,6 @@ Three other rules were considered, and not built:
 - Keeping the replaced value with the latest timestamp is simple, but a slow clock would bring back an age that had been corrected, and one side of a dispute would be lost.
 - Keeping every replaced value makes a roster grow with each change of bed.
 
-**Limits.** Of a guest whose value is long, only the name is kept, so they count as a child. A modified program that names a value before it has arrived can make replicas differ in what they keep of a departed guest. The time of a check-in is still copied into `since` by the desk and the command line, and is lost if another client replaces the guest first.
+**Limits.** Of a guest whose value is long, only the name is kept, so they count as a child. The time of a check-in is still copied into `since` by the desk and the command line, and is lost if another client replaces the guest first.
 
 **Test.** `a_child_who_was_checked_out_through_the_api_protects_a_namesake` in `crates/lab/tests/desk/protecting.rs`, `a_search_that_is_sent_out_finds_a_guest_who_has_left` in `crates/replica/src/index/mod.rs`, and the tests in `departed.rs` in `crates/record/src` and `crates/replica/src/migrations`.

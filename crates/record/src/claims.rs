@@ -4,8 +4,10 @@
 //! update first cannot tell the claim from a true one, and drops the value. So a record that gets the update second
 //! must drop it too, and keeps the claim in a note until then.
 
+use std::collections::BTreeMap;
+
 use crate::merge::tag;
-use crate::{Record, Update, UpdateId};
+use crate::{GUEST, Record, Update, UpdateId};
 
 /// A claim's note is this, and then its parts, with a NUL between them: the edit, the awaited updates, and each field.
 const CLAIM: &str = "again\0!";
@@ -54,6 +56,7 @@ impl Record {
         tags.dedup();
         let fields = Vec::from_iter(update.rewritten_fields()).join("\0");
         self.note(Claim { by: &update.id.to_string(), awaited: &tags.concat(), fields: &fields }.note());
+        self.await_departures(update);
     }
 
     fn notes_of_claims_on(&self, id: UpdateId) -> impl Iterator<Item = &str> {
@@ -68,7 +71,15 @@ impl Record {
 
     /// Drops the values of an update that has just been merged, wherever an earlier edit claimed to replace them.
     pub(crate) fn settle_claims_on(&mut self, id: UpdateId) {
-        for note in self.notes_of_claims_on(id).map(str::to_owned).collect::<Vec<_>>() {
+        let notes = Vec::from_iter(self.notes_of_claims_on(id).map(str::to_owned));
+        let mut guests = BTreeMap::<_, Vec<UpdateId>>::new();
+        for claim in notes.iter().filter_map(|note| Claim::parse(note)) {
+            for field in claim.fields.split('\0').filter(|field| field.starts_with(GUEST)) {
+                guests.entry(field).or_default().extend(claim.by.parse::<UpdateId>());
+            }
+        }
+        guests.into_iter().for_each(|(field, claimants)| self.note_late_departure(field, id, &claimants));
+        for note in notes {
             let Some((claim, at)) = Claim::parse(&note).and_then(|it| it.find(&hex_tag(id)).map(|at| (it, at))) else {
                 continue;
             };
@@ -79,6 +90,8 @@ impl Record {
             let awaited = [&claim.awaited[..at], &claim.awaited[at + TAG_CHARS..]].concat();
             if !awaited.is_empty() {
                 self.note(Claim { awaited: &awaited, ..claim }.note());
+            } else if let Ok(by) = claim.by.parse() {
+                claim.fields.split('\0').for_each(|field| self.stop_awaiting_departures(field, by));
             }
         }
     }

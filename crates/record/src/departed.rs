@@ -3,13 +3,16 @@
 //! A check-out unsets the guest's field, and a record keeps no value that has been replaced. But a guest who has left
 //! must still be found by name, and still be known to be a child. So the merge keeps, in a note, each value of a guest
 //! that only unsets have replaced. The notes depend on which updates the record has, and not on their order.
+//!
+//! A modified program's unset can [claim](crate::claims) values that have yet to come. A note with no value stands for
+//! those meanwhile, and later edits pass it on or remove it like any other.
 
 use std::collections::BTreeSet;
 
 use serde_json::{Value as JsonValue, json};
 
 use crate::update::name_in;
-use crate::{Action, GUEST, Json, Record, Slot, Update};
+use crate::{Action, GUEST, Json, Record, Slot, Update, UpdateId};
 
 /// A note is this, and then its parts with a NUL between them: the field, the writer of the value, the update that
 /// unset it, and the value.
@@ -28,7 +31,12 @@ fn parts(note: &str) -> Option<[&str; 3]> {
 
 /// The field of the guest that a note is about, if it is such a note.
 pub fn departed_guest(note: &str) -> Option<&str> {
-    Some(note.strip_prefix(DEPARTED)?.split_once('\0')?.0)
+    Some(note.strip_prefix(DEPARTED).filter(|it| !it.ends_with('\0'))?.split_once('\0')?.0)
+}
+
+/// The writer in the notes that stand for the values which that unset awaits.
+fn awaited_by(unset: UpdateId) -> String {
+    format!("?{unset}")
 }
 
 /// A long value is in its update's body, which is let go once it has been replaced. Its summary has the name, the age
@@ -70,18 +78,58 @@ impl Record {
                 }
             } else {
                 // The guest has been corrected, or is back, or the field is now somebody else's.
-                let is_replaced = |note: &&str| parts(note).is_some_and(|[by, ..]| values.iter().any(|it| it.0 == by));
-                let notes = self.fields_under(&prefix).map(|(note, _)| note);
-                for note in notes.filter(is_replaced).map(str::to_owned).collect::<Vec<_>>() {
-                    self.fields.remove(&*note);
-                }
+                values.iter().for_each(|(writer, _)| self.remove_departures(field, writer));
             }
         }
     }
 
+    /// For an update that claims to replace some that have yet to come.
+    pub(crate) fn await_departures(&mut self, update: &Update) {
+        for change in update.changes.iter().filter(|it| it.field.starts_with(GUEST) && it.action == Action::Unset) {
+            let (prefix, writer) = (departed_notes(&change.field), awaited_by(update.id));
+            self.note(format!("{prefix}{writer}\0{}\0", update.twin_id()).into());
+        }
+    }
+
+    /// The update `id` has just been merged, and the earlier `claimants` replace it in that field. Call it before its
+    /// value is dropped.
+    pub(crate) fn note_late_departure(&mut self, field: &str, id: UpdateId, claimants: &[UpdateId]) {
+        let (notes, own) = (self.departure_notes(field), self.twin_id(id).to_string());
+        let standing = self.fields.get(field).into_iter().flat_map(|it| &it.values).filter(|value| value.by == id);
+        let standing = standing.filter_map(|value| Some((own.clone(), kept(&value.slot)?.0.into_string())));
+        let unset =
+            notes.iter().filter(|[_, unset, _]| *unset == own).map(|[by, _, value]| (by.clone(), value.clone()));
+        let values = Vec::from_iter(standing.chain(unset));
+        let heirs = |&claimant: &UpdateId| notes.iter().filter(move |[writer, ..]| *writer == awaited_by(claimant));
+        if claimants.iter().any(|claimant| heirs(claimant).next().is_none()) {
+            return values.iter().for_each(|(writer, _)| self.remove_departures(field, writer));
+        }
+        for [_, unset, _] in claimants.iter().flat_map(heirs) {
+            for (writer, value) in &values {
+                self.note(format!("{}{writer}\0{unset}\0{value}", departed_notes(field)).into());
+            }
+        }
+    }
+
+    /// All that `claimant` replaces has come.
+    pub(crate) fn stop_awaiting_departures(&mut self, field: &str, claimant: UpdateId) {
+        self.remove_departures(field, &awaited_by(claimant));
+    }
+
+    fn remove_departures(&mut self, field: &str, writer: &str) {
+        let prefix = format!("{}{writer}\0", departed_notes(field));
+        for note in Vec::from_iter(self.fields_under(&prefix).map(|(note, _)| note.to_owned())) {
+            self.fields.remove(&*note);
+        }
+    }
+
+    fn departure_notes(&self, field: &str) -> Vec<[String; 3]> {
+        self.fields_under(&departed_notes(field)).filter_map(|(note, _)| Some(parts(note)?.map(String::from))).collect()
+    }
+
     fn departed_json(&self, field: &str) -> BTreeSet<Json> {
-        let prefix = departed_notes(field);
-        self.fields_under(&prefix).filter_map(|(note, _)| Some(Json(parts(note)?[2].into()))).collect()
+        let values = self.departure_notes(field).into_iter().map(|[.., value]| value);
+        values.filter(|value| !value.is_empty()).map(|value| Json(value.into())).collect()
     }
 
     /// The values that a guest had when they were checked out. There are several if those were in dispute.
@@ -100,7 +148,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Change, DeviceId, Target, Timestamp, UpdateId, Writer};
+    use crate::{Change, DeviceId, Target, Timestamp, Writer};
 
     const FIELD: &str = "guest/1";
 
@@ -128,6 +176,26 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig { cases: 2000, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        /// Each step claims to replace any of the others, as a modified program could.
+        #[test]
+        fn whatever_edits_claim_to_replace_every_order_keeps_the_same_guests(
+            steps in prop::collection::vec((any::<bool>(), any::<u8>(), any::<u8>(), any::<u8>()), 1..7),
+        ) {
+            let merged = |order: &[usize]| {
+                let mut record = Record::default();
+                for &number in order {
+                    let (is_set, some, others, _) = steps[number];
+                    let claimed = (0..8).filter(|it| (some & others) >> it & 1 == 1).map(id).collect();
+                    record.apply(&update(number, is_set.then(|| number.to_string()).as_deref(), claimed));
+                }
+                record
+            };
+            let mut order = Vec::from_iter(0..steps.len());
+            let first = merged(&order);
+            order.sort_by_key(|&number| steps[number].3);
+            prop_assert_eq!(merged(&order), first);
+        }
 
         /// Each step replaces the values that stand after some of the earlier steps.
         #[test]
