@@ -1,11 +1,14 @@
 # A parked truck's fetch waits until it leaves and comes back
 
-Status: open
+Status: fixed
 
 **How it showed.** In an independent test of clients, a truck waited 150 seconds for a record beside the shelter that had it.
 
-**Cause.** From reading the code: `close_inquiry` in `crates/replica/src/bodies/answers.rs` runs only when a contact begins.
+**Cause.** An inquiry was made only when a contact began. A search that was sent out while a truck stood in the camp missed that truck too.
 
-**Fix.** None has been tried.
+**Fix.** A new request goes out at once on any contact that is open. Later requests in the same contact join the last inquiry, so that a long stay does not use up the 16 that a device may have.
+What was asked for in vain is not asked for again in that contact for 25 minutes.
 
-**Test.** `crates/lab/tests/stories/open/parked-truck-never-fetches.story` is expected to fail. It passes if the truck leaves and returns.
+**Cost.** More notices cross a long contact. That was not measured.
+
+**Test.** `crates/lab/tests/stories/mended/parked-truck-never-fetches.story`, and `a_parked_truck_takes_every_search_that_is_sent_out_during_its_stay`.

@@ -1,14 +1,14 @@
 # A standby does not publish for the truck that brings it the ruling
 
-Status: open
+Status: fixed
 
 **How it showed.** In an independent test of rulings, a border truck told a standby that its district's publisher was lost. The truck stayed for a minute, and
 left without the district's news.
 
-**Cause.** From reading the code: `begin_round_if_due` in `crates/replica/src/editions/mod.rs` looks when the link opens, which is before the ruling crosses. It
-looks again only after ten minutes.
+**Cause.** `begin_round_if_due` looked when the link opened, which is before the ruling crosses, and then not for ten minutes.
 
-**Fix.** None has been tried.
+**Fix.** A publisher also looks whenever its rank rises.
 
-**Test.** `crates/lab/tests/stories/open/standby-misses-the-truck-with-the-ruling.story` is expected to fail. It passes if the standby has the ruling before the
-truck comes.
+**Cost.** None.
+
+**Test.** `crates/lab/tests/stories/mended/standby-misses-the-truck-with-the-ruling.story`.

@@ -162,8 +162,14 @@ impl Device {
         }
     }
 
-    pub async fn fetch(&self, record: RecordId) -> Outcome<Reading> {
-        ask!(self, Request::Fetch(record), Reading)
+    /// The inner error says why the record can never be sent to this device.
+    pub async fn fetch(&self, record: RecordId) -> Outcome<Result<Reading, String>> {
+        match self.request(Request::Fetch(record)).await? {
+            Ok(Reply::Reading(reading)) => Ok(Ok(reading)),
+            Ok(_) => unreachable!("each request has one kind of reply"),
+            Err(Refusal::TooLarge(reason)) => Ok(Err(reason)),
+            Err(refusal) => Err(refusal.into()),
+        }
     }
 
     pub async fn search(&self, name: &str, limit: u32, send_out: bool) -> Outcome<Found> {

@@ -256,7 +256,7 @@ impl Replica {
             clock_saved: started,
             outbox: Outbox::open(&*disk, included),
             gossip: GossipState::open(&*disk, &mut membership),
-            districts: Districts::open(&*disk, &me, membership.map.clone()),
+            districts: Districts::open(&*disk, &me, membership.map.clone(), started + SAVE_CLOCK_EVERY),
             scoping: Scoping::open(&*disk, &membership),
             history: History::open(&*disk, (me.role == floodline_fleet::Role::Shelter).then_some(&*log)),
             body_store: BodyStore::open(&*disk, &log),
@@ -696,7 +696,9 @@ impl Replica {
                 let awaited = self.hub.awaited().chain(self.memory_relay.body_ranges());
                 scoping.review(cx, districts, gossip, membership, body_store, awaited);
                 scoping.tell_peers(cx, districts, gossip, membership, links, exchanges);
-                scoping.complete_records(cx, districts, membership, &self.log, body_store, &mut self.fetch_requests);
+                let partial =
+                    scoping.records_to_complete(cx, districts, membership, &self.log, body_store, &self.answers);
+                self.fetch_requests.complete(cx, partial);
             }
             Timer::HeldBack => self.hub.tell_of_held_back(&mut self.cx, &mut self.links, |member| {
                 self.waiting.held_back_from(member, &self.log, &self.stand_ins, &self.membership)

@@ -26,7 +26,7 @@ use crate::news::Person;
 use crate::people::Graph;
 use crate::photo::{self, PHOTO};
 use crate::privacy::Caution;
-use crate::problem::Outcome;
+use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
 use crate::visit::{Visit, Visitor};
 use crate::words::ago;
@@ -214,6 +214,10 @@ fn ask_for(visit: &Visit, id: &EntryId, why: String, button: String) -> Markup {
 }
 
 pub async fn fetch(Extension(visit): Visitor, Path(id): Path<EntryId>) -> Outcome<Redirect> {
-    visit.device.fetch(id.record).await?;
+    visit
+        .device
+        .fetch(id.record)
+        .await?
+        .map_err(|reason| Problem::invalid(say!("problem.refused", reason = reason)))?;
     Ok(Redirect::to(&(address(&id) + "?asked=1")))
 }

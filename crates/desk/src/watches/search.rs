@@ -279,7 +279,7 @@ impl Search<'_> {
         for found in watch.iter().flat_map(Watch::awaited) {
             let record = found.entry.record;
             let is_whole = match found.record {
-                Sending::NotAsked => matches!(device.fetch(record).await?, Reading::Whole(_)),
+                Sending::NotAsked => matches!(device.fetch(record).await?, Ok(Reading::Whole(_))),
                 _ => device.read(record).await?.is_some_and(|it| it.kind.is_some() && it.pending.is_empty()),
             };
             steps.insert(found.entry.clone(), if is_whole { Sending::Whole } else { Sending::Asked });

@@ -2,14 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::Search;
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{Role, Signature};
-use floodline_names::LIKELY;
-use floodline_record::{Body, DeviceId, Record, RecordId, UpdateId, deflate, deflate_quickly, inflate};
-use serde::{Deserialize, Serialize};
+use floodline_record::{Body, DeviceId, RecordId, UpdateId, deflate_quickly};
 
-use super::fetch_requests::{MAX_INQUIRY_NAMES, MAX_INQUIRY_RECORDS};
+use super::fetch_requests::MAX_INQUIRY_RECORDS;
+use super::report::Report;
 use super::sent_body::SentBody;
 use crate::bodies::{BodyStore, FetchRequests};
 use crate::context::Context;
@@ -22,41 +19,15 @@ use crate::membership::Membership;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{decode, encode};
 use crate::sync::Exchange;
-use crate::version::VersionVector;
 use crate::views::body_reader;
 use crate::{LinkId, Millis, Replica};
 
-const REPORT: &str = "report";
-/// A peer's report is refused if it inflates to more. An honest one is cut at half of this.
-const MAX_REPORT_BYTES: usize = 2 << 20;
-/// Names that are less alike, other than a best match, get this much of a report.
-/// Their rosters could push the likely ones off a small disk.
-const MAX_UNLIKELY_BYTES: usize = 128 << 10;
-/// A report has this many matches for a name, and more only if they are its namesakes: any of those may be the one.
-const MATCHES_PER_NAME: (usize, usize) = (20, 250);
 /// One pass can bring more records than a handheld has room for, and a family may not be back for a day or two.
 pub(super) const OUTLASTS_NEWS_FOR: Millis = Millis::hours(72);
 /// The bodies that this device sent for may take this part of the disk for that long.
 const GRANTED_SHARE: u64 = 32;
 /// The size at which a body is offered before it has been compressed.
 const TYPICAL_BODY_BYTES: u32 = 1500;
-
-/// A shelter's copies of some records, exact as of a vector.
-#[derive(Serialize, Deserialize)]
-struct Report {
-    vector: VersionVector,
-    records: Vec<(RecordId, Record)>,
-    /// The names whose best match did not fit. The asker sends those out again.
-    unanswered: Vec<String>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct SignedReport {
-    shelter: DeviceId,
-    #[serde(with = "serde_bytes")]
-    packed: Vec<u8>,
-    signature: Signature,
-}
 
 /// The size of each answer on disk.
 #[derive(Default)]
@@ -77,7 +48,11 @@ impl Answers {
         SentBody::unpack(&disk.get(Table::Answers, &encode(&Load::Body(id)))?)
     }
 
-    pub(super) fn has_body(&self, id: UpdateId) -> bool {
+    fn report(&self, disk: &dyn Disk, membership: &Membership, load: Load) -> Option<Report> {
+        Report::open(membership, &disk.get(Table::Answers, &encode(&load))?)
+    }
+
+    pub fn has_body(&self, id: UpdateId) -> bool {
         self.0.contains_key(&Load::Body(id))
     }
 
@@ -192,15 +167,6 @@ pub(crate) fn answer_bytes(
     held.or_else(|| disk.get(Table::Answers, &encode(&load)))
 }
 
-/// Nothing if it cannot be read, or its shelter has been revoked.
-fn open_report(disk: &dyn Disk, membership: &Membership, load: Load) -> Option<Report> {
-    let signed: SignedReport = decode(&disk.get(Table::Answers, &encode(&load))?)?;
-    if membership.is_revoked(signed.shelter) {
-        return None;
-    }
-    decode(&inflate(&signed.packed, MAX_REPORT_BYTES).ok()?)
-}
-
 impl Replica {
     pub(crate) fn answers_for(&mut self, id: LinkId) -> Vec<Offer> {
         let Some(peer) = self.links.peer(id) else { return Vec::new() };
@@ -215,34 +181,37 @@ impl Replica {
         // A report that is older than its asker's log cannot be brought up to date, and the ask came ahead of that log.
         let reports =
             self.log.index().is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
-        let (mut sizes, mut unreported) = (BTreeMap::new(), Vec::new());
+        let (mut offers, mut unreported) = (Vec::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.gossip, &self.membership, asker)) {
-            let asks = self.gossip.asks_through(asker, asks, peer);
-            for &id in &asks.bodies {
+            let (asks, unhurried) = (self.gossip.asks_through(asker, asks, peer), self.gossip.unhurried_asks(asker));
+            let bodies = asks.bodies.iter().filter_map(|&id| {
                 let held = || self.body_store.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
-                sizes.extend(
-                    self.answers.0.get(&Load::Body(id)).copied().or_else(held).map(|size| (Load::Body(id), size)),
-                );
-            }
+                let bytes = self.answers.body_bytes(id).or_else(held)?;
+                let urgency = match self.pushes.serves_askers(&self.gossip, &self.membership, id, peer.device) {
+                    true => Urgency::Race,
+                    false if unhurried.contains(&id) => Urgency::Completion,
+                    false => Urgency::Asked,
+                };
+                Some(Offer::new(urgency, Load::Body(id), bytes))
+            });
+            let mut bodies = Vec::from_iter(bodies);
+            bodies.sort_by_key(|offer| offer.urgency == Urgency::Completion);
+            offers.extend(bodies.into_iter().enumerate());
             for (&number, inquiry) in &asks.inquiries {
                 match self.answers.0.get_key_value(&Load::Report(asker, number)) {
-                    Some((&load, &size)) => _ = sizes.insert(load, size),
+                    Some((&load, &size)) => offers.push((0, Offer::new(Urgency::Asked, load, size))),
                     None if reports => unreported.push((Load::Report(asker, number), inquiry.clone())),
                     None => {}
                 }
             }
         }
-        let receiver = peer.device;
         for (load, inquiry) in unreported {
-            sizes.extend(self.report(load, &inquiry).map(|size| (load, size)));
+            offers.extend(self.report(load, &inquiry).map(|size| (0, Offer::new(Urgency::Asked, load, size))));
         }
-        let urgency = |load| match load {
-            Load::Body(body) if self.pushes.serves_askers(&self.gossip, &self.membership, body, receiver) => {
-                Urgency::Race
-            }
-            _ => Urgency::Asked,
-        };
-        sizes.into_iter().map(|(load, bytes)| Offer::new(urgency(load), load, bytes)).collect()
+        // Askers take turns, so that one who has asked for much does not hold up the others.
+        offers.sort_by_key(|&(turn, offer)| (offer.urgency == Urgency::Completion, turn, offer.load));
+        let mut listed = BTreeSet::new();
+        offers.into_iter().map(|(_, offer)| offer).filter(|offer| listed.insert(offer.load)).collect()
     }
 
     fn report(&mut self, load: Load, inquiry: &Inquiry) -> Option<u32> {
@@ -253,53 +222,9 @@ impl Replica {
         if self.past.is_behind(self.log.vector()) || !asked().all(is_reached) {
             return None;
         }
-        // The id of an edit stands for the record that it is to.
-        let edits =
-            asked().filter(|&id| self.log.heads().has(id) && self.log.index().get(disk, id).is_none()).collect();
-        let edited = self.log.records_of(disk, edits);
-        let mut named = Vec::new();
-        // A family is told of guests who have left too. Those are searched for apart, so that they crowd out nobody.
-        for (name, departed) in inquiry.names.iter().take(MAX_INQUIRY_NAMES).flat_map(|it| [(it, false), (it, true)]) {
-            let search = Search { name: name.clone(), limit: MATCHES_PER_NAME.1 as u32, departed, ..Search::default() };
-            let ranked = self.log.index().search(disk, &self.log, &search).0.into_iter().enumerate();
-            let kept = ranked.filter(|(rank, found)| *rank < MATCHES_PER_NAME.0 || found.likeness.score == 1.0);
-            named.extend(
-                kept.map(|(rank, found)| (rank > 0 && found.likeness.score < LIKELY, rank, found.record, Some(name))),
-            );
-        }
-        // If the report fills, it is the commonest names that are cut short.
-        named.sort();
-        named.dedup();
-        let (mut records, mut bytes, mut unlikely_bytes) = (BTreeMap::new(), 0, 0);
-        let (mut too_large, mut unanswered) = (BTreeSet::new(), Vec::new());
-        for (is_unlikely, rank, id, name) in
-            asked().chain(edited.into_values()).map(|id| (false, 0, id, None)).chain(named)
-        {
-            if !records.contains_key(&id)
-                && !too_large.contains(&id)
-                && let Some(record) = self.log.index().get(disk, id)
-            {
-                let mut group = self.log.index().subjects(disk, &self.log, &record).unwrap_or_default();
-                group.retain(|(id, _)| !records.contains_key(id));
-                group.push((id, record));
-                let size = encode(&group).len();
-                let unlikely_size = if is_unlikely { size } else { 0 };
-                if bytes + size < MAX_REPORT_BYTES / 2 && unlikely_bytes + unlikely_size < MAX_UNLIKELY_BYTES {
-                    (bytes, unlikely_bytes) = (bytes + size, unlikely_bytes + unlikely_size);
-                    records.extend(group);
-                } else {
-                    too_large.insert(id);
-                }
-            }
-            // A record that does not fit an empty report is not asked for again, or the asking would never end.
-            if rank == 0 && too_large.contains(&id) && !records.is_empty() {
-                unanswered.extend(name.cloned());
-            }
-        }
-        let (vector, records) = (self.log.vector().clone(), records.into_iter().collect());
-        let packed = deflate(&encode(&Report { vector, records, unanswered }));
-        let signature = self.enrolment.secret.sign(REPORT, &encode(&(load, &packed)));
-        let signed = encode(&SignedReport { shelter: self.me.device, packed, signature });
+        let Load::Report(_, number) = load else { return None };
+        let signed =
+            Report::compile(disk, &self.log, number, inquiry).sign(load, self.me.device, &self.enrolment.secret);
         self.make_room_for(Use::Carry, signed.len() as u64).then(|| {
             self.answers.put(&mut *self.cx.disk, load, &signed);
             signed.len() as u32
@@ -346,11 +271,7 @@ impl Replica {
                 return Ok(());
             }
         } else {
-            let report: SignedReport = decode(bytes).ok_or(Fault::Garbled)?;
-            self.membership.verify(report.shelter, REPORT, &encode(&(load, &report.packed)), &report.signature)?;
-            if self.membership.get(report.shelter).is_none_or(|author| author.role != Role::Shelter) {
-                return Err(Fault::Forged);
-            }
+            Report::verify(&self.membership, load, bytes)?;
         }
         self.answers.put(&mut *self.cx.disk, load, bytes);
         Ok(())
@@ -363,11 +284,12 @@ impl Replica {
             if !self.answers.0.contains_key(&load) {
                 continue;
             }
-            let report = open_report(&*self.cx.disk, &self.membership, load);
+            let report = self.answers.report(&*self.cx.disk, &self.membership, load);
             if report.as_ref().is_some_and(|report| !self.log.meets(&report.vector)) {
                 continue;
             }
             let unanswered = report.as_ref().map(|report| report.unanswered.clone()).unwrap_or_default();
+            let oversized = report.as_ref().and_then(|report| report.oversized.0.clone()).unwrap_or_default();
             let as_of = report.as_ref().map(|report| report.vector.clone());
             let adopted = report.is_some_and(|report| self.adopt_report(report));
             let is_out_of_date = as_of.is_none_or(|as_of| !self.log.peer_meets(&as_of, self.log.floor()));
@@ -381,8 +303,11 @@ impl Replica {
                     if adopted && !unanswered.contains(name) {
                         self.fetch_requests.note_answered(name, self.cx.now);
                     } else {
-                        self.fetch_requests.inquire_after_name(&mut self.cx, name);
+                        self.fetch_requests.inquire_again(&mut self.cx, name);
                     }
+                }
+                for (record, bytes) in oversized {
+                    self.fetch_requests.note_oversized(&mut self.cx, record, bytes);
                 }
             }
         }
@@ -399,8 +324,10 @@ impl Replica {
         }
         loads.retain(|load| self.answers.0.contains_key(load) && !self.fetch_requests.shared.contains(load));
         for load in loads {
-            if let Some(report) =
-                open_report(&*self.cx.disk, &self.membership, load).filter(|report| self.log.meets(&report.vector))
+            if let Some(report) = self
+                .answers
+                .report(&*self.cx.disk, &self.membership, load)
+                .filter(|report| self.log.meets(&report.vector))
             {
                 self.adopt_report(report);
                 self.fetch_requests.shared.insert(load);
@@ -471,9 +398,11 @@ impl Replica {
         for body in self.fetch_requests.review(body_reader!(self), self.cx.now) {
             self.pushes.keep(&mut self.cx, body);
         }
+        let contacts = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
+        self.fetch_requests.close_draft_for(&mut self.cx, contacts.map(|(&id, _)| id).collect());
         self.fetch_requests.save_if_changed(&mut *self.cx.disk);
         let asks = self.fetch_requests.asks();
-        self.scoping.address_asks(&mut self.cx, &self.districts, &self.membership, &asks);
+        self.scoping.address_asks(&mut self.cx, &self.districts, &self.membership, &self.fetch_requests);
         if asks != Asks::default() && self.membership.is_lost(self.me.device) {
             self.publish(Topic::Found, &());
         }
@@ -485,6 +414,8 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use floodline_fleet::Role;
+
     use super::*;
     use crate::testbed::Testbed;
 

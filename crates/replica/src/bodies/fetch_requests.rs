@@ -4,26 +4,30 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_record::{Digest, RecordId, UpdateId};
-use rand_chacha::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 
 use super::answers::OUTLASTS_NEWS_FOR;
-use crate::Millis;
+use super::report;
 use crate::bodies::BodyReader;
 use crate::context::Context;
 use crate::gossip::state::{Asks, Inquiry};
 use crate::link::message::Load;
 use crate::storage::rows::{Rows, encode};
+use crate::storage::trailing::Trailing;
 use crate::timers::Timer;
+use crate::{LinkId, Millis};
 
 const KEY: &[u8] = b"wishes";
-/// A body may be gone for good, with a writer lost before custody, so nothing is asked for for ever.
+/// A body may be gone for good, with a writer lost before custody, so no fetch goes on for ever.
 pub(crate) const GIVE_UP_AFTER: Millis = Millis::hours(14 * 24);
 /// These bound the one notice in which a device's requests spread to every carrier.
 const MAX_FETCH_REQUESTS: usize = 1024;
+const MAX_BODIES: usize = 4096;
 const MAX_INQUIRIES: usize = 16;
 /// With this many out, the rest are kept for what somebody is waiting for.
 const MAX_UNHURRIED_INQUIRIES: usize = 4;
+/// In a contact that goes on, what was asked for in vain is asked for again this often.
+const ASK_AGAIN_EVERY: Millis = Millis::minutes(25);
 pub(super) const MAX_INQUIRY_RECORDS: usize = 256;
 pub(super) const MAX_INQUIRY_NAMES: usize = 32;
 
@@ -36,8 +40,22 @@ pub(crate) struct FetchRequests {
     /// The bodies that have come lately, the latest last, each with when.
     pub(super) granted: Vec<(UpdateId, Millis)>,
     pub(super) inquiries: BTreeMap<u32, (Inquiry, Millis)>,
-    /// Gathers until the next contact.
+    /// Gathers until there is a contact.
     draft: Inquiry,
+    /// The records that a shelter has found too large to send here, each with its size and when. The latest are last.
+    refused: Trailing<Vec<(RecordId, u64, Millis)>>,
+    /// The records that this shelter must complete, though nobody is waiting for them.
+    #[serde(skip)]
+    completing: BTreeSet<RecordId>,
+    /// Those of `bodies` that only those records lack.
+    #[serde(skip)]
+    unhurried: BTreeSet<UpdateId>,
+    /// When the draft was last closed, unless somebody has asked for more since.
+    #[serde(skip)]
+    closed: Option<Millis>,
+    /// The last inquiry that was made in the middle of some contacts, and those contacts. No other carrier has it.
+    #[serde(skip)]
+    extensible: Option<(u32, Vec<LinkId>)>,
     /// The names that a shelter has lately answered, and when.
     #[serde(skip)]
     answered: BTreeMap<String, Millis>,
@@ -58,6 +76,37 @@ impl FetchRequests {
 
     pub fn wanted_since(&self, record: RecordId) -> Option<Millis> {
         self.whole.get(&record).copied()
+    }
+
+    pub fn is_unhurried(&self, body: UpdateId) -> bool {
+        self.unhurried.contains(&body)
+    }
+
+    /// Whether a shelter has said that the record is larger than this device can be sent.
+    pub fn is_refused(&self, disk: &dyn Disk, record: RecordId) -> bool {
+        self.refused.0.iter().flatten().any(|&(id, bytes, _)| id == record && !report::can_come_alone(disk, bytes))
+    }
+
+    /// A report has left out a record of that size. It is asked for by itself, or else refused.
+    pub(super) fn note_oversized(&mut self, cx: &mut Context, record: RecordId, bytes: u64) {
+        let alone = Inquiry { records: [record].into(), ..Inquiry::default() };
+        if !report::can_come_alone(&*cx.disk, bytes) {
+            let refused = self.refused.0.get_or_insert_default();
+            refused.retain(|&(other, ..)| other != record);
+            refused.push((record, bytes, cx.now));
+            refused.drain(..refused.len().saturating_sub(MAX_INQUIRY_RECORDS));
+            self.whole.remove(&record);
+        } else if self.inquiries.len() < MAX_INQUIRIES && self.inquiries.values().all(|(other, _)| *other != alone) {
+            self.inquiries.insert(report::number_for_inquiry(cx), (alone, cx.now));
+        }
+    }
+
+    /// Replaces the records that this shelter must complete.
+    pub(crate) fn complete(&mut self, cx: &mut Context, records: BTreeSet<RecordId>) {
+        if records != self.completing {
+            self.completing = records;
+            cx.timers.set(Timer::PublishAsks, cx.now);
+        }
     }
 
     pub fn is_answered(&self, name: &str, now: Millis) -> bool {
@@ -104,7 +153,11 @@ impl FetchRequests {
     }
 
     pub(crate) fn request_fetch(&mut self, cx: &mut Context, id: RecordId) {
-        if self.whole.len() >= MAX_FETCH_REQUESTS {
+        let is_new = !self.whole.contains_key(&id);
+        if is_new {
+            self.closed = None;
+        }
+        if is_new && self.whole.len() >= MAX_FETCH_REQUESTS {
             let oldest = self.whole.iter().min_by_key(|&(_, since)| since).map(|(&id, _)| id);
             self.whole.retain(|&id, _| Some(id) != oldest);
         }
@@ -115,14 +168,45 @@ impl FetchRequests {
     pub(super) fn close_draft(&mut self, cx: &mut Context) -> bool {
         let closes = self.draft != Inquiry::default() && self.inquiries.len() < MAX_INQUIRIES;
         if closes {
-            // A random number, so that a device with an old disk does not take an old report for a new one.
-            self.inquiries.insert(cx.rng.next_u32(), (std::mem::take(&mut self.draft), cx.now));
+            self.inquiries.insert(report::number_for_inquiry(cx), (std::mem::take(&mut self.draft), cx.now));
+            self.closed = Some(cx.now);
         }
+        self.extensible = None;
         closes
+    }
+
+    /// Sends the draft out by the `contacts` that are open already, since no other may begin for hours.
+    pub(super) fn close_draft_for(&mut self, cx: &mut Context, contacts: Vec<LinkId>) {
+        let is_due = self.closed.is_none_or(|closed| cx.now - closed >= ASK_AGAIN_EVERY);
+        if contacts.is_empty() || !is_due || self.draft == Inquiry::default() {
+            return;
+        }
+        // A vehicle may stay for hours in a camp with no shelter, and one inquiry for each search would use them all up.
+        let last = self.extensible.take().filter(|(_, then)| *then == contacts && self.inquiries.len() > 1);
+        if let Some((number, _)) = last
+            && let Some((last, _)) = self.inquiries.get(&number)
+            && last.records.len() + self.draft.records.len() <= MAX_INQUIRY_RECORDS
+            && last.names.len() + self.draft.names.len() <= MAX_INQUIRY_NAMES
+        {
+            self.draft.records.extend(&last.records);
+            self.draft.names.extend(last.names.iter().cloned());
+            self.inquiries.remove(&number);
+        }
+        if self.inquiries.len() < MAX_INQUIRIES {
+            let number = report::number_for_inquiry(cx);
+            self.inquiries.insert(number, (std::mem::take(&mut self.draft), cx.now));
+            (self.closed, self.extensible) = (Some(cx.now), Some((number, contacts)));
+        }
     }
 
     /// Returns whether the search will go out. It will not if too many are out already.
     pub(crate) fn inquire_after_name(&mut self, cx: &mut Context, name: &str) -> bool {
+        self.closed = None;
+        self.inquire_again(cx, name)
+    }
+
+    /// The same, but a contact that is open does not take it at once. Its shelter may only give the same report again.
+    pub(super) fn inquire_again(&mut self, cx: &mut Context, name: &str) -> bool {
         self.answered.remove(name);
         if self.inquiries.values().any(|(inquiry, _)| inquiry.names.contains(name)) {
             return true;
@@ -140,17 +224,19 @@ impl FetchRequests {
 
     /// More has arrived, so some wishes may have come true, or become more exact.
     pub(crate) fn review_soon(&mut self, cx: &mut Context) {
-        if !self.whole.is_empty() || !self.inquiries.is_empty() {
+        let has_records = !self.whole.is_empty() || !self.completing.is_empty();
+        if has_records || !self.inquiries.is_empty() || self.draft != Inquiry::default() {
             cx.timers.set(Timer::PublishAsks, cx.now + Millis(500));
         }
     }
 
     /// Drops the requests that are fulfilled or too old. Returns all the bodies of the records that were requested.
     pub(crate) fn review(&mut self, held: BodyReader, now: Millis) -> Vec<UpdateId> {
-        let (mut needed, mut bodies, mut fulfilled) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
+        let (mut needed, mut awaited, mut unhurried) = (Vec::new(), Vec::new(), Vec::new());
         self.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
         self.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
-        for id in self.whole.keys().copied().collect::<Vec<_>>() {
+        self.refused.0.iter_mut().for_each(|refused| refused.retain(|&(.., when)| now - when < GIVE_UP_AFTER));
+        for id in BTreeSet::from_iter(self.whole.keys().chain(&self.completing).copied()) {
             let Some(record) = held.log.index().showable(held.disk, held.log, id) else {
                 if !held.log.index().is_complete() && held.log.writers().may_have(id) {
                     self.inquire_after_record(id);
@@ -160,10 +246,19 @@ impl FetchRequests {
             let mut lacking = record.bodies();
             needed.extend(lacking.keys());
             lacking.retain(|&id, &mut digest| held.get(id, digest).is_none());
-            fulfilled.extend((lacking.is_empty() && record.origin.is_some()).then_some(id));
-            bodies.extend(lacking);
+            if lacking.is_empty() && record.origin.is_some() {
+                self.whole.remove(&id);
+            }
+            let wanted = if self.whole.contains_key(&id) { &mut awaited } else { &mut unhurried };
+            wanted.extend(lacking.into_iter().enumerate());
         }
-        self.whole.retain(|id, _| !fulfilled.contains(id));
+        // Records take turns, so that one large roster cannot fill the notice.
+        let [mut bodies, mut unhurried] = [awaited, unhurried].map(|mut wanted| {
+            wanted.sort_by_key(|&(turn, _)| turn);
+            BTreeMap::from_iter(wanted.into_iter().take(MAX_BODIES).map(|(_, body)| body))
+        });
+        self.unhurried = unhurried.keys().copied().collect();
+        bodies.append(&mut unhurried);
         let Self { bodies: wished, granted, .. } = self;
         granted.retain(|&(id, when)| now - when < OUTLASTS_NEWS_FOR && held.answers.has_body(id));
         let come = wished.keys().filter(|&&id| !bodies.contains_key(&id) && held.answers.has_body(id));

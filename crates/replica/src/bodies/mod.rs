@@ -4,12 +4,15 @@ pub(crate) mod answers;
 mod body_store;
 mod bundle;
 mod fetch_requests;
+#[cfg(test)]
+mod fetch_tests;
 mod gaps;
 mod offer_queue;
 pub(crate) mod parts;
 pub(crate) mod push;
 mod reader;
 pub(crate) mod remains;
+mod report;
 mod reuniting;
 mod routing;
 pub(crate) mod score;

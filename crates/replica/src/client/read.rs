@@ -115,6 +115,7 @@ impl Replica {
 
     /// `recovering` is for a session that wrote on a lost disk, and must not be shown its own values as pending.
     pub(super) fn read(&mut self, id: RecordId, answer: Answer, recovering: bool) -> Result<Reading, Refusal> {
+        let is_too_large = matches!(answer, Answer::TooLargeToFetch);
         let (theirs, mut bodies) = match answer {
             Answer::Copy { record, bodies, .. } => (record.map(|(_, record)| record), bodies),
             _ => (None, BTreeMap::new()),
@@ -128,6 +129,9 @@ impl Replica {
             return Err(Refusal::CatchingUp);
         }
         let Some((record, copy_of)) = copy else {
+            if is_too_large {
+                return Err(Refusal::TooLarge("that record is too large to be sent here: read it at a shelter".into()));
+            }
             // As to a record that a lost disk wrote or may have shown, the device may still be behind its clients.
             let has_edits = || self.local().own_copy(id).is_some_and(|copy| copy.version.updates > 0);
             let awaits_copy = self.history.awaits_copy(&*self.cx.disk, &self.cache, id, self.cx.now);

@@ -56,6 +56,13 @@ impl Learner {
         Self { mapped, current: first, home: first, ..Self::default() }
     }
 
+    /// A new map says something else of this device.
+    pub fn remap(&mut self, mapped: Option<Affiliation>, now: Millis) {
+        let was_in_divided_fleet = *self != Self::default();
+        let before = std::mem::replace(self, Self::new(mapped));
+        self.moved_at = if was_in_divided_fleet && self.current != before.current { now } else { before.moved_at };
+    }
+
     pub fn mapped(&self) -> Option<Affiliation> {
         self.mapped
     }

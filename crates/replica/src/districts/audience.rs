@@ -5,6 +5,8 @@
 use floodline_fleet::DistrictId;
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::storage::trailing::Trailing;
+
 /// One bit for each district. In a fleet of over 64, districts share bits, and so carry some of each other's asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DistrictSet(u64);
@@ -64,11 +66,13 @@ pub(crate) struct Audiences {
     pub general: Audience,
     /// For a notice of asks, where each body goes, in the order of their ids.
     pub bodies: Vec<Audience>,
+    /// In the same order, whether each body is only to complete a shelter's record, so that nobody is waiting for it.
+    pub unhurried: Trailing<Vec<bool>>,
 }
 
 impl From<Audience> for Audiences {
     fn from(general: Audience) -> Self {
-        Self { general, bodies: Vec::new() }
+        Self { general, bodies: Vec::new(), unhurried: Trailing(None) }
     }
 }
 

@@ -2,24 +2,35 @@
 //!
 //! Edits' bodies spread only within their district. So the shelters that hold a record's *first* body, which is its
 //! create's if that is still current, ask for the others. That body is lasting, so there are at least three of them.
+//! A shelter keeps that duty until the record is whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::DistrictId;
 use floodline_record::{RecordId, Update, UpdateId};
+use serde::{Deserialize, Serialize};
 
 use crate::Millis;
-use crate::bodies::{BodyStore, FetchRequests};
+use crate::bodies::{Answers, BodyStore};
 use crate::context::Context;
 use crate::log::indexed::IndexedLog;
 use crate::storage::rows::{Rows, decode, encode};
+use crate::waits::Elapsed;
 
 const PREFIX: &[u8] = b"completing ";
+const TURNS: &[u8] = b"turns of completion";
+const SURVEY: &[u8] = b"survey for completion";
 /// Bodies from one district arrive unasked, though a heavy bundle first rests for up to three days.
 const SPREADS_WITHIN: Millis = Millis::hours(5 * 24);
 /// Each review reads the records that have changed, so a busy record is read only this often.
 const REVIEW_EVERY: Millis = Millis::hours(1);
+/// The most records that are asked for at once. It bounds the notice that every carrier on the way must take.
+const MAX_TURNS: usize = 256;
+/// A body may be gone for good, so after this long its record goes to the back of the queue.
+const TURN_LASTS: Millis = Millis::hours(14 * 24);
+/// One step of the survey reads this much of the index, which takes some tens of milliseconds.
+const SURVEY_BYTES: usize = 2 << 20;
 
 enum State {
     Changed,
@@ -27,10 +38,38 @@ enum State {
     Due(Millis, UpdateId),
 }
 
-/// The records that may lack a body. A row for each outlasts a restart, after which all are looked at again.
+/// One walk through the whole index. It finds the records that were never noted, such as those from before the division.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Survey {
+    After(Option<RecordId>),
+    Finished,
+}
+
+impl Default for Survey {
+    fn default() -> Self {
+        Self::After(None)
+    }
+}
+
+/// What a review goes by.
+#[derive(Clone, Copy)]
+pub(super) struct Sources<'a> {
+    pub log: &'a IndexedLog,
+    pub body_store: &'a BodyStore,
+    pub answers: &'a Answers,
+    pub home: Option<DistrictId>,
+    /// The district in which a body was placed.
+    pub origin: &'a dyn Fn(UpdateId) -> Option<DistrictId>,
+}
+
 #[derive(Default)]
 pub(super) struct Completion {
+    /// The records that may lack a body. Each has a row with the time of its last edit or turn, which orders the queue.
+    /// After a restart, all are looked at again.
     records: BTreeMap<RecordId, State>,
+    /// Those that are being asked for, and since when.
+    turns: BTreeMap<RecordId, Elapsed>,
+    survey: Survey,
     reviewed: Option<Millis>,
 }
 
@@ -42,7 +81,8 @@ impl Completion {
     pub fn open(disk: &dyn Disk) -> Self {
         let mut records = BTreeMap::new();
         disk.each(Table::State, PREFIX, |key, _: Millis| records.extend(decode(key).map(|id| (id, State::Changed))));
-        Self { records, reviewed: None }
+        let turns = disk.load(Table::State, TURNS).unwrap_or_default();
+        Self { records, turns, survey: disk.load(Table::State, SURVEY).unwrap_or_default(), reviewed: None }
     }
 
     pub fn note(&mut self, cx: &mut Context, log: &IndexedLog, update: &Update) {
@@ -63,55 +103,78 @@ impl Completion {
         }
     }
 
-    pub fn review(
-        &mut self,
-        cx: &mut Context,
-        log: &IndexedLog,
-        body_store: &BodyStore,
-        fetch_requests: &mut FetchRequests,
-        home: Option<DistrictId>,
-        origin: impl Fn(UpdateId) -> Option<DistrictId>,
-    ) {
+    /// The records to ask for.
+    pub fn wanted(&self) -> BTreeSet<RecordId> {
+        self.turns.keys().copied().collect()
+    }
+
+    fn survey_some(&mut self, cx: &mut Context, log: &IndexedLog) {
+        let Survey::After(after) = self.survey else { return };
+        let mut found = Vec::new();
+        let next = log.index().each_after(&*cx.disk, after, SURVEY_BYTES, |id, record| {
+            found.extend((record.bodies().len() > 1).then_some(id));
+        });
+        found.into_iter().for_each(|record| self.note_body(cx, record));
+        self.survey = if next.is_some() { Survey::After(next) } else { Survey::Finished };
+        cx.disk.save(Table::State, SURVEY, &self.survey);
+    }
+
+    pub fn review(&mut self, cx: &mut Context, held: Sources) {
+        self.survey_some(cx, held.log);
         if self.reviewed.is_some_and(|last| cx.now - last < REVIEW_EVERY) {
             return;
         }
         self.reviewed = Some(cx.now);
+        let (mut turns, mut queue) = (BTreeMap::new(), Vec::new());
         self.records.retain(|&record, state| {
+            let turn = self.turns.get(&record).copied();
             let due = match *state {
-                State::Changed => assess(&*cx.disk, log, body_store, record, home, &origin),
-                State::Due(from, first) => Some((from, first)),
+                State::Due(from, first) if turn.is_none() => Some((from, first)),
+                _ => assess(&*cx.disk, held, record),
             };
             let is_pending = due.is_some_and(|(from, first)| {
                 *state = State::Due(from, first);
-                let has_first = cx.now >= from && body_store.has_body(&*cx.disk, first);
-                let asks = has_first && fetch_requests.has_few();
-                if asks && assess(&*cx.disk, log, body_store, record, home, &origin).is_some() {
-                    fetch_requests.request_fetch(cx, record);
+                if let Some(since) = turn.filter(|&since| cx.elapsed() - since < TURN_LASTS) {
+                    turns.insert(record, since);
+                    return true;
                 }
+                let has_first = cx.now >= from && held.body_store.has_body(&*cx.disk, first);
+                queue.extend(has_first.then_some(record));
                 // A first body that comes later still is noted when it does.
-                let has_waited_in_vain = !has_first && from > Millis(0) && cx.now >= from;
-                !asks && !has_waited_in_vain
+                has_first || from == Millis(0) || cx.now < from
             });
             if !is_pending {
                 cx.disk.delete(Table::State, &key(record));
             }
             is_pending
         });
+        if turns.len() < MAX_TURNS {
+            queue.sort_by_cached_key(|&record| cx.disk.load::<Millis>(Table::State, &key(record)));
+        }
+        for record in queue {
+            if turns.len() == MAX_TURNS {
+                break;
+            } else if assess(&*cx.disk, held, record).is_some() {
+                turns.insert(record, cx.elapsed());
+                cx.disk.save(Table::State, &key(record), &cx.now);
+            } else {
+                self.records.remove(&record);
+                cx.disk.delete(Table::State, &key(record));
+            }
+        }
+        if turns != self.turns {
+            self.turns = turns;
+            cx.disk.save(Table::State, TURNS, &self.turns);
+        }
     }
 }
 
 /// When to ask for the rest of a record, and its first body. Nothing if this shelter will never have to.
-fn assess(
-    disk: &dyn Disk,
-    log: &IndexedLog,
-    body_store: &BodyStore,
-    record: RecordId,
-    home: Option<DistrictId>,
-    origin: impl Fn(UpdateId) -> Option<DistrictId>,
-) -> Option<(Millis, UpdateId)> {
+fn assess(disk: &dyn Disk, held: Sources, record: RecordId) -> Option<(Millis, UpdateId)> {
+    let Sources { log, body_store, answers, home, origin } = held;
     let bodies = log.index().get(disk, record)?.bodies();
     let first = if bodies.contains_key(&record) { record } else { *bodies.keys().next()? };
-    if bodies.keys().all(|&id| id == first || body_store.has_body(disk, id)) {
+    if bodies.keys().all(|&id| id == first || answers.has_body(id) || body_store.has_body(disk, id)) {
         return None;
     }
     if bodies.keys().map(|&id| origin(id)).collect::<BTreeSet<_>>().len() > 1 {

@@ -72,11 +72,15 @@ impl Districts {
     }
 }
 
-/// Whether the district has shelters at fewer than three sites. A shelter is where its receipts say, or else the map.
+/// Whether the district has shelters at fewer than three sites. A shelter counts only if neither the map nor its receipts
+/// put it elsewhere. Either can be out of date: the receipts that it gives after a move stay in its new district.
 pub(super) fn is_short(gossip: &GossipState, membership: &Membership, district: DistrictId) -> bool {
-    let present = membership.shelters().filter(|shelter| match gossip.audience_of_receipts(shelter.device) {
-        Some(&Audience::District(its)) => its == district,
-        _ => membership.first_district(shelter.device) == Some(district),
+    let present = membership.shelters().filter(|shelter| {
+        let mapped = membership.first_district(shelter.device);
+        match gossip.audience_of_receipts(shelter.device) {
+            Some(&Audience::District(its)) => its == district && mapped.is_none_or(|it| it == district),
+            _ => mapped == Some(district),
+        }
     });
     let mut sites = BTreeSet::new();
     present.filter(|shelter| sites.insert(membership.site_of(shelter))).nth(COPIES - 1).is_none()

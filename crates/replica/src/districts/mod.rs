@@ -74,11 +74,12 @@ impl Districts {
 }
 
 impl Districts {
-    pub fn open(disk: &dyn Disk, me: &Claims, map: Option<Arc<SignedMap>>) -> Self {
+    /// The last run cannot have gone on beyond `stopped_by`.
+    pub fn open(disk: &dyn Disk, me: &Claims, map: Option<Arc<SignedMap>>, stopped_by: Millis) -> Self {
         let mut districts = Self { me: me.clone(), map, learner: Learner::default(), is_short: false };
         if districts.is_divided() {
             districts.learner = disk.load(Table::State, LEARNER).unwrap_or_default();
-            districts.start_from_map();
+            districts.start_from_map(stopped_by);
         }
         districts
     }
@@ -87,19 +88,27 @@ impl Districts {
     pub fn adopt(&mut self, cx: &mut Context, map: Option<Arc<SignedMap>>) {
         self.map = map;
         if self.is_divided() {
-            self.start_from_map();
+            self.start_from_map(cx.now);
+            self.save(&mut *cx.disk);
             cx.timers.set(Timer::District, cx.now);
         }
     }
 
+    /// A map may also come as a file while the device is off, and only this row can then show that the device has moved.
+    fn save(&self, disk: &mut dyn Disk) {
+        if disk.load::<Learner>(Table::State, LEARNER).as_ref() != Some(&self.learner) {
+            disk.save(Table::State, LEARNER, &self.learner);
+        }
+    }
+
     /// Forgets what has been learnt, if the map now puts this device somewhere else.
-    fn start_from_map(&mut self) {
+    fn start_from_map(&mut self, now: Millis) {
         let mapped = self.map.as_ref().and_then(|map| match map.first_district(&self.me) {
             Some(district) => Some(Affiliation::In(district)),
             None => map.vehicles.contains_key(&self.me.device).then_some(Affiliation::Border(None)),
         });
         if mapped != self.learner.mapped() {
-            self.learner = Learner::new(mapped);
+            self.learner.remap(mapped, now);
         }
     }
 
@@ -148,7 +157,7 @@ impl Districts {
             cx.timers.set(Timer::District, cx.now);
         }
         if self.learner != before {
-            cx.disk.save(Table::State, LEARNER, &self.learner);
+            self.save(&mut *cx.disk);
         }
     }
 

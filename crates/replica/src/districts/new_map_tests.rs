@@ -1,16 +1,18 @@
-//! Texts that are on their way when a running fleet gets a new map. Each known bug has a control that passes.
+//! Texts that are on their way when a running fleet gets a new map.
 
 use std::sync::Arc;
 
 use floodline_api::{Reading, Reply, Request};
+use floodline_disk::Table;
 use floodline_fleet::Role::{Shelter, Truck};
-use floodline_fleet::{Authority, DistrictId};
+use floodline_fleet::{Authority, DistrictId, SignedMap};
 use floodline_record::{RecordId, Timestamp};
 use serde_json::json;
 
 use crate::Millis;
 use crate::gossip::state::Notice;
 use crate::link::LOCAL;
+use crate::storage::rows::Rows;
 use crate::testbed::{Testbed, noise};
 
 const HILLS: u8 = 0;
@@ -36,14 +38,19 @@ fn tour(bed: &mut Testbed, truck: usize, stops: &[usize]) {
     }
 }
 
-/// Gives a truck a new map, which moves a shelter's camp.
-fn redraw(bed: &mut Testbed, truck: usize, shelter: usize, district: u8) {
-    let mut map = bed.devices[truck].districts.map.as_ref().unwrap().map.clone();
+/// A new map, which moves a shelter's camp.
+fn redrawn(bed: &Testbed, shelter: usize, district: u8) -> Arc<SignedMap> {
+    let mut map = bed.devices[shelter].districts.map.as_ref().unwrap().map.clone();
     map.version += 1;
     map.camps.get_mut(&bed.devices[shelter].districts.me.camp.unwrap()).unwrap().district = DistrictId(district);
     map.appoint_publishers(bed.devices.iter().map(|device| &device.districts.me));
-    let map = Authority::found("province", Timestamp(0), [255; 32]).issue_map(map);
-    bed.devices[truck].take_notice(LOCAL, Arc::new(Notice::of_map(&map))).unwrap();
+    Authority::found("province", Timestamp(0), [255; 32]).issue_map(map)
+}
+
+/// Gives a truck that map.
+fn redraw(bed: &mut Testbed, truck: usize, shelter: usize, district: u8) {
+    let notice = Notice::of_map(&redrawn(bed, shelter, district));
+    bed.devices[truck].take_notice(LOCAL, Arc::new(notice)).unwrap();
 }
 
 fn sight(bed: &mut Testbed, shelter: usize, seed: usize) -> RecordId {
@@ -87,7 +94,67 @@ fn a_district_that_was_enrolled_with_two_camps_exports_its_texts() {
 }
 
 #[test]
-#[should_panic(expected = "the text is only at shelters [0, 1]")]
-fn known_bug_a_district_that_a_map_leaves_with_two_camps_exports_its_texts() {
+fn a_district_that_a_map_leaves_with_two_camps_exports_its_texts() {
     write_in_a_district_of_two(true);
+}
+
+#[test]
+fn a_camp_that_a_map_moves_exports_the_texts_that_it_had_published() {
+    for comes_as_a_file in [false, true] {
+        let mut bed = province([HILLS, HILLS, HILLS, COAST, COAST, COAST, COAST]);
+        let ([hills, _, border], [weir, quay]) = (TRUCKS, TOWNS);
+        let record = sight(&mut bed, quay, 0);
+        // The truck witnesses the edition, and leaves before it is given the text.
+        bed.meet_until(border, quay, |devices| !devices[border].log.cuts().is_empty());
+        let truck = &mut bed.devices[border];
+        let bundles = Vec::from_iter(truck.body_store.bundles.keys().copied());
+        truck.body_store.evict(&mut *truck.cx.disk, &truck.log, &bundles);
+        tour(&mut bed, border, &[weir]);
+        assert!(bed.read(weir, record).is_some());
+        tour(&mut bed, hills, &[0, 1, 2]);
+
+        if comes_as_a_file {
+            Arc::make_mut(&mut bed.devices[quay].enrolment.fleet).map = Some(redrawn(&bed, quay, HILLS));
+            bed.restart(quay, false);
+            bed.wait(Millis::minutes(1));
+        } else {
+            redraw(&mut bed, hills, quay, HILLS);
+        }
+        for _ in 0..2 {
+            tour(&mut bed, hills, &[quay, 0, 1, 2]);
+            bed.skip(Millis::hours(12));
+        }
+        assert_whole_at_three(&mut bed, record);
+    }
+}
+
+#[test]
+fn shelters_complete_a_record_of_which_they_have_no_note() {
+    let mut bed = province([HILLS, HILLS, HILLS, COAST, COAST, COAST, COAST]);
+    let [hills, coast, border] = TRUCKS;
+    let rounds = |bed: &mut Testbed, count| {
+        for _ in 0..count {
+            tour(bed, hills, &[0, 1, 2, 0]);
+            tour(bed, coast, &[3, 4, 5, 3]);
+            tour(bed, border, &[0, 3, 0]);
+            bed.skip(Millis::hours(7));
+        }
+    };
+    let record = sight(&mut bed, 0, 0);
+    rounds(&mut bed, 2);
+    bed.edit(3, record, json!({"set": {"notes": noise(1, 3000)}}));
+    tour(&mut bed, coast, &[3]);
+    [3, 0].into_iter().for_each(|town| bed.meet(border, town));
+    tour(&mut bed, hills, &[0, 1, 2]);
+    // An earlier release deleted its note when it asked, and no release makes one before the fleet is divided.
+    for shelter in 0..3 {
+        assert_eq!(bed.read(shelter, record).unwrap().pending.len(), 1);
+        for rows in ["completing ", "wishes", "turns of completion", "survey for completion"] {
+            bed.devices[shelter].cx.disk.clear(Table::State, rows.as_bytes());
+        }
+        bed.restart(shelter, false);
+    }
+    bed.wait(Millis::minutes(1));
+    rounds(&mut bed, 3);
+    assert_whole_at_three(&mut bed, record);
 }

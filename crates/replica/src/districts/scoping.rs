@@ -4,28 +4,30 @@
 //! that are meant for it. So when an ask is taken down or its author moves, the new version follows the old one wherever
 //! that went, and is then never mentioned there again. See journal/districts.md.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{DistrictId, Role};
-use floodline_record::Update;
+use floodline_record::{RecordId, Update};
 
 use super::asking::Asking;
-use super::completion::Completion;
+use super::completion::{Completion, Sources};
 use super::exports::{self, MAX_AWAITED};
 use super::origins::Origins;
 use super::routes::{RouteTable, Routes};
 use super::{Audience, Audiences, Districts};
-use crate::bodies::{BodyStore, FetchRequests};
+use crate::bodies::{Answers, BodyStore, FetchRequests};
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::editions::Surroundings;
-use crate::gossip::state::{Asks, GossipState, NoticeKey, Topic, Versions};
+use crate::gossip::state::{GossipState, NoticeKey, Topic, Versions};
 use crate::link::message::SyncMessage;
 use crate::link::{Links, Peer};
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
 use crate::storage::rows::Rows;
+use crate::storage::trailing::Trailing;
 use crate::sync::Exchanges;
 use crate::timers::Timer;
 use crate::{LinkId, Millis};
@@ -70,6 +72,8 @@ pub(crate) struct Scoping {
     routes: RouteTable,
     origins: Origins,
     asking: Asking,
+    /// For each body that is asked for, whether nobody is waiting for it.
+    unhurried: Vec<bool>,
     completion: Completion,
     /// The bundles whose receipts may have to come from other districts.
     awaited: Vec<BodyRange>,
@@ -100,13 +104,14 @@ impl Scoping {
         };
         match topic {
             Topic::Holdings(_) | Topic::Anchor => Some(home.unwrap_or(Audience::Neighbours).into()),
-            Topic::Asks if self.asking.has_overdue_inquiry(now) => {
-                Some(Audiences { general: Audience::Fleet, bodies: self.asking.bodies() })
-            }
             Topic::Asks => {
-                let carriers = districts.border_carriers_if_needed(now);
-                let home = home.into_iter().chain(carriers).reduce(Audience::with);
-                Some(Audiences { general: home.unwrap_or(Audience::Neighbours), bodies: self.asking.bodies() })
+                let near = home.into_iter().chain(districts.border_carriers_if_needed(now)).reduce(Audience::with);
+                let general = if self.asking.has_overdue_inquiry(now) { Some(Audience::Fleet) } else { near };
+                Some(Audiences {
+                    general: general.unwrap_or(Audience::Neighbours),
+                    bodies: self.asking.bodies(),
+                    unhurried: Trailing(self.unhurried.contains(&true).then(|| self.unhurried.clone())),
+                })
             }
             _ => None,
         }
@@ -127,8 +132,16 @@ impl Scoping {
     }
 
     /// Decides where each of this device's asks goes. The bodies of a district that is short of shelters may be anywhere.
-    pub fn address_asks(&mut self, cx: &mut Context, districts: &Districts, membership: &Membership, asks: &Asks) {
+    pub fn address_asks(
+        &mut self,
+        cx: &mut Context,
+        districts: &Districts,
+        membership: &Membership,
+        requests: &FetchRequests,
+    ) {
         if districts.is_divided() {
+            let asks = &requests.asks();
+            self.unhurried = asks.bodies.iter().map(|&body| requests.is_unhurried(body)).collect();
             let carriers = districts.border_carriers_if_needed(cx.now);
             let mut asking = std::mem::take(&mut self.asking);
             asking.review(cx, asks, |body| {
@@ -187,29 +200,34 @@ impl Scoping {
         }
     }
 
-    pub fn complete_records(
+    /// The records that this device should ask for, so that they are whole at three shelters.
+    pub fn records_to_complete(
         &mut self,
         cx: &mut Context,
         districts: &Districts,
         membership: &Membership,
         log: &IndexedLog,
         body_store: &BodyStore,
-        fetch_requests: &mut FetchRequests,
-    ) {
-        self.completion
-            .review(cx, log, body_store, fetch_requests, districts.own(), |body| self.origins.of(membership, body));
+        answers: &Answers,
+    ) -> BTreeSet<RecordId> {
+        if districts.me.role == Role::Shelter {
+            let origin = &|body| self.origins.of(membership, body);
+            self.completion.review(cx, Sources { log, body_store, answers, home: districts.own(), origin });
+        }
+        self.completion.wanted()
     }
 
     /// Works out what needs other districts' shelters. `writes` are those that this hub's members are waiting to hear of.
     pub fn review(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         districts: &mut Districts,
         gossip: &GossipState,
         membership: &Membership,
         body_store: &BodyStore,
         writes: impl Iterator<Item = BodyRange>,
     ) {
+        districts.save(&mut *cx.disk);
         districts.is_short = membership.has_few_shelters()
             || districts.learner.served().any(|district| exports::is_short(gossip, membership, district));
         self.awaited = exports::unsettled(districts, gossip, membership, body_store, cx.now);

@@ -78,13 +78,24 @@ pub(crate) struct Editions {
     round: Option<(Offset, Millis)>,
     /// The newest link to another district for which it has looked.
     last_border_link: Option<LinkId>,
+    /// How many publishers ranked above it then.
+    last_rank: Option<usize>,
 }
 
 impl Editions {
     pub fn open(disk: &dyn Disk, me: DeviceId) -> Self {
         let (arrivals, publisher) = (Arrivals::open(disk), Publisher::default());
         let border_calls = BorderCalls::open(disk);
-        Self { me, arrivals, border_calls, publisher, last_round: Millis(0), round: None, last_border_link: None }
+        Self {
+            me,
+            arrivals,
+            border_calls,
+            publisher,
+            last_round: Millis(0),
+            round: None,
+            last_border_link: None,
+            last_rank: None,
+        }
     }
 
     /// What this device should announce of the border carriers' calls.
@@ -168,7 +179,10 @@ impl Editions {
         let border = exchanges.iter().rfind(|(_, it)| it.bond != Bond::Camp && it.scope.is_foreign()).map(|it| *it.0);
         self.border_calls.review(&mut *cx.disk, cx.now, border.is_some());
         let interval = if border.is_some() { PUBLISH_ON_LINK_EVERY } else { PUBLISH_EVERY };
-        if border > self.last_border_link || cx.now >= self.last_round + interval {
+        // The carrier may itself bring the ruling that promotes this device.
+        let rank = around.publishers().take_while(|&it| it != self.me).count();
+        let is_promoted = self.last_rank.replace(rank).is_some_and(|before| rank < before);
+        if is_promoted || border > self.last_border_link || cx.now >= self.last_round + interval {
             (self.last_round, self.last_border_link) = (cx.now, border.max(self.last_border_link));
             if self.is_its_turn(around, cx.now) {
                 self.round = Some((around.log.end(), self.round.map_or(cx.now, |(_, since)| since)));

@@ -354,6 +354,14 @@ impl GossipState {
         Cow::Owned(Asks { bodies: bodies.map(|(&id, _)| id).collect(), inquiries })
     }
 
+    /// The bodies that a device asks for only to complete its records.
+    pub fn unhurried_asks(&self, asker: DeviceId) -> BTreeSet<UpdateId> {
+        let flags = self.audiences.get(&(Topic::Asks, asker)).and_then(|it| it.unhurried.0.as_ref());
+        let flagged =
+            self.asks.get(&asker).zip(flags).into_iter().flat_map(|(asks, flags)| asks.bodies.iter().zip(flags));
+        flagged.filter(|&(_, &is_unhurried)| is_unhurried).map(|(&id, _)| id).collect()
+    }
+
     /// Whether the author has taken back this version of a receipt. The low bits of a version are random.
     pub fn is_retracted(&self, (topic, author): NoticeKey, version: u64) -> bool {
         matches!(topic, Topic::Holdings(volume) if version >> 16 < self.version((Topic::Retracted(volume), author)) >> 16)

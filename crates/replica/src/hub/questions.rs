@@ -120,6 +120,9 @@ impl Replica {
             Query::Known => Answer::Known(Known::by(&self.log)),
             Query::Read { record: id, kept_with, gathered, fetch } => {
                 let record = self.log.index().showable(disk, &self.log, *id);
+                if *fetch && record.is_none() && self.fetch_requests.is_refused(disk, *id) {
+                    return Answer::TooLargeToFetch;
+                }
                 let except = &[kept_with.as_deref().unwrap_or_default(), gathered].concat();
                 let bodies = record.as_ref().map(|record| self.bodies().of_record(record, except)).unwrap_or_default();
                 let lacks =

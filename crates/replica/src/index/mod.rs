@@ -240,6 +240,17 @@ impl Index {
         Records::find(disk, is_wanted)
     }
 
+    /// As [`Records::each_after`].
+    pub fn each_after(
+        &self,
+        disk: &dyn Disk,
+        after: Option<RecordId>,
+        bytes: usize,
+        visit: impl FnMut(RecordId, Record),
+    ) -> Option<RecordId> {
+        self.records.each_after(disk, after, bytes, visit)
+    }
+
     /// The record, if it may be shown: that takes the record that it is about as well.
     pub fn showable(&self, disk: &dyn Disk, log: &Log, id: RecordId) -> Option<Record> {
         let record = self.get(disk, id)?;

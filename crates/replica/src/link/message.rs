@@ -325,6 +325,8 @@ pub(crate) enum Urgency {
     Custody,
     /// Somebody is waiting for it.
     Asked,
+    /// A shelter has asked for it by itself, to make a record whole.
+    Completion,
     /// No copy has left the camp, or none with so good a carrier. The carrier is charged with it.
     Departure,
     /// It brings the bundle to one more site of its three.
@@ -335,6 +337,12 @@ pub(crate) enum Urgency {
     Spare,
     /// It is lasting already, and makes records whole at more shelters.
     Spread,
+}
+
+impl Urgency {
+    pub fn is_answer(self) -> bool {
+        matches!(self, Self::Asked | Self::Completion)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -366,7 +374,9 @@ impl Offer {
             Urgency::Delivery => 8,
             Urgency::Race => 3,
             Urgency::Spare => 1,
-            Urgency::Custody | Urgency::Asked | Urgency::Spread => return (self.urgency, Reverse(0)),
+            Urgency::Custody | Urgency::Asked | Urgency::Completion | Urgency::Spread => {
+                return (self.urgency, Reverse(0));
+            }
         };
         (Urgency::Departure, Reverse((weight * (u32::from(self.age) + 4)).pow(2).ilog2()))
     }
@@ -534,6 +544,8 @@ pub(crate) enum Answer {
     },
     /// What you asked me to keep is the id of an edit, and so of no record.
     IsAnEdit,
+    /// A shelter has said that the record is too large to be sent to me.
+    TooLargeToFetch,
     Links(Links),
     Marks(Marks),
     Custodied,
@@ -552,7 +564,7 @@ impl Answer {
                 matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
-            Self::Nothing | Self::Vouched | Self::Known(_) | Self::IsAnEdit => Vec::new(),
+            Self::Nothing | Self::Vouched | Self::Known(_) | Self::IsAnEdit | Self::TooLargeToFetch => Vec::new(),
             Self::Links(_) | Self::Marks(_) | Self::Custodied | Self::Stage { .. } => Vec::new(),
         }
     }

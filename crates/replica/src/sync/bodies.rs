@@ -308,7 +308,8 @@ impl Replica {
     /// Notes the answers that this device has for a peer, and returns their fingerprint.
     pub(super) fn list_answers(&mut self, id: LinkId) -> [u8; 8] {
         let offers = self.answers_for(id).into_iter().map(|offer| offer.load);
-        let answers: Vec<_> = offers.filter(|&load| !self.lacks(load)).collect();
+        let mut answers: Vec<_> = offers.filter(|&load| !self.lacks(load)).collect();
+        answers.sort_unstable();
         let print = fingerprint(&answers);
         self.exchanges.entry(id).and_modify(|exchange| exchange.loading.answers = answers);
         print
@@ -401,13 +402,13 @@ impl Replica {
         let Some(Exchange { loading, confirmed, overdue, .. }) = self.exchanges.get_mut(&id) else {
             return Vec::new();
         };
-        offers.sort_by_key(|offer| offer.urgency != Urgency::Asked);
+        offers.sort_by_key(|offer| !offer.urgency.is_answer());
         let mut bytes = loading.early_bytes;
         offers.retain(|offer| {
             let allowed = match offer.urgency {
                 Urgency::Custody if offer.age >= CUSTODY_OVERDUE_HOURS => CUSTODY_OVERDUE_BYTES,
                 _ if *overdue => OVERDUE_BYTES,
-                Urgency::Asked => EARLY_BYTES,
+                Urgency::Asked | Urgency::Completion => EARLY_BYTES,
                 _ => return false,
             };
             let possible = !matches!(offer.load, Load::Bundle(body_range) if !confirmed.has(body_range.span));
@@ -432,7 +433,7 @@ impl Replica {
         offers.retain(|offer| !loading.offered.contains(&offer.load));
         let mut room = loading.offer_bytes().saturating_sub(loading.queued_bytes());
         let fit = offers.iter().take(MAX_OFFERS).take_while(|offer| {
-            let fits = room > 0 || offer.urgency <= Urgency::Asked;
+            let fits = room > 0 || offer.urgency <= Urgency::Completion;
             room = room.saturating_sub(offer.bytes.into());
             fits
         });
@@ -498,7 +499,7 @@ impl Replica {
             if is_spread || !(relays || segment.is_some() || self.lacks(offer.load)) {
                 continue;
             }
-            if must_defer && offer.urgency > Urgency::Asked {
+            if must_defer && offer.urgency > Urgency::Completion {
                 self.exchanges.entry(id).and_modify(|it| it.loading.is_deferred = true);
                 continue;
             }

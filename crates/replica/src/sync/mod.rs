@@ -929,7 +929,7 @@ impl Replica {
             }
             if exchange.ration.allows(link.sent + link.received) {
                 // Asks change all the time, and would leave no room for their answers if they went first.
-                let has_answer = urgency == Some(Urgency::Asked);
+                let has_answer = urgency.is_some_and(Urgency::is_answer);
                 let is_notices_turn = !has_answer && (is_overdue || self.has_asks_due(id));
                 let notice = if is_notices_turn { self.next_notice(id) } else { None };
                 if let Some(other) = notice.or_else(|| self.next_load(id)) {

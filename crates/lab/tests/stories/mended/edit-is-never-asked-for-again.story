@@ -1,4 +1,3 @@
-# fails: Broken (WholeAtThree)
 # A record has a text in each of two districts. The road between them closes for 15 days, and the shelters' asks lapse for good.
 camp weir s0 h0 h1
 camp ford s1

@@ -1,4 +1,3 @@
-# fails: "expect t0 whole ana"
 # A truck asks for a record while it is parked beside the shelter that has it, and the inquiry waits for a new contact.
 camp north s0
 alone t0

@@ -1,4 +1,3 @@
-# fails: "expect s0 finds Ana Ruiz"
 # A border truck tells a standby that the publisher is lost, stays for a minute, and leaves without the district's news.
 camp weir s0 h0 h1
 camp ford s1

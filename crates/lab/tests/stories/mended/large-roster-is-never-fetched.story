@@ -1,4 +1,3 @@
-# fails: "expect t0 whole stadium"
 # A truck asks for a roster of over 1 MiB, and the shelter leaves it out of its answer.
 camp north s0
 alone t0
