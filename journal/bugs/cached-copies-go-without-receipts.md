@@ -7,7 +7,7 @@ Status: open
 **Cause.** A fetched or pushed text comes without its position, and a text from another district has receipts that never leave that district. No receipt speaks of an edition.
 No device counts on such a copy, so it matters only if all the pledged copies are lost while it exists.
 
-**Fix.** None. Its sender would have to vouch for its custody, and later word would have to follow it across borders.
+**Fix.** Only in part. A text that is still asked for [is dropped only with a proof of custody](../relayed-answers.md). One that nobody asks for any more goes without, since no later word would reach a relay that took it before it was custodied.
 
 **Cost.** None.
 

@@ -643,7 +643,7 @@ impl Replica {
             Timer::PublishHoldings => self.publish_holdings(),
             Timer::PublishAsks => self.publish_asks(),
             Timer::AskWriters => {
-                let unanswered = self.unanswered_bodies().collect();
+                let unanswered = self.bodies().unanswered(&self.gossip);
                 self.hub.ask_writers(&mut self.cx, &mut self.links, unanswered);
             }
             Timer::PublishDoubts => {

@@ -38,8 +38,21 @@ impl Replica {
 
     pub(crate) fn inventory(&self) -> Inventory<'_> {
         let (disk, role, holes) = (&*self.cx.disk, self.me.role, &self.log_holes);
-        let Self { membership, gossip, log, body_store, orphans, waiting, transit, memory_relay, .. } = self;
-        Inventory { disk, role, membership, gossip, log, holes, body_store, orphans, waiting, transit, memory_relay }
+        let Self { membership, gossip, log, body_store, orphans, waiting, transit, memory_relay, answers, .. } = self;
+        Inventory {
+            disk,
+            role,
+            membership,
+            gossip,
+            log,
+            holes,
+            body_store,
+            orphans,
+            waiting,
+            transit,
+            memory_relay,
+            answers,
+        }
     }
 
     /// The copies that no look at the disk would find, each with the key and the row that `audit::contents` takes.

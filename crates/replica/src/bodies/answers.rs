@@ -1,171 +1,81 @@
-//! Answers to other devices' asks. They are flooded for as long as the ask stays up. A shelter keeps the texts for good.
+//! Answers to other devices' asks. They are flooded for as long as the ask stays up. A shelter keeps the texts for good, and
+//! any other device gives them a share of its disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_disk::{Disk, Table};
-use floodline_record::{Body, DeviceId, RecordId, UpdateId, deflate_quickly};
+use floodline_fleet::Role;
+use floodline_record::{Body, DeviceId, UpdateId};
 
-use super::fetch_requests::MAX_INQUIRY_RECORDS;
+use super::answer_store::{Passage, Shelf};
+use super::custody_proof::CustodyProof;
+use super::relay_share::{RELAYED_SHARE, RelayShare};
 use super::report::Report;
 use super::sent_body::SentBody;
-use crate::bodies::{BodyStore, FetchRequests};
-use crate::context::Context;
-use crate::custody::release::{Grounds, Release, permit};
-use crate::gossip::state::{Asks, GossipState, Inquiry, Topic};
+use super::{BodyReader, FetchRequests};
+use crate::custody::release::{Grounds, permit};
+use crate::gossip::state::{Asks, GossipState, Topic};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Offer, Urgency};
-use crate::log::indexed::IndexedLog;
+use crate::log::WriterProof;
 use crate::membership::Membership;
 use crate::storage::eviction::Use;
-use crate::storage::rows::{decode, encode};
-use crate::sync::Exchange;
+use crate::storage::rows::encode;
+use crate::sync::{Exchange, memory_allowance};
 use crate::views::body_reader;
 use crate::{LinkId, Millis, Replica};
 
 /// One pass can bring more records than a handheld has room for, and a family may not be back for a day or two.
 pub(super) const OUTLASTS_NEWS_FOR: Millis = Millis::hours(72);
-/// The bodies that this device sent for may take this part of the disk for that long.
-const GRANTED_SHARE: u64 = 32;
 /// The size at which a body is offered before it has been compressed.
 const TYPICAL_BODY_BYTES: u32 = 1500;
 
-/// The size of each answer on disk.
-#[derive(Default)]
-pub(crate) struct Answers(BTreeMap<Load, u32>);
-
-impl Answers {
-    pub fn open(disk: &dyn Disk) -> Self {
-        let mut answers = Self::default();
-        disk.scan(Table::Answers, &[], &mut |key, value| {
-            answers.0.extend(decode(key).map(|load| (load, value.len() as u32)));
-            true
-        });
-        answers
-    }
-
-    pub(super) fn body(&self, disk: &dyn Disk, id: UpdateId) -> Option<SentBody> {
-        self.0.get(&Load::Body(id))?;
-        SentBody::unpack(&disk.get(Table::Answers, &encode(&Load::Body(id)))?)
-    }
-
-    fn report(&self, disk: &dyn Disk, membership: &Membership, load: Load) -> Option<Report> {
-        Report::open(membership, &disk.get(Table::Answers, &encode(&load))?)
-    }
-
-    pub fn has_body(&self, id: UpdateId) -> bool {
-        self.0.contains_key(&Load::Body(id))
-    }
-
-    pub(super) fn body_bytes(&self, id: UpdateId) -> Option<u32> {
-        self.0.get(&Load::Body(id)).copied()
-    }
-
-    /// Makes a copy that will outlast the body's bundle, unless there is one. Returns whether there is one then.
-    pub(super) fn copy_from_hold(
-        &mut self,
-        disk: &mut dyn Disk,
-        body_store: &BodyStore,
-        log: &IndexedLog,
-        membership: &Membership,
-        id: UpdateId,
-    ) -> bool {
-        if !self.has_body(id)
-            && body_store.has_body(disk, id)
-            && let Some(bytes) = answer_bytes(disk, body_store, log, membership, Load::Body(id))
-        {
-            self.put(disk, Load::Body(id), &bytes);
-        }
-        self.has_body(id)
-    }
-
-    /// Keeps a body that nobody has asked for, in at most `most_bytes`. Returns whether it did.
-    ///
-    /// A device that can tell drops a false body. Any other takes it on trust, since it is checked when it is shown.
-    pub(super) fn keep_pushed(
-        &mut self,
-        disk: &mut dyn Disk,
-        log: &IndexedLog,
-        membership: &Membership,
-        id: UpdateId,
-        sent: SentBody,
-        most_bytes: u32,
-    ) -> bool {
-        if self.has_body(id) {
-            return false;
-        }
-        let row = deflate_quickly(&encode(&sent));
-        let announced = log.index().get(disk, id).and_then(|record| record.bodies().get(&id).copied());
-        // Another build's compressor may have done a little better.
-        let fits = row.len() <= 2 * most_bytes as usize;
-        let keeps = fits && sent.verify(disk, log, membership, id, announced).is_some();
-        if keeps {
-            self.put(disk, Load::Body(id), &row);
-        }
-        keeps
-    }
-
-    fn put(&mut self, disk: &mut dyn Disk, load: Load, bytes: &[u8]) {
-        disk.put(Table::Answers, &encode(&load), bytes);
-        self.0.insert(load, bytes.len() as u32);
-    }
-
-    fn remove(&mut self, disk: &mut dyn Disk, release: Release<Load>) {
-        disk.delete(Table::Answers, &encode(&release.copy()));
-        self.0.remove(&release.copy());
-    }
-
-    fn remove_report(&mut self, disk: &mut dyn Disk, load: Load) {
-        if let (Load::Report(..), Some(release)) = (load, permit(load, Grounds::Derived)) {
-            self.remove(disk, release);
-        }
-    }
-
-    /// A report can wait for days until the log has caught up with it. It is sent again while its inquiry stays up.
-    pub fn drop_reports(&mut self, disk: &mut dyn Disk) {
-        for load in Vec::from_iter(self.0.keys().copied()) {
-            self.remove_report(disk, load);
-        }
-    }
-
-    /// The latest of the bodies that this device sent for. Whoever asked may not have been back to read them.
-    fn granted_lately(&self, cx: &Context, fetch_requests: &FetchRequests) -> BTreeSet<Load> {
-        let lately = fetch_requests.granted.iter().rev().filter(|&&(_, when)| cx.now - when < OUTLASTS_NEWS_FOR);
-        let mut room = cx.disk.capacity() / GRANTED_SHARE;
-        let fits = |load: &Load| {
-            let left = self.0.get(load).and_then(|&bytes| room.checked_sub(bytes.into()));
-            left.inspect(|&left| room = left).is_some()
-        };
-        lately.map(|&(id, _)| Load::Body(id)).filter(fits).collect()
-    }
-}
-
 /// A destroyed device never takes its asks down, so a lost one is answered only if it has spoken since the ruling.
-fn is_worth_answering(gossip: &GossipState, membership: &Membership, asker: DeviceId) -> bool {
+pub(super) fn is_worth_answering(gossip: &GossipState, membership: &Membership, asker: DeviceId) -> bool {
     let is_found = || gossip.get((Topic::Found, asker)).is_some() && !membership.is_revoked(asker);
     !membership.is_lost(asker) || is_found()
 }
 
-pub(crate) fn is_asked_for(gossip: &GossipState, load: Load) -> bool {
+fn asks_for(asks: &Asks, asker: DeviceId, load: Load) -> bool {
     match load {
-        Load::Body(id) => gossip.asks().values().any(|asks| asks.bodies.contains(&id)),
-        Load::Report(asker, number) => {
-            gossip.asks().get(&asker).is_some_and(|asks| asks.inquiries.contains_key(&number))
-        }
+        Load::Body(id) => asks.bodies.contains(&id),
+        Load::Report(inquirer, number) => inquirer == asker && asks.inquiries.contains_key(&number),
         Load::Segment(_) | Load::Relayed(_) | Load::Delta(_) | Load::Bundle(_) | Load::Pushed(_) => false,
     }
 }
 
-pub(crate) fn answer_bytes(
-    disk: &dyn Disk,
-    body_store: &BodyStore,
-    log: &IndexedLog,
-    membership: &Membership,
-    load: Load,
-) -> Option<Vec<u8>> {
-    let from_hold = |id| SentBody::pack(disk, log, membership, id, body_store.body(disk, log, id)?);
-    let held = if let Load::Body(id) = load { from_hold(id) } else { None };
-    held.or_else(|| disk.get(Table::Answers, &encode(&load)))
+fn askers(gossip: &GossipState, load: Load) -> impl Iterator<Item = DeviceId> {
+    gossip.asks().iter().filter(move |&(&asker, asks)| asks_for(asks, asker, load)).map(|(&asker, _)| asker)
 }
+
+pub(crate) fn is_asked_for(gossip: &GossipState, load: Load) -> bool {
+    askers(gossip, load).next().is_some()
+}
+
+fn is_genuine(held: BodyReader, fetch_requests: &FetchRequests, load: Load, row: &[u8]) -> Result<bool, Fault> {
+    let Load::Body(id) = load else { return Report::verify(held.membership, load, row).map(|()| true) };
+    let (sent, wanted) = (SentBody::unpack(row).ok_or(Fault::Garbled)?, fetch_requests.bodies.get(&id).copied());
+    Ok(sent.verify(held.disk, held.log, held.membership, id, wanted).is_some())
+}
+
+impl BodyReader<'_> {
+    /// The bodies that are asked for, and that this device cannot give.
+    pub fn unanswered(self, gossip: &GossipState) -> Vec<UpdateId> {
+        let asks = gossip.asks().iter().filter(|&(&asker, _)| is_worth_answering(gossip, self.membership, asker));
+        let bodies = asks.flat_map(|(_, asks)| asks.bodies.iter().copied());
+        bodies.filter(|&id| !self.answers.has_body(id) && !self.body_store.has_body(self.disk, id)).collect()
+    }
+}
+
+/// How a replica's relayed answers stand, with those that are `coming`.
+macro_rules! relay_share {
+    ($replica:expr, $coming:expr) => {{
+        let granted = $replica.answers.granted_lately(&$replica.cx, &$replica.fetch_requests);
+        let is_kept = |load| granted.contains(&load) || matches!(load, Load::Body(id) if $replica.pushes.needs(id));
+        let (held, now) = ($replica.bodies(), $replica.cx.elapsed());
+        $crate::bodies::RelayShare::new(held, &$replica.gossip, &$replica.me, now, is_kept, $coming)
+    }};
+}
+pub(crate) use relay_share;
 
 impl Replica {
     pub(crate) fn answers_for(&mut self, id: LinkId) -> Vec<Offer> {
@@ -179,14 +89,15 @@ impl Replica {
             .iter()
             .filter(|&(&asker, _)| asker != self.me.device && (relays || asker == peer.device));
         // A report that is older than its asker's log cannot be brought up to date, and the ask came ahead of that log.
-        let reports =
-            self.log.index().is_complete() && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
+        let reports = self.log.index().is_complete()
+            && !self.past.is_behind(self.log.vector())
+            && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
         let (mut offers, mut unreported) = (Vec::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.gossip, &self.membership, asker)) {
             let (asks, unhurried) = (self.gossip.asks_through(asker, asks, peer), self.gossip.unhurried_asks(asker));
             let bodies = asks.bodies.iter().filter_map(|&id| {
                 let held = || self.body_store.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
-                let bytes = self.answers.body_bytes(id).or_else(held)?;
+                let bytes = self.answers.bytes_to_send(Load::Body(id)).or_else(held)?;
                 let urgency = match self.pushes.serves_askers(&self.gossip, &self.membership, id, peer.device) {
                     true => Urgency::Race,
                     false if unhurried.contains(&id) => Urgency::Completion,
@@ -198,37 +109,26 @@ impl Replica {
             bodies.sort_by_key(|offer| offer.urgency == Urgency::Completion);
             offers.extend(bodies.into_iter().enumerate());
             for (&number, inquiry) in &asks.inquiries {
-                match self.answers.0.get_key_value(&Load::Report(asker, number)) {
-                    Some((&load, &size)) => offers.push((0, Offer::new(Urgency::Asked, load, size))),
-                    None if reports => unreported.push((Load::Report(asker, number), inquiry.clone())),
+                let load = Load::Report(asker, number);
+                match self.answers.bytes_to_send(load) {
+                    Some(size) => offers.push((0, Offer::new(Urgency::Asked, load, size))),
+                    None if reports => unreported.push((load, number, inquiry.clone())),
                     None => {}
                 }
             }
         }
-        for (load, inquiry) in unreported {
-            offers.extend(self.report(load, &inquiry).map(|size| (0, Offer::new(Urgency::Asked, load, size))));
+        for (load, number, inquiry) in unreported {
+            let Some(report) = Report::compile(&*self.cx.disk, &self.log, number, &inquiry) else { continue };
+            let signed = report.sign(load, self.me.device, &self.enrolment.secret);
+            if self.make_room_for(Use::Carry, signed.len() as u64) {
+                self.answers.put(&mut *self.cx.disk, load, &signed);
+                offers.push((0, Offer::new(Urgency::Asked, load, signed.len() as u32)));
+            }
         }
         // Askers take turns, so that one who has asked for much does not hold up the others.
         offers.sort_by_key(|&(turn, offer)| (offer.urgency == Urgency::Completion, turn, offer.load));
         let mut listed = BTreeSet::new();
         offers.into_iter().map(|(_, offer)| offer).filter(|offer| listed.insert(offer.load)).collect()
-    }
-
-    fn report(&mut self, load: Load, inquiry: &Inquiry) -> Option<u32> {
-        let disk = &*self.cx.disk;
-        let asked = || inquiry.records.iter().take(MAX_INQUIRY_RECORDS).copied();
-        // The asker has had as much of those records' writers, so a shelter that has not is in no offset to answer.
-        let is_reached = |id: RecordId| self.log.heads().highest(id.writer.device) >= id.seq || self.log.is_early(id);
-        if self.past.is_behind(self.log.vector()) || !asked().all(is_reached) {
-            return None;
-        }
-        let Load::Report(_, number) = load else { return None };
-        let signed =
-            Report::compile(disk, &self.log, number, inquiry).sign(load, self.me.device, &self.enrolment.secret);
-        self.make_room_for(Use::Carry, signed.len() as u64).then(|| {
-            self.answers.put(&mut *self.cx.disk, load, &signed);
-            signed.len() as u32
-        })
     }
 
     pub(crate) fn lacks_answer(&self, load: Load) -> bool {
@@ -238,50 +138,99 @@ impl Replica {
                 self.bodies().get(id, self.fetch_requests.bodies[&id]).is_none()
             }
             Load::Body(id) if self.body_store.has_body(&*self.cx.disk, id) => false,
-            _ => is_asked_for(&self.gossip, load) && !self.answers.0.contains_key(&load),
+            _ => is_asked_for(&self.gossip, load) && !self.answers.has(load),
         }
     }
 
-    /// The bodies that are asked for, and that this device cannot give.
-    pub(crate) fn unanswered_bodies(&self) -> impl Iterator<Item = UpdateId> {
-        let asks =
-            self.gossip.asks().iter().filter(|&(&asker, _)| is_worth_answering(&self.gossip, &self.membership, asker));
-        let bodies = asks.flat_map(|(_, asks)| asks.bodies.iter().copied());
-        bodies.filter(|&id| !self.answers.has_body(id) && !self.body_store.has_body(&*self.cx.disk, id))
+    /// Takes a text from a drive, for which there is room.
+    pub(crate) fn take_answer(&mut self, load: Load, row: &[u8]) -> Result<(), Fault> {
+        if is_genuine(self.bodies(), &self.fetch_requests, load, row)? {
+            self.answers.put(&mut *self.cx.disk, load, row);
+        }
+        Ok(())
     }
 
     /// Keeps a body that its writer has supplied, if it is still asked for and there is room.
-    pub(crate) fn keep_as_answer(&mut self, id: UpdateId, body: &Body) {
+    pub(crate) fn keep_as_answer(&mut self, id: UpdateId, body: Body, proof: Option<WriterProof>) {
         let load = Load::Body(id);
         if self.lacks_answer(load)
-            && let Some(bytes) = SentBody::pack(&*self.cx.disk, &self.log, &self.membership, id, body.clone())
-            && self.make_room_for(Use::Carry, bytes.len() as u64)
-            && self.take_answer(load, &bytes).is_ok()
+            && let Some(row) = SentBody::pack(self.bodies(), id, body, proof)
+            && self.receive_answer(Offer::new(Urgency::Asked, load, row.len() as u32), &row, None) == Ok(true)
         {
             self.exchanges.invalidate_offers();
             self.fetch_requests.review_soon(&mut self.cx);
         }
     }
 
-    pub(crate) fn take_answer(&mut self, load: Load, bytes: &[u8]) -> Result<(), Fault> {
-        if let Load::Body(id) = load {
-            let (sent, wanted) =
-                (SentBody::unpack(bytes).ok_or(Fault::Garbled)?, self.fetch_requests.bodies.get(&id).copied());
-            if sent.verify(&*self.cx.disk, &self.log, &self.membership, id, wanted).is_none() {
-                return Ok(());
-            }
-        } else {
-            Report::verify(&self.membership, load, bytes)?;
+    /// Finds a place for an answer, on top of the bytes that are `promised` to other loads. It may drop other answers.
+    /// `share` is `None` until it has been needed, and may be used again for the next offer of the same message.
+    pub(crate) fn make_room_for_answer(
+        &mut self,
+        share: &mut Option<RelayShare>,
+        offer: Offer,
+        promised: u64,
+    ) -> Option<Shelf> {
+        let (me, bytes) = (self.me.device, u64::from(offer.bytes));
+        if self.me.role == Role::Shelter || matches!(offer.load, Load::Report(asker, _) if asker == me) {
+            return self.make_room_for_offer(offer, promised).then_some(Shelf::Disk);
         }
-        self.answers.put(&mut *self.cx.disk, load, bytes);
-        Ok(())
+        let is_own = askers(&self.gossip, offer.load).any(|asker| asker == me);
+        let (coming, reserve) = share.as_ref().map_or((0, 0), |share| (share.coming(), share.reserve_for(offer)));
+        loop {
+            let unused = self.budget().share(RELAYED_SHARE).saturating_sub(self.answers.relayed_bytes());
+            // The last answer may go over the share, since a report can be larger than all of it.
+            if (is_own || coming + reserve < unused) && self.make_room_for_offer(offer, promised + reserve) {
+                return Some(Shelf::Disk);
+            }
+            let memory = memory_allowance(&*self.cx.disk, &self.membership).saturating_sub(self.answers.memory_bytes());
+            let rest = (coming + reserve + bytes).saturating_sub(memory);
+            if rest == 0 || (bytes <= memory && rest < unused && self.fits(Use::Carry, rest)) {
+                return Some(Shelf::Memory);
+            }
+            let share = share.get_or_insert_with(|| relay_share!(self, []));
+            let (displaced, freed) = share.displaced_by(offer);
+            if freed == 0 || (freed + memory < bytes && !self.fits(Use::Carry, bytes - freed)) {
+                return None;
+            }
+            share.drop_answers(&mut *self.cx.disk, &mut self.answers, &displaced);
+        }
+    }
+
+    /// Takes an answer from a peer. Returns whether there was room for it.
+    pub(crate) fn receive_answer(
+        &mut self,
+        offer: Offer,
+        row: &[u8],
+        custody_proof: Option<CustodyProof>,
+    ) -> Result<bool, Fault> {
+        let load = offer.load;
+        let custody_proof =
+            custody_proof.filter(|it| matches!(load, Load::Body(id) if it.is_genuine(&self.membership, id)));
+        if self.lacks_answer(load) {
+            if !is_genuine(self.bodies(), &self.fetch_requests, load, row)? {
+                return Ok(true);
+            }
+            // A holder offers a text at a typical size, so the room that must be left is known only now.
+            let offer = Offer { copies: custody_proof.is_some().into(), ..offer };
+            let relayed = self.answers.relayed_bytes() + self.answers.memory_bytes() + u64::from(offer.bytes);
+            let is_crowded = 2 * relayed > self.budget().share(RELAYED_SHARE) || !self.fits(Use::Carry, relayed);
+            let must_leave_room = custody_proof.is_none() && is_crowded && self.me.role != Role::Shelter;
+            let mut share = must_leave_room.then(|| relay_share!(self, []));
+            let Some(shelf) = self.make_room_for_answer(&mut share, offer, 0) else { return Ok(false) };
+            self.answers.put_on(&mut *self.cx.disk, shelf, load, row);
+        }
+        if askers(&self.gossip, load).any(|asker| asker != self.me.device) {
+            let passage = Passage { custody_proof, arrived: self.cx.elapsed(), is_passed_on: false };
+            self.answers.note_passage(&mut *self.cx.disk, load, passage);
+        }
+        Ok(true)
     }
 
     /// Takes in the reports on this device's inquiries, once its log has caught up with them.
     pub(super) fn adopt_reports(&mut self) {
         for number in self.fetch_requests.inquiries.keys().copied().collect::<Vec<_>>() {
             let load = Load::Report(self.me.device, number);
-            if !self.answers.0.contains_key(&load) {
+            if !self.answers.has(load) {
                 continue;
             }
             let report = self.answers.report(&*self.cx.disk, &self.membership, load);
@@ -289,7 +238,7 @@ impl Replica {
                 continue;
             }
             let unanswered = report.as_ref().map(|report| report.unanswered.clone()).unwrap_or_default();
-            let oversized = report.as_ref().and_then(|report| report.oversized.0.clone()).unwrap_or_default();
+            let oversized = report.as_ref().map(|report| report.oversized_for(&*self.cx.disk)).unwrap_or_default();
             let as_of = report.as_ref().map(|report| report.vector.clone());
             let adopted = report.is_some_and(|report| self.adopt_report(report));
             let is_out_of_date = as_of.is_none_or(|as_of| !self.log.peer_meets(&as_of, self.log.floor()));
@@ -316,13 +265,13 @@ impl Replica {
     /// A report that was made for the camp's last hub serves this one too, a round trip sooner than its own would.
     /// Without that, a camp whose hub changed between passes would never have an answer.
     pub(super) fn adopt_reports_for_others(&mut self) {
-        self.fetch_requests.shared.retain(|load| self.answers.0.contains_key(load));
+        self.fetch_requests.shared.retain(|load| self.answers.has(*load));
         let mut loads = Vec::new();
         for (&asker, asks) in self.gossip.asks().iter().filter(|&(&asker, _)| asker != self.me.device) {
             let alike = asks.inquiries.iter().filter(|(_, inquiry)| self.fetch_requests.overlaps(inquiry));
             loads.extend(alike.map(|(&number, _)| Load::Report(asker, number)));
         }
-        loads.retain(|load| self.answers.0.contains_key(load) && !self.fetch_requests.shared.contains(load));
+        loads.retain(|load| self.answers.has(*load) && !self.fetch_requests.shared.contains(load));
         for load in loads {
             if let Some(report) = self
                 .answers
@@ -336,7 +285,11 @@ impl Replica {
     }
 
     /// Returns whether it could be brought up to date, which one from below the floor cannot.
-    fn adopt_report(&mut self, report: Report) -> bool {
+    fn adopt_report(&mut self, mut report: Report) -> bool {
+        if !self.make_room_for(Use::Refresh, 2 * encode(&report).len() as u64) {
+            let oversized = BTreeMap::from_iter(report.oversized_for(&*self.cx.disk));
+            report.records.retain(|(id, _)| !oversized.contains_key(id));
+        }
         // In this order, since making room may raise the floor.
         if !self.make_room_for(Use::Refresh, 2 * encode(&report).len() as u64)
             || !self.log.peer_meets(&report.vector, self.log.floor())
@@ -365,17 +318,23 @@ impl Replica {
     pub(crate) fn drop_answers(&mut self, low: bool) {
         let expired = BTreeSet::from_iter(self.pushes.expire(&mut self.cx, low));
         let granted = self.answers.granted_lately(&self.cx, &self.fetch_requests);
-        let is_awaited = |load: &Load| granted.contains(load) || is_asked_for(&self.gossip, *load);
+        let is_awaited = |load: &Load| {
+            granted.contains(load)
+                || askers(&self.gossip, *load)
+                    .any(|it| it == self.me.device || is_worth_answering(&self.gossip, &self.membership, it))
+        };
+        self.answers.displaced.retain(is_awaited);
         let is_done_with = |load: &Load| match *load {
+            Load::Body(_) if self.answers.is_in_memory(*load) => true,
             Load::Body(id) => low || expired.contains(&id) || (self.me.role.is_vehicle() && !self.pushes.needs(id)),
             _ => true,
         };
-        let release = |&load: &Load| match load {
+        let release = |load: Load| match load {
             Load::Body(id) if self.body_store.has_body(&*self.cx.disk, id) => permit(load, Grounds::Duplicate),
             Load::Body(_) => permit(load, Grounds::Cached(self.me.role)),
             _ => permit(load, Grounds::Derived),
         };
-        let spare = self.answers.0.keys().filter(|load| is_done_with(load) && !is_awaited(load));
+        let spare = self.answers.loads().filter(|load| is_done_with(load) && !is_awaited(load));
         for release in Vec::from_iter(spare.filter_map(release)) {
             self.answers.remove(&mut *self.cx.disk, release);
         }
@@ -406,7 +365,10 @@ impl Replica {
         if asks != Asks::default() && self.membership.is_lost(self.me.device) {
             self.publish(Topic::Found, &());
         }
-        if asks != Asks::default() || self.gossip.version((Topic::Asks, self.me.device)) > 0 {
+        if asks != Asks::default()
+            || self.scoping.asks_for_receipts()
+            || self.gossip.version((Topic::Asks, self.me.device)) > 0
+        {
             self.publish(Topic::Asks, &asks);
         }
     }
@@ -414,9 +376,8 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-    use floodline_fleet::Role;
-
     use super::*;
+    use crate::bodies::Answers;
     use crate::testbed::Testbed;
 
     #[test]

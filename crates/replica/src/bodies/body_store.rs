@@ -13,7 +13,7 @@ use crate::Millis;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::release::{Grounds, Release, permit};
 use crate::link::fault::Fault;
-use crate::log::{Entry, Log};
+use crate::log::{Checkpoints, Entry, Log};
 use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::version::{Position, Span, Stream};
@@ -377,14 +377,25 @@ impl BodyStore {
         found.is_some_and(|(lane, position)| self.held.covers(BodyRange { lane, span: position.into() }))
     }
 
-    pub fn body(&self, disk: &dyn Disk, log: &Log, id: UpdateId) -> Option<Body> {
-        let (lane, Position { stream, n }) = disk.load(Table::BodyIndex, &id.to_key())?;
-        if let Some(entry) = log.entry(disk, Position { stream, n }) {
-            return entry.write.body;
-        }
+    fn bundle_at(&self, lane: Lane, Position { stream, n }: Position) -> Option<&BodyRange> {
         let starting_at = |first, last| BodyRange { lane, span: Span { stream, first, last } };
         let mut before = self.bundles.range(starting_at(0, 0)..=starting_at(n, u32::MAX)).rev();
-        let (body_range, _) = before.find(|(body_range, _)| body_range.span.last >= n)?;
+        before.find(|(body_range, _)| body_range.span.last >= n).map(|(body_range, _)| body_range)
+    }
+
+    /// Those of the bundle that has this body.
+    pub fn checkpoints(&self, disk: &dyn Disk, id: UpdateId) -> Checkpoints {
+        let bundle =
+            disk.load(Table::BodyIndex, &id.to_key()).and_then(|(lane, position)| self.bundle_at(lane, position));
+        bundle.map(|&body_range| Bundle::stored_checkpoints(disk, body_range)).unwrap_or_default()
+    }
+
+    pub fn body(&self, disk: &dyn Disk, log: &Log, id: UpdateId) -> Option<Body> {
+        let (lane, position) = disk.load(Table::BodyIndex, &id.to_key())?;
+        if let Some(entry) = log.entry(disk, position) {
+            return entry.write.body;
+        }
+        let body_range = self.bundle_at(lane, position)?;
         // The row is read in any case, since that is how damage to it shows.
         let row = disk.get(Table::Bundles, &encode(body_range))?;
         self.unpacked.borrow_mut().body_in(row, id, disk.capacity())

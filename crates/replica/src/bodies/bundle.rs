@@ -2,15 +2,17 @@
 
 use std::collections::BTreeSet;
 
+use floodline_disk::{Disk, Table};
 use floodline_fleet::{Role, SecretKey, Signature};
 use floodline_record::{Body, DeviceId, Digest, MAX_WRITE_BYTES, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::link::fault::Fault;
-use crate::log::Entry;
+use crate::log::{Checkpoints, Entry};
 use crate::membership::Membership;
-use crate::storage::rows::{decode, encode};
+use crate::storage::rows::{Rows, decode, encode};
+use crate::storage::trailing::Trailing;
 use crate::version::Span;
 
 /// A bundle is closed at this size before compression. More compresses better, but is slower to read one body from.
@@ -26,6 +28,8 @@ pub(crate) struct Bundle {
     thinned_by: Option<(DeviceId, Signature)>,
     #[serde(with = "serde_bytes")]
     packed: Vec<u8>,
+    /// Nothing vouches for these, so each is checked when it is used.
+    pub(super) checkpoints: Trailing<Checkpoints>,
 }
 
 /// A bundle's bodies, decompressed but not decoded.
@@ -46,18 +50,23 @@ impl Inflated {
 impl Bundle {
     /// Bundles that between them cover `span` in both lanes. `bodies` are in order, each with its position's number.
     pub fn wrap(span: Span, bodies: &[(u32, Lane, UpdateId, &Body)]) -> Vec<Self> {
+        Self::wrap_with(span, bodies, &Checkpoints::default())
+    }
+
+    fn wrap_with(span: Span, bodies: &[(u32, Lane, UpdateId, &Body)], checkpoints: &Checkpoints) -> Vec<Self> {
         let mut bundles = Vec::new();
         for lane in Lane::BOTH {
             let (mut first, mut batch, mut bytes) = (span.first, Vec::new(), 0);
             for &(n, _, id, body) in bodies.iter().filter(|body| body.1 == lane) {
                 if bytes >= FULL_BYTES {
-                    bundles.push(Self::new(BodyRange { lane, span: Span { first, last: n - 1, ..span } }, &batch));
+                    let span = Span { first, last: n - 1, ..span };
+                    bundles.push(Self::with_checkpoints(BodyRange { lane, span }, &batch, checkpoints));
                     (first, batch, bytes) = (n, Vec::new(), 0);
                 }
                 bytes += body.bytes() + 3 * body.0.len() + 16;
                 batch.push((id, body));
             }
-            bundles.push(Self::new(BodyRange { lane, span: Span { first, ..span } }, &batch));
+            bundles.push(Self::with_checkpoints(BodyRange { lane, span: Span { first, ..span } }, &batch, checkpoints));
         }
         bundles
     }
@@ -68,20 +77,39 @@ impl Bundle {
         let with_body = entries.iter().filter_map(|Entry { write, position, .. }| {
             Some((position.n, Lane::of(&write.update), write.update.id, write.body.as_ref()?))
         });
-        Self::wrap(Span { stream: first.stream, first: first.n, last: last.n }, &with_body.collect::<Vec<_>>())
+        let span = Span { stream: first.stream, first: first.n, last: last.n };
+        Self::wrap_with(span, &Vec::from_iter(with_body), &Checkpoints::of(entries.iter().map(|entry| &entry.write)))
     }
 
     pub fn new(body_range: BodyRange, bodies: &[(UpdateId, &Body)]) -> Self {
+        Self::with_checkpoints(body_range, bodies, &Checkpoints::default())
+    }
+
+    pub(super) fn with_checkpoints(body_range: BodyRange, bodies: &[(UpdateId, &Body)], all: &Checkpoints) -> Self {
         let packed = match bodies {
             [] => Vec::new(),
             _ => deflate(&encode(bodies)),
         };
-        Self { body_range, packed, thinned_by: None }
+        let checkpoints = Trailing(all.needed_by(bodies.iter().map(|&(id, _)| id)));
+        Self { body_range, packed, thinned_by: None, checkpoints }
     }
 
-    pub fn remains(span: Span, bodies: &[(UpdateId, Body)], shelter: DeviceId, secret: &SecretKey) -> Self {
+    /// Those of the bundle that is stored for that range.
+    pub(crate) fn stored_checkpoints(disk: &dyn Disk, body_range: BodyRange) -> Checkpoints {
+        disk.load::<Self>(Table::Bundles, &encode(&body_range)).and_then(|it| it.checkpoints.0).unwrap_or_default()
+    }
+
+    /// `bodies` are those that are still current in the stored bundle of edits for `span`.
+    pub fn remains(
+        disk: &dyn Disk,
+        span: Span,
+        bodies: &[(UpdateId, Body)],
+        shelter: DeviceId,
+        secret: &SecretKey,
+    ) -> Self {
+        let checkpoints = Self::stored_checkpoints(disk, BodyRange { lane: Lane::Edits, span });
         let bodies: Vec<_> = bodies.iter().map(|(id, body)| (*id, body)).collect();
-        let bundle = Self::new(BodyRange { lane: Lane::Remains, span }, &bodies);
+        let bundle = Self::with_checkpoints(BodyRange { lane: Lane::Remains, span }, &bodies, &checkpoints);
         Self { thinned_by: Some((shelter, secret.sign(REMAINS, &encode(&bundle)))), ..bundle }
     }
 
@@ -101,6 +129,9 @@ impl Bundle {
         mut announced: Vec<(u32, UpdateId, Digest)>,
     ) -> Result<Vec<(u32, UpdateId, Body)>, Fault> {
         let bodies = self.open().ok_or(Fault::Forged)?;
+        if self.checkpoints.0.as_ref().is_some_and(|it| it.count() > bodies.len()) {
+            return Err(Fault::Forged);
+        }
         match (self.body_range.lane, self.thinned_by.take()) {
             (Lane::Creates | Lane::Edits, None) => {}
             (Lane::Remains, Some((shelter, signature))) => {

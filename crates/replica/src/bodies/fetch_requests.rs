@@ -131,11 +131,6 @@ impl FetchRequests {
         self.inquiries.len() < MAX_UNHURRIED_INQUIRIES && self.draft.records.len() < MAX_INQUIRY_RECORDS
     }
 
-    /// Whether a record that nobody is waiting for may be wished for, and still leave most of the room to people's wishes.
-    pub fn has_few(&self) -> bool {
-        self.whole.len() < MAX_FETCH_REQUESTS / 4
-    }
-
     /// How many more records one command may send for, and still leave room for single requests.
     pub fn room_for_a_batch(&self) -> usize {
         (MAX_FETCH_REQUESTS * 3 / 4).saturating_sub(self.whole.len())

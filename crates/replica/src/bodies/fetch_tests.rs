@@ -10,7 +10,7 @@ use crate::Millis;
 use crate::link::message::Load;
 use crate::testbed::{Testbed, noise};
 
-/// A record whose summaries take about 6 KB for each edit.
+/// A record whose summaries take about 5 KB for each edit.
 fn roster(bed: &mut Testbed, shelter: usize, edits: usize) -> RecordId {
     let roster = bed.create(shelter, json!({"place": "Stadium"}));
     for edit in 0..edits {
@@ -22,10 +22,15 @@ fn roster(bed: &mut Testbed, shelter: usize, edits: usize) -> RecordId {
 
 #[test]
 fn a_record_that_is_too_large_for_its_asker_is_refused_and_holds_up_no_other() {
+    // The first fits in the shelter's report, and the second does not.
+    [60, 100].into_iter().for_each(fetch_a_roster_and_a_small_record);
+}
+
+fn fetch_a_roster_and_a_small_record(edits: usize) {
     let (mut bed, shelter, truck) = (Testbed::new(&[Shelter, Truck]), 0, 1);
     bed.devices[truck].cx.disk = Box::new(MemoryDisk::new(1 << 20));
     bed.restart(truck, false);
-    let [small, large] = [1, 70].map(|edits| roster(&mut bed, shelter, edits));
+    let [small, large] = [1, edits].map(|edits| roster(&mut bed, shelter, edits));
     bed.meet(truck, shelter);
     [small, large].into_iter().for_each(|record| drop(bed.ask(truck, Request::Fetch(record))));
     bed.meet(truck, shelter);

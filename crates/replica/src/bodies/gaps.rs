@@ -16,7 +16,7 @@ use crate::link::message::Load;
 use crate::log::Segment;
 use crate::storage::eviction::{Room, Use};
 use crate::storage::log_holes::{may_forget, on_three_other_disks, wants_again};
-use crate::storage::rows::encode;
+use crate::storage::rows::{decode, encode};
 use crate::timers::Timer;
 use crate::version::{Position, Span};
 
@@ -71,9 +71,10 @@ impl Replica {
         let first = if held == 0 { body_range.span.first } else { positions[held].0 };
         let (positions, bodies) = (&positions[held..], &bodies[held..]);
         let counts = std::iter::successors(Some(bodies.len()), |count| Some(count / 2)).take_while(|&count| count > 0);
+        let checkpoints = decode::<Bundle>(bytes).and_then(|it| it.checkpoints.0).unwrap_or_default();
         let mut parts = counts.map(|count| {
             let part = up_to(positions.get(count), first);
-            (part, count, encode(&Bundle::new(part, &bodies[..count])))
+            (part, count, encode(&Bundle::with_checkpoints(part, &bodies[..count], &checkpoints)))
         });
         if let Some((part, count, bytes)) = parts.find(|(.., bytes)| self.fits(Use::Carry, bytes.len() as u64)) {
             self.body_store.store_bundle(
@@ -123,7 +124,8 @@ impl Replica {
 
     pub(crate) fn store_next_remains(&mut self) {
         if let Some((remains, bodies)) = self.body_store.take_remains(&*self.cx.disk, &self.log) {
-            let bytes = encode(&Bundle::remains(remains.span, &bodies, self.me.device, &self.enrolment.secret));
+            let bytes =
+                encode(&Bundle::remains(&*self.cx.disk, remains.span, &bodies, self.me.device, &self.enrolment.secret));
             if self.make_room_for(Use::Spare, bytes.len() as u64) {
                 self.body_store.store_bundle(&mut *self.cx.disk, remains, &bytes, &[], Provenance::Spare, self.cx.now);
                 self.exchanges.invalidate_offers();

@@ -1,8 +1,10 @@
 //! Bodies: how they are packed and held, where they should go, and how one is sent for.
 
+mod answer_store;
 pub(crate) mod answers;
 mod body_store;
 mod bundle;
+pub(crate) mod custody_proof;
 mod fetch_requests;
 #[cfg(test)]
 mod fetch_tests;
@@ -11,6 +13,9 @@ mod offer_queue;
 pub(crate) mod parts;
 pub(crate) mod push;
 mod reader;
+mod relay_share;
+#[cfg(test)]
+mod relay_tests;
 pub(crate) mod remains;
 mod report;
 mod reuniting;
@@ -19,12 +24,13 @@ pub(crate) mod score;
 mod sent_body;
 mod unpacked;
 
-pub(crate) use self::answers::Answers;
+pub(crate) use self::answer_store::Answers;
 pub(crate) use self::body_store::{BodyStore, Manifest, Provenance};
 pub(crate) use self::bundle::Bundle;
 pub(crate) use self::fetch_requests::{FetchRequests, GIVE_UP_AFTER};
 pub(crate) use self::offer_queue::OfferQueue;
 pub(crate) use self::reader::BodyReader;
+pub(crate) use self::relay_share::RelayShare;
 pub(crate) use self::remains::is_light;
 pub(crate) use self::routing::{is_due_somewhere, is_surplus};
 pub(crate) use self::sent_body::unchecked_body;

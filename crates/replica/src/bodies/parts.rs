@@ -6,6 +6,7 @@ use floodline_record::{Body, UpdateId};
 
 use super::Bundle;
 use crate::custody::holdings::BodyRange;
+use crate::log::Checkpoints;
 use crate::storage::rows::encode;
 use crate::version::Span;
 
@@ -14,6 +15,7 @@ use crate::version::Span;
 pub(crate) fn first_part(
     wanted: BodyRange,
     bodies: &[(u32, UpdateId, Body)],
+    checkpoints: &Checkpoints,
     most_bytes: u32,
 ) -> Option<(BodyRange, Vec<u8>)> {
     let bodies = &bodies[bodies.partition_point(|(n, ..)| *n < wanted.span.first)..];
@@ -22,7 +24,8 @@ pub(crate) fn first_part(
         let last = bodies.get(end).map_or(wanted.span.last, |(n, ..)| n - 1);
         let body_range = BodyRange { span: Span { first, last, ..wanted.span }, ..wanted };
         let bodies = Vec::from_iter(bodies[start..end].iter().map(|(_, id, body)| (*id, body)));
-        Some((body_range, encode(&Bundle::new(body_range, &bodies)))).filter(|(_, it)| it.len() <= most_bytes as usize)
+        let bytes = encode(&Bundle::with_checkpoints(body_range, &bodies, checkpoints));
+        (bytes.len() <= most_bytes as usize).then_some((body_range, bytes))
     };
     let start = (0..bodies.len()).find(|&start| part(start, start + 1).is_some())?;
     let more = Vec::from_iter(start + 2..=bodies.len()).partition_point(|&end| part(start, end).is_some());

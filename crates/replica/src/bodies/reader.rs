@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use floodline_disk::Disk;
 use floodline_record::{Body, Digest, Record, UpdateId};
 
+use super::sent_body::SentBody;
 use super::{Answers, BodyStore};
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
@@ -24,8 +25,13 @@ impl BodyReader<'_> {
         let disk = self.disk;
         match self.body_store.body(disk, self.log, id) {
             Some(body) => digest.allows(id, &body).then_some(body),
-            None => self.answers.body(disk, id)?.verify(disk, self.log, self.membership, id, Some(digest)),
+            None => self.answers.verified_body(disk, self.log, self.membership, id, digest),
         }
+    }
+
+    /// A body in the hold, in the form in which an answer is sent and kept.
+    pub fn pack(self, id: UpdateId) -> Option<Vec<u8>> {
+        SentBody::pack(self, id, self.body_store.body(self.disk, self.log, id)?, None)
     }
 
     /// The record's bodies that are here, but for those in `except`.

@@ -54,7 +54,7 @@ pub(super) struct Report {
     /// The names whose best match did not fit. The asker sends those out again.
     pub unanswered: Vec<String>,
     /// The records that would not have fitted even in an empty report, with their sizes.
-    pub oversized: Trailing<Vec<(RecordId, u64)>>,
+    oversized: Trailing<Vec<(RecordId, u64)>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,12 +66,16 @@ struct SignedReport {
 }
 
 impl Report {
-    /// The answer to the inquiry with that number.
-    pub fn compile(disk: &dyn Disk, log: &IndexedLog, number: u32, inquiry: &Inquiry) -> Self {
+    /// The answer to the inquiry with that number, unless this shelter is too far behind the asker.
+    pub fn compile(disk: &dyn Disk, log: &IndexedLog, number: u32, inquiry: &Inquiry) -> Option<Self> {
         let is_alone = inquiry.records.len() == 1 && inquiry.names.is_empty();
         let most = (u64::from(number & 0xff) + 1) * LIMIT_UNIT_BYTES;
         let most = if is_alone { most } else { most.min(USUAL_BYTES) };
         let asked = || inquiry.records.iter().take(MAX_INQUIRY_RECORDS).copied();
+        // The asker has had as much of those records' writers.
+        if !asked().all(|id| log.heads().highest(id.writer.device) >= id.seq || log.is_early(id)) {
+            return None;
+        }
         // The id of an edit stands for the record that it is to.
         let edits = asked().filter(|&id| log.heads().has(id) && log.index().get(disk, id).is_none()).collect();
         let edited = log.records_of(disk, edits);
@@ -116,7 +120,16 @@ impl Report {
             }
         }
         let (vector, records) = (log.vector().clone(), records.into_iter().collect());
-        Self { vector, records, unanswered, oversized: Trailing((!oversized.is_empty()).then_some(oversized)) }
+        Some(Self { vector, records, unanswered, oversized: Trailing((!oversized.is_empty()).then_some(oversized)) })
+    }
+
+    /// The records that were left out for their size, and those that are too large to stay in this device's index.
+    pub fn oversized_for(&self, disk: &dyn Disk) -> Vec<(RecordId, u64)> {
+        let sizes = self.records.iter().map(|(id, record)| (*id, encode(record).len() as u64));
+        sizes
+            .filter(|&(_, bytes)| !can_come_alone(disk, bytes))
+            .chain(self.oversized.0.iter().flatten().copied())
+            .collect()
     }
 
     pub fn sign(&self, load: Load, shelter: DeviceId, secret: &SecretKey) -> Vec<u8> {

@@ -6,9 +6,9 @@ use floodline_disk::Disk;
 use floodline_record::{Action, Body, Digest, MAX_WRITE_BYTES, Record, Slot, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
-use super::BodyStore;
+use super::{BodyReader, BodyStore};
 use crate::log::indexed::IndexedLog;
-use crate::log::{Log, WriterProof};
+use crate::log::{Checkpoints, Log, WriterProof};
 use crate::membership::Membership;
 use crate::storage::rows::{decode, encode};
 use crate::storage::trailing::Trailing;
@@ -24,8 +24,9 @@ fn needs_proof(membership: &Membership) -> bool {
     membership.map.as_ref().is_some_and(|map| map.is_divided())
 }
 
-fn find_proof(disk: &dyn Disk, log: &Log, membership: &Membership, id: UpdateId) -> Option<WriterProof> {
-    let proof_at = |position| log.writer_proof(disk, membership, position);
+fn find_proof(BodyReader { disk, log, membership, body_store, .. }: BodyReader, id: UpdateId) -> Option<WriterProof> {
+    let checkpoints = body_store.checkpoints(disk, id);
+    let proof_at = |position| log.writer_proof(disk, membership, position, &checkpoints);
     BodyStore::place_of(disk, id).and_then(proof_at).or_else(|| {
         let mut before = log.heads().of(id.writer.device);
         before.lower(id.writer, id.seq.saturating_sub(1));
@@ -46,9 +47,10 @@ fn misquotes(record: &Record, signed: &Update) -> bool {
 }
 
 impl SentBody {
-    /// The compressed form in which a body is sent and kept. Nothing if it needs a proof that this log cannot give.
-    pub fn pack(disk: &dyn Disk, log: &Log, membership: &Membership, id: UpdateId, body: Body) -> Option<Vec<u8>> {
-        let proof = if needs_proof(membership) { Some(find_proof(disk, log, membership, id)?) } else { None };
+    /// The compressed form in which a body is sent and kept. Nothing if it needs a proof that neither this log nor the
+    /// writer has given.
+    pub fn pack(held: BodyReader, id: UpdateId, body: Body, writers: Option<WriterProof>) -> Option<Vec<u8>> {
+        let proof = if needs_proof(held.membership) { Some(writers.or_else(|| find_proof(held, id))?) } else { None };
         Some(deflate(&encode(&Self { body, proof: Trailing(proof) })))
     }
 
@@ -56,9 +58,10 @@ impl SentBody {
         decode(&inflate(bytes, 4 * MAX_WRITE_BYTES).ok()?)
     }
 
-    /// For a peer that has the segment, and can take the proof from that.
-    pub fn without_proof(self) -> Self {
-        Self { proof: Trailing(None), ..self }
+    /// For a peer that has the segment. It can make the proof from that, and from the checkpoint that is returned.
+    pub fn without_proof(self, disk: &dyn Disk, log: &Log, position: Position) -> (Self, Checkpoints) {
+        let checkpoint = self.proof.0.as_ref().and_then(|proof| log.checkpoint_of(disk, proof, position));
+        (Self { proof: Trailing(None), ..self }, Checkpoints::from_iter(checkpoint))
     }
 
     /// Undoes that, if the log retains `position`. The result has yet to be verified.
@@ -68,9 +71,15 @@ impl SentBody {
         log: &Log,
         membership: &Membership,
         position: Option<Position>,
+        checkpoints: &Checkpoints,
     ) -> Self {
-        let proof = self.proof.0.or_else(|| log.writer_proof(disk, membership, position?));
+        let proof = self.proof.0.or_else(|| log.writer_proof(disk, membership, position?, checkpoints));
         Self { proof: Trailing(proof), ..self }
+    }
+
+    /// For one that has been verified before.
+    pub fn into_body(self) -> Body {
+        self.body
     }
 
     /// The body, if it is the one that the update `id` announced. A device that lacks the summary has no `digest`, and
@@ -104,7 +113,7 @@ impl SentBody {
 
 /// The body in a packed `SentBody`, for an audit, which checks it by its own means.
 pub(crate) fn unchecked_body(bytes: &[u8]) -> Option<Body> {
-    SentBody::unpack(bytes).map(|sent| sent.body)
+    SentBody::unpack(bytes).map(SentBody::into_body)
 }
 
 #[cfg(test)]
@@ -153,7 +162,7 @@ mod tests {
         let (mut bed, [sighting, other]) = sent_for();
         let home = &bed.devices[HOME];
         let lies = [None, Some(sighting), Some(other)].map(|proved| {
-            let proof = proved.map(|id| find_proof(&*home.cx.disk, &home.log, &home.membership, id).unwrap());
+            let proof = proved.map(|id| find_proof(home.bodies(), id).unwrap());
             deflate(&encode(&SentBody { body: Body(vec![Json::new(&noise(2, 300))]), proof: Trailing(proof) }))
         });
         for (lie, device) in lies.iter().flat_map(|lie| [(lie, ABROAD), (lie, TRUNK)]) {
@@ -164,13 +173,41 @@ mod tests {
     }
 
     #[test]
+    fn a_proof_stays_short_in_a_long_run_and_a_false_checkpoint_is_passed_over() {
+        let (mut bed, _) = sent_for();
+        let run = Vec::from_iter((0..300).map(|n| bed.create(HOME, json!({"text": noise(n, 300)}))));
+        bed.devices[HOME].seal_all();
+        let home = &bed.devices[HOME];
+        for &id in &run {
+            let proof = find_proof(home.bodies(), id).unwrap();
+            assert!(encode(&proof).len() < 1500);
+            assert_eq!(proof.verify(&home.membership).map(|update| update.id), Some(id));
+        }
+        let (disk, first) = (&*home.cx.disk, run[0]);
+        let forged = Checkpoints::from_iter([(run[5], home.enrolment.secret.sign("write", b""))]);
+        let proof = home.log.writer_proof(disk, &home.membership, BodyStore::place_of(disk, first).unwrap(), &forged);
+        assert_eq!(proof.unwrap().verify(&home.membership).map(|update| update.id), Some(first));
+    }
+
+    #[test]
+    fn only_its_writer_can_restate_an_update() {
+        let (bed, [sighting, _]) = sent_for();
+        let (abroad, body) = (bed.devices[ABROAD].bodies(), Body(vec![Json::new(&noise(1, 300))]));
+        let record = abroad.log.index().get(abroad.disk, sighting).unwrap();
+        for signer in [HOME, WITNESS] {
+            let secret = &bed.devices[signer].enrolment.secret;
+            let proof = WriterProof::restating(abroad.membership, secret, (sighting, &record), (sighting, &body));
+            let sent = SentBody { body: body.clone(), proof: Trailing(proof) };
+            let shown = sent.verify(abroad.disk, abroad.log, abroad.membership, sighting, Some(Digest::OMITTED));
+            assert_eq!(shown.is_some(), signer == HOME);
+        }
+    }
+
+    #[test]
     fn a_summary_that_differs_from_the_signed_one_is_noticed() {
         let (bed, [sighting, _]) = sent_for();
         let home = &bed.devices[HOME];
-        let signed = find_proof(&*home.cx.disk, &home.log, &home.membership, sighting)
-            .unwrap()
-            .verify(&home.membership)
-            .unwrap();
+        let signed = find_proof(home.bodies(), sighting).unwrap().verify(&home.membership).unwrap();
         for (status, is_false) in [("alive", false), ("dead", true)] {
             let (mut published, mut record) = (signed.clone(), Record::default());
             let change = published.changes.iter_mut().find(|change| &*change.field == "status").unwrap();

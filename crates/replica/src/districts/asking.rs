@@ -14,7 +14,7 @@ use crate::storage::rows::Rows;
 
 const KEY: &[u8] = b"audiences of asks";
 /// The holders may have moved, or the route may have failed. Most round trips between districts take less than this.
-const WIDEN_AFTER: Millis = Millis::hours(4 * 24);
+pub(super) const WIDEN_AFTER: Millis = Millis::hours(4 * 24);
 /// A report can be a thousand times the size of a body, so an inquiry waits longer before the whole fleet carries it.
 const WIDEN_INQUIRIES_AFTER: Millis = Millis::hours(10 * 24);
 

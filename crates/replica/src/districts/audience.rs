@@ -5,6 +5,7 @@
 use floodline_fleet::DistrictId;
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::custody::holdings::BodyRange;
 use crate::storage::trailing::Trailing;
 
 /// One bit for each district. In a fleet of over 64, districts share bits, and so carry some of each other's asks.
@@ -66,19 +67,40 @@ pub(crate) struct Audiences {
     pub general: Audience,
     /// For a notice of asks, where each body goes, in the order of their ids.
     pub bodies: Vec<Audience>,
-    /// In the same order, whether each body is only to complete a shelter's record, so that nobody is waiting for it.
-    pub unhurried: Trailing<Vec<bool>>,
+    pub details: Trailing<AskDetails>,
+}
+
+/// What a notice of asks says only in a divided fleet.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AskDetails {
+    /// In the order of their ids, whether each body is only to complete a shelter's record, so that nobody is waiting for it.
+    pub unhurried: Vec<bool>,
+    /// The positions whose receipts are wanted, and where each ask goes.
+    pub receipts: Vec<(BodyRange, Audience)>,
+}
+
+impl AskDetails {
+    pub fn is_empty(&self) -> bool {
+        !self.unhurried.contains(&true) && self.receipts.is_empty()
+    }
 }
 
 impl From<Audience> for Audiences {
     fn from(general: Audience) -> Self {
-        Self { general, bodies: Vec::new(), unhurried: Trailing(None) }
+        Self { general, bodies: Vec::new(), details: Trailing(None) }
     }
 }
 
 impl Audiences {
     pub fn reach(&self, district: Option<DistrictId>) -> bool {
-        self.general.reaches(district) || self.bodies.iter().any(|audience| audience.reaches(district))
+        self.general.reaches(district)
+            || self.bodies.iter().any(|audience| audience.reaches(district))
+            || self.receipts_wanted_in(district).next().is_some()
+    }
+
+    pub fn receipts_wanted_in(&self, district: Option<DistrictId>) -> impl Iterator<Item = BodyRange> {
+        let receipts = self.details.0.iter().flat_map(|details| &details.receipts);
+        receipts.filter(move |(_, audience)| audience.reaches(district)).map(|&(body_range, _)| body_range)
     }
 }
 

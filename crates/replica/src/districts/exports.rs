@@ -19,7 +19,7 @@ use crate::membership::Membership;
 
 /// A bundle that is not lasting after this long is taken to be cut off from its district's shelters. It is far above
 /// the usual time, because every district that takes an export floods it.
-const STRANDED_AFTER: Millis = Millis::hours(10 * 24);
+pub(super) const STRANDED_AFTER: Millis = Millis::hours(10 * 24);
 /// Scores bring most exports to three shelters well within this time.
 pub(crate) const ADRIFT_AFTER: Millis = Millis::hours(3 * 24);
 /// The most bundles whose receipts are asked for at once, which takes about 3 KB.

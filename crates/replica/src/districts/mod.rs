@@ -8,6 +8,7 @@ mod exports;
 #[cfg(test)]
 mod new_map_tests;
 mod origins;
+mod receipt_requests;
 mod routes;
 mod scoping;
 #[cfg(test)]
@@ -24,7 +25,7 @@ use floodline_record::DeviceId;
 
 pub(crate) use self::affiliation::Affiliation;
 use self::affiliation::Learner;
-pub(crate) use self::audience::{Addressed, Audience, Audiences};
+pub(crate) use self::audience::{Addressed, AskDetails, Audience, Audiences};
 pub(crate) use self::exports::{ADRIFT_AFTER, proofs};
 pub(crate) use self::routes::Routes;
 pub(crate) use self::scoping::Scoping;

@@ -9,16 +9,18 @@ use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{DistrictId, Role};
-use floodline_record::{RecordId, Update};
+use floodline_record::{RecordId, Update, UpdateId};
 
 use super::asking::Asking;
 use super::completion::{Completion, Sources};
 use super::exports::{self, MAX_AWAITED};
 use super::origins::Origins;
+use super::receipt_requests::ReceiptRequests;
 use super::routes::{RouteTable, Routes};
-use super::{Audience, Audiences, Districts};
+use super::{AskDetails, Audience, Audiences, Districts};
 use crate::bodies::{Answers, BodyStore, FetchRequests};
 use crate::context::Context;
+use crate::custody::Standing;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::editions::Surroundings;
 use crate::gossip::state::{GossipState, NoticeKey, Topic, Versions};
@@ -30,6 +32,7 @@ use crate::storage::rows::Rows;
 use crate::storage::trailing::Trailing;
 use crate::sync::Exchanges;
 use crate::timers::Timer;
+use crate::version::Position;
 use crate::{LinkId, Millis};
 
 const ROUTES: &[u8] = b"routes";
@@ -72,8 +75,8 @@ pub(crate) struct Scoping {
     routes: RouteTable,
     origins: Origins,
     asking: Asking,
-    /// For each body that is asked for, whether nobody is waiting for it.
-    unhurried: Vec<bool>,
+    ask_details: AskDetails,
+    receipt_requests: ReceiptRequests,
     completion: Completion,
     /// The bundles whose receipts may have to come from other districts.
     awaited: Vec<BodyRange>,
@@ -91,6 +94,7 @@ impl Scoping {
             origins: Origins::open(disk),
             asking: Asking::open(disk),
             completion: Completion::open(disk),
+            receipt_requests: ReceiptRequests::open(disk),
             ..Self::default()
         }
     }
@@ -110,7 +114,7 @@ impl Scoping {
                 Some(Audiences {
                     general: general.unwrap_or(Audience::Neighbours),
                     bodies: self.asking.bodies(),
-                    unhurried: Trailing(self.unhurried.contains(&true).then(|| self.unhurried.clone())),
+                    details: Trailing((!self.ask_details.is_empty()).then(|| self.ask_details.clone())),
                 })
             }
             _ => None,
@@ -141,7 +145,12 @@ impl Scoping {
     ) {
         if districts.is_divided() {
             let asks = &requests.asks();
-            self.unhurried = asks.bodies.iter().map(|&body| requests.is_unhurried(body)).collect();
+            let unhurried = asks.bodies.iter().map(|&body| requests.is_unhurried(body)).collect();
+            let receipts = self.receipt_requests.asks(cx.elapsed(), |body_range| {
+                let placed_in = membership.first_district(body_range.span.stream.0.device);
+                placed_in.map_or(Audience::Fleet, |district| self.audience_to(districts, district))
+            });
+            self.ask_details = AskDetails { unhurried, receipts };
             let carriers = districts.border_carriers_if_needed(cx.now);
             let mut asking = std::mem::take(&mut self.asking);
             asking.review(cx, asks, |body| {
@@ -155,6 +164,26 @@ impl Scoping {
                     .unwrap_or(Audience::Fleet)
             });
             self.asking = asking;
+        }
+    }
+
+    pub fn asks_for_receipts(&self) -> bool {
+        !self.ask_details.receipts.is_empty()
+    }
+
+    /// A member has lost these writes with its disk, and may want to release their records.
+    pub fn send_for_receipts(
+        &mut self,
+        cx: &mut Context,
+        gossip: &GossipState,
+        membership: &Membership,
+        writes: impl FnOnce(&dyn Disk) -> Vec<(UpdateId, Lane, Position)>,
+    ) {
+        if membership.is_divided()
+            && !cx.is_read_only
+            && let writes @ [_, ..] = &writes(&*cx.disk)[..]
+        {
+            self.receipt_requests.add(cx, writes, |at| gossip.holders_of(membership, at).is_custodied());
         }
     }
 
@@ -234,6 +263,10 @@ impl Scoping {
         // At home the receipts usually come unasked. The answer for a few writes is whole volumes, which cover many more.
         let most = if districts.is_short || districts.own().is_none() { MAX_AWAITED } else { MAX_AWAITED_AT_HOME };
         self.awaited.extend(writes.filter(|&body_range| !body_store.held().covers(body_range)).take(most));
+        self.receipt_requests.review(cx, |at| gossip.holders_of(membership, at).is_custodied());
+        let askers = gossip.asks().keys().filter(|&&asker| !membership.is_revoked(asker));
+        let wanted = askers.flat_map(|&asker| gossip.receipts_wanted(asker, districts.own()).take(MAX_AWAITED_AT_HOME));
+        self.awaited.extend(wanted.filter(|&at| gossip.holders_of(membership, at).standing() < Standing::Settled));
         // Some may never settle, and must not keep the newest from being asked about.
         let excess = self.awaited.len().saturating_sub(MAX_AWAITED);
         if excess > 0 {

@@ -205,3 +205,23 @@ fn news_is_dated_by_camp_at_home_and_by_district_elsewhere() {
         assert!(said.is_some_and(|said| said.abs_diff(age) <= 2), "{said:?} is not {age}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it was placed again")]
+fn known_bug_a_posted_phones_custodied_write_is_placed_only_once() {
+    let districts = (0..2).flat_map(|number| [Shelter, Shelter, Shelter, Truck].map(|role| (role, Some(number))));
+    let mut bed = Testbed::divided(&Vec::from_iter(districts.chain([(floodline_fleet::Role::Handheld, Some(0))])));
+    let phone = 8;
+    let sighting = bed.create(phone, json!({"text": noise(0, 300)}));
+    tour(&mut bed, NORTH.truck, &[phone, NORTH.town, phone]);
+    assert_eq!(bed.ask(phone, Request::Stage(sighting)), Reply::Stage(Stage::Custodied));
+    // It stands in for a member, which has its text only in its outbox.
+    let posted = &mut bed.devices[phone];
+    let bundles = Vec::from_iter(posted.body_store.bundles.keys().copied());
+    posted.body_store.evict(&mut *posted.cx.disk, &posted.log, &bundles);
+    for _ in 0..3 {
+        tour(&mut bed, MIDDLE.truck, &[MIDDLE.town, MIDDLE.camps[0], phone]);
+        bed.skip(Millis::hours(25));
+    }
+    assert!(bed.devices[phone].log.repeats().next().is_none(), "it was placed again");
+}

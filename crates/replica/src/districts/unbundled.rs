@@ -1,4 +1,4 @@
-//! Segments whose bundles were all lost with their hub's disk.
+//! Segments whose bundles were lost with their hub's disk.
 //!
 //! An update with no body is whole in its segment, so it can still become lasting. But a published segment crosses a border
 //! only with a bundle. So a holder that cannot count on its district makes an empty bundle for one such update, and that
@@ -7,9 +7,11 @@
 use floodline_fleet::Role;
 
 use super::Districts;
+use super::exports::STRANDED_AFTER;
 use crate::Millis;
 use crate::bodies::BodyStore;
 use crate::context::Context;
+use crate::custody::Holders;
 use crate::custody::holdings::BodyRange;
 use crate::editions::{Editions, Surroundings};
 use crate::gossip::state::GossipState;
@@ -44,22 +46,26 @@ impl Unbundled {
             return;
         }
         self.next_review = cx.now + REVIEW_EVERY;
-        let is_pledged = |body_range| {
-            gossip.holdings().iter().any(|(&holder, held)| held.touches(body_range) && !membership.is_lost(holder))
-        };
-        let end = editions.older_than(GIVEN_UP_AFTER, cx.now);
+        let [end, stranded] = [GIVEN_UP_AFTER, STRANDED_AFTER].map(|age| editions.older_than(age, cx.now));
         for (offset, item) in log.items_from(0).take_while(|&(offset, _)| offset < end) {
+            let is_pledged = |body_range| {
+                let pledgers = gossip.holdings().iter().filter(|(_, held)| held.touches(body_range));
+                let holders = Holders::sufficient(membership, pledgers.map(|(&holder, _)| holder));
+                // Holders that have not delivered it in this long may be gone, with nobody knowing.
+                if offset < stranded { holders.is_spread() } else { holders.count() > 0 }
+            };
+            let is_bundled = |span| body_store.has_any_of(span) || BodyRange::both(span).into_iter().any(is_pledged);
+            // A keeper may have sealed only the first entries, as a shorter segment. Its bundles bring nothing after those.
             if log.cuts().covered(item.span.stream) >= item.span.last
                 && is_cut_off(districts, editions, offset, cx.now)
-                && !body_store.has_any_of(item.span)
-                && !BodyRange::both(item.span).into_iter().any(is_pledged)
+                && !is_bundled(item.span.end().into())
             {
-                let mut bodiless = None;
+                let mut last = None;
                 log.visit_stubs(&*cx.disk, item.span, |n, stub| {
                     let span = Span { first: n, last: n, ..item.span };
-                    bodiless = bodiless.or(stub.body.is_none().then_some(BodyRange { lane: stub.lane, span }));
+                    last = stub.body.is_none().then_some(BodyRange { lane: stub.lane, span }).or(last);
                 });
-                if let Some(body_range) = bodiless {
+                if let Some(body_range) = last.filter(|it| !is_bundled(Span { first: it.span.first, ..item.span })) {
                     body_store.store_bodiless(&mut *cx.disk, log, body_range, cx.now);
                 }
             }

@@ -354,9 +354,14 @@ impl GossipState {
         Cow::Owned(Asks { bodies: bodies.map(|(&id, _)| id).collect(), inquiries })
     }
 
+    /// The positions whose receipts a device has asked that district for.
+    pub fn receipts_wanted(&self, asker: DeviceId, district: Option<DistrictId>) -> impl Iterator<Item = BodyRange> {
+        self.audiences.get(&(Topic::Asks, asker)).into_iter().flat_map(move |it| it.receipts_wanted_in(district))
+    }
+
     /// The bodies that a device asks for only to complete its records.
     pub fn unhurried_asks(&self, asker: DeviceId) -> BTreeSet<UpdateId> {
-        let flags = self.audiences.get(&(Topic::Asks, asker)).and_then(|it| it.unhurried.0.as_ref());
+        let flags = self.audiences.get(&(Topic::Asks, asker)).and_then(|it| Some(&it.details.0.as_ref()?.unhurried));
         let flagged =
             self.asks.get(&asker).zip(flags).into_iter().flat_map(|(asks, flags)| asks.bodies.iter().zip(flags));
         flagged.filter(|&(_, &is_unhurried)| is_unhurried).map(|(&id, _)| id).collect()

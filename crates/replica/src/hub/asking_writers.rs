@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use floodline_fleet::SecretKey;
 use floodline_record::{Body, UpdateId};
 
 use crate::LinkId;
@@ -13,12 +14,17 @@ use crate::gossip::state::GossipState;
 use crate::hub::Hub;
 use crate::link::Links;
 use crate::link::fault::Fault;
-use crate::link::message::{ToHub, ToMember};
-use crate::member::{Cache, Outbox};
+use crate::link::message::ToMember;
+use crate::log::WriterProof;
+use crate::member::{Cache, LocalView, Outbox};
+use crate::membership::Membership;
 use crate::timers::Timer;
 
 /// A member has one request at a time, so that its fresh writes do not queue behind many bodies.
 const BODIES_A_REQUEST: usize = 8;
+
+/// In a divided fleet each comes with a proof, since the hub may have only an edition of its summary.
+pub(crate) type WritersBodies = BTreeMap<UpdateId, (Body, Option<WriterProof>)>;
 
 /// The bodies that a member has been asked for on its present link, and that are still wanted.
 #[derive(Default)]
@@ -55,7 +61,7 @@ impl Hub {
     }
 
     /// A member has answered. Only the bodies that it was asked for are left.
-    pub(super) fn sift_asked_bodies(&mut self, link: LinkId, bodies: &mut BTreeMap<UpdateId, Body>) {
+    pub(super) fn sift_asked_bodies(&mut self, link: LinkId, bodies: &mut WritersBodies) {
         let Some(member) = self.members.get_mut(&link) else { return };
         member.asked.is_unanswered = false;
         bodies.retain(|id, _| member.asked.bodies.contains(id));
@@ -63,18 +69,27 @@ impl Hub {
 }
 
 /// The member's part.
-pub(crate) fn give_asked_bodies(
-    cx: &mut Context,
-    outbox: &Outbox,
-    links: &mut Links,
+pub(crate) fn asked_bodies(
+    LocalView { disk, cache, outbox, .. }: LocalView,
+    membership: &Membership,
+    secret: &SecretKey,
     wanted: &[UpdateId],
-) -> Result<(), Fault> {
+) -> Result<WritersBodies, Fault> {
     if wanted.len() > BODIES_A_REQUEST {
         return Err(Fault::Overloaded);
     }
-    let disk = &*cx.disk;
     let mut bodies = Cache::find_bodies(disk, wanted);
     bodies.extend(wanted.iter().filter_map(|&id| Some((id, outbox.body(disk, id)?))));
-    links.tell_hub(cx, ToHub::Bodies(bodies));
-    Ok(())
+    let prove = |id, body: &Body| {
+        if let Some(row) = outbox.get(id).and_then(|own| Outbox::row(disk, own.number)) {
+            return Some(WriterProof::of_write(membership, &row.write));
+        }
+        let record = std::iter::once(id).chain(cache.records()).find(|&it| Cache::body(disk, it, id).is_some())?;
+        WriterProof::restating(membership, secret, (record, &cache.get(disk, record)?), (id, body))
+    };
+    let proved = bodies.into_iter().map(|(id, body)| {
+        let proof = membership.is_divided().then(|| prove(id, &body)).flatten();
+        (id, (body, proof))
+    });
+    Ok(proved.collect())
 }

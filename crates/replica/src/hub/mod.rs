@@ -25,6 +25,7 @@ mod written;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use floodline_disk::Disk;
 use floodline_fleet::{Claims, Role};
 use floodline_record::{DeviceId, UpdateId};
 
@@ -292,6 +293,8 @@ impl Replica {
                 self.hub.send_next_part(&mut self.cx, &mut self.links, id, wants_the_rest)
             }
             ToHub::ListWritten(listed) => {
+                let writes = |disk: &dyn Disk| self.log.positions_of_writes(disk, member.device, &listed, |_| true);
+                self.scoping.send_for_receipts(&mut self.cx, &self.gossip, &self.membership, writes);
                 self.hub.list_written(&mut self.cx, self.me.device, &self.log, &mut self.links, id, &listed)
             }
             ToHub::SendBodies(wanted) => {
@@ -301,8 +304,8 @@ impl Replica {
             }
             ToHub::Bodies(mut bodies) => {
                 self.hub.sift_asked_bodies(id, &mut bodies);
-                for (write, body) in bodies {
-                    self.keep_as_answer(write, &body);
+                for (write, (body, proof)) in bodies {
+                    self.keep_as_answer(write, body, proof);
                 }
                 asking_writers::ask_writers_soon(&mut self.cx, &self.gossip);
             }

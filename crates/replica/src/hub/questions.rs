@@ -162,6 +162,9 @@ impl Replica {
                 if self.are_custodied(*record, *writer, known) {
                     Answer::Custodied
                 } else {
+                    self.scoping.send_for_receipts(&mut self.cx, &self.gossip, &self.membership, |disk| {
+                        self.log.positions_of_writes(disk, *writer, known, |it| it.record() == *record)
+                    });
                     Answer::Nothing
                 }
             }

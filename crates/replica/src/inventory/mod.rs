@@ -19,7 +19,7 @@ pub(crate) use self::kinds::Content;
 pub use self::kinds::CopyKind;
 pub(crate) use self::possession::{Label, Possession};
 pub(crate) use self::shared_key::SharedKey;
-use crate::bodies::BodyStore;
+use crate::bodies::{Answers, BodyStore};
 use crate::gossip::state::GossipState;
 use crate::hub::Waiting;
 use crate::link::message::Load;
@@ -74,15 +74,18 @@ pub(crate) struct Inventory<'a> {
     pub waiting: &'a Waiting,
     pub transit: &'a Transit,
     pub memory_relay: &'a MemoryRelay,
+    pub answers: &'a Answers,
 }
 
 impl<'a> Inventory<'a> {
     /// The copies that a restart would lose, as the rows that they would be on the disk.
     pub fn in_memory(self) -> impl Iterator<Item = (Location, &'a [u8])> {
-        self.transit.in_memory().chain(self.memory_relay.copies()).filter_map(|(load, row)| {
-            let key = SharedKey::of_carried(load);
-            Some((Location { kind: key.kind()?, key: key.bytes() }, row))
-        })
+        self.transit.in_memory().chain(self.memory_relay.copies()).chain(self.answers.in_memory()).filter_map(
+            |(load, row)| {
+                let key = SharedKey::of_carried(load);
+                Some((Location { kind: key.kind()?, key: key.bytes() }, row))
+            },
+        )
     }
 
     /// The first row of the same kind that is not before `from`.

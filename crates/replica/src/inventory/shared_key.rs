@@ -11,6 +11,8 @@ use crate::sync::transit;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SharedKey {
     Answer(Load),
+    /// What is known of an answer that is being relayed.
+    Passage(Load),
     SecondCopy(UpdateId),
     /// The camps in which a missing-person report was made.
     Reporters(RecordId),
@@ -20,6 +22,7 @@ pub(crate) enum SharedKey {
 }
 
 impl SharedKey {
+    pub const PASSAGES: &[u8] = &[0xfc];
     /// `Reporters` start with this too. One of those can be as long as a second copy's key, but its row does not decode as one.
     pub const SECOND_COPIES: &[u8] = &[0xfd];
     pub const LABELS: &[u8] = &[0xfe];
@@ -28,6 +31,7 @@ impl SharedKey {
     pub fn bytes(self) -> Vec<u8> {
         match self {
             Self::Answer(load) => encode(&load),
+            Self::Passage(load) => [Self::PASSAGES, &encode(&load)].concat(),
             Self::SecondCopy(id) => [Self::SECOND_COPIES, &id.to_key()].concat(),
             Self::Reporters(report) => [Self::SECOND_COPIES, &encode(&report)].concat(),
             Self::Labels(id) => [Self::LABELS, &encode(&id)].concat(),
@@ -41,6 +45,7 @@ impl SharedKey {
                 Some(id) => Some(Self::SecondCopy(id)),
                 None => decode(rest).map(Self::Reporters),
             },
+            (Self::PASSAGES, rest) => decode(rest).map(Self::Passage),
             (Self::LABELS, rest) => decode(rest).map(Self::Labels),
             (Self::TRANSIT, rest) => decode(rest).map(Self::Transit),
             _ => decode(key).map(Self::Answer),
@@ -76,7 +81,7 @@ impl SharedKey {
                 | transit::Key::Whereabouts(_)
                 | transit::Key::Holders(_) => None,
             },
-            Self::Reporters(_) | Self::Labels(_) => None,
+            Self::Passage(_) | Self::Reporters(_) | Self::Labels(_) => None,
         }
     }
 }

@@ -9,7 +9,6 @@ use floodline_record::{RecordId, Timestamp};
 use serde_json::{Value, json};
 
 use super::*;
-use crate::bodies::answers::answer_bytes;
 use crate::gossip::state::Notice;
 use crate::link::LOCAL;
 use crate::sync::transit::Key;
@@ -55,7 +54,7 @@ fn last_copy(kinds: &[CopyKind], has_body: bool) -> (Testbed, RecordId) {
             }
             (CopyKind::Text, ..) => {
                 let load = Load::Body(record);
-                let row = answer_bytes(&*phone.cx.disk, &phone.body_store, &phone.log, &phone.membership, load);
+                let row = phone.bodies().pack(record);
                 (SharedKey::Answer(load), row.unwrap())
             }
             _ => {

@@ -353,6 +353,7 @@ pub(crate) struct Offer {
     /// Hours since it was sealed, added up by its holders, so that no two clocks need agree.
     pub age: u8,
     /// How many devices in the offerer's camp have pledged this bundle. It is zero unless the offerer is one of them.
+    /// For a single body, it is zero unless a proof of custody comes with it.
     pub copies: u8,
 }
 
@@ -410,7 +411,7 @@ pub(crate) enum ToHub {
     /// I hold more streams than I am giving receipts for.
     MoreReceipts,
     /// Those that I have of the bodies that you asked for.
-    Bodies(BTreeMap<UpdateId, Body>),
+    Bodies(crate::hub::asking_writers::WritersBodies),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 
 mod abridged;
 mod advice;
+mod checkpoints;
 mod cuts;
 mod dates;
 mod deltas;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::abridged::Omitted;
 pub(crate) use self::advice::needing_advice;
+pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::cuts::Cuts;
 pub(crate) use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
 use self::dates::{Written, date_of, next_date};

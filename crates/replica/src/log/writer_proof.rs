@@ -3,19 +3,24 @@
 //! An edition has neither its writers' signatures nor its bodies' digests, so a body that is fetched brings this.
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{Certificate, PublicKey};
-use floodline_record::{Update, pack_adaptive, unpack};
+use floodline_fleet::{Certificate, PublicKey, SecretKey, Signature};
+use floodline_record::{
+    Action, Body, Change, Record, RecordId, Slot, Target, Timestamp, Update, UpdateId, pack_adaptive, unpack,
+};
 use serde::{Deserialize, Serialize};
 
+use super::entry::PreviousHash;
 use super::segment::Runs;
-use super::{Log, Proof, Sealed};
+use super::{Chain, Checkpoints, Log, Proof, Sealed, Write};
 use crate::membership::Membership;
 use crate::storage::rows::{Rows, encode};
 use crate::version::Position;
 
-#[derive(Serialize, Deserialize)]
+const RESTATEMENT: &str = "restatement";
+
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct WriterProof {
-    /// The update, and those after it in its writer's run. A segment keeps only the signature on a run's last update.
+    /// The update, and those after it in its writer's run, up to the one that is signed.
     #[serde(with = "serde_bytes")]
     packed: Vec<u8>,
     run: Proof,
@@ -23,15 +28,53 @@ pub(crate) struct WriterProof {
     certificate: Option<Certificate>,
 }
 
+fn head_of<'a>(run: &Proof, first: &Update, rest: impl IntoIterator<Item = &'a Update>) -> Chain {
+    rest.into_iter().fold(run.before.written(first), |head, it| head.as_previous().written(it))
+}
+
 impl WriterProof {
+    fn new(membership: &Membership, updates: &[&Update], run: Proof) -> Self {
+        let device = updates[0].id.writer.device;
+        let certificate = membership.certificate(device).filter(|_| !membership.is_founder(device)).cloned();
+        Self { packed: pack_adaptive(updates.iter().copied()), run, certificate }
+    }
+
+    pub fn of_write(membership: &Membership, write: &Write) -> Self {
+        Self::new(membership, &[&write.update], write.proof)
+    }
+
+    /// A writer keeps no signature once its write is settled. So it signs a restatement: the digest of the body, and those
+    /// of the update's values that are still in its copy of the record. No log would take that for a write.
+    pub fn restating(
+        membership: &Membership,
+        secret: &SecretKey,
+        (record_id, record): (RecordId, &Record),
+        (id, body): (UpdateId, &Body),
+    ) -> Option<Self> {
+        let changes = record.fields.iter().filter_map(|(name, field)| {
+            let action = match &field.values.iter().find(|value| value.by == id)?.slot {
+                Slot::Short(value) => Action::Set(value.clone()),
+                Slot::Long { name, .. } => Action::SetLong(name.clone()),
+                _ => return None,
+            };
+            Some(Change { field: (**name).into(), action, absorbed: 0 })
+        });
+        let (target, body) = (Target::Edit(record_id), Some(body.digest(id)));
+        let update = Update { id, at: Timestamp(0), target, changes: changes.collect(), replaces: Vec::new(), body };
+        let before = PreviousHash::default();
+        let signature = secret.sign(RESTATEMENT, &encode(&(id, before.written(&update))));
+        update.is_well_formed().then(|| Self::new(membership, &[&update], Proof { before, signature }))
+    }
+
     /// The update, if its writer signed it.
     pub fn verify(&self, membership: &Membership) -> Option<Update> {
         let updates = membership.checks.once(&[b"run", &self.packed], || unpack(&self.packed)).ok()?;
         let ((first, rest), last) = (updates.split_first()?, updates.last()?.id);
         let is_signed_with = |key: PublicKey| {
             let check = || {
-                let head = rest.iter().fold(self.run.before.written(first), |head, it| head.as_previous().written(it));
-                self.run.is_on_writes(key, last, head).then_some(()).ok_or(())
+                let head = head_of(&self.run, first, rest);
+                let is_restated = || key.verifies(RESTATEMENT, &encode(&(last, head)), &self.run.signature);
+                (self.run.is_on_writes(key, last, head) || is_restated()).then_some(()).ok_or(())
             };
             // Every carrier of a pushed body checks the same proof.
             membership.checks.once(&[b"proof", &key.0, &self.packed, &encode(&self.run)], check).is_ok()
@@ -48,8 +91,30 @@ impl WriterProof {
 }
 
 impl Log {
-    /// The proof of the update at a position of a camp's stream, if the log retains it.
-    pub fn writer_proof(&self, disk: &dyn Disk, membership: &Membership, position: Position) -> Option<WriterProof> {
+    /// Where a proof of the update at that position ends, unless this log's segment has the same signature.
+    pub fn checkpoint_of(
+        &self,
+        disk: &dyn Disk,
+        proof: &WriterProof,
+        position: Position,
+    ) -> Option<(UpdateId, Signature)> {
+        let offset = self.overlapping(position.into()).next().map(|(offset, _)| offset);
+        let sealed = offset.and_then(|offset| disk.load::<Sealed>(Table::Segments, &offset.to_be_bytes()));
+        if sealed.is_some_and(|sealed| sealed.runs.iter().any(|run| run.signature == proof.run.signature)) {
+            return None;
+        }
+        Some((unpack(&proof.packed).ok()?.last()?.id, proof.run.signature))
+    }
+
+    /// The proof of the update at a position of a camp's stream, if the log retains it. It ends at the first of the
+    /// `checkpoints` if that is genuine, and otherwise with the run.
+    pub fn writer_proof(
+        &self,
+        disk: &dyn Disk,
+        membership: &Membership,
+        position: Position,
+        checkpoints: &Checkpoints,
+    ) -> Option<WriterProof> {
         let (offset, _) = self.overlapping(position.into()).next()?;
         let segment = self.contents(disk, offset)?;
         let runs = match self.items[&offset].sealed {
@@ -67,16 +132,23 @@ impl Log {
                 from_there.push(update);
             }
         }
-        let device = update.id.writer.device;
-        let certificate = membership.certificate(device).filter(|_| !membership.is_founder(device)).cloned();
-        Some(WriterProof { packed: pack_adaptive(from_there), run, certificate })
+        if let Some((last, signature)) = checkpoints.after(update.id)
+            && let Some(end) = from_there.iter().position(|it| it.id == last)
+            && let (shorter, head) =
+                (Proof { signature, ..run }, head_of(&run, update, from_there[1..=end].iter().copied()))
+            && shorter.verify_writes(membership, last, head).is_ok()
+        {
+            run = shorter;
+            from_there.truncate(end + 1);
+        }
+        Some(WriterProof::new(membership, &from_there, run))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use floodline_fleet::Role::Shelter;
-    use floodline_record::{Action, Json, UpdateId};
+    use floodline_record::Json;
     use serde_json::json;
 
     use super::*;
@@ -93,7 +165,10 @@ mod tests {
             let [writer, other] = &bed.devices[..] else { unreachable!() };
             for (id, n) in ids.into_iter().zip(1..) {
                 let position = Position { stream: writer.stream, n };
-                let mut proof = writer.log.writer_proof(&*writer.cx.disk, &writer.membership, position).unwrap();
+                let mut proof = writer
+                    .log
+                    .writer_proof(&*writer.cx.disk, &writer.membership, position, &Checkpoints::default())
+                    .unwrap();
                 assert_eq!(proof.verify(&other.membership).map(|update| update.id), Some(id));
 
                 let mut updates = unpack(&proof.packed).unwrap();

@@ -238,7 +238,9 @@ impl Replica {
             ToMember::Written(page) => self.take_written(page),
             ToMember::Bodies(bodies) => self.take_own_bodies(bodies),
             ToMember::WantBodies(wanted) => {
-                asking_writers::give_asked_bodies(&mut self.cx, &self.outbox, &mut self.links, &wanted)?
+                let bodies =
+                    asking_writers::asked_bodies(self.local(), &self.membership, &self.enrolment.secret, &wanted)?;
+                self.links.tell_hub(&mut self.cx, ToHub::Bodies(bodies));
             }
             ToMember::BodiesCame(records) => self.note_bodies_came(&records),
             ToMember::LastCopies(copies) => {

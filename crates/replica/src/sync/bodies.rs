@@ -14,10 +14,13 @@ use super::transit::Elsewhere;
 use super::turns::LOOK_AGAIN;
 use super::unasked::Unasked;
 use super::{Exchange, Exchanges, MemoryRelay};
+use crate::bodies::answers::relay_share;
+use crate::bodies::custody_proof::{self, sender};
 use crate::bodies::parts::first_part;
 use crate::bodies::push::{Phase, PushLink, parts};
-use crate::bodies::{BodyStore, OfferQueue, Provenance, answers, is_surplus, remains};
+use crate::bodies::{BodyStore, Bundle, OfferQueue, Provenance, is_surplus, remains};
 use crate::context::Context;
+use crate::custody::COPIES;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::editions::Surroundings;
 use crate::link::Links;
@@ -158,7 +161,8 @@ impl Loading {
         let (offer, whole) = offers.iter().find_map(ends_with_it).ok_or(Fault::Garbled)?;
         if let Some(bytes) = disk.get(Table::Bundles, &encode(&whole))
             && let Ok(bodies) = BodyStore::unpack(disk, log, membership, whole, &bytes)
-            && let Some((part, bytes)) = first_part(wanted, &bodies, most_bytes)
+            && let Some((part, bytes)) =
+                first_part(wanted, &bodies, &Bundle::stored_checkpoints(disk, whole), most_bytes)
         {
             self.parts.insert(part, (Offer { load: Load::Bundle(part), bytes: bytes.len() as u32, ..offer }, bytes));
             self.more = true;
@@ -245,6 +249,11 @@ impl Loading {
     }
 }
 
+/// How soon a device that has stored a load looks for something to let go.
+fn make_room_after(has_room_to_spare: bool) -> Millis {
+    Millis::seconds(if has_room_to_spare { 60 } else { 5 })
+}
+
 fn rest_of(body_range: BodyRange, first: u32) -> BodyRange {
     BodyRange { span: Span { first, ..body_range.span }, ..body_range }
 }
@@ -308,7 +317,8 @@ impl Replica {
     /// Notes the answers that this device has for a peer, and returns their fingerprint.
     pub(super) fn list_answers(&mut self, id: LinkId) -> [u8; 8] {
         let offers = self.answers_for(id).into_iter().map(|offer| offer.load);
-        let mut answers: Vec<_> = offers.filter(|&load| !self.lacks(load)).collect();
+        let mut answers: Vec<_> =
+            offers.filter(|&load| !self.lacks(load) && !self.bodies().lacks_custody_proof(load)).collect();
         answers.sort_unstable();
         let print = fingerprint(&answers);
         self.exchanges.entry(id).and_modify(|exchange| exchange.loading.answers = answers);
@@ -385,7 +395,12 @@ impl Replica {
             return self.cx.timers.set(Timer::Offer, self.cx.now + OFFER_AGAIN);
         }
 
-        let offers = if early { self.early_offers(id) } else { self.next_offers(id) };
+        let mut offers = if early { self.early_offers(id) } else { self.next_offers(id) };
+        for offer in &mut offers {
+            if matches!(offer.load, Load::Body(body) if sender!(self).can_prove_custody(body)) {
+                offer.copies = COPIES as u8;
+            }
+        }
         let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id) else { return };
         (loading.stale, loading.last_offer) = (false, Some(self.cx.now));
         // The first full offer is made even if empty: the peer waits for it, to know whose loads are more urgent.
@@ -466,7 +481,12 @@ impl Replica {
         let is_expected = |segment| self.exchanges.expects_bundle_in(segment);
         let elsewhere =
             Elsewhere::new(self.me.device, &self.membership, &self.gossip, self.log_holes.sound_vector(&self.log));
-        self.memory_relay.review((self.me.role, &elsewhere), (&self.gossip, &self.membership), is_expected);
+        self.memory_relay.review(&elsewhere, (&self.gossip, &self.membership), is_expected);
+        let is_answer = |offer: &Offer| matches!(offer.load, Load::Body(_) | Load::Report(..));
+        let relays_answers =
+            self.me.role != Role::Shelter && offers.iter().any(|it| is_answer(it) && self.lacks(it.load));
+        let on_their_way = self.exchanges.values().flat_map(|exchange| exchange.loading.expected.values().copied());
+        let mut share = relays_answers.then(|| relay_share!(self, on_their_way));
         for (index, offer) in offers.iter().copied().enumerate() {
             let holders = (&self.gossip, &self.membership, &self.body_store);
             let in_memory =
@@ -488,14 +508,17 @@ impl Replica {
                     let holders = self.gossip.holders_of(&self.membership, body_range);
                     let has_let_go =
                         self.log.floor().has(body_range.span) && holders.relieve(self.me.role) && holders.is_spread();
-                    (!has_let_go && !self.is_full() && !self.body_store.held().covers(body_range))
-                        .then_some(body_range.span)
+                    // A bundle can outlast its segment here, and cannot go on to another district without it.
+                    let has_a_use = !self.body_store.held().covers(body_range) || !holders.is_spread();
+                    (!has_let_go && !self.is_full() && has_a_use).then_some(body_range.span)
                 }
                 _ => None,
             };
             let relays = segment.is_none()
                 && matches!(offer.load, Load::Bundle(body_range) if self.worth_in_transit(id, body_range, offer, promised).is_some());
-            let relays = relays || in_memory;
+            let brings_custody_proof =
+                offer.copies > 0 && offer.urgency.is_answer() && self.bodies().lacks_custody_proof(offer.load);
+            let relays = relays || in_memory || (brings_custody_proof && self.fits(Use::Notice, 0));
             if is_spread || !(relays || segment.is_some() || self.lacks(offer.load)) {
                 continue;
             }
@@ -507,10 +530,17 @@ impl Replica {
                 self.exchanges.entry(id).and_modify(|it| _ = it.loading.left_to_others.insert(offer.load));
                 continue;
             }
-            if relays
-                || self.make_room_for_offer(offer, promised)
-                || (promised == 0 && self.would_keep_part(offer.load))
-            {
+            let has_room = match relays {
+                true => true,
+                false if is_answer(&offer) => self.make_room_for_answer(&mut share, offer, promised).is_some(),
+                false => {
+                    self.make_room_for_offer(offer, promised) || (promised == 0 && self.would_keep_part(offer.load))
+                }
+            };
+            if has_room {
+                if let Some(share) = share.as_mut().filter(|_| !relays) {
+                    share.expect(offer);
+                }
                 promised += u64::from(offer.bytes);
                 wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
                 expected.push((offer.load, offer));
@@ -678,7 +708,7 @@ impl Replica {
                 self.transit.send_bundle(&*self.cx.disk, body_range)
             }
             Load::Bundle(body_range) => self.cx.disk.get(Table::Bundles, &encode(&body_range)),
-            _ => answers::answer_bytes(&*self.cx.disk, &self.body_store, &self.log, &self.membership, load),
+            _ => sender!(self).pack(load),
         };
         match bytes.or_else(|| self.memory_relay.send(load)) {
             // Two shelters' reports on one inquiry differ, as do their remains of one bundle, so those cannot be resumed.
@@ -707,6 +737,21 @@ impl Replica {
         let offer = exchange.loading.expected.remove(&load).ok_or(Fault::OutOfTurn)?;
         exchange.loading.offered.insert(load);
         let offer = Offer { bytes: bytes.len() as u32, ..offer };
+        if matches!(load, Load::Body(_) | Load::Report(..)) {
+            let ((row, custody_proof), was_lacked) = (custody_proof::split(bytes)?, self.lacks(load));
+            if !self.receive_answer(offer, row, custody_proof)? {
+                self.refuse_load(id, offer);
+                return Ok(false);
+            }
+            // Only a relay has a use for it, and a thin link joins two shelters.
+            if !self.exchanges.is_thin(id) {
+                self.send(id, SyncMessage::Got(load));
+            }
+            self.exchanges.invalidate_offers();
+            self.fetch_requests.review_soon(&mut self.cx);
+            self.cx.timers.set(Timer::MakeRoom, self.cx.now + make_room_after(self.has_room_to_spare()));
+            return Ok(was_lacked);
+        }
         let (is_on_route, holders) = (exchange.is_on_route, (&self.gossip, &self.membership, &self.body_store));
         let in_memory = is_on_route && self.memory_relay.wants(&*self.cx.disk, holders, || self.budget(), offer, 0);
         if let Some(peer) = self.links.peer(id).filter(|_| in_memory) {
@@ -766,14 +811,10 @@ impl Replica {
             let delay = if offer.urgency == Urgency::Custody { Millis(0) } else { Millis::seconds(4) };
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now + delay);
             self.send(id, SyncMessage::Got(load));
-        } else {
-            self.take_answer(load, bytes)?;
         }
         self.exchanges.invalidate_offers();
         self.fetch_requests.review_soon(&mut self.cx);
-        self.cx
-            .timers
-            .set(Timer::MakeRoom, self.cx.now + Millis::seconds(if self.has_room_to_spare() { 60 } else { 5 }));
+        self.cx.timers.set(Timer::MakeRoom, self.cx.now + make_room_after(self.has_room_to_spare()));
         Ok(true)
     }
 
@@ -804,6 +845,14 @@ impl Replica {
             }
             self.transit.note_delivered(body_range);
             self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
+        } else if self.answers.note_passed_on(&mut *self.cx.disk, load)
+            && let Some(Exchange { loading, .. }) = self.exchanges.get_mut(&id)
+            && loading.refused_with.is_some()
+            && loading.wanted.iter().all(|(offer, _)| !offer.urgency.is_answer())
+            && loading.invited.is_none_or(|then| self.cx.now - then >= OFFER_EVERY)
+        {
+            // The answers that the peer has taken can now make way for those of its own that were refused.
+            loading.put_off();
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Carrying bundles and answers in memory, on a device whose disk has no room for them.
+//! Carrying bundles in memory, on a device whose disk has no room for them.
 //!
 //! One small phone may be the only way out of a district. No receipt speaks of these copies, so nobody counts on them, and
 //! a restart costs only another trip. See journal/small-devices-at-borders.md.
@@ -10,10 +10,10 @@ use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
 use crate::Millis;
-use crate::bodies::{BodyStore, answers};
+use crate::bodies::BodyStore;
 use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
-use crate::custody::release::{Grounds, Release, permit};
+use crate::custody::release::Release;
 use crate::districts::ADRIFT_AFTER;
 use crate::gossip::state::GossipState;
 use crate::link::Peer;
@@ -56,7 +56,7 @@ pub(crate) struct MemoryRelay {
 fn is_due(gossip: &GossipState, membership: &Membership, load: Load) -> bool {
     match load {
         Load::Bundle(range) => range.lane != Lane::Remains && !gossip.holders_of(membership, range).is_spread(),
-        _ => answers::is_asked_for(gossip, load),
+        _ => false,
     }
 }
 
@@ -66,7 +66,7 @@ impl MemoryRelay {
         copies.map(|copy| copy.len() as u64).sum::<u64>() + bytes < memory_allowance(disk, membership)
     }
 
-    /// Whether an offer is of an answer, or of a bundle that has long been short of shelters, that the disk may be unable to
+    /// Whether an offer is of a bundle that has long been short of shelters, that the disk may be unable to
     /// take or to keep. The bytes that are `expected` come first.
     pub(super) fn wants(
         &self,
@@ -79,7 +79,7 @@ impl MemoryRelay {
         let bytes = u64::from(offer.bytes) + expected;
         let needs_help = || match offer.load {
             Load::Bundle(range) => Millis::hours(offer.age.into()) >= ADRIFT_AFTER && !body_store.held().covers(range),
-            _ => true,
+            _ => false,
         };
         self.has_room(disk, membership, bytes)
             && !self.loads.contains_key(&offer.load)
@@ -112,15 +112,14 @@ impl MemoryRelay {
     /// Drops the loads that have arrived or had their chance, and the segments that no bundle needs, if they are safe elsewhere.
     pub(super) fn review(
         &mut self,
-        (role, elsewhere): (Role, &Elsewhere),
+        elsewhere: &Elsewhere,
         (gossip, membership): (&GossipState, &Membership),
         is_bundle_expected: impl Fn(Span) -> bool,
     ) {
         let done = self.loads.iter().filter(|&(&load, it)| it.sends >= MAX_SENDS || !is_due(gossip, membership, load));
         let releases = done.filter_map(|(&load, _)| match load {
             Load::Bundle(body_range) => elsewhere.release_bodies(load, body_range, None),
-            Load::Body(_) => permit(load, Grounds::Cached(role)),
-            _ => permit(load, Grounds::Derived),
+            _ => None,
         });
         Vec::from_iter(releases).into_iter().for_each(|release| self.remove(release));
         let bundles = Vec::from_iter(self.body_ranges());
@@ -141,11 +140,8 @@ impl MemoryRelay {
     /// Adds its loads to the `offers` for a peer, unless they are among them already.
     pub(super) fn offer(&self, peer: &Peer, offers: &mut Vec<Offer>) {
         for (&load, it) in self.loads.iter().filter(|(_, it)| it.source != peer.device) {
-            let urgency = match load {
-                Load::Bundle(_) if peer.role == Role::Shelter && it.sends < MAX_SENDS => Urgency::Delivery,
-                Load::Bundle(_) => Urgency::Spread,
-                _ => Urgency::Asked,
-            };
+            let urgency =
+                if peer.role == Role::Shelter && it.sends < MAX_SENDS { Urgency::Delivery } else { Urgency::Spread };
             if offers.iter().all(|offer| offer.load != load) {
                 offers.push(Offer { urgency, load, bytes: it.bytes.len() as u32, age: it.age, copies: 0 });
             }

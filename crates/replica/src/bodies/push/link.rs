@@ -24,6 +24,7 @@ use crate::bodies::sent_body::SentBody;
 use crate::link::Peer;
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Offer, Urgency};
+use crate::log::Checkpoints;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{decode, encode};
 use crate::version::Position;
@@ -102,6 +103,8 @@ struct PushedBody {
     position: Option<Position>,
     /// Which of the batch's bodies it is.
     index: usize,
+    /// Where the proof that was left out ends, if that is not at the end of its run.
+    checkpoints: Checkpoints,
     /// An encoded [`SentBody`].
     sent: ByteBuf,
 }
@@ -424,8 +427,11 @@ impl Pushes {
             let position = || self.labels.of(id)?.position.or_else(|| BodyStore::place_of(disk, id));
             let (position, sent) =
                 (parts.districts.is_divided().then(position).flatten(), parts.answers.body(disk, id)?);
-            let sent = if position.is_some_and(&peer_has) { sent.without_proof() } else { sent };
-            let pushed = PushedBody { position, index, sent: ByteBuf::from(encode(&sent)) };
+            let (sent, checkpoints) = match position.filter(|&position| peer_has(position)) {
+                Some(position) => sent.without_proof(disk, parts.log, position),
+                None => (sent, Checkpoints::default()),
+            };
+            let pushed = PushedBody { position, index, checkpoints, sent: ByteBuf::from(encode(&sent)) };
             room = room.checked_sub(encode(&pushed).len())?;
             Some(pushed)
         });
@@ -440,13 +446,13 @@ impl Pushes {
         let unpacked = inflate(bytes, batch.max_unpacked_bytes()).map_err(|_| Fault::Garbled)?;
         let bodies: Vec<PushedBody> = decode(&unpacked).ok_or(Fault::Garbled)?;
         let (mut agreed, mut taken) = (BTreeMap::from_iter(batch.bodies().into_iter().enumerate()), 0);
-        for PushedBody { position, index, sent } in bodies {
+        for PushedBody { position, index, checkpoints, sent } in bodies {
             let ((id, most), sent) = agreed.remove(&index).zip(decode::<SentBody>(&sent)).ok_or(Fault::Garbled)?;
             taken += u64::from(most);
             if !parts.budget.fits(Use::Spare, taken) {
                 break;
             }
-            let sent = sent.with_proof_at(&*parts.cx.disk, parts.log, parts.membership, position);
+            let sent = sent.with_proof_at(&*parts.cx.disk, parts.log, parts.membership, position, &checkpoints);
             let has_just_come =
                 parts.answers.keep_pushed(&mut *parts.cx.disk, parts.log, parts.membership, id, sent, most);
             for &offered in batch.labels.iter().filter(|it| it.id == id) {

@@ -1,4 +1,3 @@
-# fails: "expect s0 whole ana"
 # A phone that has changed district still has its own text, but cannot prove it to the laptop beside it.
 camp weir s0 h0 h1
 camp ford s1

@@ -1,4 +1,3 @@
-# fails: Broken (WholeAtThree)
 # Two camps with no laptop lie on the road between two districts. Each phone fills with answers that the other refuses.
 camp weir s0
 camp ford s1

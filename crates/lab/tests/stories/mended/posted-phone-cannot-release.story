@@ -1,4 +1,3 @@
-# fails: "expect h4 unavailable ana"
 # A wiped phone takes its lasting record back in another district. It hears no receipts there, so its release is refused.
 camp weir s0 h0 h1
 camp ford s1

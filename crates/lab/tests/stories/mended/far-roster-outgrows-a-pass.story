@@ -1,4 +1,3 @@
-# fails: "expect s0 whole stadium"
 # Each of a roster's texts carries a proof as long as the rest of its writer's run, so 60 KB of text does not fit in a pass of 500 KB.
 camp weir s0 h0 h1
 camp ford s1
