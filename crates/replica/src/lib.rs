@@ -234,7 +234,7 @@ impl Replica {
         now: Now,
     ) -> Result<Self, DiskError> {
         let (me, mut rng) = (enrolment.certificate.claims.clone(), ChaCha20Rng::from_seed(seed));
-        storage::migrations::run(&mut *disk, &me);
+        storage::migrations::run_and_commit(&mut *disk, &me)?;
         let (_, scores): (Millis, Scores) = disk.load(Table::State, SCORES).unwrap_or_default();
         let started = running_time(&*disk);
         let mut membership = Membership::new(&enrolment, options.checks);

@@ -122,6 +122,11 @@ fn folders_of_format_11_open_whole() {
 }
 
 #[test]
+fn folders_of_format_12_open_whole() {
+    check_folders(12);
+}
+
+#[test]
 fn a_drive_of_format_7_is_taken_whole() {
     check_drive(7);
 }
@@ -134,6 +139,11 @@ fn a_drive_of_format_9_is_taken_whole() {
 #[test]
 fn a_drive_of_format_11_is_taken_whole() {
     check_drive(11);
+}
+
+#[test]
+fn a_drive_of_format_12_is_taken_whole() {
+    check_drive(12);
 }
 
 /// The damage is more than can be mended in place, and takes no row.

@@ -20,14 +20,20 @@ use crate::storage::rows::Rows;
 /// For each record, the fields that need a note unless their amounts come to something.
 type Fields = BTreeMap<RecordId, BTreeSet<Box<str>>>;
 
-pub(super) fn note_cancelled_amounts(disk: &mut dyn Disk, me: &Claims) {
+/// A commit needs room for its old rows and its new ones, so each rewrites at most this fraction of the disk.
+const PARTS_OF_A_DISK: u64 = 32;
+
+/// Returns whether any records are left.
+pub(super) fn note_cancelled_amounts(disk: &mut dyn Disk, me: &Claims) -> bool {
     let mut indexed = doubtful_numbers::<u32>(disk, Table::Records);
     if me.role == Role::Shelter && !indexed.is_empty() {
         indexed = amounts_in_log(disk, &indexed.keys().copied().collect()).unwrap_or(indexed);
     }
-    add_notes::<u32>(disk, Table::Records, indexed);
+    if add_notes::<u32>(disk, Table::Records, indexed) {
+        return true;
+    }
     let cached = doubtful_numbers::<Pinning>(disk, Table::Cache);
-    add_notes::<Pinning>(disk, Table::Cache, cached);
+    add_notes::<Pinning>(disk, Table::Cache, cached)
 }
 
 /// Each row of `table` is a `Header` and a record.
@@ -53,15 +59,22 @@ fn amounts_in_log(disk: &dyn Disk, records: &BTreeSet<RecordId>) -> Option<Field
     Some(fields)
 }
 
-fn add_notes<Header: Serialize + DeserializeOwned>(disk: &mut dyn Disk, table: Table, fields: Fields) {
+fn add_notes<Header: Serialize + DeserializeOwned>(disk: &mut dyn Disk, table: Table, fields: Fields) -> bool {
+    let mut written = 0;
     for (id, fields) in fields.into_iter().filter(|(_, fields)| !fields.is_empty()) {
         if let Some((header, mut record)) = disk.load::<(Header, Record)>(table, &id.to_key()) {
+            let old = disk.get(table, &id.to_key());
             for field in &fields {
                 record.note_amounts_in(field);
             }
             disk.save(table, &id.to_key(), &(header, record));
+            written += disk.get(table, &id.to_key()).filter(|row| Some(row) != old.as_ref()).map_or(0, |row| row.len());
+            if written as u64 > disk.capacity() / PARTS_OF_A_DISK {
+                return true;
+            }
         }
     }
+    false
 }
 
 #[cfg(test)]
@@ -69,6 +82,8 @@ mod tests {
     use floodline_fleet::Role::{Handheld, Shelter};
     use serde_json::json;
 
+    use super::super::tests::phone;
+    use super::super::{Step, advance};
     use super::*;
     use crate::testbed::Testbed;
 
@@ -80,6 +95,33 @@ mod tests {
             record.fields.retain(|name, _| !floodline_record::is_note(name));
             disk.save(table, &id.to_key(), &(header, record));
         }
+    }
+
+    #[test]
+    fn a_nearly_full_phone_is_converted_in_small_commits_whichever_a_power_cut_takes() {
+        let mut bed = Testbed::new(&[Shelter]);
+        let id = bed.create(DESK, json!({"age": 30, "name": "Ana Ruiz"}));
+        bed.edit(DESK, id, json!({"set": {"status": "alive"}}));
+        let row = (0_u32, bed.devices[DESK].local().own_copy(id).unwrap());
+        let (mut disk, mut key) = (floodline_disk::MemoryDisk::new(1 << 17), id.to_key().to_vec());
+        while disk.room() > disk.capacity() / 6 {
+            key[..4].copy_from_slice(&(disk.room() as u32).to_be_bytes());
+            disk.save(Table::Records, &key, &row);
+        }
+        disk.commit().unwrap();
+        let without_notes = |disk: &dyn Disk| {
+            doubtful_numbers::<u32>(disk, Table::Records).values().filter(|fields| !fields.is_empty()).count()
+        };
+        let (all, phone, steps) = (without_notes(&disk), phone(), [Step::InParts(note_cancelled_amounts)]);
+        assert!(all > 100);
+        while advance(&mut disk, &phone, &steps) {
+            disk.cut_power();
+            let before = without_notes(&disk);
+            advance(&mut disk, &phone, &steps);
+            disk.commit().unwrap();
+            assert!(before - without_notes(&disk) <= all / 16);
+        }
+        assert_eq!(without_notes(&disk), 0);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Gives a shelter's rosters back the guests who were checked out before format 10.
 //!
 //! Earlier releases dropped a guest's value at a check-out. A shelter's log still has it, so those rosters are merged
-//! again. Other devices have only part of the log, and get the guests with their next copy of the roster.
+//! again. Other devices have only part of the log, so they ask their hub for a new copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,15 +16,22 @@ use crate::storage::rows::Rows;
 /// How many rosters are merged in one reading of the log, which bounds the memory that their updates take.
 const ROSTERS_A_PASS: usize = 4096;
 
+fn lacks_a_departed_guest(record: &Record) -> bool {
+    let mut guests = record.fields.iter().filter(|(name, _)| name.starts_with(GUEST));
+    guests.any(|(name, field)| field.is_gone() && record.departed_values(name).is_empty())
+}
+
+pub(super) fn await_departed_guests(disk: &mut dyn Disk, me: &Claims) {
+    super::remerge::await_new_copies(disk, me, |_, record| lacks_a_departed_guest(record));
+}
+
 pub(super) fn restore_departed_guests(disk: &mut dyn Disk, me: &Claims) {
     if me.role != Role::Shelter {
         return;
     }
     let mut rosters = Vec::new();
     disk.each(Table::Records, &[], |key, (_, record): (u32, Record)| {
-        let mut guests = record.fields.iter().filter(|(name, _)| name.starts_with(GUEST));
-        let lacks_one = guests.any(|(name, field)| field.is_gone() && record.departed_values(name).is_empty());
-        rosters.extend(RecordId::from_key(key).filter(|_| lacks_one));
+        rosters.extend(RecordId::from_key(key).filter(|_| lacks_a_departed_guest(&record)));
     });
     if rosters.is_empty() {
         return;
@@ -72,5 +79,27 @@ mod tests {
         bed.restart(0, false);
         bed.wait(crate::Millis::minutes(1));
         assert_eq!(bed.read(0, roster).unwrap().left_as["guest/1"], [guest]);
+    }
+
+    #[test]
+    fn a_phone_gets_a_guest_who_left_before_the_upgrade_from_its_hub() {
+        let (mut bed, guest) = (Testbed::new(&[Role::Shelter, Role::Handheld]), json!({"name": "Bo Chen", "age": 15}));
+        let roster = bed.create(1, json!({"guest/1": guest}));
+        bed.edit(1, roster, json!({"unset": ["guest/1"]}));
+        bed.meet(1, 0);
+        let Replica { log, cache, cx, .. } = &mut bed.devices[1];
+        log.fold_all(cx);
+        cache.fold(&mut *cx.disk, |_| false);
+        let key = roster.to_key();
+        let (pinning, mut record): (crate::member::Pinning, Record) = cx.disk.load(Table::Cache, &key).unwrap();
+        record.fields.retain(|name, _| departed_guest(name).is_none());
+        cx.disk.save(Table::Cache, &key, &(pinning, record));
+        cx.disk.commit().unwrap();
+        bed.restart(1, false);
+        assert!(bed.read(1, roster).unwrap().left_as.is_empty());
+        super::super::mark_outdated(&mut *bed.devices[1].cx.disk);
+        bed.restart(1, false);
+        bed.meet(1, 0);
+        assert_eq!(bed.read(1, roster).unwrap().left_as["guest/1"], [guest]);
     }
 }

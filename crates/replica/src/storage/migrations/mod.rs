@@ -1,10 +1,10 @@
 //! Migrations: the only code that knows how earlier releases stored things.
 //!
-//! [`run`] is called before anything else reads a disk. The steps and the note of how many have run are changes in one
-//! batch, so the next commit makes all of them durable or none, and after a power cut they run again from the start.
-//! On a disk that takes no writes the batch stays in memory.
+//! [`run_and_commit`] is called before anything else reads a disk. Each step is committed with the note of how many have
+//! run, so a power cut repeats only the step that it interrupts, and no commit needs room for two steps' rows.
+//! On a disk that takes no writes the changes stay in memory.
 //!
-//! To add a step, write a file here with a function of type [`Step`], and append it to [`STEPS`]. Keep the old layout in
+//! To add a step, write a file here with the function of a [`Step`], and append it to [`STEPS`]. Keep the old layout in
 //! that file, as private structs. A step must follow three rules:
 //!
 //! - It does not commit.
@@ -22,34 +22,51 @@ pub(crate) mod remerge;
 mod repair_wait;
 mod unmarked_stand_ins;
 
-use floodline_disk::{Disk, Table};
+use floodline_disk::{Disk, DiskError, Table};
 use floodline_fleet::Claims;
 
+use self::Step::{InParts, Whole};
 pub(crate) use self::unmarked_stand_ins::LateMarker;
 pub(crate) use self::unmarked_stand_ins::check_not_written_again;
 use crate::storage::rows::Rows;
 
 /// Converts the rows of the device with these claims.
-type Step = fn(&mut dyn Disk, &Claims);
+enum Step {
+    Whole(fn(&mut dyn Disk, &Claims)),
+    /// For a step that may rewrite most of a table. Each call converts a part, and returns whether any rows are left.
+    InParts(fn(&mut dyn Disk, &Claims) -> bool),
+}
 
 /// In the order in which they run. Once a step has been released, it is never removed or moved.
 const STEPS: &[Step] = &[
-    early_pinning::make_early_copies_blind,
-    unmarked_stand_ins::find_unmarked_stand_ins,
-    remerge::remerge_records,
-    horizon::drop_horizon,
-    departed::restore_departed_guests,
-    repair_wait::convert_repair_wait,
-    cancelled_amounts::note_cancelled_amounts,
-    backfill::drop_backfill,
-    reindex::derive_indexes_again,
+    Whole(early_pinning::make_early_copies_blind),
+    Whole(unmarked_stand_ins::find_unmarked_stand_ins),
+    Whole(remerge::remerge_records),
+    Whole(horizon::drop_horizon),
+    Whole(departed::restore_departed_guests),
+    Whole(repair_wait::convert_repair_wait),
+    InParts(cancelled_amounts::note_cancelled_amounts),
+    Whole(backfill::drop_backfill),
+    Whole(reindex::derive_indexes_again),
+    Whole(departed::await_departed_guests),
     // Add new steps above this line.
 ];
 
 /// The row of `Table::State` with the number of steps that have run. Formats 7 to 9 do not have it.
 const STEPS_RUN: &[u8] = b"migrations";
 
-/// Brings a disk's rows to the current format. The caller commits.
+/// Brings a disk's rows to the current format.
+pub(crate) fn run_and_commit(disk: &mut dyn Disk, me: &Claims) -> Result<(), DiskError> {
+    let is_new = Table::ALL.into_iter().all(|table| disk.bytes(table) == 0);
+    while advance(disk, me, STEPS) {
+        if !is_new {
+            disk.commit()?;
+        }
+    }
+    Ok(())
+}
+
+/// The same in one batch, for a repair, which must be committed whole.
 pub(crate) fn run(disk: &mut dyn Disk, me: &Claims) {
     run_steps(disk, me, STEPS);
 }
@@ -66,13 +83,20 @@ pub(crate) fn mark_outdated(disk: &mut dyn Disk) {
 }
 
 fn run_steps(disk: &mut dyn Disk, me: &Claims, steps: &[Step]) {
+    while advance(disk, me, steps) {}
+}
+
+/// Runs the next step, or its next part. Returns false if none was left.
+fn advance(disk: &mut dyn Disk, me: &Claims, steps: &[Step]) -> bool {
     let already_run: usize = disk.load(Table::State, STEPS_RUN).unwrap_or(0);
-    if already_run < steps.len() {
-        for step in &steps[already_run..] {
-            step(disk, me);
-        }
-        disk.save(Table::State, STEPS_RUN, &steps.len());
+    match steps.get(already_run) {
+        None => return false,
+        Some(InParts(part)) if part(disk, me) => return true,
+        Some(InParts(_)) => {}
+        Some(Whole(step)) => step(disk, me),
     }
+    disk.save(Table::State, STEPS_RUN, &(already_run + 1));
+    true
 }
 
 #[cfg(test)]
@@ -100,15 +124,15 @@ mod tests {
     #[test]
     fn each_step_runs_once_and_in_order() {
         let mut disk = MemoryDisk::new(1 << 20);
-        run_steps(&mut disk, &phone(), &[step::<b'a'>, step::<b'b'>]);
-        run_steps(&mut disk, &phone(), &[step::<b'a'>, step::<b'b'>]);
-        run_steps(&mut disk, &phone(), &[step::<b'a'>, step::<b'b'>, step::<b'c'>]);
+        run_steps(&mut disk, &phone(), &[Whole(step::<b'a'>), Whole(step::<b'b'>)]);
+        run_steps(&mut disk, &phone(), &[Whole(step::<b'a'>), Whole(step::<b'b'>)]);
+        run_steps(&mut disk, &phone(), &[Whole(step::<b'a'>), Whole(step::<b'b'>), Whole(step::<b'c'>)]);
         assert_eq!(trace(&disk), b"abc");
     }
 
     #[test]
     fn a_power_cut_before_the_commit_undoes_every_step() {
-        let (mut disk, steps): (_, [Step; 2]) = (MemoryDisk::new(1 << 20), [step::<b'a'>, step::<b'b'>]);
+        let (mut disk, steps): (_, [Step; 2]) = (MemoryDisk::new(1 << 20), [Whole(step::<b'a'>), Whole(step::<b'b'>)]);
         run_steps(&mut disk, &phone(), &steps);
         disk.cut_power();
         assert_eq!(trace(&disk), b"");
@@ -123,7 +147,8 @@ mod tests {
     fn no_step_commits_or_writes_to_an_empty_disk() {
         let mut disk = MemoryDisk::new(1 << 20);
         disk.put(Table::Desk, b"uncommitted", b"row");
-        STEPS.iter().for_each(|step| step(&mut disk, &phone()));
+        run(&mut disk, &phone());
+        disk.delete(Table::State, STEPS_RUN);
         disk.delete(Table::Desk, b"uncommitted");
         assert_eq!(disk.room(), disk.capacity());
         disk.cut_power();

@@ -45,10 +45,16 @@ pub(super) fn remerge_records(disk: &mut dyn Disk, me: &Claims) {
         return;
     }
     remerge_index(disk, me);
+    await_new_copies(disk, me, may_need_mending);
+}
+
+/// Has the cache ask its hub for a new copy of each record that `is_doubtful`.
+pub(super) fn await_new_copies(disk: &mut dyn Disk, me: &Claims, is_doubtful: fn(RecordId, &Record) -> bool) {
     let cache = Cache::open(disk, me.device);
-    let is_doubtful = |&id: &_| cache.get(disk, id).is_some_and(|it| may_need_mending(id, &it));
-    let doubtful: BTreeSet<_> = cache.with_leases().filter(is_doubtful).collect();
+    let is_doubtful = |&id: &_| cache.get(disk, id).is_some_and(|it| is_doubtful(id, &it));
+    let mut doubtful: BTreeSet<_> = cache.with_leases().filter(is_doubtful).collect();
     if !doubtful.is_empty() {
+        doubtful.extend(awaiting_mended_copies(disk));
         disk.save(Table::State, KEY, &doubtful);
     }
 }
