@@ -1,11 +1,12 @@
 # Staff cannot sign in on a full drive
 
-Status: open
+Status: fixed
 
 **How it showed.** In an independent test of full drives, the API still answered reads, but staff could not sign in to look anybody up.
 
-**Cause.** From reading the code: `sign_in` in `crates/desk/src/staff.rs` stores a row, which a read-only device refuses.
+**Cause.** `sign_in` in `crates/desk/src/staff.rs` stores a row, which a read-only device refuses.
 
-**Fix.** None has been tried.
+**Fix.** Sign-ins and sign-outs wait in memory with the rows that reads change, and are committed once there is room. The write that finds the drive full is tried once more.
+A restart on the full drive forgets them, so staff then sign in again.
 
-**Test.** The repository has no test for this.
+**Test.** `staff_sign_in_and_out_on_a_full_drive` in `crates/cli/tests/cli/full_drives.rs`.

@@ -1,11 +1,15 @@
 # A device on a full XFS drive answers nothing
 
-Status: open
+Status: fixed
 
 **How it showed.** In an independent test of full drives, such a device answered no read, search or status, and handed nothing on.
 
-**Cause.** From reading the code: reads wait until `raise_flag` in `crates/node/src/unsaved.rs` has made an empty file, and a full XFS refuses even that.
+**Cause.** Reads wait until `raise_flag` in `crates/node/src/unsaved.rs` has made an empty file, and a full XFS refuses even that.
 
-**Fix.** None has been tried.
+**Fix.** The file is made at the first start, with a length of one byte, and the flag is raised by truncating it. An empty file means what it meant before.
+That costs one more file in the folder, and one sync at the first start.
 
-**Test.** The repository has no test for this.
+Two limits remain. A ruling that is heard on a full XFS drive must be heard again after a restart, since it is kept in the names of new files.
+A drive that was already full before this release first ran on it has no such file.
+
+**Test.** `a_drive_that_takes_no_new_file_still_answers_reads` in `crates/cli/tests/cli/full_drives.rs` uses a file system with no inodes left.

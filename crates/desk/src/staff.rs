@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::device::Device;
 use crate::ids::{fingerprint, random_text};
 use crate::problem::{Outcome, Problem};
+use crate::rows::Rows;
 
 pub const MIN_PASSWORD: usize = 8;
 const MAX_NAME: usize = 60;
@@ -114,12 +115,23 @@ pub async fn check_password(hashing: &Hashing, device: &Device, name: &str, pass
     Ok(account.name)
 }
 
+/// The write that finds the drive full fails. From then on the device keeps sign-ins in memory, so it is tried again.
+async fn change_sign_ins(
+    device: &Device,
+    change: impl FnOnce(&mut Rows) -> Outcome<()> + Clone + Send + 'static,
+) -> Outcome<()> {
+    match device.rows(change.clone()).await {
+        Ok(()) => Ok(()),
+        Err(_) => device.rows(change).await,
+    }
+}
+
 /// Gives the token for the browser to keep.
 pub async fn sign_in(hashing: &Hashing, device: &Device, name: &str, password: &str) -> Outcome<String> {
     let name = check_password(hashing, device, name, password).await?;
     let token = random_text();
     let key = sign_in_key(&token);
-    let work = device.rows(move |rows| {
+    let work = change_sign_ins(device, move |rows| {
         for (token, _) in rows.all::<SignIn>(SIGN_IN).iter().filter(|sign_in| !sign_in.1.is_current()) {
             rows.delete(&format!("{SIGN_IN}{token}"));
         }
@@ -135,7 +147,7 @@ pub async fn signed_in_as(device: &Device, token: &str) -> Outcome<Option<String
 
 pub async fn sign_out(device: &Device, token: &str) -> Outcome<()> {
     let key = sign_in_key(token);
-    let work = device.rows(move |rows| {
+    let work = change_sign_ins(device, move |rows| {
         rows.delete(&key);
         Ok(())
     });

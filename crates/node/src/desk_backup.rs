@@ -17,7 +17,7 @@ const WHOLE: &[u8] = &[0];
 const SHARED_PART: &[u8] = &[1];
 /// With the key of each row that a backup has restored. The value is the `Edition` of that row alone.
 const RESTORED: &[u8] = b"\0backup/restored/";
-const SIGN_IN: &[u8] = b"sign-in/";
+pub(crate) const SIGN_IN: &[u8] = b"sign-in/";
 pub(crate) const SEARCH: &[u8] = b"watch/";
 pub(crate) const STAFF: &[u8] = b"staff/";
 const PRIVATE: [&[u8]; 2] = [STAFF, b"\0volunteer/"];

@@ -15,13 +15,21 @@ use floodline_disk::{Disk, DiskError, Table};
 use floodline_replica::Replica;
 use floodline_store::OpenError;
 
-/// It is empty, so it takes no block of the drive.
+use crate::desk_backup::SIGN_IN;
+
+/// The flag is raised while this file is empty. It is made beforehand, with a length of one byte, because a full XFS
+/// drive lets a file be truncated but not created.
 const FLAG: &str = "store-unsaved";
 /// Followed by a row of `Table::Notices`: its key, a hyphen and its value, in hexadecimal. A longer value, such as an
 /// annulment, is in parts. The names of those have the key, the value's fingerprint, the part's number and the part.
 const NOTICE: &str = "store-notice-";
 const MAX_NAME_BYTES: usize = 255;
 const PART_BYTES: usize = 80;
+
+fn is_flag_raised(folder: &Path) -> io::Result<bool> {
+    let flag = folder.join(FLAG);
+    Ok(flag.try_exists()? && flag.metadata()?.len() == 0)
+}
 
 fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
@@ -94,8 +102,8 @@ impl Unsaved {
 
     /// Nothing may be shown from a read-only store until this has succeeded.
     pub fn raise_flag(&self, folder: &Path) -> io::Result<()> {
-        if !folder.join(FLAG).try_exists()? {
-            File::create(folder.join(FLAG))?;
+        if !is_flag_raised(folder)? {
+            File::create(folder.join(FLAG))?.sync_all()?;
             self.changes().is_complete = true;
         }
         floodline_platform::sync_folder(folder)
@@ -114,10 +122,17 @@ impl Unsaved {
     /// committed them, so the notices' files are no longer needed.
     pub fn lower_flag(self, folder: &Path, replica: &mut Replica) -> Result<(), OpenError> {
         notice_files(folder)?.into_iter().try_for_each(|name| fs::remove_file(folder.join(name)))?;
-        if folder.join(FLAG).try_exists()? {
+        let flag = folder.join(FLAG);
+        if is_flag_raised(folder)? {
             replica.resume_writing(self.changes().is_complete);
             replica.disk().commit()?;
-            fs::remove_file(folder.join(FLAG))?;
+        } else if flag.try_exists()? {
+            return Ok(());
+        }
+        // On FAT the byte needs a block. With no file the flag is lowered too, and FAT can create one later.
+        let lowered = File::create(&flag).and_then(|file| file.set_len(1).and_then(|()| file.sync_all()));
+        if lowered.is_err() && is_flag_raised(folder)? {
+            fs::remove_file(flag)?;
         }
         Ok(())
     }
@@ -137,7 +152,7 @@ impl Unsaved {
         UnsavedDisk { store, unsaved: self.clone() }
     }
 
-    /// Drops whatever `work` changes, and returns the tables that it would have changed.
+    /// Drops whatever `work` changes, but for sign-ins, and returns the tables that it would have changed.
     pub fn refuse_during<T>(&self, work: impl FnOnce() -> T) -> (T, BTreeSet<Table>) {
         self.changes().refused = Some(BTreeSet::new());
         (work(), self.changes().refused.take().unwrap_or_default())
@@ -152,16 +167,19 @@ struct UnsavedDisk<D> {
 impl<D> UnsavedDisk<D> {
     fn accepts(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) -> bool {
         let changes = &mut *self.unsaved.changes();
-        match &mut changes.refused {
-            Some(refused) => _ = refused.insert(table),
-            None => _ = changes.rows.insert((table, key.to_vec()), value.map(Vec::from)),
+        // Staff must sign in to read, so a sign-in waits in memory as the changes of a read do.
+        let is_sign_in = table == Table::Desk && key.starts_with(SIGN_IN);
+        if let Some(refused) = changes.refused.as_mut().filter(|_| !is_sign_in) {
+            refused.insert(table);
+            return false;
         }
-        if let (Table::Notices, Some(value), None) = (table, value, &changes.refused)
+        changes.rows.insert((table, key.to_vec()), value.map(Vec::from));
+        if let (Table::Notices, Some(value)) = (table, value)
             && floodline_replica::is_key_of_a_ruling(key)
         {
             changes.notices_due.extend(names_for(key, value));
         }
-        changes.refused.is_none()
+        true
     }
 }
 

@@ -7,6 +7,7 @@ mod districts;
 mod drives;
 mod edits;
 mod enrolment;
+mod full_drives;
 mod keys;
 mod links;
 #[path = "../../../lab/tests/desk/ports.rs"]

@@ -56,7 +56,7 @@ fn check_upgrade(old_format: u8, devices: [(&str, [&str; 2]); 2]) {
         site.run(device, "sighting 'Ife Okoro'");
         assert!(site.finds(device, "Ana Ruiz") && !site.log(device).contains("repaired"));
         site.signal(device, "TERM");
-        assert_eq!(format(), 12);
+        assert_eq!(format(), 13);
     }
 }
 
@@ -106,7 +106,7 @@ fn verify_changes_nothing_and_passes_no_folder_that_cannot_be_served() {
 }
 
 /// Serves with no file allowed to pass this many sectors, and returns the process's id.
-fn serve_limited(site: &mut Site, device: &str, sectors: &str) -> String {
+pub fn serve_limited(site: &mut Site, device: &str, sectors: &str) -> String {
     let script = format!("echo $$ > pid; trap '' XFSZ; ulimit -S -f {sectors}; exec \"$0\" serve");
     let mut limited = Command::new("sh");
     limited.args(["-c", &script, &crate::site::program()]).current_dir(site.path(""));
@@ -116,7 +116,7 @@ fn serve_limited(site: &mut Site, device: &str, sectors: &str) -> String {
 }
 
 #[cfg(target_os = "linux")]
-fn limit_files(pid: &str, bytes: u64) {
+pub fn limit_files(pid: &str, bytes: u64) {
     rlimit::prlimit(pid.parse().unwrap(), rlimit::Resource::FSIZE, Some((bytes, rlimit::INFINITY)), None).unwrap();
 }
 
@@ -144,13 +144,14 @@ fn a_full_drive_fails_only_writes_even_after_a_restart() {
         assert!(site.signal(device, "TERM").success());
         // It says that the device has shown more than its store knows.
         let flag = site.path(&format!("devices/{device}/store-unsaved"));
-        assert!(flag.exists());
+        let is_raised = || flag.metadata().unwrap().len() == 0;
+        assert!(is_raised());
 
         let pid = serve_limited(&mut site, device, "12");
         answers(&site);
         limit_files(&pid, rlimit::INFINITY);
         until("it writes again", || site.attempt(device, "sighting 'Ife Okoro'").is_ok());
-        assert!(site.finds(device, "Ana Ruiz") && site.finds(device, "Ife Okoro") && !flag.exists());
+        assert!(site.finds(device, "Ana Ruiz") && site.finds(device, "Ife Okoro") && !is_raised());
     }
 }
 

@@ -11,7 +11,7 @@ use floodline_client::Client;
 
 use crate::site::{Site, in_own_network};
 
-const AMY: &str = "name=amy&password=high+ground";
+pub const AMY: &str = "name=amy&password=high+ground";
 
 fn desk() -> (Site, SocketAddr) {
     let mut site = Site::with(&["desk,shelter,North"]);
@@ -20,14 +20,14 @@ fn desk() -> (Site, SocketAddr) {
     (site, api)
 }
 
-fn add_amy(site: &Site) {
+pub fn add_amy(site: &Site) {
     let mut adding = site.command("desk", "staff amy").stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
     writeln!(adding.stdin.take().unwrap(), "high ground").unwrap();
     assert!(adding.wait().unwrap().success());
 }
 
 /// Sends a request as a browser would, and returns all of the reply.
-fn browse(to: SocketAddr, route: &str, cookie: &str, form: &str) -> String {
+pub fn browse(to: SocketAddr, route: &str, cookie: &str, form: &str) -> String {
     let mut stream = TcpStream::connect(to).unwrap();
     let head = format!("Host: {to}\r\nOrigin: http://{to}\r\nCookie: {cookie}\r\nConnection: close");
     let body =
@@ -38,13 +38,13 @@ fn browse(to: SocketAddr, route: &str, cookie: &str, form: &str) -> String {
     String::from_utf8_lossy(&reply).into()
 }
 
-fn sign_in(to: SocketAddr, form: &str) -> Option<String> {
+pub fn sign_in(to: SocketAddr, form: &str) -> Option<String> {
     let reply = browse(to, "POST /sign-in", "", form);
     let mut cookies = reply.lines().filter_map(|line| line.strip_prefix("set-cookie: ")?.split(';').next());
     cookies.find(|cookie| cookie.starts_with("floodline-staff")).map(String::from)
 }
 
-fn is_staff(to: SocketAddr, cookie: &str) -> bool {
+pub fn is_staff(to: SocketAddr, cookie: &str) -> bool {
     browse(to, "GET /staff", cookie, "").starts_with("HTTP/1.1 200")
 }
 
