@@ -156,8 +156,8 @@ pub(crate) enum SyncMessage {
         /// The quiet streams that the vector in `follow` leaves out.
         omitted: Option<Omitted>,
         versions: Option<Versions>,
-        /// A fingerprint of the answers that the sender could offer. If the peer's is the same, neither offers them.
-        answers: [u8; 8],
+        /// A fingerprint of the answers that the sender could offer, if any. If the peer's is the same, neither offers them.
+        answers: Option<[u8; 8]>,
         /// The sender's last few contacts all ended before their summaries did.
         overdue: bool,
     },

@@ -97,9 +97,9 @@ pub(super) struct Loading {
 }
 
 impl Loading {
-    pub fn compare_answers(&mut self, theirs: [u8; 8]) {
+    pub fn compare_answers(&mut self, theirs: Option<[u8; 8]>) {
         let ours = std::mem::take(&mut self.answers);
-        if fingerprint(&ours) == theirs {
+        if Some(fingerprint(&ours)) == theirs {
             self.offered.extend(ours);
         }
     }
@@ -314,13 +314,13 @@ impl Exchanges {
 }
 
 impl Replica {
-    /// Notes the answers that this device has for a peer, and returns their fingerprint.
-    pub(super) fn list_answers(&mut self, id: LinkId) -> [u8; 8] {
+    /// Notes the answers that this device has for a peer, and returns their fingerprint if there are any.
+    pub(super) fn list_answers(&mut self, id: LinkId) -> Option<[u8; 8]> {
         let offers = self.answers_for(id).into_iter().map(|offer| offer.load);
         let mut answers: Vec<_> =
             offers.filter(|&load| !self.lacks(load) && !self.bodies().lacks_custody_proof(load)).collect();
         answers.sort_unstable();
-        let print = fingerprint(&answers);
+        let print = (!answers.is_empty()).then(|| fingerprint(&answers));
         self.exchanges.entry(id).and_modify(|exchange| exchange.loading.answers = answers);
         print
     }
