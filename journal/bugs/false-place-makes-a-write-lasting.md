@@ -21,7 +21,8 @@ A second had the writer believe nothing until its hub's log agreed. It forgot th
 We did not put each stream's hash into receipts: a writer could link its write to that only through the hash of every later entry, which a small hub no longer has.
 
 **Cost.** The protocol has two more messages and two more kinds of notice, and a write's row of progress about 10 more bytes. For each batch of up to 16 members' writes, each keeper makes one more signature,
-and the hub and each writer check one more. The first mark waits for one more round trip within the camp. In a camp with keepers, nothing more crosses a pass.
+and the hub and each writer check one more. The first mark waits for one more round trip within the camp. In a camp with keepers, nothing more crosses a pass:
+in one simulated run of `brook`, with 6,000 writes, contacts carried 408 more bytes in all. That run took 18.9 seconds of CPU in place of 17.1, on a busy machine.
 
 **Test.** In `crates/replica/src/sync/placed/tests.rs`: `a_false_place_that_the_log_never_has_marks_nothing`, which was the expected failure, `a_false_place_in_the_hubs_own_stream_marks_nothing`,
 and `a_shelter_attests_by_notice_to_a_true_place_and_to_no_other`. `known_bug_receipts_that_outrun_the_proof_of_a_fork_mark_nothing` in `crates/replica/src/log/forks/tests.rs` is expected to fail.

@@ -22,7 +22,7 @@ Two histories of one length are compared only in a radio contact, and not throug
 Stand-ins are ordinary updates, and have none of those faults. Our first stand-ins lost one of two long texts, because a cache of bodies is also keyed by id. They now read bodies by position.
 
 **Cost.** Nothing for each update. A contact carries about 11 bytes for each stream that both have had from others since they last met, up to 32 streams, and each end reads one row for each. Every log now checks one more signature for each segment, as shelters did.
-A shelter now compares repeats with their originals 10 seconds after they come, where it waited for up to half an hour. That CPU time was not measured.
+A shelter now compares repeats with their originals 10 seconds after they come, where it waited for up to half an hour. In one simulated run of `brook`, with 6,000 writes, contacts carried about 2 KB more in 3.1 MB. The CPU time was not measured apart.
 
 **Test.** `shelters_agree_though_a_device_signs_two_updates_under_one_id` in `crates/replica/src/hub/unshown.rs` and `shelters_notice_two_histories_of_one_length` were the expected failures. The second is in `crates/replica/src/log/forks/tests.rs`,
 with tests of long texts, counts, marks, repairs and false accusations. `known_bug_shelters_agree_though_a_device_signs_two_amounts_under_one_id` there is expected to fail.

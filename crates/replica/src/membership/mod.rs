@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod camp_tests;
 pub(crate) mod rulings;
+#[cfg(test)]
+mod theft_tests;
 pub(crate) mod undoing;
 
 use std::cmp::Reverse;
