@@ -68,5 +68,6 @@ Add one for each vehicle or shelter that has taken *u* since.
 
 - Until a person acts, the handheld's copy differs from the shelters'. The promises of order and of convergence cannot both be kept there, and we keep order.
 - A *write* that depended on what was lost is still placed without it, with nobody asked. Asking its writer would be strict, but a sighting would then never be found if that phone was lost or never looked at.
-- Text that the pocket never had is not written again. [Amounts and stocktakes now are](bugs/carry-on-drops-amounts.md). A record whose create was lost comes back as partial.
-- Two handhelds that carry on before either has the other's edit both write the value again, and it shows twice. A long text does so even if they take turns.
+- Text that the pocket never had is not written again, [but for a name in it](bugs/carry-on-drops-text-that-was-only-read.md).
+
+Two handhelds that carry on at once both write a value again, and [it shows once](bugs/carry-on-drops-amounts.md).

@@ -6,11 +6,14 @@
 //! A stand-in for a create is an edit to the record that the create names, and its marker has the record's kind. So
 //! there is one record, however many devices write it again. `twins` has the rules by which they merge.
 
+mod sums;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as JsonValue, json};
 
+pub use self::sums::LostSum;
 use crate::merge::tag;
 use crate::update::is_field_name;
 use crate::{

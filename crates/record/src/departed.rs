@@ -7,7 +7,7 @@
 //! A modified program's unset can [claim](crate::claims) values that have yet to come. A note with no value stands for
 //! those meanwhile, and later edits pass it on or remove it like any other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value as JsonValue, json};
 
@@ -135,6 +135,13 @@ impl Record {
     /// The values that a guest had when they were checked out. There are several if those were in dispute.
     pub fn departed_values(&self, field: &str) -> Vec<JsonValue> {
         self.departed_json(field).iter().map(Json::parse).collect()
+    }
+
+    /// Those values, by the updates that set them.
+    pub fn departed_check_ins(&self, field: &str) -> BTreeMap<UpdateId, JsonValue> {
+        let prefix = departed_notes(field);
+        let notes = self.fields_under(&prefix).filter_map(|(note, _)| parts(note));
+        notes.filter_map(|[writer, _, value]| Some((writer.parse().ok()?, Json(value.into()).parse()))).collect()
     }
 
     /// The names in those values.

@@ -129,6 +129,7 @@ impl Record {
         let (original, twin_id) = (update.original(), update.twin_id());
         let affected: BTreeSet<_> = update.stands_for().chain([update.id]).collect();
         self.count_markers(&affected, -1);
+        self.count_lost_sums(-1);
         self.unmark_emptied_fields();
 
         if original != update.id && self.stand_in_for(original).is_none() {
@@ -151,6 +152,7 @@ impl Record {
         }
 
         update.amounts_written_again().for_each(|(field, _)| _ = self.add(&field, 0));
+        self.count_lost_sums(1);
         self.mark_emptied_fields();
         self.count_markers(&affected, 1);
     }
@@ -165,7 +167,7 @@ impl Record {
         self.note_valueless(original);
     }
 
-    fn has_arrived(&self, original: UpdateId) -> bool {
+    pub(crate) fn has_arrived(&self, original: UpdateId) -> bool {
         self.fields.contains_key(&arrival_note(original))
     }
 

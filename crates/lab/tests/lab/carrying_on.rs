@@ -494,14 +494,12 @@ fn amounts_that_came_with_a_new_records_first_refresh_are_written_again() {
 }
 
 #[test]
-fn a_count_whose_lost_amounts_are_unknown_is_left_in_dispute() {
+fn a_count_whose_lost_amounts_are_known_only_as_a_sum_is_restored() {
     let story = LOST_AMOUNTS.replace("edit h3 rice unit=kg", "");
     let mut valley = Played::until(72, &story.replace("read h3 rice", "edit h3 rice unit=kg"));
     assert_eq!(valley.ask("h3", Request::CarryOn), Ok(Reply::Done));
     valley.wait(Time::minutes(40 * 60));
-    let mut counts: Vec<i64> = serde_json::from_value(valley.values("s2", "rice", "quantity")).unwrap();
-    counts.sort();
-    assert_eq!(counts, [570, 600]);
+    assert_eq!(valley.values("s2", "rice", "quantity"), json!([570]));
 }
 
 #[test]

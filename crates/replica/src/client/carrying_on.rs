@@ -7,26 +7,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Edit, Refusal, Reply, Request};
-use floodline_record::{About, Body, Field, Origin, Original, Record, RecordId, Slot, UpdateId, Value, add_origin};
+use floodline_record::{Record, RecordId, Update};
 use rand_chacha::rand_core::RngCore;
 
-use super::{Seen, values};
+use super::Seen;
+use super::last_copy::LastCopy;
 use crate::Replica;
 use crate::client::read;
 use crate::link::message::{Answer, Refresh};
 use crate::log::Handed;
 use crate::member::{LostEdits, Outbox, refresh};
-use crate::membership::Membership;
 use crate::repair::awaits_lost_positions;
 use crate::storage::eviction::Use;
 use crate::storage::migrations::LateMarker;
-use crate::storage::rows::encode;
 use crate::version::{HighWaterMarks, Span, VersionVector};
 
 /// The positions in the cache that its hub has given up on.
 #[derive(Default)]
 pub(crate) struct Loss {
     pub positions: Vec<Span>,
+    /// The hub's updates with amounts that the cache lacks, if the hub has said so with the refresh that goes back.
+    pub missed: Option<Vec<Update>>,
     is_accepted: bool,
 }
 
@@ -49,118 +50,6 @@ impl Loss {
 pub(crate) struct Parting {
     own: HighWaterMarks,
     last_copies: Vec<LastCopy>,
-}
-
-/// A record as this device showed it before going back, with its own latest writes.
-struct LastCopy {
-    id: RecordId,
-    record: Record,
-    bodies: BTreeMap<UpdateId, Body>,
-    lost: LostEdits,
-}
-
-impl LastCopy {
-    /// The updates whose values it has.
-    fn writes(&self) -> BTreeSet<UpdateId> {
-        self.record.fields.values().flat_map(|field| &field.values).map(|value| value.by).collect()
-    }
-
-    /// Stand-ins for the lost amounts, but for those that another device has written again.
-    fn edits_restoring_amounts(&self, theirs: &Record) -> Vec<Edit> {
-        let due = self.lost.edits.iter().filter(|edit| !edit.amounts.is_empty() && !theirs.has_amounts_of(edit.id));
-        // A marker cannot name the removal that its amount followed, but an amount of zero does.
-        let was_restarted = |name: &str| {
-            let [ours, theirs] = [&self.record, theirs].map(|it| it.fields.get(name).and_then(|it| it.values.first()));
-            ours.zip(theirs).is_some_and(|(ours, theirs)| {
-                (ours.by, &ours.slot, &theirs.slot) == (theirs.by, &Slot::Restarted, &Slot::Removed)
-            })
-        };
-        let stand_ins = due.map(|edit| {
-            let restarted = edit.amounts.iter().filter(|(name, _)| was_restarted(name));
-            let add = restarted.map(|(name, _)| (name.to_string(), 0)).collect();
-            Edit { set: edit.original().markers(), add, ..Edit::default() }
-        });
-        stand_ins.collect()
-    }
-
-    /// If it cannot tell which amounts were lost, it sets each count that it last showed beside the one that survives.
-    /// A person then sees that they disagree. A count that it last showed as cleared is disputed by a removal.
-    fn edit_disputing_counts(&self, theirs: &Record) -> Option<Edit> {
-        let counts = |field: &Field| Vec::from_iter(field.values.iter().filter_map(|value| field.count(value)));
-        let disputed = self.record.fields.iter().filter(|_| !self.lost.are_all).filter_map(|(name, ours)| {
-            let surviving = theirs.fields.get(name).cloned().unwrap_or_default();
-            let count = if ours.values.is_empty() { ours.added } else { *counts(ours).first()? };
-            let differs = ours.added != surviving.added && !counts(&surviving).contains(&count);
-            differs.then(|| (name.to_string(), count.into()))
-        });
-        let set: BTreeMap<_, _> = disputed.collect();
-        let cleared = self.record.fields.iter().filter(|(name, ours)| {
-            let is_lost = |removal: &Value| theirs.includes(self.id, removal.by) != Some(true);
-            let has_come_back = |surviving: &Field| {
-                ours.added != surviving.added && surviving.values.iter().all(|value| value.slot != Slot::Removed)
-            };
-            let was_cleared = ours.is_gone() && ours.values.iter().all(is_lost);
-            !self.lost.are_all && was_cleared && theirs.fields.get(*name).is_some_and(has_come_back)
-        });
-        let unset: Vec<_> = cleared.map(|(name, _)| name.to_string()).collect();
-        (!set.is_empty() || !unset.is_empty()).then(|| Edit { set, unset, seen: Some(Vec::new()), ..Edit::default() })
-    }
-}
-
-/// The record that it is about may have been lost too.
-fn add_lost_origin(set: &mut BTreeMap<String, serde_json::Value>, id: RecordId, Origin { kind, about, .. }: Origin) {
-    add_origin(set, id, kind, about.map(|about| About { seen: false, ..about }));
-}
-
-/// A lost create that has no value left to write again must still give the record its kind.
-fn edit_restoring_origin(
-    outbox: &Outbox,
-    LastCopy { id, record: ours, .. }: &LastCopy,
-    theirs: &Record,
-) -> Option<Edit> {
-    let origin = ours.origin.filter(|_| theirs.origin.is_none() && outbox.get(*id).is_none())?;
-    let mut set = Original { id: *id, at: origin.at, amounts: Vec::new(), absorbed: Vec::new() }.markers();
-    add_lost_origin(&mut set, *id, origin);
-    Some(Edit { set, seen: Some(Vec::new()), ..Edit::default() })
-}
-
-/// Writes an update's values again if it was lost, or if what they replaced was, so that older ones have come back.
-/// It replaces only what the last copy had seen replaced, so a value that was written meanwhile stays beside it.
-fn edit_restoring(
-    outbox: &Outbox,
-    membership: &Membership,
-    last: &LastCopy,
-    by: UpdateId,
-    theirs: &Record,
-) -> Option<Edit> {
-    let LastCopy { id, record: ours, bodies, lost } = last;
-    // Those in the outbox are written again from there.
-    let is_lost = theirs.includes(*id, by) != Some(true) && outbox.get(by).is_none();
-    let lost_origin = ours.origin.filter(|_| is_lost && ours.original(by) == *id);
-    let (mut restored, mut replaced) = (ours.clone(), Vec::new());
-    restored.fields.retain(|name, field| {
-        let surviving = theirs.fields.get(name).cloned().unwrap_or_default();
-        let writes = surviving.values.iter().map(|value| value.by);
-        // Another device may have written it again already.
-        let (same, mut older): (Vec<_>, Vec<_>) = writes.partition(|&it| theirs.original(it) == ours.original(by));
-        older.retain(|&old| ours.includes(*id, old) == Some(true) && field.values.iter().all(|it| it.by != old));
-        let has_all_amounts = lost.are_all || field.added == surviving.added;
-        field.values.retain(|value| {
-            let is_missing = is_lost && same.is_empty() && surviving.values.iter().all(|it| it.slot != value.slot);
-            // A stocktake may have absorbed amounts that have not been written again.
-            let is_sound = value.absorbed == 0 || has_all_amounts;
-            value.by == by && is_sound && (is_missing || (!same.is_empty() && !older.is_empty()))
-        });
-        field.added = if lost_origin.is_some() { 0 } else { surviving.added };
-        let is_restored = !field.values.is_empty() && values::values(membership, ours, field, bodies).is_some();
-        replaced.extend(older.into_iter().chain(same).filter(|_| is_restored));
-        is_restored
-    });
-    let mut edit = (!restored.fields.is_empty()).then(|| values::as_edit(membership, &restored, bodies))?;
-    let at = restored.fields.values().flat_map(|field| &field.values).map(|value| value.at).next()?;
-    edit.set.extend(Original { id: ours.original(by), at, amounts: Vec::new(), absorbed: Vec::new() }.markers());
-    lost_origin.into_iter().for_each(|origin| add_lost_origin(&mut edit.set, *id, origin));
-    Some(Edit { seen: Some(replaced), ..edit })
 }
 
 impl Replica {
@@ -203,26 +92,21 @@ impl Replica {
             let (last, mut next) = (self.last_copy(*id, copy), copy.clone());
             let unplaced = self.outbox.beyond().filter(|own| own.record() == *id && !refresh.heads.has(own.id));
             unplaced.for_each(|own| next.apply(own));
-            let values = last
-                .writes()
-                .into_iter()
-                .filter_map(|by| edit_restoring(&self.outbox, &self.membership, &last, by, &next));
-            let edits = values.chain(last.edits_restoring_amounts(&next)).chain(last.edit_disputing_counts(&next));
-            let edits = edits.chain(edit_restoring_origin(&self.outbox, &last, &next));
-            // Each takes room in the outbox and in the cache.
-            let more: usize = edits.map(|edit| 2 * encode(&edit.set).len() + 1024).sum();
-            last_copies.extend((more > 0).then_some(last));
+            let more = last.room_needed(&self.outbox, &self.membership, &next);
+            // Writing its own writes again may bring back values that the copy has seen replaced.
+            let has_own_writes = self.outbox.writes_to(*id).any(|own| !refresh.heads.has(own));
+            last_copies.extend((more > 0 || has_own_writes).then_some(last));
             // What it has only borrowed is written again if there is room left.
             bytes += if self.cache.owns(*id) { more } else { 0 };
         }
         last_copies.sort_by_key(|last| !self.cache.owns(last.id));
         // The refresh takes its room first.
         self.loss.is_accepted =
-            bytes == 0 || self.make_room_for(Use::OwnWrite, bytes as u64 + refresh::room_for(&*self.cx.disk, refresh));
+            bytes == 0 || self.make_room_for(Use::OwnWrite, bytes + refresh::room_for(&*self.cx.disk, refresh));
         self.loss.is_accepted.then(|| Parting { own: refresh.heads.clone(), last_copies })
     }
 
-    pub(crate) fn part_with_lost(&mut self, Parting { own, last_copies }: Parting) {
+    pub(crate) fn part_with_lost(&mut self, Parting { own, mut last_copies }: Parting) {
         self.loss = Loss::default();
         self.clients.shown_copies = Default::default();
         self.outbox.give_up_pasts(&mut *self.cx.disk);
@@ -236,37 +120,42 @@ impl Replica {
         self.writer.incarnation = self.cx.rng.next_u32();
         // A count absorbs every amount in the copy that it is written on, so amounts come first, and each edit is
         // worked out from the copy as it is by then.
-        for last in &last_copies {
-            let edits = last.edits_restoring_amounts(&self.local().own_copy(last.id).unwrap_or_default());
-            edits.into_iter().for_each(|edit| self.restore(last.id, Some(edit)));
+        for last in &mut last_copies {
+            let has_amounts = self.restore(last.id, |_, copy| last.edits_restoring_amounts(copy));
+            let has_sum = self.restore(last.id, |it, copy| last.edits_restoring_sum(&it.outbox, copy));
+            last.lost.are_all = if last.sum.is_some() { has_sum } else { last.lost.are_all && has_amounts };
         }
+        self.outbox.with_amounts_restored = last_copies.iter().filter(|it| it.lost.are_all).map(|it| it.id).collect();
         self.write_own_again();
+        self.outbox.with_amounts_restored.clear();
         for last in &last_copies {
-            for by in last.writes() {
-                self.restore(
-                    last.id,
-                    edit_restoring(
-                        &self.outbox,
-                        &self.membership,
-                        last,
-                        by,
-                        &self.local().own_copy(last.id).unwrap_or_default(),
-                    ),
-                );
+            let copy = self.local().own_copy(last.id).unwrap_or_default();
+            let check_ins = last.edits_restoring_check_ins(&self.outbox, &copy);
+            // A guest must not be checked in again unless there is room to check them out too.
+            if !check_ins.is_empty()
+                && self.make_room_for(Use::Notice, 2 * last.room_needed(&self.outbox, &self.membership, &copy))
+            {
+                self.restore(last.id, |_, _| check_ins);
             }
-            self.restore(
-                last.id,
-                edit_restoring_origin(&self.outbox, last, &self.local().own_copy(last.id).unwrap_or_default()),
-            );
-            self.restore(last.id, last.edit_disputing_counts(&self.local().own_copy(last.id).unwrap_or_default()));
+            for by in last.writes() {
+                self.restore(last.id, |it, copy| last.edit_restoring(&it.outbox, &it.membership, by, copy));
+            }
+            self.restore(last.id, |it, copy| last.edit_restoring_origin(&it.outbox, copy));
+            self.restore(last.id, |_, copy| last.edit_disputing_counts(copy));
         }
         self.subscribe_afresh();
     }
 
-    fn restore(&mut self, id: RecordId, edit: Option<Edit>) {
-        if let Some(Err(refusal)) = edit.map(|edit| self.edit(id, edit, &Answer::Nothing)) {
-            tracing::warn!(record = %id, %refusal, "could not write a lost value again");
+    /// Makes the edits that are worked out from the record as it is now. Returns whether they were all made.
+    fn restore<E: IntoIterator<Item = Edit>>(&mut self, id: RecordId, edits: impl FnOnce(&Self, &Record) -> E) -> bool {
+        let mut are_made = true;
+        for edit in edits(self, &self.local().own_copy(id).unwrap_or_default()) {
+            if let Err(refusal) = self.edit(id, edit, &Answer::Nothing) {
+                tracing::warn!(record = %id, %refusal, "could not write a lost value again");
+                are_made = false;
+            }
         }
+        are_made
     }
 
     /// Its own writes that depend on what was lost would otherwise be held back for good. It leaves room for new
@@ -291,12 +180,15 @@ impl Replica {
 
     fn last_copy(&self, id: RecordId, theirs: &Record) -> LastCopy {
         let (record, placed) = (self.local().own_copy(id).unwrap_or_default(), self.cache.get(&*self.cx.disk, id));
-        let mut lost = LostEdits::between(&*self.cx.disk, id, &placed.unwrap_or_default(), theirs);
+        let placed = placed.unwrap_or_default();
+        let mut lost = LostEdits::between(&*self.cx.disk, id, &placed, theirs);
+        let needs_sum = !lost.are_all && !self.local().has_no_copy(id);
+        let sum = needs_sum.then(|| placed.lost_sum(id, theirs, self.loss.missed.as_deref())).flatten();
         lost.edits.retain(|edit| self.outbox.get(edit.id).is_none());
         let bodies = record.bodies().into_iter().filter_map(|(by, digest)| {
             Some((by, read::own_body(self.bodies(), &*self.cx.disk, &self.outbox, id, by, digest)?))
         });
-        LastCopy { id, bodies: bodies.collect(), record, lost }
+        LastCopy { id, bodies: bodies.collect(), record, lost, sum }
     }
 
     pub(crate) fn mark_old_stand_ins(&mut self) {

@@ -3,7 +3,7 @@
 //! A stocktake carries the sum of the amounts that it takes the place of. The handheld may have no copy of the record
 //! by the time that somebody counts, so it keeps just the counts, which are far smaller, through restarts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_record::{Field, Kind, Record, RecordId, Update, Version, cancelled_note};
@@ -75,10 +75,19 @@ impl Counts {
         let Some(before) = Self::recall(disk, update.record()) else { return };
         let mut record = Record { fields: before.clone().into(), ..Record::default() };
         Pinning::Blind.apply(&mut record, update);
-        let notes: Vec<_> = before.keys().map(|name| cancelled_note(name)).collect();
-        record.fields.retain(|name, _| before.contains_key(name) || notes.contains(name));
+        let added_to = update.changes.iter().filter(|change| change.is_amount()).map(|change| &change.field);
+        let counts: BTreeSet<_> =
+            before.keys().chain(added_to).flat_map(|it| [it.clone(), cancelled_note(it)]).collect();
+        record.fields.retain(|name, _| counts.contains(name));
         let version = Self::version(disk, update.record()).map(|version| version.with(update.id));
         Self::save(disk, update.record(), &record.fields, version);
+    }
+
+    /// The device is letting go of its `copy`. If it never showed the record, nothing else has the amounts that it added.
+    pub fn note_released(disk: &mut dyn Disk, id: RecordId, copy: &Record) {
+        if Self::recall(disk, id).is_none() {
+            Self::note_forgotten(disk, &Self::row(id), &copy.fields);
+        }
     }
 
     /// For a device that has shown what its disk does not know of, or no longer stands by all that it has shown.

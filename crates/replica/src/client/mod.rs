@@ -6,6 +6,7 @@ mod counts;
 mod forgotten;
 mod gathered;
 mod history;
+mod last_copy;
 pub(crate) mod marks;
 mod news;
 mod old_answers;
@@ -432,7 +433,9 @@ impl Replica {
             Cache::drop_bodies(&mut *self.cx.disk, record);
             ReleasedSubjects::add(&mut *self.cx.disk, record);
         } else if self.cache.owns(record) {
-            let subject = self.local().own_copy(record).and_then(|copy| copy.subject());
+            let copy = self.local().own_copy(record).unwrap_or_default();
+            let subject = copy.subject();
+            counts::Counts::note_released(&mut *self.cx.disk, record, &copy);
             self.recorder().note_unkept(record);
             crate::repair::RecentChanges::note_release(&mut *self.cx.disk);
             if self.cache.give_up(&mut self.cx, record) {

@@ -6,6 +6,9 @@ use floodline_record::{RecordId, UpdateId};
 use serde_json::json;
 
 use crate::Millis;
+use crate::link::message::{Lack, ToMember};
+use crate::member::Cache;
+use crate::storage::eviction::Room;
 use crate::testbed::Testbed;
 
 const DESK: usize = 0;
@@ -65,6 +68,42 @@ fn a_lone_phone_reads_all_that_it_has_listed_with_its_subjects() {
     for view in listing.records {
         assert!(bed.read(PHONE, view.id).is_some() && bed.read(PHONE, view.about.unwrap()).is_some());
     }
+}
+
+#[test]
+fn a_lone_phone_reads_every_hit_of_a_search_with_its_subject() {
+    let mut bed = camp();
+    for _ in 0..14 {
+        let subject = bed.create(DESK, (0..200).map(|n| (format!("bed {n}"), json!("x".repeat(40)))).collect());
+        let report = create_about(&mut bed, DESK, subject);
+        bed.edit(DESK, report, json!({"set": {"name": "Ana Ruiz"}}));
+    }
+    bed.wait(Millis::seconds(10));
+    let (mut hits, mut next) = (Vec::new(), Some(0));
+    while let Some(skip) = next {
+        let search = Search { name: "Ana Ruiz".into(), limit: 20, skip, ..Search::default() };
+        let Reply::Found(found) = bed.ask(PHONE, Request::Search(search)) else { panic!("not a search") };
+        hits.extend(found.hits.into_iter().filter_map(|hit| hit.summary));
+        next = found.more.then_some(found.next);
+    }
+    assert_eq!(hits.len(), 14);
+    leave(&mut bed);
+    for view in hits {
+        assert!(bed.read(PHONE, view.id).is_some() && bed.read(PHONE, view.about.unwrap()).is_some());
+    }
+}
+
+#[test]
+fn a_phone_whose_hub_lacks_its_past_ends_no_lease_to_make_room() {
+    let mut bed = camp();
+    let records: Vec<_> = (0..300).map(|age| bed.create(DESK, json!({"age": age}))).collect();
+    records.iter().for_each(|&id| assert!(bed.read(PHONE, id).is_some()));
+    let phone = &mut bed.devices[PHONE];
+    phone.heed(ToMember::Unserved(Lack::Past)).unwrap();
+    phone.cache = Cache::open(&*phone.cx.disk, phone.me.device);
+    phone.cache.return_overdue_leases(phone.budget(), &mut phone.cx, Room::Full, &mut phone.links);
+    phone.cache.return_all_leases(&mut phone.cx, &mut phone.links);
+    assert_eq!(phone.cache.with_leases().count(), records.len());
 }
 
 #[test]

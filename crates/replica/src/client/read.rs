@@ -154,6 +154,9 @@ impl Replica {
                 );
             }
         }
+        if self.has_room_to_spare() && !self.is_read_only {
+            self.cache.keep_shown_text(&mut *self.cx.disk, id, &bodies);
+        }
         let is_own_and_missing = |by: &UpdateId| by.writer.device == self.me.device && !bodies.contains_key(by);
         if recovering
             && self.recovery.is_worth_waiting_for(id, self.cx.now)

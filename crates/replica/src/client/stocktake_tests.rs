@@ -114,6 +114,26 @@ fn a_stocktake_is_refused_while_the_amounts_that_were_shown_are_forgotten() {
     assert_eq!(values(&mut bed, rice, "quantity"), json!([65]));
 }
 
+#[test]
+fn a_stocktake_is_refused_once_the_phones_own_amounts_have_gone_with_its_copy() {
+    let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
+    let rice = bed.create(PHONE, json!({"quantity": 100}));
+    add(&mut bed, PHONE, rice, -10);
+    bed.gather();
+    bed.wait(crate::Millis::minutes(2));
+    bed.ask(PHONE, Request::Release(rice));
+    bed.scatter();
+    bed.wait(crate::Millis::seconds(30));
+    // It could make its own record again from its log.
+    let phone = &mut bed.devices[PHONE];
+    phone.seal_all();
+    let segments: Vec<_> = phone.log.items_from(0).map(|(offset, _)| offset).collect();
+    phone.log.drop_segments(&mut phone.cx, &segments);
+    lose_copy(&mut bed, rice);
+    let edit = json!({"set": {"quantity": 80}, "seen": [rice]});
+    assert!(refusal(&mut bed, PHONE, rice, edit).to_string().contains("has forgotten which amounts"));
+}
+
 fn check_flag_after_amounts_that_cancel(is_recounted_first: bool) {
     let mut bed = Testbed::new(&[Shelter, Handheld]);
     let rice = bed.create(DESK, json!({"quantity": 100}));

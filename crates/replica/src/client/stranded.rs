@@ -2,6 +2,7 @@
 //!
 //! They do not count as shown, or the device's next write would wait for them too.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Create, Edit, Refusal, Stranded, StrandedWrite};
@@ -139,11 +140,24 @@ impl StrandedWrites<'_> {
         let markers = draft.set.keys().filter(|name| !is_late_marker(name));
         let named: BTreeSet<_> = markers.filter_map(|name| original_in(name)).collect();
         let originals: Vec<_> = named.into_iter().filter_map(|id| self.load_stranded_or_held_back(id)).collect();
+        let mut current = Cow::Borrowed(current);
         for original in &originals {
-            check_stocktake(self.local.outbox, original, current)?;
-            draft.add.extend(current.counts_restarted_by(&original.write.update).map(|field| (field.into(), 0)));
+            let update = &original.write.update;
+            if self.local.outbox.with_amounts_restored.contains(&update.record()) {
+                // Every amount that it absorbed counts here, so any other is one that its writer had not seen.
+                for change in update.changes.iter().filter(|change| !change.is_amount()) {
+                    current
+                        .to_mut()
+                        .fields
+                        .entry(change.field.clone())
+                        .and_modify(|field| field.added = change.absorbed);
+                }
+            } else {
+                check_stocktake(self.local.outbox, original, &current)?;
+            }
+            draft.add.extend(current.counts_restarted_by(update).map(|field| (field.into(), 0)));
         }
-        let (mut update, body) = draft.into_update(id, self.wall, target, current)?;
+        let (mut update, body) = draft.into_update(id, self.wall, target, &current)?;
         originals.iter().for_each(|original| update.absorb_as(&original.write.update));
         Ok((update, body))
     }

@@ -8,6 +8,31 @@ use floodline_record::{Body, Field, Record, RecordId, Slot, UpdateId, Value, is_
 use super::authority::{is_by_revoked, is_by_shelter, is_trusted_shelter};
 use crate::membership::Membership;
 
+/// A number that follows from amounts, and that no update has set.
+pub(super) fn unattributed(record: &Record, count: i64) -> ValueView {
+    ValueView {
+        value: count.into(),
+        counted: None,
+        stands_for: None,
+        removed: false,
+        by: None,
+        device: None,
+        camp: None,
+        at: record.latest.0.0,
+        revoked: false,
+        by_shelter: false,
+    }
+}
+
+/// Whether a stand-in has only the name in a long value, and a twin has all of that value.
+fn is_only_a_headline(record: &Record, field: &Field, value: &Value) -> bool {
+    field.values.iter().any(|twin| {
+        matches!((&value.slot, &twin.slot), (Slot::Short(short), Slot::Long { name: Some(name), .. }) if short == name)
+            && record.original(value.by) != value.by
+            && record.original(value.by) == record.original(twin.by)
+    })
+}
+
 /// Nothing if one of the field's values is still on its way. Twins are listed once each, and may be identical.
 pub(super) fn values(
     membership: &Membership,
@@ -19,19 +44,7 @@ pub(super) fn values(
     if record.origin.is_none() && field.values.is_empty() {
         return None;
     }
-    let at = record.latest.0.0;
-    let amounts = |sum: i64| ValueView {
-        value: sum.into(),
-        counted: None,
-        stands_for: None,
-        removed: false,
-        by: None,
-        device: None,
-        camp: None,
-        at,
-        revoked: false,
-        by_shelter: false,
-    };
+    let amounts = |sum| unattributed(record, sum);
     if field.values.is_empty() {
         return Some(vec![amounts(field.added)]);
     }
@@ -61,8 +74,8 @@ pub(super) fn values(
         })
     };
     // A twin takes the offset of the value that it is shown for, so the order does not depend on which bodies are here.
-    let shown =
-        field.values.iter().map(|value| twin_with_body(membership, record, field, value, bodies).unwrap_or(value));
+    let whole = field.values.iter().filter(|value| !is_only_a_headline(record, field, value));
+    let shown = whole.map(|value| twin_with_body(membership, record, field, value, bodies).unwrap_or(value));
     shown.map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()
 }
 

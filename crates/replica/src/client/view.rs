@@ -90,6 +90,7 @@ impl<'a> Presenter<'a> {
                 Some(mut values) => {
                     values::add_counted(id, record, name, &mut values);
                     values.iter_mut().for_each(|value| credit_first_writer(self.membership, record, name, value));
+                    values.extend(record.count_in_doubt(name).map(|count| values::unattributed(record, count)));
                     fields.insert(name.to_string(), without_twins(record, values));
                 }
                 None => pending.push(name.to_string()),

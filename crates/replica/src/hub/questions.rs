@@ -21,8 +21,6 @@ use crate::storage::rows::encode;
 use crate::version::HighWaterMarks;
 use crate::{LinkId, Replica};
 
-/// A search brings about this much of what its records are about, and the rest must be asked for. Other answers bring it all.
-const MAX_SUBJECT_BYTES: usize = 64 << 10;
 /// A page for a member takes about half a second at 2 Mbps, so that it arrives while the member is still waiting.
 const MAX_SENT_PAGE_BYTES: usize = 128 << 10;
 
@@ -86,16 +84,11 @@ impl Replica {
         else {
             return Ok(());
         };
-        let (leases, mut subjects, mut bytes) = (answered.leases(), BTreeMap::new(), 0);
+        let (leases, mut subjects) = (answered.leases(), BTreeMap::new());
         let is_sent = |record| leases.iter().any(|&(lent, _)| lent == record);
-        let is_search = matches!(answered.answer, Answer::Matches { .. });
         for (_, record) in &leases {
-            if is_search && bytes >= MAX_SUBJECT_BYTES {
-                break;
-            }
             for (subject, copy) in self.log.index().subjects(&*self.cx.disk, &self.log, record).into_iter().flatten() {
-                if !is_sent(subject) && !subjects.contains_key(&subject) {
-                    bytes += encode(&copy).len();
+                if !is_sent(subject) {
                     subjects.insert(subject, copy);
                 }
             }
@@ -186,8 +179,22 @@ impl Replica {
     }
 }
 
-/// Ends a page with the record that takes it past `most` bytes, counting what each `brings` besides. Any other answer is left as it is.
+/// Ends a page with the record that takes it past `most` bytes, counting what each `brings` besides. The index has
+/// bounded a search's own copies, so there only what they bring is counted. Any other answer is left as it is.
 fn shortened(mut answer: Answer, most: usize, mut brings: impl FnMut(&Record) -> usize) -> Answer {
+    if let Answer::Matches { matches, more, .. } = &mut answer {
+        let (mut in_order_of_pages, mut bytes) = (Vec::from_iter(matches.iter()), 0);
+        in_order_of_pages.sort_by_key(|found| found.resume_at);
+        let left_out = in_order_of_pages.into_iter().find(|found| {
+            let is_full = bytes >= most;
+            bytes += found.copy.as_ref().filter(|_| !found.abridged).map_or(0, &mut brings);
+            is_full
+        });
+        if let Some(first) = left_out.map(|found| found.resume_at) {
+            matches.retain(|found| found.resume_at < first);
+            *more = true;
+        }
+    }
     if let Answer::Page { records, next, .. } = &mut answer {
         let mut bytes = 0;
         let fits = |(_, record): &&(RecordId, Record)| {

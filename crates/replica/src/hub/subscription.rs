@@ -90,18 +90,23 @@ pub(crate) fn missed(
     }
 }
 
-/// What a cache at that vector needs in order to keep leases of which it is sent no copies.
+/// What a cache at that vector needs in order to keep `leases` of which it is sent no copies, and to tell which of
+/// the amounts in the `compared` records are lost.
 fn missed_by_leases(
     disk: &dyn Disk,
     log: &IndexedLog,
     vector: &VersionVector,
     own: &HighWaterMarks,
     leases: &[RecordId],
+    compared: &BTreeSet<RecordId>,
 ) -> Option<Missed> {
-    if leases.is_empty() || !log.peer_meets(vector, log.floor()) {
+    let leases: BTreeSet<_> = leases.iter().copied().collect();
+    let records = &leases | compared;
+    if records.is_empty() || !log.peer_meets(vector, log.floor()) {
         return None;
     }
-    let updates = log.since_to(disk, vector, &leases.iter().copied().collect(), |update| !own.has(update.id))?;
+    let matters = |it: &Update| leases.contains(&it.record()) || it.changes.iter().any(|change| change.is_amount());
+    let updates = log.since_to(disk, vector, &records, |update| !own.has(update.id) && matters(update))?;
     let missed = Missed { heads: log.heads().clone(), updates };
     (crate::storage::rows::encode(&missed).len() <= MAX_MISSED_BYTES).then_some(missed)
 }
@@ -268,7 +273,9 @@ impl Replica {
                     lent.extract_if(.., |record| self.log.copy_with_subjects(&*self.cx.disk, *record).is_none()),
                 );
                 feed.owed = all.iter().chain(&lent).copied().collect();
-                if let Some(missed) = missed_by_leases(&*self.cx.disk, &self.log, &vector, &own, &feed.lapsed) {
+                let compared = if has_lost_positions { &feed.owed } else { &BTreeSet::new() };
+                if let Some(missed) = missed_by_leases(&*self.cx.disk, &self.log, &vector, &own, &feed.lapsed, compared)
+                {
                     // The member returns those that it cannot keep.
                     lent.extend(&feed.lapsed);
                     self.send(id, ToMember::Missed(Box::new(missed)));

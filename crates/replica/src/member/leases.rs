@@ -7,9 +7,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Record, RecordId};
+use floodline_record::{Body, Record, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use super::leased_text::LeasedText;
 use super::{Cache, Missed, Pinning};
 use crate::Millis;
 use crate::context::Context;
@@ -18,8 +19,10 @@ use crate::link::message::ToHub;
 use crate::storage::budget::Budget;
 use crate::storage::eviction::Room;
 use crate::storage::rows::Rows;
+use crate::version::HighWaterMarks;
 
 const KEY: &[u8] = b"loan ";
+const MAY_BE_LAST: &[u8] = b"leases may be last copies";
 /// The latest leases, which a device keeps even when it is full or its hub is crowded.
 pub(crate) const FIRM_LEASES: usize = 256;
 const FIRM: Allowance = Allowance { count: FIRM_LEASES, share: 64 };
@@ -62,6 +65,9 @@ pub(super) struct Leases {
     saved_renewals: u64,
     /// For the present hub's first refresh.
     pub missed: Option<Missed>,
+    text: LeasedText,
+    /// The cache has what its hub lacks, so any lease may be a last copy. None then ends to make room for something else.
+    may_be_last: bool,
 }
 
 impl Leases {
@@ -69,7 +75,15 @@ impl Leases {
         let mut leases = BTreeMap::<_, Lease>::new();
         disk.each(Table::State, KEY, |key, lease| leases.extend(RecordId::from_key(key).map(|id| (id, lease))));
         let clock = leases.values().map(|lease| lease.shown).max().unwrap_or_default();
-        Self { leases, clock, ..Self::default() }
+        let may_be_last = disk.load(Table::State, MAY_BE_LAST).unwrap_or_default();
+        Self { leases, clock, text: LeasedText::open(disk), may_be_last, ..Self::default() }
+    }
+
+    pub fn set_may_be_last(&mut self, disk: &mut dyn Disk, may_be_last: bool) {
+        let may_be_last = may_be_last && !self.leases.is_empty();
+        if std::mem::replace(&mut self.may_be_last, may_be_last) != may_be_last {
+            disk.save(Table::State, MAY_BE_LAST, &may_be_last);
+        }
     }
 
     pub fn save(&mut self, disk: &mut dyn Disk) {
@@ -77,7 +91,10 @@ impl Leases {
             let key = [KEY, &id.to_key()].concat();
             match self.leases.get(&id) {
                 Some(lease) => disk.save(Table::State, &key, lease),
-                None => disk.delete(Table::State, &key),
+                None => {
+                    disk.delete(Table::State, &key);
+                    self.text.forget(disk, id);
+                }
             }
         }
     }
@@ -164,8 +181,46 @@ impl Cache {
         }
     }
 
-    /// Says whether there were any.
+    /// Keeps the long values with which a record is being shown.
+    pub(crate) fn keep_shown_text(&mut self, disk: &mut dyn Disk, id: RecordId, bodies: &BTreeMap<UpdateId, Body>) {
+        if self.pinning(id) != Some(Pinning::Lent) || bodies.is_empty() {
+            return;
+        }
+        let kept = self.body_ids(disk, id);
+        for (&by, body) in bodies.iter().filter(|(by, _)| !kept.contains(by)) {
+            Self::put_body(disk, id, by, body);
+        }
+        self.leases.text.weigh(disk, id, bodies);
+        self.trim_text(disk, true);
+    }
+
+    fn trim_text(&mut self, disk: &mut dyn Disk, has_room: bool) {
+        let Leases { leases, text, may_be_last, .. } = &mut self.leases;
+        text.trim(disk, has_room || *may_be_last, |id| leases.get(&id).map(|lease| lease.shown));
+    }
+
+    /// Keeps for good those of the `lapsed` leases that have updates which are not in the hub's `heads`. The hub then
+    /// sends for copies of them, and the cache goes back only once it can compare those with its own.
+    pub(super) fn keep_last_copies(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        lapsed: &[RecordId],
+        heads: &HighWaterMarks,
+    ) {
+        for &id in lapsed {
+            let copy = self.get(&*cx.disk, id).unwrap_or_default();
+            if copy.last_edits().unwrap_or_default().iter().any(|&edit| !heads.has(edit)) {
+                self.keep_lease(cx, links, id);
+            }
+        }
+    }
+
+    /// Says whether it ended any.
     pub(crate) fn return_all_leases(&mut self, cx: &mut Context, links: &mut Links) -> bool {
+        if self.leases.may_be_last {
+            return false;
+        }
         let any = !self.leases.leases.is_empty();
         self.return_leases(cx, links, self.leases.leases.keys().copied().collect());
         any
@@ -181,6 +236,7 @@ impl Cache {
         // However short the disk is, a record and its subject.
         let most_beyond = if budget.has_room_to_spare() { FIRM_LEASES } else { 2 };
         self.return_leases(cx, links, self.leases.overdue(cx.now, count, cx.disk.capacity() / share, most_beyond));
+        self.trim_text(&mut *cx.disk, budget.has_room_to_spare());
     }
 
     /// Its hub is feeding more leases than it has memory for.
@@ -190,7 +246,7 @@ impl Cache {
 
     /// A vehicle has one pass in which to do it. Alongside a log that is behind, it must be told which edits each record has.
     pub(super) fn lighten_for_rescue(&mut self, budget: Budget, cx: &mut Context, links: &mut Links, is_ahead: bool) {
-        // While the cache has what the log lacks, any lease may be a last copy.
+        self.leases.set_may_be_last(&mut *cx.disk, is_ahead);
         if !is_ahead {
             self.return_leases_beyond(budget, cx, links, FIRM);
         }
@@ -251,7 +307,7 @@ impl Cache {
     }
 
     pub(crate) fn return_overdue_leases(&mut self, budget: Budget, cx: &mut Context, room: Room, links: &mut Links) {
-        let allowance = if room == Room::Full { FIRM } else { USUAL };
+        let allowance = if room == Room::Full && !self.leases.may_be_last { FIRM } else { USUAL };
         self.return_leases_beyond(budget, cx, links, allowance);
     }
 }

@@ -6,6 +6,7 @@ mod cache;
 mod damage;
 mod going_back;
 mod headroom;
+mod leased_text;
 mod leases;
 mod local_view;
 mod outbox;
@@ -42,7 +43,7 @@ use crate::custody::copies::{Copying, Due};
 use crate::hub::{asking_writers, signer};
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
-use crate::link::message::{Awaited, Query, ToHub, ToMember};
+use crate::link::message::{Awaited, Lack, Query, ToHub, ToMember};
 use crate::storage::eviction::Use;
 use crate::storage::migrations::remerge;
 use crate::storage::rows::fingerprint;
@@ -215,15 +216,29 @@ impl Replica {
             ToMember::Missed(missed) => self.cache.leases.missed = Some(*missed),
             ToMember::Refresh(mut refresh) => {
                 if let Some(missed) = self.cache.leases.missed.take() {
+                    if self.loss.is_accepted() {
+                        self.cache.keep_last_copies(&mut self.cx, &mut self.links, &refresh.lapsed, &missed.heads);
+                        self.loss.missed = Some(missed.updates.clone());
+                    }
                     missed.keep_leases(&self.cache, &*self.cx.disk, &mut refresh);
                 }
-                self.take_refresh(refresh)?;
+                if !self.is_between_hubs() {
+                    self.cache.leases.set_may_be_last(&mut *self.cx.disk, self.loss.is_accepted());
+                }
+                let taken = self.take_refresh(refresh);
+                self.loss.missed = None;
+                taken?;
                 self.note_served();
                 if let Some(hub) = self.links.upstream.filter(|_| self.subscribed) {
                     self.note_refreshed_after_repair(hub);
                 }
             }
-            ToMember::Unserved(lack) => self.rescue.note_unserved(&mut self.cx, lack),
+            ToMember::Unserved(lack) => {
+                if lack == Lack::Past {
+                    self.cache.leases.set_may_be_last(&mut *self.cx.disk, true);
+                }
+                self.rescue.note_unserved(&mut self.cx, lack);
+            }
             ToMember::LostSpans(positions) => self.loss.positions = positions,
             ToMember::Recall(count) => self.cache.take_recall(self.budget(), &mut self.cx, &mut self.links, count),
             ToMember::Confirmed(id) => {

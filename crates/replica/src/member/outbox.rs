@@ -113,6 +113,8 @@ struct Salvaged {
 
 #[derive(Default)]
 pub(crate) struct Outbox {
+    /// While the device carries on, the records whose lost amounts have all been written again.
+    pub with_amounts_restored: BTreeSet<RecordId>,
     pub write_cursor: WriteCursor,
     /// Where this run's chain of writes goes on.
     pub chain: PreviousHash,
