@@ -46,6 +46,8 @@ pub struct Unsampled {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Owed {
     Update(UpdateId),
+    /// The updates that have this count and digest.
+    Version(u32, u32),
     /// This many of its updates.
     AtLeast(u32),
 }
@@ -228,7 +230,8 @@ pub struct Search {
     /// Exact namesakes filled the page, so there may be more.
     pub cut_short: bool,
     pub views: Vec<View>,
-    pub leads: Vec<RecordId>,
+    /// The hits that had no summary, each with the hash of its name.
+    pub leads: Vec<(RecordId, u64)>,
 }
 
 /// An update's summary or its body, as found on a disk.

@@ -427,6 +427,23 @@ fn a_sample_excuses_a_late_copy_only_while_the_shelter_lacks_what_the_device_had
 }
 
 #[test]
+fn a_bare_name_in_a_search_counts_as_shown() {
+    for is_hit in [false, true] {
+        let (mut tale, name) = (Tale::new(), 7);
+        let report = tale.write(BEN, None);
+        tale.write(BEN, Some(report));
+        let Some(Event { what: What::Wrote(renaming), .. }) = tale.history.events.last_mut() else { unreachable!() };
+        renaming.changes[0].1 = Change::Set(Value::Hashed(1), Some(name));
+        let leads = Vec::from_iter(is_hit.then_some((renaming.record, name)));
+        let (scope, views) = (floodline_api::Scope::Recent, Vec::new());
+        let search = floodline_check::history::Search { name, scope, copy_of: None, cut_short: false, views, leads };
+        tale.tell(ANA, What::Searched(Box::new(search)));
+        tale.show(ANA, &[report], &[report]);
+        assert_eq!(tale.broken().contains(&Clause::Dependencies), is_hit);
+    }
+}
+
+#[test]
 fn only_a_full_handheld_that_lacks_a_write_may_call_its_copy_outdated() {
     for (device, bytes, lacks_one, broken) in
         [(ANA, 900, true, false), (ANA, 1, true, true), (ANA, 900, false, true), (SHELTER, 900, true, true)]

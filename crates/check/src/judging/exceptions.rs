@@ -1,5 +1,6 @@
 //! The two cases in which a handheld or a vehicle may give less than its own record whole, and the limits of each.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId};
@@ -87,7 +88,7 @@ impl Judge<'_> {
     }
 
     /// The run has ended within reach of a shelter that may show the record, or the device has had 2 minutes beside
-    /// one that has the record and its past.
+    /// one that has the record, the past of its create, and the device's past.
     fn is_copy_overdue(&self, device: DeviceId, id: RecordId, edited: Duration) -> bool {
         let Some(&create) = self.ledger.by_id.get(&id) else { return false };
         let could_send = |shelter: DeviceId| {
@@ -100,15 +101,33 @@ impl Judge<'_> {
                 && !self.is_ruled_out(device)
                 && !self.is_ruled_out(shelter)
                 && (0..self.ledger.entries.len()).filter(is_due).all(has_it)
-                && !self.lacks_unsampled_past(shelter, device)
+                // A shelter also has on its disk the writes that it must hold back.
+                && !self.pasts.resting_on(|earlier| !has_it(earlier))[create]
+                && !self.lacks_unsampled_past(shelter, device, is_due)
         };
         self.shelters.iter().any(|&shelter| could_send(shelter)) || self.is_showable_in_the_end(device, create)
     }
 
     /// What the device had learnt before it lost a disk is left out, since a new session may have ended that past.
-    fn lacks_unsampled_past(&self, shelter: DeviceId, device: DeviceId) -> bool {
-        let learnt = self.standing(device).disk_lost_at.unwrap_or_default()..self.now;
-        let lacking = self.unsampled.find_lacking((device, learnt), (shelter, self.now - COPY_DUE));
+    fn lacks_unsampled_past(&self, shelter: DeviceId, device: DeviceId, is_due: impl Fn(&WriteNo) -> bool) -> bool {
+        // Each write that is due brings all that its own device had learnt by then.
+        let due = (0..self.ledger.entries.len()).filter(is_due).map(|number| &self.ledger.entries[number]);
+        let mut until = due.map(|entry| (entry.device, entry.at)).chain([(device, self.now)]).collect();
+        let since = |device| self.standing(device).disk_lost_at.unwrap_or_default();
+        let direct = BTreeMap::clone(&until);
+        self.unsampled.widen(since, &mut until);
+        // An update outside the sample may in turn depend on one within it.
+        let lacks = |number| !self.copies.has_summary_since(number, shelter, self.now - COPY_DUE);
+        let waits = self.pasts.resting_on(lacks);
+        for (&writer, &written) in until.iter().filter(|&(writer, written)| direct.get(writer) != Some(written)) {
+            let mut learnt = self.pasts.learnt_by(self.ledger, writer).into_iter();
+            if learnt.any(|(number, at)| at < written && (lacks(number) || waits[number])) {
+                return true;
+            }
+        }
+        let lacking = until.into_iter().find_map(|(device, until)| {
+            self.unsampled.find_lacking((device, since(device)..until), (shelter, self.now - COPY_DUE))
+        });
         let remark = |(record, owed)| {
             let shelter = &self.history.device(shelter).name;
             self.line(self.now, device, format!("awaits a copy while {shelter} lacks {owed:?} of {record}"))

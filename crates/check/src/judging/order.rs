@@ -122,7 +122,8 @@ impl<'h> Judge<'h> {
                 && !replaced
                 && !record.uncertain
             {
-                let listed = search.leads.contains(&id) || search.views.iter().any(|view| view.record == id);
+                let listed = search.leads.iter().any(|&(lead, _)| lead == id)
+                    || search.views.iter().any(|view| view.record == id);
                 let words = || format!("searches {:?} for the name in {field}, and does not list {id}", search.scope);
                 verdict.expect(Clause::Coverage, listed, || {
                     self.tell_past(device, number, self.line(self.now, device, words()))
@@ -131,6 +132,23 @@ impl<'h> Judge<'h> {
         }
         for view in &search.views {
             self.shown(device, view, verdict);
+        }
+        for &(record, name) in &search.leads {
+            self.showed_name(device, record, name);
+        }
+    }
+
+    /// A bare name shows the update that wrote it. If several did, only an update that they all imply is sure to be shown.
+    fn showed_name(&mut self, device: DeviceId, record: RecordId, name: u64) {
+        let ledger = self.ledger;
+        let namesakes = ledger.by_name.get(&name).into_iter().flatten().map(|&(number, _)| number);
+        let mut sources = namesakes.filter(|&it| ledger.entries[it].write.record == record && self.is_made(it));
+        if let Some(first) = sources.next()
+            && sources.all(|later| ledger.entries[later].writer == ledger.entries[first].writer)
+            && !ledger.records[&record].uncertain
+            && ledger.by_id.contains_key(&record)
+        {
+            self.pasts.learn(ledger, device, first, self.now);
         }
     }
 

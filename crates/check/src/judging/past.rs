@@ -144,6 +144,11 @@ impl Pasts {
         resting
     }
 
+    /// The writes that a device has made or shown itself, which imply the rest of its past.
+    pub fn learnt_by(&self, ledger: &Ledger, device: DeviceId) -> Vec<Learnt> {
+        self.all_learnt(ledger, device, &self.devices[index(device)].lately)
+    }
+
     /// What a device had learnt lately, and before each of its earlier writes.
     fn all_learnt<'a>(&'a self, ledger: &Ledger, device: DeviceId, mut lately: &'a [Learnt]) -> Vec<Learnt> {
         let mut all = lately.to_vec();

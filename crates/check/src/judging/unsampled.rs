@@ -2,12 +2,13 @@
 //!
 //! It says so only on evidence that a full history would have too, so a sample excuses no more than a full history does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodline_api::{DeviceId, RecordId, UpdateId};
 use foldhash::HashMap;
 
+use super::ledger::digest;
 use crate::history::{Owed, Unsampled};
 
 pub struct UnsampledPasts<'h> {
@@ -28,6 +29,41 @@ impl<'h> UnsampledPasts<'h> {
         Self { unsampled, updates }
     }
 
+    /// A past has all that each device learnt between `since` and `until`. This adds what the writers of those updates had.
+    pub fn widen(&self, since: impl Fn(DeviceId) -> Duration, until: &mut BTreeMap<DeviceId, Duration>) {
+        let mut left: BTreeSet<_> = until.keys().copied().collect();
+        while let Some(device) = left.pop_first() {
+            let learnt = since(device)..until[&device];
+            let past = self.unsampled.pasts.get(&device).into_iter().flatten();
+            for (key, _) in past.filter(|(_, at)| learnt.contains(at)) {
+                if let (_, Owed::Update(UpdateId { writer, .. })) = *key
+                    && let Some(written) = self.unsampled.pasts.get(&writer.device).and_then(|past| past.get(key))
+                    && until.get(&writer.device) < Some(written)
+                {
+                    until.insert(writer.device, *written);
+                    left.insert(writer.device);
+                }
+            }
+        }
+    }
+
+    /// The versions of a record that some other shelter has had, and that have an update which is not in `held`.
+    fn versions_beyond(&self, record: RecordId, held: &BTreeSet<UpdateId>) -> BTreeSet<Owed> {
+        let mut versions = BTreeSet::new();
+        for gains in self.unsampled.gains.values() {
+            let gained = self.updates[&record].iter().filter_map(|(update, row)| Some((gains.get(row)?, *update)));
+            let (mut had, mut sum, mut is_beyond) = (BTreeSet::new(), 0_u32, false);
+            for (_, update) in BTreeSet::from_iter(gained) {
+                if had.insert(update) {
+                    sum = sum.wrapping_add(digest(update));
+                    is_beyond |= !held.contains(&update);
+                    versions.extend(is_beyond.then_some(Owed::Version(had.len() as u32, sum)));
+                }
+            }
+        }
+        versions
+    }
+
     /// Something that `device` wrote or showed in the time `learnt`, and that had never been on the shelter's disk by `then`.
     pub fn find_lacking(
         &self,
@@ -35,6 +71,7 @@ impl<'h> UnsampledPasts<'h> {
         (shelter, then): (DeviceId, Duration),
     ) -> Option<(RecordId, Owed)> {
         let (past, gains) = (self.unsampled.pasts.get(&device)?, self.unsampled.gains.get(&shelter)?);
+        let mut beyond = BTreeMap::new();
         let is_lacking = |&(&(record, owed), shown): &(&(RecordId, Owed), &Duration)| {
             let held = self.updates[&record].iter().filter(|(_, row)| gains.get(row).is_some_and(|&at| at <= then));
             let mut held = held.map(|&(update, _)| update);
@@ -45,6 +82,10 @@ impl<'h> UnsampledPasts<'h> {
             };
             match owed {
                 Owed::Update(update) => !held.any(|it| it == update),
+                Owed::Version(..) => beyond
+                    .entry(record)
+                    .or_insert_with(|| self.versions_beyond(record, &held.collect()))
+                    .contains(&owed),
                 Owed::AtLeast(count) => BTreeSet::from_iter(held.filter(|it| !came_later(it))).len() < count as usize,
             }
         };

@@ -161,7 +161,7 @@ impl Recorder {
                 .get(search.limit.clamp(1, MAX_RESULTS) as usize - 1)
                 .is_some_and(|last| last.score >= 1.0),
             views: self.summaries(found.hits.iter().filter_map(|hit| hit.summary.as_ref())),
-            leads: leads.map(|hit| hit.record).collect(),
+            leads: leads.map(|hit| (hit.record, reduce::hash(hit.name.as_bytes()))).collect(),
         }))
     }
 

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use floodline_api::{DeviceId, RecordId, Reply, Request, UpdateId};
+use floodline_api::{DeviceId, RecordId, Reply, Request, UpdateId, VersionView};
 use floodline_fleet::Role;
 
 use super::clients::views_in;
@@ -32,7 +32,8 @@ impl Recorder {
                 .into_iter()
                 .flat_map(|view| {
                     let named = view.fields.values().flatten().filter_map(|value| value.by).map(Owed::Update);
-                    named.chain([Owed::AtLeast(view.version.updates)]).map(|owed| (view.id, owed))
+                    let VersionView { updates, digest } = view.version;
+                    named.chain([Owed::Version(updates, digest), Owed::AtLeast(updates)]).map(|owed| (view.id, owed))
                 })
                 .collect(),
         };

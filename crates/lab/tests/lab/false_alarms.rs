@@ -1,4 +1,4 @@
-//! Histories that keep every promise when they are followed in full, but which the checker rejects once they are sampled.
+//! Histories that keep every promise when they are followed in full, and whose waits a sample could hide from the checker.
 
 use floodline_check::judge;
 use floodline_lab::{Simulator, Story};
@@ -17,8 +17,7 @@ fn assert_a_sample_passes_too(steps: &str) {
 
 /// With h6's edit, the southern shelter has as many updates to the stock as h4 has shown, but not the same ones.
 #[test]
-#[should_panic(expected = "one record in 2 breaks [OwnWrites]")]
-fn known_bug_a_sample_tells_apart_the_amounts_of_a_busy_count() {
+fn a_sample_tells_apart_the_amounts_of_a_busy_count() {
     assert_a_sample_passes_too(
         "existing h3 stock supply quantity=100
         wait 1m
@@ -44,8 +43,7 @@ fn known_bug_a_sample_tells_apart_the_amounts_of_a_busy_count() {
 
 /// Through the sighting, h4 depends on an edit of the stock, which it has never shown.
 #[test]
-#[should_panic(expected = "one record in 2 breaks [OwnWrites]")]
-fn known_bug_a_sample_keeps_an_indirect_past() {
+fn a_sample_keeps_an_indirect_past() {
     assert_a_sample_passes_too(
         "seed 3
         existing h0 stock supply quantity=100

@@ -1,5 +1,4 @@
-# fails: Broken (OwnWrites)
-# A false alarm of the checker. A phone edits a record whose create its shelter is holding back, and rightly gets no copy.
+# A phone edits a record whose create its shelter is holding back, and rightly gets no copy.
 camp north s0 h0 h1 h2 h3 h4
 camp south s1 h5 h6
 camp east s2
