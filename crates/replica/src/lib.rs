@@ -716,7 +716,7 @@ impl Replica {
     fn log_grew(&mut self, growth: Growth) {
         let new = &Vec::from_iter(&growth.updates);
         self.scoping.note_updates(&mut self.cx, &self.districts, &self.membership, &self.log, growth.edition_of, new);
-        if growth.edition_of.is_some() && !self.waiting.is_empty() {
+        if !self.waiting.is_empty() || self.hub.has_told_of_held_back() {
             self.districts.tell_of_held_back_soon(&mut self.cx);
         }
         self.stand_ins.note_rulings(&mut *self.cx.disk, &self.membership, new);

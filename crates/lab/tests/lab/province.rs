@@ -73,9 +73,8 @@ fn known_bug_the_writes_of_a_fleets_only_laptop_gain_custody_among_small_phones(
 }
 
 #[test]
-#[should_panic(expected = "(13112, Coverage)")]
-fn known_bug_a_posted_phones_status_always_names_the_news_that_it_waits_for() {
-    assert_eq!(broken_in(&[13_112], &[]), []);
+fn a_posted_phones_status_always_names_the_news_that_it_waits_for() {
+    assert_eq!(broken_in(&[13_112, 5_000_040, 5_000_548, 8_810_150], &[]), []);
 }
 
 /// The late shelter has met nobody, and nobody else knows of it.

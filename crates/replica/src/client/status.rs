@@ -1,17 +1,22 @@
 //! How the device is doing, for its operator.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use floodline_api::{Contact, Neighbour, Status, Traffic};
+use floodline_api::{Contact, HeldBack, Neighbour, Status, Traffic};
 use floodline_disk::Table;
+use floodline_fleet::Role;
 
 use crate::camp::election::Duty;
 use crate::client::view;
 use crate::custody::Standing;
+use crate::hub::MAX_NAMED;
 use crate::link::refusal;
 use crate::log::forks;
+use crate::member::LocalView;
+use crate::membership::Membership;
 use crate::repair::lost_writes::LostWrites;
 use crate::repair::restored_writes;
+use crate::version::VersionVector;
 use crate::{Millis, Replica};
 
 /// Counts since this start.
@@ -37,6 +42,23 @@ fn purpose(table: Table) -> &'static str {
         Table::Answers => "spare copies",
         Table::Desk => "desk",
     }
+}
+
+/// A phone stays its own hub for a while beside another camp's shelter, and is sent no notice. Its writes then wait for
+/// whatever comes before them in its log, and that the shelter still lacks after all that could cross has.
+fn awaited_at(shelter: &VersionVector, local: LocalView, membership: &Membership) -> Option<HeldBack> {
+    let lacks = |stream, n| {
+        let mut position = VersionVector::default();
+        position.raise(stream, n);
+        !local.log.peer_meets(shelter, &position)
+    };
+    let waiting = local.outbox.awaited().into_iter().filter(|write| write.standing == Standing::Saved);
+    let writes = waiting.filter(|write| lacks(write.position.stream, write.position.n)).count() as u64;
+    let lacking = local.log.vector().iter().filter(|&(stream, n)| lacks(stream, n));
+    let signers: BTreeSet<_> = lacking.map(|(stream, _)| membership.signer_of(stream)).collect();
+    let others = signers.into_iter().filter(|&signer| signer != local.me.device).take(MAX_NAMED);
+    let waits_for = Vec::from_iter(others.map(|signer| membership.name(signer)));
+    (writes > 0 && !waits_for.is_empty()).then_some(HeldBack { writes, waits_for })
 }
 
 impl Replica {
@@ -107,7 +129,14 @@ impl Replica {
                 .outbox
                 .held_back
                 .clone()
-                .or_else(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.membership)),
+                .or_else(|| self.waiting.held_back(&self.log, &self.stand_ins, &self.membership))
+                .or_else(|| {
+                    let is_shelter = |link| self.links.peer(link).is_some_and(|peer| peer.role == Role::Shelter);
+                    let is_visiting = self.districts.is_divided() && self.duty == Duty::Hub && self.has_cache();
+                    let mut exchanges = self.exchanges.iter().filter(|_| is_visiting);
+                    let (_, shelter) = exchanges.find(|&(&link, it)| is_shelter(link) && it.is_drained())?;
+                    awaited_at(&shelter.confirmed, self.local(), &self.membership)
+                }),
             lost_writes: self.local().count_lost(&lost),
             may_have_lost_more: lost.are_uncounted,
             refused_writes: self.tally.refused_writes,

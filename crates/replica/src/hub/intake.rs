@@ -130,8 +130,8 @@ impl Replica {
         }
         if self.hub.members.contains_key(&from) {
             self.send(from, ToMember::Taken(id, None));
-            self.districts.tell_of_held_back_soon(&mut self.cx);
         }
+        self.districts.tell_of_held_back_soon(&mut self.cx);
         Ok(true)
     }
 

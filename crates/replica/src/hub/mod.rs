@@ -40,7 +40,7 @@ use self::own_bodies::AwaitedBodies;
 pub(crate) use self::own_receipts::{ReceiptSigner, signer};
 use self::parts::Outgoing;
 use self::subscription::Subscription;
-pub(crate) use self::unshown::StandIns;
+pub(crate) use self::unshown::{MAX_NAMED, StandIns};
 pub(crate) use self::waiting::Waiting;
 use self::watchers::Watchers;
 use self::written::{Gap, GapQueue};
@@ -109,6 +109,8 @@ struct Member {
     subscription: Subscription,
     /// Messages that rest on parts of the log, each held back until enough keepers have those parts.
     held_back: VecDeque<(VersionVector, ToMember)>,
+    /// The notice that it was last sent of its own held-back writes.
+    told_of_held_back: Option<floodline_api::HeldBack>,
     outgoing: Outgoing,
     /// This device's own writes that it has been sent, for want of any other log.
     last_copies: HighWaterMarks,
@@ -139,6 +141,7 @@ impl Member {
             relayed: BTreeSet::new(),
             subscription: Subscription::None,
             held_back: VecDeque::new(),
+            told_of_held_back: None,
             outgoing: Outgoing::default(),
             last_copies: HighWaterMarks::default(),
             awaited_bodies: AwaitedBodies::default(),

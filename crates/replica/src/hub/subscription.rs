@@ -221,6 +221,9 @@ impl Replica {
         let Subscription::None = self.hub.subscription(id)? else { return Err(Fault::OutOfTurn) };
         self.send(id, ToMember::Subscribed(crate::storage::rows::fingerprint(&subscribe)));
         self.try_subscription(id, subscribe);
+        if !self.waiting.is_empty() {
+            self.districts.tell_of_held_back_soon(&mut self.cx);
+        }
         Ok(())
     }
 

@@ -14,8 +14,8 @@ use super::waiting::Wait;
 use crate::client::authority::is_trusted_shelter;
 use crate::context::Context;
 use crate::hub::{Hub, Waiting, intake};
-use crate::link::Links;
 use crate::link::message::ToMember;
+use crate::link::{LOCAL, Links};
 use crate::log::Handed;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
@@ -23,7 +23,7 @@ use crate::storage::rows::Rows;
 
 const KEY: &[u8] = b"stand-in ";
 /// A notice names this many devices at most.
-const MAX_NAMED: usize = 8;
+pub(crate) const MAX_NAMED: usize = 8;
 
 /// For each write that has been written again, the first stand-in that this device's log had.
 #[derive(Default)]
@@ -64,19 +64,32 @@ fn is_held_back(log: &IndexedLog, id: UpdateId, wait: &Wait) -> bool {
     !log.heads().has(id) && !intake::has_past_of(log, id, wait)
 }
 
+/// The updates that a write names as its past. Each implies its writer's earlier ones.
+fn named_past(id: UpdateId, wait: &Wait) -> impl Iterator<Item = UpdateId> {
+    let previous = (!wait.is_first).then(|| UpdateId { seq: id.seq - 1, ..id });
+    wait.seen.updates.lasts().chain(wait.after).chain(previous).chain(wait.replaces.iter().copied())
+}
+
 impl Hub {
     /// A phone that has come from another district may wait days, and cannot tell what its new camp lacks.
+    /// So each member is told whenever its notice changes or ends.
     pub(crate) fn tell_of_held_back(
-        &self,
+        &mut self,
         cx: &mut Context,
         links: &mut Links,
         notice_for: impl Fn(DeviceId) -> Option<HeldBack>,
     ) {
-        for (link, member) in self.neighbours() {
-            if let Some(notice) = notice_for(member.device) {
+        for (&link, member) in self.members.iter_mut().filter(|(link, _)| **link != LOCAL) {
+            let notice = notice_for(member.device);
+            if member.told_of_held_back != notice {
+                member.told_of_held_back.clone_from(&notice);
                 links.send(cx, link, ToMember::HeldBack(notice));
             }
         }
+    }
+
+    pub(crate) fn has_told_of_held_back(&self) -> bool {
+        self.members.values().any(|member| member.told_of_held_back.is_some())
     }
 }
 
@@ -131,9 +144,7 @@ impl Waiting {
         id: UpdateId,
         wait: &Wait,
     ) -> impl Iterator<Item = DeviceId> {
-        let previous = (!wait.is_first).then(|| UpdateId { seq: id.seq - 1, ..id });
-        let updates = wait.seen.updates.lasts().chain(wait.after).chain(previous).chain(wait.replaces.iter().copied());
-        let missing = updates.filter(|&id| !log.heads().has(id) && !self.has_unplaced(id));
+        let missing = named_past(id, wait).filter(|&id| !log.heads().has(id) && !self.has_unplaced(id));
         let streams = wait.seen.base.iter().filter(|&(stream, n)| log.known(stream) < n);
         missing.map(|id| id.writer.device).chain(streams.map(|(stream, _)| membership.signer_of(stream)))
     }
@@ -161,16 +172,20 @@ impl Waiting {
     }
 
     fn notice<'a>(
-        &self,
+        &'a self,
         waits: impl Iterator<Item = (UpdateId, &'a Wait)>,
         log: &IndexedLog,
         stand_ins: &StandIns,
         membership: &Membership,
     ) -> Option<HeldBack> {
-        let (mut writes, mut awaited) = (0, BTreeSet::new());
-        for (id, wait) in waits {
-            writes += u64::from(stand_ins.get(id).is_none());
+        let (mut left, mut awaited) = (Vec::from_iter(waits), BTreeSet::new());
+        let mut met: BTreeSet<_> = left.iter().map(|&(id, _)| id).collect();
+        let writes = met.iter().filter(|&&id| stand_ins.get(id).is_none()).count() as u64;
+        while let Some((id, wait)) = left.pop() {
             awaited.extend(self.awaited_by(log, membership, id, wait));
+            // It also waits for all that the held-back writes in its past wait for.
+            let earlier = named_past(id, wait).filter(|&earlier| !log.heads().has(earlier) && met.insert(earlier));
+            left.extend(earlier.filter_map(|earlier| Some((earlier, self.unplaced_wait(earlier)?))));
         }
         let waits_for = awaited.into_iter().take(MAX_NAMED).map(|device| membership.name(device));
         (writes > 0).then(|| HeldBack { writes, waits_for: waits_for.collect() })
@@ -185,7 +200,6 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::link::LOCAL;
     use crate::link::message::Answer;
     use crate::testbed::Testbed;
 

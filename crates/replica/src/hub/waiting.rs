@@ -109,7 +109,11 @@ impl Waiting {
     }
 
     pub fn has_unplaced(&self, id: UpdateId) -> bool {
-        self.writes.get(&id).is_some_and(|wait| wait.position.is_none())
+        self.unplaced_wait(id).is_some()
+    }
+
+    pub(super) fn unplaced_wait(&self, id: UpdateId) -> Option<&Wait> {
+        self.writes.get(&id).filter(|wait| wait.position.is_none())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -600,7 +600,7 @@ pub(crate) enum ToMember {
     /// I have that write on disk: at this position, or waiting for what it needs.
     Taken(UpdateId, Option<Position>),
     /// Your writes that I am holding back, and whose news they wait for.
-    HeldBack(HeldBack),
+    HeldBack(Option<HeldBack>),
     /// Hand these in again: I had no room, or I know of nobody who holds them.
     Resend(Vec<UpdateId>),
     Evidence(Evidence),

@@ -203,7 +203,7 @@ impl Replica {
                 position.into_iter().for_each(|position| self.waiting.note_placed(&mut *self.cx.disk, id, position));
                 self.hand_in();
             }
-            ToMember::HeldBack(notice) => self.outbox.held_back = Some(notice),
+            ToMember::HeldBack(notice) => self.outbox.held_back = notice,
             ToMember::Resend(writes) => {
                 self.start_waiting();
                 self.hand_in_waiting(&writes);

@@ -457,7 +457,6 @@ impl Outbox {
         if let Some(own) = self.writes.get(&id).filter(|_| position.is_some()) {
             self.unplaced.remove(&own.number);
             self.parity.uncover(disk, own.number);
-            self.held_back.take_if(|_| self.unplaced.is_empty());
         }
         if let Some((own, position)) = self.writes.get_mut(&id).zip(position)
             && own.mark.position != Some(position)
@@ -489,7 +488,6 @@ impl Outbox {
         self.unplaced.remove(&own.number);
         self.parity.uncover(disk, own.number);
         self.backlog.remove(own.number);
-        self.held_back.take_if(|_| self.unplaced.is_empty());
         let further = std::mem::replace(&mut own.mark.standing, standing).stage() < standing.stage();
         disk.save(Table::State, &mark_key(own.number), &own.mark);
         if standing == Standing::Settled && (included.has(id) || own.number < self.write_cursor.salvaged) {
