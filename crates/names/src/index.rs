@@ -123,11 +123,45 @@ impl NameIndex {
 
     /// Forgets the oldest mentions until the table holds at most `bytes`, or none is left. It flushes first.
     pub fn trim(&mut self, disk: &mut dyn Disk, bytes: u64) {
+        self.drop_pages(disk, bytes, |_, _| {});
+    }
+
+    /// As `trim`, but a mention that `is_wanted` is added again as if it were new. No more than a quarter of all mentions
+    /// are, so that they cannot push out the latest.
+    pub fn trim_keeping(
+        &mut self,
+        disk: &mut dyn Disk,
+        bytes: u64,
+        mut is_wanted: impl FnMut(&dyn Disk, &Mention) -> bool,
+    ) {
+        let end = self.pages.end();
+        let mut most = (end - self.pages.first()) as usize / 4;
+        loop {
+            let mut kept = Vec::new();
+            self.drop_pages(disk, bytes, |disk, pages| {
+                if pages.first() < end {
+                    let wanted = pages.oldest(disk).into_iter().filter(|mention| is_wanted(disk, mention));
+                    kept.extend(wanted.take(most - kept.len()));
+                }
+            });
+            if kept.is_empty() {
+                return;
+            }
+            most -= kept.len();
+            kept.into_iter().for_each(|mention| self.add(mention));
+        }
+    }
+
+    fn drop_pages(&mut self, disk: &mut dyn Disk, bytes: u64, mut before_each: impl FnMut(&dyn Disk, &Pages)) {
         self.catch_up(disk);
         self.flush(disk);
         Superseded::drop_before(disk, self.pages.first());
         let mut inverted = self.shared.write();
-        while disk.bytes(Table::Names) > bytes && self.pages.drop_oldest(disk) {
+        while disk.bytes(Table::Names) > bytes {
+            before_each(disk, &self.pages);
+            if !self.pages.drop_oldest(disk) {
+                break;
+            }
             let first = self.pages.first();
             inverted.first = first;
             Superseded::drop_before(disk, first);

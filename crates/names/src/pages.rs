@@ -55,9 +55,7 @@ impl Pages {
             return self.fresh.get(at as usize).cloned();
         }
         let page = load(disk, number / PAGE_MENTIONS);
-        let (record, field, name) = decode(&page).nth((number % PAGE_MENTIONS) as usize)?;
-        let field = if field.is_empty() { USUAL_FIELD.into() } else { String::from_utf8_lossy(field).into() };
-        Some(Mention { record, field, name: String::from_utf8_lossy(name).into() })
+        decode(&page).nth((number % PAGE_MENTIONS) as usize).map(mention_in)
     }
 
     /// Visits the name of every flushed mention from number `from` on. One that is lost has an empty name.
@@ -107,10 +105,21 @@ impl Pages {
         true
     }
 
+    /// What `drop_oldest` would drop.
+    pub fn oldest(&self, disk: &dyn Disk) -> Vec<Mention> {
+        let page = load(disk, self.first / PAGE_MENTIONS);
+        decode(&page).map(mention_in).collect()
+    }
+
     fn save_extent(&self, disk: &mut dyn Disk) {
         let row = postcard::to_stdvec(&(self.first, self.flushed)).expect("a Vec takes anything");
         disk.put(Table::Names, &Row::Extent.key(0), &row);
     }
+}
+
+fn mention_in((record, field, name): Saved) -> Mention {
+    let field = if field.is_empty() { USUAL_FIELD.into() } else { String::from_utf8_lossy(field).into() };
+    Mention { record, field, name: String::from_utf8_lossy(name).into() }
 }
 
 fn load(disk: &dyn Disk, page: u32) -> Vec<u8> {

@@ -121,8 +121,7 @@ fn a_corrected_alias_is_no_lead() {
 }
 
 #[test]
-#[should_panic(expected = "the report is not found")]
-fn known_bug_a_name_lasts_as_long_as_its_record() {
+fn a_name_lasts_as_long_as_its_record() {
     let mut bed = Testbed::new(&[Shelter, Handheld]);
     let report = bed.create(1, json!({"name": "Ana Ruiz"}));
     (0..20).for_each(|_| _ = check_in(&mut bed, "Bo Chen", 100));

@@ -332,7 +332,13 @@ impl Index {
 
     pub fn trim_names(&mut self, disk: &mut dyn Disk, bytes: u64) {
         self.links.trim(disk, bytes / 4, &|disk, id| self.records.may_have(disk, id));
-        self.names.trim(disk, bytes);
+        // A camp's own records are kept longest, and must still be found. A roster's names mostly come together.
+        let mut last: Option<(RecordId, Option<Record>)> = None;
+        self.names.trim_keeping(disk, bytes, |disk, Mention { record, field, name }| {
+            last.take_if(|(id, _)| id != record);
+            let (_, copy) = last.get_or_insert_with(|| (*record, self.records.get(disk, *record)));
+            copy.as_ref().is_some_and(|copy| copy.names_in(field).any(|current| current == *name))
+        });
     }
 
     /// Adds every link, mark and former name that the log still has. Records show only those that were not overwritten.
