@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Another phone had replaced its text in some other record. It let go of that text, so its cache could never go back to before that edit, which the new camp lacked.
 
-**Fix.** A phone keeps its own replaced text until it has shown the record without it (`member/replaced_bodies.rs`). One that has less than about a third of its disk free still lets go at once, and then waits as before.
+**Fix.** A phone keeps its own replaced text until it has shown the record without it (`member/replaced_bodies.rs`). [So does a nearly full one](full-phone-is-parked-by-an-unshown-edit.md).
 
 **Cost.** Up to 64 replaced bodies for each record that is not read again.
 

@@ -164,8 +164,7 @@ fn a_hub_that_lacks_unshown_news_ends_only_the_leases_that_it_changed() {
 }
 
 #[test]
-#[should_panic(expected = "the last record that it read is unavailable")]
-fn known_bug_a_lone_phone_reads_the_last_of_a_long_trail() {
+fn a_lone_phone_reads_the_last_of_a_long_trail() {
     let mut bed = camp();
     let first = bed.create(DESK, json!({"name": "Ana Ruiz"}));
     let last = (0..70).fold(first, |subject, _| create_about(&mut bed, DESK, subject));
@@ -183,4 +182,35 @@ fn known_bug_an_edit_with_no_seen_does_not_depend_on_a_record_that_was_never_sho
     let phone = &bed.devices[PHONE];
     let seen = phone.outbox.handed(&*phone.cx.disk, edit).unwrap().seen;
     assert!(!seen.updates.has(bo), "it depends on a record that was never shown");
+}
+
+#[test]
+fn a_small_full_phone_keeps_the_last_records_that_it_read() {
+    let mut bed = Testbed::new(&[Shelter, Handheld]);
+    bed.devices[PHONE].cx.disk = Box::new(floodline_disk::MemoryDisk::new(700_000));
+    bed.restart(PHONE, false);
+    bed.gather();
+    bed.wait(Millis::seconds(30));
+    let roster = || (0..15).map(|n| (format!("bed {n}"), json!("x".repeat(40)))).collect();
+    let records: Vec<_> = (0..32).map(|_| bed.create(DESK, roster())).collect();
+    records.iter().for_each(|&id| assert!(bed.read(PHONE, id).is_some()));
+    bed.wait(Millis::minutes(1));
+    let phone = &mut bed.devices[PHONE];
+    phone.cache.return_overdue_leases(phone.budget(), &mut phone.cx, Room::Full, &mut phone.links);
+    assert_eq!(phone.cache.with_leases().count(), records.len());
+    phone.cache.give_way_to_a_write(phone.budget(), &mut phone.cx, &mut phone.links);
+    assert!(phone.cache.with_leases().count() < records.len());
+}
+
+#[test]
+#[should_panic(expected = "the record that it has edited is unavailable")]
+fn known_bug_a_lone_full_phone_reads_its_edit_of_a_record_that_it_showed_long_ago() {
+    let mut bed = camp();
+    let records: Vec<_> = (0..300).map(|age| bed.create(DESK, json!({"age": age}))).collect();
+    records.iter().for_each(|&id| assert!(bed.read(PHONE, id).is_some()));
+    leave(&mut bed);
+    let phone = &mut bed.devices[PHONE];
+    phone.cache.return_overdue_leases(phone.budget(), &mut phone.cx, Room::Full, &mut phone.links);
+    bed.edit(PHONE, records[0], json!({"set": {"status": "alive"}}));
+    assert!(bed.read(PHONE, records[0]).is_some(), "the record that it has edited is unavailable");
 }

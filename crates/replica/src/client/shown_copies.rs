@@ -88,13 +88,15 @@ impl ShownCopies {
             _ => return Vec::new(),
         };
         shown_copies.retain(|shown_copy| shown.contains(&shown_copy.id));
+        let mut leased = Vec::new();
         for id in shown {
             if cache.pinning(id) == Some(Pinning::Lent) && shown_copies.iter().all(|shown_copy| shown_copy.id != id) {
                 // It came from the lease, so no answer has renewed that.
-                cache.renew_lease(cx, id);
+                leased.push(id);
                 shown_copies.extend(cache.get(&*cx.disk, id).map(|record| ShownCopy { id, record, is_whole: true }));
             }
         }
+        cache.renew_latest_first(cx, leased.into_iter().rev());
         let records = shown_copies.iter().map(|shown_copy| shown_copy.id).collect();
         shown_copies.into_iter().for_each(|shown_copy| self.add(shown_copy));
         records

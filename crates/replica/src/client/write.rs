@@ -200,8 +200,13 @@ impl Replica {
         let listing = if is_blind { encode(&write.update).len() } else { 0 };
         let bytes = (encode(&write).len() + long_past + listing) as u64 + cache_bytes(&write.update) + 512;
         if !self.make_room_for(Use::OwnWrite, bytes) {
-            self.tally.refused_writes += 1;
-            return Err(Refusal::Full);
+            for id in self.cache.give_way_to_a_write(self.budget(), &mut self.cx, &mut self.links) {
+                self.recorder().pin(id);
+            }
+            if !self.make_room_for(Use::OwnWrite, bytes) {
+                self.tally.refused_writes += 1;
+                return Err(Refusal::Full);
+            }
         }
 
         let restored = (rests_on != Some(record) && record != id).then_some(record);

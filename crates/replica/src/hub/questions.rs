@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{MAX_LINKS_ASKED, Scope, Search};
+use floodline_disk::Disk;
 use floodline_record::{Record, RecordId, UpdateId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
 use crate::bodies::FetchRequests;
 use crate::client::{Known, NO_REQUEST, marks};
 use crate::context::Context;
-use crate::index::MAX_ANSWER_BYTES;
+use crate::index::{MAX_ABOUT_DEPTH, MAX_ANSWER_BYTES};
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Answer, Answered, Query, ToMember};
@@ -42,6 +43,25 @@ fn take_repeated_search(
     }
 }
 
+/// What a record is about, and so on, as far as one that has been `met`. A long trail ends once it would fill a page,
+/// or the answer would come too late to be shown at all.
+fn subjects_beyond(
+    disk: &dyn Disk,
+    log: &IndexedLog,
+    record: &Record,
+    met: &mut BTreeSet<RecordId>,
+) -> Vec<(RecordId, Record)> {
+    let (mut subjects, mut next, mut bytes) = (Vec::new(), record.subject(), 0);
+    while (subjects.len() < MAX_ABOUT_DEPTH || bytes < MAX_SENT_PAGE_BYTES)
+        && let Some(id) = next.filter(|&id| met.insert(id))
+        && let Some(subject) = log.index().exact(disk, log, id)
+    {
+        (next, bytes) = (subject.subject(), bytes + encode(&subject).len());
+        subjects.push((id, subject));
+    }
+    subjects
+}
+
 impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
         let live = matches!(self.hub.subscription(id)?, Subscription::Live(_));
@@ -67,8 +87,10 @@ impl Replica {
         let answer = if is_too_large { Answer::Nothing } else { self.answer(query) };
         let mut counted = BTreeSet::new();
         let mut answer = shortened(answer, MAX_SENT_PAGE_BYTES, |record| {
-            let subjects = self.log.index().subjects(&*self.cx.disk, &self.log, record).into_iter().flatten();
-            subjects.filter(|&(id, _)| counted.insert(id)).map(|(_, copy)| encode(&copy).len()).sum()
+            subjects_beyond(&*self.cx.disk, &self.log, record, &mut counted)
+                .iter()
+                .map(|(_, copy)| encode(copy).len())
+                .sum()
         });
         if let (Query::Read { record, .. }, Answer::Copy { bodies, .. }) = (query, &mut answer)
             && let Some(member) = self.hub.members.get(&id).filter(|_| id != LOCAL && bodies.len() > 1)
@@ -84,10 +106,10 @@ impl Replica {
         else {
             return Ok(());
         };
-        let (leases, mut subjects) = (answered.leases(), BTreeMap::new());
+        let (leases, mut subjects, mut met) = (answered.leases(), BTreeMap::new(), BTreeSet::new());
         let is_sent = |record| leases.iter().any(|&(lent, _)| lent == record);
         for (_, record) in &leases {
-            for (subject, copy) in self.log.index().subjects(&*self.cx.disk, &self.log, record).into_iter().flatten() {
+            for (subject, copy) in subjects_beyond(&*self.cx.disk, &self.log, record, &mut met) {
                 if !is_sent(subject) {
                     subjects.insert(subject, copy);
                 }

@@ -2,7 +2,7 @@
 //!
 //! A refresh is one row in a journal, however many records it touches. They are folded in later.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use super::leases::Leases;
 use super::{Spares, Tail, amounts, blind_edits, replaced_bodies};
-use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::message::{Contents, Refresh, Subscribe};
 use crate::storage::rows::{Rows, encode, number_in};
 use crate::version::{HighWaterMarks, Stream, VersionVector};
@@ -85,6 +84,8 @@ pub(crate) struct Cache {
     names: Option<(NameList, usize)>,
     /// One request reads its record several times, and a busy record has hundreds of updates in the journal.
     last_read: Cell<Option<Merged>>,
+    /// The records whose subjects were all found to be here, since the cache last changed.
+    whole_trails: RefCell<BTreeSet<RecordId>>,
 }
 
 /// A record's row, merged with the first `count` of its unfolded updates.
@@ -122,6 +123,7 @@ impl Cache {
             pages: 0,
             names: None,
             last_read: Cell::new(None),
+            whole_trails: RefCell::default(),
         };
         disk.each(Table::Cache, &[], |key, pinning| cache.kept.extend(RecordId::from_key(key).map(|id| (id, pinning))));
         disk.each(Table::CacheJournal, &[], |key, page| {
@@ -143,6 +145,7 @@ impl Cache {
     }
 
     fn turn(&mut self, Page { refresh, replaced }: Page) {
+        self.whole_trails.get_mut().clear();
         self.cut.tail = Tail::after(self.cut.tail.take(), &self.cut.vector, &refresh);
         if refresh.afresh {
             self.cut.vector = VersionVector::default();
@@ -242,6 +245,7 @@ impl Cache {
 
     fn save(&mut self, disk: &mut dyn Disk, id: RecordId, pinning: Pinning, record: &Record) {
         let row = encode(&(pinning, record));
+        self.whole_trails.get_mut().clear();
         disk.put(Table::Cache, &id.to_key(), &row);
         let was_own = self.kept.insert(id, pinning).is_some_and(|old| old != Pinning::Lent);
         if was_own && pinning.follows() && record.origin.is_some() {
@@ -275,6 +279,7 @@ impl Cache {
     }
 
     pub fn release(&mut self, disk: &mut dyn Disk, records: Vec<RecordId>) {
+        self.whole_trails.get_mut().clear();
         for &id in &records {
             self.kept.remove(&id);
             disk.delete(Table::Cache, &id.to_key());
@@ -294,14 +299,35 @@ impl Cache {
 
     /// The record, what it is about, and so on, as far as there are copies here. Also says whether that is all of them.
     pub fn with_subjects(&self, disk: &dyn Disk, id: RecordId) -> (Vec<RecordId>, bool) {
+        self.trail_beyond(disk, id, &mut BTreeSet::new())
+    }
+
+    /// Whether there are copies of the record, what it is about, and so on. The records of a page may share a long trail.
+    pub fn has_whole_trail(&self, disk: &dyn Disk, id: RecordId) -> bool {
+        let known = &mut *self.whole_trails.borrow_mut();
+        let (records, is_whole) = self.trail_beyond(disk, id, known);
+        for id in records.iter().filter(|_| !is_whole) {
+            known.remove(id);
+        }
+        is_whole
+    }
+
+    /// As `with_subjects`, but it ends at a record that has been `met`, and adds to those.
+    pub(super) fn trail_beyond(
+        &self,
+        disk: &dyn Disk,
+        id: RecordId,
+        met: &mut BTreeSet<RecordId>,
+    ) -> (Vec<RecordId>, bool) {
         let (mut records, mut next) = (Vec::new(), Some(id));
-        while let Some(id) = next.filter(|id| !records.contains(id)) {
-            let is_here = records.len() <= MAX_ABOUT_DEPTH && self.pinning(id).is_some_and(Pinning::follows);
+        while let Some(id) = next.filter(|id| !met.contains(id)) {
+            let is_here = self.pinning(id).is_some_and(Pinning::follows);
             let Some(record) = self.get(disk, id).filter(|_| is_here) else {
                 return (records, false);
             };
             next = record.subject();
             records.push(id);
+            met.insert(id);
         }
         (records, true)
     }

@@ -25,8 +25,10 @@ const KEY: &[u8] = b"loan ";
 const MAY_BE_LAST: &[u8] = b"leases may be last copies";
 /// The latest leases, which a device keeps even when it is full or its hub is crowded.
 pub(crate) const FIRM_LEASES: usize = 256;
-const FIRM: Allowance = Allowance { count: FIRM_LEASES, share: 64 };
-const USUAL: Allowance = Allowance { count: 8192, share: 16 };
+const FIRM: Allowance = Allowance { count: FIRM_LEASES, share: 64, latest: 32 };
+const USUAL: Allowance = Allowance { count: 8192, share: 16, latest: 0 };
+/// What is left when one of the device's own writes would not fit otherwise.
+const LEAST: Allowance = Allowance { latest: 0, ..FIRM };
 /// A record that was shown this recently may stay beyond the allowance, since its reader may be about to edit it.
 const JUST_SHOWN: Millis = Millis::seconds(30);
 /// This long after it was last shown, a lease is no longer shown by itself. It is kept in case a write comes to rest on it.
@@ -41,6 +43,8 @@ struct Allowance {
     count: usize,
     /// They take this part of the disk at most, but for those just shown, which the reader may be about to use.
     share: u64,
+    /// This many of the latest may take the usual share all the same.
+    latest: usize,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -136,7 +140,8 @@ impl Leases {
         leases.into_iter().map(|(_, id)| id).collect()
     }
 
-    fn overdue(&self, now: Millis, most: usize, most_bytes: u64, most_beyond: usize) -> Vec<RecordId> {
+    fn overdue(&self, now: Millis, allowance: Allowance, capacity: u64, most_beyond: usize) -> Vec<RecordId> {
+        let (most, most_bytes) = (allowance.count, capacity / allowance.share);
         if self.leases.len() <= most
             && self.leases.values().map(|lease| u64::from(lease.bytes)).sum::<u64>() <= most_bytes
         {
@@ -146,6 +151,7 @@ impl Leases {
         // A large one that does not fit leaves the room to older ones.
         overdue.retain(|id| {
             let lease = self.leases[id];
+            let most_bytes = if count < allowance.latest { capacity / USUAL.share } else { most_bytes };
             let fits = bytes + u64::from(lease.bytes) <= most_bytes;
             let stays = count < most && (fits || (now - lease.shown < JUST_SHOWN && count < most_beyond));
             count += usize::from(stays);
@@ -160,12 +166,18 @@ impl Cache {
     /// A lease may be shown by itself only for its term, and while its subjects can be.
     pub(crate) fn has_lease_of(&self, cx: &Context, id: RecordId) -> bool {
         self.leases.leases.get(&id).is_some_and(|lease| cx.now - lease.shown < TERM)
-            && self.with_subjects(&*cx.disk, id).1
+            && self.has_whole_trail(&*cx.disk, id)
     }
 
     /// Its subjects last longer than it does, since it may not be shown without them.
     pub(crate) fn renew_lease(&mut self, cx: &mut Context, id: RecordId) {
-        for id in self.with_subjects(&*cx.disk, id).0 {
+        self.renew_latest_first(cx, [id]);
+    }
+
+    pub(crate) fn renew_latest_first(&mut self, cx: &mut Context, records: impl IntoIterator<Item = RecordId>) {
+        let mut met = BTreeSet::new();
+        let trails = Vec::from_iter(records.into_iter().map(|id| self.trail_beyond(&*cx.disk, id, &mut met).0));
+        for id in trails.into_iter().rev().flatten() {
             if self.leases.renew(id, cx.now) {
                 self.leases.save(&mut *cx.disk);
             }
@@ -226,16 +238,10 @@ impl Cache {
         any
     }
 
-    fn return_leases_beyond(
-        &mut self,
-        budget: Budget,
-        cx: &mut Context,
-        links: &mut Links,
-        Allowance { count, share }: Allowance,
-    ) {
+    fn return_leases_beyond(&mut self, budget: Budget, cx: &mut Context, links: &mut Links, allowance: Allowance) {
         // However short the disk is, a record and its subject.
         let most_beyond = if budget.has_room_to_spare() { FIRM_LEASES } else { 2 };
-        self.return_leases(cx, links, self.leases.overdue(cx.now, count, cx.disk.capacity() / share, most_beyond));
+        self.return_leases(cx, links, self.leases.overdue(cx.now, allowance, cx.disk.capacity(), most_beyond));
         self.trim_text(&mut *cx.disk, budget.has_room_to_spare());
     }
 
@@ -285,9 +291,9 @@ impl Cache {
         answer: u64,
         copies: &[(RecordId, &Record)],
     ) {
+        self.renew_latest_first(cx, copies.iter().map(|&(id, _)| id));
         for &(id, _) in copies.iter().rev() {
             self.leases.leases.entry(id).and_modify(|lease| lease.answer = answer);
-            self.renew_lease(cx, id);
             self.keep_subjects(cx, links, id);
         }
     }
@@ -304,6 +310,14 @@ impl Cache {
         self.renew_lease(cx, id);
         self.leases.save(&mut *cx.disk);
         true
+    }
+
+    /// Gives up what it keeps only while no write needs the room. Returns the records that can then no longer go back.
+    pub(crate) fn give_way_to_a_write(&mut self, budget: Budget, cx: &mut Context, links: &mut Links) -> Vec<RecordId> {
+        if !self.leases.may_be_last {
+            self.return_leases_beyond(budget, cx, links, LEAST);
+        }
+        self.let_go_of_replaced_bodies(&mut *cx.disk)
     }
 
     pub(crate) fn return_overdue_leases(&mut self, budget: Budget, cx: &mut Context, room: Room, links: &mut Links) {

@@ -159,8 +159,7 @@ impl Replica {
             self.cache.refresh(&mut *self.cx.disk, refresh);
             for (id, before) in touched {
                 let replaced = &before - &self.local().own_bodies(id);
-                let are_kept = replaced.is_empty()
-                    || (self.has_room_to_spare() && replaced_bodies::keep(&mut *self.cx.disk, id, &replaced));
+                let are_kept = replaced.is_empty() || replaced_bodies::keep(&mut *self.cx.disk, id, &replaced);
                 if !are_kept {
                     self.recorder().pin(id);
                     let copy = self.local().own_copy(id).unwrap_or_default();
@@ -273,6 +272,12 @@ impl Replica {
         let bytes = self.cache.room_needed(&*self.cx.disk, refresh);
         if !self.make_room_for(Use::Refresh, bytes) {
             self.drop_lasting_orphans();
+        }
+        // A refresh that goes back may need those bodies again.
+        if !self.fits(Use::Refresh, bytes) && !refresh.afresh {
+            for id in self.cache.let_go_of_replaced_bodies(&mut *self.cx.disk) {
+                self.recorder().pin(id);
+            }
         }
         let fits = self.fits(Use::Refresh, bytes);
         if !fits || !self.is_between_hubs() {

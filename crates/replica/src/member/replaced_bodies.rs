@@ -44,3 +44,15 @@ pub(crate) fn let_go(disk: &mut dyn Disk, record: RecordId, copy: &Record) {
     }
     disk.delete(Table::CacheBodies, &key(record));
 }
+
+impl Cache {
+    /// Returns the records that had any. The caller must pin those in the device's history.
+    pub(super) fn let_go_of_replaced_bodies(&self, disk: &mut dyn Disk) -> Vec<RecordId> {
+        let records = Vec::from_iter(self.records().filter(|&id| !list(disk, id).is_empty()));
+        for &id in &records {
+            let copy = self.get(disk, id).unwrap_or_default();
+            let_go(disk, id, &copy);
+        }
+        records
+    }
+}

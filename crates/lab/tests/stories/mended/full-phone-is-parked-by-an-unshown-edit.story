@@ -1,5 +1,4 @@
-# fails: "expect h3 whole water"
-# A nearly full phone lets go of its text that an unshown edit has replaced, and then waits at a camp that lacks that edit.
+# A nearly full phone keeps its text that an unshown edit has replaced, and so need not wait at a camp that lacks that edit.
 camp north s0 h0 h1 h2 h3
 camp south s1
 capacity 500KB h3
