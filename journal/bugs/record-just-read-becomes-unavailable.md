@@ -1,11 +1,13 @@
 # A device called a record unavailable just after it had read it
 
-Status: open
+Status: fixed
 
-**How it showed.** An independent record of clients in two districts, under load and faults, had one such answer at `f216b474`. The same case held once each at `e03c634` and `c37f27d2`. Its timing varies, so this may or may not be new.
+**How it showed.** An independent record of clients in two districts, under load and faults, had such answers in 2 of 5 runs. In the one that we traced, a 700 KB phone had read the record four and a half hours and under 32 records earlier, and its hub did not answer in time.
 
-**Cause.** It has not been traced. `a1a4e61e`, which changed how a hub serves a phone's cache, is the first suspect.
+**Cause.** The lease had ended. A full phone cut its leases to a sixty-fourth of its disk, which there is 11 KB, even when it was full of other devices' copies. The record of that run does not show the phone's room, so this cause is inferred: both of its hubs were shelters, which end no such lease.
 
-**Fix.** None has been tried.
+**Fix.** The last 32 leases keep the usual sixteenth of the disk, until one of the phone's own writes or a refresh needs that room.
 
-**Test.** The repository has none yet.
+**Cost.** A small full phone has up to 4.7% less of its disk for other devices' copies.
+
+**Test.** `a_small_full_phone_keeps_the_last_records_that_it_read`, in `crates/replica/src/client/past_tests.rs`.

@@ -129,7 +129,7 @@ fn a_name_lasts_as_long_as_its_record() {
     let Replica { log, cx, .. } = &mut bed.devices[1];
     while !log.trim_records(cx, 1000, |id| id == report) {}
     let half = cx.disk.bytes(Table::Names) / 2;
-    log.trim_names(&mut *cx.disk, half);
+    log.trim_names(&mut *cx.disk, half, |id| id == report);
     assert!(cx.disk.bytes(Table::Names) <= half);
     assert_eq!(in_index(&bed, 1, "Ana Ruiz").len(), 1, "the report is not found");
 }

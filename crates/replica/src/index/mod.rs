@@ -330,13 +330,14 @@ impl Index {
         self.records.trim(disk, bytes, local)
     }
 
-    pub fn trim_names(&mut self, disk: &mut dyn Disk, bytes: u64) {
+    pub fn trim_names(&mut self, disk: &mut dyn Disk, bytes: u64, local: impl Fn(RecordId) -> bool) {
         self.links.trim(disk, bytes / 4, &|disk, id| self.records.may_have(disk, id));
         // A camp's own records are kept longest, and must still be found. A roster's names mostly come together.
         let mut last: Option<(RecordId, Option<Record>)> = None;
         self.names.trim_keeping(disk, bytes, |disk, Mention { record, field, name }| {
             last.take_if(|(id, _)| id != record);
-            let (_, copy) = last.get_or_insert_with(|| (*record, self.records.get(disk, *record)));
+            let (_, copy) = last
+                .get_or_insert_with(|| (*record, local(*record).then(|| self.records.get(disk, *record)).flatten()));
             copy.as_ref().is_some_and(|copy| copy.names_in(field).any(|current| current == *name))
         });
     }
@@ -542,7 +543,7 @@ mod tests {
     fn forget_everything(bed: &mut Testbed) {
         let hub = &mut bed.devices[HUB];
         while !hub.log.trim_records(&mut hub.cx, 0, |_| false) {}
-        hub.log.trim_names(&mut *hub.cx.disk, 0);
+        hub.log.trim_names(&mut *hub.cx.disk, 0, |_| false);
     }
 
     /// A roster that the hub has had, and has forgotten since.

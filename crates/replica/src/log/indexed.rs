@@ -226,8 +226,8 @@ impl IndexedLog {
         self.index.trim(&mut *cx.disk, &self.log, bytes, local, cx.now)
     }
 
-    pub fn trim_names(&mut self, disk: &mut dyn Disk, bytes: u64) {
-        self.index.trim_names(disk, bytes);
+    pub fn trim_names(&mut self, disk: &mut dyn Disk, bytes: u64, local: impl Fn(RecordId) -> bool) {
+        self.index.trim_names(disk, bytes, local);
     }
 
     pub fn accept_marks(&mut self, disk: &mut dyn Disk) {

@@ -237,12 +237,12 @@ impl Replica {
     /// Returns whether it has finished.
     fn shrink(&mut self, table: Table, bytes: u64, low: bool) -> bool {
         let role = self.me.role;
+        let local = |id: floodline_record::RecordId| self.membership.camp_of(id.writer.device) == self.me.camp;
         match table {
             Table::Records => {
-                let local = |id: floodline_record::RecordId| self.membership.camp_of(id.writer.device) == self.me.camp;
                 return self.log.trim_records(&mut self.cx, bytes, local);
             }
-            Table::Names => self.log.trim_names(&mut *self.cx.disk, bytes),
+            Table::Names => self.log.trim_names(&mut *self.cx.disk, bytes, local),
             _ if role == Role::Truck && !low => {}
             _ => {
                 // Members whose caches are behind would have to be sent copies of everything once the floor passed them.
