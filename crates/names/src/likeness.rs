@@ -108,8 +108,10 @@ impl Sought {
         let gain = strength.clamp(0.0, 1.0) - spelling;
         let blend = spelling + gain * if gain > 0.0 { RAISED_BY } else { LOWERED_BY };
         let rank = blend.max(match agreement {
+            // However it is spelt, the same name comes before those that only share a part.
+            Agreement::Same => LIKELY,
             _ if is_likely => AGREEING_RANK,
-            Agreement::Same | Agreement::Likely => AGREEING_RANK,
+            Agreement::Likely => AGREEING_RANK,
             Agreement::Possible | Agreement::OnePart => AGREEING_RANK.min(spelling),
             Agreement::Different => 0.0,
         });

@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::lexicon::{is_title_or_particle, look_up};
 use crate::part::{Fit, Part};
 use crate::sounds::{Script, sounds};
-use crate::spelling::{Word, written_words};
+use crate::spelling::{Word, assimilated, written_words};
 
 /// Each of these starts the name of a relative, as in "Leela Devi W/o Ram Prasad". The list is model-made.
 const RELATIONS: [&str; 13] =
@@ -74,11 +74,12 @@ impl Name {
         for length in 2..=MAX_JOINED {
             for (start, run) in all.windows(length).enumerate() {
                 if roles[start + length - 1] != Role::Relative {
-                    let spelt = run.iter().flat_map(|part| &part.spelt).copied().collect();
-                    joined.push((
-                        Part::new(spelt, run[length - 1].script, run[length - 1].writing, true),
-                        start..start + length,
-                    ));
+                    let [before @ .., first, last] = run else { continue };
+                    let changed = assimilated(&first.spelt, &last.spelt);
+                    for end in [[&first.spelt[..], &last.spelt].concat()].into_iter().chain(changed) {
+                        let spelt = before.iter().flat_map(|part| &part.spelt).copied().chain(end).collect();
+                        joined.push((Part::new(spelt, last.script, last.writing, true), start..start + length));
+                    }
                 }
             }
         }

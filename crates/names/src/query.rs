@@ -1,12 +1,12 @@
 //! From a query to the mentions that are worth reading, by the postings alone.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::likeness::{QUERY_SHARE, THRESHOLD};
 use crate::name::Name;
 use crate::postings::Block;
-use crate::spelling::{Word, syllables, written_words};
+use crate::spelling::{Word, assimilated, syllables, written_words};
 use crate::vocabulary::{Term, Vocabulary, term};
 
 /// A longer query is narrowed down by its longest words, and the rest count when mentions are read.
@@ -51,7 +51,12 @@ impl Reading {
             for (at, part) in parts.iter().enumerate() {
                 let alike = known.entry(part.clone()).or_insert_with(|| match guessed && vocabulary.knows(part) {
                     true => vec![(term(part), 1.0)],
-                    false => vocabulary.resembling(part, writing_of(part), 0, most),
+                    false => {
+                        let resembling = vocabulary.resembling(part, writing_of(part), 0, most);
+                        let related =
+                            if guessed { Vec::new() } else { vocabulary.related(part, writing_of(part), most) };
+                        [resembling, related].concat()
+                    }
                 });
                 for &(term, alike) in &*alike {
                     let spelling = (at, (alike * SAME as f32) as u8);
@@ -123,9 +128,24 @@ fn respacings(words: &[Word], vocabulary: &Vocabulary) -> Vec<Vec<Word>> {
     };
     for (at, pair) in words.windows(2).enumerate() {
         replace(at, 2, &[&pair.concat()]);
+        if let Some(joined) = assimilated(&pair[0], &pair[1]) {
+            replace(at, 2, &[&joined]);
+            if at > 0 {
+                replace(at - 1, 3, &[&[&words[at - 1][..], &joined].concat()]);
+            }
+        }
     }
     for (at, word) in words.iter().enumerate() {
         let misspelt = !vocabulary.knows(word);
+        // A doubled letter may end an article, which is a word of its own or the end of the first.
+        for end in (2..word.len()).filter(|&end| word[end - 1] == word[end]) {
+            for start in BTreeSet::from([0, end - 2]) {
+                let (first, second) = ([&word[start..end - 1], b"l"].concat(), &word[end..]);
+                if assimilated(&first, second).is_some() {
+                    replace(at, 1, &[&word[..start], &first, second][usize::from(start == 0)..]);
+                }
+            }
+        }
         // Another letter may have been typed for the space.
         for gap in 0..=misspelt as usize {
             for end in 2..word.len().saturating_sub(1 + gap) {

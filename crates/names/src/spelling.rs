@@ -60,6 +60,18 @@ pub(crate) fn syllables(name: &str) -> Option<Vec<Word>> {
     is_such.then(|| letters().flat_map(|letter| words(&letter.to_string())).collect())
 }
 
+/// The letters to which the "l" of the Arabic article changes when it comes before them.
+const SUN_LETTERS: &[u8] = b"dnrstz";
+
+/// Two words as one in which the article that ends the first has changed: Abdul Rahman as Abdurrahman.
+pub(crate) fn assimilated(first: &[u8], second: &[u8]) -> Option<Word> {
+    let ([stem @ .., vowel @ (b'a' | b'e' | b'o' | b'u'), b'l'], [sun, _, _, ..]) = (first, second) else {
+        return None;
+    };
+    let has_the_article = stem.is_empty() || stem.starts_with(b"abd");
+    (has_the_article && SUN_LETTERS.contains(sun)).then(|| [stem, &[*vowel, *sun], second].concat())
+}
+
 pub(crate) fn parts_words(letter: char) -> bool {
     letter.is_whitespace() || "-‐–—,./_()\"،、，・·".contains(letter)
 }

@@ -1,15 +1,24 @@
 //! Every word that the index has met, kept in memory to be scanned for misspellings.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use hashbrown::HashTable;
 
 use crate::evidence::ratio_across;
 use crate::lexicon::other_forms;
 use crate::outline::Outline;
+use crate::part::{Fit, Part};
+use crate::sounds::Script;
 use crate::spelling::{at_most, hash, letters, resemblance, slips_allowed, sound};
 use crate::writing::Writing;
 
 /// How much a listed form of a name, such as Bill for William, resembles it: about as much as after one slip.
 const OTHER_FORM: f32 = 0.85;
+/// The same for a word that only agrees with it. That puts a name ahead of strangers who share its other words.
+const RELATED: f32 = 0.45;
+/// A short form has at least this many of a word's first letters.
+const BEGINNING: usize = 3;
 
 /// How much a word in another writing resembles one, by the bits of evidence that it is a transliteration.
 const WORST_TRANSLITERATION: f32 = 0.5;
@@ -53,6 +62,8 @@ pub(crate) struct Vocabulary {
     ends: Vec<u32>,
     letters: Vec<u64>,
     sounds: Vec<u32>,
+    /// The positions of the words with each beginning.
+    by_beginning: BTreeMap<[u8; BEGINNING], Vec<u32>>,
     /// The hash of each word, once for each writing that it has been met in. The writing is in the low byte.
     known: HashTable<u64>,
     /// For each writing, the position and the outline of each of its words.
@@ -65,6 +76,9 @@ impl Vocabulary {
         if self.known.find(spread(&key), |&known| known == key).is_none() {
             self.known.insert_unique(spread(&key), key, spread);
             self.outlines[writing as usize].push((self.ends.len() as u32, Outline::of(word)));
+            if let Some(&beginning) = word.first_chunk() {
+                self.by_beginning.entry(beginning).or_default().push(self.ends.len() as u32);
+            }
             self.text.extend(word);
             self.ends.push(self.text.len() as u32);
             self.text.push(writing.tag());
@@ -115,6 +129,19 @@ impl Vocabulary {
         // Each kind has its own limit, so that neither can crowd out the other.
         let transliterations = self.transliterations(word, writing, from, limit * WEIGHED_FOR_EACH);
         [best(found, limit), best(transliterations, limit / 4)].concat()
+    }
+
+    /// Words that begin as this one does, and that agree with it when names are compared, though too many slips part them
+    /// for `resembling`: Morris for Morison. The longest shared beginnings are weighed first.
+    pub fn related(&self, word: &[u8], writing: Writing, limit: usize) -> Vec<(Term, f32)> {
+        let alike =
+            word.first_chunk().filter(|_| word[0].is_ascii_lowercase()).and_then(|it| self.by_beginning.get(it));
+        let mut others = Vec::from_iter(alike.into_iter().flatten().map(|&at| self.word(at as usize)));
+        others.sort_by_cached_key(|other| Reverse(other.iter().zip(word).take_while(|(a, b)| a == b).count()));
+        let part = |word: &[u8]| Part::new(word.to_vec(), Script::Alphabet, writing, false);
+        let (ours, weighed) = (part(word), others.into_iter().take(limit * WEIGHED_FOR_EACH));
+        let agreeing = weighed.filter(|other| ours.fit(&part(other)) > Some(Fit::Initial));
+        agreeing.take(limit).map(|other| (term(other), RELATED)).collect()
     }
 
     /// The words of other writings that may be this one. It weighs at most `most`: those with the nearest outlines.

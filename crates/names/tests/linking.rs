@@ -116,10 +116,28 @@ fn a_like_name_is_linked_however_common_it_is_unless_the_ages_are_over_twelve_ye
 }
 
 #[test]
-#[should_panic(expected = "no alert")]
-fn known_bug_two_words_that_change_when_joined_raise_an_alert() {
+fn two_words_that_change_when_joined_raise_an_alert() {
     let called = |name: &str| floodline_names::Person { names: vec![name.into()], ..Default::default() };
     let mut linker = floodline_names::Linker::default();
     linker.insert(0, called("Abdul Rahman"));
     assert!(!linker.matches(&called("Abdurrahman")).is_empty(), "no alert");
+}
+
+#[test]
+fn a_name_with_a_changed_article_is_found_both_ways_among_many_who_have_its_words() {
+    use floodline_names::{Mention, NameIndex};
+
+    let pairs = [["Abdul Rahman", "Abdurrahman"], ["Abdel Salam", "Abdessalam"], ["Nur al Din", "Nuraddin"]];
+    for [sought, logged] in pairs.into_iter().flat_map(|[a, b]| [[a, b], [b, a]]) {
+        let disk = floodline_disk::MemoryDisk::new(1 << 30);
+        let (mut index, mut linker) = (NameIndex::open(&disk), Linker::default());
+        let strangers = sought.split(' ').flat_map(|word| vec![format!("{word} Okafor"); 1500]);
+        for (name, seq) in [logged.to_owned()].into_iter().chain(strangers).zip(1..) {
+            let record = floodline_record::RecordId { seq, ..Default::default() };
+            index.add(Mention { record, field: "name".into(), name });
+        }
+        assert!(index.search(&disk, sought, 20).iter().any(|(it, how)| it.name == logged && how.is_likely), "{sought}");
+        linker.insert(0, Person::named(sought));
+        assert_eq!(keys(&mut linker, &Person::named(logged)), [0], "{sought}");
+    }
 }

@@ -595,6 +595,14 @@ fn a_mark_is_listed_while_its_write_is_held_back_and_its_stand_in_names_the_orig
 }
 
 #[test]
+fn a_mark_that_is_held_back_covers_a_former_name() {
+    let story = AHEAD_OF_THE_TRUCK.replace("withheld=yes", "\n edit s0 ana name=Wanda_Kowal");
+    let mut valley = Played::until(1, &story.replace("WRITES", "edit h2 ana withheld=yes"));
+    let Ok(Reply::Marks(marks)) = valley.ask("s1", Request::Marks { known: None }) else { panic!("no marks") };
+    assert_eq!(Vec::from_iter(&marks.held_back[0].names), ["Ana Ruiz", "Wanda Kowal"]);
+}
+
+#[test]
 fn a_ruling_refuses_a_stocktake_that_absorbed_a_missing_amount() {
     let mut valley = Played::holding_back("edit h2 rice quantity=30");
     assert!(matches!(valley.rule("s1"), Err(Refusal::Invalid(why)) if why.contains("count again")));

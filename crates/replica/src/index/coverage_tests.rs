@@ -44,8 +44,7 @@ fn a_likely_match_is_found_behind_strangers() {
 }
 
 #[test]
-#[should_panic(expected = "the first page lacks the match")]
-fn known_bug_a_likely_match_is_found_behind_thousands_of_strangers() {
+fn a_likely_match_is_found_behind_thousands_of_strangers() {
     assert!(is_found_behind(20), "the first page lacks the match");
 }
 
@@ -107,6 +106,22 @@ fn a_truck_finds_what_it_sent_for_its_departed_guest_and_its_own_link() {
     assert_eq!(Vec::from_iter(hits.iter().filter(|hit| hit.likely).map(|hit| hit.record)), [roster]);
     let Reply::Links(links) = bed.ask(1, Request::Links(vec![report.into()])) else { panic!("not links") };
     assert!(links.pairs.contains(&(report.into(), sighting.into())));
+}
+
+#[test]
+fn a_trucks_pages_give_the_best_hits_first() {
+    let mut bed = Testbed::new(&[Shelter, Truck]);
+    (0..12).for_each(|_| _ = bed.create(0, json!({"name": "Maria Garcia"})));
+    assert!(find(&mut bed, 1, Search { send_out: true, ..for_name("Maria Garcia") }).sent_out);
+    (0..12).for_each(|_| _ = bed.create(1, json!({"name": "Pedro Garcia"})));
+    (0..3).for_each(|_| bed.meet(1, 0));
+    let (mut names, mut next) = (Vec::new(), Some(0));
+    while let Some(skip) = next {
+        let page = find(&mut bed, 1, Search { limit: 3, skip, ..for_name("Maria Garcia") });
+        names.extend(page.hits.into_iter().map(|hit| hit.name));
+        next = page.more.then_some(page.next);
+    }
+    assert!(names.len() > 15 && names.is_sorted(), "{names:?}");
 }
 
 #[test]
