@@ -47,6 +47,7 @@ function speak(tags) {
 // Each of the visitor's moves between these raises its `version`, and the shelter goes by the highest that it has seen.
 // `told` is the version that the shelter has answered for. `shelter` is stored before anything is sent, and no other
 // takes the draft. `wrong` names an input that was refused, and `isLate` says that staff had accepted another version.
+// `tried` is the version that was last sent, with or without an answer.
 
 const newDraft = (form) =>
   ({ key: crypto.getRandomValues(new Uint32Array(4)).join("-"), form, state: "writing", version: 0 });
@@ -64,9 +65,14 @@ function upgrade({ oldVersion, target: { result: database, transaction } }) {
   const items = transaction.objectStore("items");
   items.getAll().onsuccess = ({ target }) => {
     items.clear();
+    const unsent = new Set();
     for (const { key, firstKey = key, isWithdrawal, ...rest } of target.result) {
       const state = isWithdrawal ? "deleted" : rest.values ? "ready" : "done";
-      items.put({ ...rest, key: firstKey, state, version: firstKey === key ? 0 : 1000, shelter: "", endedAt: rest.sentAt });
+      // Nothing takes the place of unsent words. Sending them replaces the version that a withdrawal was for.
+      if (unsent.has(firstKey) && state !== "ready") continue;
+      const newKey = unsent.has(firstKey) ? newDraft().key : firstKey;
+      if (state === "ready") unsent.add(firstKey);
+      items.put({ ...rest, key: newKey, state, version: firstKey === key ? 0 : 1000, shelter: "", endedAt: rest.sentAt });
     }
   };
 }
@@ -125,7 +131,7 @@ const note = (known, news) => modify(known, (draft) => (draft.version === known.
 // The shelter that last answered. Two shelters can have one address, each on its own Wi-Fi.
 const nearby = { name: undefined, heardAt: -Infinity, isBusy: false, askedAfterAt: -Infinity };
 const isWithin = (span, time) => Math.abs(Date.now() - time) < span;
-const isForAnother = ({ shelter }) => Boolean(shelter && nearby.name && shelter !== nearby.name);
+const isForAnother = ({ shelter }) => Boolean(shelter && nearby.name !== undefined && shelter !== nearby.name);
 
 function request(address, options) {
   const patience = new AbortController();
@@ -136,16 +142,18 @@ function request(address, options) {
 async function findShelter() {
   if (isWithin(IN_RANGE_FOR_MS, nearby.heardAt)) return true;
   const response = await request(`${location.pathname}?who`, { method: "HEAD", cache: "no-store" }).catch(() => null);
-  const name = response && response.headers.get("floodline-shelter");
-  if (name) Object.assign(nearby, { name, heardAt: Date.now() });
-  return Boolean(name);
+  if (!response || !response.ok || response.redirected) return false;
+  // A shelter that has not been upgraded yet gives no name. It takes drafts, but cannot say what became of them.
+  Object.assign(nearby, { name: response.headers.get("floodline-shelter") || "", heardAt: Date.now() });
+  return true;
 }
 
 // Gives the shelter's answer, or {} if there is none.
 async function post(shelter, inputs) {
   const body = new URLSearchParams({ ...inputs, "floodline-shelter": shelter });
   const options = { method: "POST", body, headers: { Accept: "application/json" } };
-  const answer = await request(location.pathname, options).then((response) => response.json()).catch(() => ({}));
+  // A browser drops its copy of any address that it posts to, so this is not the page's own.
+  const answer = await request(`${location.pathname}?send`, options).then((response) => response.json()).catch(() => ({}));
   nearby.isBusy = answer.receipt === "busy";
   if (answer.receipt === "elsewhere" || !(answer.receipt || answer.fates)) nearby.heardAt = -Infinity;
   return answer;
@@ -157,18 +165,21 @@ const isDue = (draft) => !isTold(draft) && draft.state !== "done" &&
 
 // Tells the shelter of a draft's latest version, and gives false if it did not take it. A repeat counts once.
 async function send(known) {
-  const draft = await modify(known, (it) => (isDue(it) ? { ...it, shelter: it.shelter || nearby.name } : it));
+  const sending = (it) => ({ ...it, shelter: it.shelter || nearby.name, tried: it.version, isRepeat: it.tried === it.version });
+  const draft = await modify(known, (it) => (isDue(it) ? sending(it) : it));
   if (!draft || !isDue(draft)) return true;
   const { key, version, state, values, writtenAt } = draft;
   const contents = state === "ready" ? { ...values, waited: Math.floor((Date.now() - writtenAt) / 1000) } : { deleted: "yes" };
-  const { receipt, input } = await post(draft.shelter, { ...contents, key, version, ...(draft.wasLost && { again: "yes" }) });
+  if (nearby.name && (draft.wasLost || draft.isRepeat)) contents.again = "yes";
+  if (!nearby.name && (version > 1 || contents.deleted)) contents["first-key"] = key;
+  const { receipt, input } = await post(draft.shelter, { ...contents, key, version });
   if (receipt === "invalid") {
     await note(draft, { wrong: input });
     return state === "ready";
   }
   if (receipt !== "received" && receipt !== "late") return false;
   const endedAt = state === "deleted" ? Date.now() : undefined;
-  await note(draft, { told: version, isLate: receipt === "late", sentAt: Date.now(), endedAt });
+  await note(draft, { told: version, isLate: draft.isLate || receipt === "late", sentAt: Date.now(), endedAt });
   return true;
 }
 
@@ -191,7 +202,7 @@ async function sendDrafts() {
   if (pending.some(isForAnother)) nearby.heardAt = -Infinity;
   if (!pending.length || !(await findShelter())) return;
   const awaited = await forHere(isAwaited);
-  if (awaited.length) await askAfter(awaited.slice(0, MAX_ASKED_AFTER));
+  if (awaited.length && nearby.name) await askAfter(awaited.slice(0, MAX_ASKED_AFTER));
   // A full tray refuses a new draft, which must not hold up one that takes an earlier version back.
   const urgency = ({ state, version }) => (state !== "ready" ? 2 : version > 1 ? 1 : 0);
   for (const draft of (await forHere(isDue)).sort((one, other) => urgency(other) - urgency(one))) {
@@ -241,12 +252,17 @@ const subject = (form, detail) => element("p", {}, ...(form ? [say(`form-${form}
 const timeOf = (at) => new Date(at).toLocaleTimeString(language.code, { hour: "numeric", minute: "2-digit" });
 const lateness = ({ isLate }) => (isLate ? [element("p", { className: "late" }, say("late-change"))] : []);
 
+const buttonFor = (draft, message, action, question) =>
+  element("button", { onclick: () => (!question || confirm(say(question))) && act(() => action(draft)).then(() => sendNow()) }, say(message));
+const aboutTheCopy = (draft) =>
+  (isForAnother(draft) ? [hint("received-elsewhere"), buttonFor(draft, "send-here", sendHere)] : [hint("received-kept")]);
+
 const showReceipt = (draft) => element("li", { className: "item received" },
   element("strong", {}, say("received")),
   subject(draft.form, timeOf(draft.sentAt)),
   ...lateness(draft),
   hint("received-next"),
-  ...(draft.values && !unstored.has(draft.key) ? [hint("received-kept")] : []));
+  ...(draft.values && !unstored.has(draft.key) ? aboutTheCopy(draft) : []));
 
 const showTooLate = (draft) => element("li", { className: "item too-late" },
   element("strong", {}, say("late-delete")),
@@ -259,16 +275,14 @@ function showDraft(draft) {
     : draft.wrong ? "draft-refused"
     : isForAnother(draft) ? "draft-elsewhere"
     : nearby.isBusy ? "draft-busy" : "draft-waits";
-  const button = (message, action, question) =>
-    element("button", { onclick: () => (!question || confirm(say(question))) && act(() => action(draft)).then(() => sendNow()) }, say(message));
   return element("li", { className: "item" },
     element("strong", {}, say("draft")),
     subject(draft.form, draft.values.name || draft.values.looks || "…"),
     ...lateness(draft),
     hint(why),
-    ...(why === "draft-elsewhere" ? [button("send-here", sendHere)] : []),
-    button("change", change),
-    button("delete", remove, "delete-sure"));
+    ...(why === "draft-elsewhere" ? [buttonFor(draft, "send-here", sendHere)] : []),
+    buttonFor(draft, "change", change),
+    buttonFor(draft, "delete", remove, "delete-sure"));
 }
 
 // ---- The forms
@@ -330,8 +344,9 @@ async function keep(form) {
   let kept = held && await modify(held, (draft) => {
     isOurs = isAsHeld(draft, held);
     if (!isOurs) return draft;
-    // A report is dated by when it was first finished.
-    return isEmpty ? deleted(draft) : { ...draft, values, writtenAt: draft.version ? draft.writtenAt : Date.now() };
+    // A report is dated by when its words were first finished, which may be days before it is sent.
+    const isFinished = draft.version || haveSameWords(...[draft.values, values].map(({ withheld, ...words }) => words));
+    return isEmpty ? deleted(draft) : { ...draft, values, writtenAt: isFinished ? draft.writtenAt : Date.now() };
   });
   if (isEmpty) return void inForm.delete(form.id);
   if (!isOurs) kept = await add({ ...newDraft(form.id), values, writtenAt: Date.now() });
@@ -396,6 +411,8 @@ for (const form of all("form")) {
     touched.add(form);
     act(() => touched.has(form) && keep(form));
   });
+  // Enter must not send before the choice of "do not disclose", from a tick box or a date any more than from a text.
+  form.addEventListener("keydown", (event) => event.key === "Enter" && event.target.matches("input") && event.preventDefault());
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const button = form.querySelector("button");

@@ -60,6 +60,7 @@ delete-sure = Delete this draft?
 received = Handed in to the shelter
 received-next = Staff read it before anybody can find it. Ask at the desk for news.
 received-kept = This phone keeps a copy until staff have read it. Open this page at the shelter again later, so that it can check.
+received-elsewhere = That was another shelter. If it has closed, or you will not go back there, send it here.
 late-change = Staff had already accepted an earlier version, which others may see. Go to the desk to have it corrected.
 late-delete = Too late to delete
 late-delete-next = Staff had already accepted it, and others may see it. Go to the desk to have it corrected or hidden.

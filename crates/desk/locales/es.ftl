@@ -60,6 +60,7 @@ delete-sure = ¿Eliminar este borrador?
 received = Entregado al albergue
 received-next = El personal lo lee antes de que alguien pueda encontrarlo. Pida noticias en el mostrador.
 received-kept = Este teléfono conserva una copia hasta que el personal lo lea. Vuelva a abrir esta página más tarde en el albergue para que lo compruebe.
+received-elsewhere = Ese era otro albergue. Si ha cerrado, o si no va a volver allí, envíelo aquí.
 late-change = El personal ya había aceptado una versión anterior, que otros pueden ver. Vaya al mostrador para que la corrijan.
 late-delete = Demasiado tarde para eliminarlo
 late-delete-next = El personal ya lo había aceptado y otros pueden verlo. Vaya al mostrador para que lo corrijan o lo oculten.

@@ -60,6 +60,7 @@ delete-sure = Supprimer ce brouillon ?
 received = Remis au centre
 received-next = Le personnel le lit avant que quiconque puisse le trouver. Demandez des nouvelles à l’accueil.
 received-kept = Ce téléphone en garde une copie jusqu’à ce que le personnel l’ait lu. Rouvrez cette page plus tard au centre pour qu’elle le vérifie.
+received-elsewhere = C’était un autre centre. S’il a fermé, ou si vous n’y retournez pas, envoyez-le ici.
 late-change = Le personnel avait déjà accepté une version antérieure, que d’autres peuvent voir. Allez à l’accueil pour la faire corriger.
 late-delete = Trop tard pour le supprimer
 late-delete-next = Le personnel l’avait déjà accepté, et d’autres peuvent le voir. Allez à l’accueil pour le faire corriger ou masquer.

@@ -17,6 +17,8 @@ const WHOLE: &[u8] = &[0];
 const SHARED_PART: &[u8] = &[1];
 /// With the key of each row that a backup has restored. The value is the `Edition` of that row alone.
 const RESTORED: &[u8] = b"\0backup/restored/";
+/// With a backup's id and a search's key. The value is the decisions which that backup added to the row here.
+const MERGED: &[u8] = b"\0backup/merged/";
 pub(crate) const SIGN_IN: &[u8] = b"sign-in/";
 pub(crate) const SEARCH: &[u8] = b"watch/";
 pub(crate) const STAFF: &[u8] = b"staff/";
@@ -93,7 +95,8 @@ impl DeskBackup {
         match absorbed.as_deref() {
             None => {}
             Some(SHARED_PART) if is_whole => self.shared.clear(),
-            Some(_) => return Ok((0, 0)),
+            // An earlier release may have absorbed it without its tray. The desk keeps out whatever it has dealt with.
+            Some(_) => return self.set_tray_down(rows).map(|()| (0, 0)),
         }
         let speaks_for = |key: &[u8]| match PRIVATE.iter().any(|prefix| key.starts_with(prefix)) {
             true => !self.private.is_empty(),
@@ -109,6 +112,11 @@ impl DeskBackup {
         let was_removed_since = |rows: &DeskRows, key: &[u8]| {
             desk_tombstones::prefix(key).is_some_and(|prefix| has_later_tombstone(rows, &prefix))
         };
+        if absorbed.is_none() {
+            self.correct_merged(rows, |rows, key| {
+                has_later_tombstone(rows, &desk_tombstones::prefix_of_decisions(key))
+            })?;
+        }
         let (mut searches, mut staff) = (0, 0);
         for (key, value) in self.shared.iter().chain(&self.private) {
             let is_wanted = [SEARCH].iter().chain(&PRIVATE).any(|prefix| key.starts_with(prefix));
@@ -148,10 +156,39 @@ impl DeskBackup {
 
     /// A later backup may replace the merged row, unless some of its decisions were made here.
     fn put_merged(&self, rows: &mut DeskRows, key: &[u8], merged: &[u8]) -> Result<(), DiskError> {
-        match rows.get(key).is_some_and(|here| desk_decisions::has_any(&here)) {
+        let here = rows.get(key).unwrap_or_default();
+        rows.put_reserved(&[MERGED, &self.edition.id, key].concat(), &desk_decisions::only_in(merged, &here))?;
+        match desk_decisions::has_any(&here) {
             true => rows.put(key, merged),
             false => self.put(rows, key, merged),
         }
+    }
+
+    /// Takes back the decisions that an earlier backup added and that this one lacks, unless staff here have `reconsidered`.
+    fn correct_merged(
+        &self,
+        rows: &mut DeskRows,
+        reconsidered: impl Fn(&DeskRows, &[u8]) -> bool,
+    ) -> Result<(), DiskError> {
+        let later: BTreeMap<_, _> = self.shared.iter().map(|(key, row)| (&key[..], row)).collect();
+        let mut notes = under(rows, &[MERGED]);
+        let key_at = MERGED.len() + self.edition.id.len();
+        notes.retain(|(note, _)| {
+            let is_absorbed = self.absorbed.iter().any(|(id, _)| id.ends_with(&note[MERGED.len()..key_at]));
+            is_absorbed && !reconsidered(rows, &note[key_at..])
+        });
+        for (note, added) in notes {
+            let key = &note[key_at..];
+            let Some(taken_back) = later.get(key).map(|later| desk_decisions::only_in(&added, later)) else { continue };
+            if let Some(row) = rows.get(key).and_then(|here| desk_decisions::without(&here, &taken_back)) {
+                rows.put(key, &row)?;
+            }
+            // If staff decide the same again, the decision is theirs.
+            if let Some(rest) = desk_decisions::without(&added, &taken_back) {
+                rows.put_reserved(&note, &rest)?;
+            }
+        }
+        Ok(())
     }
 
     /// Replaces or removes each account that this backup knows to be out of date. Its salt makes each password's row unique.
@@ -273,6 +310,30 @@ mod tests {
         new.put(b"watch/1", &search(false, [None, Some(true)])).unwrap();
         DeskBackup::make(lost).unwrap().unwrap().restore(new).unwrap();
         assert_eq!(new.get(b"watch/1"), Some(search(true, [Some(false), Some(true)])));
+    }
+
+    #[test]
+    fn a_later_backup_starts_a_search_that_an_earlier_one_stopped_and_keeps_the_verdict_given_here() {
+        let [mut lost, mut new] = [(); 2].map(|()| MemoryDisk::new(1 << 20));
+        let (lost, new) = (&mut DeskRows(&mut lost), &mut DeskRows(&mut new));
+        let here = search(false, [None, Some(false)]);
+        new.put(b"watch/1", &here).unwrap();
+        for is_stopped in [true, false] {
+            lost.put(b"watch/1", &search(is_stopped, [None; 2])).unwrap();
+            DeskBackup::make(lost).unwrap().unwrap().restore(new).unwrap();
+        }
+        assert_eq!(new.get(b"watch/1"), Some(here));
+    }
+
+    #[test]
+    fn a_backup_that_was_absorbed_without_its_tray_still_gives_it() {
+        let [mut lost, mut new] = [(); 2].map(|()| MemoryDisk::new(1 << 20));
+        let (lost, new) = (&mut DeskRows(&mut lost), &mut DeskRows(&mut new));
+        lost.put(b"tray/waiting/1", b"Ana Ruiz").unwrap();
+        let backup = DeskBackup::make(lost).unwrap().unwrap();
+        new.put_reserved(&[ABSORBED, &backup.edition.id].concat(), WHOLE).unwrap();
+        backup.restore(new).unwrap();
+        assert_eq!(under(new, &[DeskBackup::RESTORED_TRAY.as_bytes()]).len(), 1);
     }
 
     #[test]

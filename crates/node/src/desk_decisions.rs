@@ -48,3 +48,26 @@ pub(crate) fn merged(here: &[u8], backed_up: &[u8]) -> Option<Vec<u8>> {
     }
     (merged != here).then(|| merged.to_string().into_bytes())
 }
+
+/// The decisions of `row` on which `other` has none, as a row that has nothing else.
+pub(crate) fn only_in(row: &[u8], other: &[u8]) -> Vec<u8> {
+    let [row, other] = [row, other].map(|it| parse(it).unwrap_or_default());
+    let matches = judged(&row).filter(|ours| judged(&other).all(|theirs| theirs[ENTRY] != ours[ENTRY]));
+    let flags = FLAGS.map(|flag| (flag, Value::from(row[flag] == true && other[flag] != true)));
+    Value::from_iter(flags.into_iter().chain([(MATCHES, matches.cloned().collect())])).to_string().into_bytes()
+}
+
+/// The row `here` without these decisions. Nothing if that changes nothing.
+pub(crate) fn without(here: &[u8], decisions: &[u8]) -> Option<Vec<u8>> {
+    let (here, decisions) = (parse(here)?, parse(decisions)?);
+    let mut rest = here.clone();
+    for flag in FLAGS.into_iter().filter(|flag| decisions[flag] == true) {
+        rest[flag] = false.into();
+    }
+    for found in rest.get_mut(MATCHES).and_then(Value::as_array_mut).into_iter().flatten() {
+        if judged(&decisions).any(|it| it[ENTRY] == found[ENTRY] && it[VERDICT] == found[VERDICT]) {
+            found[VERDICT] = Value::Null;
+        }
+    }
+    (rest != here).then(|| rest.to_string().into_bytes())
+}

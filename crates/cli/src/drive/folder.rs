@@ -19,8 +19,14 @@ pub struct DriveFolder {
 
 impl DriveFolder {
     pub fn open(drive: &Path, create: bool) -> io::Result<Self> {
-        // People name Floodline's own folder as readily as the drive that it is on.
-        let named = drive.canonicalize().ok().filter(|it| it.ends_with(NAME) && !it.join(NAME).exists());
+        // People name Floodline's own folder as readily as the drive that it is on. A drive can have that name too,
+        // but has no boxes at its top.
+        let has_boxes = |folder: &Path| {
+            let mut files = folder.read_dir().into_iter().flatten().flatten();
+            files.any(|file| file.path().extension().is_some_and(|it| it == "box"))
+        };
+        let named =
+            drive.canonicalize().ok().filter(|it| it.ends_with(NAME) && !it.join(NAME).exists() && has_boxes(it));
         let drive = named.as_deref().and_then(Path::parent).unwrap_or(drive);
         Ok(Self { path: drive.join(NAME), handle: PinnedFolder::open(drive, NAME, create)? })
     }

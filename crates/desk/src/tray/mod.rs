@@ -181,6 +181,9 @@ pub fn receive(rows: &mut Rows, version: Version, sender: IpAddr, contents: Cont
     let next = known.as_ref().map_or(1, |known| known.version.saturating_add((known.words != words).into()));
     let number = number.unwrap_or(next);
     let accepted = known.as_ref().and_then(|known| known.accepted.clone());
+    // The words of a submission from before the ledger are known only as some that have arrived.
+    let is_an_old_repeat = accepted.as_deref() == Some("") && ledger::arrived_before_versions(rows, &words);
+    let accepted = if is_an_old_repeat { Some(words.clone()) } else { accepted };
     let is_late = accepted.as_ref().is_some_and(|accepted| *accepted != words);
     if fate(number, earlier.iter().map(|ticket| ticket.version(rows).1).max(), &known) != Fate::Absent {
         // Other words under a key and a number that have been used are not a repeat, and must not be dropped as one.

@@ -197,3 +197,25 @@ fn known_bug_a_stranger_with_any_number_of_addresses_leaves_a_place_for_a_visito
         assert!(send(rows, MAX_WAITING, MAX_WAITING), "the visitor is shut out");
     });
 }
+
+#[test]
+fn a_repeat_of_an_item_from_before_versions_is_not_late_once_it_is_accepted() {
+    with_rows(1 << 30, |rows| {
+        let ticket = Ticket("000000000007-abc".into());
+        rows.put(&ticket.row(), &Submission { first_key: Some("0".into()), ..submission(0) }).unwrap();
+        rows.put("tray/arrived/0.0", &true).unwrap();
+        begin_accepting(rows, &ticket, Acceptance { staff: None, key: "key".into() }).unwrap();
+        remove(rows, &ticket);
+        let lateness = [0, 1].map(|number| send_version(rows, 0, number, 0, Contents::Valid(submission(0))).unwrap());
+        assert_eq!(lateness, [false, true]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the change is not called late")]
+fn known_bug_a_change_to_an_item_that_was_accepted_before_versions_is_late() {
+    with_rows(1 << 30, |rows| {
+        rows.put("tray/arrived/0.0", &true).unwrap();
+        assert!(send_version(rows, 0, 1, 0, Contents::Valid(submission(0))).unwrap(), "the change is not called late");
+    });
+}

@@ -110,6 +110,17 @@ fn floodlines_own_folder_stands_for_its_drive() {
 }
 
 #[test]
+fn a_drive_that_is_named_like_floodlines_own_folder_can_be_taken_under_another_name() {
+    let (north, south) = Laptop::two_camps();
+    let drive = plug_in(&north, "floodline-drive");
+    north.report(&[("name", "Ana Ruiz")]);
+    north.says(&["drive", "fill", &drive]);
+    std::fs::rename(&drive, format!("{drive}-2")).unwrap();
+    south.says(&["drive", "take", &format!("{drive}-2")]);
+    assert_eq!(south.hits("Ana Ruiz"), 1);
+}
+
+#[test]
 fn the_drive_page_waits_for_a_button_and_shows_a_doubtful_fill_as_a_warning_even_after_a_restart() {
     let mut laptop = Laptop::start();
     let (drive, desk) = (plug_in(&laptop, "not mounted"), laptop.sign_in(Browser::laptop()));

@@ -215,6 +215,7 @@ fn drafts_that_an_earlier_page_stored_are_still_sent() {
              const items = opening.result.createObjectStore('items', { keyPath: 'key' }), writtenAt = Date.now();
              const values = { form: 'safe', name: 'Ana Ruiz', place: 'Gym', withheld: 'yes' };
              items.put({ key: '2', firstKey: '1', form: 'safe', writtenAt, values });
+             items.put({ key: '2a-deleted', firstKey: '1', writtenAt, isWithdrawal: true, values: { deleted: 'yes' } });
              items.put({ key: '3-deleted', firstKey: '3', writtenAt, isWithdrawal: true, values: { deleted: 'yes' } });
          };
          return new Promise((done) => opening.onsuccess = () => done(opening.result.close()))",
@@ -248,4 +249,96 @@ fn the_second_half_of_a_double_click_cannot_reach_the_next_card() {
     assert_eq!([0, 500, 1000].map(reaches_accept), [false, false, true]);
     desk.press("Accept");
     until("both are accepted", || records(&shelter, "sighting").len() == 2);
+}
+
+#[test]
+fn enter_on_the_tick_box_sends_nothing() {
+    let (_shelter, phone) = open();
+    phone.press("I am safe");
+    phone.run("window.sent = 0; addEventListener('submit', () => sent++)");
+    phone.fill_within(SAFE, ANA);
+    // The tab key leads from the last text to the tick box.
+    phone.fill_within(SAFE, &[("How can staff reach you?", &format!("Tent 4\u{e004}{ENTER}"))]);
+    assert_eq!(phone.run("return `${document.activeElement.name} ${sent}`"), "withheld 0");
+}
+
+#[test]
+fn the_page_opens_out_of_range_after_something_has_been_handed_in() {
+    let mut shelter = Laptop::start();
+    let phone = Browser::phone_with_profile(&shelter.scratch.path().join("profile"));
+    reopen(&phone, &shelter);
+    write(&phone, "I am safe", ANA);
+    phone.sees(RECEIVED);
+    phone.go("about:blank");
+    shelter.kill();
+    reopen(&phone, &shelter);
+}
+
+#[test]
+fn a_report_that_a_lost_camp_had_can_be_handed_in_at_another() {
+    let ((mut north, mut south), phone) = (Laptop::two_camps(), Browser::phone());
+    reopen(&phone, &north);
+    write(&phone, "I am safe", ANA);
+    phone.sees(RECEIVED);
+    north.kill();
+    south.url = north.url.clone();
+    south.start_again();
+    reopen(&phone, &south);
+    phone.sees("That was another shelter");
+    phone.press("Send it here instead");
+    until("the second shelter has it", || in_tray(&south) == 1);
+}
+
+#[test]
+fn words_that_waited_in_their_form_keep_their_date() {
+    let (shelter, phone) = open();
+    phone.press("I am safe");
+    phone.fill_within(SAFE, ANA);
+    until("the age is stored", || stored(&phone).contains("\"34\""));
+    phone.run("const real = Date.now; Date.now = () => real() + 73 * 3600000");
+    phone.press(MARK);
+    phone.press_within(SAFE, "Send");
+    phone.sees(RECEIVED);
+    assert!(shelter.page("/tray").text().contains("3 days ago"));
+}
+
+#[test]
+fn a_wipe_neither_doubles_an_accepted_draft_nor_takes_back_a_warning() {
+    for is_deleted in [false, true] {
+        let ((mut north, mut south), phone) = (Laptop::two_camps(), Browser::phone());
+        reopen(&phone, &north);
+        send_and_lose_the_answer(&phone, &north);
+        north.page("/tray").send("/accept", &[]);
+        if is_deleted {
+            phone.press("Delete");
+            phone.agree();
+            until("the draft has gone", || !phone.text().contains(DRAFT));
+            reopen(&phone, &north);
+            phone.sees("Too late to delete");
+        }
+        south.exchange_with(&north);
+        wipe(&mut north);
+        south.exchange_with(&north);
+        until("the record is back", || north.hits("Ana Ruiz") == 1);
+        reopen(&phone, &north);
+        if is_deleted {
+            let is_told_again = |drafts: String| drafts.contains("wasLost") && !drafts.contains("\"told\":null");
+            until("the shelter has been told again", || is_told_again(stored(&phone)));
+            assert!(stored(&phone).contains("\"isLate\":true"));
+        } else {
+            phone.sees(RECEIVED);
+            north.page("/tray").send("/accept", &[]);
+            assert_eq!(north.hits("Ana Ruiz"), 1);
+        }
+    }
+}
+
+#[test]
+fn a_shelter_that_gives_no_name_is_sent_drafts() {
+    let (shelter, phone) = open();
+    until("the shelter has answered", || phone.run("return nearby.name").is_string());
+    phone.run("Headers.prototype.get = () => null; nearby.heardAt = -Infinity");
+    write(&phone, "I am safe", ANA);
+    phone.sees(RECEIVED);
+    assert_eq!(in_tray(&shelter), 1);
 }

@@ -35,7 +35,7 @@ const VERSION: &str = "version";
 const FIRST_KEY: &str = "first-key";
 /// The input that says that the visitor has taken the draft back.
 const DELETED: &str = "deleted";
-/// The input that says that the tray had the draft, and has lost it.
+/// The input that says that the draft has been sent before, so a tray that lacks it may have lost it.
 const AGAIN: &str = "again";
 /// The input that says which shelter a draft is for, and the header in which the script learns that name.
 const SHELTER: &str = "floodline-shelter";
@@ -127,10 +127,11 @@ async fn fates(visit: &Visit, asked: &str) -> Outcome<Vec<tray::Fate>> {
 
 async fn receive(visit: &Visit, mut typed: Typed) -> Receipt {
     let [waited, number, again, _] = [WAITED, VERSION, AGAIN, SHELTER].map(|input| typed.0.remove(input));
-    let Ok(number) = number.map(|number| number.parse()).transpose() else {
+    let Ok(number) = number.map(|number| number.parse::<u32>()).transpose() else {
         return Receipt::Invalid { input: VERSION };
     };
-    let now = visit.device.now();
+    // A page that numbers no versions does not know the receipt `Late`, and would send nothing after it.
+    let (now, knows_late) = (visit.device.now(), number.is_some());
     let written_at = now - waited.and_then(|seconds| seconds.parse().ok()).unwrap_or(0).clamp(0, MAX_WAIT_S);
     let key = [FIRST_KEY, KEY].map(|input| typed.get(input)).into_iter().find(|key| !key.is_empty());
     let draft = key.map(|key| fingerprint([key]));
@@ -148,8 +149,8 @@ async fn receive(visit: &Visit, mut typed: Typed) -> Receipt {
     match (visit.device.rows(move |rows| tray::receive(rows, version, sender, contents)).await, wrong) {
         (Err(_), _) => Receipt::Busy,
         (Ok(_), Some(input)) => Receipt::Invalid { input },
-        (Ok(true), None) => Receipt::Late,
-        (Ok(false), None) => Receipt::Received,
+        (Ok(true), None) if knows_late => Receipt::Late,
+        (Ok(_), None) => Receipt::Received,
     }
 }
 
