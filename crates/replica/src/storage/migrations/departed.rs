@@ -87,6 +87,8 @@ mod tests {
         let roster = bed.create(1, json!({"guest/1": guest}));
         bed.edit(1, roster, json!({"unset": ["guest/1"]}));
         bed.meet(1, 0);
+        bed.read(1, roster).unwrap();
+        assert_eq!(bed.devices[1].outbox.beyond().count(), 0);
         let Replica { log, cache, cx, .. } = &mut bed.devices[1];
         log.fold_all(cx);
         cache.fold(&mut *cx.disk, |_| false);
@@ -96,10 +98,11 @@ mod tests {
         cx.disk.save(Table::Cache, &key, &(pinning, record));
         cx.disk.commit().unwrap();
         bed.restart(1, false);
-        assert!(bed.read(1, roster).unwrap().left_as.is_empty());
+        assert!(lacks_a_departed_guest(&bed.devices[1].local().own_copy(roster).unwrap()));
         super::super::mark_outdated(&mut *bed.devices[1].cx.disk);
         bed.restart(1, false);
         bed.meet(1, 0);
+        assert!(!lacks_a_departed_guest(&bed.devices[1].local().own_copy(roster).unwrap()));
         assert_eq!(bed.read(1, roster).unwrap().left_as["guest/1"], [guest]);
     }
 }
