@@ -377,6 +377,8 @@ fn a_blind_edit_must_be_readable_after_two_minutes_beside_a_shelter() {
     let mut tale = Tale::new();
     [SHELTER, ANA].into_iter().for_each(|device| tale.tell(device, What::Befell(Fate::Moved(Some("north".into())))));
     let (report, sighting) = (tale.write(SHELTER, None), tale.write(SHELTER, None));
+    // They have their second copies in time.
+    [report, sighting].into_iter().for_each(|write| tale.store(BEN, write));
     tale.show(ANA, &[sighting], &[sighting]);
     let edit = tale.write_blind(ANA, report);
     tale.store(SHELTER, edit);
