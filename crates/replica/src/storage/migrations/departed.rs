@@ -101,7 +101,8 @@ mod tests {
         assert!(lacks_a_departed_guest(&bed.devices[1].local().own_copy(roster).unwrap()));
         super::super::mark_outdated(&mut *bed.devices[1].cx.disk);
         bed.restart(1, false);
-        bed.meet(1, 0);
+        bed.gather();
+        bed.wait(crate::Millis::minutes(2));
         assert!(!lacks_a_departed_guest(&bed.devices[1].local().own_copy(roster).unwrap()));
         assert_eq!(bed.read(1, roster).unwrap().left_as["guest/1"], [guest]);
     }
