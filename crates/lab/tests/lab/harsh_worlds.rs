@@ -13,11 +13,9 @@ const TWO_CAMPS: &str = "camp north s0 h0 h1
      wait 1m";
 
 #[test]
-fn harsh_worlds_show_only_their_known_bug() {
+fn harsh_worlds_keep_every_promise() {
     let trial = hostile::trial(0..200, Draw { harsh: true, ..Draw::default() }, || ()).unwrap();
-    // An expected failure: see journal/bugs/full-phone-stays-stale-when-only-drives-come.md.
-    let known_bug = [(Clause::Identical, vec![120, 122])];
-    assert_eq!(trial.failures, known_bug.into(), "{}", trial.verdict);
+    assert_eq!(trial.failures, Default::default(), "{}", trial.verdict);
 }
 
 #[test]

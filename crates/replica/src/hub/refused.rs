@@ -12,11 +12,18 @@ use super::Hub;
 use crate::LinkId;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::gossip::state::GossipState;
-use crate::log::Log;
+use crate::log::{Log, Segment};
 use crate::membership::Membership;
 use crate::version::Position;
 
 impl Hub {
+    /// The members' writes that a segment brings for the first time. If it is passed over, they cannot be looked up later.
+    pub(crate) fn members_writes_in(&self, log: &Log, segment: &Segment) -> Vec<(LinkId, UpdateId, Lane, Position)> {
+        let new = segment.camp_positions().zip(&segment.updates).filter(|(_, update)| !log.heads().has(update.id));
+        new.filter_map(|(position, it)| Some((self.link_to(it.id.writer.device)?, it.id, Lane::of(it), position)))
+            .collect()
+    }
+
     /// Takes out the refused writes that have reached their shelters, each with its member and its position.
     pub(crate) fn take_refused_and_spread(
         &mut self,

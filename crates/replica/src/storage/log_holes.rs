@@ -10,6 +10,7 @@ use floodline_fleet::Role;
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
+use crate::Millis;
 use crate::custody::COPIES;
 use crate::custody::holdings::{BodyRange, Holdings};
 use crate::custody::sheltered::Sheltered;
@@ -22,6 +23,8 @@ use crate::storage::rows::Rows;
 use crate::version::{HighWaterMarks, Span, VersionVector};
 
 pub(crate) const KEY: &[u8] = b"hollow";
+/// A full hub that has had no segment for this long stops waiting for room. News that frees it takes about a day to come.
+const PASS_OVER_AFTER: Millis = Millis::hours(24);
 
 #[derive(Serialize, Deserialize)]
 struct LogHoles {
@@ -135,6 +138,25 @@ pub(crate) fn may_forget(
     span: Span,
 ) -> bool {
     sheltered.has(span) || gossip.is_safe_elsewhere(membership, span, role)
+}
+
+/// A handheld hub with no room for a segment would leave its camp's caches stale for good, so it may read the segment
+/// without keeping it. Unless the segment is safe elsewhere, that leaves a hole, and nothing after a hole can be pledged
+/// or passed on. So the hub must first have `waited` for room, if shelters will bring it any.
+pub(crate) fn may_pass_over(
+    role: Role,
+    membership: &Membership,
+    gossip: &GossipState,
+    waited: Millis,
+    span: Span,
+) -> bool {
+    let is_stuck = membership.has_few_shelters() || waited >= PASS_OVER_AFTER;
+    role == Role::Handheld && (is_stuck || gossip.is_safe_elsewhere(membership, span, role))
+}
+
+/// While the device's own cache is ahead of the log, it would miss what is passed over. That can come at a later contact.
+pub(crate) fn cache_would_miss(log: &Log, cache: &VersionVector, span: Span) -> bool {
+    !log.meets(cache) && cache.get(span.stream) < span.first
 }
 
 /// With room again, and few shelters to leave them to, it fills its holes, and fetches the summaries of bodies

@@ -26,6 +26,7 @@ use crate::membership::Membership;
 use crate::membership::rulings::{Ruled, Ruling};
 use crate::repair::restored_writes;
 use crate::storage::eviction::Use;
+use crate::storage::log_holes;
 use crate::storage::rows::{decode, encode, number_in};
 use crate::timers::Timer;
 use crate::version::{Span, VersionVector};
@@ -433,6 +434,19 @@ impl Replica {
         if !self
             .make_room_for(source.allows(Use::Summaries), segment.bytes_on_disk(bytes, self.log.index().is_complete()))
         {
+            let waited = self.last_segment.waited(&self.cx);
+            if source != Source::Own
+                && self.duty.is_sequencing()
+                && log_holes::may_pass_over(self.me.role, &self.membership, &self.gossip, waited, span)
+                && !log_holes::cache_would_miss(&self.log, &self.cache.cut.vector, span)
+            {
+                forks::check_continuity(&mut self.cx, &self.log, &self.membership, bytes);
+                let placed = self.hub.members_writes_in(&self.log, &segment);
+                self.pass_over(&segment, bytes)?;
+                placed
+                    .into_iter()
+                    .for_each(|(member, id, lane, position)| self.report_placed(Some(member), id, lane, position));
+            }
             return Ok(Outcome::NoRoom);
         }
         forks::check_continuity(&mut self.cx, &self.log, &self.membership, bytes);

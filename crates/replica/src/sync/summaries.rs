@@ -29,8 +29,6 @@ use crate::{LinkId, Millis, Replica};
 const MAX_STREAMS: usize = 1 << 19;
 /// A small device that has had no segment for this long may skip what its carriers no longer have.
 const SKIP_AFTER: Millis = Millis::hours(48);
-/// A full hub that has had no segment for this long stops waiting for room. News that frees it takes about a day to come.
-const PASS_OVER_AFTER: Millis = Millis::hours(24);
 /// A new keeper is sent about this much, which takes half a minute of the camp's radio.
 const NEW_KEEPER_BYTES: u64 = 8 << 20;
 /// In a contact, this much news goes ahead of the segments that the peer wants again.
@@ -578,28 +576,27 @@ impl Replica {
         let on_disk = segment.bytes_on_disk(bytes, self.log.index().is_complete());
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
         let is_useless = self.log_holes.has_any() && self.is_full();
-        let passing =
-            self.may_pass_over(id, segment.span) && (is_useless || !self.make_room_for(Use::Summaries, on_disk));
-        // While the cache is ahead of the log, it would miss what is passed over. That can come at a later contact.
-        let cut = &self.cache.cut.vector;
-        if passing && !self.log.meets(cut) && cut.get(segment.span.stream) < segment.span.first {
+        let is_firmer = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
+        let waited = self.last_segment.waited(&self.cx);
+        let passing = is_firmer
+            && log_holes::may_pass_over(self.me.role, &self.membership, &self.gossip, waited, segment.span)
+            && (is_useless || !self.make_room_for(Use::Summaries, on_disk));
+        if passing && log_holes::cache_would_miss(&self.log, &self.cache.cut.vector, segment.span) {
             return Ok(false);
         }
         if !self.wants_item(id, segment.span, &segment.needs, (!passing).then_some(on_disk), false)? {
             return Ok(false);
         }
-        let had_holes = self.log_holes.has_any();
-        if passing
-            && !log_holes::may_forget(self.me.role, &self.membership, &self.gossip, &self.sheltered, segment.span)
-        {
-            self.log_holes.note_hole(&mut *self.cx.disk, &self.log, segment.span);
-        }
         forks::check_continuity(&mut self.cx, &self.log, &self.membership, bytes);
+        if passing {
+            self.traffic(id).updates += self.pass_over(segment, bytes)?;
+            return Ok(true);
+        }
         let growth = self.log.add_segment(&mut self.cx, segment, bytes, &self.membership)?;
         self.traffic(id).updates += growth.updates.len() as u64;
         self.last_segment.restart(&mut self.cx);
         self.log_grew(growth);
-        if !passing && !self.waiting.is_empty() {
+        if !self.waiting.is_empty() {
             let budget = self.budget();
             self.waiting.store_carried(
                 &mut self.cx,
@@ -609,12 +606,24 @@ impl Replica {
                 segment,
             );
         }
-        if passing {
-            self.retry_parked(false);
-            self.log.pass_over_last(&mut self.cx);
-            self.refresh_members(true);
-            self.refuse_carry();
+        self.fetch_requests.review_soon(&mut self.cx);
+        Ok(true)
+    }
+
+    /// Reads a segment into the index and the members' caches, and never stores it. Returns how many updates were new.
+    pub(super) fn pass_over(&mut self, segment: &Segment, bytes: &[u8]) -> Result<u64, Fault> {
+        let had_holes = self.log_holes.has_any();
+        if !log_holes::may_forget(self.me.role, &self.membership, &self.gossip, &self.sheltered, segment.span) {
+            self.log_holes.note_hole(&mut *self.cx.disk, &self.log, segment.span);
         }
+        let growth = self.log.add_segment(&mut self.cx, segment, bytes, &self.membership)?;
+        let count = growth.updates.len() as u64;
+        self.last_segment.restart(&mut self.cx);
+        self.log_grew(growth);
+        self.retry_parked(false);
+        self.log.pass_over_last(&mut self.cx);
+        self.refresh_members(true);
+        self.refuse_carry();
         if self.log_holes.has_any() && !had_holes {
             // A carrier counts this device as a holder of all that it confirms, until it hears that the log has holes.
             let carriers = self.exchanges.iter().filter(|(_, it)| it.is_on_route && it.following.is_some());
@@ -624,18 +633,7 @@ impl Replica {
             }
         }
         self.fetch_requests.review_soon(&mut self.cx);
-        Ok(true)
-    }
-
-    /// A handheld hub with no room for a segment would leave its camp's caches stale for good. It may read the segment
-    /// without keeping it, if a firmer device has it. Unless the segment is safe elsewhere, that leaves a hole, and nothing
-    /// after a hole can be pledged or passed on. So the hub first waits for room, if shelters will bring it any.
-    fn may_pass_over(&self, id: LinkId, span: Span) -> bool {
-        let firmer = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
-        let is_stuck = self.membership.has_few_shelters() || self.last_segment.waited(&self.cx) >= PASS_OVER_AFTER;
-        self.me.role == Role::Handheld
-            && firmer
-            && (is_stuck || self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role))
+        Ok(count)
     }
 
     pub(super) fn take_base(&mut self, id: LinkId, base: Base, holes: &[Span]) -> Result<(), Fault> {
