@@ -161,7 +161,6 @@ impl Replica {
             }
             Copying::Second(mut copy) if self.hub.has_member(from) => {
                 verify_whole_or_bare(&copy.handed.write, &self.membership)?;
-                // A hub keeps its index, which answers its camp's searches.
                 self.make_room_for(Use::FreshCopy, copy.handed.write.bytes());
                 let (id, budget) = (copy.handed.write.update.id, self.budget());
                 let earlier = copy.earlier_holder.take().and_then(|holder| self.hub.link_to(holder));

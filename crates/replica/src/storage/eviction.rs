@@ -106,13 +106,8 @@ impl Replica {
             self.evict(true, bytes);
         }
         // The index can be built again, and a sighting that is refused cannot.
-        let needs_the_index = |budget: Budget| match what {
-            Use::OwnWrite => budget.is_too_full_to_write(bytes),
-            Use::SecondCopy => !budget.fits(what, bytes),
-            _ => false,
-        };
         for table in [Table::Records, Table::Names] {
-            while self.me.role != Role::Shelter && needs_the_index(self.budget()) {
+            while what == Use::OwnWrite && self.me.role != Role::Shelter && self.budget().is_too_full_to_write(bytes) {
                 let used = self.cx.disk.bytes(table);
                 self.shrink(table, used.saturating_sub(bytes + self.budget().share(1)), true);
                 if self.cx.disk.bytes(table) >= used {
