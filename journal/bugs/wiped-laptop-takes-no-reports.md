@@ -1,13 +1,11 @@
-# A wiped laptop refused new reports until its whole history had crossed a thin link
+# A wiped laptop refuses new reports until its whole history has crossed a thin link
 
-Status: fixed
+Status: open, tried
 
-**How it showed.** An independent test of the operator's tools wiped a laptop with a link of 300 bit/s. All 13 new reports in the next 130 seconds were refused as "catching up", with 11 minutes still to go.
+**How it showed.** An independent test of the operator's tools wiped a laptop with a link of 300 bit/s. All 13 new reports in the next 130 seconds were refused as "catching up", with 11 minutes still to go. Taking in its drive ends the wait, and so does `floodline carry-on`.
 
-**Cause.** A shelter that was behind what its neighbours remembered of it refused every request but status and rulings.
+**Cause.** A shelter that is behind what its neighbours remember of it refuses every request but status and rulings, as P36 requires.
 
-**Fix.** It takes new records, and reads those that it has made since it started, as a repaired shelter does. It cannot have shown those before.
+**Attempts.** Taking new records meanwhile broke causal order, and was withdrawn. An independent test of that change saw such a record at a third shelter beside an older version of one that its writer had shown. Making the record depend on the forgotten positions was considered, and not built: if they never came, it and all the shelter's later writes would be held back until a ruling.
 
-**Cost and limits.** Searches, edits, and records about earlier ones still wait, and so does a client whose token is ahead of the log. A new record does not depend on what the lost disk had shown, just as when the wiped laptop is alone.
-
-**Test.** `a_wiped_shelter_takes_new_reports_while_its_history_comes_back` in `crates/replica/src/thin/fault_tests.rs`.
+**Test.** `known_bug_a_wiped_shelter_takes_new_reports_while_its_history_comes_back` in `crates/replica/src/thin/fault_tests.rs`. `a_shelter_that_knows_that_it_is_behind_makes_no_write_that_is_shown_without_its_past` guards against the attempt's fault.

@@ -167,8 +167,7 @@ impl Replica {
     /// Answers a request if that can be done now, and otherwise sets about it.
     fn pursue(&mut self, number: u64) {
         let Some(pending) = self.clients.pending.get(&number) else { return };
-        let query = self.query_for(&pending.request);
-        let behind = self.sessions().is_behind(&pending.request, self.writer, pending.token.as_ref());
+        let (query, behind) = (self.query_for(&pending.request), self.sessions().is_behind(pending.token.as_ref()));
         let (deadline, doubt) =
             (pending.deadline, pending.token.as_ref().and_then(|token| self.sessions().unproven(token)));
         if !self.has_cache() {
@@ -177,9 +176,7 @@ impl Replica {
                 pending.request,
                 Request::Status | Request::Overview | Request::DeclareLost(_) | Request::Revoke(_)
             );
-            let doubt = behind
-                || self.past.is_behind(self.log.vector())
-                || self.past.is_suspect(self.log.vector(), self.cx.now);
+            let doubt = behind || self.past.is_suspect(self.log.vector(), self.cx.now);
             if !is_local && self.cx.now < deadline && (doubt || self.cx.now < first_word) {
                 return self.cx.timers.set(Timer::Requests, if doubt { deadline } else { first_word });
             }
@@ -306,7 +303,7 @@ impl Replica {
         if self.clients.pending.is_empty() {
             self.cx.timers.cancel(Timer::Requests);
         }
-        let behind = self.sessions().is_behind(&request, self.writer, token.as_ref());
+        let behind = self.sessions().is_behind(token.as_ref());
         let recovering = token.as_ref().is_some_and(|token| self.sessions().awaits_recovery(token));
         if recovering {
             recovery::hurry_recovery(&mut self.cx);

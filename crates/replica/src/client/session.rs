@@ -2,10 +2,10 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use floodline_api::{Refusal, Request, Session};
+use floodline_api::{Refusal, Session};
 use floodline_disk::Disk;
 use floodline_fleet::SecretKey;
-use floodline_record::{DeviceId, UpdateId, Writer};
+use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::sights::AND_MORE;
@@ -164,28 +164,14 @@ impl Sessions<'_> {
     }
 
     /// Whether this device's view is behind what it is known to have had.
-    /// Whether a request must be refused until the device has caught up. A shelter's log may take days to come back over
-    /// a slow link, so meanwhile it takes new records and shows them. It cannot have shown those before.
-    pub(super) fn is_behind(&self, request: &Request, writer: Writer, token: Option<&Token>) -> bool {
-        let is_new = || match request {
-            Request::Create(create) => create.about.is_none_or(|subject| subject.writer == writer),
-            Request::Read(id) | Request::Stage(id) => {
-                let subject = || self.local.own_copy(*id)?.subject();
-                id.writer == writer && subject().is_none_or(|subject| subject.writer == writer)
-            }
-            _ => false,
-        };
-        self.is_behind_its_clients(token) || (self.past.is_behind(self.local.log.vector()) && !is_new())
-    }
-
-    fn is_behind_its_clients(&self, token: Option<&Token>) -> bool {
+    pub(super) fn is_behind(&self, token: Option<&Token>) -> bool {
         let behind = |token: &Token| {
             forgotten_write(self.local.disk, self.local.outbox, self.local.me.device, self.history, token)
                 .is_some_and(|id| !self.has_recovered(id))
                 || self.unproven(token).is_some()
         };
         let forgotten = self.past.heads.lasts().any(|write| !self.local.remembers(write));
-        forgotten || token.is_some_and(behind)
+        forgotten || self.past.is_behind(self.local.log.vector()) || token.is_some_and(behind)
     }
 
     /// Whether the token shows that this device has had a disk which knew of more records.
