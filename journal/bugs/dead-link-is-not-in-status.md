@@ -1,12 +1,13 @@
-# Status leaves out links that are down
+# Status was silent about links that were down
 
-Status: open
+Status: fixed
 
-**How it showed.** In an independent test of links, two dead thin links were named only in the log. Status was silent too about [listed peers that were never
-dialled](listed-peer-is-not-dialled.md).
+**How it showed.** In an independent test of links, two dead thin links were named only in the log. Status was silent too about [listed peers that were never dialled](listed-peer-is-not-dialled.md).
 
-**Cause.** From reading the code: `crates/node/src/field/reachability.rs` takes any datagram for a working link, and does not follow `thin_links`.
+**Cause.** Status knew nothing of `thin_links`, and took any datagram from a listed peer for a working link.
 
-**Fix.** None has been tried.
+**Fix.** A thin link is listed as `thin_link_down` whenever it is not connected, with its last error. A listed peer that a member has dialled in vain is listed as `no_connection`.
 
-**Test.** The repository has no test for this.
+**Cost and limits.** Only the end that lists a link can name it. A thin link that goes silent without closing is noticed after 10 minutes by TCP, and 15 on a serial line.
+
+**Test.** `status_names_each_thin_link_while_it_is_down` in `crates/cli/tests/cli/links.rs`.

@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** Only bulk waited for the pacer, and each connection had a new one.
 
 **Fix.** Every byte waits for the pacer, and a new link takes over the debt of the last. Phones' certificates queue apart, so that a revocation overtakes them.
-The budget still leaves out the transport's own headers and retransmissions.
+The transport's own overhead was [a separate fault](thin-budget-leaves-out-overhead.md).
 
 **Cost.** A greeting of over 512 bytes now crosses at the budgeted rate, and a ruling waits behind it. The delay was not measured.
 

@@ -117,7 +117,7 @@ impl Neighbour {
 /// A link that cannot be made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FailedLink {
-    /// A device's name, an entry of `peers`, or the names of network interfaces. Null if there is none to give.
+    /// A device's name, an entry of `peers` or `thin_links`, or the names of network interfaces. Null if there is none to give.
     pub peer: Option<String>,
     pub cause: LinkFailure,
     /// The system's or the protocol's own message, if there is one.
@@ -147,6 +147,8 @@ pub enum LinkFailure {
     Dropped,
     /// A device of this fleet runs a release that this one cannot talk to.
     OtherVersion,
+    /// An entry of `thin_links` is not connected. `detail` has the last error, if there has been one.
+    ThinLinkDown,
 }
 
 impl LinkFailure {

@@ -151,6 +151,9 @@ fn failed_links(status: &Status) -> String {
             }
             LinkFailure::Refused => "it answers, and then hangs up. Its own log says why",
             LinkFailure::Dropped => "this device hangs up on it",
+            LinkFailure::ThinLinkDown => {
+                "this thin link is down. Check its radio, the shelter at its other end, and `thin_links` in floodline.toml"
+            }
             LinkFailure::OtherVersion => {
                 "it runs another release. Upgrade the older of the two. Until then, fill a drive at the older one, and \
                  take it in at the newer"

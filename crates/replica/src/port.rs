@@ -63,6 +63,8 @@ pub struct Address(pub u64);
 pub struct Heard {
     pub address: Address,
     pub beacon: Vec<u8>,
+    /// This device's settings list the sender, which may be unable to dial back.
+    pub is_listed: bool,
 }
 
 /// Which hub a member has. It is the same for all of one hub's members, and means nothing outside the fleet.

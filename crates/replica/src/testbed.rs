@@ -146,7 +146,9 @@ impl Testbed {
     fn spread_beacons(&mut self) {
         for (device, own) in self.devices.iter_mut().zip(0..).filter(|_| self.gathered.is_some()) {
             let others = self.beacons.iter().filter(|(address, _)| address.0 != own);
-            device.hear(others.map(|(&address, beacon)| Heard { address, beacon: beacon.clone() }).collect());
+            device.hear(
+                others.map(|(&address, beacon)| Heard { address, beacon: beacon.clone(), is_listed: false }).collect(),
+            );
         }
     }
 

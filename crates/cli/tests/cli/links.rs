@@ -20,6 +20,81 @@ fn status_names_a_peer_that_does_not_answer() {
 }
 
 #[test]
+fn status_names_each_thin_link_while_it_is_down() {
+    let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
+    site.configure("south", "discovery = false");
+    site.serve("south");
+    let south = site.addresses("south").links.unwrap().to_string();
+    let links = format!("{{ peer = '{south}', bits_per_s = 64000 }}, {{ serial = 'no-modem', bits_per_s = 1200 }}");
+    site.configure("north", &format!("discovery = false\nthin_links = [{links}]"));
+    site.serve("north");
+    let down = |site: &Site| {
+        let status = site.json("north", "status");
+        Vec::from_iter(status["failed_links"].as_array().unwrap().iter().map(|link| link["peer"].clone()))
+    };
+    until("one link is up", || site.is_linked("north", "south") && down(&site) == ["no-modem"]);
+    site.shows("north", "status", &["no-modem: this thin link is down"]);
+    site.signal("south", "TERM");
+    until("both are down", || down(&site) == [&south, "no-modem"]);
+}
+
+#[test]
+fn a_peer_is_reached_by_an_address_that_it_would_not_answer_from() {
+    if !in_own_network("true") {
+        return;
+    }
+    let mut site = Site::with(&["north,shelter,North", "base,shelter,Base"]);
+    site.configure("base", "discovery = false");
+    site.serve_by("base", site.command("base", "serve --links [::]:7351"));
+    // A peer that does not answer at all shows when the other would have been reported.
+    site.configure("north", "discovery = false\npeers = ['127.0.0.2:7351', '127.0.0.2:9']");
+    site.serve("north");
+    let expected = json!([{"peer": "127.0.0.2:9", "cause": "no_answer", "detail": null}]);
+    until("only the deaf peer is named", || site.json("north", "status")["failed_links"] == expected);
+}
+
+/// Starts a camp's hub, and then a second laptop that joins it.
+fn serve_as_member(site: &mut Site, [hub, member]: [&str; 2], port: u16, settings: &str) {
+    let radio = format!("discovery_port = {}", radio());
+    site.configure(hub, &radio);
+    site.serve(hub);
+    until("it is the hub", || site.json(hub, "status")["duty"] == "hub");
+    site.configure(member, &format!("{radio}\n{settings}"));
+    site.serve_by(member, site.command(member, &format!("serve --links 127.0.0.1:{port}")));
+    until("it has joined", || site.is_linked(hub, member) && site.json(member, "status")["duty"] != "hub");
+}
+
+#[test]
+fn a_member_that_cannot_be_dialled_links_its_hub_to_the_peer_that_it_lists() {
+    // As behind NAT, no connection reaches the laptop that lists the peer.
+    let nat = "ip rule add priority 10 ipproto tcp dport 7361 prohibit
+        ip rule add priority 20 lookup local; ip rule del priority 0";
+    if !in_own_network(nat) {
+        return;
+    }
+    for is_hub in [true, false] {
+        let devices = ["north,shelter,North", "dish,shelter,North", "south,shelter,South", "base,shelter,South"];
+        let mut site = Site::with(&devices);
+        serve_as_member(&mut site, ["north", "dish"], 7361, "peers = ['127.0.0.1:7362']");
+        // More than a relayed link may send without an acknowledgement.
+        let text =
+            |seed: u32| String::from_iter((0..900).map(|n| blake3::hash(format!("{seed} {n}").as_bytes()).to_string()));
+        let records =
+            Vec::from_iter((0..12).map(|n| site.write("north", &format!("sighting Ana --set text={}", text(n)))));
+        if is_hub {
+            site.configure("base", "discovery = false");
+            site.serve_by("base", site.command("base", "serve --links 127.0.0.1:7362"));
+        } else {
+            serve_as_member(&mut site, ["south", "base"], 7362, "");
+        }
+        for record in records {
+            let read = || site.attempt("base", &format!("--json read {record}"));
+            until("it has crossed", || read().is_ok_and(|reading| reading.contains("\"whole\"")));
+        }
+    }
+}
+
+#[test]
 fn status_names_interfaces_that_the_device_does_not_have() {
     let mut site = Site::with(&["desk,shelter,North"]);
     let settings = format!("api = '127.0.0.1:0'\nlinks = '127.0.0.1:0'\ndiscovery_port = {}\n", radio());

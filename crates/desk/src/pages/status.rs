@@ -133,6 +133,7 @@ fn failed_links(links: &[FailedLink]) -> Markup {
         LinkFailure::NoConnection => say!("link.no_connection"),
         LinkFailure::Refused => say!("link.refused"),
         LinkFailure::Dropped => say!("link.dropped"),
+        LinkFailure::ThinLinkDown => say!("link.thin_link_down"),
         LinkFailure::OtherVersion => say!("link.other_version"),
     };
     html! {

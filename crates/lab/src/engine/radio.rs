@@ -236,7 +236,7 @@ impl Island<'_> {
 
     fn listen_to_beacons(&mut self, group: &[Slot]) {
         let beaconing = group.iter().map(|&slot| &self.stations[slot]).filter_map(|station| {
-            Some(Heard { address: Address(station.index as u64), beacon: station.beacon.clone()? })
+            Some(Heard { address: Address(station.index as u64), beacon: station.beacon.clone()?, is_listed: false })
         });
         let beacons: Vec<Heard> = beaconing.collect();
         for &slot in group {

@@ -1,11 +1,15 @@
 //! The datagrams that carry a beacon or a membership. A stranger learns from them only that some Floodline device is near.
 
+use std::net::{IpAddr, Ipv6Addr};
+
 use floodline_fleet::Fleet;
 use floodline_replica::{Address, HubTag};
 
 const MAGIC: &[u8] = b"Fl";
 /// Programs that know only beacons take this kind of datagram for noise.
 const MEMBERSHIP_MAGIC: &[u8] = b"Fm";
+/// The same goes for one that says which address it was sent to.
+const DESTINATION_MAGIC: &[u8] = b"Fd";
 const VERSION: u8 = 1;
 const TAG_BYTES: usize = 8;
 pub const MAX_BYTES: usize = 512;
@@ -81,6 +85,22 @@ impl Seal {
         let (tagged, tag) = datagram.split_last_chunk()?;
         let hub_tag = tagged.strip_prefix(MEMBERSHIP_MAGIC)?.try_into().ok()?;
         (*tag == self.tag(tagged)).then_some(HubTag(hub_tag))
+    }
+
+    pub fn close_destination(self, to: IpAddr) -> Vec<u8> {
+        let to = match to {
+            IpAddr::V4(to) => to.to_ipv6_mapped(),
+            IpAddr::V6(to) => to,
+        };
+        let mut bytes = [DESTINATION_MAGIC, &to.octets()].concat();
+        bytes.extend(self.tag(&bytes));
+        bytes
+    }
+
+    pub fn open_destination(self, datagram: &[u8]) -> Option<IpAddr> {
+        let (tagged, tag) = datagram.split_last_chunk()?;
+        let to: [u8; 16] = tagged.strip_prefix(DESTINATION_MAGIC)?.try_into().ok()?;
+        (*tag == self.tag(tagged)).then(|| Ipv6Addr::from(to).to_canonical())
     }
 
     pub fn open(self, datagram: &[u8]) -> Result<Announcement, Foreign> {

@@ -52,7 +52,7 @@ pub async fn look_up(peer: String) -> io::Result<Vec<SocketAddr>> {
 }
 
 impl Announcer {
-    fn announcement(&self, query: Query) -> Vec<u8> {
+    pub fn announcement(&self, query: Query) -> Vec<u8> {
         let (beacon, pace) = (self.beacon.borrow().clone().unwrap_or_default(), self.cadence.pace(Instant::now()));
         self.seal.close(&Announcement { sender: self.name, query, pace, beacon })
     }
@@ -144,9 +144,19 @@ impl Announcer {
         }
     }
 
+    /// A member with no beacon gives its membership, so that a member of an unlinked hub answers with that hub's beacon.
+    fn ask_once(&self, to: SocketAddr, hub_tag: Option<HubTag>, is_unanswered: bool) -> io::Result<()> {
+        let destination = is_unanswered.then(|| self.seal.close_destination(to.ip()));
+        let membership = hub_tag.filter(|_| self.beacon.borrow().is_none()).map(|it| self.seal.close_membership(it));
+        for datagram in destination.into_iter().chain(membership) {
+            broadcast::send(&self.socket, &datagram, to)?;
+        }
+        self.announce_to(to, Query::FixedPeer)
+    }
+
     /// A device that `saves_power` asks less often for as long as the peer answers.
-    pub async fn ask(self, peer: String, saves_power: bool) {
-        let mut found = Vec::new();
+    pub async fn ask(self, peer: String, hub_tag: watch::Receiver<Option<HubTag>>, saves_power: bool) {
+        let (mut found, mut is_unanswered) = (Vec::new(), false);
         loop {
             match look_up(peer.clone()).await {
                 Ok(fresh) => {
@@ -162,13 +172,14 @@ impl Announcer {
             let stale = Instant::now() + if found.is_empty() { ASK_EVERY } else { LOOK_UP_EVERY };
             while Instant::now() < stale {
                 let asked = Instant::now();
-                let outcomes = found.iter().map(|&to| self.announce_to(to, Query::FixedPeer));
+                let outcomes = found.iter().map(|&to| self.ask_once(to, *hub_tag.borrow(), is_unanswered));
                 if let Some(best) = outcomes.reduce(Result::or) {
                     let outcome = best.as_ref().copied().map_err(|error| (LinkFailure::NoRoute, error));
                     self.reachability.note_asked(&peer, outcome);
                 }
                 sleep(ASK_EVERY).await;
-                if saves_power && self.reachability.has_answered_since(&peer, asked) {
+                is_unanswered = !self.reachability.has_answered_since(&peer, asked);
+                if saves_power && !is_unanswered {
                     sleep(RESTING_INTERVAL - ASK_EVERY).await;
                 }
             }

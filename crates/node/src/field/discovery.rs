@@ -19,6 +19,7 @@ use super::cadence::{Event, QUICK_SILENCE};
 use super::earshot::{Earshot, InEarshot};
 use super::memberships::{Memberships, RecentMemberships};
 use super::reachability::FIXED_SILENCE;
+use super::return_addresses::ReturnAddresses;
 use crate::Handle;
 use crate::joining::{ANSWER, KNOCK};
 
@@ -34,6 +35,7 @@ pub struct Discovery {
     announcer: Announcer,
     shared: Option<UdpSocket>,
     earshot: Earshot,
+    return_addresses: ReturnAddresses,
     in_range: watch::Sender<InEarshot>,
     memberships: Memberships,
     recent_memberships: RecentMemberships,
@@ -58,10 +60,14 @@ impl Discovery {
             announcer.probe();
             tokio::spawn(announcer.clone().repeat_first_probe());
             handle.spawn_vital(announcer.clone().broadcast_beacon(in_range.subscribe()));
-            handle.spawn_vital(announcer.clone().broadcast_membership(hub_tag, recent_memberships.clone()));
+            handle.spawn_vital(announcer.clone().broadcast_membership(hub_tag.clone(), recent_memberships.clone()));
         }
         for peer in &announcer.config.peers {
-            handle.spawn_vital(announcer.clone().ask(peer.clone(), handle.claims().role == Role::Handheld));
+            handle.spawn_vital(announcer.clone().ask(
+                peer.clone(),
+                hub_tag.clone(),
+                handle.claims().role == Role::Handheld,
+            ));
         }
         let (earshot, memberships, members_in_range) = Default::default();
         let next_complaint = Instant::now();
@@ -69,6 +75,7 @@ impl Discovery {
             announcer,
             shared,
             earshot,
+            return_addresses: ReturnAddresses::default(),
             in_range,
             memberships,
             recent_memberships,
@@ -174,7 +181,7 @@ impl Discovery {
             && self.earshot.device_count() <= MAX_ANSWERED_DEVICES
             && self.announcer.beacon.borrow().is_some();
         if greets || query == Query::FixedPeer || (is_probe && !is_broadcast) {
-            let _ = self.announcer.announce_to(from, Query::None);
+            let _ = self.return_addresses.send(&self.announcer.socket, &self.announcer.announcement(Query::None), from);
         }
         is_news
     }
@@ -182,6 +189,9 @@ impl Discovery {
     fn hear(&mut self, datagram: &[u8], from: SocketAddr, is_broadcast: bool) -> bool {
         if datagram == KNOCK && self.handle.reception.answers_knocks() {
             let _ = send(&self.announcer.socket, ANSWER, from);
+        }
+        if let Some(asked) = self.announcer.seal.open_destination(datagram) {
+            self.return_addresses.note(from, asked);
         }
         if let Some(hub_tag) = self.announcer.seal.open_membership(datagram) {
             self.memberships.hear(hub_tag, Instant::now());

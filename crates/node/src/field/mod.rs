@@ -14,6 +14,7 @@ mod pace;
 mod patience;
 mod ports;
 mod reachability;
+mod return_addresses;
 mod thin;
 mod unread;
 mod watchdog;
@@ -92,6 +93,7 @@ pub struct Field {
     unread: Unread,
     watchdog: Watchdog,
     in_range: watch::Receiver<BTreeMap<Address, InRange>>,
+    reachability: Reachability,
     hub_tag: watch::Sender<Option<HubTag>>,
     members_in_range: watch::Receiver<BTreeSet<HubTag>>,
     /// The hosts whose beacons stop being heard.
@@ -137,7 +139,12 @@ impl Field {
         handle.spawn_vital(discovery.run(dials, floodline_platform::DeadlineTimer::new().map_err(StartError::Timer)?));
         handle.spawn_vital(door::answer(listener, reporter.clone(), handle.clone(), thin_networks.clone()));
         for link in &config.thin_links {
-            handle.spawn_vital(thin::maintain(link.clone(), reporter.clone(), thin_networks.clone()));
+            handle.spawn_vital(thin::maintain(
+                link.clone(),
+                reporter.clone(),
+                thin_networks.clone(),
+                handle.reachability.clone(),
+            ));
         }
         handle.spawn_vital(watching);
         handle.spawn_vital(handle.last_heard.clone().watch_for_sleep());
@@ -152,6 +159,7 @@ impl Field {
             unread: Unread::new(handle.claims().role),
             watchdog,
             in_range,
+            reachability: handle.reachability.clone(),
             hub_tag,
             members_in_range,
             silenced,
@@ -247,8 +255,11 @@ impl Surroundings for Field {
         self.ticked = Some(Instant::now());
         self.stillborn.drain(..).for_each(|id| replica.closed(id));
         if self.in_range.has_changed().unwrap_or(false) {
-            let heard =
-                |(address, peer): (&Address, &InRange)| Heard { address: *address, beacon: peer.beacon.clone() };
+            let heard = |(address, peer): (&Address, &InRange)| Heard {
+                address: *address,
+                beacon: peer.beacon.clone(),
+                is_listed: self.reachability.lists_any(&peer.routes),
+            };
             let heard = self.in_range.borrow_and_update().iter().map(heard).collect();
             replica.hear(heard);
         }

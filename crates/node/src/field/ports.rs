@@ -58,8 +58,17 @@ pub fn udp(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
 /// Another socket with the same address, and a send buffer of its own. It must be dropped at once, since it would take
 /// the datagrams that arrive for the first.
 pub fn twin_of(socket: &UdpSocket) -> io::Result<Socket> {
+    twin(socket, socket.local_addr()?)
+}
+
+/// The same, on just one of the computer's addresses.
+pub fn twin_at(socket: &UdpSocket, address: IpAddr) -> io::Result<Socket> {
+    twin(socket, (address, socket.local_addr()?.port()).into())
+}
+
+fn twin(socket: &UdpSocket, address: SocketAddr) -> io::Result<Socket> {
     SockRef::from(socket).set_reuse_address(true)?;
-    bind(socket.local_addr()?, Type::DGRAM, |twin| twin.set_broadcast(true).and(twin.set_reuse_address(true)))
+    bind(address, Type::DGRAM, |twin| twin.set_broadcast(true).and(twin.set_reuse_address(true)))
 }
 
 /// `[::]` takes IPv4 too, and means `0.0.0.0` on a system without IPv6.

@@ -1,5 +1,5 @@
-//! Whether broadcasts and the `peers` in the configuration work. The replica knows only of devices that it can hear,
-//! so these failures are added to its status.
+//! Whether broadcasts, and the `peers` and `thin_links` in the configuration, work. The replica knows only of devices
+//! that it can hear, so these failures are added to its status.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -30,6 +30,8 @@ struct FixedPeer {
 #[derive(Default)]
 struct State {
     peers: BTreeMap<String, FixedPeer>,
+    /// The thin links that are not connected, each with the time from which that is reported, and any error.
+    thin_links: BTreeMap<String, (Instant, Option<String>)>,
     /// Why the last broadcast was not sent.
     broadcast_failure: Option<FailedLink>,
 }
@@ -47,8 +49,22 @@ impl Reachability {
         let unheard = || FixedPeer { addresses: BTreeSet::new(), answer_due: now + FIRST_ANSWER_WITHIN, error: None };
         *self.state() = State {
             peers: config.peers.iter().map(|peer| (peer.clone(), unheard())).collect(),
+            thin_links: config.thin_links.iter().map(|it| (it.name(), (now + FIRST_ANSWER_WITHIN, None))).collect(),
             broadcast_failure: None,
         };
+    }
+
+    /// Whether `peers` has any of these addresses.
+    pub(super) fn lists_any(&self, routes: &[SocketAddr]) -> bool {
+        self.state().peers.values().any(|peer| routes.iter().any(|route| peer.addresses.contains(route)))
+    }
+
+    pub(super) fn note_thin_link_up(&self, name: &str) {
+        self.state().thin_links.remove(name);
+    }
+
+    pub(super) fn note_thin_link_down(&self, name: &str, why: String) {
+        self.state().thin_links.insert(name.into(), (Instant::now(), Some(why)));
     }
 
     pub(super) fn note_addresses(&self, peer: &str, addresses: &[SocketAddr]) {
@@ -101,7 +117,12 @@ impl Reachability {
             };
             Some(FailedLink { peer: Some(name.clone()), cause, detail })
         });
-        state.broadcast_failure.clone().into_iter().chain(silent).collect()
+        let down = state.thin_links.iter().filter(|(_, (from, _))| now >= *from).map(|(name, (_, why))| FailedLink {
+            peer: Some(name.clone()),
+            cause: LinkFailure::ThinLinkDown,
+            detail: why.clone(),
+        });
+        state.broadcast_failure.clone().into_iter().chain(silent).chain(down).collect()
     }
 }
 

@@ -73,6 +73,8 @@ pub(crate) struct Hearing {
     pub neighbours: BTreeMap<Address, Neighbour>,
     /// The devices in range that this program cannot link to, each with its wire version.
     other_versions: BTreeSet<(DeviceId, u8)>,
+    /// The neighbours that this device's settings list. It dials those whatever its duty.
+    pub listed: BTreeSet<Address>,
     pub announced: Option<Beacon>,
     /// Those that devices in range have announced.
     pub memberships: BTreeSet<HubTag>,
@@ -137,7 +139,13 @@ impl Hearing {
                 if version < WIRE_VERSION { "it" } else { "this device" }
             )),
         });
-        dialled.chain(unreadable).collect()
+        let listed = self.listed.iter().filter_map(|address| self.neighbours.get(address));
+        let for_hub = listed.filter(|heard| heard.call.is_some_and(Call::is_in_vain)).map(|heard| FailedLink {
+            peer: Some(membership.name(heard.beacon.device)),
+            cause: LinkFailure::NoConnection,
+            detail: None,
+        });
+        dialled.chain(for_hub).chain(unreadable).collect()
     }
 
     /// The neighbour that a link was dialled at, if its beacon is still heard.
@@ -194,7 +202,8 @@ impl Hearing {
     ) {
         let mut before = std::mem::take(&mut self.neighbours);
         let (mut beacons, versions_before) = (Vec::new(), std::mem::take(&mut self.other_versions));
-        for Heard { address, beacon } in heard {
+        self.listed = heard.iter().filter(|it| it.is_listed).map(|it| it.address).collect();
+        for Heard { address, beacon, .. } in heard {
             match Beacon::open(&membership.fleet, &beacon) {
                 Ok(beacon) if beacon.device != me => beacons.push((address, beacon)),
                 Err(Unreadable::OtherVersion(device, version)) => _ = self.other_versions.insert((device, version)),

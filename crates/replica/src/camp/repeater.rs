@@ -62,6 +62,13 @@ pub(crate) struct Call {
     count: u32,
 }
 
+impl Call {
+    /// Whether a whole pause has passed since the first call that came with a dial.
+    pub fn is_in_vain(self) -> bool {
+        self.count > 2
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Repeating {
     until: Millis,
@@ -152,14 +159,16 @@ impl Repeating {
     ) -> (Call, bool) {
         let repeaters =
             hearing.audible(membership).filter(|(_, it)| it.beacon.device == hub.device && it.beacon.hops > 0).count();
-        if cx.rng.next_u64() % (repeaters as u64 + 1) > ENOUGH_REPEATERS {
+        // The other repeaters cannot reach a neighbour that only this device lists.
+        let is_listed = hearing.listed.contains(&address);
+        if cx.rng.next_u64() % (repeaters as u64 + 1) > ENOUGH_REPEATERS && !is_listed {
             return (Call { at: cx.now + FIRST_CALL.1 + random_part_of(cx, CALL_AGAIN.0), count }, false);
         }
         self.repeat_for(cx.now, CALL_FOR);
         // If the neighbour is a repeater too, neither hub can hear the other's beacon, so one of the two must dial.
         let is_ours_to_dial = |heard: &Neighbour| heard.beacon.hops > 0 && heard.beacon.device < hub.device;
-        let must_dial = count > 0 && hearing.neighbours.get(&address).is_some_and(is_ours_to_dial);
-        let is_needy = |heard: &Neighbour| heard.beacon.short_handed || heard.beacon.role.is_vehicle();
+        let must_dial = count > 0 && (is_listed || hearing.neighbours.get(&address).is_some_and(is_ours_to_dial));
+        let is_needy = |heard: &Neighbour| is_listed || heard.beacon.short_handed || heard.beacon.role.is_vehicle();
         let longest =
             if hearing.neighbours.get(&address).is_some_and(is_needy) { CALL_NEEDY_AGAIN } else { CALL_AGAIN.1 };
         let pause = Millis(CALL_AGAIN.0.0 << count.min(16)).min(longest);

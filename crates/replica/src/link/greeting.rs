@@ -118,6 +118,10 @@ impl Replica {
         };
         self.send(id, Message::Hello(hello));
         self.send(id, Message::Release(release::own_number()));
+        if dialled && self.links.get(&id).is_some_and(|link| link.tunnel.is_some()) {
+            // The peer cannot see the repeater, and must acknowledge what comes through it.
+            self.send(id, Message::Received(0));
+        }
         // A member may become the hub, and have to ask before it has met a vehicle.
         if self.districts.is_divided() && (bond == Bond::Far || (bond == Bond::Camp && !dialled)) {
             self.send(id, Message::Routes(self.scoping.routes(&self.districts, self.cx.now)));

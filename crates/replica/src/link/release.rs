@@ -70,7 +70,7 @@ mod tests {
         for (wire, older) in [(WIRE_VERSION - 1, "so it is the older"), (WIRE_VERSION + 1, "this device is the older")]
         {
             beacon[0] = wire;
-            bed.devices[0].hear(vec![Heard { address: Address(1), beacon: beacon.clone() }]);
+            bed.devices[0].hear(vec![Heard { address: Address(1), beacon: beacon.clone(), is_listed: false }]);
             let is_announced = |action: &Action| matches!(*action, Action::Present { device, release } if (device, release) == (claims.device, Release::OtherWire(wire)));
             assert!(bed.devices[0].poll().unwrap().iter().any(is_announced));
             let Reply::Status(status) = bed.ask(0, Request::Status) else { panic!("that is not a status") };

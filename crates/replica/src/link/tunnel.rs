@@ -35,7 +35,7 @@ const THROUGH_A_MEMBER: Address = Address(u64::MAX);
 pub(crate) enum Tunnel {
     /// A neighbour has dialled the repeater.
     Accepted(LinkId),
-    /// The repeater has dialled another hub's repeater, so its own hub must begin the handshake.
+    /// The repeater has dialled another hub or its repeater, so its own hub must begin the handshake.
     Dialled(LinkId),
     Bytes(LinkId, #[serde(with = "serde_bytes")] Vec<u8>),
     Closed(LinkId),
@@ -217,6 +217,10 @@ impl Links {
     }
 
     pub(super) fn take_acknowledgement(&mut self, id: LinkId, received: u64) {
+        // A hub that was dialled directly learns in this way that there is a repeater at the other end.
+        if let Some(link) = self.get_mut(&id).filter(|link| link.is_far()) {
+            link.window.get_or_insert_default();
+        }
         if let Some(Link { window: Some(window), sent, .. }) = self.get_mut(&id) {
             window.by_peer = received.clamp(window.by_peer, *sent);
             self.sendable.insert(id);

@@ -1,6 +1,7 @@
 //! Connecting thin links, over TCP or a serial device. Discovery plays no part in them: it would fill the link.
 
 mod arq;
+mod meter;
 mod networks;
 mod serial;
 pub(super) mod tcp;
@@ -12,8 +13,9 @@ use floodline_replica::LinkClass;
 use tokio::io::DuplexStream;
 use tokio::time::{Instant, sleep};
 
-pub use self::networks::ThinNetworks;
-use super::{Report, Reporter};
+use self::meter::Meter;
+pub use self::networks::{ThinNetworks, source_for};
+use super::{Reachability, Report, Reporter};
 use crate::config::ThinLink;
 
 /// Bytes that the replica has handed over cannot be overtaken by newer summaries, so few are queued.
@@ -36,22 +38,28 @@ async fn hand_over(reporter: &Reporter, class: LinkClass, is_dialler: bool) -> D
 }
 
 /// Keeps one of the settings' thin links connected, for as long as the device runs.
-pub(super) async fn maintain(link: ThinLink, reporter: Reporter, networks: ThinNetworks) {
+pub(super) async fn maintain(link: ThinLink, reporter: Reporter, networks: ThinNetworks, reachability: Reachability) {
+    let note_up = || reachability.note_thin_link_up(&link.name());
+    let meter = Meter::new(link.class());
     let mut wait = RECONNECT_AFTER.0;
     loop {
         let began = Instant::now();
         let outcome = match (&link.peer, &link.serial) {
-            (Some(peer), _) => tcp::dial(peer, link.class(), &reporter, &networks).await,
-            (None, Some(path)) => serial::run(path, link.baud, link.class(), &reporter).await,
+            (Some(peer), _) => tcp::dial(peer, &meter, &reporter, &networks, note_up).await,
+            (None, Some(path)) => serial::run(path, link.baud, &meter, &reporter, note_up).await,
             (None, None) => Err(io::Error::other("it has neither `peer` nor `serial`")),
         };
-        if let Err(error) = outcome {
+        if let Err(error) = &outcome {
             tracing::warn!(%error, "the thin link {} is down, and will be tried again", link.name());
         }
+        let why = outcome.map_or_else(|error| error.to_string(), |()| "one end hung up, and its log says why".into());
+        reachability.note_thin_link_down(&link.name(), why);
         if began.elapsed() >= RECONNECT_AFTER.1 {
             wait = RECONNECT_AFTER.0;
         }
+        meter.end_turn();
         sleep(wait).await;
+        meter.next_turn().await;
         wait = RECONNECT_AFTER.1.min(2 * wait);
     }
 }

@@ -56,7 +56,7 @@ struct Routes {
 }
 
 /// Connecting a UDP socket sends nothing.
-fn source_for(peer: SocketAddr) -> Option<IpAddr> {
+pub fn source_for(peer: SocketAddr) -> Option<IpAddr> {
     let any: IpAddr = if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((any, 0)).ok()?;
     socket.connect(peer).ok()?;

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use floodline_replica::{Address, LinkClass};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, copy, split};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::ThinNetworks;
+use super::meter::Meter;
 use crate::config::LEAST_BITS_PER_S;
 use crate::field::Reporter;
 use crate::field::announcer::look_up;
@@ -21,19 +22,33 @@ pub const GREETING: u8 = 0xe2;
 const PROBE_AFTER: Duration = Duration::from_secs(300);
 const PROBE_AGAIN: Duration = Duration::from_secs(60);
 const PROBES: u32 = 5;
+/// The headers of a packet and of its acknowledgement, by IPv6 with timestamps.
+const PACKET_BYTES: usize = 2 * 72;
+/// Opening a connection, exchanging names, and closing it.
+const CONNECTION_BYTES: usize = 5 * PACKET_BYTES;
 /// The other end has this long to give its name, and the time for so many bytes, which allows for queues and lost packets.
 const ANSWER_WITHIN: Duration = Duration::from_secs(40);
 const ANSWER_BEHIND_BYTES: u64 = 8 << 10;
 
-pub(super) async fn dial(peer: &str, class: LinkClass, reporter: &Reporter, networks: &ThinNetworks) -> io::Result<()> {
+pub(super) async fn dial(
+    peer: &str,
+    meter: &Meter,
+    reporter: &Reporter,
+    networks: &ThinNetworks,
+    note_up: impl Fn(),
+) -> io::Result<()> {
     let addresses = look_up(peer.into()).await?;
     addresses.iter().for_each(|&address| networks.note_listed(address));
+    meter.count(PACKET_BYTES);
     let mut socket = TcpStream::connect(&addresses[..]).await?;
-    let usable = class.usable_bits_per_s() as u32;
-    socket.write_all(&[&[GREETING][..], &usable.to_be_bytes(), &networks.own_name.0.to_be_bytes()].concat()).await?;
+    meter.count(CONNECTION_BYTES);
+    let class = meter.class();
+    let (rate, budget) = (class.bits_per_s.to_be_bytes(), class.bytes_per_day.unwrap_or(0).to_be_bytes());
+    socket.write_all(&[&[GREETING][..], &rate, &budget, &networks.own_name.0.to_be_bytes()].concat()).await?;
     keep_alive(&socket)?;
     let _open = networks.note_link(socket.peer_addr()?, read_name(&mut socket, class).await?);
-    carry(socket, class, true, reporter).await
+    note_up();
+    carry(socket, class, meter, true, reporter).await
 }
 
 /// A relay on the way may accept a connection, answer its keepalives and carry nothing.
@@ -49,7 +64,10 @@ pub(in crate::field) async fn accept(
     networks: &ThinNetworks,
 ) -> io::Result<()> {
     socket.read_u8().await?;
-    let class = LinkClass { bits_per_s: socket.read_u32().await?, bytes_per_day: None };
+    let (bits_per_s, budget) = (socket.read_u32().await?, socket.read_u64().await?);
+    let meter = Meter::new(LinkClass { bits_per_s, bytes_per_day: (budget > 0).then_some(budget) });
+    // The replica remembers what a link with a budget owes, and must not do that for a stranger.
+    let class = LinkClass { bits_per_s: meter.class().usable_bits_per_s() as u32, bytes_per_day: None };
     if class.usable_bits_per_s() < LEAST_BITS_PER_S {
         return Err(io::ErrorKind::InvalidData.into());
     }
@@ -59,7 +77,7 @@ pub(in crate::field) async fn accept(
     // The replica bounds the links that have not proved who they are, and this task ends with its link.
     tokio::spawn(async move {
         let _open = open;
-        carry(socket, class, false, &reporter).await
+        carry(socket, class, &meter, false, &reporter).await
     });
     Ok(())
 }
@@ -69,20 +87,73 @@ fn keep_alive(socket: &TcpStream) -> io::Result<()> {
     SockRef::from(socket).set_tcp_keepalive(&keepalive)
 }
 
-async fn carry(mut socket: TcpStream, class: LinkClass, is_dialler: bool, reporter: &Reporter) -> io::Result<()> {
+async fn carry(
+    mut socket: TcpStream,
+    class: LinkClass,
+    meter: &Meter,
+    is_dialler: bool,
+    reporter: &Reporter,
+) -> io::Result<()> {
     #[cfg(any(target_os = "linux", target_os = "android"))]
     SockRef::from(&socket).set_tcp_notsent_lowat(super::QUEUE_BYTES as u32)?;
     let (mut from_replica, mut to_replica) = split(super::hand_over(reporter, class, is_dialler).await);
     let (mut from_peer, mut to_peer) = socket.split();
     tokio::select! {
-        ended = copy(&mut from_peer, &mut to_replica) => ended.map(drop),
-        ended = copy(&mut from_replica, &mut to_peer) => ended.map(drop),
+        ended = receive(&mut from_peer, &mut to_replica, meter) => ended,
+        ended = send(&mut from_replica, &mut to_peer, meter) => ended,
+    }
+}
+
+/// Each read is taken to be one packet, since the other end writes no more than this at a time.
+async fn receive(
+    peer: &mut (impl AsyncRead + Unpin),
+    replica: &mut (impl AsyncWrite + Unpin),
+    meter: &Meter,
+) -> io::Result<()> {
+    let mut bytes = [0; super::QUEUE_BYTES];
+    loop {
+        let Ok(length) = timeout(PROBE_AFTER, peer.read(&mut bytes)).await else {
+            // Both ends may have sent a probe.
+            meter.count(2 * PACKET_BYTES);
+            continue;
+        };
+        let length @ 1.. = length? else { return Ok(()) };
+        meter.count(length + PACKET_BYTES);
+        replica.write_all(&bytes[..length]).await?;
+    }
+}
+
+async fn send(
+    replica: &mut (impl AsyncRead + Unpin),
+    peer: &mut (impl AsyncWrite + Unpin),
+    meter: &Meter,
+) -> io::Result<()> {
+    let mut bytes = [0; super::QUEUE_BYTES];
+    loop {
+        meter.next_turn().await;
+        let length @ 1.. = replica.read(&mut bytes).await? else { return Ok(()) };
+        peer.write_all(&bytes[..length]).await?;
+        meter.count(length + PACKET_BYTES);
+        meter.end_turn();
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_headers_of_both_directions_count_against_the_budget() {
+        const BUDGET: usize = 500_000;
+        let meter = Meter::new(LinkClass { bits_per_s: 2400, bytes_per_day: Some(BUDGET as u64) });
+        let (mut sent, mut received) = (Vec::new(), Vec::new());
+        receive(&mut &[0; 100_000][..], &mut received, &meter).await.unwrap();
+        let day = Duration::from_secs(24 * 60 * 60);
+        timeout(day, send(&mut tokio::io::repeat(0), &mut sent, &meter)).await.unwrap_err();
+        let payload = sent.len() + received.len();
+        let billed = payload + payload / super::super::QUEUE_BYTES * PACKET_BYTES;
+        assert!(billed.abs_diff(BUDGET) < BUDGET / 100, "{billed} bytes crossed in a day");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_dial_that_is_accepted_and_never_answered_is_given_up() {
