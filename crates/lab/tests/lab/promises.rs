@@ -18,6 +18,17 @@ fn story(name: &str) -> String {
     std::fs::read_to_string(file.with_extension("story")).unwrap()
 }
 
+/// The same story, with a chain of thin links through its camps' first shelters.
+fn with_thin_links(story: &str) -> String {
+    let mut lines = Vec::from_iter(story.lines().map(String::from));
+    let camps = story.lines().filter_map(|line| line.strip_prefix("camp "));
+    let shelters =
+        Vec::from_iter(camps.filter_map(|camp| camp.split_whitespace().skip(1).find(|it| it.starts_with('s'))));
+    let at = lines.iter().rposition(|line| line.starts_with("camp ")).unwrap() + 1;
+    lines.splice(at..at, shelters.windows(2).map(|pair| format!("uplink {} {} 300B", pair[0], pair[1])));
+    lines.join("\n")
+}
+
 macro_rules! stories {
     ($($name:ident)*) => {$(
         mod $name {
@@ -26,6 +37,14 @@ macro_rules! stories {
             #[test]
             fn simulated() {
                 assert_ends_well(&story(stringify!($name)), &Simulator);
+            }
+
+            /// News comes sooner than the story's `expect` lines allow for, so only the promises are judged.
+            #[test]
+            fn over_thin_links() {
+                let story = with_thin_links(&story(stringify!($name)));
+                let ending = story.parse::<Story>().unwrap().play(&Simulator).unwrap();
+                assert!(story.contains("uplink") && ending.verdict.passed(), "{story}\n{ending}");
             }
 
             #[test]
