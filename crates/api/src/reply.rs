@@ -277,6 +277,9 @@ pub struct ValueView {
     /// That device is a shelter, and has not been revoked.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub by_shelter: bool,
+    /// That device is a shelter, and has been revoked.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub by_revoked_shelter: bool,
 }
 
 /// The concurrent values of a field that cannot be shown whole. A missing value may never come, so it hides no other.

@@ -131,7 +131,14 @@ fn describe_overview(overview: &Overview) -> String {
     }));
     let vehicles = if vehicles.is_empty() { "  None has been heard of yet.".into() } else { vehicles };
     let camps = table([heading].into_iter().chain(overview.camps.iter().map(camp)));
-    format!("Camps\n{camps}\nVehicles, where last seen\n{vehicles}")
+    let unconfirmed = String::from_iter(overview.camps.iter().filter_map(|camp| {
+        let at = camp.unconfirmed_position?;
+        Some(format!(
+            "A revoked shelter put {} at {:.4}, {:.4}. Plans ignore that. If it is right, set it again with `floodline locate`.\n",
+            camp.name, at.latitude, at.longitude
+        ))
+    }));
+    format!("{unconfirmed}Camps\n{camps}\nVehicles, where last seen\n{vehicles}")
 }
 
 fn waits(plan: &Plan, network: &Network) -> String {

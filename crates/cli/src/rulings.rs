@@ -142,6 +142,8 @@ impl Roll<'_> {
         if revoke && self.known(device).any(|it| it.role == Role::Shelter) {
             notes +=
                 "\nAny volunteers of its that turn up later are cut off too, and `floodline devices` will list them.";
+            notes += "\nPeople from PFIF files whom it withdrew stay hidden, unless --undo-since covers that. Positions that \
+                      it gave camps must be set again: `floodline overview` lists them.";
         }
         ensure!(
             revoke || undo_since.is_none() || self.known(device).all(|it| !it.revoked),

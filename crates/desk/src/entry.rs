@@ -18,7 +18,7 @@ use crate::cases::history::author;
 use crate::fields::{distinct, is_disputed, says_where, text};
 use crate::imported::{
     AS_FILED, BORN, FOREIGN_REST, FOREIGN_SEEN, Imported, as_last_imported, has_copied_expiry, imports_of,
-    is_from_a_superseded_import,
+    is_from_a_superseded_import, was_created_from_pfif,
 };
 use crate::news::{BEFORE_REUNION, Clock, Timing, has_rival_statuses};
 use crate::presence::{PRESENCE_NOTES, mentions_a_death, noted_statuses};
@@ -603,10 +603,14 @@ pub fn rfc_3339(seconds: i64) -> String {
 }
 
 /// Only a shelter, or the device that made a record, can give it an expiry. Otherwise any handheld could hide every report.
+/// Revoking a shelter voids its expiries for the same reason, except on people who came from another system. That system
+/// may have withdrawn them, so they stay hidden unless the shelter's edits are undone.
 pub fn has_expired(view: &RecordView, now: i64) -> bool {
     let counts = |date: &&ValueView| {
         let is_creators = |by: UpdateId| by == view.id || (by.writer.device == view.id.writer.device && !date.revoked);
-        date.by_shelter || date.stands_for.or(first_writer(view, EXPIRES, date)).is_some_and(is_creators)
+        date.by_shelter
+            || (date.by_revoked_shelter && was_created_from_pfif(view))
+            || date.stands_for.or(first_writer(view, EXPIRES, date)).is_some_and(is_creators)
     };
     let has_passed = |date: &ValueView| instant(&text(&date.value)).is_some_and(|at| at <= now);
     !has_copied_expiry(view)

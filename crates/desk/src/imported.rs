@@ -99,7 +99,8 @@ impl Version {
 pub struct Imported {
     pub key: String,
     pub version: Version,
-    pub by_shelter: bool,
+    /// A shelter imported it. For PFIF, that outlasts the shelter's revocation, as its expiry does.
+    pub may_withdraw_twins: bool,
     /// It came from PFIF. Otherwise it came from a row of a sheet, and is exported as if it had been entered here.
     pub is_pfif: bool,
     /// Somebody has changed its status or its place since.
@@ -127,7 +128,9 @@ impl Imported {
         Some(Self {
             is_merged: is_withdrawn && view.kind != Some(Kind::Sighting),
             is_retracted,
-            by_shelter: keys.iter().all(|value| value.by_shelter),
+            may_withdraw_twins: keys
+                .iter()
+                .all(|key| key.by_shelter || (key.by_revoked_shelter && was_created_from_pfif(view))),
             is_pfif: is_pfif(view),
             key: field(view, IMPORT_KEY),
             version: Version::of(view),
@@ -142,6 +145,12 @@ impl Imported {
 
 fn is_pfif(view: &RecordView) -> bool {
     view.fields.keys().chain(&view.pending).any(|field| field.starts_with("pfif/") && field != IMPORT_KEY)
+}
+
+/// Unlike `is_pfif`, no edit can make this true of a report that was entered in the fleet.
+pub fn was_created_from_pfif(view: &RecordView) -> bool {
+    let fields = view.fields.iter().filter(|(field, _)| field.starts_with("pfif/") && *field != IMPORT_KEY);
+    fields.flat_map(|(_, values)| values).any(|value| value.by == Some(view.id))
 }
 
 fn names_an_expiry(digests: &serde_json::Value) -> bool {
@@ -245,8 +254,9 @@ impl Entry {
 
     /// Whether this is a twin of the other that has had their withdrawal, at a shelter.
     pub fn withdraws(&self, other: &Self) -> bool {
-        let is_later =
-            |(ours, theirs): (&Imported, &Imported)| ours.by_shelter && ours.version.time() >= theirs.version.time();
+        let is_later = |(ours, theirs): (&Imported, &Imported)| {
+            ours.may_withdraw_twins && ours.version.time() >= theirs.version.time()
+        };
         self.expired
             && self.is_twin_of(other)
             && self.imported.as_ref().zip(other.imported.as_ref()).is_some_and(is_later)

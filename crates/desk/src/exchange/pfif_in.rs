@@ -224,6 +224,10 @@ impl<'a> Incoming<'a> {
             set.remove(name);
             unset.remove(name);
         };
+        // The create's own value shows that the record came from a file.
+        if view.value(FOREIGN_ID) == self.fields.get(FOREIGN_ID) {
+            leave(FOREIGN_ID);
+        }
         for (at, name) in CORRECTABLE.into_iter().enumerate().filter(|(_, name)| *name != EXPIRES) {
             let is_unchanged = match &base {
                 Some(base) => base.0[at] == digests.0[at],

@@ -100,13 +100,19 @@ pub fn show_pending(id: &EntryId, field: &str, values: &PendingValues, now: i64)
 }
 
 fn sides(id: &EntryId, field: &str, values: &[ValueView], awaited: &[AwaitedValue], now: i64) -> Markup {
-    let seen: Vec<_> = values.iter().filter_map(|value| value.by).chain(awaited.iter().map(|value| value.by)).collect();
-    // A value that can still be sent for should be read before anybody decides against it.
-    let may_settle = awaited.iter().all(|value| value.lost);
+    // Nobody has read a value that is not here, and replacing it would erase it on every device that has it. The loss of
+    // its writer does not show that there is no such device. It only means that the rest need not wait to be settled.
+    let seen: Vec<_> = values.iter().filter_map(|value| value.by).collect();
+    let is_waiting = awaited.iter().any(|value| !value.lost);
+    let may_settle = !is_waiting && (awaited.is_empty() || values.len() > 1);
     html! {
         section.card.dispute {
             (heading(field))
-            p { @if may_settle { (say!("record.dispute_why")) } @else { (say!("record.dispute_waits")) } }
+            p {
+                @if may_settle { (say!("record.dispute_why")) }
+                @else if is_waiting { (say!("record.dispute_waits")) }
+                @else { (say!("record.dispute_unread")) }
+            }
             div.sides {
                 @for value in values {
                     (form::action(&(address(id) + "/resolve"), html! {
@@ -183,31 +189,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_value_beside_a_missing_one_is_shown_and_can_be_kept_once_the_other_writer_is_lost() {
-        let [here, missing] = [1, 2].map(|seq| UpdateId { seq, ..UpdateId::default() });
-        let page = |lost| {
-            let value = "She needs insulin".into();
+    fn a_value_beside_a_missing_one_is_shown_and_keeping_it_never_replaces_the_unread_one() {
+        let [one, other, missing] = [1, 2, 3].map(|seq| UpdateId { seq, ..UpdateId::default() });
+        let page = |here: &[UpdateId], lost| {
+            let value = |&by| ValueView { value: "She needs insulin".into(), by: Some(by), ..ValueView::default() };
             let values = PendingValues {
-                here: vec![ValueView {
-                    counted: None,
-                    stands_for: None,
-                    value,
-                    removed: false,
-                    by: Some(here),
-                    device: None,
-                    camp: None,
-                    at: 0,
-                    revoked: false,
-                    by_shelter: false,
-                }],
+                here: Vec::from_iter(here.iter().map(value)),
                 awaited: vec![AwaitedValue { by: missing, device: "hill-phone".into(), at: 0, lost }],
             };
-            show_pending(&here.into(), "text", &values, 0).into_string()
+            show_pending(&one.into(), "text", &values, 0).into_string()
         };
         for lost in [false, true] {
-            assert!(page(lost).contains("She needs insulin") && page(lost).contains("hill-phone"));
-            assert_eq!(page(lost).contains("Keep this one"), lost);
+            let (alone, disputed) = (page(&[one], lost), page(&[one, other], lost));
+            assert!(alone.contains("She needs insulin") && alone.contains("hill-phone"));
+            assert_eq!((alone.contains("Keep this one"), disputed.contains("Keep this one")), (false, lost));
+            assert!(disputed.contains(&seen_text(&[one, other])) && !disputed.contains(&missing.to_string()));
         }
-        assert!(page(true).contains(&seen_text(&[here, missing])));
     }
 }

@@ -798,8 +798,7 @@ fn a_waiting_person_who_is_found_under_another_id_and_name_is_news() {
 }
 
 #[test]
-#[should_panic(expected = "she is listed again")]
-fn known_bug_a_withdrawal_outlasts_the_revocation_of_the_shelter_that_imported_it() {
+fn a_withdrawal_outlasts_the_revocation_of_the_shelter_that_imported_it() {
     let (mut north, south) = Laptop::two_camps();
     load(&south, &[adult("x/1", 1, "Ana Ruiz")]);
     load(&south, &[withdrawal("x/1", 2)]);
@@ -807,4 +806,6 @@ fn known_bug_a_withdrawal_outlasts_the_revocation_of_the_shelter_that_imported_i
     assert!(!north.lists_as_missing("Ana Ruiz"));
     north.says(&["revoke", "south", "--yes"]);
     assert!(!north.lists_as_missing("Ana Ruiz"), "she is listed again");
+    north.says(&["revoke", "south", "--yes", "--undo-since", "always"]);
+    assert!(north.lists_as_missing("Ana Ruiz"), "a thief's withdrawal cannot be undone");
 }

@@ -22,6 +22,12 @@ pub(crate) fn is_by_revoked(membership: &Membership, record: &Record, by: Update
         && [by, record.original(by)].iter().any(|id| membership.is_revoked(id.writer.device))
 }
 
+/// Whether it would be a shelter's word, but for a revocation.
+pub(crate) fn is_by_revoked_shelter(membership: &Membership, record: &Record, by: UpdateId) -> bool {
+    let is_shelters = |id: UpdateId| membership.get(id.writer.device).is_some_and(|it| it.role == Role::Shelter);
+    is_by_revoked(membership, record, by) && is_shelters(by) && is_shelters(record.original(by))
+}
+
 /// The stand-ins for the create of the record `id` that have that create's say: a shelter's, or its own writer's.
 pub(super) fn created_again(membership: &Membership, id: RecordId, record: &Record) -> Vec<UpdateId> {
     let may_rule = |device| device == id.writer.device || is_trusted_shelter(membership, device);

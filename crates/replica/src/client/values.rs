@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use floodline_api::{Edit, ValueView};
 use floodline_record::{Body, Field, Record, RecordId, Slot, UpdateId, Value, is_note};
 
-use super::authority::{is_by_revoked, is_by_shelter, is_trusted_shelter};
+use super::authority::{is_by_revoked, is_by_revoked_shelter, is_by_shelter, is_trusted_shelter};
 use crate::membership::Membership;
 
 /// A number that follows from amounts, and that no update has set.
@@ -21,6 +21,7 @@ pub(super) fn unattributed(record: &Record, count: i64) -> ValueView {
         at: record.latest.0.0,
         revoked: false,
         by_shelter: false,
+        by_revoked_shelter: false,
     }
 }
 
@@ -71,6 +72,7 @@ pub(super) fn values(
             at: value.at.0,
             revoked: is_by_revoked(membership, record, value.by),
             by_shelter: is_by_shelter(membership, record, value.by),
+            by_revoked_shelter: is_by_revoked_shelter(membership, record, value.by),
         })
     };
     // A twin takes the offset of the value that it is shown for, so the order does not depend on which bodies are here.

@@ -53,14 +53,18 @@ impl Encounters {
         let &Sources { membership, districts, gossip, log, .. } = sources;
         let (positions, reports) = (Positions::of_all(gossip, membership), self.state.reports.by_camp());
         let news: BTreeMap<_, _> = sources.news.iter().map(|news| (&news.camp, news.age_s)).collect();
+        let unconfirmed = Positions::unconfirmed(gossip, membership);
+        let coordinates = |position: floodline_fleet::Position| {
+            let (latitude, longitude) = position.degrees();
+            Coordinates { latitude, longitude }
+        };
         let describe = |camp: CampId| {
             let position = positions.get(camp).or_else(|| districts.map()?.camps.get(&camp)?.position);
             let (name, district) = (membership.camp_name(camp), districts.of_camp(camp));
             CampOverview {
                 district: district_name(districts, district),
-                position: position
-                    .map(|it| it.degrees())
-                    .map(|(latitude, longitude)| Coordinates { latitude, longitude }),
+                position: position.map(coordinates),
+                unconfirmed_position: unconfirmed.get(camp).filter(|_| positions.get(camp).is_none()).map(coordinates),
                 news_age_s: news.get(&name).copied().flatten(),
                 not_lasting: (self.me.role == Role::Shelter && district == districts.own()).then_some(0),
                 report: reports.get(&camp).map(|&(hub, at, state)| hub_report(hub, age_s(at, now), state, membership)),

@@ -15,9 +15,18 @@ use crate::membership::Membership;
 pub(crate) struct Positions(BTreeMap<CampId, (u32, Position)>);
 
 impl Positions {
-    /// Those of every shelter. Of two with one revision, that of the higher-numbered shelter is taken.
+    /// Those of every shelter that is not revoked. Of two with one revision, that of the higher-numbered shelter is taken.
     pub fn of_all(gossip: &GossipState, membership: &Membership) -> Self {
-        let shelters = gossip.on(Topic::Positions).map(|notice| notice.pin.1).filter(|&it| !membership.is_revoked(it));
+        Self::of(gossip, |shelter| !membership.is_revoked(shelter))
+    }
+
+    /// Those of revoked shelters. Nothing tells whether staff or a thief set them.
+    pub fn unconfirmed(gossip: &GossipState, membership: &Membership) -> Self {
+        Self::of(gossip, |shelter| membership.is_revoked(shelter))
+    }
+
+    fn of(gossip: &GossipState, is_included: impl Fn(DeviceId) -> bool) -> Self {
+        let shelters = gossip.on(Topic::Positions).map(|notice| notice.pin.1).filter(|&it| is_included(it));
         shelters.fold(Self::default(), |all, shelter| all.with_those_of(shelter, gossip))
     }
 

@@ -126,17 +126,21 @@ fn a_position_spreads_and_any_shelter_can_correct_it() {
 }
 
 #[test]
-#[should_panic(expected = "the position has gone")]
-fn known_bug_a_revoked_shelters_position_stays_until_there_is_another() {
+fn a_revoked_shelters_position_stays_until_there_is_another() {
     let mut bed = valley();
     let at = |latitude| Coordinates { latitude, longitude: -3.5 };
     let locate = |latitude| Request::Locate(Locate { camp: "camp-2".into(), position: at(latitude) });
     bed.ask(1, locate(10.0));
     drive(&mut bed, 3, &[1, 0]);
     bed.ask(0, Request::Revoke(bed.devices[1].me.device));
-    assert_eq!(overview(&mut bed, 0).camps[2].position, Some(at(10.0)), "the position has gone");
+    // The third shelter hears of the revocation before the position.
+    drive(&mut bed, 3, &[0, 2]);
+    for shelter in [0, 2] {
+        assert_eq!(overview(&mut bed, shelter).camps[2].unconfirmed_position, Some(at(10.0)), "the position has gone");
+    }
     bed.ask(0, locate(11.0));
-    assert_eq!(overview(&mut bed, 0).camps[2].position, Some(at(11.0)));
+    let camp = &overview(&mut bed, 0).camps[2];
+    assert_eq!((camp.position, camp.unconfirmed_position), (Some(at(11.0)), None));
 }
 
 #[test]

@@ -146,7 +146,7 @@ impl Replica {
                 self.outbid(topic, version, content);
             }
         } else if topic.is_about_the_membership()
-            || (!self.membership.is_revoked(author)
+            || ((topic.is_durable() || !self.membership.is_revoked(author))
                 && volumes::has_use_for(
                     &self.membership,
                     &self.gossip,

@@ -61,6 +61,7 @@ pub(super) fn outline(
             stands_for: Some(record.original(value.by)).filter(|original| *original != value.by),
             // At worst, a false note of a restored value puts a place under the wrong camp in a filter.
             by_shelter: true,
+            by_revoked_shelter: false,
             ..ValueView::default()
         })
     };

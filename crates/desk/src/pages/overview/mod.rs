@@ -67,6 +67,9 @@ async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let body = html! {
         @if !is_shelter(&visit) { p.notice { (say!("overview.only_at_a_shelter")) } }
         @if unplaced > 0 { p.notice.warning { (say!("overview.unplaced", n = unplaced)) } }
+        @for (camp, at) in overview.camps.iter().filter_map(|camp| Some((&camp.name, camp.unconfirmed_position?))) {
+            p.notice.warning { (say!("overview.unconfirmed", camp = camp, position = format!("{:.4}, {:.4}", at.latitude, at.longitude))) }
+        }
         (map::of_traffic(&overview))
         @for table in traffic::tables(&overview) { (table.show()) }
         @if is_shelter(&visit) { (position_form(&overview)) }

@@ -23,7 +23,7 @@ use self::lineage::Lineage;
 pub(super) use self::lost_texts::LostTexts;
 use self::lost_texts::Turn;
 use crate::bodies::BodyReader;
-use crate::client::authority::{is_by_revoked, is_by_shelter, is_in_force};
+use crate::client::authority::{is_by_revoked, is_by_revoked_shelter, is_by_shelter, is_in_force};
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::log::Offset;
 use crate::member::LocalView;
@@ -119,6 +119,7 @@ pub(crate) fn credit_first_writer(membership: &Membership, record: &Record, fiel
     if let Some(Stamp { by, .. }) = value.by.and_then(|by| stamp_by(stamps, by)) {
         value.by_shelter = is_by_shelter(membership, record, by);
         value.revoked = is_by_revoked(membership, record, by);
+        value.by_revoked_shelter = is_by_revoked_shelter(membership, record, by);
     } else if ["age", "sex", "expires"].contains(&field) || field.starts_with(GUEST) || field.contains(SAME) {
         // A shelter's word in these can take protection away or hide a record, and a handheld may have overwritten the stamp.
         value.by_shelter = stamps.values.iter().all(|stamp| is_by_shelter(membership, record, stamp.by));
