@@ -12,7 +12,7 @@ use crate::link::LOCAL;
 use crate::link::message::{Bond, Query, ToHub};
 use crate::member::{LocalView, Pinning};
 use crate::repair::RepairWait;
-use crate::thin::neighbours::is_only_witness;
+use crate::thin::neighbours::{is_only_witness, note_caught_up};
 use crate::{LinkId, Replica, client};
 
 /// Decides what may be shown while a repair is being made good.
@@ -172,7 +172,8 @@ impl Replica {
                     client::settle_doubt(&mut *self.cx.disk, Doubt::PartOfADrive);
                 }
                 let is_enough = by_thin_link.is_none_or(|peer| {
-                    is_only_witness(peer.device, &self.me, &self.membership, &self.gossip, &self.log)
+                    note_caught_up(&mut *self.cx.disk, peer.device);
+                    is_only_witness(&*self.cx.disk, &self.me, &self.membership, &self.gossip, &self.log)
                 });
                 if is_enough && !self.withholding().is_rolled_back() {
                     client::settle_doubt(&mut *self.cx.disk, Doubt::Repaired);

@@ -143,6 +143,27 @@ fn a_thin_link_does_not_vouch_for_marks_that_only_the_camp_had() {
     assert_eq!(doubt_about_marks(&mut bed.devices[0]), None);
 }
 
+#[test]
+fn one_thin_neighbour_does_not_vouch_for_marks_that_another_had() {
+    let applicant = |n: u8| Applicant { name: n.to_string(), role: Shelter, camp: Some(n.to_string()), seed: [n; 32] };
+    let mut bed = Testbed::of(Authority::found("valley", Timestamp(0), [255; 32]).enrol((0..3).map(applicant)));
+    let record = sighting(&mut bed, 0);
+    let [south, west] = [1, 2].map(|other| bed.connect_thin(0, other, QUICK));
+    bed.wait(Millis::seconds(20));
+    bed.cut(south);
+    bed.edit(0, record, json!({"set": {"withheld": true}}));
+    bed.wait(Millis::seconds(20));
+    bed.cut(west);
+    bed.repair(0, |table, _| {
+        [Table::Segments, Table::Loose, Table::Outbox, Table::State, Table::Notices].contains(&table)
+    });
+    for (neighbour, doubt) in [(1, Some(Doubt::Repaired)), (2, None)] {
+        bed.connect_thin(0, neighbour, QUICK);
+        bed.wait(Millis::minutes(1));
+        assert_eq!(doubt_about_marks(&mut bed.devices[0]), doubt);
+    }
+}
+
 /// Shelter 0 has taken in part of a drive from shelter 2. Shelter 1 has none of it.
 fn after_part_of_a_drive() -> Testbed {
     let mut bed = Testbed::new(&[Shelter; 3]);

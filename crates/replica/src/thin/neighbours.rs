@@ -3,6 +3,8 @@
 //! A shelter learns that its disk is old or empty from what its neighbours remember of it. Elsewhere that is its own
 //! receipt, but a thin link carries none. So each end keeps the other's version vector, which it is told in any case.
 
+use std::collections::BTreeSet;
+
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Claims;
 use floodline_record::DeviceId;
@@ -17,6 +19,21 @@ use crate::version::VersionVector;
 
 /// In `Table::State`. The neighbour's number follows.
 const PREFIX: &[u8] = b"neighbour had ";
+/// In `Table::Retries`, which outlives a repair: every shelter that has been at the other end of a thin link.
+const NEIGHBOURS: &[u8] = b"thin neighbours";
+/// In `Table::State`, which a repair empties: those of them that this shelter has caught up with.
+const CAUGHT_UP: &[u8] = b"thin neighbours caught up with";
+
+fn devices_in(disk: &dyn Disk, table: Table, key: &[u8]) -> BTreeSet<DeviceId> {
+    disk.load(table, key).unwrap_or_default()
+}
+
+fn add_device(disk: &mut dyn Disk, table: Table, key: &[u8], device: DeviceId) {
+    let mut devices = devices_in(disk, table, key);
+    if devices.insert(device) {
+        disk.save(table, key, &devices);
+    }
+}
 
 fn key(neighbour: DeviceId) -> Vec<u8> {
     [PREFIX, &neighbour.0.to_be_bytes()].concat()
@@ -28,6 +45,7 @@ fn remembered(disk: &dyn Disk, neighbour: DeviceId) -> VersionVector {
 
 /// The neighbour has said that these positions are on its disk.
 pub(crate) fn note_had(disk: &mut dyn Disk, budget: Budget, neighbour: DeviceId, positions: &VersionVector) {
+    add_device(disk, Table::Retries, NEIGHBOURS, neighbour);
     let mut had = remembered(disk, neighbour);
     if !had.covers(positions) {
         had.merge(positions);
@@ -47,18 +65,25 @@ pub(crate) fn note_reminded(disk: &mut dyn Disk, neighbour: DeviceId) {
     disk.delete(Table::State, &key(neighbour));
 }
 
+pub(crate) fn note_caught_up(disk: &mut dyn Disk, neighbour: DeviceId) {
+    add_device(disk, Table::State, CAUGHT_UP, neighbour);
+}
+
 /// Whether a repaired shelter that has caught up over a thin link has nobody else to wait for. The neighbour may be hours
-/// behind what the shelter had, so it cannot speak for the shelter's camp, or for a device whose receipt names more.
+/// behind what the shelter had, so it cannot speak for the shelter's camp, for another neighbour, or for a device whose
+/// receipt names more.
 pub(crate) fn is_only_witness(
-    neighbour: DeviceId,
+    disk: &dyn Disk,
     me: &Claims,
     membership: &Membership,
     gossip: &GossipState,
     log: &IndexedLog,
 ) -> bool {
-    let survives = |device| ![me.device, neighbour].contains(&device) && !membership.is_lost(device);
-    let mut others = membership.certificates().map(|it| &it.claims).filter(|it| survives(it.device));
-    let receipts = gossip.holdings().iter().filter(|&(&holder, _)| survives(holder));
+    let caught_up = devices_in(disk, Table::State, CAUGHT_UP);
+    let is_awaited = |device| device != me.device && !caught_up.contains(&device) && !membership.is_lost(device);
+    let mut others = membership.certificates().map(|it| &it.claims).filter(|it| is_awaited(it.device));
+    let receipts = gossip.holdings().iter().filter(|&(&holder, _)| is_awaited(holder));
     others.all(|other| other.camp != me.camp)
+        && !devices_in(disk, Table::Retries, NEIGHBOURS).into_iter().any(is_awaited)
         && receipts.map(|(_, holdings)| holdings.ends()).all(|ends| log.had(&ends).covers(&ends))
 }
