@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** An index that has been squeezed can still take 13% of a disk that has no room for a second copy.
 
-**Test.** That independent test passes again on real processes. The repository has no test for it yet.
+**Test.** `a_phone_that_has_no_room_for_a_second_copy_still_finds_its_camps_names`.

@@ -1,5 +1,6 @@
 //! Who gets a disk's room in a camp whose phones are too full to pledge.
 
+use floodline_api::{Reply, Request, Search};
 use floodline_disk::Table;
 use floodline_fleet::Role::Handheld;
 use floodline_record::UpdateId;
@@ -7,6 +8,7 @@ use serde_json::json;
 
 use crate::Millis;
 use crate::camp::election::Duty;
+use crate::storage::eviction::Use;
 use crate::testbed::{Testbed, noise};
 
 const CAPACITY: u64 = 1_000_000;
@@ -77,4 +79,18 @@ fn a_keeper_stores_each_body_once_though_its_hub_cuts_the_bundles_differently() 
     for phone in &bed.devices {
         assert!(phone.cx.disk.bytes(Table::Bundles) <= at_hub + at_hub / 10);
     }
+}
+
+#[test]
+fn a_phone_that_has_no_room_for_a_second_copy_still_finds_its_camps_names() {
+    let mut bed = camp(2, 99);
+    let (hub, keeper) = (hub(&bed), 1 - hub(&bed));
+    write(&mut bed, hub);
+    bed.shrink_disk(keeper, CAPACITY, 10);
+    assert!(!bed.devices[keeper].make_room_for(Use::SecondCopy, 60_000));
+    bed.scatter();
+    bed.wait(Millis::minutes(2));
+    let search = Search { name: "Ana Ruiz".into(), limit: 20, ..Search::default() };
+    let Reply::Found(found) = bed.ask(keeper, Request::Search(search)) else { panic!("not a search's reply") };
+    assert_eq!(found.hits.len(), 1);
 }
