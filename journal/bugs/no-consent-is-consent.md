@@ -10,4 +10,6 @@ Status: fixed
 
 **Cost.** A file with "Consent date" beside "Consent" is asked about too.
 
+**Attempt.** The first fix dropped every "no" from "No consent (yes/no)", which an independent test found.
+
 **Test.** `a_refusal_of_consent_sets_the_mark_or_is_asked_about` in `crates/lab/tests/desk/doubtful_cells.rs`.

@@ -1,7 +1,7 @@
 //! What a roster's cell under "status" or "left" says of its guest.
 //!
 //! A cell is read only if all of it is understood, since any further word can change its meaning, as in "Deceased spouse"
-//! or "Left to fetch water". An import keeps the cell as a note, and the desk reads that note by the same rule.
+//! or "Left to fetch water". An import keeps the cell as a note, which the desk reads.
 
 use floodline_api::{EntryId, RecordView};
 use floodline_sheets::{comparable, is_part_of_a_date};
@@ -103,7 +103,8 @@ pub fn noted_statuses(view: &RecordView, guest: &EntryId) -> Vec<String> {
     let has_left = guest.guest_field().is_some_and(|field| view.departed.contains_key(&field));
     let usual = if has_left { CHECKED_OUT } else { "sheltered" };
     let status = |cell: &str| match has_left {
-        true if Presence::read(cell) == Some(Presence::Dead) => "dead",
+        // An import leaves an unclear cell out, so one that is stored was taken for a death by an earlier release.
+        true if after(DEAD, &words(cell)).is_some() => "dead",
         // Staff may have added to the note, which must not put the guest on the kiosk.
         false if after("injured", &words(cell)).is_some() => "injured",
         _ => usual,

@@ -237,7 +237,9 @@ impl Label {
 fn without_choices(mut words: Vec<String>) -> Vec<String> {
     for choices in [["yes", "no"], ["y", "n"]] {
         if choices.iter().all(|choice| words.iter().any(|word| word == choice)) && words.len() > choices.len() {
-            words.retain(|word| !choices.contains(&&**word));
+            for choice in choices {
+                words.iter().rposition(|word| word == choice).map(|last| words.remove(last));
+            }
         }
     }
     words

@@ -64,6 +64,7 @@ fn a_refusal_of_consent_sets_the_mark_or_is_asked_about() {
     for (name, headings, cells, added, is_shown) in [
         ("Ana Ruiz", "No consent", "X", 1, false),
         ("Chen Wei", "No consent to share (Y/N)", "yes", 1, false),
+        ("Hana Sato", "No consent (yes/no)", "yes", 1, false),
         ("Jill Brown", "Consent,Share", "yes,no", 0, false),
         ("Lea Dubois", "Consent,Consent to share with family", "yes,no", 0, false),
         ("Omar Said", "Consent (yes/no)", "yes", 1, true),
@@ -146,4 +147,12 @@ fn a_plan_that_no_longer_holds_is_shown_again_and_not_imported() {
     assert_eq!(exported(&laptop, "supplies", "Gym", &["quantity"]), ["7"]);
     import_as(&second);
     assert_eq!(exported(&laptop, "supplies", "Gym", &["quantity"]), ["100"]);
+}
+
+#[test]
+fn a_death_that_an_earlier_release_imported_is_still_one() {
+    let laptop = Laptop::start();
+    let guest = json!({ "place": "Gym", "guest/1": "Ivo Marku", "of/1/notes/status": "status: Deceased - drowned" });
+    laptop.edit(laptop.create(Kind::Roster, guest), json!({ "unset": ["guest/1"] }));
+    assert!(found(&laptop, "Ivo Marku").contains("Dead"));
 }

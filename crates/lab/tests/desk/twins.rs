@@ -217,3 +217,20 @@ fn neither_a_relative_nor_a_verdict_keeps_a_departed_guests_twin_in_the_shelter(
         assert!(!north.kiosk(name).contains("Gym"));
     }
 }
+
+#[test]
+fn namesakes_with_no_age_whose_notes_differ_are_two_guests() {
+    let file = |note| format!("camp,place,name,notes\nNorth,Gym,Maria Garcia,{note}\n");
+    let north = after_imports("rosters", [&file("grandmother"), &file("schoolgirl")]);
+    assert_eq!(exported(&north, "rosters", "Gym", &["notes"]), ["grandmother", "schoolgirl"]);
+}
+
+#[test]
+#[should_panic(expected = "one of the two stocks is hidden")]
+fn known_bug_a_stock_that_is_moved_beside_another_is_not_its_twin() {
+    let laptop = Laptop::start();
+    import(&laptop, "supplies", "place,item,quantity\nGym,Rice,100\nDepot,Rice,100\n");
+    let (moved, _) = records(&laptop, "supply").into_iter().find(|it| it.1["place"][0]["value"] == "Gym").unwrap();
+    laptop.edit(moved, json!({ "set": { "place": "Depot" } }));
+    assert!(exported(&laptop, "supplies", "Depot", &["quantity"]).len() == 2, "one of the two stocks is hidden");
+}

@@ -112,10 +112,15 @@ fn entry_keys(stored: &Stored) -> Vec<String> {
     let first = stored.marks.iter().find(|mark| stored.id.guest.is_some() || mark.by == Some(stored.id.record));
     let Some(Mark { digests, updates, .. }) = first else { return Vec::new() };
     match &stored.id.guest {
-        // A guest's field has its name from their place, name, age and id. With no age, another bed may be a namesake's.
+        // A guest's field has its name from their place, name, age and id. With no age, another bed or note
+        // may be a namesake's.
         Some(guest) => {
-            let bed = stored.marks.iter().all(|mark| mark.digests[Cell::Age] == 0).then_some(digests[Cell::Bed]);
-            vec![format!("{guest} {} {} {bed:?}", comparable(&stored.place.camp), digests[Cell::Sex])]
+            let details = stored
+                .marks
+                .iter()
+                .all(|mark| mark.digests[Cell::Age] == 0)
+                .then_some([Cell::Bed, Cell::Notes].map(|cell| digests[cell]));
+            vec![format!("{guest} {} {} {details:?}", comparable(&stored.place.camp), digests[Cell::Sex])]
         }
         None => {
             let (unit, id) = (comparable(&stored.texts[Cell::Unit]), updates.map(|_| digests[Cell::Id]));
