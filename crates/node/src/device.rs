@@ -199,7 +199,7 @@ impl Device {
     }
 
     fn serve(&mut self, mut store: Store, unsaved: &mut Unsaved) -> Result<(), DiskError> {
-        unsaved.apply_to(&mut store);
+        unsaved.apply_to(&self.folder.path, &mut store);
         restore_notices(&self.folder.path, &mut store).map_err(|error| failure_of(error.into()))?;
         let commits = GroupCommit::default();
         let (mut replica, mut clients) = (self.open_replica(Box::new(commits.over(store)), false)?, Clients::default());
@@ -220,14 +220,14 @@ impl Device {
         let mut next_look = Instant::now() + least;
         'opening: loop {
             self.check_present(had_store).map_err(failure_of)?;
+            let folder = &self.folder.path;
             let (mut disk, _lock): (Box<dyn Disk>, _) = match &self.unrepaired {
                 Some(Unrepaired { rows, .. }) => {
                     let lock = floodline_store::lock(&self.folder.path).map_err(failure_of)?;
-                    (Box::new(unsaved.over(rows.clone())), Some(lock))
+                    (Box::new(unsaved.over(folder, rows.clone())), Some(lock))
                 }
-                None => (Box::new(unsaved.over(self.folder.open_read_only().map_err(failure_of)?)), None),
+                None => (Box::new(unsaved.over(folder, self.folder.open_read_only().map_err(failure_of)?)), None),
             };
-            let folder = &self.folder.path;
             restore_notices(folder, &mut *disk)
                 .and_then(|()| unsaved.raise_flag(folder))
                 .map_err(|error| failure_of(error.into()))?;

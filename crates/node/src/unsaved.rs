@@ -137,7 +137,22 @@ impl Unsaved {
         Ok(())
     }
 
-    pub fn apply_to(&self, store: &mut impl Disk) {
+    /// An earlier process may have lost a sign-out with its other changes, so no stored sign-in can be trusted.
+    fn end_stored_sign_ins(&self, store: &impl Disk) {
+        let rows = &mut self.changes().rows;
+        store.scan(Table::Desk, SIGN_IN, &mut |key, _| {
+            let is_sign_in = key.starts_with(SIGN_IN);
+            if is_sign_in {
+                rows.entry((Table::Desk, key.to_vec())).or_insert(None);
+            }
+            is_sign_in
+        });
+    }
+
+    pub fn apply_to(&self, folder: &Path, store: &mut impl Disk) {
+        if !self.changes().is_complete && is_flag_raised(folder).unwrap_or(true) {
+            self.end_stored_sign_ins(store);
+        }
         for ((table, key), value) in &self.changes().rows {
             match value {
                 Some(value) => store.put(*table, key, value),
@@ -147,8 +162,8 @@ impl Unsaved {
     }
 
     /// `store` must be read-only, or in memory.
-    pub fn over<D: Disk>(&self, mut store: D) -> impl Disk + use<D> {
-        self.apply_to(&mut store);
+    pub fn over<D: Disk>(&self, folder: &Path, mut store: D) -> impl Disk + use<D> {
+        self.apply_to(folder, &mut store);
         UnsavedDisk { store, unsaved: self.clone() }
     }
 

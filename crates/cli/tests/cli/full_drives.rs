@@ -55,3 +55,20 @@ fn staff_sign_in_and_out_on_a_full_drive() {
     let api = site.addresses("desk").api.unwrap();
     assert!(is_staff(api, &later) && !is_staff(api, &earlier));
 }
+
+#[test]
+fn a_sign_out_on_a_full_drive_outlasts_a_restart() {
+    for sectors_after_the_restart in ["12", "unlimited"] {
+        let mut site = Site::with(&["desk,shelter,North"]);
+        let pid = serve_limited(&mut site, "desk", "unlimited");
+        let api = site.addresses("desk").api.unwrap();
+        add_amy(&site);
+        let cookie = sign_in(api, AMY).unwrap();
+        limit_files(&pid, 12_288);
+        browse(api, "POST /sign-out", &cookie, "");
+        site.signal("desk", "KILL");
+        serve_limited(&mut site, "desk", sectors_after_the_restart);
+        let api = site.addresses("desk").api.unwrap();
+        assert!(is_staff(api, &sign_in(api, AMY).unwrap()) && !is_staff(api, &cookie));
+    }
+}
