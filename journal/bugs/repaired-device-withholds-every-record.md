@@ -8,13 +8,15 @@ Status: open, tried
 
 **Effect.** Nothing is shown wrongly, and nothing more is lost. `status` says so, and `floodline carry-on` ends the wait.
 
-**Fix.** In part. The row that has the device's causal history now also names the records that its last 16 or so updates changed (`crates/replica/src/repair/recent.rs`). Each record then waits only until the view is back to where that record last changed.
-On a phone or a vehicle this covers only the records that it created, and only if it has never released one, since it hears nothing of changes to others.
-Every record still waits if more updates than that are gone, or if the damage took the history's table too.
+**Fix.** In part. The device saves, with its causal history, the records that its latest edits changed (`crates/replica/src/repair/recent.rs`). Each record then waits only until the view is back to where that record was last edited.
+The list reaches back one edited record for each 16 KiB of the disk, up to 16,384. An edit that arrives alone counts as about three. Creates take no room in it, since a record shows for itself whether it has its create.
+On a phone or a vehicle it covers only the records that the device created and has not released, since it hears nothing of changes to others.
 
-We first gave the list a row of its own, with the history's counter to show that it was current. Putting it in the same row needs no counter, and writes no further row.
+Every record still waits if the loss reaches further back than the list, if the damage took the history's table too, or if one of the lost updates is the device's own. The list begins afresh at each start.
 
-**Cost.** Up to about 700 more bytes in a row that is written anyway.
+The first list was all in the history's row, and held about 16 updates. Any pass that brought more emptied it, so it rarely helped a shelter. One release of a record also voided it for all of a phone's records.
 
-**Test.** In `crates/replica/src/repair/wait/tests.rs`, `a_repaired_phone_shows_its_other_records_though_the_last_copy_of_one_edit_is_gone` and `a_repaired_shelter_withholds_only_the_records_that_its_lost_updates_were_to` pass.
-`known_bug_a_repaired_shelter_shows_its_other_records_though_fifty_updates_are_gone` is expected to fail.
+**Cost.** Up to about 700 more bytes in a row that is written anyway, and one more row each time that those are full. The rows take about 10 bytes for each listed record, and are not written while less than an eighth of the disk is free. The effect on speed was not measured.
+
+**Test.** Those in `crates/replica/src/repair/recent_tests.rs` pass. So do `a_repaired_shelter_shows_its_other_records_though_fifty_updates_are_gone` and `a_repaired_phone_that_has_released_a_record_shows_its_own_unrelated_one` in `crates/replica/src/repair/wait/tests.rs`.
+`known_bug_a_repaired_phone_shows_another_devices_unrelated_record` is expected to fail.

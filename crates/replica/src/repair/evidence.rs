@@ -32,9 +32,7 @@ impl Evidence {
         }
         match past_shown(disk, me, damage, damaged) {
             Some(past) => {
-                let written = (me.role != Role::Shelter)
-                    .then(|| Outbox::open(disk, &HighWaterMarks::default()).write_cursor.written);
-                let last_changes = LastChanges::recover(disk, written).filter(|_| !damaged.contains(&Table::State));
+                let last_changes = LastChanges::recover(disk, me).filter(|_| !damaged.contains(&Table::State));
                 Self { past, is_complete: true, last_changes }
             }
             None => Self { past: part_of_past_shown(disk, me), is_complete: false, last_changes: None },

@@ -13,6 +13,8 @@ mod limit_tests;
 pub(crate) mod lost_writes;
 mod preview;
 mod recent;
+#[cfg(test)]
+mod recent_tests;
 pub(crate) mod restored_writes;
 pub(crate) mod scrub;
 pub(crate) mod spare_certificates;

@@ -2,24 +2,38 @@
 //!
 //! An update's id does not name its record. So a device that has lost an update to damage would have to withhold every
 //! record until the update came back, and for good if that was the last copy. But only a new update can be on so few disks.
-//! The device therefore saves, with each change to its causal history, the records that its last few updates were to.
+//! The device therefore saves, with each change to its causal history, the records that its latest edits were to.
 //! After a repair, each record then waits only until the view is back to where that record last changed.
+//!
+//! Creates are not listed, since a record shows for itself whether it has its create. The newest steps are in the
+//! history's own row, and older ones are moved to pages, which are written once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use floodline_disk::{Disk, Table};
+use floodline_fleet::{Claims, Role};
 use floodline_record::{RecordId, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::client::{History, Moment};
-use crate::storage::rows::{decode, encode};
+use crate::member::{Cache, Outbox};
+use crate::storage::rows::{Rows, decode, encode};
 use crate::version::{HighWaterMarks, VersionVector};
 
 /// Present once a cache has released a record. It then no longer hears of every change to the records that it created.
 const HAS_RELEASED: &[u8] = b"has released";
-/// The records and the frontiers' entries that the row may name, at about 10 bytes each. It is written with most replies.
-const MAX_ITEMS: usize = 48;
+/// In `Table::State`, followed by a page's number.
+const PAGE: &[u8] = b"recent changes ";
+/// In `Table::Retries`, for as long as the wait after a repair.
+const LAST_CHANGES: &[u8] = b"last changes";
+const NEVER_RELEASED: &[u8] = b"last changes: never released";
+/// The records and the frontiers' entries that the history's row may name, at about 10 bytes each. It is written with
+/// most replies.
+const MAX_ROW_ITEMS: usize = 48;
+/// As many as the pages may name, if the disk has this much for each.
+const MAX_ITEMS: usize = 16_384;
+const DISK_AN_ITEM: u64 = 16 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Step {
@@ -29,11 +43,42 @@ struct Step {
     records: Vec<(RecordId, bool)>,
 }
 
+impl Step {
+    fn items(&self) -> usize {
+        1 + self.frontier.len() + self.records.len()
+    }
+}
+
+/// What is remembered of a row of steps.
+#[derive(Clone)]
+struct Page {
+    number: u64,
+    items: usize,
+    /// That of its last step.
+    frontier: VersionVector,
+}
+
+impl Page {
+    fn key(&self) -> Vec<u8> {
+        [PAGE, &self.number.to_be_bytes()].concat()
+    }
+}
+
+fn as_base(frontier: &VersionVector) -> Option<VersionVector> {
+    (frontier.len() <= MAX_ROW_ITEMS / 2).then(|| frontier.clone())
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RecentChanges {
     /// The frontier before the first step. Any record may have changed up to there. Nothing if that is unknown or too long.
     base: Option<VersionVector>,
+    /// Those after the last page.
     steps: VecDeque<Step>,
+    #[serde(skip)]
+    items_in_steps: usize,
+    /// Nothing until the pages of an earlier list have been deleted.
+    #[serde(skip)]
+    pages: Option<VecDeque<Page>>,
     /// The moment of the device's history at which this was saved.
     #[serde(skip)]
     saved_at: Option<Moment>,
@@ -41,29 +86,81 @@ pub(crate) struct RecentChanges {
 
 impl RecentChanges {
     pub fn starting_at(frontier: &VersionVector) -> Self {
-        Self { base: (frontier.len() <= MAX_ITEMS / 2).then(|| frontier.clone()), ..Self::default() }
+        Self { base: as_base(frontier), ..Self::default() }
     }
 
     /// The view has reached `frontier` by taking these updates and whole copies.
     pub fn note(&mut self, frontier: &VersionVector, updates: &[Arc<Update>], copies: &[RecordId]) {
-        if self.base.is_none() || frontier.len() + updates.len() + copies.len() > MAX_ITEMS / 2 {
+        if self.base.is_none() {
             *self = Self { saved_at: self.saved_at, ..Self::starting_at(frontier) };
             return;
         }
-        let adds =
-            |update: &Update| update.changes.iter().any(|it| it.is_amount()) || update.stands_for().next().is_some();
-        let records = updates.iter().map(|it| (it.record(), adds(it))).chain(copies.iter().map(|&id| (id, true)));
-        self.steps.push_back(Step { frontier: frontier.clone(), records: records.collect() });
-        while self.steps.iter().map(|step| 1 + step.frontier.len() + step.records.len()).sum::<usize>() > MAX_ITEMS {
-            self.base = self.steps.pop_front().map(|step| step.frontier);
+        let mut records: BTreeMap<_, _> = copies.iter().map(|&id| (id, true)).collect();
+        for edit in updates.iter().filter(|update| update.record() != update.id) {
+            let adds = edit.changes.iter().any(|it| it.is_amount()) || edit.stands_for().next().is_some();
+            *records.entry(edit.record()).or_default() |= adds;
+        }
+        if records.is_empty() {
+            return;
+        }
+        let step = Step { frontier: frontier.clone(), records: records.into_iter().collect() };
+        self.items_in_steps += step.items();
+        self.steps.push_back(step);
+        self.keep_only(MAX_ITEMS);
+    }
+
+    /// Forgets the oldest steps, and with them every page, until the rest have at most so many items.
+    fn keep_only(&mut self, items: usize) {
+        while let Some(step) = self.steps.pop_front_if(|_| self.items_in_steps > items) {
+            self.items_in_steps -= step.items();
+            (self.base, self.pages) = (as_base(&step.frontier), None);
         }
     }
 
     /// Call it with every reply. It writes only if the history has moved on.
     pub fn save(&mut self, disk: &mut dyn Disk, moment: Option<Moment>) {
-        if std::mem::replace(&mut self.saved_at, moment) != moment {
-            History::attach(disk, &encode(self));
+        if std::mem::replace(&mut self.saved_at, moment) == moment {
+            return;
         }
+        let has_room = disk.room() > disk.capacity() / 8;
+        let allowance = if has_room { MAX_ITEMS.min((disk.capacity() / DISK_AN_ITEM) as usize) } else { 0 };
+        self.keep_only(allowance.max(MAX_ROW_ITEMS));
+        let mut pages = self.pages.take().unwrap_or_else(|| {
+            disk.clear(Table::State, PAGE);
+            VecDeque::new()
+        });
+        if self.items_in_steps > MAX_ROW_ITEMS {
+            self.turn_page(disk, &mut pages, allowance);
+        }
+        History::attach(disk, &encode(&(&*self, pages.len())));
+        self.pages = Some(pages);
+    }
+
+    fn turn_page(&mut self, disk: &mut dyn Disk, pages: &mut VecDeque<Page>, allowance: usize) {
+        let steps = std::mem::take(&mut self.steps);
+        let page = Page {
+            number: pages.back().map_or(0, |last| last.number + 1),
+            items: std::mem::take(&mut self.items_in_steps),
+            frontier: steps.back().expect("only steps have items").frontier.clone(),
+        };
+        disk.save(Table::State, &page.key(), &steps);
+        pages.push_back(page);
+        let mut items: usize = pages.iter().map(|page| page.items).sum();
+        while let Some(oldest) = pages.pop_front_if(|_| items > allowance) {
+            items -= oldest.items;
+            disk.delete(Table::State, &oldest.key());
+            self.base = as_base(&oldest.frontier);
+        }
+    }
+
+    /// The list as it was last saved, with the steps of its pages. `Table::State` must be intact.
+    fn load(disk: &dyn Disk) -> Option<Self> {
+        let attachment = History::attachment(disk)?;
+        let (newest, rest) = postcard::take_from_bytes::<Self>(&attachment).ok()?;
+        let mut pages = Vec::new();
+        disk.each(Table::State, PAGE, |_, steps: Vec<Step>| pages.push(steps));
+        let is_whole = pages.len() == decode::<usize>(rest).unwrap_or(0);
+        is_whole.then(|| Self { steps: pages.into_iter().flatten().chain(newest.steps).collect(), ..newest })
     }
 
     pub fn note_release(disk: &mut dyn Disk) {
@@ -71,26 +168,60 @@ impl RecentChanges {
     }
 }
 
-/// What a repair has found out from that row.
+/// What a repair has found out from that list.
 #[derive(Serialize, Deserialize)]
 pub(super) struct LastChanges {
     changes: RecentChanges,
     /// The creates of the records whose every change a cache heard of. A shelter hears of all.
     followed: Option<HighWaterMarks>,
+    /// If the cache stopped following some of those, the ones that it is known to have followed throughout.
+    #[serde(skip)]
+    never_released: Option<BTreeSet<RecordId>>,
 }
 
 impl LastChanges {
-    /// `Table::State` must be intact. `written` has a cache's own writes.
-    pub fn recover(disk: &dyn Disk, written: Option<HighWaterMarks>) -> Option<Self> {
-        let changes: RecentChanges = decode(&History::attachment(disk)?)?;
-        let has_gaps = written.is_some() && disk.get(Table::State, HAS_RELEASED).is_some();
-        (!has_gaps).then_some(Self { changes, followed: written })
+    /// `Table::State` must be intact.
+    pub fn recover(disk: &dyn Disk, me: &Claims) -> Option<Self> {
+        let changes = RecentChanges::load(disk)?;
+        if me.role == Role::Shelter {
+            return Some(Self { changes, followed: None, never_released: None });
+        }
+        let (outbox, cache) = (Outbox::open(disk, &HighWaterMarks::default()), Cache::open(disk, me.device));
+        let (written, history) = (&outbox.write_cursor.written, History::open(disk, None));
+        let blind: BTreeSet<_> = cache.blind().filter(|&id| written.has(id)).collect();
+        let has_gaps = !blind.is_empty() || disk.get(Table::State, HAS_RELEASED).is_some();
+        // A release notes its record as one that was shown and not kept.
+        let was_followed =
+            |id: &RecordId| written.has(*id) && !blind.contains(id) && !history.may_have_shown(disk, *id);
+        let records = cache.records().chain(outbox.writes().map(|own| own.record));
+        let never_released = has_gaps.then(|| records.filter(was_followed).collect());
+        Some(Self { changes, followed: Some(written.clone()), never_released })
     }
 
-    /// A frontier that implies every update to the record that the device can have shown or depended on, apart from its own.
-    /// With `only_amounts`, it implies only those that add an amount.
+    pub fn open(disk: &dyn Disk) -> Option<Self> {
+        let saved = disk.load(Table::Retries, LAST_CHANGES)?;
+        Some(Self { never_released: disk.load(Table::Retries, NEVER_RELEASED), ..saved })
+    }
+
+    pub fn save(&self, disk: &mut dyn Disk) {
+        disk.save(Table::Retries, LAST_CHANGES, self);
+        match &self.never_released {
+            Some(records) => disk.save(Table::Retries, NEVER_RELEASED, records),
+            None => disk.delete(Table::Retries, NEVER_RELEASED),
+        }
+    }
+
+    pub fn delete(disk: &mut dyn Disk) {
+        disk.delete(Table::Retries, LAST_CHANGES);
+        disk.delete(Table::Retries, NEVER_RELEASED);
+    }
+
+    /// A frontier that implies every edit of the record that the device can have shown or depended on, apart from its own.
+    /// With `only_amounts`, it implies only those that add an amount. It need not imply the record's create.
     pub fn frontier_for(&self, record: RecordId, only_amounts: bool) -> Option<&VersionVector> {
-        if self.followed.as_ref().is_some_and(|followed| !followed.has(record)) {
+        if self.followed.as_ref().is_some_and(|followed| !followed.has(record))
+            || self.never_released.as_ref().is_some_and(|records| !records.contains(&record))
+        {
             return None;
         }
         let counts = |&(id, adds): &(RecordId, bool)| id == record && (adds || !only_amounts);

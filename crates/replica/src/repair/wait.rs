@@ -26,7 +26,6 @@ use crate::version::{HighWaterMarks, Stream, VersionVector};
 const KEY: &[u8] = b"repair wait";
 /// Beside it, on a shelter.
 const WATERMARK: &[u8] = b"view rebuilt";
-const LAST_CHANGES: &[u8] = b"last changes";
 
 /// What a device's reads are as of.
 #[derive(Clone, Copy)]
@@ -86,15 +85,15 @@ pub(crate) struct RepairWait {
 impl RepairWait {
     pub fn open(disk: &dyn Disk) -> Self {
         let (awaited, watermark) = (disk.load(Table::Retries, KEY), disk.load(Table::Retries, WATERMARK));
-        Self { awaited, watermark, preview: None, last_changes: disk.load(Table::Retries, LAST_CHANGES) }
+        Self { awaited, watermark, preview: None, last_changes: LastChanges::open(disk) }
     }
 
     /// Starts a wait, which includes whatever an earlier repair was still waiting for.
     pub(super) fn begin(disk: &mut dyn Disk, Evidence { mut past, is_complete, last_changes }: Evidence) {
         // A view that was still behind says nothing of what the device had shown before the earlier repair.
         match last_changes.filter(|_| Self::open(disk).awaited.is_none()) {
-            Some(last_changes) => disk.save(Table::Retries, LAST_CHANGES, &last_changes),
-            None => disk.delete(Table::Retries, LAST_CHANGES),
+            Some(last_changes) => last_changes.save(disk),
+            None => LastChanges::delete(disk),
         }
         let (earlier, alone_since) = (Self::open(disk).awaited.unwrap_or_default(), AloneSince::open(disk));
         past.merge(&earlier.past);
@@ -175,7 +174,7 @@ impl RepairWait {
             disk.delete(Table::Retries, KEY);
         }
         if self.last_changes.take().is_some() {
-            disk.delete(Table::Retries, LAST_CHANGES);
+            LastChanges::delete(disk);
         }
         if self.watermark.take().is_some() {
             disk.delete(Table::Retries, WATERMARK);
@@ -212,7 +211,7 @@ impl RepairWait {
         }
     }
 
-    /// Whether the view is back to where this record last changed, or with `only_amounts` last gained an amount.
+    /// Whether the view is back to where this record was last edited, or with `only_amounts` last gained an amount.
     pub fn has_regained(&self, record: RecordId, only_amounts: bool, me: DeviceId, view: View) -> bool {
         let frontier = self.last_changes.as_ref().and_then(|changes| changes.frontier_for(record, only_amounts));
         let needed =

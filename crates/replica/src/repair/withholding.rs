@@ -71,6 +71,7 @@ impl Withholding<'_> {
         // A repair empties a cache, which has a record again only once a hub has sent its copy.
         (!self.local.has_cache() || cache.pinning(id) == Some(Pinning::Exact))
             && self.local.outbox.salvaged_to(id).next().is_none()
+            && self.local.own_copy(id).is_some_and(|copy| copy.has_create())
             && self.repair_wait.has_regained(id, only_amounts, me.device, View::new(log, cache, self.local.has_cache()))
     }
 

@@ -183,8 +183,7 @@ fn a_repaired_shelter_withholds_only_the_records_that_its_lost_updates_were_to()
 }
 
 #[test]
-#[should_panic(expected = "an unrelated record is withheld")]
-fn known_bug_a_repaired_shelter_shows_its_other_records_though_fifty_updates_are_gone() {
+fn a_repaired_shelter_shows_its_other_records_though_fifty_updates_are_gone() {
     assert!(shown_after_losing_edits(50)[0], "an unrelated record is withheld");
 }
 
@@ -221,8 +220,7 @@ fn known_bug_a_repaired_phone_shows_another_devices_unrelated_record() {
 }
 
 #[test]
-#[should_panic(expected = "an unrelated record is withheld")]
-fn known_bug_a_repaired_phone_that_has_released_a_record_shows_its_own_unrelated_one() {
+fn a_repaired_phone_that_has_released_a_record_shows_its_own_unrelated_one() {
     assert!(phone_shows_an_unrelated_record(DAMAGED, true), "an unrelated record is withheld");
 }
 
