@@ -348,7 +348,8 @@ impl Replica {
             self.log_holes.sound_vector(&self.log),
         );
         self.transit.review_custody(&elsewhere);
-        self.recent_changes = repair::RecentChanges::starting_at(self.local().frontier());
+        let resumed = if self.has_cache() { None } else { repair::RecentChanges::resume(&*self.cx.disk, &self.log) };
+        self.recent_changes = resumed.unwrap_or_else(|| repair::RecentChanges::starting_at(self.local().frontier()));
         self.review_damaged_cache();
         self.restore_own_writes();
         if let Some(at) = self.past.next_review(self.cx.now) {
@@ -361,6 +362,7 @@ impl Replica {
         }
         if !self.has_cache() {
             self.recorder().save();
+            self.recent_changes.save(&mut *self.cx.disk, self.history.moment());
         }
         Cache::save_first_cut(&mut *self.cx.disk);
         Spares::renew(&mut *self.cx.disk);

@@ -17,8 +17,9 @@ use floodline_record::{RecordId, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::client::{History, Moment};
+use crate::log::Log;
 use crate::member::{Cache, Outbox};
-use crate::storage::rows::{Rows, decode, encode};
+use crate::storage::rows::{Rows, decode, encode, number_in};
 use crate::version::{HighWaterMarks, VersionVector};
 
 /// Present once a cache has released a record. It then no longer hears of every change to the records that it created.
@@ -59,12 +60,16 @@ struct Page {
 }
 
 impl Page {
+    fn of(number: u64, steps: &VecDeque<Step>) -> Option<Self> {
+        Some(Self { number, items: steps.iter().map(Step::items).sum(), frontier: steps.back()?.frontier.clone() })
+    }
+
     fn key(&self) -> Vec<u8> {
         [PAGE, &self.number.to_be_bytes()].concat()
     }
 }
 
-fn as_base(frontier: &VersionVector) -> Option<VersionVector> {
+fn if_short(frontier: &VersionVector) -> Option<VersionVector> {
     (frontier.len() <= MAX_ROW_ITEMS / 2).then(|| frontier.clone())
 }
 
@@ -76,6 +81,9 @@ pub(crate) struct RecentChanges {
     steps: VecDeque<Step>,
     #[serde(skip)]
     items_in_steps: usize,
+    /// The frontier up to which every edit is listed, unless that is too long.
+    #[serde(skip)]
+    reached: Option<VersionVector>,
     /// Nothing until the pages of an earlier list have been deleted.
     #[serde(skip)]
     pages: Option<VecDeque<Page>>,
@@ -86,7 +94,30 @@ pub(crate) struct RecentChanges {
 
 impl RecentChanges {
     pub fn starting_at(frontier: &VersionVector) -> Self {
-        Self { base: as_base(frontier), ..Self::default() }
+        Self { base: if_short(frontier), reached: if_short(frontier), ..Self::default() }
+    }
+
+    /// Goes on with the list that a shelter saved in its last run, and adds the edits that its log has gained since.
+    pub fn resume(disk: &dyn Disk, log: &Log) -> Option<Self> {
+        let (mut changes, _) = Self::load(disk)?;
+        let reached = changes.reached.as_ref().filter(|reached| log.vector().covers(reached))?;
+        let (mut unlisted, mut within) = (Vec::new(), reached.clone());
+        for (_, item) in log.items_from(0).rev() {
+            match within.has(item.span) {
+                true => within.merge(&item.needs),
+                false => unlisted.push(item.span),
+            }
+        }
+        if unlisted.iter().map(|span| (span.last - span.first) as usize + 1).sum::<usize>() > MAX_ITEMS {
+            return None;
+        }
+        let mut updates = Vec::new();
+        let is_readable = unlisted.into_iter().all(|span| {
+            let listed = within.get(span.stream);
+            log.visit(disk, span, |n, update| updates.extend((n > listed).then(|| Arc::new(update.clone()))))
+        });
+        changes.note(log.frontier(), &updates, &[]);
+        is_readable.then_some(changes)
     }
 
     /// The view has reached `frontier` by taking these updates and whole copies.
@@ -95,6 +126,7 @@ impl RecentChanges {
             *self = Self { saved_at: self.saved_at, ..Self::starting_at(frontier) };
             return;
         }
+        self.reached = if_short(frontier);
         let mut records: BTreeMap<_, _> = copies.iter().map(|&id| (id, true)).collect();
         for edit in updates.iter().filter(|update| update.record() != update.id) {
             let adds = edit.changes.iter().any(|it| it.is_amount()) || edit.stands_for().next().is_some();
@@ -113,7 +145,7 @@ impl RecentChanges {
     fn keep_only(&mut self, items: usize) {
         while let Some(step) = self.steps.pop_front_if(|_| self.items_in_steps > items) {
             self.items_in_steps -= step.items();
-            (self.base, self.pages) = (as_base(&step.frontier), None);
+            (self.base, self.pages) = (if_short(&step.frontier), None);
         }
     }
 
@@ -132,35 +164,36 @@ impl RecentChanges {
         if self.items_in_steps > MAX_ROW_ITEMS {
             self.turn_page(disk, &mut pages, allowance);
         }
-        History::attach(disk, &encode(&(&*self, pages.len())));
+        History::attach(disk, &encode(&(&*self, pages.len(), &self.reached)));
         self.pages = Some(pages);
     }
 
     fn turn_page(&mut self, disk: &mut dyn Disk, pages: &mut VecDeque<Page>, allowance: usize) {
         let steps = std::mem::take(&mut self.steps);
-        let page = Page {
-            number: pages.back().map_or(0, |last| last.number + 1),
-            items: std::mem::take(&mut self.items_in_steps),
-            frontier: steps.back().expect("only steps have items").frontier.clone(),
-        };
+        let page = Page::of(pages.back().map_or(0, |last| last.number + 1), &steps).expect("only steps have items");
+        self.items_in_steps = 0;
         disk.save(Table::State, &page.key(), &steps);
         pages.push_back(page);
         let mut items: usize = pages.iter().map(|page| page.items).sum();
         while let Some(oldest) = pages.pop_front_if(|_| items > allowance) {
             items -= oldest.items;
             disk.delete(Table::State, &oldest.key());
-            self.base = as_base(&oldest.frontier);
+            self.base = if_short(&oldest.frontier);
         }
     }
 
-    /// The list as it was last saved, with the steps of its pages. `Table::State` must be intact.
-    fn load(disk: &dyn Disk) -> Option<Self> {
+    /// The list as it was last saved, and the steps in its pages.
+    fn load(disk: &dyn Disk) -> Option<(Self, Vec<Step>)> {
         let attachment = History::attachment(disk)?;
-        let (newest, rest) = postcard::take_from_bytes::<Self>(&attachment).ok()?;
-        let mut pages = Vec::new();
-        disk.each(Table::State, PAGE, |_, steps: Vec<Step>| pages.push(steps));
-        let is_whole = pages.len() == decode::<usize>(rest).unwrap_or(0);
-        is_whole.then(|| Self { steps: pages.into_iter().flatten().chain(newest.steps).collect(), ..newest })
+        let (saved, rest) = postcard::take_from_bytes::<Self>(&attachment).ok()?;
+        let (page_count, reached): (usize, _) = decode(rest).unwrap_or_default();
+        let (mut pages, mut paged) = (VecDeque::new(), Vec::new());
+        disk.each(Table::State, PAGE, |key, steps: VecDeque<Step>| {
+            pages.extend(Page::of(number_in(key), &steps));
+            paged.extend(steps);
+        });
+        let items_in_steps = saved.steps.iter().map(Step::items).sum();
+        (pages.len() == page_count).then_some((Self { items_in_steps, reached, pages: Some(pages), ..saved }, paged))
     }
 
     pub fn note_release(disk: &mut dyn Disk) {
@@ -182,7 +215,8 @@ pub(super) struct LastChanges {
 impl LastChanges {
     /// `Table::State` must be intact.
     pub fn recover(disk: &dyn Disk, me: &Claims) -> Option<Self> {
-        let changes = RecentChanges::load(disk)?;
+        let (newest, paged) = RecentChanges::load(disk)?;
+        let changes = RecentChanges { steps: paged.into_iter().chain(newest.steps).collect(), ..newest };
         if me.role == Role::Shelter {
             return Some(Self { changes, followed: None, never_released: None });
         }

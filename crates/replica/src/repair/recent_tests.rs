@@ -74,3 +74,29 @@ fn a_repaired_phone_withholds_the_record_that_it_released_and_shows_the_one_that
     bed.meet(DAMAGED, DESK);
     assert_eq!([kept, released].map(|id| bed.shown(DAMAGED, id).is_some()), [true, false]);
 }
+
+/// The second edit arrives after the last reply of its run, so only the log can tell the next run of it.
+#[test]
+fn a_shelter_that_has_restarted_since_still_withholds_just_the_records_that_the_lost_edits_were_to() {
+    for replies_again in [false, true] {
+        let mut bed = Testbed::new(&[Shelter, Shelter]);
+        let records = ["Bo Chen", "Li Wei", "Ana Ruiz"].map(|name| bed.create(DESK, json!({ "name": name })));
+        bed.meet(DAMAGED, DESK);
+        let spared = bed.devices[DAMAGED].cx.disk.keys(Table::Segments, &[]);
+        bed.edit(DESK, records[1], json!({ "set": { "status": "alive" } }));
+        bed.meet(DAMAGED, DESK);
+        bed.read(DAMAGED, records[1]).unwrap();
+        bed.edit(DESK, records[2], json!({ "set": { "status": "alive" } }));
+        bed.meet(DAMAGED, DESK);
+        for _ in 0..2 {
+            bed.restart(DAMAGED, false);
+            bed.wait(Millis::minutes(1));
+        }
+        if replies_again {
+            assert_eq!(bed.read(DAMAGED, records[2]).unwrap().version.updates, 2);
+        }
+        bed.repair(DAMAGED, |table, key| table == Table::Segments && !spared.iter().any(|it| it == key));
+        bed.wait(Millis::minutes(1));
+        assert_eq!(records.map(|id| bed.shown(DAMAGED, id).is_some()), [true, false, false], "{replies_again}");
+    }
+}
