@@ -1,13 +1,13 @@
 //! What a device forgets with its disk, where only a session token still protects a client. Each test is expected to fail.
 
-use floodline_disk::{MemoryDisk, Table};
+use floodline_disk::{Disk, MemoryDisk, Table};
 use floodline_fleet::Role::{self, Handheld, Shelter, Truck};
 use floodline_record::RecordId;
 use serde_json::json;
 
 use crate::Millis;
 use crate::storage::rows::Rows;
-use crate::testbed::Testbed;
+use crate::testbed::{Testbed, doubt_about_marks};
 
 const LAPTOP: usize = 0;
 const ABSENT: usize = 1;
@@ -58,4 +58,41 @@ fn known_bug_a_repaired_shelters_write_depends_on_what_the_damage_took() {
     let sighting = bed.create(LAPTOP, json!({ "name": "Bo Chen" }));
     bed.meet(LAPTOP, BEHIND);
     assert!(bed.read(BEHIND, sighting).is_none(), "it is shown without its past");
+}
+
+#[test]
+#[should_panic(expected = "an older version is shown")]
+fn known_bug_a_phone_shows_nothing_older_though_damage_took_an_edit_that_never_left_it() {
+    let mut bed = Testbed::new(&[Shelter, Handheld]);
+    let rice = bed.create(ABSENT, json!({ "quantity": 100 }));
+    bed.meet(ABSENT, LAPTOP);
+    bed.edit(ABSENT, rice, json!({ "add": { "quantity": -30 } }));
+    assert_eq!(bed.read(ABSENT, rice).unwrap().version.updates, 2);
+    let gone = bed.devices[ABSENT].cx.disk.keys(Table::Outbox, &[]).pop().unwrap();
+    bed.repair(ABSENT, |table, key| {
+        matches!(table, Table::Parity | Table::Loose | Table::Waiting | Table::CacheJournal)
+            || (table == Table::Outbox && key == gone)
+    });
+    bed.wait(Millis::minutes(1));
+    bed.meet(ABSENT, LAPTOP);
+    assert!(bed.shown(ABSENT, rice).is_none_or(|view| view.version.updates == 2), "an older version is shown");
+}
+
+#[test]
+#[should_panic(expected = "it vouches for its marks")]
+fn known_bug_a_laptop_on_an_older_copy_of_its_disk_doubts_its_marks() {
+    let mut bed = Testbed::new(&[Shelter]);
+    let ana = bed.create(LAPTOP, json!({ "name": "Ana Ruiz" }));
+    let mut older = MemoryDisk::new(1 << 30);
+    for table in Table::ALL {
+        bed.devices[LAPTOP].cx.disk.scan(table, &[], &mut |key, value| {
+            older.put(table, key, value);
+            true
+        });
+    }
+    bed.edit(LAPTOP, ana, json!({ "set": { "withheld": true } }));
+    bed.devices[LAPTOP].cx.disk = Box::new(older);
+    bed.restart(LAPTOP, false);
+    bed.wait(Millis::minutes(1));
+    assert!(doubt_about_marks(&mut bed.devices[LAPTOP]).is_some(), "it vouches for its marks");
 }
