@@ -67,6 +67,7 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
             camp: None,
             at: 0,
             revoked: false,
+            by_revoked_shelter: false,
             by_shelter: false,
         }]
     };
@@ -87,6 +88,7 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         created_again: Vec::new(),
         outdated: false,
         revoked: false,
+        by_revoked_shelter: false,
         pending: Vec::new(),
         pending_values: Default::default(),
     }
