@@ -154,6 +154,17 @@ fn an_edit_that_falsely_replaces_a_concurrent_one_merges_alike_in_either_order()
     assert!(one == other, "the same updates give different values");
 }
 
+/// A phone whose hub is another phone may have no log to tell it that the honest edit has yet to come.
+#[test]
+#[should_panic(expected = "the same updates give different values")]
+fn known_bug_a_false_claim_merges_alike_in_either_order_in_a_record_that_names_no_editors() {
+    let start = Record { editors: None, ..created(set("status", json!("missing"))) };
+    let honest = edit(id(1, 1), set("status", json!("alive")), &start);
+    let forged = Update { replaces: vec![RECORD, honest.id], ..edit(id(2, 1), set("status", json!("dead")), &start) };
+    let (one, other) = (merged(start.clone(), [&honest, &forged]), merged(start, [&forged, &honest]));
+    assert!(one == other, "the same updates give different values");
+}
+
 /// It cannot tell that the honest edit has yet to come, so its log says so.
 #[test]
 fn a_false_claim_merges_alike_in_either_order_in_a_record_that_names_no_editors() {

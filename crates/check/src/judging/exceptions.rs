@@ -122,6 +122,9 @@ impl Judge<'_> {
         for (&writer, &written) in until.iter().filter(|&(writer, written)| direct.get(writer) != Some(written)) {
             let mut learnt = self.pasts.learnt_by(self.ledger, writer).into_iter();
             if learnt.any(|(number, at)| at < written && (lacks(number) || waits[number])) {
+                let [shelter, writer] = [shelter, writer].map(|it| &self.history.device(it).name);
+                let words = format!("awaits a copy while {shelter} lacks what {writer} had seen");
+                self.unsampled_waits.borrow_mut().extend([self.line(self.now, device, words)]);
                 return true;
             }
         }

@@ -237,9 +237,10 @@ impl World {
             let outdates = |(it, act, other): (usize, &Act, &Account)| {
                 let knew = it != at && !act.knew.is_disjoint(&tellings);
                 let replaces = act.entry == death.entry && act.knew.contains(&at);
-                replaces
-                    || (knew && act.entry != death.entry && other.status != "dead")
-                    || (!dead.day.is_empty() && other.day > dead.day)
+                let is_news = matches!(act.deed, Deed::News(_));
+                let contradicts = knew && is_news && act.entry != death.entry && other.status != "dead";
+                let is_later = !dead.day.is_empty() && other.day > dead.day;
+                replaces || (!self.is_ruled_out(shelter, act) && (contradicts || is_later))
             };
             !self.is_ruled_out(shelter, death) && !news.clone().any(outdates)
         })
@@ -268,6 +269,8 @@ impl World {
                 let is_told =
                     lines[0].1.contains("Dead") || (text.contains("Dead") && text.contains("not known which"));
                 assert!(is_told && !has_a_place(&kiosk), "a death is hidden: {text}: {deeds:?}");
+                let has_a_namesake = acts.clone().any(|(_, act)| matches!(act.deed, Deed::RuledOut));
+                assert!(has_a_namesake || !kiosk.contains("Alive"), "the dead are alive: {kiosk}: {deeds:?}");
             }
             if acts.clone().any(|(_, act)| matches!(act.deed, Deed::Marked)) {
                 assert!(!has_a_place(&kiosk) && !has_a_place(&published), "a place is public: {kiosk}: {deeds:?}");

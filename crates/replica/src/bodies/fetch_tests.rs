@@ -22,8 +22,8 @@ fn roster(bed: &mut Testbed, shelter: usize, edits: usize) -> RecordId {
 
 #[test]
 fn a_record_that_is_too_large_for_its_asker_is_refused_and_holds_up_no_other() {
-    // The first fits in the shelter's report, and the second does not.
-    [60, 100].into_iter().for_each(fetch_a_roster_and_a_small_record);
+    // The first fits in the shelter's report, and the last does not.
+    [60, 70, 100].into_iter().for_each(fetch_a_roster_and_a_small_record);
 }
 
 fn fetch_a_roster_and_a_small_record(edits: usize) {

@@ -413,7 +413,8 @@ mod tests {
             }
             assert_eq!(budget.free, left * PERCENT);
             assert_eq!(budget.hub_can_spare_room(), written == 0);
-            assert!(budget.has_room_for_second_copy(used, CopySize { summary: 2 * PERCENT, text: 0 }));
+            let summary = if written < 30 { 4 * PERCENT } else { 2 * PERCENT };
+            assert!(budget.has_room_for_second_copy(used, CopySize { summary, text: 0 }));
             assert!(budget.fits(Use::OwnWrite, (22_u64.saturating_sub(written)).max(4) * PERCENT));
         }
     }

@@ -102,7 +102,7 @@ mod tests {
         super::super::mark_outdated(&mut *bed.devices[1].cx.disk);
         bed.restart(1, false);
         bed.gather();
-        bed.wait(crate::Millis::minutes(2));
+        bed.wait(crate::Millis::seconds(30));
         assert!(!lacks_a_departed_guest(&bed.devices[1].local().own_copy(roster).unwrap()));
         assert_eq!(bed.read(1, roster).unwrap().left_as["guest/1"], [guest]);
     }
