@@ -88,7 +88,6 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         created_again: Vec::new(),
         outdated: false,
         revoked: false,
-        by_revoked_shelter: false,
         pending: Vec::new(),
         pending_values: Default::default(),
     }
