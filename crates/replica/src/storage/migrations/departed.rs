@@ -103,7 +103,8 @@ mod tests {
         bed.restart(1, false);
         bed.gather();
         bed.wait(crate::Millis::seconds(30));
-        assert!(!lacks_a_departed_guest(&bed.devices[1].local().own_copy(roster).unwrap()));
+        // An idle phone puts off refreshing its cache until it is used.
         assert_eq!(bed.read(1, roster).unwrap().left_as["guest/1"], [guest]);
+        assert!(!lacks_a_departed_guest(&bed.devices[1].local().own_copy(roster).unwrap()));
     }
 }
