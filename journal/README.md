@@ -61,6 +61,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [An independent check of the promises, in three districts](promises-in-three-districts.md)
 - [Sending a body ahead to a waiting family](pushing-bodies.md)
 - [A probability that two entries are one person](record-linkage.md)
+- [Sharing a relay among askers](relayed-answers.md)
 - [Repairing in little room](repairing-in-little-room.md)
 - [Repeaters](repeaters.md)
 - [Repeated updates in a fleet with no faults](repeats.md)

@@ -1,83 +1,53 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
+811 are fixed and 45 are open. A fix has been tried for 23 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
-- [Leaving a change unfinished sends the report without its mark](abandoned-change-sends-an-unmarked-report.md)
-- [An upgraded phone lacks a departed guest](an-upgraded-phone-lacks-a-departed-guest.md)
-- [Relayed answers fill a phone, and block the road between districts](answers-meet-head-on.md)
+- [Any device can make up a vehicle's passes](any-device-makes-up-passes.md) (tried)
+- [A peer that never had a lost mark ends the doubt about it](any-peer-ends-a-doubt-about-marks.md)
 - [An API client's edit loses a guest's check-in time](api-edit-loses-a-check-in-time.md)
 - [A status and a place that API clients write apart are shown as one account](api-edits-mix-accounts.md)
 - [A phone whose own records have outgrown its disk cannot read its edit of another](blind-edit-exception-is-wider.md) (tried)
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bounds-on-exact-pasts.md) (tried)
 - [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md)
 - [A modified carrier can have a write shown without its past](carrier-strips-a-writes-past.md) (tried)
-- [After carrying on, an amount counts twice once its original turns up](carry-on-counts-an-amount-twice.md)
-- [Carrying on drops a guest who had checked out](carry-on-drops-a-departed-guest.md)
-- [Carrying on leaves out long values of records that the phone only read](carry-on-drops-text-that-was-only-read.md)
-- [Changing one report erases another that is being typed](change-erases-another-draft.md)
-- [The checker demands a copy of a record that is held back](checker-demands-a-held-back-record.md)
+- [A change to a draft that 0.2.0 accepted is not called late](change-after-an-old-acceptance-is-not-late.md)
+- [The check of 44 real devices counted a text that had died with its writer](chaos-counts-a-text-that-died.md) (traced, and not a fault of the program in that run)
 - [Two copies of the key can still disagree on a camp's number](copies-of-the-key-can-disagree-on-a-camp.md)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
-- [Status leaves out links that are down](dead-link-is-not-in-status.md)
 - [A delivery lifts the flag from a revoked phone's amount](delivery-lifts-the-flag-from-a-revoked-amount.md)
-- [A double click accepts two reports](double-click-accepts-two-reports.md)
-- [The Drive page shows a doubtful fill as a success](doubtful-fill-is-shown-as-finished.md)
-- [A drive leaves out the reports in the tray](drive-leaves-out-the-tray.md)
-- [A shelter asks only once for the rest of a record](edit-is-never-asked-for-again.md)
-- [A carrier drops an edition, or a segment in memory, without proof of custody](edition-in-transit-dropped-without-custody.md) (partly fixed)
-- [A lone phone cannot read the last of over 65 sightings, each about the one before](end-of-a-long-trail-is-unreadable-alone.md)
-- [Enter sends "I am safe" before the choice of "do not disclose"](enter-sends-before-the-choice-of-a-mark.md)
-- [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (tried)
-- [A family's fetch waits behind the shelters' own asks](family-fetch-waits-behind-completion.md)
-- [Far names pushed out a local report](far-names-pushed-out-a-local-report.md)
-- [Another district's roster travels at many times its size, and stalls the laptop](far-roster-outgrows-a-pass.md)
-- [A phone that was declared lost does not say so](found-phone-is-not-told-it-was-declared-lost.md)
-- [Staff cannot sign in on a full drive](full-drive-locks-staff-out.md)
-- [A nearly full phone waits for an edit that it never showed](full-phone-is-parked-by-an-unshown-edit.md)
-- [A full phone that only drives reach goes on showing an older version](full-phone-stays-stale-when-only-drives-come.md)
+- [False bundles fill a carrier's room for transit](false-bundles-fill-a-carrier.md)
+- [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
+- [The fleet's password and root key cannot be changed](fleet-password-cannot-be-changed.md)
+- [With a forger in the camp, a write can be late to reach three disks](forger-delays-a-write.md)
+- [In a full camp, a new write gets too few copies while spare ones have the room](full-camp-makes-too-few-copies.md) (partly fixed)
+- [A full phone that only drives reach goes on showing an older version](full-phone-stays-stale-when-only-drives-come.md) (partly fixed)
 - [A repaired device on a full drive cannot catch up with its camp](full-repaired-device-cannot-catch-up.md) (tried)
 - [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md) (tried)
 - [With one or two shelters, a full truck stops carrying though phones have room](full-truck-stops-though-phones-have-room.md) (partly fixed)
-- [A device on a full XFS drive answers nothing](full-xfs-drive-stops-a-device.md)
 - [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md) (tried)
-- [A write lacks its lasting copies after a shelter is declared lost](hostile-world-730069.md)
-- [A large record stays at two shelters after two losses](hostile-world-7320121.md)
-- [Joined words raise no alert](joined-words-raise-no-alert.md)
-- [A fetch of a record of over 1 MiB never ends](large-roster-is-never-fetched.md)
+- [A modified hub can give its camp's phones false answers](hub-lies-to-its-camp.md)
 - [A write is called lasting without a shelter that nobody has heard of](lasting-before-a-late-shelter-is-heard-of.md)
-- [Deleting a report that staff have accepted seems to work](late-deletion-seems-to-work.md)
-- [A listed peer is dialled only if a hub hears its beacon](listed-peer-is-not-dialled.md)
+- [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [Marks hide strangers with like names](marks-hide-strangers-with-like-names.md)
-- [A new map strands the texts of the camp that it moves](new-map-strands-texts.md)
+- [A stock that is moved beside the same item is taken for its twin](moved-stock-is-taken-for-a-twin.md)
+- [A stolen shelter can revoke every device](one-shelter-can-revoke-the-fleet.md)
+- [A stranger with twenty addresses fills the tray](one-stranger-fills-the-tray.md) (tried)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
-- [A parked truck's fetch waits until it leaves and comes back](parked-truck-never-fetches.md)
-- [A wiped phone in a new district cannot release a lasting record](posted-phone-cannot-release.md)
-- [A phone in a new district cannot give out its own text](posted-writer-cannot-give-its-text.md)
-- [A device called a record unavailable just after it had read it](record-just-read-becomes-unavailable.md)
-- [A reload loses a visitor's unsent report](reload-loses-an-unsent-report.md)
-- [Renaming a stock or a place shows its twin](renamed-stock-shows-its-twin.md)
+- [A count is in dispute if only some of the amounts in a lost sum turn up](part-of-a-lost-sum-turns-up.md) (tried)
+- [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md) (not reproduced)
+- [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
+- [A device called a record unavailable just after it had read it](record-just-read-becomes-unavailable.md) (tried)
 - [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md) (tried)
 - [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md) (tried)
-- [A repeated `take` restores no staff accounts](repeated-take-restores-no-staff.md)
-- [A report that is deleted and sent again never reaches the tray](resent-report-keeps-a-withdrawn-key.md)
 - [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md)
-- [A restore reopens a search that staff had stopped](restore-reopens-a-stopped-search.md)
-- [Revoking a shelter brings back the people whose withdrawal it had imported](revoke-brings-back-the-expired.md)
-- [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md)
-- [The form does not say that a visitor with no age is given no place](safe-visitor-with-no-age-is-not-placed.md)
-- [A sampled history counts updates where it should name them](sample-miscounts-a-past.md)
-- [A district that a map leaves with two camps keeps its texts at two shelters](shrunken-district-keeps-two-copies.md)
-- [Three small faults of the Drive page and of invitations](small-faults-of-the-drive-and-invitation-pages.md)
-- [A standby does not publish for the truck that brings it the ruling](standby-misses-the-truck-with-the-ruling.md)
-- [`take` calls a good drive empty when given its inner folder](take-misjudges-the-drives-own-folder.md)
-- [Thousands of strangers hide a likely match](thousands-of-strangers-hide-a-likely-match.md)
-- [A modified device that signs two histories splits the shelters for good](two-histories-split-the-shelters.md) (tried)
-- [Two versions of a file that are imported apart double a row](two-versions-imported-apart-double-a-row.md)
+- [A small truck's fetch of a sighting about a large roster never ends](sighting-with-a-large-subject-is-never-fetched.md)
+- [A modified device that signs two histories splits the shelters for good](two-histories-split-the-shelters.md) (partly fixed)
 - [An edit with no `seen` makes later writes wait for a record that was never shown](unseen-record-delays-a-sighting.md)
-- [An upgrade leaves a nearly full phone read-only](upgrade-leaves-a-phone-read-only.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
+- [A wiped laptop refuses new reports until its whole history has crossed a thin link](wiped-laptop-takes-no-reports.md) (tried)
 - [A wiped phone's receipt still counts](wiped-phones-receipt-still-counts.md)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (tried)
 
@@ -97,6 +67,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A laptop's sleep counted as no time](a-sleep-counts-as-no-time.md)
 - [A guest's stay was taken for one moment](a-stay-is-taken-for-one-moment.md)
 - [A truck indexed no names](a-truck-indexed-no-names.md)
+- [Leaving a change unfinished sends the report without its mark](abandoned-change-sends-an-unmarked-report.md)
 - [A sheet that gains a column while it changes a plain note leaves the old note](added-column-strands-a-note.md)
 - [An adult's age hid a child's date of birth](adult-age-hides-a-childs-birth.md)
 - [A correction that two desks had both made turned the next into a dispute](agreeing-desks-make-a-dispute.md)
@@ -107,11 +78,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An export forgot a relinked sighting](an-export-forgot-a-relinked-sighting.md)
 - [Of two confirmed men, a report kept only the dead one](an-id-chose-between-two-confirmed-men.md)
 - [An upgrade kept the old indexes](an-upgrade-kept-the-old-indexes.md)
+- [An upgraded phone lacks a departed guest](an-upgraded-phone-lacks-a-departed-guest.md)
 - [A thief's annulled rulings made an honest backup refuse to restore](annulled-rulings-block-a-drive.md)
 - [After an interrupted take, any other drive opened the kiosk](another-drive-ends-an-interrupted-take.md)
 - [A sighting did not answer a report whose status had been edited](answer-misses-an-edited-report.md)
 - [A sighting about a report never reached it](answer-to-a-report-is-never-shown.md)
 - [A handheld passed off the answer to an altered search as complete](answer-to-another-search.md)
+- [Relayed answers fill a phone, and block the road between districts](answers-meet-head-on.md)
 - [A device that had had no news from others showed a count without its stranded hand-outs once any phone was in range](any-phone-ends-the-wait-for-a-stranded-edit.md)
 - [Any handheld could bury a held-back write](any-write-poses-as-a-ruling.md)
 - [A date of arrival disputed itself](arrival-date-disputes-itself.md)
@@ -129,8 +102,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A phone cannot read its edit of a record that is held back](blind-edit-to-a-held-back-record.md)
 - [A blind edit to a wiped device's new record can read as unavailable when it could be partial](blind-edit-to-a-wiped-devices-record.md)
 - [A cookie, the history or another site betrayed a name](browser-betrays-a-name.md)
+- [Upgrading the browser's database could erase an unsent report](browser-upgrade-erases-a-draft.md)
 - [A burst on a crowded radio is late to its third disk when devices also fail](burst-on-a-crowded-radio-is-late.md)
 - [After a flood, a count with many editors stayed stale on a phone](busy-count-stays-stale.md)
+- [A busy record kept no false claim, so shelters differed](busy-record-forgets-a-false-claim.md)
 - [A corrected camp moved a place that was written meanwhile](camp-edit-moves-a-concurrent-place.md)
 - [A family in a camp with no laptop was never told of a guest whose name was corrected](camp-is-not-told-of-a-corrected-guest.md)
 - [A family in a camp with no laptop was never told of a guest who had left](camp-is-not-told-of-a-departed-guest.md)
@@ -139,12 +114,19 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A stolen device could not be revoked until it had been met](cannot-revoke-unmet-device.md)
 - [A power cut after `enrol` lost the device's capacity](capacity-lost-with-the-power.md)
 - [A device whose capacity was below what it held failed every request](capacity-lowered.md)
+- [A carrier counts a phone as the holder of a segment that it only read](carrier-counts-a-phone-that-kept-nothing.md)
+- [After carrying on, an amount counts twice once its original turns up](carry-on-counts-an-amount-twice.md)
+- [Carrying on drops a guest who had checked out](carry-on-drops-a-departed-guest.md)
 - [Carrying on dropped the last copy of a large write](carry-on-drops-a-large-write.md)
 - [Carrying on dropped a stocktake](carry-on-drops-a-stocktake.md)
 - [Carrying on dropped the last copy of an amount](carry-on-drops-amounts.md)
+- [Carrying on leaves out long values of records that the phone only read](carry-on-drops-text-that-was-only-read.md)
 - [After carrying on, a roster whose place had been corrected stayed partial](carry-on-leaves-a-renamed-roster-partial.md)
+- [Carrying on brought back a death that had been corrected](carry-on-revives-corrected-values.md)
+- [Carrying on left the phone's own stocktake stranded](carry-on-strands-an-own-stocktake.md)
 - ["Catching up" outlasted any number of days switched off](catching-up-outlasts-days-switched-off.md)
 - ["Catching up" never ended on a phone that was restarted every 15 minutes](catching-up-through-short-runs.md)
+- [Changing one report erases another that is being typed](change-erases-another-draft.md)
 - [One changed note in 65,536 was ignored](changed-note-has-the-same-key.md)
 - [On a patchy radio with lost disks, devices lacked their own writes](chaos-with-lost-disks.md)
 - [A check-in did not warn of a waiting family](check-in-ignores-a-sighted-child.md)
@@ -160,10 +142,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A check-out by name took the wrong one of two namesakes](check-out-takes-the-wrong-namesake.md)
 - [Checking a child out put her place on the kiosk](check-out-uncovers-a-namesake.md)
 - [The checker allowed no answer for a blind edit that followed an unseen replacement](checker-allows-no-answer-after-an-unseen-replacement.md)
+- [The checker demands a copy of a record that is held back](checker-demands-a-held-back-record.md)
+- [The checker did not count a bare name in a search as shown](checker-ignores-bare-names.md)
 - [A wrong clock, or a correction, decided the latest news](clocks-decide-the-latest-news.md)
 - [`edit` replaced news without a word](command-overwrites-unseen-news.md)
 - [`release` and `check-out` of unknown ids exited 0, and a long item was listed as blank](commands-accept-unknown-ids.md)
 - [At a repaired device, the command line could neither carry on nor edit](commands-refused-at-a-repaired-device.md)
+- [A conditional number format made 22 months into 22 years](conditional-format-ages-an-infant.md)
 - [A wrong clock at `fleet create` made right clocks suspect](coordinators-time-zone.md)
 - [Two copies of the fleet's key gave two camps one number](copies-of-the-key-give-two-camps-one-number.md)
 - [A lost copy was not made again for 8 hours, though empty trucks called](copy-is-not-made-again-for-8-hours.md)
@@ -199,6 +184,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Day zero checked a guest out](day-zero-checks-a-guest-out.md)
 - [Sorting a list of the dead doubled them](dead-are-doubled-by-their-line.md)
 - [A camp went without a hub for 90 seconds when its listed laptop died](dead-fixed-peer-stalls-the-camp.md)
+- [Status was silent about links that were down](dead-link-is-not-in-status.md)
 - [A phone trusted a dead link for five minutes](dead-link-is-trusted.md)
 - [A silent name server held up the desk](dead-name-server-stalls-the-desk.md)
 - [A death that was logged without knowing of a reunion was shown as a death](death-beats-an-unseen-reunion.md)
@@ -210,27 +196,39 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A guest whose check-out was in dispute was exported as plainly there](disputed-check-out-is-exported-as-a-stay.md)
 - [A disputed death counted as found](disputed-death-counts-as-found.md)
 - [A dispute between dead and alive was shown and exported as dead](disputed-death-is-shown-as-a-death.md)
+- [A guest's disputed death was shown as certain](disputed-death-of-a-guest-is-a-death.md)
 - [A disputed match was announced as confirmed](disputed-match-is-called-confirmed.md)
 - [Dividing a fleet strands an answer that is on the road](division-strands-a-fetch.md)
+- [A double click accepts two reports](double-click-accepts-two-reports.md)
+- [The Drive page shows a doubtful fill as a success](doubtful-fill-is-shown-as-finished.md)
 - [A drive left out the copies that a device only carried](drive-leaves-out-carried-copies.md)
+- [A drive leaves out the reports in the tray](drive-leaves-out-the-tray.md)
 - [A link on a drive destroyed the laptop's store](drive-link-overwrites-store.md)
+- [A drive that was mounted as `floodline-drive` could not be taken under another name](drive-named-like-the-folder.md)
 - [One odd file on a drive used all memory, or all of the drive](drive-odd-files.md)
 - [A drone in a small fleet fills for good](drone-fills-for-good.md)
 - [A small drone that keeps meeting a lagging truck brings its camp no news](drone-that-helps-a-truck-starves-its-camp.md)
 - [Another fleet's earlier roster export undid a later one](earlier-roster-export-undoes-a-later-one.md)
 - [The edit form rewrote a place that had a line break](edit-form-rewrites-an-untouched-place.md)
+- [A shelter asks only once for the rest of a record](edit-is-never-asked-for-again.md)
 - [An edit to the id of an edit was acknowledged and shown nowhere](edit-to-an-updates-id.md)
 - [A phone waits two minutes to read what it has edited](edit-waits-two-minutes.md)
+- [Editing an export put an injured guest on the kiosk](edited-export-heals-the-injured.md)
+- [A carrier drops an edition, or a segment in memory, without proof of custody](edition-in-transit-dropped-without-custody.md)
 - [Edits' text never crossed a camp with no laptop](edits-stop-at-a-camp-with-no-laptop.md)
 - [Edits to records that do not exist filled other phones for good](edits-to-nothing-fill-phones.md)
 - [A district with no camps was listed as never heard from](emptied-district-is-never-heard.md)
 - [Filling in an empty field made a dispute with "Left empty"](empty-field-makes-a-false-dispute.md)
 - [In a small fleet, an empty truck ended a repaired shelter's wait for its own edit](empty-truck-ends-the-wait-for-an-own-edit.md)
 - [A truck that had been nowhere ended a repaired shelter's wait](empty-truck-ends-the-wait.md)
+- [A lone phone cannot read the last of over 65 sightings, each about the one before](end-of-a-long-trail-is-unreadable-alone.md)
 - [An ended search gave a protected woman's place with no warning](ended-search-gives-a-marked-place.md)
 - [A failed `enrol` used up names](enrol-cannot-be-repeated.md)
 - [Enrolment took an error for a camp](enrolment-takes-an-error-for-a-camp.md)
+- [Enter on a tick box, a radio button or a date still sent the form](enter-on-a-tick-box-sends.md)
+- [Enter sends "I am safe" before the choice of "do not disclose"](enter-sends-before-the-choice-of-a-mark.md)
 - [An error became a camp or a surname](error-is-a-camp-or-a-surname.md)
+- [A report that a destroyed camp had received was stuck on its phone](evacuated-phone-cannot-hand-in-again.md)
 - [A newer PFIF export is left out after its shelter's fast clock is put right](export-after-a-clock-is-put-right.md)
 - [After a shelter was put back from a backup, importers ignored its news](export-after-a-restore-is-ignored.md)
 - [A cell that was corrected back in an export was ignored](export-corrected-back-is-ignored.md)
@@ -247,8 +245,11 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A false marker made replicas differ on one version of a record](false-marker-makes-replicas-differ.md)
 - [A modified program could make replicas differ by replacing a value that it never saw](false-replaces-makes-replicas-differ.md)
 - [A sighting about a record that never arrives cannot be read without a laptop](false-subject-hides-a-sighting.md)
+- [A family's fetch waits behind the shelters' own asks](family-fetch-waits-behind-completion.md)
 - [A family name like the given name was cut](family-name-like-the-given-is-cut.md)
 - [A far cell was blamed on size](far-cell-is-blamed-on-size.md)
+- [Far names pushed out a local report](far-names-pushed-out-a-local-report.md)
+- [Another district's roster travels at many times its size, and stalls the laptop](far-roster-outgrows-a-pass.md)
 - [A route that falls far behind a camp of phones gets no more news through it](far-route-falls-behind-a-camp-of-phones.md)
 - [A route that falls behind a camp of full phones gets no more news through it](far-route-falls-behind-full-phones.md)
 - [A fast clock made a silent camp's news look fresh](fast-clock-freshens-a-silent-camp.md)
@@ -267,6 +268,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A hub that was declared lost, and turned up, never had its fetches answered](found-hub-is-never-answered.md)
 - [An imported person's card vanished when she was found](found-import-ends-a-search-in-silence.md)
 - [A waiting family was not told when its own report was set to alive](found-on-her-report-alerts-nobody.md)
+- [A phone that was declared lost does not say so](found-phone-is-not-told-it-was-declared-lost.md)
 - [A phone that was declared lost, and turned up, stopped its camp's marks](found-phone-stops-custody.md)
 - [A found woman seemed to be where she went missing](found-report-gives-the-old-place.md)
 - [A late retry with a key of free text applies twice](free-text-key-applies-twice.md)
@@ -276,17 +278,24 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A device on a full drive forgot a revocation when it was restarted](full-drive-forgets-a-revocation.md)
 - [A device on a full drive kept a revocation and forgot its annulment](full-drive-forgets-an-annulment.md)
 - [A device on a full drive hands no writes on](full-drive-hands-no-writes-on.md)
+- [Staff cannot sign in on a full drive](full-drive-locks-staff-out.md)
 - [A full drive still failed the desk's pages and backups](full-drive-still-fails-the-desk.md)
 - [A full drive stopped reads, searches and status](full-drive-stops-reads.md)
 - [A token from a full drive hid a restore, and made a wiped phone catch up again](full-drive-token-names-no-moment.md)
 - [A phone with no room for all its own records said "catching up" for good](full-phone-catches-up-for-good.md)
+- [A full phone's writes stay saved where only drives come](full-phone-hears-of-no-mark-by-drive.md)
+- [A nearly full phone waits for an edit that it never showed](full-phone-is-parked-by-an-unshown-edit.md)
 - [A full phone kept the only copy of a lasting write, and never offered it again](full-phone-never-offers-a-lasting-write-again.md)
 - [A full phone beside its laptop showed an old count as whole](full-phone-stale-count.md)
 - [A damaged device on a full drive could not be told to carry on](full-repaired-device-cannot-carry-on.md)
 - [After a repair, a full shelter could not read its own records](full-shelter-hides-own-records.md)
+- [A full truck finds no third holder for a write with no long text](full-truck-keeps-writes-with-no-body.md)
 - [A small truck that was full never caught up a wiped shelter](full-truck-never-catches-up-a-wiped-shelter.md)
 - [A full drone went on showing an old version of its crew's record](full-vehicle-shows-a-stale-record.md)
+- [A full phone between two districts carries 1 MB of text, and then none](full-walker-brings-back-no-receipts.md)
+- [A full phone that is the only link between two shelters carries nothing](full-walker-carries-nothing.md)
 - [A wiped phone that was full when it caught up never took its old records back](full-wiped-phone-never-takes-its-records-back.md)
+- [A device on a full XFS drive answers nothing](full-xfs-drive-stops-a-device.md)
 - [A GPX route had longitude 180](gpx-has-longitude-180.md)
 - [Two groups that touched only at two phones took hours to find each other](groups-that-touch-at-two-phones-meet-late.md)
 - [A phone whose records had grown was dropped at every join](grown-records-lock-a-phone-out.md)
@@ -303,6 +312,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A mark that was held back protected nobody](held-back-mark-protects-nobody.md)
 - [Fetching old slices for a far route held up the devices that did it](helping-a-far-route-holds-up-the-helper.md)
 - [A hidden row was imported with no remark](hidden-row-is-imported-unsaid.md)
+- [A write lacks its lasting copies after a shelter is declared lost](hostile-world-730069.md)
+- [A large record stays at two shelters after two losses](hostile-world-7320121.md)
 - [A household's members became notes](household-members-become-notes.md)
 - [Phones stayed with a hub that had hung](hub-hangs-with-its-beacon-on.md)
 - [A hub left a parcel to a member that never heard a vehicle](hub-leaves-a-parcel-to-a-member-that-hears-no-vehicle.md)
@@ -311,6 +322,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - ["Import as shown" wrote fewer rows than its plan](import-as-shown-drops-rows.md)
 - ["Import as shown" dropped a mark of "do not disclose"](import-as-shown-drops-the-mark.md)
 - [An import checked in again a guest who had left](import-checks-a-departed-guest-in-again.md)
+- ["Import as shown" could do something else](import-differs-from-the-plan-shown.md)
 - [Another fleet took one account of a dispute for the truth](import-drops-a-dispute.md)
 - [A rollback after an import went unnoticed](import-leaves-no-session.md)
 - [One long row took all of a device's memory](import-takes-all-memory.md)
@@ -319,6 +331,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [One interrupted `fill` made a drive look damaged for good](interrupted-fill-spoils-the-drive.md)
 - [An interrupted undo checked departed guests in for good](interrupted-undo-checks-guests-in.md)
 - [`join --at` forgot the address](join-forgets-the-address.md)
+- [Joined words raise no alert](joined-words-raise-no-alert.md)
 - [A search with no report missed later news of its confirmed match](keep-looking-misses-later-news.md)
 - [Settling a count absorbed a hand-out](keep-this-one-swallows-a-hand-out.md)
 - [A place that staff kept took the rejected account's camp](kept-place-takes-the-rejected-camp.md)
@@ -331,29 +344,39 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A wiped laptop said "catching up" for good](laptop-catching-up-for-good.md)
 - [A large camp that was cut off for four days left writes unmarked](large-cut-off-camp-stays-unmarked.md)
 - [One large record makes a phone read-only](large-record-makes-a-phone-read-only.md)
+- [A fetch of a record of over 1 MiB never ends](large-roster-is-never-fetched.md)
 - [A large store served no reads while its repair had no room](large-store-waits-for-room-to-repair.md)
 - [A large held-back write could not be written again](large-write-cannot-be-written-again.md)
 - [A small store's last block was not mended if it was cut off](last-block-cut-off.md)
+- [A phone ended the leases of last copies](last-copies-end-with-their-leases.md)
 - [The phone that took a code's last place cannot repeat its join](last-place-cannot-repeat-its-join.md)
 - [A write was called lasting at one shelter of three](lasting-at-one-of-three-shelters.md)
 - [A later camp of phones stayed a bare number](late-camp-has-no-name.md)
+- [Deleting a report that staff have accepted seems to work](late-deletion-seems-to-work.md)
+- [A late request puts an earlier version of a draft in the tray](late-draft-joins-its-changed-version.md)
 - [Taking a later backup removed the alert for an undecided match](later-backup-takes-the-alert.md)
 - [A camp that was added later was missing from status and from searches](later-camp-never-listed.md)
+- [A truck's later pages had better hits](later-pages-have-better-hits.md)
 - [Two copies of the fleet's key gave two later shelters the same range of volunteers' numbers](later-shelters-share-a-range.md)
 - [After a take that left out a stolen laptop's writes, the kiosk gave a protected person's place](left-out-mark-opens-the-kiosk.md)
+- [A row that was left out dropped its "do not disclose"](left-out-row-drops-its-mark.md)
 - [Lifting a namesake's mark lifted the protected person's](lifting-one-mark-frees-another-person.md)
 - [A linked sighting that was not on the device was passed over in silence](linked-news-that-is-not-here.md)
 - [Linking two parents' reports did not tell the other camp](linked-reports-alert-nobody.md)
 - [A list doubled when it was saved as a workbook](list-saved-as-a-workbook-doubles.md)
 - [A list with no headings lost its first person](list-with-no-headings-loses-a-person.md)
+- [A listed peer was dialled only if a hub heard its beacon](listed-peer-is-not-dialled.md)
 - [A lone phone cannot read sightings that it has just listed](listed-records-lack-their-subjects.md)
 - [The staff's lists did not say that news was held back, or that links were lacking](lists-do-not-say-what-they-lack.md)
 - [Locking the desk left another tab's roster on the screen](lock-leaves-a-roster-on-screen.md)
 - [A block of the log that was lost while the device ran was folded into the database](log-damaged-while-running.md)
 - [A log that could not be written stopped the device](log-stops-the-device.md)
+- [A lone title became a person, and the bed `#A/B` an error](lone-title-becomes-a-person.md)
+- [The kiosk called a guest alive whose death was told in a long cell](long-death-is-alive.md)
 - [A very long name broke its page](long-name-breaks-its-page.md)
 - [A long outbox locked a second laptop out of its camp](long-outbox-locks-laptop-out.md)
 - [A phone could never fetch a long record, and one try spoilt shorter ones](long-record-is-never-whole-on-a-phone.md)
+- [Renumbering a long list doubled its people](long-row-numbers-double-people.md)
 - [A phone showed a sighting and not the one that it was about](long-trail-hides-the-subject.md)
 - [Long waits started again at every restart](long-waits-start-again-at-a-restart.md)
 - [Replace All with a longer text erased hand-outs](longer-replacement-erases-hand-outs.md)
@@ -381,12 +404,16 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
 - [Namesakes exposed a protected person](namesakes-expose-the-withheld.md)
 - [A narrowed search denied a sighting](narrowed-search-denies-a-sighting.md)
+- [A narrowed search missed a departed guest](narrowing-misses-a-departed-guest.md)
 - [A date of Nepal's calendar kept a guest in](nepali-date-keeps-a-guest-in.md)
 - [One deeply nested value stopped a shelter's searches and lists](nested-value-breaks-every-search.md)
 - [A confirmed match's new date or camp was not announced](new-date-or-camp-is-no-news.md)
+- [A new map strands the texts of the camp that it moves](new-map-strands-texts.md)
+- [The new page sent nothing to a shelter that had not been upgraded](new-page-at-an-old-shelter.md)
 - [A report's new place was not announced](new-place-on-a-report-is-no-news.md)
 - [A new version of an imported person made her home her place](new-version-puts-her-home-on-the-kiosk.md)
 - [A newer error became a name](newer-error-is-a-name.md)
+- ["No consent" was read as consent](no-consent-is-consent.md)
 - [A shelter that could start no thread stopped when a truck came](no-new-thread-stops-the-shelter.md)
 - ["Same person" overruled a concurrent "Not them"](not-them-is-overruled.md)
 - [A note beside the table dropped its guest](note-beside-the-table-drops-a-guest.md)
@@ -402,6 +429,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A retry counts again once its key has been forgotten](old-retry-keys-are-forgotten.md)
 - [Old slices for a wiped shelter took the room of a truck's crew](old-slices-take-the-crews-room.md)
 - [A ruling doubled the writes that the first release had already written again](old-stand-ins-are-written-a-third-time.md)
+- [Once 0.2.0 had taken a drive, its tray was never restored](old-take-forfeits-the-tray.md)
 - [A token from nine restarts ago made a sound phone say "catching up"](old-token-makes-a-phone-catch-up.md)
 - [An older copy of a file undid a later one](older-copy-undoes-a-later-one.md)
 - [Taking two backups, older first, left an old password and a removed account in force](older-drive-first-keeps-old-staff.md)
@@ -434,9 +462,11 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full phone stopped again and again after a repair](own-text-takes-the-room-of-parity.md)
 - [After a lost disk, a phone's own text can stay pending though its hub has it](own-text-waits-half-an-hour.md)
 - [A page break split twin stock](page-break-splits-twin-stock.md)
+- [A parked truck's fetch waits until it leaves and comes back](parked-truck-never-fetches.md)
 - [A vehicle that stayed beside a shelter could not read a record that it had edited](parked-vehicle-never-gets-a-copy.md)
 - [A parked vehicle's write stayed on too few disks while the camp's hub hung](parked-vehicle-writes-beside-a-hung-hub.md)
 - [A lone phone's partial record can become unavailable](partial-blind-edit-becomes-unavailable.md)
+- [Parts of bundles jam a small truck, beside phones that have room](parts-of-bundles-jam-a-small-truck.md)
 - [A desk that was left signed in gave away its account](password-changed-without-old.md)
 - [A column of Person Finder's CSV was not kept](person-finder-column-is-not-kept.md)
 - [A person was taken for the headings](person-is-taken-for-the-headings.md)
@@ -471,10 +501,15 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - ["N/A" became a middle name](placeholder-becomes-a-middle-name.md)
 - ["n/a" became a shelter and a camp](placeholder-is-a-shelter-and-a-camp.md)
 - [Plain departures were refused](plain-departures-are-refused.md)
+- [A planned departure with no year checked a guest out](planned-departure-checks-out.md)
+- [A wiped phone in a new district cannot release a lasting record](posted-phone-cannot-release.md)
+- [A posted phone's status did not name the news that it waited for](posted-phone-is-not-told-what-it-awaits.md)
+- [A phone in a new district cannot give out its own text](posted-writer-cannot-give-its-text.md)
 - ["Do not disclose" lapsed with no attacker](protection-is-narrower-than-matching.md)
 - [About a hundred quick restarts ended a wiped phone's day of "catching up" in seconds](quick-restarts-end-the-wait-for-own-text.md)
 - [A repair took read errors for damage](reads-fail-during-a-repair.md)
 - [Reading a record with over 8 MB of bodies dropped a phone's link](record-with-many-bodies-drops-the-link.md)
+- [A stocktake had the phone's own earlier hand-out taken off it again](recount-takes-own-amount-off-again.md)
 - [A recount has the amounts that its phone had shown taken off again](recount-takes-shown-amounts-off-again.md)
 - [A report form that failed after its write was written again](refused-report-is-written-twice.md)
 - [A refused `--undo-since` did not say that the device had been revoked](refused-undoing-hides-the-revocation.md)
@@ -483,9 +518,11 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A body that the family had rejected stayed her headline](rejected-death-stays-the-headline.md)
 - [After a wipe, a phone released a report that was never custodied](release-after-a-wipe.md)
 - [A released subject is kept for good](release-of-a-subject-never-takes-effect.md)
+- [A reload loses a visitor's unsent report](reload-loses-an-unsent-report.md)
 - [A full handheld hub could make a copy that lacked an edit](remade-copy-lacks-a-passed-over-edit.md)
 - [A phone with no copy could still give a wrong count that stood alone](remembered-count-gives-a-lone-wrong-count.md)
 - [After a repair, `take` brought back a removed account](removed-staff-return-after-a-repair.md)
+- [Renaming a stock or a place shows its twin](renamed-stock-shows-its-twin.md)
 - [Renumbering doubled names with no space](renumbered-list-doubles-spaceless-names.md)
 - [A repair as root locked the service out](repair-as-root-locks-the-service-out.md)
 - [A repair deleted intact last copies, and reported no loss](repair-deletes-carried-copies.md)
@@ -517,14 +554,17 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A repaired vehicle never again showed its edit of a record that had yet to reach it](repaired-vehicle-hides-its-edits-for-good.md)
 - [Repeated headings became people](repeated-headings-become-people.md)
 - [Repeating `revoke` used up a shelter's rulings on a device](repeated-revoke-uses-up-its-rounds.md)
+- [A repeated `take` restores no staff accounts](repeated-take-restores-no-staff.md)
 - [A word that was replaced all through an export was ignored](replace-all-hides-an-edit.md)
 - [A value that was written again and then replaced came back with its original](replaced-stand-in-comes-back.md)
 - [A device that had shown nothing called its own lone edit unavailable](replaced-text-counts-as-shown.md)
 - [A reply alerted nobody](reply-alerts-nobody.md)
 - [A report that was filed after a death outranked it](report-outranks-a-death.md)
 - [A rescue made a phone drop the last copies of shown reports](rescue-drops-last-copies.md)
+- [A report that is deleted and sent again never reaches the tray](resent-report-keeps-a-withdrawn-key.md)
 - [A restart silently ended an open search](restart-empties-an-open-search.md)
 - [A restart forgets which records were read last](restart-forgets-the-last-read.md)
+- [A restart undid a sign-out that was made on a full drive](restart-undoes-a-sign-out.md)
 - [An amount on an age that had been unset passed for the unsetting device's word](restarted-count-hides-its-amounts.md)
 - [A phone that restarts between passes never hands over a lost neighbour's sighting](restarts-strand-a-second-copy.md)
 - [A restore or a repair lost the positions that staff had set](restore-drops-positions.md)
@@ -532,7 +572,11 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [`lost --restore` erased a lasting text](restore-erases-lasting-text.md)
 - [What came from a drive was not copied on](restore-makes-no-copies.md)
 - [A restore left out texts that had fitted before](restore-refuses-what-fitted.md)
+- [A restore reopens a search that staff had stopped](restore-reopens-a-stopped-search.md)
+- [An older drive stopped a search, and the latest did not start it again](restore-stops-a-live-search.md)
+- [`lost --restore` sent for only 256 texts, and said that it had sent for all](restore-stops-at-256-texts.md)
 - [A handheld's expiry that had been put back could pass for a shelter's](restored-expiry-passes-for-a-shelters.md)
+- [Words that had waited in their form were dated today](restored-form-is-dated-today.md)
 - [A full phone that is alone says "catching up" for days after a restore](restored-full-phone-catches-up-for-days.md)
 - [A restored laptop showed another district's count older than it had shown it](restored-laptop-shows-older-far-news.md)
 - [A restart made a restored shelter forget that it was behind, and nothing else could](restored-shelter-forgets-that-it-is-behind.md)
@@ -550,6 +594,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A stolen shelter could end the fleet for good](revocation-cannot-be-undone.md)
 - [A revocation at a restored laptop was voided by an old annulment](revoke-after-a-restore-is-void.md)
 - [After 32 repeats, a revocation made no new ruling](revoke-after-many-repeats-does-nothing.md)
+- [Revoking a shelter brought back the people whose withdrawal it had imported](revoke-brings-back-the-expired.md)
 - [Revoking a shelter did not name the volunteers that it had readmitted](revoke-cuts-off-unnamed.md)
 - [The new command line could not revoke at a device that had not been restarted](revoke-fails-at-an-older-device.md)
 - [`revoke 003` revoked the phone called 002](revoke-hits-another-device.md)
@@ -562,6 +607,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full phone showed a laptop's edit that no shelter could ever get](revoked-laptops-edit-stays-on-a-full-phone.md)
 - [A revoked phone's sighting had no flag on cards or in exports](revoked-sighting-is-unflagged.md)
 - [Revoking a laptop silenced phones that were never revoked](revoking-a-laptop-silences-other-phones.md)
+- [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md)
 - [A phone that is under half full takes no third copy](room-set-aside-takes-no-third-copy.md)
 - [Another fleet's newest roster export was refused after a restore](roster-export-after-a-restore-is-refused.md)
 - [An earlier roster export can undo a later one after a restore or a fast clock](roster-exports-in-the-wrong-order.md)
@@ -581,10 +627,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A ruling wrote a correction before what it corrected](ruling-writes-two-phones-in-the-wrong-order.md)
 - [In rare cases a record could not tell what a stand-in rests on](rulings-rest-on-sums-and-latest-runs.md)
 - [An old copy of the fleet's key gave two phones one number](safe-copy-of-key-splits-valley.md)
+- [The form does not say that a visitor with no age is given no place](safe-visitor-with-no-age-is-not-placed.md)
 - [The same sheet, imported again, settled a dispute over its count](same-sheet-again-resets-a-disputed-count.md)
+- [A sampled history counts updates where it should name them](sample-miscounts-a-past.md)
 - [`search` said "on a roster" of a guest whose check-out was in dispute](search-command-hides-a-check-out.md)
 - [An age of "15-25" was shown as "15 years old"](search-gives-a-range-as-its-lowest.md)
 - [A search did not say that it had stopped short](search-hides-the-rest.md)
+- [A lone phone could not read hits that it had just shown](search-hits-unreadable-alone.md)
 - [A search that was to be sent out never went](search-is-never-sent-out.md)
 - [A search brought back a corrected name, or a guest who had left](search-lists-a-corrected-name.md)
 - [A search missed a person behind namesakes who had checked out](search-misses-behind-old-namesakes.md)
@@ -594,6 +643,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Search pages skipped a namesake](search-pages-skipped-a-namesake.md)
 - [A field given twice lost one of its values](second-add-drops-the-first.md)
 - [A passing drone makes a phone drop a second copy that is not custodied](second-copy-dropped-below-the-floor.md)
+- [A second copy erases a keeper's index](second-copy-erases-a-keepers-names.md)
 - [A second copy is never handed over again once the truck that took it is destroyed](second-copy-waits-for-a-destroyed-truck.md)
 - [A second damage during an unfinished repair stops it](second-damage-stops-a-repair.md)
 - [With laptops in only one or two camps, a record ended whole at fewer than three of them](second-laptops-never-get-the-text.md)
@@ -606,12 +656,14 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A phone that lost its disk twice showed its own text as pending](second-wipe-forgets-the-session-wrote.md)
 - [A section's title was reported missing](section-title-is-reported-missing.md)
 - [An edit replaced a value that its writer had never seen](seen-overwrites-an-unseen-value.md)
+- [A phone that had sent anything could not open the page out of range](sending-evicts-the-offline-page.md)
 - [A search that was said to be sent out was lost when the hub changed](sent-out-search-goes-with-its-hub.md)
 - [A search that was sent out never came back](sent-out-search-is-crowded-out.md)
 - [A serial number from 1904 made a child an adult](serial-from-1904-exposes-a-child.md)
 - [The service user's session was not kept](service-user-has-no-session.md)
 - [A place that was kept in a dispute was told as where she was last seen](settled-place-is-not-where-she-is.md)
 - [Settling a dispute at the command line made old news the latest](settling-by-command-makes-news.md)
+- [Settling a dispute could erase a text that was still on its way](settling-erases-an-unread-text.md)
 - [Settling an old dispute made it the latest news](settling-makes-old-news-the-latest.md)
 - [Settling a count split twin stock](settling-splits-twin-stock.md)
 - [A row was called already here although its guest had not arrived](sheet-at-a-shelter-that-lacks-its-guest.md)
@@ -626,6 +678,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A shelter that is 71% full drops the texts that it had fetched](shelter-evicts-fetched-text.md)
 - [A time with GMT+3 was not read](short-offset-is-not-a-date.md)
 - [What a phone showed while its drive was full dropped out of its past](shown-on-a-full-drive-is-forgotten.md)
+- [A district that a map leaves with two camps keeps its texts at two shelters](shrunken-district-keeps-two-copies.md)
 - [A sighting after a check-out was taken to be before it](sighting-after-a-check-out-is-ranked-before-it.md)
 - [A sighting buried another shelter's status, which its writer had never seen](sighting-buries-an-unseen-status.md)
 - [After a restart, an open page logged a sighting of nobody](sighting-loses-its-person-in-a-restart.md)
@@ -640,6 +693,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A small device took in more than it could index, and then failed every request](small-device-overfills.md)
 - [A small disk refuses a retry after a few hundred keys](small-disk-refuses-early-retries.md)
 - [A small drone's own write can stay on its one disk](small-drones-write-stays-on-one-disk.md)
+- [Three small faults of the Drive page and of invitations](small-faults-of-the-drive-and-invitation-pages.md)
 - [A small truck brings a wiped shelter its old summaries, but not all of their text](small-truck-brings-a-wiped-shelter-no-old-text.md)
 - [A small full truck never carries a large bundle](small-truck-refuses-a-large-bundle.md)
 - [A small truck that is switched off at each stop never brings the rest of the editions](small-truck-stalls-on-editions.md)
@@ -653,11 +707,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Sign-ins that were never finished took unbounded memory](stalled-sign-ins-eat-memory.md)
 - [One vanished browser blocked every import](stalled-upload-blocks-all-imports.md)
 - [An amount that was written again could count twice](stand-in-counts-beside-its-original.md)
+- [A standby does not publish for the truck that brings it the ruling](standby-misses-the-truck-with-the-ruling.md)
 - [A search for "40-60" missed somebody of 60](standing-search-drops-a-range-of-ages.md)
 - [A full name did not match a sighting under a short one](standing-search-misses-a-shorter-name.md)
 - [A family was not told of news under another of their relative's names](standing-search-misses-another-name.md)
 - [A waiting family was never alerted](standing-search-misses.md)
 - [A verdict on a search with no report could not be undone](standing-search-verdict-is-final.md)
+- [A widow was imported as dead, and guests who were here were checked out](status-is-read-by-its-first-word.md)
 - ["Left arm broken" checked a guest out](status-prefix-checks-out.md)
 - [A status with a capital letter meant nothing to the desk](status-with-a-capital.md)
 - [A stocktake with an ordinary date erased later hand-outs](stocktake-dates-erase-hand-outs.md)
@@ -673,6 +729,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A stranded write hid its record whenever the drive was full or the hub was lost](stranded-write-hides-its-record.md)
 - [A shelter held stranded writes, and its searches said nothing of them](stranded-writes-go-unseen.md)
 - [Strangers hid a likely match](strangers-hid-a-likely-match.md)
+- [A new guest was taken for a stranger whose row had the same digest](strangers-share-a-row-digest.md)
 - [Three small holes were open to strangers](strangers-small-holes.md)
 - [A stray phone made a silent camp's news look fresh](stray-phone-freshens-a-silent-camp.md)
 - [A guest who was struck through was checked in](struck-out-guest-is-checked-in.md)
@@ -683,6 +740,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The surname NA was dropped](surname-na-is-dropped.md)
 - [Suspended phones stalled a camp](suspended-phones-stall-the-camp.md)
 - [After a repair, a laptop's drive did not restore its standing searches](take-after-a-repair-restores-no-searches.md)
+- [`take` calls a good drive empty when given its inner folder](take-misjudges-the-drives-own-folder.md)
 - [`take` exited 0 and left texts on the drive](take-skips-texts-behind-an-edition.md)
 - [A desk test's laptop could lose its port while it was stopped](test-laptop-loses-its-port.md)
 - [A text that came by drive was not sent to the waiting family](text-by-drive-is-not-pushed.md)
@@ -691,7 +749,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A thief's box was trusted if it came before the revocation](thiefs-box-before-the-revocation.md)
 - [A thief's box was still trusted on a drive that had the thief's revocation](thiefs-box-is-still-trusted.md)
 - [A thief's positions outlasted the revocation, and went into ferry plans](thiefs-positions-steer-the-ferry.md)
+- [A thin link's budget left out the transport's overhead](thin-budget-leaves-out-overhead.md)
+- [A thin link whose dial was accepted and not answered was never dialled again](thin-dial-waits-for-ever.md)
 - [A shelter on a full drive hung up its thin link](thin-link-of-a-full-drive-hangs-up.md)
+- [A thin link opened a kiosk that lacked a mark](thin-link-opens-a-doubtful-kiosk.md)
 - [Enrolments and reconnections overran the daily budget](thin-link-overruns-its-budget.md)
 - [A thin link's peer on the camp's network hid phones that had only IPv6](thin-peer-hides-ipv6-phones.md)
 - [A thin link's radio carried beacons, and even an ordinary link](thin-radio-is-guessed-from-the-order-of-events.md)
@@ -701,6 +762,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A wiped laptop showed older versions while a thin link restored it](thin-wiped-laptop-shows-older.md)
 - [A third copy can be late when it has to cross a repeater](third-copy-is-late-through-a-repeater.md)
 - [A write stays saved when its third holder has only its first place](third-holder-has-only-the-first-place.md)
+- [Thousands of strangers hide a likely match](thousands-of-strangers-hide-a-likely-match.md)
 - [A timer showed a write without what it depended on](timer-shows-write-without-its-past.md)
 - [A lost block was not mended after a kill tore the parity](torn-parity.md)
 - [The totals added up different items](totals-add-up-different-items.md)
@@ -714,13 +776,16 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After a ruling, a phone and the shelters put different values first](twin-changes-the-first-value.md)
 - [A guest's twin escaped the mark](twin-guest-escapes-the-mark.md)
 - [A guest's twin outlived a check-out](twin-guest-outlives-a-check-out.md)
+- [A relative, a verdict or a long note brought back a twin](twins-are-merged-in-some-places-only.md)
 - [A second shelter's import brought back a rejected death](twins-bring-back-a-rejected-death.md)
 - [Twins doubled on the second day](twins-double-on-the-second-day.md)
 - [Two drills that started together wrote to each other's devices](two-drills-share-their-ports.md)
 - [Two likely columns were both unused](two-likely-columns-are-both-unused.md)
 - [Two lost blocks of the log cost every later commit](two-lost-blocks-of-the-log.md)
 - [Two shelters that ruled on one new record made two records](two-rulings-double-a-record.md)
+- [Two shelters with one address both get a draft](two-shelters-get-one-draft.md)
 - [In two stories a small device ended with an older copy of a record](two-untraced-older-copies.md)
+- [Two versions of a file that are imported apart double a row](two-versions-imported-apart-double-a-row.md)
 - [An uncalculated stock was zero](uncalculated-stock-is-zero.md)
 - [An undated stocktake that goes back to an earlier count is misjudged both ways](undated-stocktakes-are-misjudged.md)
 - [Undoing a thief's edits gave the thief's own values a shelter's authority](undo-copies-a-forged-stamp.md)
@@ -731,6 +796,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Undoing a shelter's edits erased its volunteers' too](undo-erases-honest-volunteers.md)
 - [An undo erased staff's details of a guest, or kept a thief's, if one edit touched two guests](undo-follows-the-wrong-earlier-guest.md)
 - [Undoing a thief's edits did not mention the thief's "do not disclose"](undo-is-silent-about-a-thiefs-mark.md)
+- [A guest whom a thief had checked in and out survived the undo](undo-keeps-a-false-guest-who-left.md)
 - [A past stay that a thief had written over did not come back](undo-keeps-a-thiefs-departed-guest.md)
 - [Undoing a thief's check-in left a true-looking stay](undo-launders-a-false-guest.md)
 - [Undoing put a thief's earlier age of a child back on the shelter's word](undo-launders-a-thiefs-age-for-a-guest.md)
@@ -751,9 +817,12 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A formula with no value lifted a protection](unsaved-formula-lifts-protection.md)
 - [An edit that unset `again/ID` buried a held-back report](unset-marker-buries-a-held-back-report.md)
 - [An edit that a phone never showed keeps it from reading at its next camp](unshown-edit-parks-a-phone.md)
+- [A mark that was held back, or still on its phone, missed former names](unshown-mark-misses-former-names.md)
+- [After an upgrade, an unchanged draft was called late, and blocked its phone](upgrade-calls-a-repeat-late.md)
 - [The upgrade put a found person back on the missing list, or hid her place](upgrade-changes-a-persons-news.md)
 - [An upgrade checked guests in again](upgrade-checks-guests-in-again.md)
 - [An upgrade disputed every hand-out](upgrade-disputes-every-hand-out.md)
+- [An upgrade leaves a nearly full phone read-only](upgrade-leaves-a-phone-read-only.md)
 - [An upgrade made the reunited missing](upgrade-makes-the-reunited-missing.md)
 - [After an upgrade, two shelters differed on a record that had been ruled on](upgraded-shelters-differ-on-an-unsure-stand-in.md)
 - [In one valley with faults, some records never became whole at three shelters](valley-100-faults-leaves-records-partial.md)
@@ -779,8 +848,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A write that waits for its dependencies stayed in its camp](waiting-write-is-not-carried.md)
 - [A wide roster held up every search and write](wide-roster-hangs-searches.md)
 - [Headings in Windows-1252 lost their columns](windows-headings-lose-their-columns.md)
+- [After a wipe, an accepted draft made a second record, and a warning went](wipe-forgets-an-acceptance.md)
 - [A wiped laptop's sighting did not answer its own report](wiped-laptop-cannot-answer-its-report.md)
 - [A wiped laptop refused everything beside its own phones, after a map had moved its camp](wiped-laptop-of-a-moved-camp-waits.md)
+- [A wiped laptop's writes stay saved among full phones](wiped-laptops-writes-stay-saved.md)
 - [A wiped phone never learns which records it wrote](wiped-phone-never-learns-its-records.md)
 - [A wiped phone did not take back a record that it only edited, if its hub's log had skipped the edit](wiped-phone-skips-a-record-that-it-edited.md)
 - [A wiped phone on its own did not take back a record that its new log had skipped](wiped-phone-skips-its-own-record.md)

@@ -1,6 +1,6 @@
 # Revoking a shelter took the camps that it had located off the map
 
-Status: fixed
+Status: open, partly fixed
 
 **How it showed.** An independent test of the operator's tools set a camp's position at one shelter, and revoked that shelter. The position vanished from another shelter's overview.
 
