@@ -18,12 +18,10 @@ const HERE: &str = "here|still here|present|in|checked in|active|staying|shelter
 const GONE: &str = "checked out|returned home|went home|discharged home|transferred out|moved out|moved away|moved on|\
     left|departed|discharged|transferred|moved";
 const DEAD: &str = "deceased|dead|died|fallecido|fallecida";
-/// These tell of the guest's own death, whatever cause, place or time follows them.
-const DEAD_WITH_DETAILS: &str = "died of|died from|died in|died at|died on|deceased at|deceased on";
 /// What may follow one of `GONE` or `DEAD`, besides a date and a time.
 const CIRCUMSTANCES: &str = "with family|with relatives|to family|to relatives|to hospital ward|to hospital|for hospital|\
     in hospital|to another shelter|to another camp|to home|for home|shelter|camp|recovered|early|today|yesterday|\
-    last night|this morning|on|at|am|pm";
+    last night|this morning|taken to morgue|taken to mortuary|on|at|am|pm";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Presence {
@@ -49,6 +47,9 @@ fn after<'a>(phrases: &str, words: &'a str) -> Option<&'a str> {
 fn are_circumstances(mut words: &str) -> bool {
     while let Some((word, rest)) = words.split_once(' ') {
         let Some(rest) = after(CIRCUMSTANCES, words).or(is_part_of_a_date(word).then_some(rest)) else { return false };
+        if matches!(word, "on" | "at") && !rest.split(' ').next().is_some_and(is_part_of_a_date) {
+            return false;
+        }
         words = rest;
     }
     true
@@ -62,7 +63,7 @@ impl Presence {
         match words.trim_end() {
             "injured" => Some(Self::Injured),
             whole if HERE.split('|').any(|phrase| phrase == whole) => Some(Self::Here),
-            _ if says(DEAD) || (after(DEAD_WITH_DETAILS, &words).is_some() && !words.contains('?')) => Some(Self::Dead),
+            _ if says(DEAD) => Some(Self::Dead),
             _ => says(GONE).then_some(Self::Gone),
         }
     }
@@ -127,6 +128,7 @@ mod tests {
                 "Left the shelter|Checked out Jan 5th, 2:10pm|Discharged - recovered|Left with family on 5/1/27",
             ),
             (Some(Dead), "DECEASED.|Died in hospital|Deceased at 03:10, taken to the morgue|Dead (5 January)"),
+            (None, "Died in the flood: her husband|Died of cholera (mother)|Left at the shelter"),
             (None, "Deceased spouse|Deceased (husband)|Dead?|Left to fetch water|Left at 14:00, back at 17:00"),
             (
                 None,

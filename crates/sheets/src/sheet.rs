@@ -406,8 +406,20 @@ impl<'a> Row<'a> {
 
     /// A date that may be a plan. With no year, it is the nearest such day, before today or after it.
     pub fn nearest_date(self, column: &str) -> Option<Period> {
-        let later = self.sheet.now.timestamp().checked_add(HALF_A_YEAR).ok()?;
-        self.date_as_of(column, &ZonedDateTime::new(later, self.sheet.now.time_zone().clone()))
+        self.date_as_of(column, &self.half_a_year_on()?)
+    }
+
+    /// The earliest that a date at the end of a cell's words could be, as in "Discharged 14 Jan".
+    pub fn closing_date(self, column: &str) -> Option<Period> {
+        let (text, latest) = (self.text(column), self.half_a_year_on()?);
+        let orders = self.sheet.answers.dates.map_or([DateOrder::DayFirst, DateOrder::MonthFirst], |order| [order; 2]);
+        let read = |end| orders.into_iter().filter_map(|it| date::read(end, it, &latest)).min_by_key(|it| it.first);
+        text.match_indices(' ').find_map(|(at, _)| read(&text[at..]))
+    }
+
+    fn half_a_year_on(self) -> Option<ZonedDateTime> {
+        let then = self.sheet.now.timestamp().checked_add(HALF_A_YEAR).ok()?;
+        Some(ZonedDateTime::new(then, self.sheet.now.time_zone().clone()))
     }
 
     fn date_as_of(self, column: &str, now: &ZonedDateTime) -> Option<Period> {

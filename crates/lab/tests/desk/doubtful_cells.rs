@@ -34,7 +34,10 @@ fn lists_that_disagree_on_a_death_are_a_dispute() {
 #[test]
 fn a_status_that_is_not_wholly_understood_is_left_out() {
     let rows = "Gym,Ana Ruiz,60,Deceased spouse\nGym,Bo Chen,40,Left to fetch water\nGym,Li Wei,41,Transferred today from South\n";
-    assert_eq!(import(&Laptop::start(), "rosters", &format!("{STATUS}{rows}")).1, [2, 3, 4]);
+    assert_eq!(
+        import(&Laptop::start(), "rosters", &format!("{STATUS}{rows}Gym,Omar Said,50,Discharged 2090-01-14\n")).1,
+        [2, 3, 4, 5]
+    );
 }
 
 #[test]

@@ -226,8 +226,7 @@ fn namesakes_with_no_age_whose_notes_differ_are_two_guests() {
 }
 
 #[test]
-#[should_panic(expected = "one of the two stocks is hidden")]
-fn known_bug_a_stock_that_is_moved_beside_another_is_not_its_twin() {
+fn a_stock_that_is_moved_beside_another_is_not_its_twin() {
     let laptop = Laptop::start();
     import(&laptop, "supplies", "place,item,quantity\nGym,Rice,100\nDepot,Rice,100\n");
     let (moved, _) = records(&laptop, "supply").into_iter().find(|it| it.1["place"][0]["value"] == "Gym").unwrap();

@@ -402,24 +402,26 @@ pub fn recent_date(row: floodline_sheets::Row, column: &str) -> Option<Period> {
 
 /// A date in the future is only a plan.
 fn left_by(row: floodline_sheets::Row, arrived: Option<i64>, now: i64) -> Result<Option<i64>, String> {
-    let [left, status] = ["left", "status"].map(|column| comparable(row.text(column)));
+    let left = comparable(row.text("left"));
     // A year such as 2999 is how databases say that no departure is planned.
     let is_believable = |date: &Period| {
         date.day.year() >= FIRST_YEAR && (date.first <= now + MAX_PLANNED_S || date.day.year() % 100 == 99)
     };
     let since_arriving = row.date("left").filter(|date| arrived.is_some_and(|at| at <= date.last));
-    let says_gone = |cell: &str| Presence::read(cell).is_some_and(Presence::has_left);
-    let is_unclear = |cell: &str| !cell.is_empty() && Presence::read(cell).is_none();
+    let is_past = |column| row.closing_date(column).is_none_or(|date| date.first <= now);
+    let presence = |column| Presence::read(row.text(column)).filter(|_| is_past(column));
+    let says_gone = |column| presence(column).is_some_and(Presence::has_left);
+    let is_unclear = |column| !comparable(row.text(column)).is_empty() && presence(column).is_none();
     let unclear_status = || Err(say!("exchange.unclear_presence", cell = row.text("status")));
     match since_arriving.or_else(|| row.nearest_date("left")).filter(is_believable) {
-        _ if is_unclear(&status) && mentions_a_death(&status) => unclear_status(),
+        _ if is_unclear("status") && mentions_a_death(row.text("status")) => unclear_status(),
         Some(date) if Some(date.last) < arrived => Err(say!("exchange.left_before_arriving", cell = row.text("left"))),
         Some(date) if date.first <= now => Ok(Some(date.last)),
-        _ if is_among(YES, &left) || says_gone(&left) || says_gone(&status) => Ok(Some(i64::MIN)),
-        None if !is_among(NO, &left) && is_unclear(&left) => {
+        _ if is_among(YES, &left) || says_gone("left") || says_gone("status") => Ok(Some(i64::MIN)),
+        None if !is_among(NO, &left) && is_unclear("left") => {
             Err(say!("exchange.unclear_check_out", cell = row.text("left")))
         }
-        _ if is_unclear(&status) => unclear_status(),
+        _ if is_unclear("status") => unclear_status(),
         _ => Ok(None),
     }
 }

@@ -106,6 +106,13 @@ pub(super) fn record_key(place: &Place, item: &str) -> String {
     fingerprint([&place.camp, &place.name, item].map(comparable).iter().map(String::as_str))
 }
 
+/// The `record_key` that a supply was imported with, if that is known. One that has been moved beside another is a second pile.
+fn first_record_key(view: &RecordView) -> Option<String> {
+    let is_unchanged =
+        ["place", "camp", ITEM].iter().flat_map(|name| view.values(name)).all(|it| it.by == Some(view.id));
+    view.value(IMPORT_KEY).map(text).or_else(|| is_unchanged.then(|| record_key(&Place::of(view), &field(view, ITEM))))
+}
+
 /// What entries have in common whose rows differ only in a count, a bed, a date or notes. An export's ids tell its rows
 /// apart.
 fn entry_keys(stored: &Stored) -> Vec<String> {
@@ -124,7 +131,7 @@ fn entry_keys(stored: &Stored) -> Vec<String> {
         }
         None => {
             let (unit, id) = (comparable(&stored.texts[Cell::Unit]), updates.map(|_| digests[Cell::Id]));
-            Twins::record_keys(stored.view).iter().map(|key| format!("{key} {unit} {id:?}")).collect()
+            first_record_key(stored.view).iter().map(|key| format!("{key} {unit} {id:?}")).collect()
         }
     }
 }
