@@ -1,10 +1,13 @@
 //! The commands that read.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
-use floodline_api::{Kind, List, Listing, Reading, RecordId, Reply, Request, Scope, Search, Stage, UpdateId};
+use floodline_api::{
+    Kind, List, Listing, MAX_RESULTS, Reading, RecordId, Reply, Request, Scope, Search, Stage, UpdateId,
+};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
@@ -85,14 +88,17 @@ impl Command {
     pub fn run(self, device: &mut Connection, output: Output) -> Result<()> {
         let (reply, reached) = match &self {
             Self::Search { name, limit, send_out } => (
-                device.ask(Request::Search(Search {
-                    name: name.join(" "),
-                    limit: *limit,
-                    send_out: *send_out,
-                    // A program that reads the JSON takes each hit for somebody who is there now, as the API's are.
-                    departed: !output.json,
-                    ..Search::default()
-                }))?,
+                search(
+                    device,
+                    &Search {
+                        name: name.join(" "),
+                        limit: *limit,
+                        send_out: *send_out,
+                        // A program that reads the JSON takes each hit for somebody who is there now, as the API's are.
+                        departed: !output.json,
+                        ..Search::default()
+                    },
+                )?,
                 true,
             ),
             &Self::Read { record } => (device.ask(Request::Read(record))?, true),
@@ -130,6 +136,27 @@ impl Command {
         }
         Ok(())
     }
+}
+
+/// A phone's page may come back short of the limit, so this joins as many as it takes.
+fn search(device: &mut Connection, wanted: &Search) -> Result<Reply> {
+    let Reply::Found(mut found) = device.ask(Request::Search(wanted.clone()))? else { return unexpected() };
+    let mut given: BTreeSet<_> = found.hits.iter().map(|hit| (hit.record, hit.field.clone())).collect();
+    let (limit, mut skip) = (wanted.limit.clamp(1, MAX_RESULTS) as usize, wanted.skip);
+    while found.more && found.hits.len() < limit && found.next > skip {
+        skip = found.next;
+        let request = Request::Search(Search { skip, send_out: false, ..wanted.clone() });
+        let Reply::Found(page) = device.ask(request)? else { return unexpected() };
+        found.hits.extend(page.hits.into_iter().filter(|hit| given.insert((hit.record, hit.field.clone()))));
+        // If some of this page is left out, whoever goes on from `next` has to start with it.
+        (found.more, found.next) = if found.hits.len() > limit { (true, skip) } else { (page.more, page.next) };
+        found.hits.truncate(limit);
+        if page.coverage.scope != Scope::AllArrived {
+            found.coverage = page.coverage;
+        }
+    }
+    found.hits.sort_by(|a, b| b.score.total_cmp(&a.score));
+    Ok(Reply::Found(found))
 }
 
 /// A page may come back short before the end.

@@ -16,6 +16,7 @@ mod records;
 mod roll_out;
 mod rulings;
 mod running;
+mod searching;
 mod site;
 mod store;
 mod stranded;
