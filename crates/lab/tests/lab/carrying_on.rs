@@ -11,6 +11,7 @@ use floodline_lab::{Host, Processes, Simulator, Story, Time, Valley, find_progra
 use serde_json::{Value, json};
 
 mod last_copies;
+mod lost_history;
 
 struct Played(Valley);
 

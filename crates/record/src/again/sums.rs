@@ -76,9 +76,11 @@ impl LostSum {
     }
 
     /// The fields of the update that makes `record` count these amounts. Nothing if it counts them already.
-    pub fn markers(&self, record: &Record) -> Option<BTreeMap<String, JsonValue>> {
+    /// `is_due` says which edits will get stand-ins of their own. Those are taken off the sum, so even zero must be said.
+    pub fn markers(&self, record: &Record, is_due: impl Fn(UpdateId) -> bool) -> Option<BTreeMap<String, JsonValue>> {
         let is_covered = record.lost_sums_in_force().iter().any(|other| self.last_edits().all(|last| other.has(last)));
-        if is_covered || self.remainder(record).values().all(|&sum| sum == 0) {
+        let adds_nothing = self.remainder(record).values().all(|&sum| sum == 0);
+        if is_covered || self.sums.is_empty() || (adds_nothing && !self.last_edits().any(is_due)) {
             return None;
         }
         let ranges = self.ranges.iter().map(|range| Marker::Range { after: range.after, last: range.last.to_string() });
@@ -249,7 +251,7 @@ mod tests {
     }
 
     fn sum(by: UpdateId, ours: &Record, theirs: &Record, missed: Option<&[Update]>) -> Update {
-        setting(by, ours.lost_sum(id(1, 1), theirs, missed).unwrap().markers(theirs).unwrap())
+        setting(by, ours.lost_sum(id(1, 1), theirs, missed).unwrap().markers(theirs, |_| false).unwrap())
     }
 
     fn shown(record: &Record) -> (i64, Option<i64>) {
@@ -280,6 +282,18 @@ mod tests {
         let lost = [adding(id(2, 1), -30), adding(id(3, 1), -7)];
         let record = stock([&sum(id(4, 1), &stock(&lost), &stock([]), None), &lost[1]]);
         assert_eq!(shown(&record), (63, None), "the count is in dispute");
+    }
+
+    #[test]
+    #[should_panic(expected = "the amount has counted twice")]
+    fn known_bug_a_recount_stands_when_a_part_of_a_sum_turns_up_after_it() {
+        let lost = [adding(id(2, 1), -30), adding(id(2, 2), -7)];
+        let mut record = stock([&sum(id(4, 1), &stock(&lost), &stock([]), None)]);
+        record.apply(&edit(id(5, 1), counting(63), &record));
+        assert_eq!(shown(&record), (63, None));
+        record.apply(&lost[0]);
+        let (count, doubt) = shown(&record);
+        assert!(count == 63 || doubt.is_some(), "the amount has counted twice, and {count} is not in dispute");
     }
 
     proptest! {

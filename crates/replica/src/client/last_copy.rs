@@ -96,10 +96,11 @@ impl LastCopy {
 
     /// An empty stand-in for each writer's last lost edit, so that every copy notices it turn up, and then the sum.
     pub fn edits_restoring_sum(&self, outbox: &Outbox, theirs: &Record) -> Vec<Edit> {
-        let Some((sum, markers)) = self.sum.as_ref().and_then(|sum| Some((sum, sum.markers(theirs)?))) else {
+        let is_own = |edit| outbox.get(edit).is_some();
+        let Some((sum, markers)) = self.sum.as_ref().and_then(|sum| Some((sum, sum.markers(theirs, is_own)?))) else {
             return Vec::new();
         };
-        let awaited = sum.last_edits().filter(|&last| outbox.get(last).is_none() && !theirs.has_amounts_of(last));
+        let awaited = sum.last_edits().filter(|&last| !is_own(last) && !theirs.has_amounts_of(last));
         let sets = awaited.map(|last| standing_for(last, self.time_of(last, self.record.latest.0))).chain([markers]);
         sets.map(|set| Edit { set, seen: Some(Vec::new()), ..Edit::default() }).collect()
     }
@@ -122,20 +123,28 @@ impl LastCopy {
     }
 
     /// Stand-ins for the lost check-ins of guests who have left. `edit_restoring` must then check them out again, which
-    /// leaves the notes by which they are found.
+    /// leaves the notes by which they are found. A check-out keeps all that it replaces, so a check-in has to replace any
+    /// earlier stay first, even if that check-in has been written again already.
     pub fn edits_restoring_check_ins(&self, outbox: &Outbox, theirs: &Record) -> Vec<Edit> {
         let mut edits = BTreeMap::<_, Edit>::new();
         for (name, field) in self.record.fields_under(GUEST) {
             let Some(check_out) = field.values.iter().find(|value| value.slot == Slot::Removed) else { continue };
             let standing = theirs.fields.get(name).into_iter().flat_map(|field| &field.values);
-            let mut known: BTreeSet<_> = standing.map(|value| theirs.original(value.by)).collect();
-            known.extend(theirs.departed_check_ins(name).into_keys());
-            for (by, guest) in self.record.departed_check_ins(name) {
-                if !known.contains(&by) && self.is_lost(outbox, theirs, by) {
+            let standing: BTreeSet<_> = standing.map(|value| theirs.original(value.by)).collect();
+            let [check_ins, departed] = [&self.record, theirs].map(|copy| copy.departed_check_ins(name));
+            let mut earlier = self.outdated(theirs, name);
+            earlier.retain(|old| !check_ins.contains_key(&theirs.original(old.by)));
+            for (by, guest) in check_ins {
+                let is_due = if standing.contains(&by) {
+                    !earlier.is_empty()
+                } else {
+                    !departed.contains_key(&by) && self.is_lost(outbox, theirs, by)
+                };
+                if is_due {
                     let set = || standing_for(by, self.time_of(by, check_out.at));
                     let edit = edits.entry(by).or_insert_with(|| Edit { set: set(), ..Edit::default() });
                     edit.set.insert(name.into(), guest);
-                    edit.seen.get_or_insert_default().extend(self.outdated(theirs, name).iter().map(|old| old.by));
+                    edit.seen.get_or_insert_default().extend(earlier.iter().map(|old| old.by));
                 }
             }
         }

@@ -148,9 +148,13 @@ const TWO_PHONES_WALK_SOUTH: &str = "
     pass t0 south
     wait 30h";
 
-fn two_phones_carry_on(lost: &[&str], phones: [&str; 2]) -> Played {
+pub(super) fn two_phones_walk_south(lost: &[&str]) -> Played {
     let lost: String = lost.iter().map(|step| format!("wait 5s\n{step}\nwait 5s\n")).collect();
-    let mut valley = Played::until(74, &TWO_PHONES_WALK_SOUTH.replace("LOST", &lost));
+    Played::until(74, &TWO_PHONES_WALK_SOUTH.replace("LOST", &lost))
+}
+
+pub(super) fn two_phones_carry_on(lost: &[&str], phones: [&str; 2]) -> Played {
+    let mut valley = two_phones_walk_south(lost);
     valley.edit("s1", "read", adding("quantity", 500));
     for phone in phones {
         assert_eq!(valley.ask(phone, Request::CarryOn), Ok(Reply::Done));
@@ -160,7 +164,7 @@ fn two_phones_carry_on(lost: &[&str], phones: [&str; 2]) -> Played {
 }
 
 /// Whichever phone is first, and both before and after the originals turn up.
-fn check_south_shows(lost: &[&str], label: &str, field: &str, expected: Value) {
+pub(super) fn check_south_shows(lost: &[&str], label: &str, field: &str, expected: Value) {
     for phones in [["h3", "h4"], ["h4", "h3"]] {
         let mut valley = two_phones_carry_on(lost, phones);
         assert_eq!(valley.values("s1", label, field), expected, "after {lost:?} and {phones:?}");
