@@ -574,4 +574,68 @@ Four tests are gone. Each is judged below.
 | A backup's test loses its row at the disk. Tests of second copies restart between passes. Others follow new formats, ports, clocks and signatures | As strict, with the same assertions |
 | The planted bugs `drop-from-transit-early` and `date-an-edition-by-its-arrival` | They follow code that moved, and should be played again. The first now disables the rule for all that `Grounds::Carried` covers, so a catch may come from any of those kinds |
 
-The first five remedies above were applied in `594207fd` and `0d282a73`. Those commits, and the changes to tests that followed them, have had no independent review.
+The first five remedies above were applied in `594207fd` and `0d282a73`. The next review covers those commits.
+
+## A nineteenth review: the changes since `a2c56f20`
+
+A model that wrote none of these changes reviewed them, up to `46fca032`. It read each commit's changes to existing tests, and the model in `random_casework.rs`, which the last review had not judged.
+It built nothing, so no Rust test or planted bug was run. Where a verdict names a play, the story was played with the programs of `2162ba29` (old) and `ce075a61` (new).
+The changes that the last review judged while they were pending are not repeated here.
+
+Three tests are gone. Each is judged below.
+
+| gone | successor |
+| --- | --- |
+| `a_count_whose_lost_amounts_are_unknown_is_left_in_dispute` | `a_count_whose_lost_amounts_are_known_only_as_a_sum_is_restored` |
+| `a_value_beside_a_missing_one_is_shown_and_can_be_kept_once_the_other_writer_is_lost` | `a_value_beside_a_missing_one_is_shown_and_keeping_it_never_replaces_the_unread_one` |
+| `harsh_worlds_show_only_their_known_bug` | `harsh_worlds_keep_every_promise` |
+
+### The last review's five remedies, in `594207fd` and `0d282a73`
+
+| test or rule | is it made good? |
+| --- | --- |
+| `a_count_that_a_backup_remembers_is_not_believed` | **Yes.** The stocktake is sent again in range, and must give exactly 150. P59 lists the refusal as a break |
+| `key_expired` in `tools/promise-check` | **Yes.** It is excused only beyond the manual's 130,000 keys for 64 MB, in proportion to the disk |
+| `a_retry_counts_once_after_its_key_has_left_the_ring` | **Yes.** After 4,500 keys, the retry must be refused as already made, and the count must be exact |
+| `Eviction` for editions | **Yes.** `a_carried_edition_goes_only_once_three_other_devices_have_its_summaries` has both cases |
+| Locating a camp again | **Yes.** `a_position_that_a_thief_may_have_set_is_not_given_as_sound` asserts it |
+
+### Weaker, at least in part
+
+| change | verdict | to make it good |
+| --- | --- | --- |
+| The model in `random_casework.rs` was corrected three times after failures, before its first commit. We had only its author's account of the earlier forms | The old model was wrong by `docs/desk.md`: a settlement is no new death, a later stated day does outdate a dated death, and a ruled-out namesake may be shown alive. But **the new one excuses more than that page does**. A namesake's account, or a settlement on another entry, lets a death be hidden. The kiosk may call a dead person alive if it names no place | Let only news contradict a death, and no ruled-out entry outdate one. Forbid "Alive" on the kiosk where nothing was ruled out |
+| `OwnWrites` excuses a late copy while the shelter lacks the create's past. A sample also names updates by their version's digest, and follows indirect pasts | **Looser, but the old rule was wrong:** a shelter may not show a create without its past, and both sampled histories pass in full. We found no fault that the new rule would excuse. But **its tests only demand a pass**, so none shows that a new excuse ends. One excuse is also left out of the waits that `check` lists | Add cases that must be called broken, and list that wait |
+| `a_revoked_shelters_position_stays_until_there_is_another` must now pass | **It does not make the expected failure's demand**, since it reads `unconfirmed_position`. The old test was wrong: a passing test demands the opposite after the same steps. The new one adds a second shelter. Maps and plans still lose the camp | Call the bug partly fixed |
+| `a_false_claim_merges_alike_in_either_order_in_a_record_that_names_no_editors` must now pass | **It does not make the expected failure's demand**, since it gives the record the log's advice. A new test makes that demand of shelters. A phone whose hub is another phone can still differ, and no test shows that now | Keep the old body as an expected failure |
+| `second_copies_of_text_leave_room_for_summaries_and_for_own_writes` | **Weaker, and the old test was not wrong.** The rule was changed on purpose. A busy phone keeps 8% free in place of 12%, 4% for its own writes in place of a sixteenth, and 2% for summaries in place of 4%. P17 holds, as that phone has already written 30%. Two cases are new. In 20 plays of a full camp, the name survived in 10 with the new programs, and in 2 of those with the old | Demand 4% for summaries in the two new cases, and record the rest as a cost |
+| `a_phone_gets_a_guest_who_left_before_the_upgrade_from_its_hub` changed twice | The old test was wrong: a pass does not make the shelter the phone's hub. It is stricter in looking at the phone's own copy, but **30 seconds became 2 minutes** | Wait 30 seconds |
+| `a_record_that_is_too_large_for_its_asker_is_refused_and_holds_up_no_other` has rosters of 60 and 100 edits | It covers two paths with the same assertions, but **the old roster of 70 is gone**, and was not wrong | Play 70 too |
+| `a_wiped_shelter_takes_new_reports_while_its_history_comes_back` became an expected failure | **Weaker**, because its fix broke causal order and was withdrawn. Its demand is unchanged, and the bug is open again | List the bug in the known issues |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `ThreeDisks` starts again at each start or arrival, and asks for two disks in a camp of two. `Custodied` and `Lasting` count no holder that the writer had ruled out | Stricter. The first two minutes are judged as before, and the limit of 900 KB applies only to the added deadlines. No test of the judge demands that the new cases break |
+| `a_blind_edit_must_be_readable_after_two_minutes_beside_a_shelter` gives two writes a second copy | As strict. Its history broke the stricter `ThreeDisks`. Both assertions are unchanged |
+| A bare name in a search joins the device's past | Stricter, with a test of both outcomes. A larger past also excuses a wait for it, as the promise of order requires |
+| `missing-writer-returns-with-its-text` has 96 rounds in place of 90. It changed after it failed | As strict. We played the old story: it fails only because the text now arrives early, where the story needs it to be missing. It passes with `whole` in that line. The new story keeps every expectation, and fails with the old programs |
+| `wiped-laptops-writes-stay-saved` must now pass, with `lasting` in place of `custodied` | Stricter. The old line was wrong, since it rejects the better mark. We played both: the old programs give `saved`, and the new give `lasting` |
+| `full-camp-makes-no-second-copy` must now pass | Stricter, with the same steps and seed. **The bug is not gone:** of seeds 1 to 8, the text is still lost with 2, 4 and 5, and with the old programs it is lost with all. Seed 2 is the open story `fourth-copies-leave-no-room-for-a-second` |
+| Other stories that must now pass: `answers-meet-head-on`, `far-roster-outgrows-a-pass`, `posted-phone-cannot-release`, `posted-writer-cannot-give-its-text`, `edit-is-never-asked-for-again`, `large-roster-is-never-fetched`, `parked-truck-never-fetches`, `standby-misses-the-truck-with-the-ruling`, `full-phone-is-parked-by-an-unshown-edit` and `lone-full-phone-stays-stale-when-only-drives-come` | The same demands. Only their comments changed |
+| `checker-demands-a-held-back-record`, `a_sample_tells_apart_the_amounts_of_a_busy_count` and `a_sample_keeps_an_indirect_past` must now pass | The same demands. They pass by the change to `OwnWrites` that is judged above |
+| Other expected failures that must now pass: `a_draft_that_arrives_after_its_changed_version_stays_out_of_the_tray`, `a_tiny_phone_at_a_border_keeps_on_its_disk_what_is_not_custodied`, `a_stock_that_is_renamed_keeps_its_twin_out_of_the_list`, `two_versions_of_a_roster_whose_notes_differ_give_one_guest`, `a_false_place_that_the_log_never_has_marks_nothing`, `shelters_agree_though_a_device_signs_two_updates_under_one_id`, `shelters_notice_two_histories_of_one_length`, `a_district_that_a_map_leaves_with_two_camps_exports_its_texts`, `a_guest_who_had_checked_out_is_written_again`, `a_name_lasts_as_long_as_its_record`, `a_lone_phone_reads_the_last_of_a_long_trail`, `two_words_that_change_when_joined_raise_an_alert` and `a_likely_match_is_found_behind_thousands_of_strangers` | The same steps and assertions. The test of a name also tells `trim_names` which record is local, as it already told `trim_records` |
+| `harsh_worlds_keep_every_promise`, `a_posted_phones_status_always_names_the_news_that_it_waits_for` and `a_withdrawal_outlasts_the_revocation_of_the_shelter_that_imported_it` must now pass | Stricter. The first has the same 200 seeds and allows no failure, the second gained three seeds, and the third an undo |
+| The gone test of a count | Stricter. It pinned a dispute between 570 and a stale 600. Its successor demands 570 alone, which has every amount that the phone had seen |
+| The gone test of a value beside a missing one | As strict. It was wrong to demand that the form name the unread text, which erased it. Its successor forbids that. A lone value can no longer be kept from the page, which is recorded as a cost |
+| `a_shelter_names_a_hub_whose_stream_goes_on_from_another_history` | Stricter. Both shelters must name the device and the record, and neither may where the histories agree |
+| `a_text_that_comes_after_it_was_given_up_is_kept` and `a_restored_write_is_custodied_by_the_receipts_of_its_camps_phones` were removed in `d2a25c02`, and came back in `6a759c97` | As strict. Their set-ups were wrong. Every assertion is back, and one is new |
+| `the_boot_clock_counts_sleep`, `a_sighting_crosses_between_namespaces_and_outsiders_get_nothing`, the real-time passes and the users of `in_own_network` fail without namespaces. CI plays the new scene `short` | Stricter. They used to skip |
+| `a_full_drive_fails_only_writes_even_after_a_restart` reads the flag's length | As strict. The file now always exists, and the program reads it in the same way |
+| `each_step_runs_once_and_in_order`, `a_power_cut_before_the_commit_undoes_every_step` and `no_step_commits_or_writes_to_an_empty_disk` | The same assertions, but they now describe only a repair's migration. A start commits step by step, and a new test cuts the power at those commits |
+| `the_memory_of_past_drafts_is_bounded`, `a_changed_draft_takes_the_place_of_its_earlier_version` and `a_full_tray_has_room_for_a_changed_draft` | As strict. They send a later version where they withdrew and added |
+| `drafts_that_an_earlier_page_stored_are_still_sent` and `a_format_keeps_its_zeros_and_its_words_and_rounds_nothing` gained cases, and the promises' stories are also played over thin links | Stricter |
+| `a_later_format_is_refused_and_left_as_it_is`, the upgrades, `one_walk_gives_what_a_walk_for_each_site_would`, `a_shelter_names_a_publisher_that_signed_two_editions_for_one_place`, `a_false_body_is_neither_shown_nor_carried`, `a_summary_that_differs_from_the_signed_one_is_noticed`, `each_update_of_a_run_is_proved_and_no_changed_one_is`, `a_device_of_another_wire_version_is_named_while_it_is_in_range` and the inventory's tests | As strict. They follow format 13 and new signatures |
+| The lab's staged stream is one hash chain | As strict. The old one restarted its chain in each part, which now counts as a fork |
+| The planted bugs `keep-too-few-loans` and `never-finish-catching-up` | The first plants the same fault in a changed line, and should be played again. The second changed and changed back |
