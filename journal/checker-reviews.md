@@ -578,7 +578,7 @@ The first five remedies above were applied in `594207fd` and `0d282a73`. The nex
 
 ## A nineteenth review: the changes since `a2c56f20`
 
-A model that wrote none of these changes reviewed them, up to `46fca032`. It read each commit's changes to existing tests, and the model in `random_casework.rs`, which the last review had not judged.
+A model that wrote none of these changes reviewed them, up to `93cd28aa`. The commits after `46fca032` are in the last table. It read each commit's changes to existing tests, and the model in `random_casework.rs`, which the last review had not judged.
 It built nothing, so no Rust test or planted bug was run. Where a verdict names a play, the story was played with the programs of `2162ba29` (old) and `ce075a61` (new).
 The changes that the last review judged while they were pending are not repeated here.
 
@@ -639,3 +639,17 @@ Three tests are gone. Each is judged below.
 | `a_later_format_is_refused_and_left_as_it_is`, the upgrades, `one_walk_gives_what_a_walk_for_each_site_would`, `a_shelter_names_a_publisher_that_signed_two_editions_for_one_place`, `a_false_body_is_neither_shown_nor_carried`, `a_summary_that_differs_from_the_signed_one_is_noticed`, `each_update_of_a_run_is_proved_and_no_changed_one_is`, `a_device_of_another_wire_version_is_named_while_it_is_in_range` and the inventory's tests | As strict. They follow format 13 and new signatures |
 | The lab's staged stream is one hash chain | As strict. The old one restarted its chain in each part, which now counts as a fork |
 | The planted bugs `keep-too-few-loans` and `never-finish-catching-up` | The first plants the same fault in a changed line, and should be played again. The second changed and changed back |
+
+### The remedies, and the other changes up to `93cd28aa`
+
+| change | verdict |
+| --- | --- |
+| The model in `random_casework.rs` | **Made good** in `56c59cd1`, in all three points |
+| The new excuses in `OwnWrites` | **Not made good.** `check` now lists the missing wait, but no test shows that any of them ends |
+| The revoked shelter's position, the false claim and the wiped shelter's reports | **Made good.** Each is in the known issues. The first is called partly fixed, and the second has its old body back as an expected failure |
+| `second_copies_of_text_leave_room_for_summaries_and_for_own_writes` | The two new cases demand 4% for summaries. **The busy phone's case stays weaker**, on purpose |
+| The roster of 70 edits | **Made good** |
+| `a_phone_gets_a_guest_who_left_before_the_upgrade_from_its_hub` waits 30 seconds again, but reads the record before it looks at the phone's copy. It changed after it failed | It makes its first version's demand, and checks the phone's own copy too. It is **weaker than the version of `05bf716e`**, which demanded that of an unused phone. That version was wrong, since a hub refreshes an idle member only every 6 hours, and by its author's account it never passed. No test shows that an unused phone is mended after those hours |
+| `a_repaired_shelter_shows_its_other_records_though_fifty_updates_are_gone`, `a_repaired_phone_that_has_released_a_record_shows_its_own_unrelated_one` and `a_stock_that_is_moved_beside_another_is_not_its_twin` must now pass | The same steps and assertions as their expected failures |
+| `a_refusal_of_consent_sets_the_mark_or_is_asked_about`, `a_cell_is_read_only_if_all_of_it_is_understood` and `a_status_that_is_not_wholly_understood_is_left_out` gained cases | Stricter |
+| The helpers of the tests of lost sums and of carrying on | As strict. One follows a new signature, and one was split in two |
