@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-811 are fixed and 45 are open. A fix has been tried for 23 of the open ones, which are marked "tried" or "partly fixed".
+813 are fixed and 48 are open. A fix has been tried for 25 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -32,7 +32,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A write is called lasting without a shelter that nobody has heard of](lasting-before-a-late-shelter-is-heard-of.md)
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [Marks hide strangers with like names](marks-hide-strangers-with-like-names.md)
-- [A stock that is moved beside the same item is taken for its twin](moved-stock-is-taken-for-a-twin.md)
+- [A stock that is moved beside the same item is taken for its twin](moved-stock-is-taken-for-a-twin.md) (partly fixed)
 - [A stolen shelter can revoke every device](one-shelter-can-revoke-the-fleet.md)
 - [A stranger with twenty addresses fills the tray](one-stranger-fills-the-tray.md) (tried)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
@@ -40,10 +40,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md) (not reproduced)
 - [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
 - [A device called a record unavailable just after it had read it](record-just-read-becomes-unavailable.md) (tried)
+- [After a recount, part of a lost sum that turns up counts twice](recount-then-part-of-a-sum-counts-twice.md)
 - [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md) (tried)
 - [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md) (tried)
 - [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md)
+- [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md) (partly fixed)
 - [A small truck's fetch of a sighting about a large roster never ends](sighting-with-a-large-subject-is-never-fetched.md)
+- [A staler phone that carries on second brings back a corrected death](staler-phone-revives-a-corrected-death.md)
 - [A modified device that signs two histories splits the shelters for good](two-histories-split-the-shelters.md) (partly fixed)
 - [An edit with no `seen` makes later writes wait for a record that was never shown](unseen-record-delays-a-sighting.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
@@ -120,8 +123,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Carrying on dropped the last copy of a large write](carry-on-drops-a-large-write.md)
 - [Carrying on dropped a stocktake](carry-on-drops-a-stocktake.md)
 - [Carrying on dropped the last copy of an amount](carry-on-drops-amounts.md)
+- [Carrying on dropped a lost amount that the phone's own amount cancelled](carry-on-drops-an-amount-that-its-own-cancels.md)
 - [Carrying on leaves out long values of records that the phone only read](carry-on-drops-text-that-was-only-read.md)
 - [After carrying on, a roster whose place had been corrected stayed partial](carry-on-leaves-a-renamed-roster-partial.md)
+- [Carrying on brought back a guest's earlier stay](carry-on-revives-an-earlier-stay.md)
 - [Carrying on brought back a death that had been corrected](carry-on-revives-corrected-values.md)
 - [Carrying on left the phone's own stocktake stranded](carry-on-strands-an-own-stocktake.md)
 - ["Catching up" outlasted any number of days switched off](catching-up-outlasts-days-switched-off.md)
@@ -496,6 +501,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A phone's kiosk forgot a mark, or gave up on one](phone-kiosk-loses-a-mark.md)
 - [A phone number lost its zero](phone-number-loses-its-zero.md)
 - [A phone that could not hear the hub gave its writes to nobody](phone-out-of-the-hubs-range.md)
+- [On a phone, `search --limit` stopped short of its limit](phone-search-stops-short-of-its-limit.md)
 - [A phone that died during a laptop's sleep was last heard "just now"](phone-that-went-in-a-sleep-was-just-heard.md)
 - [The only phone with room stayed behind a repeater that had hung](phone-with-room-is-behind-a-hung-repeater.md)
 - ["N/A" became a middle name](placeholder-becomes-a-middle-name.md)
@@ -607,7 +613,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full phone showed a laptop's edit that no shelter could ever get](revoked-laptops-edit-stays-on-a-full-phone.md)
 - [A revoked phone's sighting had no flag on cards or in exports](revoked-sighting-is-unflagged.md)
 - [Revoking a laptop silenced phones that were never revoked](revoking-a-laptop-silences-other-phones.md)
-- [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md)
 - [A phone that is under half full takes no third copy](room-set-aside-takes-no-third-copy.md)
 - [Another fleet's newest roster export was refused after a restore](roster-export-after-a-restore-is-refused.md)
 - [An earlier roster export can undo a later one after a restore or a fast clock](roster-exports-in-the-wrong-order.md)

@@ -20,6 +20,6 @@ The first four changes took the camp from about 50 rounds of writes on three ple
 **What is still so.** That story is at the edge of what four such phones can hold: it passes with two of five other seeds. Each earlier text is in three holds and also, uncompressed, in its writer's outbox. Neither copy may go before custody.
 Making only two pledged copies would need a camp with one keeper, on which the rule for what a phone may be shown depends. It would put off the end by about a third, and a finite camp must still fill.
 
-**Cost.** A phone whose own writes have taken over a fifth of its disk can refuse further ones 4% of its disk sooner. A fresh write in a full camp crosses the radio up to twice more. The protocol has two more messages.
+**Cost.** A phone whose own writes have taken over a fifth of its disk can refuse further ones 4% of its disk sooner. The room that it keeps for second copies of summaries falls from 4% to 2%. A fresh write in a full camp crosses the radio up to twice more. The protocol has two more messages.
 
 **Test.** The story `full-camp-makes-no-second-copy`, and `custody/copies/full_camp_tests.rs`. The story `fourth-copies-leave-no-room-for-a-second` is expected to fail.
