@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-813 are fixed and 48 are open. A fix has been tried for 25 of the open ones, which are marked "tried" or "partly fixed".
+812 are fixed and 50 are open. A fix has been tried for 26 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -47,11 +47,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md) (partly fixed)
 - [A small truck's fetch of a sighting about a large roster never ends](sighting-with-a-large-subject-is-never-fetched.md)
 - [A staler phone that carries on second brings back a corrected death](staler-phone-revives-a-corrected-death.md)
+- [A thin link opened a kiosk that lacked a mark](thin-link-opens-a-doubtful-kiosk.md) (partly fixed)
 - [A modified device that signs two histories splits the shelters for good](two-histories-split-the-shelters.md) (partly fixed)
 - [An edit with no `seen` makes later writes wait for a record that was never shown](unseen-record-delays-a-sighting.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
 - [A wiped laptop refuses new reports until its whole history has crossed a thin link](wiped-laptop-takes-no-reports.md) (tried)
 - [A wiped phone's receipt still counts](wiped-phones-receipt-still-counts.md)
+- [A phone's earlier write stays on one disk though it has company](write-stays-on-one-disk-in-company.md)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (tried)
 
 ## Shown not to be bugs
@@ -757,7 +759,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A thin link's budget left out the transport's overhead](thin-budget-leaves-out-overhead.md)
 - [A thin link whose dial was accepted and not answered was never dialled again](thin-dial-waits-for-ever.md)
 - [A shelter on a full drive hung up its thin link](thin-link-of-a-full-drive-hangs-up.md)
-- [A thin link opened a kiosk that lacked a mark](thin-link-opens-a-doubtful-kiosk.md)
 - [Enrolments and reconnections overran the daily budget](thin-link-overruns-its-budget.md)
 - [A thin link's peer on the camp's network hid phones that had only IPv6](thin-peer-hides-ipv6-phones.md)
 - [A thin link's radio carried beacons, and even an ordinary link](thin-radio-is-guessed-from-the-order-of-events.md)

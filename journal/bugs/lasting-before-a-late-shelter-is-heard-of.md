@@ -4,6 +4,7 @@ Status: open
 
 **How it showed.** The hostile world of districts with seed 5000031 has three founding shelters and a late one. One founder is declared lost before the late shelter has met anybody.
 Writes are then called lasting at two shelters (`Lasting`), and their writers let go of them (`Pledged`). They are still custodied, and go on to the late shelter once it is heard of.
+District seed 23001224 also has a late shelter and a lost one, and breaks `Lasting` and `Pledged`.
 
 **Cause.** With shelters in fewer than three camps, a write is lasting at all that there are, and a device counts those that it knows of.
 
