@@ -1,7 +1,8 @@
 //! Finds the records on which other camps have left notices that nobody here has read.
 //!
-//! The records say what is unread. A shelter finds them by following its changes, and after a start by reading its own
-//! camp's records. A phone hears of no changes, so it looks at the entries that were lately written at its desk.
+//! The records say what is unread. A shelter finds them by following its changes. Whenever it may have missed one, as at
+//! a start, it reads every record, since a notice for this camp can be on any camp's.
+//! A phone hears of no changes, so it looks at the entries that were lately written at its desk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -24,7 +25,7 @@ use crate::sent;
 const LOOK_EVERY: Duration = Duration::from_secs(20);
 /// The cases of so many entries are read together.
 const ENTRIES_A_STEP: usize = 50;
-/// The records with unread notices. Some were made by other camps' devices, so a start would not find them again.
+/// The records with unread notices. A start would not find those of another district again, nor a phone its older ones.
 const ROW: &str = "inbox";
 
 /// How many unread notices each entry has.
@@ -81,8 +82,6 @@ struct Collector {
     unread: BTreeSet<RecordId>,
     /// Changes may have been missed.
     must_read_all: bool,
-    /// The store has failed, so other camps' records must be read too.
-    must_read_other_camps: bool,
     stored: Vec<RecordId>,
 }
 
@@ -97,7 +96,6 @@ pub async fn collect(device: Device, inbox: Arc<Inbox>) {
         changed: BTreeSet::new(),
         unread: BTreeSet::new(),
         must_read_all: true,
-        must_read_other_camps: false,
         stored: Vec::new(),
     };
     loop {
@@ -122,7 +120,6 @@ impl Collector {
     fn take(&mut self, changes: Option<&Changes>) -> bool {
         let Some(Changes::Written(changes)) = changes else {
             self.must_read_all = true;
-            self.must_read_other_camps |= matches!(changes, Some(Changes::Missed));
             return false;
         };
         for change in changes.iter().filter(|it| it.created().is_none() || it.fields().all(|field| field != IMPORT_KEY))
@@ -141,16 +138,12 @@ impl Collector {
         self.unread.extend(&self.stored);
         self.changed.extend(self.inbox.entries());
         for kind in [Kind::Person, Kind::Sighting, Kind::Roster].into_iter().filter(|_| device.is_shelter()) {
-            if self.must_read_other_camps {
-                let mut records = device.every(kind);
-                while let Some(view) = records.next().await? {
-                    self.changed.extend(entries_in_cases(&view));
-                }
-            } else {
-                device.each_of_camp(device.camp(), kind, |view| self.changed.extend(entries_in_cases(view))).await?;
+            let mut records = device.every(kind);
+            while let Some(view) = records.next().await? {
+                self.changed.extend(entries_in_cases(&view));
             }
         }
-        (self.must_read_all, self.must_read_other_camps) = (false, false);
+        self.must_read_all = false;
         Ok(())
     }
 

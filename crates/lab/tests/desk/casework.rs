@@ -33,6 +33,27 @@ fn a_message_stays_unread_where_the_person_is_when_the_camp_that_logged_them_rea
 }
 
 #[test]
+fn a_message_on_another_camps_record_is_announced_though_the_desk_did_not_see_it_arrive() {
+    let (north, mut south) = Laptop::two_camps();
+    let sighting = north.create(Kind::Sighting, json!({"name": "Ana Ruiz", "place": "Gym", "camp": "south"}));
+    north.record(sighting).send("/message", &[("message", "Keep her there")]);
+    south.take_unseen_by_the_desk(&north);
+    until("the message is announced", || south.page("/messages").text().contains("Keep her there"));
+}
+
+#[test]
+fn a_reply_that_the_desk_did_not_see_arrive_is_announced_to_a_camp_that_has_only_written() {
+    let (mut north, mut south) = Laptop::two_camps();
+    let report = north.report(&[("name", "Ana Ruiz")]);
+    south.take_unseen_by_the_desk(&north);
+    south.record(report).send("/message", &[("message", "Does she wear glasses?")]);
+    north.take_unseen_by_the_desk(&south);
+    north.record(report).send("/message", &[("message", "Yes, red ones")]);
+    south.take_unseen_by_the_desk(&north);
+    until("the reply is announced", || south.page("/messages").text().contains("Yes, red ones"));
+}
+
+#[test]
 fn a_message_goes_to_a_camp_that_logged_the_person_in_the_senders_own() {
     let (mut north, south) = Laptop::two_camps();
     let report = north.report(&[("name", "Ana Ruiz")]);

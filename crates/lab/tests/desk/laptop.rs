@@ -9,7 +9,7 @@ use std::sync::Arc;
 use floodline_api::{Create, Kind, RecordId, Reply, Request};
 use floodline_client::Client;
 use floodline_lab::find_program;
-use floodline_node::Folder;
+use floodline_node::{Folder, Setup};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -121,6 +121,18 @@ impl Laptop {
                 matches!(read, Ok(Reply::Reading(reading)) if reading.view().is_some())
             });
         }
+    }
+
+    /// Stores all that the other laptop has with no desk running, as when a kill comes just after an arrival.
+    pub fn take_unseen_by_the_desk(&mut self, other: &Self) {
+        let drive = TempDir::new().unwrap();
+        let drive = drive.path().to_str().unwrap();
+        other.says(&["drive", "fill", drive]);
+        self.kill();
+        let node = Setup::new(Folder::open(self.folder()).unwrap()).unwrap().start().unwrap();
+        self.says(&["drive", "take", drive]);
+        drop(node);
+        self.start_again();
     }
 
     fn enrol() -> Self {
