@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::IsTerminal;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
@@ -39,7 +39,7 @@ pub enum Command {
         #[command(flatten)]
         subject: Subject,
         /// Also write again what it has overwritten since then: as in 3h, 2027-01-06T08:00:00Z, or "always".
-        /// It is off because it undoes honest edits too. The times are those of the device's own clock, so use
+        /// A time with no offset is local. It is off because it undoes honest edits too. The times are those of the device's own clock, so use
         /// "always" if a thief has set that back
         #[arg(long, value_name = "TIME", value_parser = moment)]
         undo_since: Option<i64>,
@@ -70,7 +70,7 @@ pub struct Subject {
     yes: bool,
 }
 
-/// Seconds since 1970.
+/// Seconds since 1970. A time with no offset is local, as it is in a sheet.
 fn moment(text: &str) -> Result<i64> {
     let seconds = |span: Duration| i64::try_from(span.as_secs()).unwrap_or(i64::MAX);
     if text == "always" {
@@ -79,8 +79,10 @@ fn moment(text: &str) -> Result<i64> {
     if let Ok(ago) = humantime::parse_duration(text) {
         return Ok(wall_clock().0.saturating_sub(seconds(ago)));
     }
-    let time = humantime::parse_rfc3339_weak(text).map_err(|_| anyhow!("write it as 3h or 2027-01-06T08:00:00Z"))?;
-    Ok(seconds(time.duration_since(UNIX_EPOCH)?))
+    let local =
+        |_| text.parse::<jiff::civil::DateTime>().and_then(|time| jiff::tz::TimeZone::system().to_timestamp(time));
+    let time = text.parse::<jiff::Timestamp>().or_else(local);
+    Ok(time.map_err(|_| anyhow!("write it as 3h or 2027-01-06T08:00:00Z"))?.as_second())
 }
 
 /// The running device, and the devices that it knows of.
@@ -297,5 +299,17 @@ impl Subject {
         std::io::stdin().read_line(&mut answer)?;
         ensure!(answer.trim().to_lowercase().starts_with('y'), "nothing was done");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::moment;
+
+    #[test]
+    fn a_times_offset_counts() {
+        for time in ["2027-01-09T13:08:26Z", "2027-01-09T18:38:26.550815+05:30", "2027-01-09 08:08:26-05:00"] {
+            assert_eq!(moment(time).unwrap(), 1_799_500_106, "{time}");
+        }
     }
 }
