@@ -57,6 +57,23 @@ fn a_volunteers_write_gets_out_after_its_shelter_is_stolen() {
 }
 
 #[test]
+fn a_listed_peer_whose_name_is_gone_does_not_stop_a_volunteer_from_joining() {
+    // No name server can be reached from there.
+    if !crate::site::in_own_network("") {
+        return;
+    }
+    let mut site = Site::with(&["south,shelter,South"]);
+    site.run("", "delegate south");
+    site.serve("south");
+    let join = format!("join {} --name Ana", site.json("south", "invite")["code"].as_str().unwrap());
+    site.configure("ana", "discovery = false\npeers = ['north.invalid:7351']");
+    site.refuses("ana", &join, "north.invalid");
+    let south = site.addresses("south").links.unwrap();
+    site.configure("ana", &format!("discovery = false\npeers = ['north.invalid:7351', '{south}']"));
+    site.run("ana", &join);
+}
+
+#[test]
 fn revoking_a_shelter_names_its_volunteers_and_another_can_readmit_them() {
     let mut site = Site::with(&["north,shelter,North", "south,shelter,South"]);
     site.tune(&["south", "ana", "bo"], radio());

@@ -87,8 +87,13 @@ enum Applicant<'a> {
 async fn find_shelter(code: Code, applicant: Applicant<'_>, config: &Config) -> Result<Enrolment, JoinError> {
     let mut search = Search { code, applicant, tried: BTreeSet::new(), failure: JoinError::NoShelter };
     for peer in &config.peers {
-        if let Some(outcome) = search.try_each(lookup_host(peer).await?).await {
-            return outcome;
+        match lookup_host(peer).await {
+            Ok(addresses) => {
+                if let Some(outcome) = search.try_each(addresses).await {
+                    return outcome;
+                }
+            }
+            Err(error) => search.failure = io::Error::new(error.kind(), format!("{peer}: {error}")).into(),
         }
     }
     if config.discovery {
