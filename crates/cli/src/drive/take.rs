@@ -188,12 +188,12 @@ impl Taking<'_> {
         Ok(())
     }
 
-    /// Goes round the boxes that have early pieces, until a round brings nothing new: first for segments, and then for all.
+    /// Goes round the boxes that have early pieces, until a round gains nothing: first for segments, and then for all.
     fn take_freight(&mut self) -> Result<()> {
         let (mut due, mut after_segments) = (self.boxes.numbers(), false);
-        let mut latest = BTreeMap::new();
+        let (mut latest, mut fewest_left) = (BTreeMap::new(), FewestLeft::default());
         while !due.is_empty() {
-            let before = self.report.pieces.new;
+            let mut has_gained = false;
             for number in std::mem::take(&mut due).into_iter().progress() {
                 let Some(Contents { freight, desk, filler }) = self.read(number)? else { continue };
                 self.pieces.extend(freight.iter().map(|piece| id_of(piece.bytes())));
@@ -202,9 +202,10 @@ impl Taking<'_> {
                 self.report.pieces.new += unloaded.new;
                 // A later box may vouch for what a revoked device signed, and may be all that an early piece needs.
                 due.extend((unloaded.early + unloaded.revoked > 0).then_some(number));
+                has_gained |= fewest_left.is_gain(number, &unloaded);
                 latest.insert(number, Unloaded { new: 0, ..unloaded });
             }
-            if self.report.pieces.new == before && std::mem::replace(&mut after_segments, true) {
+            if !has_gained && std::mem::replace(&mut after_segments, true) {
                 break;
             }
         }
@@ -338,5 +339,32 @@ impl Report {
             reasons.push(format!("{pieces} must wait for what came before: take the drive again once that has come"));
         }
         reasons
+    }
+}
+
+/// The fewest pieces of each box that any round has left out. A full device evicts one piece for another, and takes both as
+/// new in every round, so new pieces alone are no progress.
+#[derive(Default)]
+struct FewestLeft(BTreeMap<u32, u64>);
+
+impl FewestLeft {
+    fn is_gain(&mut self, number: u32, unloaded: &Unloaded) -> bool {
+        let (left, fewest) =
+            (unloaded.early + unloaded.revoked + unloaded.no_room, self.0.entry(number).or_insert(u64::MAX));
+        let is_gain = left < *fewest && unloaded.new > 0;
+        *fewest = left.min(*fewest);
+        is_gain
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_that_only_swaps_pieces_gains_nothing() {
+        let mut fewest = FewestLeft::default();
+        let gains = [9, 4, 4, 6, 4].map(|early| fewest.is_gain(1, &Unloaded { new: 2, early, ..Unloaded::default() }));
+        assert_eq!(gains, [true, true, false, false, false]);
     }
 }
