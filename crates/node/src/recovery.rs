@@ -8,6 +8,7 @@ use floodline_replica::{Now, Options, Replica};
 use floodline_store::{IntactRows, OpenError, Rescued, Settings, Store, Unreadable};
 
 use crate::DeskRows;
+use crate::unsaved::keep_flag;
 
 /// A device's store, while it is not open.
 #[derive(Clone)]
@@ -80,6 +81,7 @@ impl StoreFolder {
 
     /// Puts the store back just as it was if that can be done, and otherwise starts again from what is intact.
     pub fn recover(&self, unreadable: Unreadable) -> Result<Rescued, OpenError> {
+        keep_flag(&self.path);
         floodline_store::recover(&self.path, self.settings, unreadable, &self.tables(), |disk, damage| {
             self.rebuild(disk, damage)
         })

@@ -18,7 +18,7 @@ use floodline_store::OpenError;
 use crate::desk_backup::SIGN_IN;
 
 /// The flag is raised while this file is empty. It is made beforehand, with a length of one byte, because a full XFS
-/// drive lets a file be truncated but not created.
+/// drive lets a file be truncated but not created. Until it has been made, a notch in the store stands for it.
 const FLAG: &str = "store-unsaved";
 /// Followed by a row of `Table::Notices`: its key, a hyphen and its value, in hexadecimal. A longer value, such as an
 /// annulment, is in parts. The names of those have the key, the value's fingerprint, the part's number and the part.
@@ -28,7 +28,15 @@ const PART_BYTES: usize = 80;
 
 fn is_flag_raised(folder: &Path) -> io::Result<bool> {
     let flag = folder.join(FLAG);
-    Ok(flag.try_exists()? && flag.metadata()?.len() == 0)
+    if flag.try_exists()? { Ok(flag.metadata()?.len() == 0) } else { floodline_store::is_notched(folder) }
+}
+
+/// Call it before a repair, which would lose a notch.
+pub fn keep_flag(folder: &Path) {
+    // A drive that takes no new file takes no repair either.
+    if is_flag_raised(folder).unwrap_or(true) {
+        let _ = File::create(folder.join(FLAG)).and_then(|_| floodline_platform::sync_folder(folder));
+    }
 }
 
 fn hex(bytes: &[u8]) -> String {
@@ -103,7 +111,10 @@ impl Unsaved {
     /// Nothing may be shown from a read-only store until this has succeeded.
     pub fn raise_flag(&self, folder: &Path) -> io::Result<()> {
         if !is_flag_raised(folder)? {
-            File::create(folder.join(FLAG))?.sync_all()?;
+            match File::create(folder.join(FLAG)) {
+                Err(_) if !folder.join(FLAG).try_exists()? => floodline_store::set_notch(folder, true)?,
+                flag => flag?.sync_all()?,
+            }
             self.changes().is_complete = true;
         }
         floodline_platform::sync_folder(folder)
@@ -126,6 +137,7 @@ impl Unsaved {
         if is_flag_raised(folder)? {
             replica.resume_writing(self.changes().is_complete);
             replica.disk().commit()?;
+            floodline_store::set_notch(folder, false)?;
         } else if flag.try_exists()? {
             return Ok(());
         }

@@ -51,6 +51,7 @@ use std::path::PathBuf;
 
 use floodline_disk::DiskError;
 pub use folder::{Lock, erase, exists, has_space, lock};
+pub use mark::{is_notched, set_notch};
 pub use mend::{Unreadable, mend};
 pub use plan::MIN_CAP;
 pub use repair::{IntactRows, Rescued, read_intact_rows, recover, repair};

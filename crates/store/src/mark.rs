@@ -4,10 +4,28 @@
 //! opens an earlier state. The mark tells the two apart. It is written after each commit and never synced,
 //! so it may lag behind the database but is never ahead of a sound one.
 
+use std::fs::File;
 use std::io;
+use std::path::Path;
 
 use crate::drive::{Drive, DriveFile};
-use crate::folder::Names;
+use crate::folder::{LIVE, Names};
+
+const LENGTH: u64 = 24;
+
+/// One bit for the store's owner, which it can set on a drive that takes no new block or file. It is the mark's length.
+pub fn set_notch(folder: &Path, is_set: bool) -> io::Result<()> {
+    if is_notched(folder)? == is_set {
+        return Ok(());
+    }
+    let mark = File::options().write(true).open(folder.join(LIVE.mark()))?;
+    mark.set_len(LENGTH + u64::from(is_set))?;
+    mark.sync_all()
+}
+
+pub fn is_notched(folder: &Path) -> io::Result<bool> {
+    Ok(Drive::read_only(folder).length_of(&LIVE.mark())? > LENGTH)
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {

@@ -13,7 +13,7 @@ struct Upgraded {
     release: PathBuf,
 }
 
-fn copy_files(from: &Path, to: &Path) {
+pub fn copy_files(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
@@ -161,4 +161,36 @@ fn an_old_folder_that_needs_a_repair_at_its_first_start_opens_whole() {
         until("it has rebuilt its index", || fleet.site.json("desk", "status")["catching_up"] == false);
         fleet.assert_shows("desk", "desk");
     }
+}
+
+/// A full XFS drive refuses even an empty file, as this one does once it has no inodes left.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_device_that_is_upgraded_on_a_drive_that_takes_no_new_file_answers_reads() {
+    use crate::store::{limit_files, serve_limited};
+    use std::process::Command;
+
+    if !crate::site::in_own_network("") {
+        return;
+    }
+    let mut fleet = Upgraded::from(11);
+    // The release had these two files as well.
+    let script =
+        "mv devices/desk aside; mkdir devices/desk; cp devices/other/token aside; echo {} >aside/addresses.json
+        mount -t tmpfs -o nr_inodes=64,mode=700 tmpfs devices/desk; cp -p aside/* devices/desk";
+    assert!(Command::new("sh").args(["-ec", script]).current_dir(fleet.site.path("")).status().unwrap().success());
+    let folder = fleet.site.path("devices/desk");
+    fs::write(folder.join("floodline.toml"), "discovery = false").unwrap();
+    assert!((0..).map_while(|number| fs::File::create(folder.join(format!("filler-{number}"))).ok()).count() > 8);
+    serve_limited(&mut fleet.site, "desk", "12");
+    fleet.assert_shows("desk", "desk");
+    fleet.site.signal("desk", "KILL");
+    assert!(floodline_store::is_notched(&folder).unwrap(), "nothing says that records were shown");
+
+    let pid = serve_limited(&mut fleet.site, "desk", "12");
+    (0..8).for_each(|number| fs::remove_file(folder.join(format!("filler-{number}"))).unwrap());
+    limit_files(&pid, rlimit::INFINITY);
+    until("it writes again", || fleet.site.attempt("desk", "sighting 'Ife Okoro'").is_ok());
+    assert!(!floodline_store::is_notched(&folder).unwrap());
+    assert!(Command::new("umount").arg("-l").arg(folder).status().unwrap().success());
 }
