@@ -61,6 +61,15 @@ impl NameIndex {
         }
     }
 
+    /// The words and the postings that this release stores for these names.
+    pub fn stored_form(names: &[&str]) -> Vec<u8> {
+        let (vocabulary, tail) = (Vocabulary::default(), Tail::starting_at(0));
+        let mut inverted =
+            InvertedIndex { vocabulary, blocks: Vec::new(), tail, block_mentions: names.len(), first: 0 };
+        names.iter().for_each(|name| inverted.post(name));
+        postcard::to_stdvec(&(inverted.vocabulary.text(), &inverted.blocks)).expect("a Vec takes anything")
+    }
+
     pub fn shortlister(&self) -> Shortlister {
         Shortlister(Arc::downgrade(&self.shared))
     }

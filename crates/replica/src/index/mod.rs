@@ -114,6 +114,11 @@ impl Index {
         index
     }
 
+    /// Has the next `open` take in the whole log. The caller must empty the index's tables before then.
+    pub fn forget_progress(disk: &mut dyn Disk) {
+        disk.delete(Table::State, records::PROGRESS);
+    }
+
     pub fn is_complete(&self) -> bool {
         self.role == Role::Shelter
     }

@@ -19,7 +19,7 @@ use crate::storage::budget::Budget;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::version::VersionVector;
 
-const PROGRESS: &[u8] = b"folded";
+pub(super) const PROGRESS: &[u8] = b"folded";
 const UNKNOWABLE: &[u8] = b"unknowable";
 /// Updates gather until there are this many, so that a busy record is not rewritten at every edit.
 const GATHER: usize = 512;

@@ -13,15 +13,13 @@ use floodline_record::{Change, Kind, Record, RecordId, Update};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::PARTS_OF_A_DISK;
 use crate::log::Log;
 use crate::member::Pinning;
 use crate::storage::rows::Rows;
 
 /// For each record, the fields that need a note unless their amounts come to something.
 type Fields = BTreeMap<RecordId, BTreeSet<Box<str>>>;
-
-/// A commit needs room for its old rows and its new ones, so each rewrites at most this fraction of the disk.
-const PARTS_OF_A_DISK: u64 = 32;
 
 /// Returns whether any records are left.
 pub(super) fn note_cancelled_amounts(disk: &mut dyn Disk, me: &Claims) -> bool {

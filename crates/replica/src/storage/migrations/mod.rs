@@ -3,6 +3,7 @@
 //! [`run_and_commit`] is called before anything else reads a disk. Each step is committed with the note of how many have
 //! run, so a power cut repeats only the step that it interrupts, and no commit needs room for two steps' rows.
 //! On a disk that takes no writes the changes stay in memory.
+//! Indexes and merged records need no step, since `derived` makes them again.
 //!
 //! To add a step, write a file here with the function of a [`Step`], and append it to [`STEPS`]. Keep the old layout in
 //! that file, as private structs. A step must follow three rules:
@@ -15,9 +16,9 @@
 mod backfill;
 mod cancelled_amounts;
 mod departed;
+mod derived;
 mod early_pinning;
 mod horizon;
-mod reindex;
 pub(crate) mod remerge;
 mod repair_wait;
 mod unmarked_stand_ins;
@@ -26,9 +27,14 @@ use floodline_disk::{Disk, DiskError, Table};
 use floodline_fleet::Claims;
 
 use self::Step::{InParts, Whole};
+use self::derived::{CURRENT, Derivation};
 pub(crate) use self::unmarked_stand_ins::LateMarker;
 pub(crate) use self::unmarked_stand_ins::check_not_written_again;
 use crate::storage::rows::Rows;
+use crate::storage::trailing::Trailing;
+
+/// A commit needs room for its old rows and its new ones, so each rewrites at most this fraction of the disk.
+const PARTS_OF_A_DISK: u64 = 32;
 
 /// Converts the rows of the device with these claims.
 enum Step {
@@ -47,12 +53,14 @@ const STEPS: &[Step] = &[
     Whole(repair_wait::convert_repair_wait),
     InParts(cancelled_amounts::note_cancelled_amounts),
     Whole(backfill::drop_backfill),
-    Whole(reindex::derive_indexes_again),
+    // This derived the indexes again, as `derived` now does after the last step.
+    Whole(|_, _| {}),
     Whole(departed::await_departed_guests),
     // Add new steps above this line.
 ];
 
-/// The row of `Table::State` with the number of steps that have run. Formats 7 to 9 do not have it.
+/// The row of `Table::State` with the number of steps that have run, and the [`Derivation`] of the derived rows.
+/// Formats 7 to 9 do not have it.
 const STEPS_RUN: &[u8] = b"migrations";
 
 /// Brings a disk's rows to the current format.
@@ -73,7 +81,11 @@ pub(crate) fn run(disk: &mut dyn Disk, me: &Claims) {
 
 /// Marks a disk that this release has filled, so that no step reads through it.
 pub(crate) fn mark_current(disk: &mut dyn Disk) {
-    disk.save(Table::State, STEPS_RUN, &STEPS.len());
+    save_progress(disk, STEPS.len(), Some(*CURRENT));
+}
+
+fn save_progress(disk: &mut dyn Disk, steps_run: usize, derived_by: Option<Derivation>) {
+    disk.save(Table::State, STEPS_RUN, &(steps_run, Trailing(derived_by)));
 }
 
 /// Has the next start run every step, as if an earlier release had written the disk.
@@ -88,14 +100,20 @@ fn run_steps(disk: &mut dyn Disk, me: &Claims, steps: &[Step]) {
 
 /// Runs the next step, or its next part. Returns false if none was left.
 fn advance(disk: &mut dyn Disk, me: &Claims, steps: &[Step]) -> bool {
-    let already_run: usize = disk.load(Table::State, STEPS_RUN).unwrap_or(0);
+    let (already_run, Trailing(derived_by)) = disk.load(Table::State, STEPS_RUN).unwrap_or((0_usize, Trailing(None)));
     match steps.get(already_run) {
-        None => return false,
+        None if derived_by == Some(*CURRENT) => return false,
+        None => {
+            if !derived::derive_again(disk, me, derived_by) {
+                save_progress(disk, already_run, Some(*CURRENT));
+            }
+            return true;
+        }
         Some(InParts(part)) if part(disk, me) => return true,
         Some(InParts(_)) => {}
         Some(Whole(step)) => step(disk, me),
     }
-    disk.save(Table::State, STEPS_RUN, &(already_run + 1));
+    save_progress(disk, already_run + 1, derived_by);
     true
 }
 
