@@ -606,7 +606,7 @@ impl Replica {
                     self.hearing.doubt(hub);
                 }
             }
-            Timer::Lag => self.past.review_past(&mut self.cx, &self.log, &self.links, &self.exchanges),
+            Timer::Lag => self.review_past(),
             Timer::RelearnDeltas => self.log.relearn_deltas(&mut self.cx),
             Timer::HealthCheck => self.health_check(),
             Timer::PresenceCheck => self.end_presence_check(),
@@ -632,7 +632,7 @@ impl Replica {
                 self.place_waiting();
                 self.retry_parked(false);
                 self.note_view_moved();
-                self.past.review_past(&mut self.cx, &self.log, &self.links, &self.exchanges);
+                self.review_past();
             }
             Timer::Fold => {
                 self.log.fold_some(&mut self.cx);

@@ -61,8 +61,8 @@ impl Replica {
     }
 
     pub(crate) fn sessions(&self) -> Sessions<'_> {
-        let Self { cx, history, recovery, past, .. } = self;
-        Sessions { local: self.local(), now: cx.now, history, recovery, past }
+        let Self { cx, history, recovery, past, repair_wait, .. } = self;
+        Sessions { local: self.local(), now: cx.now, history, recovery, past, repair_wait }
     }
 
     pub(crate) fn stranded(&self) -> StrandedWrites<'_> {

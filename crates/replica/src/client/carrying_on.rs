@@ -65,13 +65,19 @@ impl Replica {
             self.part_with_lost(Parting { own: self.cache.cut.heads.clone(), last_copies: Vec::new() });
             return Ok(Reply::Done);
         }
-        if self.waits_after_repair() && self.loss.positions.is_empty() {
+        let has_held_back_writes = !self.has_cache()
+            && !self.is_read_only
+            && awaits_lost_positions(&*self.cx.disk, &self.outbox, self.local().vector());
+        if (self.waits_after_repair() || has_held_back_writes) && self.loss.positions.is_empty() {
             if may_part && self.withholding().is_rolled_back() {
                 self.recorder().rest_on_view();
             }
             self.repair_wait.end(&mut *self.cx.disk);
             if self.past.is_behind(self.log.vector()) {
                 self.past.give_up_past(&mut self.cx);
+            }
+            if has_held_back_writes {
+                self.part_with_lost(Parting { own: self.log.heads().of(self.me.device), last_copies: Vec::new() });
             }
             return Ok(Reply::Done);
         }
@@ -112,9 +118,11 @@ impl Replica {
         self.outbox.give_up_pasts(&mut *self.cx.disk);
         self.recorder().rest_on_view();
         // Its own writes may be among the lost.
-        self.cache.cut.heads = own.clone();
-        let device = self.me.device;
-        self.cache.fold(&mut *self.cx.disk, |id| id.writer.device == device && !own.has(id));
+        if self.has_cache() {
+            self.cache.cut.heads = own.clone();
+            let device = self.me.device;
+            self.cache.fold(&mut *self.cx.disk, |id| id.writer.device == device && !own.has(id));
+        }
         self.outbox.write_off(&mut *self.cx.disk, &own);
         self.outbox = Outbox::open(&*self.cx.disk, &own);
         self.writer.incarnation = self.cx.rng.next_u32();

@@ -60,6 +60,7 @@ use crate::gossip::state::Topic;
 use crate::link::LOCAL;
 use crate::link::message::{Answer, Query, ToHub};
 use crate::member::{Cache, ReleasedSubjects, Settled, recovery};
+use crate::repair::restored_writes;
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
 use crate::timers::Timer;
@@ -176,6 +177,9 @@ impl Replica {
                 pending.request,
                 Request::Status | Request::Overview | Request::DeclareLost(_) | Request::Revoke(_)
             );
+            let behind = behind
+                || (self.past.is_behind(self.log.vector())
+                    && !self.withholding().is_about_new_records(&pending.request));
             let doubt = behind || self.past.is_suspect(self.log.vector(), self.cx.now);
             if !is_local && self.cx.now < deadline && (doubt || self.cx.now < first_word) {
                 return self.cx.timers.set(Timer::Requests, if doubt { deadline } else { first_word });
@@ -340,6 +344,9 @@ impl Replica {
             Request::Revoke(device) => self.declare(device, true),
             Request::CarryOn if self.past.is_behind(self.log.vector()) => self.carry_on(),
             _ if behind => Err(Refusal::CatchingUp),
+            _ if self.past.is_behind(self.log.vector()) && !self.withholding().is_about_new_records(&request) => {
+                Err(Refusal::CatchingUp)
+            }
             Request::Create(create) => self
                 .stranded()
                 .check_markers_of_create(&create)
@@ -356,7 +363,11 @@ impl Replica {
                 self.withholding().without_older_hits(found).map(Reply::Found)
             }
             Request::List(list) => self.list(&list, answer).map(Reply::Listing),
-            Request::Links(entries) => Ok(Reply::Links(self.local().links(&entries, answer))),
+            Request::Links(entries) => {
+                let mut links = self.local().links(&entries, answer);
+                links.cut_short |= self.withholding().is_rolled_back();
+                Ok(Reply::Links(links))
+            }
             Request::Marks { .. } => Ok(Reply::Marks(self.local().marks(answer))),
             Request::AcceptMarks => {
                 marks::accept_marks(&mut *self.cx.disk, &mut self.log);
@@ -404,7 +415,10 @@ impl Replica {
             }
             Some(own) => Ok(own.standing().stage()),
             None if Settled::has(&*self.cx.disk, id) => Ok(Stage::Lasting),
-            None => Err(Refusal::NotWrittenHere),
+            None => {
+                let (lane, position) = restored_writes::place_of(self.local(), id).ok_or(Refusal::NotWrittenHere)?;
+                Ok(self.holders_at(lane, position).0.standing().stage())
+            }
         }
     }
 

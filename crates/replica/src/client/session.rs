@@ -12,6 +12,7 @@ use super::sights::AND_MORE;
 use super::{History, Moment, Seen};
 use crate::Millis;
 use crate::member::{LocalView, Outbox, Recovery};
+use crate::repair::RepairWait;
 use crate::repair::catch_up::CatchUp;
 use crate::storage::rows::{decode, encode};
 use crate::version::VersionVector;
@@ -111,6 +112,7 @@ pub(crate) struct Sessions<'a> {
     pub history: &'a History,
     pub recovery: &'a Recovery,
     pub past: &'a CatchUp,
+    pub repair_wait: &'a RepairWait,
 }
 
 impl Sessions<'_> {
@@ -163,7 +165,7 @@ impl Sessions<'_> {
             && !self.recovery.is_listing_own_records(self.local)
     }
 
-    /// Whether this device's view is behind what it is known to have had.
+    /// Whether this device's view is behind what it is known to have had, by more than a new write can depend on.
     pub(super) fn is_behind(&self, token: Option<&Token>) -> bool {
         let behind = |token: &Token| {
             forgotten_write(self.local.disk, self.local.outbox, self.local.me.device, self.history, token)
@@ -171,7 +173,9 @@ impl Sessions<'_> {
                 || self.unproven(token).is_some()
         };
         let forgotten = self.past.heads.lasts().any(|write| !self.local.remembers(write));
-        forgotten || self.past.is_behind(self.local.log.vector()) || token.is_some_and(behind)
+        // A new write can depend on what was on another disk. It would wait in vain for what was not.
+        let is_unbounded = !self.repair_wait.awaits_remembered(&self.past.lacked(self.local.log));
+        forgotten || is_unbounded || token.is_some_and(behind)
     }
 
     /// Whether the token shows that this device has had a disk which knew of more records.

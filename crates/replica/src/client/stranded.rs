@@ -297,7 +297,9 @@ mod tests {
         let phone = &mut bed.devices[PHONE];
         let stranded = phone.stranded().list(0).writes;
         assert_eq!(stranded.len(), 3);
-        // That release allowed a stocktake beside a stranded amount. This row gets past today's refusal, and is replaced below.
+        // That release withheld no record, and allowed a stocktake beside a stranded amount. This row gets past today's
+        // refusal, and is replaced below.
+        phone.repair_wait.end(&mut *phone.cx.disk);
         phone.cx.disk.save(Table::Retries, &Retries::row(&retry_key(stranded[1].update)), &(rice, rice, vec![rice]));
         for StrandedWrite { record, kind, about, changes, .. } in stranded {
             let key = changes.key.clone();

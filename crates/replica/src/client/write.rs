@@ -6,6 +6,7 @@ use floodline_record::{
 };
 use rand_chacha::rand_core::RngCore;
 
+use super::Seen;
 use super::counts::Counts;
 use super::retries::{Retries, WriteDigests};
 use super::view::add_twins;
@@ -191,6 +192,8 @@ impl Replica {
         rests_on.into_iter().for_each(|record| self.cache.renew_lease(&mut self.cx, record));
         self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
         let long_past = if self.history.seen().is_long() { encode(self.history.seen()).len() } else { 0 };
+        let owed = self.withholding().past_for_a_write(&self.gossip);
+        let long_past = long_past + if owed == Seen::default() { 0 } else { encode(&owed).len() };
         let record = write.update.record();
         // A hub's copy of a record that it has never heard of is exact, and is still no more than this device's edits.
         let is_blind = self.has_cache()
@@ -237,14 +240,15 @@ impl Replica {
         // It may have written things that only its view remembers.
         let earlier = self.local().heads().of(self.me.device);
         self.recorder().note_updates(Some(earlier.lasts()));
-        let (mut needs, seen) = (self.local().frontier().clone(), self.recorder().take_for_write());
-        if self.has_cache() && self.withholding().is_rolled_back() {
-            name_lost_offsets(&mut needs, &seen, self.stream);
+        let (mut needs, mut seen) = (self.local().frontier().clone(), self.recorder().take_for_write());
+        if self.withholding().is_rolled_back() {
+            name_lost_offsets(&mut needs, &mut seen, &owed, self.stream);
+            self.repair_wait.note_write(&owed);
         }
         let handed = Handed { write, needs, witnesses, seen, after: self.outbox.write_cursor.last };
         self.start_waiting();
         if self.links.values().all(|link| link.peer.is_none()) {
-            AloneSince::begin(&mut *self.cx.disk, self.outbox.write_cursor.last);
+            AloneSince::begin(&mut *self.cx.disk, self.outbox.write_cursor.last, &handed.write.update);
         }
         self.outbox.add(&mut *self.cx.disk, handed, self.cx.now);
         self.trim_parity(0);

@@ -248,6 +248,10 @@ impl Replica {
         } else {
             self.exchanges.values_mut().for_each(|exchange| _ = exchange.notices_due.insert(pin));
         }
+        if pin.0.is_about_the_membership() && self.waits_after_repair() {
+            // The device that it was waiting for may have been declared lost.
+            self.review_past();
+        }
         if pin == MAP {
             self.districts.adopt(&mut self.cx, self.membership.map.clone());
             for superseded in Vec::from_iter(self.gossip.on(Topic::Map).filter(|it| it.pin != MAP).cloned()) {

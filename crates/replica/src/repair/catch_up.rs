@@ -3,7 +3,7 @@
 //! A shelter's own receipts come back to it from its neighbours, and it answers nothing until its log has what they
 //! name. A receipt travels ahead of the log, so it may name offsets that were on the lost disk alone. The shelter
 //! therefore waits only for the part that can still be fetched: what its camp has, and what a vehicle has shown that it
-//! has. Session tokens go on protecting the clients that saw more.
+//! has. Whatever else was on another disk is left to `remembered`, and session tokens protect the clients that saw more.
 //!
 //! A neighbour by a thin link has no receipts, and sends back the shelter's version vector instead (`thin::neighbours`).
 
@@ -106,6 +106,11 @@ impl CatchUp {
 
     pub fn is_behind(&self, log: &VersionVector) -> bool {
         !log.covers(&self.pledged)
+    }
+
+    /// The pledged positions that this log does not have.
+    pub fn lacked(&self, log: &IndexedLog) -> VersionVector {
+        if self.pledged.is_empty() { VersionVector::default() } else { self.pledged.beyond(&log.had(&self.pledged)) }
     }
 
     pub fn is_suspect(&self, log: &VersionVector, now: Millis) -> bool {
@@ -251,6 +256,7 @@ impl CatchUp {
         self.has_lost_disk = false;
         self.stop_waiting(&mut *cx.disk);
         election::reconsider(cx);
+        cx.timers.set(Timer::Lag, cx.now);
         cx.timers.set(Timer::Requests, cx.now);
     }
 

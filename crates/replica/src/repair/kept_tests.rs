@@ -52,7 +52,16 @@ fn a_laptop_that_has_lost_a_certificate_is_still_heard() {
         let report = bed.create(LAPTOP, json!({"name": "Omar Haddad"}));
         bed.meet(TRUCK, LAPTOP);
         let has_spare = !lost.contains(&Table::Retries);
-        assert_eq!([report, sighting].map(|id| bed.devices[TRUCK].log.heads().has(id)), [true, has_spare]);
+        assert_eq!([report, sighting].map(|id| bed.devices[TRUCK].log.heads().has(id)), [has_spare; 2]);
+        if !has_spare {
+            // The report depends on the sighting, which the laptop has shown and nobody can verify any more.
+            assert!(bed.devices[TRUCK].waiting.has_unplaced(report) && status(&mut bed, LAPTOP).rolled_back);
+            bed.ask(LAPTOP, Request::CarryOn);
+            let (again, later) = (bed.devices[LAPTOP].stranded().stand_in_for(report), json!({"name": "Li Wei"}));
+            let writes = [again.unwrap(), bed.create(LAPTOP, later)];
+            bed.meet(TRUCK, LAPTOP);
+            assert!(writes.iter().all(|&id| bed.devices[TRUCK].log.heads().has(id)));
+        }
     }
 }
 
@@ -222,4 +231,29 @@ fn a_restored_write_is_custodied_by_the_receipts_of_its_camps_phones() {
     bed.gather();
     bed.wait(Millis::minutes(2));
     assert_eq!(status(&mut bed, LAPTOP).uncustodied, 0);
+}
+
+#[test]
+fn a_lone_phone_that_has_lost_a_disk_stops_catching_up_after_days_switched_off() {
+    for (hours_off, is_in_doubt) in [(1, true), (48, false)] {
+        let mut bed = Testbed::new(&[Handheld]);
+        bed.devices[0].note_forgotten_records(crate::client::NO_REQUEST);
+        bed.devices[0].cx.wall.0 += hours_off * 3600;
+        bed.restart(0, false);
+        assert_eq!(bed.devices[0].history.is_in_doubt(bed.devices[0].cx.now), is_in_doubt, "after {hours_off} hours");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is not taken back")]
+fn known_bug_a_salvaged_segment_is_taken_back_with_less_free_room_than_its_size() {
+    let mut bed = Testbed::new(&[Shelter, Truck]);
+    let records =
+        Vec::from_iter((0..400).map(|seed| bed.create(LAPTOP, json!({"name": crate::testbed::noise(seed, 60)}))));
+    bed.meet(TRUCK, LAPTOP);
+    bed.repair(TRUCK, |table, _| table == Table::State);
+    assert!(!bed.devices[TRUCK].orphans.is_empty());
+    bed.shrink_disk(TRUCK, 1 << 20, 1);
+    bed.wait(Millis::minutes(1));
+    assert!(records.iter().all(|&id| bed.devices[TRUCK].log.heads().has(id)), "it is not taken back");
 }

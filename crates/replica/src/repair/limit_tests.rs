@@ -9,12 +9,12 @@ use crate::Millis;
 use crate::storage::rows::Rows;
 use crate::testbed::{Testbed, doubt_about_marks};
 
-const LAPTOP: usize = 0;
-const ABSENT: usize = 1;
-const BEHIND: usize = 2;
+pub(super) const LAPTOP: usize = 0;
+pub(super) const ABSENT: usize = 1;
+pub(super) const BEHIND: usize = 2;
 
 /// The laptop has shown an edit that only it and the absent device have. The third device has the record without it.
-fn after_showing_an_edit(absent: Role, behind: Role) -> (Testbed, RecordId) {
+pub(super) fn after_showing_an_edit(absent: Role, behind: Role) -> (Testbed, RecordId) {
     let mut bed = Testbed::new(&[Shelter, absent, behind]);
     let ana = bed.create(ABSENT, json!({ "name": "Ana Ruiz", "status": "missing" }));
     [LAPTOP, BEHIND].into_iter().for_each(|device| bed.meet(ABSENT, device));
@@ -24,7 +24,7 @@ fn after_showing_an_edit(absent: Role, behind: Role) -> (Testbed, RecordId) {
     (bed, ana)
 }
 
-fn assert_shows_nothing_older(bed: &mut Testbed, ana: RecordId) {
+pub(super) fn assert_shows_nothing_older(bed: &mut Testbed, ana: RecordId) {
     bed.wait(Millis::minutes(1));
     bed.meet(LAPTOP, BEHIND);
     assert!(bed.shown(LAPTOP, ana).is_none_or(|view| view.version.updates == 2), "an older version is shown");
@@ -46,36 +46,6 @@ fn known_bug_a_wiped_laptop_waits_for_what_only_an_absent_vehicle_has() {
     bed.devices[LAPTOP].cx.disk = Box::new(MemoryDisk::new(1 << 30));
     bed.restart(LAPTOP, false);
     assert_shows_nothing_older(&mut bed, ana);
-}
-
-#[test]
-#[should_panic(expected = "it is shown without its past")]
-fn known_bug_a_repaired_shelters_write_depends_on_what_the_damage_took() {
-    let (mut bed, _) = after_showing_an_edit(Shelter, Shelter);
-    let edit = bed.devices[LAPTOP].cx.disk.keys(Table::Segments, &[]).pop().unwrap();
-    bed.repair(LAPTOP, |table, key| table == Table::Segments && key == edit);
-    bed.wait(Millis::minutes(1));
-    let sighting = bed.create(LAPTOP, json!({ "name": "Bo Chen" }));
-    bed.meet(LAPTOP, BEHIND);
-    assert!(bed.read(BEHIND, sighting).is_none(), "it is shown without its past");
-}
-
-#[test]
-#[should_panic(expected = "an older version is shown")]
-fn known_bug_a_phone_shows_nothing_older_though_damage_took_an_edit_that_never_left_it() {
-    let mut bed = Testbed::new(&[Shelter, Handheld]);
-    let rice = bed.create(ABSENT, json!({ "quantity": 100 }));
-    bed.meet(ABSENT, LAPTOP);
-    bed.edit(ABSENT, rice, json!({ "add": { "quantity": -30 } }));
-    assert_eq!(bed.read(ABSENT, rice).unwrap().version.updates, 2);
-    let gone = bed.devices[ABSENT].cx.disk.keys(Table::Outbox, &[]).pop().unwrap();
-    bed.repair(ABSENT, |table, key| {
-        matches!(table, Table::Parity | Table::Loose | Table::Waiting | Table::CacheJournal)
-            || (table == Table::Outbox && key == gone)
-    });
-    bed.wait(Millis::minutes(1));
-    bed.meet(ABSENT, LAPTOP);
-    assert!(bed.shown(ABSENT, rice).is_none_or(|view| view.version.updates == 2), "an older version is shown");
 }
 
 #[test]

@@ -15,6 +15,9 @@ mod preview;
 mod recent;
 #[cfg(test)]
 mod recent_tests;
+mod remembered;
+#[cfg(test)]
+mod remembered_tests;
 pub(crate) mod restored_writes;
 pub(crate) mod scrub;
 pub(crate) mod spare_certificates;
@@ -365,7 +368,7 @@ impl Replica {
     pub(crate) fn review_orphans(&mut self) {
         self.orphans.reclaim_soon(&mut self.cx);
         if self.orphans.is_empty() && !self.has_cache() {
-            self.repair_wait.note_log_rebuilt(&mut *self.cx.disk, &self.log, self.cx.wall);
+            self.repair_wait.note_log_rebuilt(&mut self.cx, &self.log, &self.past);
         }
     }
 
@@ -376,7 +379,7 @@ impl Replica {
             bytes += if bytes < BATCH_BYTES { self.reclaim_segment(offset).unwrap_or(0) } else { 0 };
         }
         if bytes == 0 && !self.has_cache() {
-            self.repair_wait.note_log_rebuilt(&mut *self.cx.disk, &self.log, self.cx.wall);
+            self.repair_wait.note_log_rebuilt(&mut self.cx, &self.log, &self.past);
         }
         let orphans = self.orphans.bundles.clone();
         for &body_range in &orphans {

@@ -3,12 +3,14 @@
 //! They are in its log and not in its outbox. A drive pledges nothing, so they may be on no other device.
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Timestamp, Update};
+use floodline_record::{Timestamp, Update, UpdateId};
 
+use crate::bodies::BodyStore;
 use crate::custody::Standing;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::gossip::state::GossipState;
 use crate::log::Segment;
+use crate::member::{LocalView, Settled};
 use crate::membership::Membership;
 use crate::storage::rows::Rows;
 use crate::version::Position;
@@ -36,11 +38,31 @@ pub(crate) fn standings(
     standings
 }
 
+/// Where one of them is in the log. One that had no position on the drive has been given a new one since.
+pub(crate) fn place_of(local: LocalView, write: UpdateId) -> Option<(Lane, Position)> {
+    let noted: Option<(BodyRange, Timestamp)> = local.disk.load(Table::Retries, &[PREFIX, &write.to_key()].concat());
+    if let Some((place, _)) = noted {
+        return Some((place.lane, place.span.end()));
+    }
+    if local.has_cache() || write.writer.device != local.me.device {
+        return None;
+    }
+    let position = local.log.loose_position(write).or_else(|| BodyStore::place_of(local.disk, write))?;
+    let mut place = None;
+    local.log.visit(local.disk, position.into(), |_, update| {
+        place = place.or((update.id == write).then(|| (Lane::of(update), position)));
+    });
+    place
+}
+
 pub(crate) fn forget_lasting(disk: &mut dyn Disk, gossip: &GossipState, membership: &Membership) {
     let mut lasting = Vec::new();
     disk.each(Table::Retries, PREFIX, |id, (place, _): (BodyRange, Timestamp)| {
         let is_lasting = gossip.holders_of(membership, place).standing() >= Standing::Lasting;
-        lasting.extend(is_lasting.then(|| [PREFIX, id].concat()));
+        lasting.extend(UpdateId::from_key(id).filter(|_| is_lasting));
     });
-    lasting.iter().for_each(|key| disk.delete(Table::Retries, key));
+    for write in lasting {
+        disk.delete(Table::Retries, &[PREFIX, &write.to_key()].concat());
+        Settled::note(disk, write.seq, write);
+    }
 }

@@ -12,11 +12,14 @@ use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, RecordId, Timestamp, Writer};
 use serde::{Deserialize, Serialize};
 
+use super::catch_up::CatchUp;
 use super::evidence::Evidence;
 use super::preview::Preview;
 use super::recent::LastChanges;
-use super::unshared::AloneSince;
+use super::remembered::{Others, Remembered};
+use super::unshared::{AloneSince, GoneEdits};
 use crate::client::Seen;
+use crate::context::Context;
 use crate::log::{Log, Segment, is_in_the_future};
 use crate::member::{Cache, Outbox, Settled};
 use crate::storage::rows::Rows;
@@ -80,12 +83,24 @@ pub(crate) struct RepairWait {
     watermark: Option<Watermark>,
     preview: Option<Preview>,
     last_changes: Option<LastChanges>,
+    remembered: Remembered,
+    gone_edits: GoneEdits,
+    /// What a write of this run has been made to depend on already. The later ones follow that write.
+    depended_on: Seen,
 }
 
 impl RepairWait {
     pub fn open(disk: &dyn Disk) -> Self {
         let (awaited, watermark) = (disk.load(Table::Retries, KEY), disk.load(Table::Retries, WATERMARK));
-        Self { awaited, watermark, preview: None, last_changes: LastChanges::open(disk) }
+        Self {
+            awaited,
+            watermark,
+            preview: None,
+            last_changes: LastChanges::open(disk),
+            remembered: Remembered::open(disk),
+            gone_edits: GoneEdits::open(disk),
+            depended_on: Seen::default(),
+        }
     }
 
     /// Starts a wait, which includes whatever an earlier repair was still waiting for.
@@ -103,6 +118,91 @@ impl RepairWait {
         if let Some(alone_since) = alone_since {
             alone_since.note_gone(disk);
         }
+        GoneEdits::note(disk);
+    }
+
+    /// Starts or widens a shelter's wait, since peers remember that its log had the `lacked` positions.
+    pub(super) fn await_remembered<'a>(
+        &mut self,
+        disk: &mut dyn Disk,
+        lacked: &VersionVector,
+        peers_logs: impl Iterator<Item = (DeviceId, &'a VersionVector)>,
+        inherited: HighWaterMarks,
+        others: Others,
+    ) {
+        if self.awaits_remembered(lacked) {
+            return;
+        }
+        let mut wider = Remembered { inherited, ..self.remembered.clone() };
+        for (peer, log) in peers_logs {
+            let has = lacked.iter().map(|(stream, n)| (stream, n.min(log.get(stream)))).filter(|&(_, n)| n > 0);
+            wider.in_logs.extend(Some((peer, VersionVector::from_iter(has))).filter(|(_, has)| !has.is_empty()));
+        }
+        let shared = wider.on_other_disks(lacked, others);
+        if self.awaits_remembered(&shared) {
+            return;
+        }
+        wider.positions.merge(&shared);
+        wider.save(disk);
+        self.remembered = wider;
+        // What this disk says of the records that it had shown may be out of date too.
+        self.forget_spared_records(disk);
+        self.set(disk, self.awaited.clone().unwrap_or_default());
+    }
+
+    /// This peer has sent all that it can.
+    pub(super) fn note_drained(&mut self, disk: &mut dyn Disk, peer: DeviceId) {
+        if !self.remembered.positions.is_empty() && self.remembered.drained.insert(peer) {
+            self.remembered.save(disk);
+        }
+    }
+
+    /// Stops waiting for the remembered positions that no other disk is known to have any more, unless a write
+    /// `depends_on_them`. Only a person can free that write.
+    pub(super) fn narrow(
+        &mut self,
+        disk: &mut dyn Disk,
+        log: &Log,
+        others: Others,
+        depends_on_them: impl Fn(&dyn Disk) -> bool,
+    ) {
+        if log.meets(&self.remembered.positions) {
+            return;
+        }
+        let lacked = self.remembered.positions.beyond(&log.had(&self.remembered.positions));
+        let left = self.remembered.on_other_disks(&lacked, others);
+        if !left.covers(&lacked) && !depends_on_them(disk) {
+            if left.is_empty() {
+                return self.remembered.clear(disk);
+            }
+            self.remembered.positions = left;
+            self.remembered.save(disk);
+        }
+    }
+
+    pub fn awaits_remembered(&self, positions: &VersionVector) -> bool {
+        self.remembered.positions.covers(positions)
+    }
+
+    /// What a new write must depend on, since the view no longer implies it. That is all of the awaited past but what may
+    /// have been on this disk alone, for which the write would wait in vain.
+    pub(super) fn past_for_a_write(&self, disk: &dyn Disk, others: Others, view: View) -> Seen {
+        let Some(past) = self.past().filter(|_| self.is_behind(view)) else { return Seen::default() };
+        let mut updates = past.updates.clone();
+        updates.retain(|writer, _| writer.device != others.me);
+        updates.merge(&Settled::lasts(disk));
+        let mut owed = Seen { base: self.remembered.on_other_disks(&past.base, others), updates };
+        owed.base.merge(&self.remembered.positions);
+        if self.depended_on.covers(&owed) { Seen::default() } else { owed }
+    }
+
+    pub fn note_write(&mut self, its_past: &Seen) {
+        self.depended_on.merge(its_past);
+    }
+
+    /// The records that the device showed with an edit of its own which is now on no disk.
+    pub fn records_with_gone_edits(&self, view: View) -> impl Iterator<Item = RecordId> {
+        self.gone_edits.records(move |edit| !view.log.heads().has(edit))
     }
 
     /// What the view must have again, until the wait is over.
@@ -113,6 +213,7 @@ impl RepairWait {
     /// Whether the view may lack an update that the device showed before the repair.
     pub fn is_behind(&self, view: View) -> bool {
         self.awaited.as_ref().is_some_and(|awaited| awaited.needs_neighbour || !view.has(&awaited.past))
+            || !view.log.meets(&self.remembered.positions)
     }
 
     /// Whether it is waiting, and no shelter or vehicle has yet been asked for what its own writes depend on.
@@ -120,14 +221,21 @@ impl RepairWait {
         self.awaited.as_ref().is_some_and(|awaited| !awaited.has_met_carrier)
     }
 
-    /// A shelter's log has taken back all that it can without help.
-    pub(super) fn note_log_rebuilt(&mut self, disk: &mut dyn Disk, log: &Log, wall: Timestamp) {
-        let Some(past) = self.past().filter(|_| self.watermark.is_none()) else { return };
+    /// A shelter's log has taken back all that it can from its own disk. What it is `catching_up` on must come too.
+    pub(super) fn note_log_rebuilt(&mut self, cx: &mut Context, log: &Log, catching_up: &CatchUp) {
+        let is_due = || self.watermark.is_none() && !catching_up.is_behind(log.vector());
+        let Some(past) = self.past().filter(|_| is_due()) else { return };
         let mut known = log.heads().clone();
         known.merge(&past.updates);
-        let watermark = Watermark { known, at: wall };
-        disk.save(Table::Retries, WATERMARK, &watermark);
+        let watermark = Watermark { known, at: cx.wall };
+        cx.disk.save(Table::Retries, WATERMARK, &watermark);
         self.watermark = Some(watermark);
+    }
+
+    /// Whether this device made the record, which is among the writes that it lists, since the wait began. A repair starts
+    /// that list afresh.
+    pub fn is_own_and_newer(&self, record: RecordId, written: &HighWaterMarks) -> bool {
+        written.has(record) && !self.remembered.inherited.has(record)
     }
 
     /// Whether another device made this record after a shelter's repair, so that it cannot have been shown before.
@@ -164,15 +272,22 @@ impl RepairWait {
         );
     }
 
-    /// The view has all that was shown, but for some of the device's own intact writes, whose records go on waiting.
+    /// The view has all that was shown, but for some of the device's own writes, whose records go on waiting.
     pub fn await_only_own_writes(&mut self, disk: &mut dyn Disk) {
-        self.set(disk, Awaited::default());
+        self.set(disk, Awaited { has_met_carrier: !self.needs_carrier(), ..Awaited::default() });
     }
 
     pub fn end(&mut self, disk: &mut dyn Disk) {
         if self.awaited.take().is_some() {
             disk.delete(Table::Retries, KEY);
         }
+        self.remembered.clear(disk);
+        self.gone_edits.clear(disk);
+        self.depended_on = Seen::default();
+        self.forget_spared_records(disk);
+    }
+
+    fn forget_spared_records(&mut self, disk: &mut dyn Disk) {
         if self.last_changes.take().is_some() {
             LastChanges::delete(disk);
         }
@@ -193,6 +308,7 @@ impl RepairWait {
         let can_preview = view.cache.is_none() && self.preview.is_none() && self.is_behind(view);
         if let Some(awaited) = self.awaited.as_ref().filter(|_| can_preview) {
             let mut past = awaited.past.clone();
+            past.base.merge(&self.remembered.positions);
             if awaited.needs_neighbour {
                 past.base.merge(theirs);
             }
@@ -227,11 +343,12 @@ impl RepairWait {
 
 /// A hub places a write once its log has either the offsets that the write `needs` or the updates that it has `seen`.
 /// A view that is behind no longer has the offsets of what was seen. So this adds one that no log has, as if they had
-/// been lost with a hub's disk, and every hub then goes by the updates.
-pub(crate) fn name_lost_offsets(needs: &mut VersionVector, seen: &Seen, Stream(own): Stream) {
-    if seen.updates.lasts().any(|update| update.writer.device != own.device) {
+/// been lost with a hub's disk, and every hub then goes by what was seen, to which this adds the past that is `owed`.
+pub(crate) fn name_lost_offsets(needs: &mut VersionVector, seen: &mut Seen, owed: &Seen, Stream(own): Stream) {
+    if *owed != Seen::default() || seen.updates.lasts().any(|update| update.writer.device != own.device) {
         needs.raise(Stream(Writer { incarnation: !own.incarnation, ..own }), 1);
     }
+    seen.merge(owed);
 }
 
 /// Whether a write that has no position yet names such an offset. Its other offsets were all in the `view`.

@@ -1,12 +1,15 @@
 //! What a device withholds and refuses while it waits after a repair, and the events that end the wait.
 
-use floodline_api::{Doubt, Found, Refusal};
+use floodline_api::{Doubt, Found, Refusal, Request};
+use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{Draft, RecordId, original_in};
 
 use super::catch_up::CampLogs;
-use super::wait::View;
+use super::remembered::Others;
+use super::wait::{View, awaits_lost_positions};
 use crate::client::{Loss, NO_REQUEST, Seen, StrandedWrites};
+use crate::gossip::state::GossipState;
 use crate::index::MAX_ABOUT_DEPTH;
 use crate::link::LOCAL;
 use crate::link::message::{Bond, Query, ToHub};
@@ -27,7 +30,7 @@ pub(crate) struct Withholding<'a> {
 impl Withholding<'_> {
     /// Whether the view may lack an update that the device showed before a repair.
     pub fn is_rolled_back(&self) -> bool {
-        self.repair_wait.is_behind(View::new(self.local.log, self.local.cache, self.local.has_cache()))
+        self.repair_wait.is_behind(self.view())
     }
 
     /// A hub that is a handheld may never have all that the device had shown.
@@ -40,39 +43,61 @@ impl Withholding<'_> {
         self.is_rolled_back() || self.awaits_own_write()
     }
 
-    /// Whether the view lacks one of its own intact writes, and no shelter or vehicle has yet been asked for what that
-    /// depends on.
+    /// Whether the view lacks a write of the device's own, and nobody has had it written again or given it up.
     pub fn awaits_own_write(&self) -> bool {
-        self.repair_wait.needs_carrier()
-            && self.local.outbox.salvaged_unshown().any(|write| self.stranded.stand_in_for(write).is_none())
+        self.repair_wait.past().is_some()
+            && (self.local.outbox.salvaged_unshown().any(|write| self.stranded.stand_in_for(write).is_none())
+                || self.repair_wait.records_with_gone_edits(self.view()).next().is_some())
     }
 
     /// Whether a copy of this record, or of one that it is about, may be older than the device showed it before a repair.
     pub fn may_be_rolled_back(&self, id: RecordId) -> bool {
         let wait = &self.repair_wait;
         let is_newer = || match id.writer.device == self.local.me.device {
-            // A repair starts the list of the device's writes afresh.
-            true => self.local.outbox.write_cursor.written.has(id),
+            true => wait.is_own_and_newer(id, &self.local.outbox.write_cursor.written),
             false => wait.is_newer(id, || Some(self.local.own_copy(id)?.origin?.at), self.stranded.wall),
         };
         if wait.past().is_none() || is_newer() {
             return false;
         }
-        let lacks_own_write =
-            |id| self.local.outbox.salvaged_to(id).any(|write| self.stranded.stand_in_for(write).is_none());
+        let lacks_own_write = |id| {
+            self.local.outbox.salvaged_to(id).any(|write| self.stranded.stand_in_for(write).is_none())
+                || wait.records_with_gone_edits(self.view()).any(|record| record == id)
+        };
         let records =
             || std::iter::successors(Some(id), |&id| self.local.own_copy(id)?.subject()).take(MAX_ABOUT_DEPTH + 1);
         (self.is_rolled_back() && !records().all(|id| wait.is_spared(id) || self.has_regained(id, false)))
-            || (wait.needs_carrier() && records().any(lacks_own_write))
+            || records().any(lacks_own_write)
+    }
+
+    /// Whether a request needs nothing from before the wait began.
+    pub fn is_about_new_records(&self, request: &Request) -> bool {
+        match *request {
+            Request::Create(_) => true,
+            Request::Read(id) | Request::Stage(id) | Request::Edit(id, _) => {
+                self.repair_wait.is_own_and_newer(id, &self.local.outbox.write_cursor.written)
+            }
+            _ => false,
+        }
+    }
+
+    /// What a new write must depend on besides all that the device has shown since the wait began.
+    pub fn past_for_a_write(&self, gossip: &GossipState) -> Seen {
+        let others = Others { me: self.local.me.device, gossip, membership: self.stranded.membership };
+        self.repair_wait.past_for_a_write(self.local.disk, others, self.view())
+    }
+
+    fn view(&self) -> View<'_> {
+        View::new(self.local.log, self.local.cache, self.local.has_cache())
     }
 
     fn has_regained(&self, id: RecordId, only_amounts: bool) -> bool {
-        let LocalView { log, cache, me, .. } = self.local;
+        let LocalView { cache, me, .. } = self.local;
         // A repair empties a cache, which has a record again only once a hub has sent its copy.
         (!self.local.has_cache() || cache.pinning(id) == Some(Pinning::Exact))
             && self.local.outbox.salvaged_to(id).next().is_none()
             && self.local.own_copy(id).is_some_and(|copy| copy.has_create())
-            && self.repair_wait.has_regained(id, only_amounts, me.device, View::new(log, cache, self.local.has_cache()))
+            && self.repair_wait.has_regained(id, only_amounts, me.device, self.view())
     }
 
     /// Even a name with no summary may be one that the device has shown corrected. A shelter that has been rolled back
@@ -117,15 +142,6 @@ impl Replica {
         }
     }
 
-    /// The log has all that this peer's has.
-    pub(crate) fn note_caught_up_after_repair(&mut self, peer: LinkId) {
-        if self.repair_wait.past().is_some() {
-            // Segments that were behind a gap may still be on their way back into the log.
-            let within_reach = Seen::everything_in(&self.orphans.reach_from(self.log.vector()));
-            self.note_neighbour_after_repair(peer, within_reach);
-        }
-    }
-
     fn note_neighbour_after_repair(&mut self, neighbour: LinkId, within_reach: Seen) {
         let is_carrier = self.links.peer(neighbour).is_some_and(|peer| peer.role != Role::Handheld);
         let view = View::new(&self.log, &self.cache, self.has_cache());
@@ -151,10 +167,10 @@ impl Replica {
     }
 
     /// Makes later writes depend on the updates that were shown before the repair. The device's own count only once the
-    /// view has them again, because the damage may have taken their last copies. Positions are left out, since they are
-    /// lost more easily than updates. A shelter's writes follow its whole log anyway.
+    /// view has them again, because the damage may have taken their last copies. A shelter that is still waiting leaves
+    /// this to `past_for_a_write`, so that carrying on leaves nothing behind in its history.
     pub(crate) fn resume_past(&mut self, is_restored: bool) {
-        let Some(past) = self.repair_wait.past().filter(|_| self.has_cache()) else { return };
+        let Some(past) = self.repair_wait.past().filter(|_| self.has_cache() || is_restored) else { return };
         let updates = past.updates.lasts().filter(|id| is_restored || id.writer.device != self.me.device);
         let updates: Vec<_> = updates.collect();
         if !updates.is_empty() {
@@ -164,8 +180,13 @@ impl Replica {
 
     /// A peer has sent all that it can. What even a vehicle did not bring may be gone for good.
     pub(crate) fn settle_past(&mut self, id: LinkId) {
+        self.review_past();
         if self.exchanges.has_caught_up_with(&self.log, id) {
-            self.note_caught_up_after_repair(id);
+            if self.repair_wait.past().is_some() {
+                // Segments that were behind a gap may still be on their way back into the log.
+                let within_reach = Seen::everything_in(&self.orphans.reach_from(self.log.vector()));
+                self.note_neighbour_after_repair(id, within_reach);
+            }
             if self.orphans.spans().next().is_none() {
                 // The peer has made good what it could of any marks of "do not disclose" that were lost.
                 let by_thin_link = self.links.peer(id).filter(|peer| peer.bond == Bond::Thin);
@@ -191,6 +212,37 @@ impl Replica {
                 self.past.give_up_past(&mut self.cx);
             }
         }
+    }
+
+    /// The log has grown, a peer has spoken, or time has passed.
+    pub(crate) fn review_past(&mut self) {
+        let others = Others { me: self.me.device, gossip: &self.gossip, membership: &self.membership };
+        let lacked = self.past.lacked(&self.log);
+        if !lacked.is_empty() {
+            let peers_logs =
+                self.exchanges.iter().filter_map(|(&id, it)| Some((self.links.peer(id)?.device, &it.confirmed)));
+            let mut inherited = self.outbox.write_cursor.written.clone();
+            inherited.retain(|writer, _| writer != self.writer);
+            self.repair_wait.await_remembered(&mut *self.cx.disk, &lacked, peers_logs, inherited, others);
+        }
         self.past.review_past(&mut self.cx, &self.log, &self.links, &self.exchanges);
+        if self.has_cache() || self.repair_wait.past().is_none() {
+            return;
+        }
+        for (&id, _) in self.exchanges.iter().filter(|(_, exchange)| exchange.peer_drained) {
+            // What a thin link has brought may still be in its batch.
+            let has_all_come = |bond| bond != Bond::Thin || self.exchanges.has_caught_up_with(&self.log, id);
+            if let Some(peer) = self.links.peer(id).filter(|peer| has_all_come(peer.bond) && self.orphans.is_empty()) {
+                self.repair_wait.note_drained(&mut *self.cx.disk, peer.device);
+            }
+        }
+        if !self.past.is_behind(self.log.vector()) {
+            let is_depended_on = |disk: &dyn Disk| awaits_lost_positions(disk, &self.outbox, self.log.vector());
+            self.repair_wait.narrow(&mut *self.cx.disk, &self.log, others, is_depended_on);
+            self.review_rollback();
+        }
+        if self.orphans.is_empty() {
+            self.repair_wait.note_log_rebuilt(&mut self.cx, &self.log, &self.past);
+        }
     }
 }

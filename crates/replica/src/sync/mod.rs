@@ -617,7 +617,8 @@ impl Replica {
                     self.refresh_members(true);
                 }
                 self.settle_past(id);
-                let is_catching_up = self.exchanges.is_thin(id) && !self.exchanges.has_caught_up_with(&self.log, id);
+                let is_catching_up = (self.exchanges.is_thin(id) || self.waits_after_repair())
+                    && !self.exchanges.has_caught_up_with(&self.log, id);
                 self.exchanges.entry(id).and_modify(|exchange| exchange.is_catching_up = is_catching_up);
                 self.hub.ask_for_receipts_soon(&mut self.cx, &self.links, id);
                 election::reconsider(&mut self.cx);

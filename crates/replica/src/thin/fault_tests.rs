@@ -102,8 +102,7 @@ fn new_report() -> Request {
 }
 
 #[test]
-#[should_panic(expected = "the report is refused")]
-fn known_bug_a_wiped_shelter_takes_new_reports_while_its_history_comes_back() {
+fn a_wiped_shelter_takes_new_reports_while_its_history_comes_back() {
     let (mut bed, old, link) = wiped_after_an_edit(1);
     bed.run(link, Millis::seconds(10), |devices| devices[0].log.heads().has(old));
     bed.cut(link);

@@ -86,13 +86,13 @@ fn a_handheld_that_lacks_what_was_shown_does_not_end_the_wait() {
 }
 
 #[test]
-fn a_member_of_a_camp_with_no_laptop_waits_for_a_write_that_is_gone_only_until_a_vehicle_passes() {
+fn a_member_of_a_camp_with_no_laptop_withholds_only_the_record_of_a_gone_write_once_a_vehicle_has_passed() {
     let mut bed = Testbed::new(&[Handheld, Handheld, Truck]);
     let truck = bed.devices.pop().unwrap();
     bed.gather();
     bed.wait(Millis::minutes(1));
     let member = bed.devices.iter().position(|phone| phone.links.upstream != Some(LOCAL)).unwrap();
-    let rice = bed.create(member, json!({ "quantity": 100 }));
+    let [rice, beans] = [100, 50].map(|quantity| bed.create(member, json!({ "quantity": quantity })));
     bed.wait(Millis::minutes(1));
     bed.scatter();
     bed.edit(member, rice, json!({ "add": { "quantity": -30 } }));
@@ -107,6 +107,8 @@ fn a_member_of_a_camp_with_no_laptop_waits_for_a_write_that_is_gone_only_until_a
     bed.devices.push(truck);
     bed.restart(2, false);
     bed.wait(Millis::minutes(1));
+    assert!(bed.shown(member, beans).is_some() && bed.shown(member, rice).is_none());
+    bed.ask(member, Request::CarryOn);
     assert_eq!(bed.shown(member, rice).map(|view| view.version.updates), Some(1));
 }
 
@@ -459,8 +461,8 @@ fn a_second_repair_does_not_wait_for_a_write_that_the_first_knew_to_be_gone() {
 }
 
 #[test]
-fn a_handheld_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out() {
-    for way_on in ["write again", "carry on", "truck"] {
+fn a_peer_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out() {
+    for way_on in ["write again", "carry on"] {
         let mut bed = Testbed::new(&[Shelter, Handheld, Truck]);
         let rice = bed.create(DAMAGED, json!({ "quantity": 100 }));
         strand_a_hand_out(&mut bed, DAMAGED, rice);
@@ -469,6 +471,8 @@ fn a_handheld_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out() {
         assert!(!versions(&mut bed, rice).contains(&1), "an older version is shown");
         bed.restart(DAMAGED, false);
         assert_eq!(versions(&mut bed, rice), [].into());
+        bed.meet(STRANGER, DAMAGED);
+        assert_eq!(versions(&mut bed, rice), [].into());
         assert!(status(&mut bed, DAMAGED).rolled_back);
 
         match way_on {
@@ -476,8 +480,7 @@ fn a_handheld_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out() {
                 let Reply::Stranded(mut list) = bed.ask(DAMAGED, Request::Stranded { from: 0 }) else { panic!() };
                 bed.ask(DAMAGED, list.writes.remove(0).into_request(&Default::default()));
             }
-            "carry on" => _ = bed.ask(DAMAGED, Request::CarryOn),
-            _ => bed.meet(STRANGER, DAMAGED),
+            _ => _ = bed.ask(DAMAGED, Request::CarryOn),
         }
         let count = if way_on == "write again" { 70 } else { 100 };
         assert_eq!(bed.read(DAMAGED, rice).unwrap().value("quantity"), Some(&json!(count)), "{way_on}");
@@ -486,7 +489,7 @@ fn a_handheld_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out() {
 }
 
 #[test]
-fn a_member_of_a_camp_with_no_laptop_waits_for_a_stranded_hand_out_until_a_vehicle_passes() {
+fn a_member_of_a_camp_with_no_laptop_waits_for_a_stranded_hand_out_though_a_vehicle_passes() {
     let mut bed = Testbed::new(&[Handheld, Handheld, Truck]);
     let truck = bed.devices.pop().unwrap();
     let rice = bed.create(DAMAGED, json!({ "quantity": 100 }));
@@ -501,7 +504,9 @@ fn a_member_of_a_camp_with_no_laptop_waits_for_a_stranded_hand_out_until_a_vehic
     bed.devices.push(truck);
     bed.restart(2, false);
     bed.wait(Millis::minutes(1));
-    assert_eq!(versions(&mut bed, rice), [1].into());
+    assert_eq!(versions(&mut bed, rice), [].into());
+    write_again(&mut bed).unwrap();
+    assert_eq!(bed.read(DAMAGED, rice).unwrap().value("quantity"), Some(&json!(70)));
 }
 
 #[test]
