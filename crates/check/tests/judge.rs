@@ -630,3 +630,37 @@ fn a_carried_edition_goes_only_once_three_other_devices_have_its_summaries() {
         assert_eq!(tale.broken(), broken, "{besides_the_writer:?}");
     }
 }
+
+#[test]
+fn a_repaired_device_is_held_to_its_past_in_a_new_session_and_so_is_whoever_shows_its_next_write() {
+    for (reader, carries_on) in [(SHELTER, false), (SHELTER, true), (ANA, false), (ANA, true)] {
+        let mut tale = Tale::new();
+        let report = tale.write(BEN, None);
+        let correction = tale.write(BEN, Some(report));
+        tale.show(SHELTER, &[report, correction], &[correction]);
+        [Fate::DiskLost, Fate::Salvaged].into_iter().for_each(|fate| tale.tell(SHELTER, What::Befell(fate)));
+        tale.tell(SHELTER, What::NewSession);
+        carries_on.then(|| tale.tell(SHELTER, What::ToldToCarryOn));
+        let next = tale.write(SHELTER, None);
+        tale.show(reader, &[next], &[next]);
+        tale.show(reader, &[report], &[report]);
+        assert_eq!(tale.broken().contains(&Clause::Dependencies), !carries_on);
+    }
+}
+
+#[test]
+fn a_shelter_in_company_may_not_go_on_catching_up_once_it_has_everything_back() {
+    for is_back in [false, true] {
+        let mut tale = Tale::new();
+        [SHELTER, ANA]
+            .into_iter()
+            .for_each(|device| tale.tell(device, What::Befell(Fate::Moved(Some("north".into())))));
+        let write = tale.write(ANA, None);
+        tale.store(SHELTER, write);
+        tale.tell(SHELTER, What::Befell(Fate::DiskLost));
+        is_back.then(|| tale.store(SHELTER, write));
+        let what = What::RefusedAsCatchingUp { with_session: false };
+        tale.history.events.push(Event { at: Duration::from_secs(tale.now() as u64 + 700), device: SHELTER, what });
+        assert_eq!(tale.broken().contains(&Clause::Running), is_back);
+    }
+}

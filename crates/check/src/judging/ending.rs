@@ -12,6 +12,8 @@ use super::{Judge, LOSSES_COVERED, Ruling};
 use crate::history::{Extent, Fate, View, What, index};
 use crate::{Clause, Verdict};
 
+const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(600);
+
 /// "Unavailable here", or a view, with its updates if they could be judged.
 type Answer<'h> = Option<(&'h View, Option<Bounds>)>;
 
@@ -98,6 +100,25 @@ impl<'h> Judge<'h> {
         self.rulings.iter().any(|ruling| ruling.on == lost && self.must_have_heard(device, ruling))
     }
 
+    /// Whether a shelter has had a neighbour for ten minutes, and in all that time every write that a lost disk of its held
+    /// or showed, with all that those depend on.
+    fn has_long_had_its_disk_back(&self, device: DeviceId) -> bool {
+        let (ours, then) = (self.standing(device), self.now.saturating_sub(CAUGHT_UP_WITHIN));
+        let is_steady =
+            |id| !self.standing(id).down && self.standing(id).steady_since <= then && !self.is_ruled_out(id);
+        let is_beside = |id| id != device && self.standing(id).camp == ours.camp && is_steady(id);
+        let is_due =
+            self.is_shelter(device) && self.history.every_commit && ours.disk_lost_at.is_some_and(|at| at <= then);
+        if !is_due || !is_steady(device) || !self.history.device_ids().any(is_beside) {
+            return false;
+        }
+        let lacks = |number| !self.copies.has_summary_since(number, device, then);
+        let (waits, held_back) = (self.pasts.resting_on(lacks), BTreeSet::from_iter(self.repairs.held_back(lacks)));
+        let held =
+            (0..self.ledger.entries.len()).filter(|&it| self.copies.counted_for_summary(it).any(|id| id == device));
+        held.chain(ours.forgotten.iter().copied()).all(|it| !lacks(it) && !waits[it] && !held_back.contains(&it))
+    }
+
     pub(super) fn refused_as_catching_up(&self, device: DeviceId, with_session: bool, verdict: &mut Verdict) {
         // A token may name what no longer exists, and no device can know that. Only the person can give it up.
         let is_gone = |&number: &WriteNo| {
@@ -113,9 +134,12 @@ impl<'h> Judge<'h> {
         let overdue =
             !hopeless && self.shelters.iter().any(|shelter| *shelter != device && self.are_connected(device, *shelter));
         let lost_at = self.standing(device).disk_lost_at;
-        verdict.expect(Clause::Running, lost_at.is_some() && !overdue, || {
+        let is_needless = !with_session && self.has_long_had_its_disk_back(device);
+        verdict.expect(Clause::Running, lost_at.is_some() && !overdue && !is_needless, || {
             let mut story = self.tell_fates(device, lost_at.unwrap_or(self.now));
-            let words = if lost_at.is_some() {
+            let words = if is_needless {
+                "is still catching up, though it has long had back all that it lost"
+            } else if lost_at.is_some() {
                 "is still catching up at the end"
             } else {
                 "is catching up, but has lost nothing"

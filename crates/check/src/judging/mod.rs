@@ -236,10 +236,8 @@ impl<'h> Judge<'h> {
                 self.losses.extend((*fate != Fate::Salvaged).then_some(device));
                 let past = (0..).zip(&self.ledger.entries).filter(|(_, entry)| self.pasts.includes(device, entry));
                 let past: Vec<WriteNo> = past.map(|(number, _)| number).collect();
-                if !self.is_shelter(device) {
-                    let shown = past.iter().copied().filter(|&number| self.ledger.entries[number].device != device);
-                    self.repairs.lose_disk(device, shown.collect(), *fate == Fate::Salvaged);
-                }
+                let shown = past.iter().copied().filter(|&number| self.ledger.entries[number].device != device);
+                self.repairs.lose_disk(device, shown.collect(), *fate == Fate::Salvaged);
                 self.standing_mut(device).forgotten.extend(past);
                 self.copies.lose_disk(device);
                 self.carried.lose_disk(device);

@@ -176,6 +176,10 @@ impl<'h> Judge<'h> {
         };
         for slot in news.into_iter().rev() {
             self.pasts.learn(ledger, device, record.writes[slot], self.now);
+            let writer = record.authors[slot].device;
+            for &earlier in self.repairs.past_of(writer, record.writes[slot]).iter().filter(|_| writer != device) {
+                self.pasts.learn(ledger, device, earlier, self.now);
+            }
         }
         self.versions.heard(ledger, view.copy_of.unwrap_or(device), &bounds);
         self.check_past_is_included(device, record, view, &bounds, verdict);
@@ -283,7 +287,10 @@ impl<'h> Judge<'h> {
         let is_in_past = self.pasts.of(device);
         let last = self.sights.last(device, view.record);
         let mut owed = [(Clause::OwnWrites, None), (Clause::NeverBackward, None), (Clause::Dependencies, None)];
-        for (slot, author) in record.authors.iter().enumerate().filter(|(_, author)| is_in_past(**author)) {
+        let is_remembered = |slot: usize| self.repairs.remembered_by(device).contains(&record.writes[slot]);
+        for (slot, author) in
+            record.authors.iter().enumerate().filter(|&(slot, it)| is_in_past(*it) || is_remembered(slot))
+        {
             let kind = match last {
                 _ if author.device == device => 0,
                 Some(last) if last.bounds.surely[slot] => 1,

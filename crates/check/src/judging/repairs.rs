@@ -1,4 +1,4 @@
-//! What a repaired handheld or vehicle remembers having shown. Its writes depend on that even in a new session.
+//! What a repaired device remembers having shown. It is held to that even in a new session, and its writes depend on it.
 
 use std::collections::HashMap;
 use std::rc::Rc;
@@ -39,6 +39,17 @@ impl Repairs {
     /// The device must now write its held-back writes again, without that past.
     pub fn carry_on(&mut self, device: DeviceId) {
         self.0.remove(&device);
+    }
+
+    /// What a repaired device's views must include, whatever the session.
+    pub fn remembered_by(&self, device: DeviceId) -> &[WriteNo] {
+        self.0.get(&device).filter(|memory| memory.is_repaired).map_or(&[], |memory| &memory.shown)
+    }
+
+    /// What a write of that device's depends on because of a repair.
+    pub fn past_of(&self, device: DeviceId, number: WriteNo) -> &[WriteNo] {
+        let writes = self.0.get(&device).map_or(&[][..], |memory| &memory.writes);
+        writes.binary_search_by_key(&number, |&(write, _)| write).map_or(&[], |at| &writes[at].1)
     }
 
     /// The writes whose device remembered an update that `is_gone`.
