@@ -40,11 +40,11 @@ impl Site {
         self.json(device, "status")["disk"].as_object().unwrap().values().filter_map(Value::as_u64).sum()
     }
 
-    fn api(&self, device: &str) -> Client {
+    pub fn api(&self, device: &str) -> Client {
         Client::new(&format!("http://{}", self.addresses(device).api.unwrap()), &self.folder(device).token().unwrap())
     }
 
-    fn page(&self, device: &str, path: &str) -> String {
+    pub fn page(&self, device: &str, path: &str) -> String {
         let mut page = String::new();
         self.api(device).download(path).unwrap().read_to_string(&mut page).unwrap();
         page

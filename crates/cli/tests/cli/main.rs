@@ -16,6 +16,7 @@ mod records;
 mod roll_out;
 mod rulings;
 mod running;
+mod same_answers;
 mod searching;
 mod site;
 mod store;
