@@ -794,6 +794,7 @@ impl Replica {
         let around = encounters::Surroundings {
             membership: &self.membership,
             districts: &self.districts,
+            secret: &self.enrolment.secret,
             traffic: &self.tally.contact,
         };
         self.encounters.review(&mut self.cx, &mut self.links, around);

@@ -1,4 +1,4 @@
-//! A token bucket that keeps reports under 1% of the bytes that cross contacts.
+//! A token bucket that keeps reports, without their free signatures, under 1% of the bytes that cross contacts.
 
 /// A device may send one byte of reports for this many that it has received. That is 0.8%, to leave room for framing.
 const RECEIVED_PER_BYTE: u64 = 125;
@@ -8,16 +8,24 @@ const LEAST_BYTES_A_CONTACT: u64 = 40;
 const FIRST_BYTES: i64 = 512;
 /// A busy week's savings must not crowd one short pass.
 const MOST_BYTES: i64 = 4096;
+/// A signature is eight times the size of most reports. One is free for this many bytes received, and the rest are paid for
+/// like reports, so that contacts with nothing new stay cheap.
+const RECEIVED_PER_SIGNATURE: u64 = 2 << 10;
+/// For the first contacts after a start.
+const FIRST_SIGNATURES: u64 = 32;
+const SIGNATURE_BYTES: usize = 64;
 
 pub(super) struct Allowance {
     /// It is negative after a list of wants that was longer than what was left.
     bytes: i64,
     received: u64,
+    /// The free signatures that are left of the first ones, and of those that the last contact earned.
+    signatures: [u64; 2],
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { bytes: FIRST_BYTES, received: 0 }
+        Self { bytes: FIRST_BYTES, received: 0, signatures: [FIRST_SIGNATURES, 0] }
     }
 }
 
@@ -25,7 +33,8 @@ impl Allowance {
     /// A contact begins. `received` is all that has come over contacts since this start.
     pub fn top_up(&mut self, received: u64) {
         let earned = (received.saturating_sub(self.received) / RECEIVED_PER_BYTE).max(LEAST_BYTES_A_CONTACT);
-        *self = Self { bytes: self.bytes.saturating_add_unsigned(earned).min(MOST_BYTES), received };
+        let signatures = [self.signatures[0], received.saturating_sub(self.received) / RECEIVED_PER_SIGNATURE];
+        *self = Self { bytes: self.bytes.saturating_add_unsigned(earned).min(MOST_BYTES), received, signatures };
     }
 
     /// A device that spent all it had on lists of versions would never send a report, so it saves up for both.
@@ -35,6 +44,17 @@ impl Allowance {
 
     pub fn left(&self) -> usize {
         self.bytes.max(0) as usize
+    }
+
+    /// Pays for a signed report of that size, if it can.
+    pub fn affords_signed(&mut self, bytes: usize) -> bool {
+        let (left, free) = (self.left(), self.signatures.iter_mut().find(|free| **free > 0));
+        let price = if free.is_some() { bytes - SIGNATURE_BYTES } else { bytes };
+        if price <= left {
+            free.into_iter().for_each(|free| *free -= 1);
+            self.spend(price);
+        }
+        price <= left
     }
 
     pub fn spend(&mut self, bytes: usize) {

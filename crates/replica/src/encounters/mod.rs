@@ -3,13 +3,14 @@
 //! Each vehicle reports the camps that it has passed, and each hub reports on its camp. Reports spread by gossip within
 //! a district. Only two kinds leave it: those of its publishers, and the trails of vehicles that go between districts.
 //!
-//! Reports are advice for people, and no decision of a replica rests on them. So, like delivery scores, they are not
-//! signed: a signature would be ten times the size of what it signed. See journal/ferry-planning.md.
+//! Reports are advice for people, and no decision of a replica rests on them. A device takes an author's own report on
+//! the strength of their link, and any other only with its author's signature. See journal/ferry-planning.md.
 
 mod allowance;
 pub(crate) mod overview;
 pub(crate) mod positions;
 mod reports;
+mod signed;
 #[cfg(test)]
 mod tests;
 mod watch;
@@ -18,7 +19,7 @@ use std::collections::BTreeSet;
 
 use floodline_api::Traffic;
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{CampId, Claims, DistrictId, Role};
+use floodline_fleet::{CampId, Claims, DistrictId, Role, SecretKey};
 use floodline_record::{DeviceId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,7 @@ use self::allowance::Allowance;
 use self::reports::{
     CampState, Content, DAY, DistrictState, MAX_NAMED, Minutes, Pass, Report, Reports, Versions, is_recent,
 };
+use self::signed::{Signed, SignedReports};
 use self::watch::Watch;
 use crate::context::Context;
 use crate::districts::Districts;
@@ -33,6 +35,7 @@ use crate::link::message::{Bond, Message};
 use crate::link::{Links, Peer};
 use crate::membership::Membership;
 use crate::storage::rows::{Rows, encode};
+use crate::storage::trailing::Trailing;
 use crate::{LinkId, Millis};
 
 const ROW: &[u8] = b"encounters";
@@ -42,12 +45,19 @@ const EPOCH: Minutes = 30 * DAY;
 const REPORT_EVERY: Minutes = 3 * 60;
 /// A link between two hubs that has lasted this long is an uplink, and not somebody walking past.
 const STANDING_AFTER: Millis = Millis::minutes(25);
+/// A report of its own that is this short is sent even if signed ones have used up the allowance.
+const LEAST_FOR_OWN: usize = 24;
 
 /// The device that dialled offers its versions. The other replies with its news and its wants, and then gets those.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Gossip {
     Offer(Versions),
-    News { reports: Vec<(DeviceId, Report)>, wanted: Versions },
+    News {
+        signed: Vec<Signed>,
+        /// The sender's own report, if it cannot spare the bytes for a signature.
+        own: Option<Report>,
+        wanted: Versions,
+    },
 }
 
 /// What this part reads of the rest of the replica.
@@ -55,6 +65,7 @@ pub(crate) enum Gossip {
 pub(crate) struct Surroundings<'a> {
     pub membership: &'a Membership,
     pub districts: &'a Districts,
+    pub secret: &'a SecretKey,
     /// What has come over contacts since this start.
     pub traffic: &'a Traffic,
 }
@@ -70,6 +81,7 @@ struct State {
 pub(crate) struct Encounters {
     me: Claims,
     state: State,
+    signed: SignedReports,
     /// The running time at this start, and what the clock for reports read then.
     started: (Millis, Minutes),
     allowance: Allowance,
@@ -79,10 +91,18 @@ pub(crate) struct Encounters {
 impl Encounters {
     /// Running time stops while a device is off, so its own time of day measures that gap. It need not be right.
     pub fn open(disk: &dyn Disk, me: &Claims, now: Millis, wall: Timestamp) -> Self {
-        let (state, saved_at, saved_wall) = disk.load(Table::State, ROW).unwrap_or((State::default(), EPOCH, wall));
+        let (state, saved_at, saved_wall, Trailing(signed)) =
+            disk.load(Table::State, ROW).unwrap_or((State::default(), EPOCH, wall, Trailing(None)));
         let since = (wall.0.saturating_sub(saved_wall.0) / 60).clamp(0, EPOCH.into()) as Minutes;
         let started = (now, saved_at.saturating_add(since));
-        Self { me: me.clone(), state, started, allowance: Allowance::default(), has_changed: false }
+        Self {
+            me: me.clone(),
+            state,
+            signed: signed.unwrap_or_default(),
+            started,
+            allowance: Allowance::default(),
+            has_changed: false,
+        }
     }
 
     fn clock(&self, now: Millis) -> Minutes {
@@ -92,7 +112,7 @@ impl Encounters {
     /// The row to save, if it has changed. A handheld's disk is too precious, so it keeps reports only in memory.
     pub fn take_unsaved(&mut self, cx: &Context) -> Option<Vec<u8>> {
         let is_due = std::mem::take(&mut self.has_changed) && self.me.role != Role::Handheld;
-        is_due.then(|| encode(&(&self.state, self.clock(cx.now), cx.wall)))
+        is_due.then(|| encode(&(&self.state, self.clock(cx.now), cx.wall, Trailing(Some(&self.signed)))))
     }
 
     pub fn save(disk: &mut dyn Disk, row: &[u8]) {
@@ -111,7 +131,7 @@ impl Encounters {
         if !self.me.role.is_vehicle() {
             self.report_on_camp(cx.now, links, around);
         } else if let Some(camp) = camp_of_hub(peer, around.membership) {
-            self.note_pass(camp, now);
+            self.note_pass(around.secret, camp, now);
         }
         self.offer(cx, links, around, id);
     }
@@ -137,38 +157,55 @@ impl Encounters {
         let (now, me) = (self.clock(cx.now), self.me.device);
         let (theirs, wanted) = match gossip {
             Gossip::Offer(offered) => {
-                if let Some(&remembered) = offered.get(&me) {
-                    self.state.reports.outbid(me, remembered);
-                }
-                let held = self.state.reports.versions(now, |_| true);
+                let held = self.signed.versions(now, |_| true);
                 let version_in = |versions: &Versions, author| (author, versions.get(&author).copied().unwrap_or(0));
-                let newer = offered.iter().filter(|&(author, it)| Some(it) > held.get(author) && *author != me);
-                let wanted =
-                    newer.filter(|(it, _)| around.membership.get(**it).is_some()).map(|(&it, _)| version_in(&held, it));
+                let newer = offered.iter().filter(|&(author, it)| Some(it) > held.get(author));
+                let known = newer.filter(|(it, _)| around.membership.get(**it).is_some());
+                let mut wanted = Versions::from_iter(known.map(|(&it, _)| version_in(&held, it)));
                 let shared = self.versions_for(peer, around.districts, now).into_keys();
-                (shared.map(|author| version_in(&offered, author)).collect(), wanted.collect())
+                let mut theirs = Versions::from_iter(shared.map(|author| version_in(&offered, author)));
+                // An author that is behind on its own report has lost a disk, and can check that report only whole.
+                wanted.entry(me).and_modify(|version| *version = 0);
+                if theirs.get(&peer.device) < held.get(&peer.device) {
+                    theirs.entry(peer.device).and_modify(|version| *version = 0);
+                }
+                (theirs, wanted)
             }
-            Gossip::News { reports, wanted } => {
-                reports
-                    .into_iter()
-                    .for_each(|(author, report)| self.take_report(around.membership, author, report, now));
+            Gossip::News { signed, own, wanted } => {
+                signed.into_iter().for_each(|sent| self.take_signed(around, sent, now));
+                if let Some(report) = own.filter(|it| is_fit_for(around.membership, peer.device, it)) {
+                    self.has_changed |= self.state.reports.take(peer.device, report, now);
+                }
                 (wanted, Versions::new())
             }
         };
+        if self.allowance.left() == 0 {
+            return;
+        }
         // Wants cost little, and the peer pays for what they bring.
-        let room = self.allowance.left().saturating_sub(encode(&wanted).len());
-        let reports = self.state.reports.news(me, &theirs, now, room);
-        if self.allowance.left() > 0 && !(reports.is_empty() && wanted.is_empty()) {
-            self.send(cx, links, id, Gossip::News { reports, wanted });
+        self.allowance.spend(encode(&wanted).len());
+        let mut signed = self.signed.news(&theirs, now);
+        signed.retain(|it| self.allowance.affords_signed(encode(it).len()));
+        let own = self.state.reports.news(me, &theirs, now, self.allowance.left().max(LEAST_FOR_OWN)).pop();
+        let own = own.map(|(_, report)| report).filter(|_| signed.iter().all(|it| it.author != me));
+        if !(signed.is_empty() && own.is_none() && wanted.is_empty()) {
+            self.allowance.spend(encode(&own).len());
+            links.send(cx, id, Message::Encounters(Gossip::News { signed, own, wanted }));
         }
     }
 
-    fn take_report(&mut self, membership: &Membership, author: DeviceId, report: Report, now: Minutes) {
-        let is_trail = matches!(report.content, Content::Trail(_));
+    fn take_signed(&mut self, around: Surroundings, sent: Signed, now: Minutes) {
+        let author = sent.author;
+        if !is_fit_for(around.membership, author, &sent.report) {
+            return;
+        }
+        let report = self.signed.take(around.membership, sent, now);
         if author == self.me.device {
-            self.state.reports.outbid(author, report.version);
-        } else if membership.get(author).is_some_and(|it| it.role.is_vehicle() == is_trail) {
-            self.has_changed |= self.state.reports.take(author, report, now);
+            report.into_iter().for_each(|remembered| self.state.reports.outbid(author, remembered.version));
+            self.sign_own(around.secret);
+        } else if let Some(report) = report {
+            self.state.reports.take_signed(author, report, now);
+            self.has_changed = true;
         }
     }
 
@@ -182,7 +219,8 @@ impl Encounters {
         if let Some(peer) = dialled {
             let versions = self.versions_for(peer, around.districts, self.clock(cx.now));
             if self.allowance.can_open_with(encode(&versions).len()) {
-                self.send(cx, links, id, Gossip::Offer(versions));
+                self.allowance.spend(encode(&versions).len());
+                links.send(cx, id, Message::Encounters(Gossip::Offer(versions)));
             }
         }
     }
@@ -191,17 +229,14 @@ impl Encounters {
         self.allowance.top_up(around.traffic.by_purpose().iter().map(|(_, bytes)| bytes).sum());
         // A vehicle that has moved to another district must not spread the old one's reports there.
         if std::mem::replace(&mut self.state.district, around.districts.own()) != around.districts.own() {
-            self.state.reports.retain(|author, it| author == self.me.device || is_for_all(it, around.districts));
+            let stays = |author, it: &Content| author == self.me.device || is_for_all(it, around.districts);
+            self.state.reports.retain(stays);
+            self.signed.retain(stays);
         }
     }
 
     fn versions_for(&self, peer: &Peer, districts: &Districts, now: Minutes) -> Versions {
-        self.state.reports.versions(now, |content| districts.is_home_of(peer) || is_for_all(content, districts))
-    }
-
-    fn send(&mut self, cx: &mut Context, links: &mut Links, id: LinkId, gossip: Gossip) {
-        self.allowance.spend(encode(&gossip).len());
-        links.send(cx, id, Message::Encounters(gossip));
+        self.signed.versions(now, |content| districts.is_home_of(peer) || is_for_all(content, districts))
     }
 
     fn note_seen(&mut self, peer: &Peer, membership: &Membership, now: Minutes) {
@@ -210,11 +245,11 @@ impl Encounters {
         }
     }
 
-    fn note_pass(&mut self, camp: CampId, now: Minutes) {
+    fn note_pass(&mut self, secret: &SecretKey, camp: CampId, now: Minutes) {
         let is_still_there = matches!(self.state.reports.get(self.me.device), Some(Content::Trail(passes))
             if passes.last().is_some_and(|last| last.camp == camp && now.saturating_sub(last.at) < REPORT_EVERY));
         if !is_still_there {
-            self.record(Content::Trail(vec![Pass { camp, at: now }]));
+            self.record(secret, Content::Trail(vec![Pass { camp, at: now }]));
         }
     }
 
@@ -236,7 +271,7 @@ impl Encounters {
             district: districts.own_rank().map(|_| self.sum_up_district(districts, now)),
             ..self.state.watch.state(camp, now, |device| membership.is_lost(device))
         };
-        self.record(Content::Camp(now, state));
+        self.record(around.secret, Content::Camp(now, state));
     }
 
     fn sum_up_district(&self, districts: &Districts, now: Minutes) -> DistrictState {
@@ -260,10 +295,22 @@ impl Encounters {
         DistrictState { passes_per_day: passes_per_day.round() as u32, ..sum }
     }
 
-    fn record(&mut self, content: Content) {
+    fn record(&mut self, secret: &SecretKey, content: Content) {
         self.state.reports.record(self.me.device, content);
+        self.sign_own(secret);
+    }
+
+    fn sign_own(&mut self, secret: &SecretKey) {
+        if let Some(own) = self.state.reports.report(self.me.device) {
+            self.signed.sign(secret, self.me.device, own.clone());
+        }
         self.has_changed = true;
     }
+}
+
+/// Only vehicles have trails, and they report on no camp.
+fn is_fit_for(membership: &Membership, author: DeviceId, report: &Report) -> bool {
+    membership.get(author).is_some_and(|it| it.role.is_vehicle() == matches!(report.content, Content::Trail(_)))
 }
 
 /// The camp that a peer is the hub of, if this link is from outside that camp.

@@ -1,8 +1,7 @@
-//! The latest report of each vehicle and hub, and how two devices bring their sets of reports level.
+//! The latest report of each vehicle and hub, and how an author tells a peer of its own.
 //!
 //! A report is sent with its age, and the receiver turns that into a time on its own clock.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use floodline_fleet::CampId;
@@ -20,7 +19,7 @@ pub(super) const WINDOW: Minutes = 7 * DAY;
 /// Enough for a few rounds of a ferry that calls at every camp of a valley.
 const MAX_PASSES: usize = 128;
 /// Several times the vehicles and hubs of the largest district.
-const MAX_REPORTS: usize = 1024;
+pub(super) const MAX_REPORTS: usize = 1024;
 /// The most uplinks, and the most silent devices, that a hub names.
 pub(super) const MAX_NAMED: usize = 8;
 /// Each carrier rounds ages to a minute, so two routes can disagree by about this much.
@@ -79,16 +78,16 @@ impl Content {
     }
 
     /// Turns times into ages, or ages into times.
-    fn flip(&mut self, now: Minutes) {
+    pub(super) fn flip(&mut self, now: Minutes) {
         match self {
             Self::Trail(passes) => passes.iter_mut().for_each(|pass| pass.at = now.saturating_sub(pass.at)),
             Self::Camp(at, _) => *at = now.saturating_sub(*at),
         }
     }
 
-    fn is_within_bounds(&self) -> bool {
+    pub(super) fn is_within_bounds(&self) -> bool {
         match self {
-            Self::Trail(passes) => (1..=MAX_PASSES).contains(&passes.len()),
+            Self::Trail(passes) => (1..=MAX_PASSES).contains(&passes.len()) && passes.is_sorted_by_key(|pass| pass.at),
             Self::Camp(_, state) => state.uplinks.len().max(state.silent_devices.len()) <= MAX_NAMED,
         }
     }
@@ -104,6 +103,10 @@ impl Reports {
 
     pub fn get(&self, author: DeviceId) -> Option<&Content> {
         self.0.get(&author).map(|report| &report.content)
+    }
+
+    pub fn report(&self, author: DeviceId) -> Option<&Report> {
+        self.0.get(&author)
     }
 
     /// The latest report on each camp, with its hub and its time. A camp may have had several hubs.
@@ -143,43 +146,45 @@ impl Reports {
         self.0.iter().filter(move |(_, it)| is_recent(it.content.at(), now)).map(|(&author, it)| (author, it))
     }
 
-    pub fn versions(&self, now: Minutes, is_shared: impl Fn(&Content) -> bool) -> Versions {
+    #[cfg(test)]
+    fn versions(&self, now: Minutes, is_shared: impl Fn(&Content) -> bool) -> Versions {
         self.recent(now).filter(|(_, it)| is_shared(&it.content)).map(|(author, it)| (author, it.version)).collect()
     }
 
-    /// What a peer with these versions lacks, as far as it fits in `room` bytes. This device's own report goes
-    /// first, and then those on which the peer is furthest behind.
-    pub fn news(&self, me: DeviceId, theirs: &Versions, now: Minutes, mut room: usize) -> Vec<(DeviceId, Report)> {
-        let lead = |(author, report): (DeviceId, &Report)| {
-            let lead = report.version.checked_sub(*theirs.get(&author)?).filter(|&lead| lead > 0)?;
-            Some((author != me, Reverse(lead), author))
-        };
-        let mut due = Vec::from_iter(self.recent(now).filter_map(lead));
-        due.sort_unstable();
-        let mut news = Vec::new();
-        for (_, Reverse(lead), author) in due {
-            let mut report = self.0[&author].clone();
+    /// What a peer with these versions lacks of this device's own report, if that fits in `room` bytes.
+    pub fn news(&self, me: DeviceId, theirs: &Versions, now: Minutes, room: usize) -> Vec<(DeviceId, Report)> {
+        let own = self.recent(now).filter(|&(author, _)| author == me).filter_map(|(_, own)| {
+            let lead = own.version.checked_sub(*theirs.get(&me)?).filter(|&lead| lead > 0)?;
+            let mut report = own.clone();
             if let Content::Trail(passes) = &mut report.content {
                 passes.drain(..passes.len().saturating_sub(lead as usize));
             }
             report.content.flip(now);
-            if let Some(left) = room.checked_sub(encode(&(author, &report)).len()) {
-                room = left;
-                news.push((author, report));
-            }
-        }
-        news
+            Some((me, report))
+        });
+        own.filter(|news| encode(news).len() <= room).collect()
     }
 
-    /// Takes another device's report, as it was sent. Returns whether it was news.
+    /// Takes a report as its author sent it. Returns whether it was news. One with a lower version is from a new disk.
     pub fn take(&mut self, author: DeviceId, mut report: Report, now: Minutes) -> bool {
         report.content.flip(now);
-        let held = self.0.get(&author).filter(|held| is_recent(held.content.at(), now));
-        let is_news = report.content.is_within_bounds() && held.is_none_or(|held| held.version < report.version);
+        let is_news = report.content.is_within_bounds() && self.recent_version(author, now) != Some(report.version);
         if is_news {
             self.insert(author, report);
         }
         is_news
+    }
+
+    /// Takes a whole report whose signature has been checked, unless its author has told of a later one.
+    pub fn take_signed(&mut self, author: DeviceId, report: Report, now: Minutes) {
+        if self.recent_version(author, now) <= Some(report.version) {
+            self.0.remove(&author);
+            self.insert(author, report);
+        }
+    }
+
+    fn recent_version(&self, author: DeviceId, now: Minutes) -> Option<u32> {
+        self.0.get(&author).filter(|held| is_recent(held.content.at(), now)).map(|held| held.version)
     }
 
     fn insert(&mut self, author: DeviceId, mut report: Report) {
@@ -210,7 +215,7 @@ pub(super) fn is_recent(at: Minutes, now: Minutes) -> bool {
 }
 
 /// The trail with more passes, in order and within its bounds.
-fn extended(mut trail: Vec<Pass>, more: &[Pass]) -> Vec<Pass> {
+pub(super) fn extended(mut trail: Vec<Pass>, more: &[Pass]) -> Vec<Pass> {
     for &Pass { camp, at } in more {
         let latest = trail.last().map_or(0, |pass| pass.at);
         // A vehicle whose disk was rolled back sends its old passes again, under new numbers.

@@ -40,16 +40,40 @@ fn a_shelter_hears_where_the_truck_has_been_and_remembers_it_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "a false pass is shown")]
-fn known_bug_a_device_cannot_make_up_a_vehicles_passes() {
+fn a_device_cannot_make_up_a_vehicles_passes() {
     let mut bed = valley();
     bed.meet(0, 2);
     let (truck, liar) = (bed.devices[3].me.device, &mut bed.devices[0]);
     let pass = reports::Pass { camp: liar.me.camp.unwrap(), at: liar.encounters.clock(liar.cx.now) };
     liar.encounters.state.reports.record(truck, Content::Trail(vec![pass]));
+    let trail = liar.encounters.state.reports.report(truck).unwrap().clone();
+    liar.encounters.signed.sign(&liar.enrolment.secret, truck, trail);
     bed.wait(Millis::hours(1));
     bed.meet(0, 1);
     assert!(trails(&overview(&mut bed, 1)).iter().all(Vec::is_empty), "a false pass is shown");
+}
+
+#[test]
+fn a_false_version_does_not_silence_a_vehicle() {
+    let mut bed = valley();
+    drive(&mut bed, 3, &[1, 0]);
+    let (truck, liar) = (bed.devices[3].me.device, &mut bed.devices[0]);
+    let trail = Report { version: u32::MAX, ..liar.encounters.state.reports.report(truck).unwrap().clone() };
+    liar.encounters.signed.sign(&liar.enrolment.secret, truck, trail);
+    [3, 1].into_iter().for_each(|other| bed.meet(0, other));
+    drive(&mut bed, 3, &[1, 1]);
+    bed.meet(1, 2);
+    assert_eq!(trails(&overview(&mut bed, 2)), [[("camp-1", 12), ("camp-0", 8), ("camp-1", 4), ("camp-1", 0)]]);
+}
+
+#[test]
+fn the_new_trail_of_a_wiped_vehicle_is_passed_on() {
+    let mut bed = valley();
+    drive(&mut bed, 3, &[0, 1, 2]);
+    bed.wipe(3);
+    drive(&mut bed, 3, &[2, 0, 1]);
+    (0..2).for_each(|_| bed.meet(1, 2));
+    assert_eq!(trails(&overview(&mut bed, 2)), [[("camp-2", 8), ("camp-0", 4), ("camp-1", 0)]]);
 }
 
 #[test]

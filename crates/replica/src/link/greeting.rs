@@ -229,8 +229,12 @@ impl Replica {
             self.drop_second_way(id);
             self.links.probe_relayed(&mut self.cx, id);
         }
-        let around =
-            Surroundings { membership: &self.membership, districts: &self.districts, traffic: &self.tally.contact };
+        let around = Surroundings {
+            membership: &self.membership,
+            districts: &self.districts,
+            secret: &self.enrolment.secret,
+            traffic: &self.tally.contact,
+        };
         self.encounters.meet(&mut self.cx, &mut self.links, around, id);
         Ok(())
     }

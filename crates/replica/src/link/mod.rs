@@ -362,6 +362,7 @@ impl Replica {
                 let around = Surroundings {
                     membership: &self.membership,
                     districts: &self.districts,
+                    secret: &self.enrolment.secret,
                     traffic: &self.tally.contact,
                 };
                 self.encounters.take(&mut self.cx, &mut self.links, around, id, gossip);
