@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct PublicKey(pub [u8; 32]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signature([[u8; 32]; 2]);
+pub struct Signature(pub [[u8; 32]; 2]);
 
 /// A seed, from which a signing key and a link key are derived.
 #[derive(Clone, Serialize, Deserialize)]

@@ -132,9 +132,7 @@ impl Part {
             proof: Proof::of_positions(secret(span.stream.0.device), start, span.end(), start),
             runs: order
                 .iter()
-                .map(|writer| {
-                    Proof::of_writes(secret(writer.device), start.as_previous(), runs[writer].0, runs[writer].1)
-                })
+                .map(|writer| Proof::of_writes(secret(writer.device), start.as_previous(), runs[writer], None))
                 .collect(),
             packed: pack(updates.iter()),
             imprint: Default::default(),

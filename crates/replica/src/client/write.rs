@@ -13,7 +13,7 @@ use super::view::add_twins;
 use crate::Replica;
 use crate::context::Context;
 use crate::link::message::{Answer, ToHub};
-use crate::log::{Handed, PreviousHash, Write};
+use crate::log::{Handed, PreviousHash};
 use crate::member::{Outbox, Pinning, ReleasedSubjects, blind_edits, cache_bytes};
 use crate::repair::{AloneSince, name_lost_offsets};
 use crate::storage::eviction::Use;
@@ -21,6 +21,8 @@ use crate::storage::rows::encode;
 
 /// A hub cannot use up a device's numbers by claiming that it has written more than this.
 const MAX_LEARNT_SEQ: u32 = 1 << 31;
+/// A signature, and the hash that the write goes on from.
+const PROOF_BYTES: usize = 76;
 
 fn first_write_of_new_writer(cx: &mut Context, me: DeviceId, seq: u32) -> (UpdateId, PreviousHash) {
     (UpdateId { writer: Writer { device: me, incarnation: cx.rng.next_u32() }, seq }, PreviousHash::default())
@@ -188,20 +190,20 @@ impl Replica {
             _ => Refusal::Invalid(error.to_string()),
         })?;
         self.note_edited(&update, &current);
-        let write = Write::sign(&self.enrolment.secret, chain, update, body);
         rests_on.into_iter().for_each(|record| self.cache.renew_lease(&mut self.cx, record));
         self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
         let long_past = if self.history.seen().is_long() { encode(self.history.seen()).len() } else { 0 };
         let owed = self.withholding().past_for_a_write(&self.gossip);
         let long_past = long_past + if owed == Seen::default() { 0 } else { encode(&owed).len() };
-        let record = write.update.record();
+        let record = update.record();
         // A hub's copy of a record that it has never heard of is exact, and is still no more than this device's edits.
         let is_blind = self.has_cache()
             && record != id
             && (self.local().has_no_copy(record)
                 || self.local().own_copy(record).is_none_or(|copy| copy.origin.is_none()));
-        let listing = if is_blind { encode(&write.update).len() } else { 0 };
-        let bytes = (encode(&write).len() + long_past + listing) as u64 + cache_bytes(&write.update) + 512;
+        let listing = if is_blind { encode(&update).len() } else { 0 };
+        let bytes =
+            (encode(&(&update, &body)).len() + PROOF_BYTES + long_past + listing) as u64 + cache_bytes(&update) + 512;
         if !self.make_room_for(Use::OwnWrite, bytes) {
             for id in self.cache.give_way_to_a_write(self.budget(), &mut self.cx, &mut self.links) {
                 self.recorder().pin(id);
@@ -228,11 +230,11 @@ impl Replica {
             ReleasedSubjects::remove(&mut *self.cx.disk, record);
         }
         if is_blind {
-            blind_edits::add(&mut *self.cx.disk, &write.update);
+            blind_edits::add(&mut *self.cx.disk, &update);
         }
-        Counts::note_written(&mut *self.cx.disk, &write.update);
+        Counts::note_written(&mut *self.cx.disk, &update);
 
-        let written = Written { record, update: id, replaced: write.update.replaces.clone(), retried: false };
+        let written = Written { record, update: id, replaced: update.replaces.clone(), retried: false };
         if let Some((key, digest)) = key {
             Retries::note(&mut *self.cx.disk, &key, digest, &written);
         }
@@ -245,7 +247,8 @@ impl Replica {
             name_lost_offsets(&mut needs, &mut seen, &owed, self.stream);
             self.repair_wait.note_write(&owed);
         }
-        let handed = Handed { write, needs, witnesses, seen, after: self.outbox.write_cursor.last };
+        let previous = (self.outbox.write_cursor.last, chain, &self.outbox.shown_chain);
+        let handed = Handed::sign(&self.enrolment.secret, previous, (update, body), (needs, witnesses, seen));
         self.start_waiting();
         if self.links.values().all(|link| link.peer.is_none()) {
             AloneSince::begin(&mut *self.cx.disk, self.outbox.write_cursor.last, &handed.write.update);

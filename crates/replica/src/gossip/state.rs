@@ -444,7 +444,11 @@ impl GossipState {
                     && self.replace_volume(author, volume, None)
                     && membership.counts_towards_lasting(author)
             }
-            (Content::Doubts(_) | Content::Attestations(_) | Content::Fork(_), _) => false,
+            (Content::Fork(proof), _) => {
+                membership.forked.insert(proof.stream());
+                false
+            }
+            (Content::Doubts(_) | Content::Attestations(_), _) => false,
             (Content::Asks(asks), _) => {
                 self.asks.insert(author, asks);
                 false

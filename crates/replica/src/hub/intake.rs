@@ -87,6 +87,7 @@ impl Replica {
         if from != crate::link::LOCAL {
             handed.write.verify(&self.membership)?;
         }
+        let handed = handed.with_signed_past();
         let (id, lane) = (handed.write.update.id, Lane::of(&handed.write.update));
         if let Some(position) = self.log.loose_position(id) {
             self.report_placed(Some(from), id, lane, position);
@@ -173,7 +174,9 @@ impl Replica {
     }
 
     fn next_entry(&mut self, mut handed: Handed) -> Entry {
-        if handed.seen.is_long() {
+        if let Some(past) = &mut handed.write.proof.signature.past {
+            past.choose_name(|needs| self.log.meets(needs));
+        } else if handed.seen.is_long() {
             // It has done its work, and would crowd the other writes' pasts out of their share of each disk.
             let has_needs = self.log.meets(&handed.needs);
             handed.seen = Seen::everything_in(if has_needs { &handed.needs } else { self.log.frontier() });

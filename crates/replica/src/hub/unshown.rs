@@ -251,8 +251,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it is shown without its past")]
-    fn known_bug_a_carrier_cannot_have_a_write_placed_before_another_record_that_it_depends_on() {
+    fn a_carrier_cannot_have_a_write_placed_before_another_record_that_it_depends_on() {
         let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
         let ana = bed.create(NORTH, json!({"status": "missing"}));
         bed.meet(NORTH, SOUTH);

@@ -52,7 +52,7 @@ pub(super) struct Wait {
     pub seen: Seen,
     pub after: Option<UpdateId>,
     pub is_first: bool,
-    /// The part of its past that its writer signed. Whoever passed it on could have changed the rest.
+    /// An earlier release signed no other part of its past.
     pub replaces: Vec<UpdateId>,
     /// It marks somebody "do not disclose".
     pub has_mark: bool,

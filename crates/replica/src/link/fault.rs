@@ -15,7 +15,7 @@ pub(crate) enum Fault {
     Forged,
     #[error("it sent something signed by a device that this one has not heard of yet")]
     UnknownSigner,
-    #[error("it sent a slice that skips one of a writer's updates")]
+    #[error("it sent a segment that has a write before something that it depends on")]
     Disordered,
     #[error("it sent something out of turn")]
     OutOfTurn,

@@ -5,17 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use floodline_fleet::Signature;
 use floodline_record::{UpdateId, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::Write;
+use super::signed_past::WriterSignature;
 
 /// The most updates that a proof has after its own, and their most weight.
 const MAX_TAIL: (usize, usize) = (64, 16 << 10);
 
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Checkpoints(BTreeMap<UpdateId, Signature>);
+pub(crate) struct Checkpoints(BTreeMap<UpdateId, WriterSignature>);
 
 impl Checkpoints {
     /// For the writes of one segment, in order.
@@ -29,7 +29,7 @@ impl Checkpoints {
                     tails.insert(writer, (write, count + 1, before + weight));
                     continue;
                 }
-                checkpoints.insert(last.update.id, last.proof.signature);
+                checkpoints.insert(last.update.id, last.proof.signature.without_names());
             }
             tails.extend(write.body.is_some().then_some((writer, (write, 0, 0))));
         }
@@ -37,8 +37,8 @@ impl Checkpoints {
     }
 
     /// The first at or after that update.
-    pub fn after(&self, id: UpdateId) -> Option<(UpdateId, Signature)> {
-        self.0.range(id..=UpdateId { seq: u32::MAX, ..id }).next().map(|(&id, &signature)| (id, signature))
+    pub fn after(&self, id: UpdateId) -> Option<(UpdateId, WriterSignature)> {
+        self.0.range(id..=UpdateId { seq: u32::MAX, ..id }).next().map(|(&id, signature)| (id, signature.clone()))
     }
 
     /// Those that these bodies need, if any.
@@ -51,8 +51,8 @@ impl Checkpoints {
     }
 }
 
-impl FromIterator<(UpdateId, Signature)> for Checkpoints {
-    fn from_iter<I: IntoIterator<Item = (UpdateId, Signature)>>(checkpoints: I) -> Self {
+impl FromIterator<(UpdateId, WriterSignature)> for Checkpoints {
+    fn from_iter<I: IntoIterator<Item = (UpdateId, WriterSignature)>>(checkpoints: I) -> Self {
         Self(checkpoints.into_iter().collect())
     }
 }

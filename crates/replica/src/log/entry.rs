@@ -5,12 +5,14 @@
 
 use floodline_fleet::{PublicKey, SecretKey, Signature};
 use floodline_record::{Body, DeviceId, MAX_WRITE_BYTES, Update, UpdateId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::signed_past::{ShownChain, SignedPast, WriterSignature};
 use crate::client::Seen;
 use crate::link::fault::Fault;
 use crate::membership::Membership;
 use crate::storage::rows::encode;
+use crate::storage::trailing::Trailing;
 use crate::version::{Position, VersionVector};
 
 const WRITE: &str = "write";
@@ -54,27 +56,43 @@ impl PreviousHash {
 
 /// A signature on a run of a writer's chain or a stream's, with the hash that the run starts from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Proof<Start = PreviousHash> {
+pub(crate) struct Proof<Start = PreviousHash, Signed = WriterSignature> {
     pub before: Start,
-    pub signature: Signature,
+    pub signature: Signed,
+}
+
+pub(crate) type StreamProof = Proof<Chain, Signature>;
+
+fn signed_bytes(last: UpdateId, head: Chain, past: Option<&SignedPast>) -> Vec<u8> {
+    encode(&(last, head, Trailing(past.map(SignedPast::hashes))))
 }
 
 impl Proof {
-    pub fn of_writes(secret: &SecretKey, before: PreviousHash, last: UpdateId, head: Chain) -> Self {
-        Self { before, signature: secret.sign(WRITE, &encode(&(last, head))) }
+    pub fn of_writes(
+        secret: &SecretKey,
+        before: PreviousHash,
+        (last, head): (UpdateId, Chain),
+        past: Option<SignedPast>,
+    ) -> Self {
+        let bare = secret.sign(WRITE, &signed_bytes(last, head, past.as_ref()));
+        Self { before, signature: WriterSignature { bare, past: past.map(Box::new) } }
+    }
+
+    pub fn past(&self) -> Option<&SignedPast> {
+        self.signature.past.as_deref()
     }
 
     /// As `verify_writes`, for a writer that is not on the membership.
     pub fn is_on_writes(&self, key: PublicKey, last: UpdateId, head: Chain) -> bool {
-        key.verifies(WRITE, &encode(&(last, head)), &self.signature)
+        key.verifies(WRITE, &signed_bytes(last, head, self.past()), &self.signature.bare)
     }
 
     pub fn verify_writes(&self, membership: &Membership, last: UpdateId, head: Chain) -> Result<(), Fault> {
-        membership.verify(last.writer.device, WRITE, &encode(&(last, head)), &self.signature)
+        membership.verify(last.writer.device, WRITE, &signed_bytes(last, head, self.past()), &self.signature.bare)
     }
 }
 
-impl Proof<Chain> {
+impl StreamProof {
     pub fn of_positions(secret: &SecretKey, before: Chain, last: Position, head: Chain) -> Self {
         Self { before, signature: secret.sign(PLACE, &encode(&(last, head))) }
     }
@@ -103,8 +121,10 @@ pub(crate) struct Write {
 }
 
 impl Write {
+    /// With no past, as earlier releases signed.
+    #[cfg(test)]
     pub fn sign(secret: &SecretKey, before: PreviousHash, update: Update, body: Option<Body>) -> Self {
-        Self { proof: Proof::of_writes(secret, before, update.id, before.written(&update)), update, body }
+        Self { proof: Proof::of_writes(secret, before, (update.id, before.written(&update)), None), update, body }
     }
 
     /// Whether it is its writer's first, which its number does not tell.
@@ -134,7 +154,7 @@ impl Write {
     }
 
     pub fn verify_summary(&self, membership: &Membership) -> Result<(), Fault> {
-        if !self.update.is_well_formed() {
+        if !self.update.is_well_formed() || self.proof.past().is_some_and(|past| past.of_one_write().is_none()) {
             return Err(Fault::Garbled);
         }
         self.proof.verify_writes(membership, self.update.id, self.head())
@@ -142,7 +162,7 @@ impl Write {
 }
 
 /// A write on its way to a hub, with what must be in a log before it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Handed {
     pub write: Write,
     /// Implies everything that the writer had been shown.
@@ -155,6 +175,50 @@ pub(crate) struct Handed {
     pub after: Option<UpdateId>,
 }
 
+impl Handed {
+    /// Takes `needs`, `seen` and `after` from the writer's signature, if that covers them.
+    pub fn with_signed_past(self) -> Self {
+        let Some((needs, seen, follows)) = self.write.proof.past().and_then(SignedPast::of_one_write) else {
+            return self;
+        };
+        let previous = UpdateId { seq: self.write.update.id.seq.saturating_sub(1), ..self.write.update.id };
+        Self { needs, seen, after: if self.write.is_first() { follows } else { Some(previous) }, ..self }
+    }
+
+    /// Signs a write with its past. `before` and `shown` are as the device's previous write, `after`, left them.
+    pub fn sign(
+        secret: &SecretKey,
+        (after, before, shown): (Option<UpdateId>, PreviousHash, &ShownChain),
+        (update, body): (Update, Option<Body>),
+        (needs, witnesses, seen): (VersionVector, Vec<DeviceId>, Seen),
+    ) -> Self {
+        let shown = if before.is_start() { &ShownChain::following(after) } else { shown };
+        let past = SignedPast::new(shown, needs.clone(), seen.clone());
+        let proof = Proof::of_writes(secret, before, (update.id, before.written(&update)), Some(past));
+        Self { write: Write { update, body, proof }, needs, witnesses, seen, after }
+    }
+}
+
+/// A past that the signature has is not stored or sent twice.
+impl Serialize for Handed {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { write, needs, witnesses, seen, after } = self;
+        match write.proof.past() {
+            Some(_) => {
+                (write, VersionVector::default(), witnesses, Seen::default(), None::<UpdateId>).serialize(serializer)
+            }
+            None => (write, needs, witnesses, seen, after).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Handed {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (write, needs, witnesses, seen, after) = Deserialize::deserialize(deserializer)?;
+        Ok(Self { write, needs, witnesses, seen, after }.with_signed_past())
+    }
+}
+
 /// A write at its position in a stream.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -164,6 +228,7 @@ pub(crate) struct Entry {
     pub needs: VersionVector,
     pub proof: Proof<Chain>,
     /// Just what the write depends on, in case the positions before it are lost. A segment leaves this out.
+    /// It is empty if the writer's signature has it.
     pub past: Seen,
 }
 
@@ -171,6 +236,7 @@ impl Entry {
     pub fn sign(secret: &SecretKey, before: Chain, position: Position, needs: VersionVector, handed: Handed) -> Self {
         let Handed { write, seen: mut past, after, .. } = handed;
         after.into_iter().for_each(|id| past.updates.add(id));
+        let past = if write.proof.past().is_some() { Seen::default() } else { past };
         let proof = Proof::of_positions(secret, before, position, before.placed(&needs, write.head()));
         Self { write, position, needs, proof, past }
     }

@@ -17,6 +17,9 @@ mod opening;
 mod outlines;
 mod past;
 mod segment;
+mod signed_past;
+#[cfg(test)]
+mod signed_past_tests;
 mod since;
 mod verifying;
 pub(crate) mod write_proofs;
@@ -39,11 +42,12 @@ pub(crate) use self::dates::{CLOCK_SLACK_S, UNDATED, is_in_the_future};
 use self::dates::{Written, date_of, next_date};
 pub(crate) use self::deltas::{Deltas, delta_header};
 pub(crate) use self::edition::{Draft, MAX_CUT_SPANS, header_for, may_witness};
-pub(crate) use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, Write};
+pub(crate) use self::entry::{Chain, Entry, Handed, PreviousHash, Proof, StreamProof, Write};
 pub(crate) use self::floor::Base;
 pub(crate) use self::opening::{Opened, Opening};
 use self::outlines::Outlines;
 pub(crate) use self::segment::{Sealed, Segment};
+pub(crate) use self::signed_past::ShownChain;
 use self::since::Touched;
 pub(crate) use self::writer_proof::WriterProof;
 use self::writers::Writers;
@@ -334,7 +338,7 @@ impl Log {
     fn store_item<'a>(
         &mut self,
         disk: &mut dyn Disk,
-        segment @ &Segment { span, ref needs, ref updates, ref firsts, ref cut }: &'a Segment,
+        segment @ &Segment { span, ref needs, ref updates, ref firsts, ref cut, ref past }: &'a Segment,
         form: Form,
         bytes: usize,
         membership: Option<&Membership>,
@@ -359,6 +363,18 @@ impl Log {
                 return Err(Fault::Disordered);
             }
             heads.add(id);
+        }
+        // A position in a forked stream means nothing, and a log with the other history may never reach it.
+        let has_position = |(stream, n)| {
+            self.known(stream) >= n
+                || (stream == span.stream && n < span.last)
+                || membership.is_some_and(|it| it.forked.contains(&stream))
+        };
+        if !past.base.iter().all(has_position)
+            || !past.updates.lasts().all(|id| heads.has(id) || self.writers.may_have(id))
+        {
+            // Nor does an honest hub place a write before what it depends on.
+            return Err(Fault::Disordered);
         }
         let dates_news = |writer| {
             !cut.is_empty() || membership.is_none_or(|membership| membership.dates_news(span.stream.0.device, writer))
@@ -448,7 +464,7 @@ impl Log {
     }
 
     /// The hub's signature on its stream up to that position, if an item ends there.
-    pub fn proof_at(&self, disk: &dyn Disk, position: Position) -> Option<Proof<Chain>> {
+    pub fn proof_at(&self, disk: &dyn Disk, position: Position) -> Option<StreamProof> {
         let offset = self.by_end.get(&position)?;
         match self.items[offset].sealed {
             true => disk.load::<Sealed>(Table::Segments, &offset.to_be_bytes()).map(|segment| segment.proof),

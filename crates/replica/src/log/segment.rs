@@ -7,7 +7,9 @@ use floodline_record::{MAX_PACKED, MAX_PACKED_WEIGHT, Update, UpdateId, Writer, 
 use serde::{Deserialize, Serialize};
 
 use super::edition::Imprint;
-use super::entry::{Chain, Entry, Proof};
+use super::entry::{Entry, Proof, StreamProof};
+use super::signed_past::WriterSignature;
+use crate::client::Seen;
 use crate::index::index_bytes;
 use crate::membership::Membership;
 use crate::storage::rows::{decode, encode};
@@ -30,7 +32,7 @@ pub(crate) struct Sealed {
     /// What its first entry needs. A segment ends wherever a later entry needs more, so that no two
     /// segments can wait for each other.
     pub needs: VersionVector,
-    pub proof: Proof<Chain>,
+    pub proof: StreamProof,
     /// One for each run of consecutive updates by one writer, in the order in which the runs begin.
     pub runs: Vec<Proof>,
     #[serde(with = "serde_bytes")]
@@ -47,6 +49,8 @@ pub(crate) struct Segment {
     pub firsts: BTreeSet<UpdateId>,
     /// The spans of camp streams that an edition stands for. A camp's own segment has none.
     pub cut: Vec<Span>,
+    /// What its writers have signed that its updates depend on. Some of that may be in the segment.
+    pub past: Seen,
 }
 
 /// Numbers the runs of a sequence of updates.
@@ -70,6 +74,20 @@ impl Runs {
     }
 }
 
+/// What these runs of updates depend on. Nothing if some run does not spell that out, which verifying refuses.
+pub(super) fn past_of(runs: &[Proof], updates: &[Update]) -> Option<Seen> {
+    let (mut numbers, mut lengths, mut past) = (Runs::default(), vec![0; runs.len()], Seen::default());
+    for update in updates {
+        *lengths.get_mut(numbers.of(update.id))? += 1;
+    }
+    for (run, length) in runs.iter().zip(lengths) {
+        if let Some(signed) = run.past() {
+            signed.add_to(&mut past, length, run.before.is_start())?;
+        }
+    }
+    Some(past)
+}
+
 /// How many of `entries`, which are of one stream and in order, go in the next segment.
 fn next_segment(entries: &[Entry]) -> usize {
     let mut weight = 0;
@@ -79,18 +97,20 @@ fn next_segment(entries: &[Entry]) -> usize {
         let (write, id) = (&entry.write, entry.write.update.id);
         weight += write.update.weight();
         // A device that signs two histories must not be able to spoil a segment for everyone in it.
-        let previous = chains.insert(id.writer, (id.seq, write.head().as_previous()));
-        let forked = previous.is_some_and(|(seq, head)| seq.wrapping_add(1) == id.seq && head != write.proof.before)
+        let previous = chains.insert(id.writer, (id.seq, write.head().as_previous(), &write.proof.signature));
+        let previous = previous.filter(|(seq, ..)| seq.wrapping_add(1) == id.seq);
+        let covers_its_run = previous.is_none_or(|(.., signature)| write.proof.signature.can_cover(signature));
+        let forked = previous.is_some_and(|(_, head, _)| head != write.proof.before)
             || chain.replace(entry.head()).is_some_and(|head| head != entry.proof.before);
         let follows = entry.position.n - entries[0].position.n == *index as u32;
-        *index == 0 || (follows && entry.needs.is_empty() && weight <= MAX_PACKED_WEIGHT && !forked)
+        *index == 0 || (follows && entry.needs.is_empty() && weight <= MAX_PACKED_WEIGHT && !forked && covers_its_run)
     };
     entries.iter().take(MAX_PACKED).enumerate().take_while(fits).count()
 }
 
 impl From<&Entry> for Segment {
     fn from(Entry { write, position, needs, .. }: &Entry) -> Self {
-        Self::new((*position).into(), needs.clone(), &[write.proof], vec![write.update.clone()])
+        Self::new((*position).into(), needs.clone(), std::slice::from_ref(&write.proof), vec![write.update.clone()])
     }
 }
 
@@ -103,7 +123,8 @@ impl Segment {
                 firsts.insert(id);
             }
         }
-        Self { span, needs, updates: updates.into_iter().map(Arc::new).collect(), firsts, cut: Vec::new() }
+        let past = past_of(runs, &updates).unwrap_or_default();
+        Self { span, needs, updates: updates.into_iter().map(Arc::new).collect(), firsts, cut: Vec::new(), past }
     }
 
     /// Seals the first of `entries`, and says how many. Any device that holds them makes the same bytes.
@@ -131,18 +152,22 @@ impl Segment {
 
     fn seal(entries: &[Entry]) -> Vec<u8> {
         let (first, last) = (&entries[0], &entries[entries.len() - 1]);
-        let (mut numbers, mut runs) = (Runs::default(), Vec::<Proof>::new());
+        let (mut numbers, mut runs) = (Runs::default(), Vec::<(_, Vec<_>)>::new());
         for Entry { write, .. } in entries {
             match runs.get_mut(numbers.of(write.update.id)) {
-                Some(run) => run.signature = write.proof.signature,
-                None => runs.push(write.proof),
+                Some((_, signatures)) => signatures.push(&write.proof.signature),
+                None => runs.push((write.proof.before, vec![&write.proof.signature])),
             }
         }
+        let runs = runs.iter().map(|(before, signatures)| Proof {
+            before: *before,
+            signature: WriterSignature::of_run(signatures, before.is_start()),
+        });
         encode(&Sealed {
             span: Span { stream: first.position.stream, first: first.position.n, last: last.position.n },
             needs: first.needs.clone(),
             proof: Proof { before: first.proof.before, signature: last.proof.signature },
-            runs,
+            runs: runs.collect(),
             packed: pack_adaptive(entries.iter().map(|entry| &entry.write.update)),
             imprint: Trailing(None),
         })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use floodline_record::{Update, UpdateId, unpack};
 
 use super::entry::Chain;
-use super::segment::{Runs, Sealed, Segment};
+use super::segment::{Runs, Sealed, Segment, past_of};
 use crate::Checks;
 use crate::link::fault::Fault;
 use crate::membership::Membership;
@@ -91,6 +91,7 @@ impl Verifying {
         if span.first == 0 || span.last.checked_sub(span.first).map(|gap| gap as usize + 1) != Some(updates.len()) {
             return Err(Fault::Garbled);
         }
+        past_of(&sealed.runs, &updates).ok_or(Fault::Garbled)?;
         let heads = vec![None; sealed.runs.len()];
         let (chain, numbers) = (sealed.proof.before, Runs::default());
         Ok(Verification::Unfinished(Box::new(Self { sealed, updates, numbers, hashed: 0, chain, heads, signed: 0 })))

@@ -61,7 +61,7 @@ impl Pasts {
     pub fn of(entries: &[Entry]) -> impl Iterator<Item = (Span, Row)> {
         entries.chunks(MAX_ROW_WRITES as usize).map(|run| {
             let span = Span { last: run[run.len() - 1].position.n, ..run[0].position.into() };
-            (span, run.iter().map(|entry| (entry.write.proof, entry.past.clone())).collect())
+            (span, run.iter().map(|entry| (entry.write.proof.clone(), entry.past.clone())).collect())
         })
     }
 
@@ -148,7 +148,9 @@ impl Pasts {
             needs.raise(span.stream, n - 1);
             let verdict =
                 if write.body.is_some() { write.verify(membership) } else { write.verify_summary(membership) };
-            verdict.is_ok().then(|| Handed { write, needs: needs.clone(), witnesses, seen, after: None })
+            verdict
+                .is_ok()
+                .then(|| Handed { write, needs: needs.clone(), witnesses, seen, after: None }.with_signed_past())
         })
     }
 

@@ -3,7 +3,7 @@
 //! An edition has neither its writers' signatures nor its bodies' digests, so a body that is fetched brings this.
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{Certificate, PublicKey, SecretKey, Signature};
+use floodline_fleet::{Certificate, PublicKey, SecretKey};
 use floodline_record::{
     Action, Body, Change, Record, RecordId, Slot, Target, Timestamp, Update, UpdateId, pack_adaptive, unpack,
 };
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::PreviousHash;
 use super::segment::Runs;
+use super::signed_past::WriterSignature;
 use super::{Chain, Checkpoints, Log, Proof, Sealed, Write};
 use crate::membership::Membership;
 use crate::storage::rows::{Rows, encode};
@@ -36,11 +37,12 @@ impl WriterProof {
     fn new(membership: &Membership, updates: &[&Update], run: Proof) -> Self {
         let device = updates[0].id.writer.device;
         let certificate = membership.certificate(device).filter(|_| !membership.is_founder(device)).cloned();
+        let run = Proof { signature: run.signature.without_names(), ..run };
         Self { packed: pack_adaptive(updates.iter().copied()), run, certificate }
     }
 
     pub fn of_write(membership: &Membership, write: &Write) -> Self {
-        Self::new(membership, &[&write.update], write.proof)
+        Self::new(membership, &[&write.update], write.proof.clone())
     }
 
     /// A writer keeps no signature once its write is settled. So it signs a restatement: the digest of the body, and those
@@ -62,7 +64,8 @@ impl WriterProof {
         let (target, body) = (Target::Edit(record_id), Some(body.digest(id)));
         let update = Update { id, at: Timestamp(0), target, changes: changes.collect(), replaces: Vec::new(), body };
         let before = PreviousHash::default();
-        let signature = secret.sign(RESTATEMENT, &encode(&(id, before.written(&update))));
+        let bare = secret.sign(RESTATEMENT, &encode(&(id, before.written(&update))));
+        let signature = WriterSignature { bare, past: None };
         update.is_well_formed().then(|| Self::new(membership, &[&update], Proof { before, signature }))
     }
 
@@ -73,7 +76,7 @@ impl WriterProof {
         let is_signed_with = |key: PublicKey| {
             let check = || {
                 let head = head_of(&self.run, first, rest);
-                let is_restated = || key.verifies(RESTATEMENT, &encode(&(last, head)), &self.run.signature);
+                let is_restated = || key.verifies(RESTATEMENT, &encode(&(last, head)), &self.run.signature.bare);
                 (self.run.is_on_writes(key, last, head) || is_restated()).then_some(()).ok_or(())
             };
             // Every carrier of a pushed body checks the same proof.
@@ -97,13 +100,13 @@ impl Log {
         disk: &dyn Disk,
         proof: &WriterProof,
         position: Position,
-    ) -> Option<(UpdateId, Signature)> {
+    ) -> Option<(UpdateId, WriterSignature)> {
         let offset = self.overlapping(position.into()).next().map(|(offset, _)| offset);
         let sealed = offset.and_then(|offset| disk.load::<Sealed>(Table::Segments, &offset.to_be_bytes()));
-        if sealed.is_some_and(|sealed| sealed.runs.iter().any(|run| run.signature == proof.run.signature)) {
+        if sealed.is_some_and(|sealed| sealed.runs.iter().any(|run| run.signature.bare == proof.run.signature.bare)) {
             return None;
         }
-        Some((unpack(&proof.packed).ok()?.last()?.id, proof.run.signature))
+        Some((unpack(&proof.packed).ok()?.last()?.id, proof.run.signature.without_names()))
     }
 
     /// The proof of the update at a position of a camp's stream, if the log retains it. It ends at the first of the
@@ -124,7 +127,7 @@ impl Log {
         let mut numbers = Runs::default();
         let numbered: Vec<_> = segment.entries().map(|(n, update)| (numbers.of(update.id), n, update)).collect();
         let &(number, _, update) = numbered.iter().find(|&&(_, n, _)| n == position.n)?;
-        let (mut run, mut from_there) = (*runs.get(number)?, Vec::new());
+        let (mut run, mut from_there) = (runs.get(number)?.clone(), Vec::new());
         for &(_, n, update) in numbered.iter().filter(|&&(run, ..)| run == number) {
             if n < position.n {
                 run.before = run.before.written(update).as_previous();
@@ -179,7 +182,7 @@ mod tests {
                 // Another device goes on from the changed update, and signs that run as its own.
                 let own = Update { id: UpdateId { writer: other.writer, seq: 9 }, ..updates[0].clone() };
                 let head = proof.run.before.written(&updates[0]).as_previous().written(&own);
-                proof.run = Proof::of_writes(&other.enrolment.secret, proof.run.before, own.id, head);
+                proof.run = Proof::of_writes(&other.enrolment.secret, proof.run.before, (own.id, head), None);
                 proof.packed = pack_adaptive([&updates[0], &own]);
                 assert_eq!(proof.verify(&other.membership), None);
             }

@@ -16,7 +16,7 @@ use crate::custody::copies::{Backlog, Wanted};
 use crate::custody::holdings::Lane;
 use crate::custody::release::{Grounds, permit};
 use crate::link::message::Awaited;
-use crate::log::{Handed, PreviousHash, Write};
+use crate::log::{Handed, PreviousHash, ShownChain, Write};
 use crate::storage::rows::{Rows, number_in};
 use crate::storage::trailing::Trailing;
 use crate::sync::placed::Tellers;
@@ -118,6 +118,7 @@ pub(crate) struct Outbox {
     pub write_cursor: WriteCursor,
     /// Where this run's chain of writes goes on.
     pub chain: PreviousHash,
+    pub shown_chain: ShownChain,
     pub parity: Parity,
     pub backlog: Backlog,
     /// What the present hub last said of the writes that it cannot place yet.
@@ -197,6 +198,7 @@ impl Outbox {
         self.parity.cover(disk, number);
         Spares::save_with_row(disk, WRITE_CURSOR, &self.write_cursor);
         self.chain = handed.write.head().as_previous();
+        self.shown_chain = handed.write.proof.past().map(|past| past.next_chain()).unwrap_or_default();
         self.unsent.insert(number, handed.write.update.id);
         self.beyond_bytes += cache_bytes(&handed.write.update);
         self.beyond.push_back(handed.write.update);

@@ -45,6 +45,8 @@ pub(crate) struct Membership {
     pub superseded_maps: BTreeMap<DeviceId, Arc<SignedMap>>,
     /// The level of border carriers' calls that each publisher has announced.
     pub border_levels: BTreeMap<DeviceId, u8>,
+    /// The streams that are proved to have two histories.
+    pub forked: BTreeSet<Stream>,
     /// The camps of the devices in `fleet`.
     camps: BTreeSet<CampId>,
     /// The names of the camps that were added later and numbered by position, as release `0d8df1a` did. A copy of the
@@ -83,6 +85,7 @@ impl Membership {
             camps: enrolment.fleet.camp_numbers(),
             positional_camps: enrolment.fleet.later_camps_numbered_by_position(),
             border_levels: BTreeMap::new(),
+            forked: BTreeSet::new(),
             announced_camps: BTreeMap::new(),
             camp_aliases: BTreeMap::new(),
             later: BTreeMap::new(),

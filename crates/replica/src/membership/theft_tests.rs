@@ -10,10 +10,8 @@ use crate::testbed::Testbed;
 use crate::version::Position;
 use crate::{Action, Freight, Millis, Now, Source};
 
-/// It needs nothing but the write's own signature, so a second signature on the past would not stop it.
 #[test]
-#[should_panic(expected = "it is shown without its past")]
-fn known_bug_a_carrier_cannot_place_a_write_itself_before_another_record_that_it_depends_on() {
+fn a_carrier_cannot_place_a_write_itself_before_another_record_that_it_depends_on() {
     let (north, south, base, truck) = (0, 1, 2, 3);
     let mut bed = Testbed::new(&[Shelter, Shelter, Shelter, Truck]);
     let ana = bed.create(north, json!({"status": "missing"}));

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use floodline_fleet::Signature;
 use floodline_record::{Coder, Update, Writer, unpack};
 use serde::{Deserialize, Serialize};
 
 use crate::log::segment::Runs;
+use crate::log::signed_past::WriterSignature;
 use crate::log::{PreviousHash, Proof, Sealed};
 use crate::storage::rows::{decode, encode, fingerprint};
 
@@ -15,7 +15,7 @@ pub(super) struct Delta {
     /// The fingerprint of the segment's stored bytes.
     restores: [u8; 8],
     /// The signature of each run.
-    signatures: Vec<Signature>,
+    signatures: Vec<WriterSignature>,
     /// The hash that a run starts from, by the run's number, unless that is where its writer's last run ended.
     ties: BTreeMap<usize, PreviousHash>,
     /// The segment with no runs, and with its updates coded by the stream's model.
@@ -59,7 +59,7 @@ impl Codec {
             }
             runs[run].before
         })?;
-        let signatures = runs.iter().map(|run| run.signature).collect();
+        let signatures = runs.into_iter().map(|run| run.signature).collect();
         Some(encode(&Delta { restores: fingerprint(segment), signatures, ties, sealed }))
     }
 
@@ -78,7 +78,7 @@ impl Codec {
         let updates = self.coder.decode(&delta.sealed.packed).ok()?;
         self.follow_runs(&updates, delta.signatures.len(), |run, expected| {
             let before = delta.ties.get(&run).copied().unwrap_or(expected);
-            delta.sealed.runs.push(Proof { before, signature: delta.signatures[run] });
+            delta.sealed.runs.push(Proof { before, signature: delta.signatures[run].clone() });
             before
         })?;
         Some((delta, updates))

@@ -80,7 +80,14 @@ impl Copier<'_> {
                         ..sealed
                     };
                     let (updates, firsts) = (original.updates.clone(), original.firsts.clone());
-                    let segment = Segment { span: copy.span, needs: copy.needs.clone(), updates, firsts, cut: vec![] };
+                    let segment = Segment {
+                        span: copy.span,
+                        needs: copy.needs.clone(),
+                        updates,
+                        firsts,
+                        cut: vec![],
+                        past: original.past.clone(),
+                    };
                     // The part of a segment that overlaps another history may follow writes that have yet to come.
                     let Ok(growth) = self.log.add_segment(cx, &segment, &encode(&copy), self.membership) else { break };
                     growths.push(growth);

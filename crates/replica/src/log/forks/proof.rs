@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::link::fault::Fault;
 use crate::log::segment::Runs;
-use crate::log::{Chain, Log, Proof, Sealed, Segment};
+use crate::log::{Chain, Log, Sealed, Segment, StreamProof};
 use crate::membership::Membership;
 use crate::storage::rows::Rows;
 use crate::version::{Position, Stream, VersionVector};
@@ -15,7 +15,7 @@ use crate::version::{Position, Stream, VersionVector};
 pub(crate) struct History {
     pub end: Position,
     needs: VersionVector,
-    proof: Proof<Chain>,
+    proof: StreamProof,
     writes: Vec<Chain>,
 }
 
