@@ -4,9 +4,10 @@
 //! update that has any is not well formed.
 
 use crate::twins::{arrival_note, is_note};
-use crate::{Action, Change, Json, Update, UpdateId};
+use crate::{Action, Change, Json, Residue, Update, UpdateId};
 
 const AWAITED: &str = "again\0!";
+const RESIDUES: &str = "again\0~";
 
 #[derive(Default)]
 pub struct Advice {
@@ -14,6 +15,8 @@ pub struct Advice {
     pub(crate) follows_original: Option<bool>,
     /// The updates that it claims to replace, and that have not been applied before it. They are in order.
     pub(crate) awaited: Vec<UpdateId>,
+    /// For a settling edit: the rivals' residues, each with whether the log applied that rival.
+    pub(crate) residues: Vec<(Residue, bool)>,
 }
 
 fn change(field: Box<str>, value: &serde_json::Value) -> Change {
@@ -35,10 +38,18 @@ impl Update {
         advised
     }
 
-    /// Whether it is a stand-in with no advice on its original.
+    /// A copy of a settling edit that tells a record of the residues, and of which the log has applied.
+    pub fn with_residues(&self, residues: &[(Residue, bool)]) -> Self {
+        let mut advised = self.clone();
+        advised.changes.push(change(RESIDUES.into(), &serde_json::json!(residues)));
+        advised
+    }
+
+    /// Whether it is a stand-in with no advice on its original, or a settling edit. The advice on that holds only for the
+    /// record that the adviser made from its own log, since any other copy may have had another rival.
     pub fn lacks_advice(&self) -> bool {
         let is_other = |last: &Change| !is_note(&last.field) || *last.field == *AWAITED;
-        self.original() != self.id && self.changes.last().is_some_and(is_other)
+        self.settles().is_some() || (self.original() != self.id && self.changes.last().is_some_and(is_other))
     }
 
     /// The update as it was signed, and the advice. Nothing if it has none.
@@ -47,10 +58,11 @@ impl Update {
         let (changes, notes) = Some(self.changes.split_at(signed)).filter(|(_, notes)| !notes.is_empty())?;
         let mut advice = Advice::default();
         for note in notes {
-            let value = if let Action::Set(json) = &note.action { json.parse() } else { Default::default() };
+            let value = note.text();
             match &*note.field {
-                AWAITED => advice.awaited = serde_json::from_value(value).unwrap_or_default(),
-                _ => advice.follows_original = Some(value == true),
+                AWAITED => advice.awaited = serde_json::from_str(value).unwrap_or_default(),
+                RESIDUES => advice.residues = serde_json::from_str(value).unwrap_or_default(),
+                _ => advice.follows_original = Some(value == "true"),
             }
         }
         advice.awaited.sort_unstable();

@@ -17,6 +17,7 @@ mod id;
 mod json;
 mod merge;
 mod pack;
+mod residue;
 mod rival;
 mod shape;
 mod template;
@@ -35,6 +36,7 @@ pub use id::{BadId, DeviceId, RecordId, Timestamp, UpdateId, Writer};
 pub use json::{Inexact, check_exact};
 pub use merge::{Field, Origin, Record, Slot, Value, Version, cancelled_note};
 pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
+pub use residue::Residue;
 pub use rival::Rival;
 pub use twins::is_note;
 pub use update::{

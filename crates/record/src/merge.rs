@@ -150,7 +150,10 @@ pub(crate) fn tag(id: UpdateId) -> i64 {
 impl Record {
     pub fn apply(&mut self, update: &Update) {
         match update.split_advice() {
-            Some((update, advice)) => self.merge_with_twins(&update, &advice),
+            Some((update, advice)) => {
+                self.merge_with_twins(&update, &advice);
+                advice.residues.iter().for_each(|(residue, is_applied)| self.count_residue(residue, *is_applied));
+            }
             None if self.may_have_twins(update) => self.merge_with_twins(update, &crate::Advice::default()),
             None => self.merge(update, &[]),
         }

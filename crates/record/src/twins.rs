@@ -171,12 +171,12 @@ impl Record {
         self.fields.contains_key(&arrival_note(original))
     }
 
-    /// Whether applying `update` would take a guess, because it is a stand-in that has no advice and needs some.
+    /// Whether applying `update` would take a guess, because it lacks advice and needs some.
     pub fn needs_advice_on(&self, update: &Update) -> bool {
         let original = update.original();
-        update.lacks_advice()
-            && self.stand_in_for(original).is_none()
-            && self.includes(update.record(), original).is_none()
+        let cannot_tell =
+            || self.stand_in_for(original).is_none() && self.includes(update.record(), original).is_none();
+        update.settles().is_some() || (update.lacks_advice() && cannot_tell())
     }
 
     /// Notes whether the original has come before this, its first stand-in.

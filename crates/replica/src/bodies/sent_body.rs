@@ -184,7 +184,10 @@ mod tests {
             assert_eq!(proof.verify(&home.membership).map(|update| update.id), Some(id));
         }
         let (disk, first) = (&*home.cx.disk, run[0]);
-        let forged = Checkpoints::from_iter([(run[5], home.enrolment.secret.sign("write", b""))]);
+        let forged = Checkpoints::from_iter([(
+            run[5],
+            crate::log::WriterSignature { bare: home.enrolment.secret.sign("write", b""), past: None },
+        )]);
         let proof = home.log.writer_proof(disk, &home.membership, BodyStore::place_of(disk, first).unwrap(), &forged);
         assert_eq!(proof.unwrap().verify(&home.membership).map(|update| update.id), Some(first));
     }

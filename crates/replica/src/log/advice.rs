@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Record, RecordId, Update, UpdateId};
+use floodline_record::{Record, RecordId, Residue, Update, UpdateId};
 
 use super::{ItemRow, Log, Offset};
 use crate::storage::rows::{decode, number_in};
@@ -36,7 +36,37 @@ impl Log {
         for (index, follows_original) in self.advise_on_stand_ins(disk, due) {
             advised.insert(index, advised.get(&index).unwrap_or(due[index]).with_advice(follows_original));
         }
+        let rivals = self.rivals_under(disk, due.iter().filter_map(|update| update.settles()).collect());
+        for (index, edit) in due.iter().enumerate().filter(|_| !rivals.is_empty()) {
+            let Some(rivals) = edit.settles().and_then(|id| rivals.get(&id)) else { continue };
+            let to_its_record = rivals.iter().filter(|(record, _)| *record == edit.record());
+            let residues = Vec::from_iter(to_its_record.map(|(_, residue)| (residue.clone(), *residue == rivals[0].1)));
+            advised.insert(index, advised.get(&index).unwrap_or(edit).with_residues(&residues));
+        }
         advised.into_iter().collect()
+    }
+
+    /// The record and the residue of each update under each of these ids. The one that the log applied comes first.
+    pub(super) fn rivals_under(
+        &self,
+        disk: &dyn Disk,
+        ids: BTreeSet<UpdateId>,
+    ) -> BTreeMap<UpdateId, Vec<(RecordId, Residue)>> {
+        let mut rivals = BTreeMap::new();
+        if ids.is_empty() {
+            return rivals;
+        }
+        self.visit_originals(disk, ids, |_, first| {
+            _ = rivals.entry(first.id).or_insert(vec![(first.record(), Residue::of(first))])
+        });
+        for (position, id) in self.repeats() {
+            if let Some(rivals) = rivals.get_mut(&id) {
+                self.visit(disk, position.into(), |_, repeat| {
+                    rivals.extend(Some((repeat.record(), Residue::of(repeat))).filter(|it| !rivals.contains(it)));
+                });
+            }
+        }
+        rivals
     }
 
     /// An honest edit follows all that it replaces, and needs none.

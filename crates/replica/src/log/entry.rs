@@ -157,6 +157,7 @@ impl Write {
         if !self.update.is_well_formed() || self.proof.past().is_some_and(|past| past.of_one_write().is_none()) {
             return Err(Fault::Garbled);
         }
+        super::forks::check_right_to_settle(membership, &self.update)?;
         self.proof.verify_writes(membership, self.update.id, self.head())
     }
 }
@@ -226,7 +227,7 @@ pub(crate) struct Entry {
     pub position: Position,
     /// With the entries before it, implies everything that the hub had. Empty unless news came since the last entry.
     pub needs: VersionVector,
-    pub proof: Proof<Chain>,
+    pub proof: StreamProof,
     /// Just what the write depends on, in case the positions before it are lost. A segment leaves this out.
     /// It is empty if the writer's signature has it.
     pub past: Seen,

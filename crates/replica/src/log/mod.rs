@@ -48,6 +48,8 @@ pub(crate) use self::opening::{Opened, Opening};
 use self::outlines::Outlines;
 pub(crate) use self::segment::{Sealed, Segment};
 pub(crate) use self::signed_past::ShownChain;
+#[cfg(test)]
+pub(crate) use self::signed_past::WriterSignature;
 use self::since::Touched;
 pub(crate) use self::writer_proof::WriterProof;
 use self::writers::Writers;

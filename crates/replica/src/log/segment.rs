@@ -93,7 +93,8 @@ fn next_segment(entries: &[Entry]) -> usize {
     let mut weight = 0;
     let mut chains = BTreeMap::new();
     let mut chain = None;
-    let fits = |(index, entry): &(usize, &Entry)| {
+    let fits = |index: &usize| {
+        let entry = &entries[*index];
         let (write, id) = (&entry.write, entry.write.update.id);
         weight += write.update.weight();
         // A device that signs two histories must not be able to spoil a segment for everyone in it.
@@ -105,7 +106,7 @@ fn next_segment(entries: &[Entry]) -> usize {
         let follows = entry.position.n - entries[0].position.n == *index as u32;
         *index == 0 || (follows && entry.needs.is_empty() && weight <= MAX_PACKED_WEIGHT && !forked && covers_its_run)
     };
-    entries.iter().take(MAX_PACKED).enumerate().take_while(fits).count()
+    (0..entries.len().min(MAX_PACKED)).take_while(fits).count()
 }
 
 impl From<&Entry> for Segment {

@@ -120,6 +120,7 @@ impl Verifying {
     fn hash_some(&mut self, membership: &Membership) -> Result<(), Fault> {
         let (Sealed { span, needs, proof, runs, .. }, nothing) = (&self.sealed, VersionVector::default());
         for update in self.updates[self.hashed..].iter().take(HASHES_A_STEP) {
+            super::forks::check_right_to_settle(membership, update)?;
             let run = self.numbers.of(update.id);
             let so_far = self.heads.get_mut(run).ok_or(Fault::Garbled)?;
             let head = so_far.map_or(runs[run].before, |(_, head)| head.as_previous()).written(update);

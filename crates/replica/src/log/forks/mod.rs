@@ -20,7 +20,7 @@ use floodline_record::{Body, DeviceId, RecordId, UpdateId};
 pub(crate) use self::copying::Copier;
 pub(crate) use self::proof::ForkProof;
 use self::proof::History;
-pub(crate) use self::rivals::{compare_repeats, stand_ins_due};
+pub(crate) use self::rivals::{check_right_to_settle, compare_repeats, stand_ins_due};
 pub(crate) use self::tips::{Compared, Tips};
 use crate::Millis;
 use crate::bodies::{BodyStore, Bundle};

@@ -2,18 +2,21 @@
 //!
 //! A replica applies whichever rival it has first, and takes the others for repeats. So a shelter writes a stand-in for
 //! each, which replaces the values under the shared id. They are ordinary updates, so every replica, cache and repair ends
-//! with the same values: those of all the rivals, side by side.
+//! with the same values: those of all the rivals, side by side. A settling edit does the same for their amounts and kinds.
 
 use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Draft, MAX_PACKED, RecordId, Rival, Update};
+use floodline_fleet::Role;
+use floodline_record::{Draft, MAX_PACKED, RecordId, Residue, Rival, Update};
 
 use super::COMPARED;
 use crate::bodies::BodyStore;
 use crate::context::Context;
+use crate::link::fault::Fault;
 use crate::log::Item;
 use crate::log::indexed::IndexedLog;
+use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::version::{Position, VersionVector};
 
@@ -22,6 +25,12 @@ const RIVAL: &[u8] = b"rival ";
 /// A step reads repeats from this many items at most, since clients wait meanwhile.
 pub(super) const ITEMS_A_STEP: usize = 256;
 const WRITES_A_STEP: usize = 16;
+
+/// A settling edit makes every small device fetch its record again, so only a shelter may write one.
+pub(crate) fn check_right_to_settle(membership: &Membership, update: &Update) -> Result<(), Fault> {
+    let writer = update.settles().and_then(|_| membership.get(update.id.writer.device));
+    if writer.is_some_and(|it| it.role != Role::Shelter) { Err(Fault::Forged) } else { Ok(()) }
+}
 
 /// The items whose repeats the next step compares, and whether more are left.
 ///
@@ -85,7 +94,12 @@ pub(crate) fn stand_ins_due(disk: &mut dyn Disk, log: &IndexedLog, body_store: &
             let record = log.index().get(disk, update.record()).unwrap_or_default();
             let body = super::bodies_in(disk, log, body_store, position.into()).remove(&update.id);
             let parts = Vec::from_iter(Rival::parts_of(update).filter(|part| !part.is_written_again_in(&record)));
-            is_done = parts.is_empty();
+            let residue = Residue::of(update);
+            // A log that has been repaired since may no longer count it as a rival, and would settle it again and again.
+            let is_advised = || log.rivals_under(disk, [update.id].into()).values().flatten().any(|it| it.1 == residue);
+            let settling = residue.settling_edit(&record).filter(|_| is_advised());
+            is_done = parts.is_empty() && settling.is_none();
+            due.extend(settling.map(|draft| ((update.record(), update.id), draft)));
             for part in parts {
                 let draft = part.stand_in(body.as_ref(), |id| log.heads().has(id));
                 due.extend(draft.map(|draft| ((update.record(), part.id()), draft)));

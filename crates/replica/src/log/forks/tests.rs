@@ -1,7 +1,8 @@
 //! A device that signs two histories is named, and the shelters still agree.
 
-use floodline_api::{Reply, Request, Stage};
+use floodline_api::{Create, Kind, Reply, Request, Stage};
 use floodline_fleet::Role::{Handheld, Shelter, Truck};
+use floodline_record::{Residue, Target};
 use serde_json::{Value, json};
 
 use super::rivals::ITEMS_A_STEP;
@@ -251,11 +252,75 @@ fn a_rival_that_a_shelter_writes_again_lifts_no_mark() {
 }
 
 #[test]
-#[should_panic(expected = "the shelters differ")]
-fn known_bug_shelters_agree_though_a_device_signs_two_amounts_under_one_id() {
+fn shelters_agree_though_a_device_signs_two_amounts_under_one_id() {
     let (mut bed, rice) = edit_twice(json!({"quantity": 100}), [-10, -20].map(|it| json!({"add": {"quantity": it}})));
     tour(&mut bed);
-    agreed(&mut bed, rice, "quantity");
+    assert_eq!(agreed(&mut bed, rice, "quantity"), ["70".into()].into());
+}
+
+#[test]
+fn rival_amounts_count_once_on_every_device_through_restarts_and_a_repair() {
+    let (mut bed, rice) = edit_twice(json!({"quantity": 100}), [-10, -20].map(|it| json!({"add": {"quantity": it}})));
+    // The phone has the south's rival, and hears of the other from the north.
+    bed.meet(HONEST[0], SOUTH);
+    bed.edit(NORTH, rice, json!({"add": {"quantity": -1}}));
+    tour(&mut bed);
+    bed.restart(SOUTH, false);
+    bed.repair(NORTH, |_, _| false);
+    bed.wait(Millis::minutes(1));
+    tour(&mut bed);
+    (0..2).for_each(|_| bed.meet(HONEST[0], NORTH));
+    assert_eq!(agreed(&mut bed, rice, "quantity"), ["69".into()].into());
+    let views = [NORTH, TRUCK, HONEST[0]].map(|it| bed.read(it, rice).map(|view| (view.fields, view.version)));
+    assert!(views.iter().all(|view| *view == views[0]), "{views:#?}");
+}
+
+#[test]
+fn shelters_agree_on_rivals_of_different_kinds_and_to_different_records() {
+    let create =
+        |kind| Request::Create(Create { kind, about: None, fields: [("age".into(), json!(7))].into(), key: None });
+    for pair in [[0, 1], [0, 2], [2, 3]] {
+        let [mut bed, mut copy] = two_valleys();
+        let (mut records, mut rivals) = (Vec::new(), Vec::new());
+        for (fleet, which) in [&mut bed, &mut copy].into_iter().zip(pair) {
+            let old = [1, 2].map(|age| fleet.create(NORTH, json!({"age": age})));
+            [SOUTH, PHONE].into_iter().for_each(|device| fleet.meet(NORTH, device));
+            let edit = |record| Request::Edit(record, serde_json::from_value(json!({"add": {"age": 3}})).unwrap());
+            let request = [create(Kind::Sighting), create(Kind::Person), edit(old[0]), edit(old[1])][which].clone();
+            let Reply::Written(written) = fleet.ask(PHONE, request) else { panic!("not a write") };
+            records.push(written.record);
+            rivals.push(fleet.devices[PHONE].outbox.handed(&*fleet.devices[PHONE].cx.disk, written.update).unwrap());
+        }
+        [NORTH, SOUTH]
+            .into_iter()
+            .zip(rivals)
+            .for_each(|(it, rival)| bed.devices[it].take_waiting(LOCAL, rival).unwrap());
+        tour(&mut bed);
+        for record in records {
+            agreed(&mut bed, record, "age");
+            assert_eq!(bed.devices[NORTH].local().own_copy(record), bed.devices[SOUTH].local().own_copy(record));
+        }
+        for kind in [Kind::Sighting, Kind::Person] {
+            let [north, south] = [NORTH, SOUTH].map(|shelter| {
+                let crate::Replica { log, cx, membership, .. } = &mut bed.devices[shelter];
+                log.list(&*cx.disk, &serde_json::from_value(json!({"kind": kind})).unwrap(), membership).0
+            });
+            assert_eq!(north, south, "their lists differ");
+        }
+    }
+}
+
+#[test]
+fn a_phone_cannot_write_a_settling_edit() {
+    let [mut bed, _] = two_fleets();
+    let ana = bed.create(PHONE, json!({"status": "missing"}));
+    let phone = &mut bed.devices[PHONE];
+    let create = phone.outbox.handed(&*phone.cx.disk, ana).unwrap().write.update;
+    let draft = Residue::of(&create).settling_edit(&Default::default()).unwrap();
+    let (edit, _) =
+        draft.into_update(UpdateId { seq: 2, ..ana }, create.at, Target::Edit(ana), &Default::default()).unwrap();
+    let write = crate::log::Write::sign(&phone.enrolment.secret, Default::default(), edit, None);
+    assert_eq!(write.verify(&bed.devices[NORTH].membership), Err(Fault::Forged));
 }
 
 /// The writer's own log has its report at that position, and the receipts are for the other history.
