@@ -10,6 +10,7 @@ use super::copies::Reached;
 use super::sheltered::Sheltered;
 use super::{COPIES, Holders, Standing};
 use crate::membership::Membership;
+use crate::sync::false_bundles::Disproof;
 use crate::version::Span;
 
 /// Proof that this device may delete its copy of `T`.
@@ -48,6 +49,8 @@ pub(crate) enum Grounds<'a> {
     Derived,
     /// A device of this role has a text to show or to pass to a reader. On a shelter, it makes a record whole.
     Cached(Role),
+    /// A peer says that this bundle is a copy of nothing.
+    False { membership: &'a Membership, disproof: &'a Disproof, bundle: &'a [u8] },
 }
 
 pub(crate) fn permit<T>(copy: T, grounds: Grounds) -> Option<Release<T>> {
@@ -70,6 +73,7 @@ pub(crate) fn permit<T>(copy: T, grounds: Grounds) -> Option<Release<T>> {
         Grounds::Summaries(sheltered, span) => sheltered.has_segment(span),
         Grounds::Duplicate | Grounds::Derived => true,
         Grounds::Cached(role) => role != Role::Shelter,
+        Grounds::False { membership, disproof, bundle } => disproof.disproves(membership, bundle),
     };
     is_safe.then_some(Release(copy))
 }

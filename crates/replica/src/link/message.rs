@@ -261,6 +261,8 @@ pub(crate) enum SyncMessage {
     /// Do your streams end as these of mine do?
     Tips(forks::Tips),
     TipsCompared(Box<forks::Compared>),
+    /// The bundle that you have sent is false.
+    Disproof(crate::sync::false_bundles::Disproof),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

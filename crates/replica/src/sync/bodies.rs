@@ -773,6 +773,7 @@ impl Replica {
             else {
                 return Ok(in_memory);
             };
+            super::false_bundles::check(&*self.cx.disk, &self.log, &self.membership, body_range, bytes)?;
             self.transit.put_bundle(&mut self.cx, body_range, bytes, (source, worth), retention);
             if offer.copies > 0 {
                 self.transit.note_bundle_holder(&mut *self.cx.disk, body_range, source);

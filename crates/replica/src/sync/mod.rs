@@ -7,6 +7,7 @@ mod blocked;
 mod bodies;
 mod carrying;
 pub(crate) mod drives;
+pub(crate) mod false_bundles;
 pub(crate) mod handover;
 mod handover_queue;
 mod memory_relay;
@@ -776,6 +777,9 @@ impl Replica {
                     self.hub.relay.note_room(id, device);
                     self.hub.relay.review_soon(&mut self.cx);
                 }
+            }
+            SyncMessage::Disproof(disproof) => {
+                self.transit.take_disproof(&mut *self.cx.disk, &self.membership, &disproof)
             }
             SyncMessage::Got(load) => self.note_got(id, load),
             SyncMessage::Stale(refresh_request) => self.rescue(id, &refresh_request),

@@ -210,10 +210,17 @@ impl Replica {
 
     /// A load that fails its checks is this peer's fault only if all of it came from this peer.
     fn ask_again_if_blameless(&mut self, id: LinkId, incoming: &Incoming, fault: Fault) -> Result<(), Fault> {
-        if !incoming.may_differ || !matches!(fault, Fault::Garbled | Fault::Forged) {
+        // A carrier may have been unable to check a bundle.
+        let is_carrier = self.links.peer(id).is_some_and(|peer| peer.role != floodline_fleet::Role::Shelter);
+        let carried = if let (Load::Bundle(range), true) = (incoming.load, is_carrier) { Some(range) } else { None };
+        if !(incoming.may_differ || carried.is_some()) || !matches!(fault, Fault::Garbled | Fault::Forged) {
             return Err(fault);
         }
         self.count_load(id, incoming, false);
+        if let Some(range) = carried.filter(|_| !incoming.may_differ) {
+            self.send(id, SyncMessage::Disproof(super::false_bundles::Disproof::of(&*self.cx.disk, &self.log, range)));
+            return Ok(());
+        }
         let Some(exchange) = self.exchanges.get_mut(&id) else { return Ok(()) };
         // A segment's bundles may have been declined for want of it.
         exchange.loading.put_off();

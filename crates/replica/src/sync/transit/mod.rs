@@ -40,14 +40,16 @@ use crate::custody::release::{Grounds, Release, permit};
 use crate::inventory::SharedKey;
 use crate::link::message::Load;
 use crate::log::{Log, Sealed};
+use crate::membership::Membership;
 use crate::storage::budget::TransitRoom;
 use crate::storage::rows::{Rows, decode};
+use crate::sync::false_bundles::Disproof;
 use crate::version::{Span, VersionVector};
 
 const PREFIX: &[u8] = SharedKey::TRANSIT;
 /// A peer that has not been met for this long is taken to be off the route, and nothing more is fetched for it.
 const KEEP_FOR: Millis = Millis::hours(7 * 24);
-/// A bundle cannot be checked without its summaries, and a false one would end every contact in which it was sent.
+/// A bundle cannot be checked without its summaries, and a false one may never be disproved.
 /// So one that has been sent this often and never confirmed is dropped if it may be, and otherwise goes after all others.
 const MAX_SENDS: u8 = 4;
 /// If its camp's receipts for a surplus bundle have not come in this long, the carrier pledges it after all.
@@ -438,6 +440,16 @@ impl Transit {
     /// The hold has taken the bundle.
     pub fn note_pledged(&mut self, disk: &mut dyn Disk, body_range: BodyRange) {
         if let Some(release) = permit(Key::Bundle(body_range), Grounds::Duplicate) {
+            self.remove(disk, release);
+        }
+    }
+
+    /// Drops a bundle, if this shows that it is false.
+    pub fn take_disproof(&mut self, disk: &mut dyn Disk, membership: &Membership, disproof: &Disproof) {
+        let key = Key::Bundle(disproof.range);
+        if let Some(bundle) = self.get(disk, key)
+            && let Some(release) = permit(key, Grounds::False { membership, disproof, bundle: &bundle })
+        {
             self.remove(disk, release);
         }
     }
