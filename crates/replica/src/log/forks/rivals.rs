@@ -95,8 +95,9 @@ pub(crate) fn stand_ins_due(disk: &mut dyn Disk, log: &IndexedLog, body_store: &
             let body = super::bodies_in(disk, log, body_store, position.into()).remove(&update.id);
             let parts = Vec::from_iter(Rival::parts_of(update).filter(|part| !part.is_written_again_in(&record)));
             let residue = Residue::of(update);
-            // A log that has been repaired since may no longer count it as a rival, and would settle it again and again.
-            let is_advised = || log.rivals_under(disk, [update.id].into()).values().flatten().any(|it| it.1 == residue);
+            // Rivals with one residue need no edit, and one that the log could not advise on would be written again and again.
+            let differs = |rivals: &Vec<(_, Residue)>| rivals.len() > 1 && rivals.iter().any(|it| it.1 == residue);
+            let is_advised = || log.rivals_under(disk, [update.id].into()).values().any(differs);
             let settling = residue.settling_edit(&record).filter(|_| is_advised());
             is_done = parts.is_empty() && settling.is_none();
             due.extend(settling.map(|draft| ((update.record(), update.id), draft)));
