@@ -54,7 +54,12 @@ pub(crate) fn is_asked_for(gossip: &GossipState, load: Load) -> bool {
 fn is_genuine(held: BodyReader, fetch_requests: &FetchRequests, load: Load, row: &[u8]) -> Result<bool, Fault> {
     let Load::Body(id) = load else { return Report::verify(held.membership, load, row).map(|()| true) };
     let (sent, wanted) = (SentBody::unpack(row).ok_or(Fault::Garbled)?, fetch_requests.bodies.get(&id).copied());
-    Ok(sent.verify(held.disk, held.log, held.membership, id, wanted).is_some())
+    // A relay has not asked for the body, but its log may have the summary. In a divided fleet the body has a proof.
+    let mut digest = wanted;
+    if digest.is_none() && !held.membership.is_divided() {
+        held.log.visit_originals(held.disk, [id].into(), |_, update| digest = update.body);
+    }
+    Ok(sent.verify(held.disk, held.log, held.membership, id, digest).is_some())
 }
 
 impl BodyReader<'_> {

@@ -8,8 +8,8 @@ const LEAST_BYTES_A_CONTACT: u64 = 40;
 const FIRST_BYTES: i64 = 512;
 /// A busy week's savings must not crowd one short pass.
 const MOST_BYTES: i64 = 4096;
-/// A signature is eight times the size of most reports. One is free for this many bytes received, and the rest are paid for
-/// like reports, so that contacts with nothing new stay cheap.
+/// A signature is eight times the size of most reports. One is free for this many bytes received, and a contact has only one more,
+/// which is paid for like a report, so that contacts with nothing new stay cheap.
 const RECEIVED_PER_SIGNATURE: u64 = 2 << 10;
 /// For the first contacts after a start.
 const FIRST_SIGNATURES: u64 = 32;
@@ -21,11 +21,13 @@ pub(super) struct Allowance {
     received: u64,
     /// The free signatures that are left of the first ones, and of those that the last contact earned.
     signatures: [u64; 2],
+    /// This contact has yet to carry a signature that was paid for.
+    may_pay: bool,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { bytes: FIRST_BYTES, received: 0, signatures: [FIRST_SIGNATURES, 0] }
+        Self { bytes: FIRST_BYTES, received: 0, signatures: [FIRST_SIGNATURES, 0], may_pay: true }
     }
 }
 
@@ -34,7 +36,12 @@ impl Allowance {
     pub fn top_up(&mut self, received: u64) {
         let earned = (received.saturating_sub(self.received) / RECEIVED_PER_BYTE).max(LEAST_BYTES_A_CONTACT);
         let signatures = [self.signatures[0], received.saturating_sub(self.received) / RECEIVED_PER_SIGNATURE];
-        *self = Self { bytes: self.bytes.saturating_add_unsigned(earned).min(MOST_BYTES), received, signatures };
+        *self = Self {
+            bytes: self.bytes.saturating_add_unsigned(earned).min(MOST_BYTES),
+            received,
+            signatures,
+            may_pay: true,
+        };
     }
 
     /// A device that spent all it had on lists of versions would never send a report, so it saves up for both.
@@ -50,11 +57,19 @@ impl Allowance {
     pub fn affords_signed(&mut self, bytes: usize) -> bool {
         let (left, free) = (self.left(), self.signatures.iter_mut().find(|free| **free > 0));
         let price = if free.is_some() { bytes - SIGNATURE_BYTES } else { bytes };
-        if price <= left {
-            free.into_iter().for_each(|free| *free -= 1);
+        let is_affordable = price <= left && (free.is_some() || self.may_pay);
+        if is_affordable {
+            match free {
+                Some(free) => *free -= 1,
+                None => self.may_pay = false,
+            }
             self.spend(price);
         }
-        price <= left
+        is_affordable
+    }
+
+    pub fn note_peers_signature(&mut self) {
+        self.may_pay = false;
     }
 
     pub fn spend(&mut self, bytes: usize) {

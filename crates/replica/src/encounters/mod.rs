@@ -195,6 +195,7 @@ impl Encounters {
     }
 
     fn take_signed(&mut self, around: Surroundings, sent: Signed, now: Minutes) {
+        self.allowance.note_peers_signature();
         let author = sent.author;
         if !is_fit_for(around.membership, author, &sent.report) {
             return;

@@ -175,7 +175,7 @@ impl Replica {
 
     fn next_entry(&mut self, mut handed: Handed) -> Entry {
         if let Some(past) = &mut handed.write.proof.signature.past {
-            past.choose_name(|needs| self.log.meets(needs));
+            past.choose_name(&self.log);
         } else if handed.seen.is_long() {
             // It has done its work, and would crowd the other writes' pasts out of their share of each disk.
             let has_needs = self.log.meets(&handed.needs);

@@ -498,6 +498,8 @@ impl Index {
         let is_wanted = |device| list.camp.is_none() || home_camp(device).is_none_or(|it| Some(it) == list.camp);
         let (ids, next) = self.records.page(disk, list.kind, is_wanted, list.after, most);
         let records = ids.into_iter().filter_map(|id| Some((id, self.showable(disk, log, id)?)));
+        // A settling edit that has yet to be folded may have changed a kind.
+        let records = records.filter(|(_, record)| record.origin.is_some_and(|origin| origin.kind == list.kind));
         let Some(window) = &list.window else { return (records.collect(), next) };
         let mut first = First::new(window, limit);
         records.for_each(|(id, record)| first.offer(id, record, home_camp));

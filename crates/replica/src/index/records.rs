@@ -361,8 +361,9 @@ impl Records {
                 next.is_none() && seek.is_none()
             });
         }
-        let created =
-            self.unfolded(after, next).filter(|(_, updates)| updates.iter().any(|it| is_of_kind(it.origin())));
+        let created = self
+            .unfolded(after, next)
+            .filter(|(_, updates)| updates.iter().any(|it| is_of_kind(it.origin()) || it.settles().is_some()));
         ids.extend(created.map(|(&id, _)| id).filter(|id| is_wanted(id.writer.device)));
         if ids.len() > limit {
             next = ids.iter().nth(limit - 1).copied();

@@ -14,9 +14,12 @@ use floodline_record::UpdateId;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Chain, PreviousHash};
+use super::{Chain, Log, PreviousHash};
 use crate::client::Seen;
-use crate::version::VersionVector;
+use crate::version::{Stream, VersionVector};
+
+/// A hub goes by a frontier of this many streams even if the ids are fewer, since each change to the ids ends a segment.
+const SHORT_FRONTIER: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SignedPast {
@@ -28,8 +31,6 @@ pub(crate) struct SignedPast {
 enum Positions {
     /// The past goes by this name.
     Named(VersionVector),
-    /// The hub lacked these, and went by the ids. Another hub may have to place the write again.
-    Unmet(VersionVector),
     Hashed(PreviousHash),
 }
 
@@ -78,7 +79,7 @@ impl SignedPast {
     /// What the writer signs.
     pub(super) fn hashes(&self) -> [PreviousHash; 2] {
         let positions = match &self.positions {
-            Positions::Named(needs) | Positions::Unmet(needs) => hash(needs),
+            Positions::Named(needs) => hash(needs),
             &Positions::Hashed(hash) => hash,
         };
         match &self.ids {
@@ -100,10 +101,14 @@ impl SignedPast {
         self.chain().map(ShownChain::folded).unwrap_or_default()
     }
 
-    /// For a single write: both names of its past, and the write that its writer's first one follows. Nothing if a name is
-    /// missing, or is padded with entries that any log would meet.
+    /// For a single write: both names of its past, and the write that its writer's first one follows. Nothing if both are
+    /// missing, or one is padded with entries that any log would meet.
     pub(super) fn of_one_write(&self) -> Option<(VersionVector, Seen, Option<UpdateId>)> {
-        let (Positions::Named(needs) | Positions::Unmet(needs)) = &self.positions else { return None };
+        let needs = match &self.positions {
+            Positions::Named(needs) => needs,
+            // No device has the number 0, so no log meets this.
+            Positions::Hashed(_) => &VersionVector::from_iter([(Stream::default(), 1)]),
+        };
         let seen = match &self.chain()?.latest[..] {
             [] if self.goes_by_positions() => Seen::everything_in(needs),
             [seen] => seen.clone(),
@@ -114,14 +119,20 @@ impl SignedPast {
         (!is_padded).then_some((needs.clone(), seen, self.chain()?.follows))
     }
 
-    /// Notes which name a hub goes by. Long ids that it has no need of would crowd other writes' pasts off each disk.
-    pub fn choose_name(&mut self, meets: impl FnOnce(&VersionVector) -> bool) {
-        let (Positions::Named(needs) | Positions::Unmet(needs)) = &mut self.positions else { return };
-        let needs = std::mem::take(needs);
-        self.positions = if meets(&needs) { Positions::Named(needs) } else { Positions::Unmet(needs) };
-        if self.goes_by_positions() && self.chain().is_some_and(|chain| chain.latest.iter().any(Seen::is_long)) {
+    /// Chooses the name by which the hub with this log places the write. A phone's frontier can name every stream, so the
+    /// ids may be shorter. Long ids that are not needed would crowd other writes' pasts off each disk.
+    pub fn choose_name(&mut self, log: &Log) {
+        let Some((needs, seen, _)) = self.of_one_write() else { return };
+        let has_shorter_ids = needs.len() > SHORT_FRONTIER.max(seen.base.len() + seen.updates.len());
+        if !log.meets(&needs) || (has_shorter_ids && !seen.is_long() && seen.is_in(log)) {
+            self.go_by_ids();
+        } else if seen.is_long() {
             self.ids = Ids::Named(self.next_chain());
         }
+    }
+
+    pub(super) fn go_by_ids(&mut self) {
+        self.positions = Positions::Hashed(self.hashes()[0]);
     }
 
     /// Whether this write's signature can stand for a run that has ended with `previous` so far.

@@ -56,8 +56,10 @@ fn no_altered_past_gets_a_run_shown_before_what_its_first_write_depends_on() {
     let (mut bed, _) = valley();
     let mut run = [sighting(&mut bed), sighting(&mut bed)];
     let empty = SignedPast::new(&ShownChain::default(), VersionVector::default(), Seen::default());
-    for has_positions in [true, false] {
-        run.iter_mut().for_each(|it| it.write.proof.signature.past.as_mut().unwrap().choose_name(|_| has_positions));
+    for goes_by_ids in [false, true] {
+        if goes_by_ids {
+            run.iter_mut().for_each(|it| it.write.proof.signature.past.as_mut().unwrap().go_by_ids());
+        }
         assert!(!is_taken(&mut bed, &run, |_| {}));
         assert!(!is_taken(&mut bed, &run, |it| it.past = None));
         assert!(!is_taken(&mut bed, &run, |it| it.past = Some(empty.clone().into())));
@@ -75,7 +77,7 @@ fn a_carrier_cannot_place_a_write_before_the_last_one_of_its_devices_previous_ru
     bed.restart(SOUTH, false);
     bed.wait(Millis::minutes(1));
     let mut later = [sighting(&mut bed)];
-    later[0].write.proof.signature.past.as_mut().unwrap().choose_name(|_| false);
+    later[0].write.proof.signature.past.as_mut().unwrap().go_by_ids();
     assert!(!is_taken(&mut bed, &later, |_| {}));
     bed.devices[BASE].take_waiting(LOCAL, earlier).unwrap();
     assert!(is_taken(&mut bed, &later, |_| {}));
