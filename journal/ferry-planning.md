@@ -83,7 +83,7 @@ The percentile lets a plan drop only three or four of the 40 camps, and the plan
 ## Gossiping the encounters
 
 Signed notices, as on the board, were rejected by arithmetic and not built. A pass takes 3 to 8 bytes and a signature 64, and a contact carries news from dozens of authors, so signatures alone would take about 2 KB a pass.
-Reports are therefore unsigned, like delivery scores, and nothing that is promised rests on them. A token bucket enforces their share of the bytes. Positions are rare and cannot be recomputed, so they are signed notices.
+Signatures are therefore [rationed](bugs/any-device-makes-up-passes.md), and nothing that is promised rests on reports. A token bucket enforces their share of the bytes. Positions are rare and cannot be recomputed, so they are signed notices.
 
 The first bucket let a device open with its list of versions whenever it had any credit. In the demonstration, where little is written, trucks spent everything on lists, and were last seen 7 to 11 hours ago
 although one passed every 2 hours. A device now saves up three times its list, sends its own report first, and earns at least 40 bytes a contact. It was 64 at first, but reports then took 150 of the 734 bytes of a pass with nothing new.

@@ -19,6 +19,10 @@ Closing that needs a shelter's attestation for every write, at about 18 bytes a 
 **Attempts that failed.** The first fix only refused a position at which the writer's own log had another write. Most members of a camp keep no log.
 A second had the writer believe nothing until its hub's log agreed. It forgot the position whenever it changed hubs, and a full hub could never check it, so in `small-drone-keeps-a-stale-subject.story` three writes were never marked.
 We did not put each stream's hash into receipts: a writer could link its write to that only through the hash of every later entry, which a small hub no longer has.
+A third attempt demanded a shelter's word for any position that a phone or a vehicle had given another device's write, and asked for it by notice at once. The test below then passed, as did 150 hostile worlds, and marks came no later in `brook`.
+But a writer that returns after its hub has stopped asking needs a further round trip, so `receipts-forgotten.story` failed with a write unmarked. Receipts in `brook`, where one camp in five has no laptop, took 0.72 MB in place of 0.20,
+and a flooded update 45.7 bytes in place of 35.3. A hub also asks about only 1,024 positions in a round trip, which a busy camp outruns, and a stolen laptop was not covered. We left it out.
+A shelter's word would have to be one hash for a whole span, given unasked, and kept as long as its receipts.
 
 **Cost.** The protocol has two more messages and two more kinds of notice, and a write's row of progress about 10 more bytes. For each batch of up to 16 members' writes, each keeper makes one more signature,
 and the hub and each writer check one more. The first mark waits for one more round trip within the camp. In a camp with keepers, nothing more crosses a pass:
