@@ -68,6 +68,11 @@ impl Allowance {
         is_affordable
     }
 
+    /// Whether it has no free signature left, as when the last contact brought nothing new.
+    pub fn is_sparing(&self) -> bool {
+        self.signatures == [0, 0]
+    }
+
     pub fn note_peers_signature(&mut self) {
         self.may_pay = false;
     }

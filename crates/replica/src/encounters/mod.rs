@@ -162,6 +162,11 @@ impl Encounters {
                 let newer = offered.iter().filter(|&(author, it)| Some(it) > held.get(author));
                 let known = newer.filter(|(it, _)| around.membership.get(**it).is_some());
                 let mut wanted = Versions::from_iter(known.map(|(&it, _)| version_in(&held, it)));
+                if self.allowance.is_sparing() {
+                    // Only the peer's own report and one signed one are likely to come.
+                    let furthest = wanted.iter().max_by_key(|&(it, held)| offered[it] - held).map(|(&it, _)| it);
+                    wanted.retain(|&author, _| [Some(me), Some(peer.device), furthest].contains(&Some(author)));
+                }
                 let shared = self.versions_for(peer, around.districts, now).into_keys();
                 let mut theirs = Versions::from_iter(shared.map(|author| version_in(&offered, author)));
                 // An author that is behind on its own report has lost a disk, and can check that report only whole.
@@ -184,10 +189,10 @@ impl Encounters {
         }
         // Wants cost little, and the peer pays for what they bring.
         self.allowance.spend(encode(&wanted).len());
-        let mut signed = self.signed.news(&theirs, now);
+        let (mut signed, is_sparing) = (self.signed.news(&theirs, now), self.allowance.is_sparing());
         signed.retain(|it| self.allowance.affords_signed(encode(it).len()));
         let own = self.state.reports.news(me, &theirs, now, self.allowance.left().max(LEAST_FOR_OWN)).pop();
-        let own = own.map(|(_, report)| report).filter(|_| signed.iter().all(|it| it.author != me));
+        let own = own.map(|(_, report)| report).filter(|_| signed.iter().all(|it| it.author != me && !is_sparing));
         if !(signed.is_empty() && own.is_none() && wanted.is_empty()) {
             self.allowance.spend(encode(&own).len());
             links.send(cx, id, Message::Encounters(Gossip::News { signed, own, wanted }));
