@@ -503,7 +503,8 @@ impl Replica {
             self.membership.has_few_shelters() && receipts.any(|held| held.touches(body_range))
         };
         let is_short = |&(&body_range, manifest): &(&BodyRange, &Manifest)| {
-            self.cx.now - manifest.arrived >= SHORT_AFTER
+            // Whoever gave it this copy may have waited already.
+            Millis::hours(manifest.age(self.cx.now).into()) >= SHORT_AFTER
                 && match backing(body_range) {
                     Backing::NoShelter => is_partly_delivered(body_range),
                     backing => backing == Backing::Short,
