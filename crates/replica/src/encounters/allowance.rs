@@ -8,8 +8,9 @@ const LEAST_BYTES_A_CONTACT: u64 = 40;
 const FIRST_BYTES: i64 = 512;
 /// A busy week's savings must not crowd one short pass.
 const MOST_BYTES: i64 = 4096;
-/// A signature is eight times the size of most reports. One is free for this many bytes received, and a contact has only one more,
-/// which is paid for like a report, so that contacts with nothing new stay cheap.
+/// A signature is eight times the size of most reports. A few are free after any contact that brought news, or one for this
+/// many bytes of it. Beyond those a contact has only one, which is paid for like a report.
+const SIGNATURES_AFTER_NEWS: u64 = 8;
 const RECEIVED_PER_SIGNATURE: u64 = 2 << 10;
 /// For the first contacts after a start.
 const FIRST_SIGNATURES: u64 = 32;
@@ -23,11 +24,12 @@ pub(super) struct Allowance {
     signatures: [u64; 2],
     /// This contact has yet to carry a signature that was paid for.
     may_pay: bool,
+    news: u64,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Self { bytes: FIRST_BYTES, received: 0, signatures: [FIRST_SIGNATURES, 0], may_pay: true }
+        Self { bytes: FIRST_BYTES, received: 0, signatures: [FIRST_SIGNATURES, 0], may_pay: true, news: 0 }
     }
 }
 
@@ -35,13 +37,14 @@ impl Allowance {
     /// A contact begins. `received` is all that has come over contacts since this start.
     pub fn top_up(&mut self, received: u64) {
         let earned = (received.saturating_sub(self.received) / RECEIVED_PER_BYTE).max(LEAST_BYTES_A_CONTACT);
-        let signatures = [self.signatures[0], received.saturating_sub(self.received) / RECEIVED_PER_SIGNATURE];
-        *self = Self {
-            bytes: self.bytes.saturating_add_unsigned(earned).min(MOST_BYTES),
-            received,
-            signatures,
-            may_pay: true,
-        };
+        *self = Self { bytes: self.bytes.saturating_add_unsigned(earned).min(MOST_BYTES), received, ..*self };
+    }
+
+    /// A contact begins. `news` is the bytes of summaries, bodies and receipts that have come since this start.
+    pub fn top_up_signatures(&mut self, news: u64) {
+        let latest = news.saturating_sub(std::mem::replace(&mut self.news, news));
+        self.signatures[1] = if latest == 0 { 0 } else { SIGNATURES_AFTER_NEWS.max(latest / RECEIVED_PER_SIGNATURE) };
+        self.may_pay = true;
     }
 
     /// A device that spent all it had on lists of versions would never send a report, so it saves up for both.

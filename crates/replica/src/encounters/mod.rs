@@ -47,6 +47,8 @@ const REPORT_EVERY: Minutes = 3 * 60;
 const STANDING_AFTER: Millis = Millis::minutes(25);
 /// A report of its own that is this short is sent even if signed ones have used up the allowance.
 const LEAST_FOR_OWN: usize = 24;
+/// With no free signature, a report is passed on only to a peer that lacks this many versions: two days of a hub's, or more.
+const FAR_BEHIND: u32 = 16;
 
 /// The device that dialled offers its versions. The other replies with its news and its wants, and then gets those.
 #[derive(Debug, Serialize, Deserialize)]
@@ -189,10 +191,10 @@ impl Encounters {
         }
         // Wants cost little, and the peer pays for what they bring.
         self.allowance.spend(encode(&wanted).len());
-        let (mut signed, is_sparing) = (self.signed.news(&theirs, now), self.allowance.is_sparing());
+        let mut signed = self.signed.news(&theirs, now, if self.allowance.is_sparing() { FAR_BEHIND } else { 1 });
         signed.retain(|it| self.allowance.affords_signed(encode(it).len()));
         let own = self.state.reports.news(me, &theirs, now, self.allowance.left().max(LEAST_FOR_OWN)).pop();
-        let own = own.map(|(_, report)| report).filter(|_| signed.iter().all(|it| it.author != me && !is_sparing));
+        let own = own.map(|(_, report)| report).filter(|_| signed.iter().all(|it| it.author != me));
         if !(signed.is_empty() && own.is_none() && wanted.is_empty()) {
             self.allowance.spend(encode(&own).len());
             links.send(cx, id, Message::Encounters(Gossip::News { signed, own, wanted }));
@@ -233,6 +235,7 @@ impl Encounters {
 
     fn prepare_for_contact(&mut self, around: Surroundings) {
         self.allowance.top_up(around.traffic.by_purpose().iter().map(|(_, bytes)| bytes).sum());
+        self.allowance.top_up_signatures(around.traffic.summaries + around.traffic.bodies + around.traffic.receipts);
         // A vehicle that has moved to another district must not spread the old one's reports there.
         if std::mem::replace(&mut self.state.district, around.districts.own()) != around.districts.own() {
             let stays = |author, it: &Content| author == self.me.device || is_for_all(it, around.districts);

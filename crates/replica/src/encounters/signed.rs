@@ -60,9 +60,14 @@ impl SignedReports {
         self.recent(now).filter(|it| is_shared(&it.report.content)).map(|it| (it.author, it.report.version)).collect()
     }
 
-    /// What a peer with these versions lacks. Those on which it is furthest behind go first.
-    pub fn news(&self, theirs: &Versions, now: Minutes) -> Vec<Signed> {
-        let lead = |it: &Signed| it.report.version.checked_sub(*theirs.get(&it.author)?).filter(|&lead| lead > 0);
+    /// The reports that a peer with these versions lacks, or is that far behind on. The furthest behind go first.
+    pub fn news(&self, theirs: &Versions, now: Minutes, least_lead: u32) -> Vec<Signed> {
+        let lead = |it: &Signed| {
+            it.report
+                .version
+                .checked_sub(*theirs.get(&it.author)?)
+                .filter(|&lead| lead >= least_lead.min(it.report.version).max(1))
+        };
         let mut due = Vec::from_iter(self.recent(now).filter_map(|it| Some((lead(it)?, it.clone()))));
         due.sort_by_key(|&(lead, _)| Reverse(lead));
         let shortened = due.into_iter().map(|(lead, mut signed)| {
