@@ -209,9 +209,12 @@ impl Encounter<'_> {
         // No further shelter will make the third copy, so there is nothing to wait for. Those that it was handed to may
         // have let go since, and only their receipts count.
         let falls_to_vehicles = peer.role.is_vehicle() && case.holders.is_spread();
+        // Nor is there if it has come from another camp with no vehicle's receipt, since its carrier is too full to give one.
+        let has_come_unpledged =
+            !native && sites.len() > 1 && case.holders.is_spread() && case.holders.count() == sites.len();
         if !homeless
             && !case.holders.is_custodied()
-            && (falls_to_vehicles || self.now - manifest.arrived >= SHORT_AFTER)
+            && (falls_to_vehicles || has_come_unpledged || self.now - manifest.arrived >= SHORT_AFTER)
         {
             return Some(Urgency::Delivery);
         }
