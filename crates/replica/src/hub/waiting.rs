@@ -21,7 +21,7 @@ use crate::link::Links;
 use crate::link::fault::Fault;
 use crate::link::message::{Awaited, Bond, Message, SyncMessage};
 use crate::log::indexed::IndexedLog;
-use crate::log::{Handed, Log};
+use crate::log::{Handed, Log, Segment};
 use crate::member::STUCK_AFTER;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, encode};
@@ -242,7 +242,18 @@ impl Waiting {
             .filter_map(|(&id, wait)| Some((id, BodyRange { lane: wait.lane, span: wait.position?.into() })))
     }
 
-    /// The same, for a hub to look after. It will ask for any that nobody else holds, and has no stage to report.
+    /// The room that a keeper gets back by taking this segment, which has the whole of any write with no body.
+    pub fn bytes_replaced_by(&self, disk: &dyn Disk, segment: &Segment) -> u64 {
+        let replaced = segment.camp_positions().zip(&segment.updates).filter(|&(position, update)| {
+            update.body.is_none() && self.writes.get(&update.id).is_some_and(|wait| wait.position == Some(position))
+        });
+        replaced
+            .filter_map(|(_, update)| disk.get(Table::Waiting, &update.id.to_key()))
+            .map(|row| row.len() as u64)
+            .sum()
+    }
+
+    /// The placed writes, for a hub to look after. It will ask for any that nobody else holds, and has no stage to report.
     pub fn awaited(&self) -> impl Iterator<Item = Awaited> {
         self.placed().map(|(id, BodyRange { lane, span })| Awaited {
             id,

@@ -573,7 +573,10 @@ impl Replica {
             }
             self.seal_all();
         }
-        let on_disk = segment.bytes_on_disk(bytes, self.log.index().is_complete());
+        let mut on_disk = segment.bytes_on_disk(bytes, self.log.index().is_complete());
+        if self.keeper && self.is_full() && segment.cut.is_empty() && self.fits(Use::Pasts, on_disk) {
+            on_disk = on_disk.saturating_sub(self.waiting.bytes_replaced_by(&*self.cx.disk, segment));
+        }
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
         let is_useless = self.log_holes.has_any() && self.is_full();
         let is_firmer = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
