@@ -159,6 +159,13 @@ fn worth(membership: &Membership, reach: &Reach, sites: &BTreeSet<Site>) -> f32 
     Prospects::new(membership, reach).worth(sites)
 }
 
+/// Whether a bundle has reached every site with no vehicle's receipt. Its carrier is then too full to give one, and cannot
+/// bring the next until a phone is the third holder.
+fn has_come_unpledged(manifest: &Manifest, holders: &Holders) -> bool {
+    let has_only_shelters = holders.count() > 1 && holders.count() == holders.sites().len();
+    manifest.provenance != Provenance::Native && has_only_shelters && holders.is_spread()
+}
+
 /// This device and one peer: all that the urgency of an offer depends on, besides the bundle.
 struct Encounter<'a> {
     now: Millis,
@@ -209,12 +216,11 @@ impl Encounter<'_> {
         // No further shelter will make the third copy, so there is nothing to wait for. Those that it was handed to may
         // have let go since, and only their receipts count.
         let falls_to_vehicles = peer.role.is_vehicle() && case.holders.is_spread();
-        // Nor is there if it has come from another camp with no vehicle's receipt, since its carrier is too full to give one.
-        let has_come_unpledged =
-            !native && sites.len() > 1 && case.holders.is_spread() && case.holders.count() == sites.len();
         if !homeless
             && !case.holders.is_custodied()
-            && (falls_to_vehicles || has_come_unpledged || self.now - manifest.arrived >= SHORT_AFTER)
+            && (falls_to_vehicles
+                || has_come_unpledged(manifest, &case.holders)
+                || self.now - manifest.arrived >= SHORT_AFTER)
         {
             return Some(Urgency::Delivery);
         }
@@ -506,8 +512,11 @@ impl Replica {
             self.membership.has_few_shelters() && receipts.any(|held| held.touches(body_range))
         };
         let is_short = |&(&body_range, manifest): &(&BodyRange, &Manifest)| {
+            let others =
+                || Holders::new(&self.membership, self.gossip.holders(body_range).filter(|&it| it != self.me.device));
             // Whoever gave it this copy may have waited already.
-            Millis::hours(manifest.age(self.cx.now).into()) >= SHORT_AFTER
+            let has_waited = Millis::hours(manifest.age(self.cx.now).into()) >= SHORT_AFTER;
+            (has_waited || (self.membership.has_few_shelters() && has_come_unpledged(manifest, &others())))
                 && match backing(body_range) {
                     Backing::NoShelter => is_partly_delivered(body_range),
                     backing => backing == Backing::Short,
