@@ -17,8 +17,9 @@ A frontier is made of positions. The hub that gave a writer those can still [lie
 A second signature on the past would not do, since a carrier could leave it out. Our first segments always named a past by its frontier if the hub met that. A phone's frontier can name every stream,
 so the summaries of an ageing fleet grew by the day. A hub now goes by the ids where they are fewer.
 
-**Cost.** About 22 bytes for each run in a segment, and 26 in each proof of a body. In one simulated run of `brook`, with 6,000 writes, summaries took 0.95 MB in place of 0.87.
-A flooded update cost 35.3 bytes in place of 31.3, together with [signed reports](any-device-makes-up-passes.md). There is no further signature to make or check, and the run took 17.9 seconds of CPU in place of 18.5, on a busy machine.
+**Cost.** About 22 bytes for each run in a segment, and 26 in each proof of a body. In one simulated run of `brook`, with 6,000 writes, summaries took 1.12 MB in place of 0.87.
+A flooded update cost 39.0 bytes in place of 31.3, together with [signed reports](any-device-makes-up-passes.md). The first form cost 35.3, perhaps because each change from a frontier to ids ends a segment.
+There is no further signature to make or check. With the first form the run took 17.9 seconds of CPU in place of 18.5, on a busy machine.
 
 **Test.** `a_carrier_cannot_have_a_write_placed_before_another_record_that_it_depends_on` in `crates/replica/src/hub/unshown.rs` and `a_carrier_cannot_place_a_write_itself_before_another_record_that_it_depends_on`
 in `crates/replica/src/membership/theft_tests.rs` were the expected failures. `crates/replica/src/log/signed_past_tests.rs` has altered pasts, restarts, backlogs and old rows.

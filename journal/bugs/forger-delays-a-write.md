@@ -7,6 +7,6 @@ Status: open
 **Cause.** It has not been traced.
 
 **Fix.** None. We played seeds 256 to 2,999 again once positions needed a second device's word, and none was late. That does not show a fix, since any change to the protocol changes what a seed forges.
-Seed 2341 broke `Intact` in that run: a disk had a body that no client wrote. No read was wrong. It may be [a false bundle in transit](false-bundles-fill-a-carrier.md), but we did not trace it.
+Seed 2341 broke `Intact` in that run, which may have been [a relayed text](relay-keeps-a-false-text.md).
 
 **Test.** No seed is known to show the delay now, so there is no expected failure.

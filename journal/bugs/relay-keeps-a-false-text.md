@@ -1,0 +1,13 @@
+# A relay keeps a forger's text
+
+Status: open, partly fixed
+
+**How it showed.** Seed 143 of `a_member_that_claims_to_have_what_its_peer_has` broke `Intact`: a disk had a body that no client wrote, for the record that the story fetches. No read was wrong. Seed 2341 of the other forger had once broken the same clause.
+
+**Cause.** From reading the code: in a fleet of one district, only the asker checked a fetched body against its digest. A relay took it on trust, even with the summary in its log.
+
+**Fix.** A relay checks a fetched body against the summary in its log. One whose log lacks the summary still takes it on trust, and pushed bodies were not changed.
+
+**Cost.** A relay looks up one summary for each fetched body. That was not measured.
+
+**Test.** That seed, which passes now. Other changes went in with the fix, and any of them can change what a seed forges. What is left has no expected failure.
