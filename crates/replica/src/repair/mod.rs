@@ -21,6 +21,7 @@ mod remembered_tests;
 pub(crate) mod restored_writes;
 pub(crate) mod scrub;
 pub(crate) mod spare_certificates;
+pub(crate) mod spent;
 mod unshared;
 mod wait;
 pub(crate) mod withholding;

@@ -274,6 +274,9 @@ impl Replica {
                     self.orphans.spans().for_each(|span| loaded.raise(span.stream, span.last));
                 }
                 let Some((at, content)) = self.inventory().next(from) else { return Some(Next::Receipts) };
+                if crate::repair::spent::is_spent(&content, &self.orphans, self.stranded(), &self.body_store) {
+                    return Some(Next::Copies(at.successor(), loaded));
+                }
                 let disk = &*self.cx.disk;
                 let write = |handed| load_write(disk, self.me.role, &self.log, &self.body_store, handed);
                 match content {

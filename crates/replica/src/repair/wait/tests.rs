@@ -817,3 +817,18 @@ fn a_shelter_that_has_lost_all_of_a_record_says_that_it_is_catching_up() {
     bed.meet(DAMAGED, DESK);
     assert!(bed.read(DAMAGED, bo).is_some());
 }
+
+#[test]
+fn a_repaired_shelters_drive_is_taken_whole_once_its_stranded_write_is_written_again() {
+    let mut bed = Testbed::new(&[Shelter, Shelter]);
+    let rice = bed.create(DAMAGED, json!({ "quantity": 100 }));
+    strand_a_hand_out(&mut bed, DAMAGED, rice);
+    bed.wait(Millis::minutes(1));
+    bed.ask(DAMAGED, Request::CarryOn);
+    write_again(&mut bed).unwrap();
+    bed.wait(Millis::seconds(5));
+    assert!(!bed.devices[DAMAGED].orphans.is_empty());
+    let drive = bed.fill_drive(DAMAGED);
+    assert_eq!(bed.take_drive(DESK, &drive, crate::Source::Trusted).early, 0);
+    assert_eq!(bed.read(DESK, rice).unwrap().value("quantity"), Some(&json!(70)));
+}
