@@ -12,6 +12,7 @@ The top bit of the signature, which Ed25519 leaves clear, says that a past follo
 
 **Limits.** Writes that an earlier release signed still wait only for the updates that they replace. An edition has no writers' signatures, so other districts rely on its publisher's and its witness's checks.
 A frontier is made of positions. The hub that gave a writer those can still [lie about them](hub-lies-to-its-camp.md), or [sign two histories](two-histories-split-the-shelters.md) for them, which is noticed.
+A run is checked by its last frontier. A repaired device adds what damage took to the frontier of one write, and we have not tested that its later frontiers imply that too.
 
 **Attempts that failed.** We tried having a hub wait for the record that a sighting is about. A writer also says that it has seen that record when it only may have, so an honest sighting could be held back for good.
 A second signature on the past would not do, since a carrier could leave it out. Our first segments always named a past by its frontier if the hub met that. A phone's frontier can name every stream,

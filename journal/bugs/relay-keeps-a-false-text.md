@@ -10,4 +10,5 @@ Status: open, partly fixed
 
 **Cost.** A relay looks up one summary for each fetched body. That was not measured.
 
-**Test.** That seed, which passes now. Other changes went in with the fix, and any of them can change what a seed forges. What is left has no expected failure.
+**Test.** `a_relay_with_the_summary_keeps_no_false_text` in `crates/replica/src/bodies/sent_body.rs`. `known_bug_a_relay_without_the_summary_keeps_no_false_text` there is expected to fail.
+Seed 143 passes now, but other changes went in with the fix, and any of them can change what a seed forges.

@@ -124,6 +124,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+    use crate::gossip::state::{Asks, Notice, Topic};
     use crate::link::message::Load;
     use crate::testbed::{Testbed, noise};
 
@@ -170,6 +171,41 @@ mod tests {
             assert!(!bed.devices[device].answers.has_body(sighting));
         }
         assert_eq!(text(&mut bed, sighting), None);
+    }
+
+    /// In a fleet of one district, a truck that carries an ask is given a false answer.
+    fn relay_keeps_a_lie(has_the_summary: bool) -> bool {
+        let (mut bed, truck) = (Testbed::new(&[Shelter, Shelter, Truck]), 2);
+        let sighting = bed.create(HOME, json!({"text": noise(1, 300)}));
+        let home = &mut bed.devices[HOME];
+        home.seal_all();
+        let (offset, item) = home.log.items_from(0).next().unwrap();
+        let segment = home.cx.disk.get(floodline_disk::Table::Segments, &offset.to_be_bytes()).unwrap();
+        let drive = [crate::Freight::of_segment(item.span, segment)];
+        if has_the_summary {
+            bed.take_drive(truck, &drive, crate::Source::Own);
+        }
+        let (asker, asks) = (&bed.devices[ABROAD], Asks { bodies: [sighting].into(), ..Asks::default() });
+        let notice = Notice::sign(&asker.enrolment.secret, (Topic::Asks, asker.me.device), 1, &asks);
+        bed.devices[truck].take_notice(crate::link::LOCAL, notice.into()).unwrap();
+        let [kept_the_lie, has_a_text] = [2, 1].map(|seed| {
+            let sent = SentBody { body: Body(vec![Json::new(&noise(seed, 300))]), proof: Trailing(None) };
+            bed.devices[truck].take_answer(Load::Body(sighting), &deflate(&encode(&sent))).unwrap();
+            bed.devices[truck].answers.has_body(sighting)
+        });
+        assert!(has_a_text, "the true text was refused");
+        kept_the_lie
+    }
+
+    #[test]
+    fn a_relay_with_the_summary_keeps_no_false_text() {
+        assert!(!relay_keeps_a_lie(true));
+    }
+
+    #[test]
+    #[should_panic(expected = "it was taken on trust")]
+    fn known_bug_a_relay_without_the_summary_keeps_no_false_text() {
+        assert!(!relay_keeps_a_lie(false), "it was taken on trust");
     }
 
     #[test]
