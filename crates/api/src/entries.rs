@@ -229,11 +229,11 @@ pub struct MarkedEntry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Doubt {
-    /// The store was damaged, and no other device has made good the loss yet.
+    /// The store was damaged or replaced, and the device cannot tell that it has all its marks back.
     Repaired,
     /// A drive is being taken in, or that was interrupted.
     Restoring,
-    /// Some of a drive could not be taken in, and no other device has brought the rest yet.
+    /// Some of a drive could not be taken in, and the device cannot tell that it has the rest.
     PartOfADrive,
     /// This handheld has skipped some of the valley's news, or has no room for every mark.
     Trimmed,

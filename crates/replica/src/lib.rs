@@ -12,6 +12,7 @@ mod client;
 mod context;
 mod custody;
 mod districts;
+mod doubts;
 mod editions;
 mod encounters;
 mod gossip;

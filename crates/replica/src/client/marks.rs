@@ -3,59 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Doubt, EntryId, Links, MAX_LINKS_LISTED, MarkedEntry, Marks};
-use floodline_disk::{Disk, Table};
+use floodline_disk::Disk;
 use floodline_record::Record;
 
 use crate::bodies::FetchRequests;
 use crate::context::Context;
+use crate::doubts;
 use crate::hub::{StandIns, Waiting};
 use crate::index::Mentions;
 use crate::link::message::Answer;
 use crate::log::indexed::IndexedLog;
 use crate::member::LocalView;
-use crate::storage::rows::{Rows, decode, encode};
-use crate::sync::drives::BoxId;
+use crate::storage::rows::encode;
 
-/// Followed by a `Doubt`, and for one about a drive, by the id of that drive's last box.
-const DOUBT: &[u8] = b"may lack marks ";
 /// So that an answer fits in a message.
 const MAX_MARKS_SENT_BYTES: usize = 3 << 20;
 /// The same for the marks of writes that are held back. With more, the device says that it may lack some.
 const MAX_HELD_BACK_BYTES: usize = 256 << 10;
 /// How many records of unidentified marks one question sends for.
 const MAX_SENT_FOR: usize = 8;
-
-fn key(doubt: Doubt) -> Vec<u8> {
-    [DOUBT, &encode(&doubt)].concat()
-}
-
-/// Notes a reason why this disk may lack a mark. It outlasts a restart.
-pub(crate) fn raise_doubt(disk: &mut dyn Disk, doubt: Doubt) {
-    disk.put(Table::State, &key(doubt), &[0]);
-}
-
-pub(crate) fn settle_doubt(disk: &mut dyn Disk, doubt: Doubt) {
-    disk.clear(Table::State, &key(doubt));
-}
-
-/// Part of a drive has been taken in, and the rest may have a mark on somebody whom that part has brought.
-pub(crate) fn doubt_drive(disk: &mut dyn Disk, last_box: &BoxId) {
-    disk.put(Table::State, &[&key(Doubt::Restoring)[..], last_box].concat(), &[0]);
-}
-
-/// No drive is being taken in any more. A doubt about one ends only if its last box is among those of a drive that was
-/// taken `whole`. A doubt from before they named a box ends with any such drive.
-pub(crate) fn review_drive_doubts(disk: &mut dyn Disk, whole: Option<&[BoxId]>) {
-    for prefix in [Doubt::PartOfADrive, Doubt::Restoring].map(key) {
-        for row in disk.keys(Table::State, &prefix) {
-            let last_box = &row[prefix.len()..];
-            disk.delete(Table::State, &row);
-            if !whole.is_some_and(|boxes| last_box.is_empty() || boxes.iter().any(|id| id == last_box)) {
-                disk.put(Table::State, &[&key(Doubt::PartOfADrive), last_box].concat(), &[0]);
-            }
-        }
-    }
-}
 
 /// Answers from this device's own index.
 pub(crate) fn links_in_index(disk: &dyn Disk, log: &IndexedLog, entries: &[EntryId]) -> Links {
@@ -166,7 +132,7 @@ pub(crate) fn marks_in_index(
 ) -> Marks {
     let unidentified: Vec<_> = log.index().unidentified_marks().take(MAX_SENT_FOR).collect();
     unidentified.iter().for_each(|&record| fetch_requests.request_fetch(cx, record));
-    let noted = cx.disk.keys(Table::State, DOUBT).first().and_then(|key| decode(&key[DOUBT.len()..]));
+    let noted = doubts::current(&*cx.disk, log);
     let held_back = held_back_marks(&*cx.disk, waiting, log, stand_ins);
     let doubt = if !can_vouch {
         Some(Doubt::NoAnswer)
@@ -187,7 +153,7 @@ pub(crate) fn can_send_marks(log: &IndexedLog) -> bool {
 
 /// A person has decided that the marks which this device has are all that it will get.
 pub(super) fn accept_marks(disk: &mut dyn Disk, log: &mut IndexedLog) {
-    disk.clear(Table::State, DOUBT);
+    doubts::overrule(disk, log);
     log.accept_marks(disk);
 }
 

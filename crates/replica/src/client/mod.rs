@@ -40,7 +40,6 @@ pub(crate) use self::carrying_on::Loss;
 use self::gathered::Gathered;
 pub(crate) use self::history::History;
 use self::history::{Recorder, Viewpoint};
-pub(crate) use self::marks::{doubt_drive, raise_doubt, review_drive_doubts, settle_doubt};
 use self::paging::Paging;
 pub use self::retries::key_prefix;
 pub(crate) use self::seen::Seen;

@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::custody::holdings::{BodyRange, Lane};
 use crate::custody::release::{Grounds, Release, permit};
 use crate::custody::{COPIES, Standing};
+use crate::doubts::Ledger;
 use crate::hub::{Hub, intake};
 use crate::index::Mentions;
 use crate::link::Links;
@@ -126,6 +127,9 @@ impl Waiting {
     }
 
     pub fn put(&mut self, disk: &mut dyn Disk, handed: Handed, position: Option<Position>) {
+        if Mentions::newly_marked(&handed.write.update).next().is_some() {
+            Ledger::note(disk, vec![handed.write.update.id]);
+        }
         let row = Row { handed, position };
         disk.save(Table::Waiting, &row.handed.write.update.id.to_key(), &row);
         self.remember(row);

@@ -15,7 +15,7 @@ mod sorted;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_api::{ALIAS, Doubt, EntryId, LEFT_AS, List, MAX_RESULTS, MarkedEntry, Scope, Search};
+use floodline_api::{ALIAS, EntryId, LEFT_AS, List, MAX_RESULTS, MarkedEntry, Scope, Search};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_names::{Likeness, Mention, NameIndex};
@@ -31,7 +31,7 @@ pub(crate) use self::links::Mentions;
 use self::records::Records;
 use self::sorted::{First, MAX_SORTED};
 use crate::Millis;
-use crate::client::raise_doubt;
+use crate::doubts;
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::storage::budget::Budget;
@@ -318,7 +318,7 @@ impl Index {
         self.records.clear(disk, log);
         (self.catalogue, self.owed) = Default::default();
         self.links.flush(disk);
-        raise_doubt(disk, Doubt::Trimmed);
+        doubts::note_skip(disk);
         self.names.trim(disk, 0);
     }
 

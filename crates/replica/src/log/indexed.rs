@@ -15,6 +15,7 @@ use floodline_record::{DeviceId, Kind, Record, RecordId, Target, Timestamp, Upda
 use crate::Checks;
 use crate::context::Context;
 use crate::custody::release::Release;
+use crate::doubts::Ledger;
 use crate::index::{Index, MAX_ABOUT_DEPTH};
 use crate::link::fault::Fault;
 use crate::log::{Base, Deltas, Entry, Log, Offset, Opened, Opening, Segment, needing_advice};
@@ -29,6 +30,9 @@ const RELEARN_EVERY: Millis = Millis(10);
 pub(crate) struct IndexedLog {
     log: Log,
     index: Index,
+    /// A vehicle has no kiosk, and so needs no [`Ledger`].
+    keeps_ledger: bool,
+    has_started_ledger: bool,
 }
 
 /// What the log has gained.
@@ -66,7 +70,8 @@ impl IndexedLog {
         log.checks = checks;
         log.deltas = Deltas::new(me.role, disk.capacity(), !log.vector().is_empty());
         log.keep_clear_of(first_free);
-        Self { index: Index::open(disk, &log, me.role, me.device), log }
+        let index = Index::open(disk, &log, me.role, me.device);
+        Self { index, log, keeps_ledger: !me.role.is_vehicle(), has_started_ledger: false }
     }
 
     pub fn index(&self) -> &Index {
@@ -135,10 +140,28 @@ impl IndexedLog {
         doubted.retain(|_| !self.index.is_complete());
         doubted.append(&mut self.log.take_doubted());
         self.index.merge(&mut *cx.disk, &self.log, &Vec::from_iter(&updates), cx.now);
+        if self.keeps_ledger {
+            self.note_marks(&mut *cx.disk, &updates);
+        }
         if !doubted.is_empty() {
             self.forget_records(cx, &doubted);
         }
         Growth { updates, has_dropped_records: !doubted.is_empty(), ..Growth::default() }
+    }
+
+    /// Lists in the ledger those of some updates that marks rest on. The index must have them already.
+    fn note_marks(&mut self, disk: &mut dyn Disk, updates: &[Arc<Update>]) {
+        if !std::mem::replace(&mut self.has_started_ledger, true) {
+            Ledger::start(disk, |disk| {
+                let marked = BTreeSet::from_iter(self.index.marks().into_iter().map(|it| it.entry.record));
+                let fields = marked.into_iter().filter_map(|id| self.index.get(disk, id)).flat_map(|it| it.fields);
+                fields.flat_map(|(_, field)| field.values).map(|value| value.by).collect()
+            });
+        }
+        // An index with no room for more marks is in doubt anyway, and its ledger must not grow either.
+        if !self.index.lacks_marks() {
+            Ledger::note(disk, updates.iter().filter(|it| self.index.bears_on_marks(it)).map(|it| it.id).collect());
+        }
     }
 
     /// See [`Opening::step`].

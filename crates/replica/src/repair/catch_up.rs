@@ -229,6 +229,7 @@ impl CatchUp {
     /// A peer remembers that this device had these positions, and its disk does not.
     pub(crate) fn learn_of_past(&mut self, cx: &mut Context, role: Role, log: &IndexedLog, had: &VersionVector) {
         if role == Role::Shelter {
+            crate::doubts::note_older_disk(&mut *cx.disk, log, had);
             self.note_receipt(&mut *cx.disk, had, log.vector(), cx.now);
             self.note_lost_disk(cx, role);
         }

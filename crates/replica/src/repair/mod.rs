@@ -28,7 +28,6 @@ pub(crate) mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::Doubt;
 use floodline_disk::{Damage, Disk, DiskError, KEYLESS, Table};
 use floodline_fleet::{Claims, Enrolment, Role};
 use floodline_record::{DeviceId, Record, RecordId, UpdateId};
@@ -40,10 +39,11 @@ pub(crate) use self::recent::RecentChanges;
 pub(crate) use self::unshared::AloneSince;
 pub(crate) use self::wait::{Awaited, RepairWait, View, awaits_lost_positions, name_lost_offsets};
 use crate::bodies::{BodyStore, Bundle, Provenance};
-use crate::client::{History, raise_doubt};
+use crate::client::History;
 use crate::context::Context;
 use crate::custody::Standing;
 use crate::custody::holdings::{BodyRange, Holdings};
+use crate::doubts::{self, Ledger};
 use crate::gossip::state::{GossipState, Notice};
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
@@ -130,6 +130,7 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
         RepairWait::begin(disk, evidence);
     }
     if has_lost_log || !keeps_view {
+        Ledger::salvage(disk, damage, |table| !damaged.contains(&table));
         place_keyless(disk);
         let prefixes: &[&[u8]] = if keeps_view { &LOG_ROWS } else { &[&[]] };
         for key in Vec::from_iter(prefixes.iter().flat_map(|prefix| disk.keys(Table::State, prefix))) {
@@ -141,7 +142,7 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
         GossipState::salvage(disk);
         seal_loose(disk);
         Orphans::set_aside(disk);
-        raise_doubt(disk, Doubt::Repaired);
+        doubts::note_repair(disk);
     } else if has_lost(&[Table::Notices]) {
         GossipState::salvage(disk);
     }
@@ -152,7 +153,7 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
     }
     if has_lost(&[Table::State, Table::Cache]) {
         Cache::note_damage(disk, has_lost(&[Table::State]));
-        raise_doubt(disk, Doubt::Repaired);
+        doubts::note_repair(disk);
     }
     if has_lost(&[Table::State, Table::Outbox, Table::CacheBodies]) {
         cache.records().for_each(|record| Recovery::default().add(disk, record));

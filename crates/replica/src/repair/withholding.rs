@@ -1,6 +1,6 @@
 //! What a device withholds and refuses while it waits after a repair, and the events that end the wait.
 
-use floodline_api::{Doubt, Found, Refusal, Request};
+use floodline_api::{Found, Refusal, Request};
 use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{Draft, RecordId, original_in};
@@ -15,8 +15,7 @@ use crate::link::LOCAL;
 use crate::link::message::{Bond, Query, ToHub};
 use crate::member::{LocalView, Pinning};
 use crate::repair::RepairWait;
-use crate::thin::neighbours::{is_only_witness, note_caught_up};
-use crate::{LinkId, Replica, client};
+use crate::{LinkId, Replica, doubts};
 
 /// Decides what may be shown while a repair is being made good.
 #[derive(Clone, Copy)]
@@ -187,19 +186,9 @@ impl Replica {
                 let within_reach = Seen::everything_in(&self.orphans.reach_from(self.log.vector()));
                 self.note_neighbour_after_repair(id, within_reach);
             }
-            if self.orphans.spans().next().is_none() {
-                // The peer has made good what it could of any marks of "do not disclose" that were lost.
-                let by_thin_link = self.links.peer(id).filter(|peer| peer.bond == Bond::Thin);
-                if by_thin_link.is_none() {
-                    client::settle_doubt(&mut *self.cx.disk, Doubt::PartOfADrive);
-                }
-                let is_enough = by_thin_link.is_none_or(|peer| {
-                    note_caught_up(&mut *self.cx.disk, peer.device);
-                    is_only_witness(&*self.cx.disk, &self.me, &self.membership, &self.gossip, &self.log)
-                });
-                if is_enough && !self.withholding().is_rolled_back() {
-                    client::settle_doubt(&mut *self.cx.disk, Doubt::Repaired);
-                }
+            if let Some(peer) = self.links.peer(id).filter(|_| self.orphans.spans().next().is_none()) {
+                let (me, is_behind) = (self.me.device, self.withholding().is_rolled_back());
+                doubts::note_caught_up(&mut *self.cx.disk, &self.log, &self.membership, me, peer.device, is_behind);
             }
             super::restored_writes::forget_lasting(&mut *self.cx.disk, &self.gossip, &self.membership);
             let is_last_resort = self.links.peer(id).is_some_and(|peer| match peer.bond {

@@ -12,7 +12,6 @@ use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::bodies::{BodyStore, Bundle, Provenance};
-use crate::client::{doubt_drive, review_drive_doubts};
 use crate::custody::holdings::BodyRange;
 use crate::editions::Surroundings;
 use crate::gossip::state::{self, GossipState, Notice, Topic};
@@ -30,7 +29,7 @@ use crate::storage::log_holes;
 use crate::storage::rows::{decode, encode, number_in};
 use crate::timers::Timer;
 use crate::version::{Span, VersionVector};
-use crate::{Millis, Replica};
+use crate::{Millis, Replica, doubts};
 
 /// About how much one call loads.
 const LOAD_BYTES: usize = 512 << 10;
@@ -340,7 +339,7 @@ impl Replica {
             }
         }
         if unloaded.new > 0 {
-            doubt_drive(&mut *self.cx.disk, &consignment.last_box);
+            doubts::note_drive_begun(&mut *self.cx.disk, &consignment.last_box);
             self.note_unloaded();
             if source == Source::Own {
                 self.past.note_lost_disk(&mut self.cx, self.me.role);
@@ -374,7 +373,7 @@ impl Replica {
 
     /// All of a drive has been tried. `whole` has its boxes, unless some of it was left out for any reason.
     pub fn finish_unloading(&mut self, whole: Option<&[BoxId]>) {
-        review_drive_doubts(&mut *self.cx.disk, whole);
+        doubts::note_drive_ended(&mut *self.cx.disk, whole);
         restored_writes::forget_lasting(&mut *self.cx.disk, &self.gossip, &self.membership);
     }
 

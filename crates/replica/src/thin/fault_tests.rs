@@ -182,8 +182,7 @@ fn a_thin_link_does_not_vouch_for_the_rest_of_a_drive() {
 }
 
 #[test]
-#[should_panic(expected = "the doubt has ended")]
-fn known_bug_no_peer_vouches_for_the_rest_of_a_drive_that_it_never_had() {
+fn no_peer_vouches_for_the_rest_of_a_drive_that_it_never_had() {
     let mut bed = after_part_of_a_drive();
     bed.meet(0, 1);
     assert_eq!(doubt_about_marks(&mut bed.devices[0]), Some(Doubt::PartOfADrive), "the doubt has ended");

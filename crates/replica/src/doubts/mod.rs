@@ -1,0 +1,148 @@
+//! Whether this disk may have lost a mark of "do not disclose". While it may, the public is shown nobody.
+//!
+//! A doubt ends on evidence, or when a person overrules it. Catching up with one peer is no evidence, because that peer
+//! may never have had the mark.
+//!
+//! | loss | the evidence that ends the doubt |
+//! | --- | --- |
+//! | Damage that spared the [`Ledger`] | The log has every update that the ledger lists |
+//! | An older or empty disk, of which a peer has told the device | The log has every position that the peer remembers |
+//! | Part of a drive | The same drive has been taken in whole |
+//! | Any loss, unless a listed update is still missing | The log has caught up with every other surviving device |
+
+mod ledger;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+
+use floodline_api::Doubt;
+use floodline_disk::{Disk, Table};
+use floodline_record::DeviceId;
+
+pub(crate) use self::ledger::Ledger;
+use crate::log::Log;
+use crate::membership::Membership;
+use crate::storage::rows::{Rows, decode, encode};
+use crate::sync::drives::BoxId;
+use crate::version::VersionVector;
+
+/// Rows are kept in both tables, which seldom share a page. A repair empties the first.
+const COPIES: [Table; 2] = [Table::State, Table::Retries];
+/// Followed by a `Doubt`, and for one about a drive, by the id of that drive's last box.
+const DOUBT: &[u8] = b"may lack marks ";
+/// In `Table::Retries`: the positions that an earlier disk of this device had.
+const FORGOTTEN: &[u8] = b"marks forgotten";
+/// In `Table::State`: the devices that the log has caught up with since the last loss.
+const WITNESSES: &[u8] = b"marks witnesses";
+
+fn key(doubt: Doubt) -> Vec<u8> {
+    [DOUBT, &encode(&doubt)].concat()
+}
+
+fn rows(disk: &dyn Disk, prefix: &[u8]) -> BTreeSet<Vec<u8>> {
+    COPIES.into_iter().flat_map(|table| disk.keys(table, prefix)).collect()
+}
+
+fn remove(disk: &mut dyn Disk, prefix: &[u8]) {
+    COPIES.into_iter().for_each(|table| disk.clear(table, prefix));
+}
+
+fn note_loss(disk: &mut dyn Disk, row: &[u8]) {
+    COPIES.into_iter().for_each(|table| disk.put(table, row, &[0]));
+    remove(disk, WITNESSES);
+}
+
+fn is_raised(disk: &dyn Disk, doubt: Doubt) -> bool {
+    !rows(disk, &key(doubt)).is_empty()
+}
+
+fn lacks_what_it_forgot(disk: &dyn Disk, log: &Log) -> bool {
+    disk.load(Table::Retries, FORGOTTEN).is_some_and(|had| !log.had(&had).covers(&had))
+}
+
+/// One reason why this disk may have lost a mark, if there is any.
+pub(crate) fn current(disk: &dyn Disk, log: &Log) -> Option<Doubt> {
+    let noted = rows(disk, DOUBT).first().and_then(|row| decode(&row[DOUBT.len()..]));
+    noted.or_else(|| lacks_what_it_forgot(disk, log).then_some(Doubt::Repaired))
+}
+
+/// A repair has left out some rows. [`Ledger::salvage`] must have seen the disk first.
+pub(crate) fn note_repair(disk: &mut dyn Disk) {
+    note_loss(disk, &key(Doubt::Repaired));
+}
+
+/// The log has skipped ahead. A repair starts the log again, and so ends this doubt.
+pub(crate) fn note_skip(disk: &mut dyn Disk) {
+    disk.put(Table::State, &key(Doubt::Trimmed), &[0]);
+}
+
+/// A peer remembers that this device `had` these positions, and its disk does not.
+pub(crate) fn note_older_disk(disk: &mut dyn Disk, log: &Log, had: &VersionVector) {
+    let mut forgotten: VersionVector = disk.load(Table::Retries, FORGOTTEN).unwrap_or_default();
+    if !forgotten.covers(had) && !log.had(had).covers(had) {
+        forgotten.merge(had);
+        disk.save(Table::Retries, FORGOTTEN, &forgotten);
+    }
+}
+
+/// Part of a drive has been taken in, and the rest may have a mark on somebody whom that part has brought.
+pub(crate) fn note_drive_begun(disk: &mut dyn Disk, last_box: &BoxId) {
+    note_loss(disk, &[&key(Doubt::Restoring)[..], last_box].concat());
+}
+
+/// No drive is being taken in any more. A doubt about one ends only if its last box is among those of a drive that was
+/// taken `whole`. A doubt from before they named a box ends with any such drive.
+pub(crate) fn note_drive_ended(disk: &mut dyn Disk, whole: Option<&[BoxId]>) {
+    for prefix in [Doubt::PartOfADrive, Doubt::Restoring].map(key) {
+        let doubted = rows(disk, &prefix);
+        remove(disk, &prefix);
+        for last_box in doubted.iter().map(|row| &row[prefix.len()..]) {
+            if !whole.is_some_and(|boxes| last_box.is_empty() || boxes.iter().any(|id| id == last_box)) {
+                note_loss(disk, &[&key(Doubt::PartOfADrive), last_box].concat());
+            }
+        }
+    }
+}
+
+/// The log has all that a `peer`'s has, and all that a repair set aside. It `is_rolled_back` if it still lacks
+/// something that the device had shown.
+pub(crate) fn note_caught_up(
+    disk: &mut dyn Disk,
+    log: &Log,
+    membership: &Membership,
+    me: DeviceId,
+    peer: DeviceId,
+    is_rolled_back: bool,
+) {
+    if !lacks_what_it_forgot(disk, log) {
+        remove(disk, FORGOTTEN);
+        if !is_raised(disk, Doubt::Repaired) && !is_raised(disk, Doubt::PartOfADrive) {
+            return remove(disk, WITNESSES);
+        }
+    }
+    let mut witnesses: BTreeSet<DeviceId> = disk.load(Table::State, WITNESSES).unwrap_or_default();
+    if witnesses.insert(peer) {
+        disk.save(Table::State, WITNESSES, &witnesses);
+    }
+    let mut devices = membership.certificates().map(|it| it.claims.device);
+    let has_met_all = devices.all(|it| it == me || witnesses.contains(&it) || membership.is_lost(it));
+    if has_met_all {
+        remove(disk, &key(Doubt::PartOfADrive));
+        remove(disk, FORGOTTEN);
+    }
+    let ledger = Ledger::load(disk).unwrap_or_default();
+    let has_every_mark = ledger.is_within(log) && (ledger.is_complete() || has_met_all);
+    if has_every_mark && !is_rolled_back && is_raised(disk, Doubt::Repaired) {
+        remove(disk, &key(Doubt::Repaired));
+        ledger.mark_complete(disk);
+    }
+}
+
+/// A person has decided that the marks which this device has are all that it will get.
+pub(crate) fn overrule(disk: &mut dyn Disk, log: &Log) {
+    [DOUBT, FORGOTTEN, WITNESSES].into_iter().for_each(|prefix| remove(disk, prefix));
+    if let Some(ledger) = Ledger::load(disk) {
+        ledger.limited_to(log).mark_complete(disk);
+    }
+}

@@ -1,0 +1,108 @@
+use floodline_api::{Doubt, Request};
+use floodline_disk::Table;
+use floodline_fleet::Role::{Shelter, Truck};
+use floodline_fleet::{Applicant, Authority};
+use floodline_record::Timestamp;
+use serde_json::json;
+
+use crate::testbed::{Testbed, doubt_about_marks};
+use crate::{LinkClass, Millis};
+
+const KIOSK: usize = 0;
+/// It has the sighting, and has never had the mark.
+const BEHIND: usize = 1;
+const WITNESS: usize = 2;
+const QUICK: LinkClass = LinkClass { bits_per_s: 64_000, bytes_per_day: None };
+const LOG_AND_STATE: [Table; 5] = [Table::Segments, Table::Loose, Table::Outbox, Table::State, Table::Notices];
+
+/// Shelters in camps of their own.
+fn shelters(count: u8) -> Testbed {
+    let applicant = |n: u8| Applicant { name: n.to_string(), role: Shelter, camp: Some(n.to_string()), seed: [n; 32] };
+    Testbed::of(Authority::found("valley", Timestamp(0), [255; 32]).enrol((0..count).map(applicant)))
+}
+
+fn by_radio(bed: &mut Testbed, peer: usize) {
+    let link = bed.connect_thin(KIOSK, peer, QUICK);
+    bed.wait(Millis::minutes(1));
+    bed.cut(link);
+}
+
+fn in_person(bed: &mut Testbed, peer: usize) {
+    bed.wait(Millis::minutes(1));
+    bed.meet(peer, KIOSK);
+}
+
+fn mark_somebody(bed: &mut Testbed, meet: fn(&mut Testbed, usize)) {
+    let ana = bed.create(KIOSK, json!({ "name": "Ana Ruiz" }));
+    meet(bed, BEHIND);
+    bed.edit(KIOSK, ana, json!({ "set": { "withheld": true } }));
+    meet(bed, WITNESS);
+}
+
+fn doubt(bed: &mut Testbed) -> Option<Doubt> {
+    doubt_about_marks(&mut bed.devices[KIOSK])
+}
+
+fn assert_waits_for_the_witness(bed: &mut Testbed, meet: fn(&mut Testbed, usize)) {
+    meet(bed, BEHIND);
+    assert_eq!(doubt(bed), Some(Doubt::Repaired));
+    meet(bed, WITNESS);
+    assert_eq!(doubt(bed), None);
+}
+
+#[test]
+fn a_truck_that_never_had_a_lost_mark_does_not_end_the_doubt_and_one_that_brings_it_does() {
+    let mut bed = Testbed::new(&[Shelter, Truck, Truck, Truck]);
+    mark_somebody(&mut bed, in_person);
+    bed.repair(KIOSK, |table, _| LOG_AND_STATE.contains(&table));
+    assert_waits_for_the_witness(&mut bed, in_person);
+}
+
+#[test]
+fn a_shelter_that_cannot_tell_what_it_lost_waits_for_every_other_device() {
+    for meet in [by_radio, in_person] {
+        let mut bed = shelters(3);
+        mark_somebody(&mut bed, meet);
+        bed.repair(KIOSK, |table, _| LOG_AND_STATE.contains(&table) || table == Table::Retries);
+        assert_waits_for_the_witness(&mut bed, meet);
+    }
+}
+
+#[test]
+fn only_a_person_ends_the_doubt_about_a_mark_that_is_gone_everywhere_and_need_do_so_only_once() {
+    let mut bed = Testbed::new(&[Shelter, Truck]);
+    let ana = bed.create(KIOSK, json!({ "name": "Ana Ruiz" }));
+    in_person(&mut bed, BEHIND);
+    bed.edit(KIOSK, ana, json!({ "set": { "withheld": true } }));
+    for expected in [Some(Doubt::Repaired), None] {
+        bed.repair(KIOSK, |table, _| LOG_AND_STATE.contains(&table) || table == Table::Parity);
+        in_person(&mut bed, BEHIND);
+        assert_eq!(doubt(&mut bed), expected);
+        bed.ask(KIOSK, Request::CarryOn);
+        bed.ask(KIOSK, Request::AcceptMarks);
+        assert_eq!(doubt(&mut bed), None);
+    }
+}
+
+#[test]
+fn a_shelter_that_is_told_of_its_lost_disk_doubts_its_marks_until_it_has_all_that_it_had() {
+    let mut bed = Testbed::new(&[Shelter, Truck, Truck, Truck]);
+    mark_somebody(&mut bed, in_person);
+    let had = bed.devices[KIOSK].log.vector().clone();
+    bed.wipe(KIOSK);
+    // A receipt travels ahead of the log that it names.
+    let kiosk = &mut bed.devices[KIOSK];
+    kiosk.past.learn_of_past(&mut kiosk.cx, Shelter, &kiosk.log, &had);
+    assert_waits_for_the_witness(&mut bed, in_person);
+}
+
+#[test]
+fn a_repair_does_not_end_the_doubt_about_a_drive() {
+    let mut bed = Testbed::new(&[Shelter, Truck, Truck]);
+    mark_somebody(&mut bed, in_person);
+    super::note_drive_begun(&mut *bed.devices[KIOSK].cx.disk, &[1; 16]);
+    bed.devices[KIOSK].finish_unloading(None);
+    bed.repair(KIOSK, |table, _| table == Table::Segments);
+    in_person(&mut bed, WITNESS);
+    assert_eq!(doubt(&mut bed), Some(Doubt::PartOfADrive));
+}
