@@ -2,6 +2,7 @@
 //!
 //! The camp is worked out when a record is read, so records need not store it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde_json::Value;
@@ -100,8 +101,11 @@ fn camp_of(view: &RecordView, place: &ValueView, home_camp: impl Fn(DeviceId) ->
     // A revoked device's word on who first wrote a place is not taken, but nor is the place its own.
     let is_put_back =
         place.revoked && view.values(&format!("{RESTORED}{PLACE}")).any(|note| note.by == Some(written.by));
-    stated_camp(view, view.details(CAMP, PLACE, place))
-        .or_else(|| home_camp(written.by.writer.device).filter(|_| !is_imported && !is_put_back))
+    let own = stated_camp(view, view.details(CAMP, PLACE, place))
+        .or_else(|| home_camp(written.by.writer.device).filter(|_| !is_imported && !is_put_back));
+    let doubtful = view.doubtful_details(CAMP, PLACE, place).map(|camp| text(&camp.value));
+    let camps = BTreeSet::from_iter(doubtful.chain(own).filter(|camp| !camp.is_empty()));
+    Some(Vec::from_iter(camps).join(" / "))
 }
 
 impl RecordView {
@@ -178,8 +182,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "East / South")]
-    fn known_bug_no_clock_gives_a_place_the_camp_that_another_device_wrote_alone() {
+    fn no_clock_gives_a_place_the_camp_that_another_device_wrote_alone() {
         let camp = (CAMP, json!("East"), NORTHERN_EDIT, 9);
         assert_eq!(places("person", &[clinic(SOUTHERN_EDIT, 5), camp]), ["Clinic (East / South)"]);
     }

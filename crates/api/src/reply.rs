@@ -280,6 +280,14 @@ pub struct ValueView {
     /// That device is a shelter, and has been revoked.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub by_revoked_shelter: bool,
+    /// For a person's `status`, `seen_at`, `place` or `camp` that was written without some of the others: the edits
+    /// behind those that its writer had seen. Missing if its device knew of no such edit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Id>>)]
+    pub after: Option<Vec<UpdateId>>,
+    /// For a guest whose details have been edited: when they were checked in, unless `of/GUEST/since` says so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since: Option<Stamp>,
 }
 
 /// The concurrent values of a field that cannot be shown whole. A missing value may never come, so it hides no other.

@@ -8,7 +8,7 @@ use floodline_api::{
     ALIAS, DeviceId, GUEST, Hit, Kind, LEFT_AS, LeftAs, Place, RecordId, RecordView, Stamp, UpdateId, ValueView,
     WITHHELD_AS, is_explicit_false,
 };
-pub use floodline_api::{DATED, EntryId, KEPT, SAME, SOURCE_DATE, WITHHELD};
+pub use floodline_api::{DATED, EntryId, KEPT, SAME, SINCE, SOURCE_DATE, WITHHELD};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -20,7 +20,7 @@ use crate::imported::{
     AS_FILED, BORN, FOREIGN_REST, FOREIGN_SEEN, Imported, as_last_imported, has_copied_expiry, imports_of,
     is_from_a_superseded_import, was_created_from_pfif,
 };
-use crate::news::{BEFORE_REUNION, Clock, Timing, has_rival_statuses};
+use crate::news::{BEFORE_REUNION, Clock, Timing, has_a_place_apart, has_rival_statuses};
 use crate::presence::{PRESENCE_NOTES, mentions_a_death, noted_statuses};
 use crate::seen::{CLOCKS_AGREE_WITHIN_S, Seen};
 
@@ -32,9 +32,6 @@ pub const FOLLOWS: &str = "follows";
 pub const EVERY_STATUS: &str = "*";
 /// Written with a place: the label of the status that its writer had been shown.
 pub const PLACE_FOLLOWS: &str = "follows/place";
-/// A guest's mark: the `Stamp` of their check-in. A correction or a check-out replaces the value that would otherwise tell.
-/// An import writes only the time, along with the guest.
-pub const SINCE: &str = "since";
 /// A guest's mark, written with a check-out that a sheet has made, so that it does so only once. It is the latest time at
 /// which they can have left, or `true` if the sheet gave no date.
 pub const LEFT_BY: &str = "imported/left";
@@ -94,6 +91,8 @@ pub struct Entry {
     /// A report's status has changed since its place was written. So the place is where the person went missing, and
     /// must not be given as where they are.
     pub place_is_stale: bool,
+    /// Its place and its status are two accounts, whose writers did not know of each other. The place is then stale too.
+    pub place_is_apart: bool,
     /// For each standing change of its place or its camp: the device on whose pages it was made, if on any.
     pub moved_on: Vec<Option<DeviceId>>,
     /// Its place or its camp is long, and is not in this view of its record.
@@ -232,6 +231,7 @@ impl Entry {
             place: Place::of(view),
             places: Place::all(view),
             place_is_stale: false,
+            place_is_apart: false,
             moved_on: Vec::new(),
             awaits_place: view.pending.iter().any(|field| says_where(field)),
             age: None,
@@ -383,6 +383,9 @@ impl Entry {
         // A handheld may have written the date, or removed the age that stood before it.
         self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex") && !is_from_a_birth_date;
         self.fill_in_times(view);
+        self.place_is_apart = has_a_place_apart(view);
+        self.place_is_stale |= self.place_is_apart;
+        self.disputed |= self.place_is_apart;
     }
 
     fn fill_in_times(&mut self, view: &RecordView) {
@@ -564,7 +567,7 @@ pub fn check_in(view: &RecordView, guest: &EntryId) -> Option<Stamp> {
     });
     let current = || {
         let field = guest.guest_field()?;
-        view.values(&field).filter_map(|value| view.stamp(&field, value)).min_by_key(|stamp| stamp.at)
+        view.values(&field).filter_map(|value| value.since.or(view.stamp(&field, value))).min_by_key(|stamp| stamp.at)
     };
     noted.min_by_key(|check_in| check_in.at).or_else(current)
 }

@@ -39,7 +39,8 @@ impl Seen {
     }
 
     /// What a record says of when one of its statuses was seen. A time that was given for an earlier
-    /// status says nothing of it. One that cannot be read, or is after its own writing, may stand for any time before.
+    /// status says nothing of it. One that cannot be read, is after its own writing, or was written apart from the
+    /// status may stand for any time before.
     pub fn of(view: &RecordView, status: &ValueView) -> Option<Self> {
         let read = |value: &ValueView| {
             let given = view.stamp(SEEN_AT, value)?;
@@ -50,8 +51,11 @@ impl Seen {
                 None => Self { from: i64::MIN, until: given.at },
             })
         };
+        let doubtful =
+            view.doubtful_details(SEEN_AT, STATUS, status).map(|_| Self { from: i64::MIN, until: status.at });
         view.details(SEEN_AT, STATUS, status)
             .filter_map(read)
+            .chain(doubtful)
             .reduce(|a, b| Self { from: a.from.min(b.from), until: a.until.max(b.until) })
     }
 

@@ -46,6 +46,8 @@ pub enum BadWrite {
     TooManyFields(usize),
     #[error("a field's name must be 1 to {MAX_FIELD_NAME_BYTES} bytes, with no control characters")]
     FieldName,
+    #[error("field {0:?} has an ending that is reserved for the device's own notes: give it another name")]
+    Reserved(String),
     #[error("field {0:?} is changed twice: set it, unset it or add to it, but only one of those")]
     Twice(String),
     #[error("field {0:?} has no such count to keep: read the record again")]
@@ -197,6 +199,9 @@ fn check(actions: &[(String, Action)], current: &Record) -> Result<(), BadWrite>
     for (field, action) in actions {
         if !is_field_name(field) {
             return Err(BadWrite::FieldName);
+        }
+        if crate::is_device_note(field) {
+            return Err(BadWrite::Reserved(field.clone()));
         }
         if let Action::Add(amount) = action {
             let total = current.fields.get(&**field).map_or(Some(0), Field::total);

@@ -40,6 +40,6 @@ pub use residue::Residue;
 pub use rival::Rival;
 pub use twins::is_note;
 pub use update::{
-    ALIAS, About, Action, Body, Change, Digest, GUEST, Json, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, MAX_WRITE_BYTES,
-    Target, Update,
+    ALIAS, About, Action, Body, Change, DEVICE_NOTE, Digest, GUEST, Json, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS,
+    MAX_WRITE_BYTES, Target, Update, is_device_note,
 };

@@ -23,7 +23,10 @@ impl<'a> Rival<'a> {
     }
 
     fn has(&self, change: &Change) -> bool {
-        !change.is_amount() && !is_marker(&change.field) && matches!(change.action, Action::SetLong(_)) == self.is_long
+        !change.is_amount()
+            && !is_marker(&change.field)
+            && !crate::is_device_note(&change.field)
+            && matches!(change.action, Action::SetLong(_)) == self.is_long
     }
 
     /// The id that names these contents.

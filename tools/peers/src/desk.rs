@@ -69,6 +69,8 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
             revoked: false,
             by_revoked_shelter: false,
             by_shelter: false,
+            after: None,
+            since: None,
         }]
     };
     RecordView {

@@ -107,7 +107,9 @@ fn mark_of_write(record: RecordId, changes: &[(Box<str>, Change)]) -> u64 {
 }
 
 pub fn summary(update: &Update, in_edition: bool) -> Piece {
-    let marks = update.changes.iter().map(|change| match &change.action {
+    // No client sends or is shown a device's own notes.
+    let sent = update.changes.iter().filter(|change| !floodline_record::is_device_note(&change.field));
+    let marks = sent.map(|change| match &change.action {
         Action::Set(json) => mark_of_set(&change.field).wrapping_add(mark_of_json(json)),
         Action::SetLong(_) => mark_of_set(&change.field),
         Action::Unset => mark_of_unset(&change.field),

@@ -3,12 +3,12 @@
 //! Fields merge one by one. So an edit writes again the parts of the account that it leaves alone, each with the stamp
 //! of its first writing. Two edits that were made apart then meet in a dispute, and never in a mixture of the two.
 
-use floodline_api::{CAMP, Edit, KEPT, PLACE, RecordView, SEEN_AT, STATUS, Stamp, UpdateId, ValueView};
+use floodline_api::{ACCOUNT, CAMP, Edit, KEPT, PLACE, RecordView, SEEN_AT, STATUS, Stamp, UpdateId, ValueView};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::timing::Timing;
-use crate::entry::{Entry, FOLLOWS, OR, Source};
+use crate::entry::{Entry, FOLLOWS, OR, PLACE_FOLLOWS, Source};
 use crate::fields::{distinct, is_disputed, seen, text};
 use crate::imported::is_as_imported;
 
@@ -19,7 +19,7 @@ const FOLLOWED_BEFORE_REUNION: &str = "kept/before-reunion/follows";
 
 /// Whether a field holds a part of an account.
 pub fn is_account_field(field: &str) -> bool {
-    [STATUS, SEEN_AT, PLACE, CAMP].contains(&field)
+    ACCOUNT.contains(&field)
 }
 
 /// The updates behind a record's accounts, and behind the notes that go with them.
@@ -76,6 +76,23 @@ pub fn has_rival_statuses(view: &RecordView) -> bool {
     is_disputed(view, STATUS) || dates.iter().any(|date| *date != dates[0])
 }
 
+/// Whether clients that write one field at a time wrote these two without knowing of each other. A desk writes its
+/// status with `FOLLOWS`, and with the place if that goes with it. An import's place follows its own rules.
+fn is_apart(view: &RecordView, status: &ValueView, place: &ValueView) -> bool {
+    let follows_it = |note: &ValueView| {
+        note.by == place.by && view.stamp(STATUS, status).is_some_and(|it| note.value[0] == it.by.to_string())
+    };
+    view.are_written_apart((STATUS, status), (PLACE, place))
+        && view.values(FOLLOWS).all(|note| note.by != status.by)
+        && !view.values(PLACE_FOLLOWS).any(follows_it)
+        && !is_as_imported(view, PLACE)
+}
+
+/// Whether the record has a status and a place that nobody has given together.
+pub fn has_a_place_apart(view: &RecordView) -> bool {
+    view.values(STATUS).any(|status| view.values(PLACE).any(|place| is_apart(view, status, place)))
+}
+
 /// Removes any earlier date or camp that the edit's status or place would otherwise be left with.
 fn clear_details(edit: &mut Edit, is_present: impl Fn(&str) -> bool) {
     for field in [STATUS, PLACE] {
@@ -115,7 +132,10 @@ impl ShownAccount {
             place: view.values(PLACE).next().and_then(|place| Part::of(view, PLACE, place)),
             is_home: entry.source == Source::Report && is_as_imported(view, PLACE),
             present_camp: (entry.source == Source::Report && !entry.place_is_stale).then(|| entry.place.camp.clone()),
-            disputed: named([(STATUS, has_rival_statuses(view)), (PLACE, is_disputed(view, PLACE))]),
+            disputed: named([
+                (STATUS, has_rival_statuses(view)),
+                (PLACE, is_disputed(view, PLACE) || entry.place_is_apart),
+            ]),
             details: named([SEEN_AT, CAMP].map(|field| (field, view.fields.contains_key(field)))),
         }
     }
@@ -178,7 +198,7 @@ impl<'a> Side<'a> {
     /// Every account of a report or a sighting, unless they all agree.
     pub fn all_in(view: &'a RecordView) -> Vec<Self> {
         let has_rival_statuses = has_rival_statuses(view);
-        if !has_rival_statuses && !is_disputed(view, PLACE) {
+        if !has_rival_statuses && !is_disputed(view, PLACE) && !has_a_place_apart(view) {
             return Vec::new();
         }
         let values = |field| view.fields.get(field).map_or(&[][..], Vec::as_slice);
@@ -190,11 +210,20 @@ impl<'a> Side<'a> {
         if is_disputed(view, PLACE) {
             sides.retain(|side| has_rival_statuses || side.place.is_some());
             sides.extend(alone.into_iter().map(|place| Self { status: None, place: Some(place) }));
+        } else if let Some(&place) = alone.first().filter(|_| has_a_place_apart(view)) {
+            // Either may be wrong, or both may be right.
+            let joined = sides.iter().map(|side| Self { status: side.status, place: Some(place) });
+            sides.extend(Vec::from_iter([Self { status: None, place: Some(place) }].into_iter().chain(joined)));
         } else {
             // A place that none of them wrote is one that they all left as it was.
             sides.iter_mut().for_each(|side| side.place = side.place.or(alone.first().copied()));
         }
         sides
+    }
+
+    /// Whether it joins two accounts, for a person to confirm.
+    pub fn is_joined(&self, view: &RecordView) -> bool {
+        self.status.zip(self.place).is_some_and(|(status, place)| is_apart(view, status, place))
     }
 
     /// The edit that keeps this account, and the updates whose values it leaves though they were shown.
@@ -206,11 +235,14 @@ impl<'a> Side<'a> {
         // The place of a rejected status goes with it. One that was written alone is still to be decided on.
         let (rejected, mut alone): (Vec<_>, Vec<_>) = view.values(PLACE).partition(has_a_status);
         let drops_a_place = self.place.is_none() && !rejected.is_empty();
+        let drops_the_other = has_a_place_apart(view) && !is_disputed(view, PLACE);
         let place = if drops_a_place { alone.pop() } else { self.place };
         for (field, value) in [(STATUS, self.status), (PLACE, place)] {
             match value.and_then(|value| Part::of(view, field, value)) {
                 Some(part) => part.keep(field, &mut edit),
-                None if value.is_some() || (field == PLACE && drops_a_place) => edit.unset.push(field.into()),
+                None if value.is_some() || drops_the_other || (field == PLACE && drops_a_place) => {
+                    edit.unset.push(field.into())
+                }
                 None => {}
             }
         }

@@ -7,7 +7,8 @@ mod timing;
 use std::cmp::Reverse;
 
 pub use self::account::{
-    BEFORE_REUNION, ShownAccount, Side, account_writers, date_of, has_rival_statuses, is_account_field, undoing_reunion,
+    BEFORE_REUNION, ShownAccount, Side, account_writers, date_of, has_a_place_apart, has_rival_statuses,
+    is_account_field, undoing_reunion,
 };
 pub use self::timing::{Clock, Timing};
 use crate::entry::{DISPUTED, EVERY_STATUS, Entry, EntryId, Source};

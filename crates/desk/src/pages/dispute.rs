@@ -15,7 +15,7 @@ use crate::address::{Path, address};
 use crate::entry::{DATED, EntryId, KEPT};
 use crate::exchange::Twins;
 use crate::fields::{is_disputed, setting, values_here};
-use crate::news::{Side, account_writers, date_of, has_rival_statuses, is_account_field};
+use crate::news::{Side, account_writers, date_of, has_a_place_apart, has_rival_statuses, is_account_field};
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
 use crate::visit::Visitor;
@@ -72,7 +72,7 @@ fn naming(side: &Side) -> Vec<(&'static str, String)> {
 }
 
 fn account(id: &EntryId, view: &RecordView, side: &Side, now: i64) -> Markup {
-    let status = side.status.filter(|_| has_rival_statuses(view));
+    let status = side.status.filter(|_| has_rival_statuses(view) || has_a_place_apart(view));
     let date = status
         .and_then(|status| date_of(view, status))
         .map(|date| Seen::parse(&date).map(Seen::day_and_time).map_or(date, |(day, time)| format!("{day} {time}")));
@@ -88,7 +88,8 @@ fn account(id: &EntryId, view: &RecordView, side: &Side, now: i64) -> Markup {
                 div { @if place.removed { (say!("record.removed")) } @else { (parts::place(&Place::in_value(place))) } }
             }
         }
-        @if let Some(value) = side.status.or(side.place) { (signature(value, now)) }
+        @if side.is_joined(view) { p.aside { (say!("record.both_right")) } }
+        @else if let Some(value) = side.status.or(side.place) { (signature(value, now)) }
         button { (say!("record.keep")) }
     };
     form::action(&(address(id) + "/resolve"), contents)
@@ -151,7 +152,13 @@ pub async fn resolve(
     let (field, mut seen, accounts) = (typed.get("field"), typed.seen(), accounts(&id, &view));
     let edit = if DATED.contains(&field) && !accounts.is_empty() {
         let is_named = |side: &&Side| naming(side).iter().all(|(name, value)| typed.get(name) == value);
-        let (edit, left) = accounts.iter().find(is_named).ok_or_else(already_resolved)?.keeping(&view);
+        // The inputs of a joined account name its status alone too.
+        let (edit, left) = accounts
+            .iter()
+            .filter(is_named)
+            .max_by_key(|side| naming(side).len())
+            .ok_or_else(already_resolved)?
+            .keeping(&view);
         seen.retain(|update| !left.contains(update));
         edit
     } else if let Some(edit) = Twins::keeping(&visit.device, &view, field, typed.get("keep").parse().ok()).await? {

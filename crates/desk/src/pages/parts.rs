@@ -165,6 +165,7 @@ pub fn traits_of_person(person: &Person) -> String {
 pub fn whereabouts(entry: &Entry) -> Markup {
     html! {
         @if entry.place.is_empty() { (say!("person.place_unknown")) }
+        @else if entry.place_is_apart { (say!("person.place_apart", place = places_text(&entry.places))) }
         @else if entry.place_is_stale { (say!("person.went_missing_at", place = places_text(&entry.places))) }
         @else { (places(&entry.places)) }
     }

@@ -148,8 +148,7 @@ fn an_answer_does_not_outdate_a_death_that_has_since_been_given_a_later_date() {
 }
 
 #[test]
-#[should_panic(expected = "nobody wrote this")]
-fn known_bug_a_status_and_a_place_that_api_clients_write_apart_are_not_mixed() {
+fn a_status_and_a_place_that_api_clients_write_apart_are_not_mixed() {
     let laptop = Laptop::start();
     let sighting = injured(&laptop);
     for change in [json!({ "status": "dead" }), json!({ "place": "Ward" })] {
@@ -166,4 +165,31 @@ fn a_camp_and_a_date_that_a_client_of_another_device_corrects_alone_count() {
     next_second();
     laptop.takes_edit_from(&phone, sighting, json!({ "set": { "camp": "East", "seen_at": day } }));
     assert!(laptop.card(sighting).contains(&format!("Alive Clinic (East) Seen on {day}")));
+}
+
+#[test]
+fn commands_that_set_a_status_and_a_place_apart_make_a_dispute_with_three_answers() {
+    let (mut north, mut south) = Laptop::two_camps();
+    let entries = [(); 3].map(|()| injured(&north));
+    south.exchange_with(&north);
+    let set =
+        |laptop: &Laptop, it| entries.iter().for_each(|id| _ = laptop.says(&["edit", &id.to_string(), "--set", it]));
+    Laptop::apart([&mut north, &mut south], |north| set(north, "status=dead"), |south| set(south, "place=Ward"));
+    let answers: [(_, &[&str], &[&str]); 3] =
+        [("Dead", &["dead"], &[]), ("Ward", &[], &["Ward"]), ("both accounts", &["dead"], &["Ward"])];
+    for (entry, (words, status, place)) in entries.into_iter().zip(answers) {
+        assert!(north.card(entry).contains("Another account gives the place as Ward"), "{}", north.card(entry));
+        assert!(!keep(&north, entry, words).contains("Another account"));
+        assert_eq!([north.values(entry, "status"), north.values(entry, "place")], [status, place]);
+    }
+}
+
+#[test]
+fn a_death_does_not_take_a_date_that_an_api_client_wrote_for_the_living() {
+    let (laptop, day) = (Laptop::start(), hours_ago(72, "%F"));
+    let sighting = injured(&laptop);
+    for change in [json!({ "status": "dead" }), json!({ "seen_at": day })] {
+        laptop.edit(sighting, json!({ "set": change, "seen": [sighting] }));
+    }
+    assert!(!laptop.card(sighting).contains(&day), "{}", laptop.card(sighting));
 }

@@ -119,8 +119,7 @@ fn a_check_out_from_a_sheet_has_the_sheets_date() {
 }
 
 #[test]
-#[should_panic(expected = "the guest seems to have just arrived")]
-fn known_bug_a_guest_keeps_their_check_in_time_when_an_api_client_changes_their_bed() {
+fn a_guest_keeps_their_check_in_time_when_an_api_client_changes_their_bed() {
     let mut laptop = Laptop::start();
     let guest = |bed| json!({ "name": "Ana Ruiz", "age": 40, "bed": bed });
     let roster = laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": guest(1) }));

@@ -3,6 +3,7 @@
 pub(crate) mod authority;
 mod carrying_on;
 mod counts;
+pub(crate) mod device_notes;
 mod forgotten;
 mod gathered;
 mod history;

@@ -41,7 +41,7 @@ fn edit_in(update: &Update, body: Option<Body>) -> Edit {
             Action::Unset | Action::Add(_) => None,
         };
         match action {
-            _ if is_note(field) => {}
+            _ if is_note(field) || floodline_record::is_device_note(field) => {}
             Action::Set(_) | Action::SetLong(_) => edit.set.extend(value.map(|value| (field.to_string(), value))),
             Action::Unset => edit.unset.push(field.to_string()),
             Action::Add(amount) => _ = edit.add.insert(field.to_string(), *amount),

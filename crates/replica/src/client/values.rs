@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{Edit, ValueView};
-use floodline_record::{Body, Field, Record, RecordId, Slot, UpdateId, Value, is_note};
+use floodline_record::{Body, Field, Record, RecordId, Slot, UpdateId, Value, is_device_note, is_note};
 
 use super::authority::{is_by_revoked, is_by_revoked_shelter, is_by_shelter, is_trusted_shelter};
 use crate::membership::Membership;
@@ -22,6 +22,8 @@ pub(super) fn unattributed(record: &Record, count: i64) -> ValueView {
         revoked: false,
         by_shelter: false,
         by_revoked_shelter: false,
+        after: None,
+        since: None,
     }
 }
 
@@ -73,6 +75,8 @@ pub(super) fn values(
             revoked: is_by_revoked(membership, record, value.by),
             by_shelter: is_by_shelter(membership, record, value.by),
             by_revoked_shelter: is_by_revoked_shelter(membership, record, value.by),
+            after: None,
+            since: None,
         })
     };
     // A twin takes the offset of the value that it is shown for, so the order does not depend on which bodies are here.
@@ -96,7 +100,7 @@ pub(super) fn add_counted(id: RecordId, record: &Record, name: &str, views: &mut
 /// What the updates in a record did, as one edit.
 pub(super) fn as_edit(membership: &Membership, record: &Record, bodies: &BTreeMap<UpdateId, Body>) -> Edit {
     let mut edit = Edit::default();
-    for (name, field) in record.fields.iter().filter(|(name, _)| !is_note(name)) {
+    for (name, field) in record.fields.iter().filter(|(name, _)| !is_note(name) && !is_device_note(name)) {
         let values = self::values(membership, record, field, bodies).into_iter().flatten();
         match values
             .filter(|value| value.by.is_some() || field.values.is_empty())

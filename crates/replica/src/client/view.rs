@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Age, EntryId, GUEST, RecordView, ValueView, VersionView, WITHHELD};
-use floodline_record::{Body, Field, Record, RecordId, Slot, Timestamp, UpdateId, is_note};
+use floodline_record::{Body, Field, Record, RecordId, Slot, Timestamp, UpdateId, is_device_note, is_note};
 
 use super::authority::{bears_on_revoked, created_again, is_in_force};
 use super::news::{Latest, News};
@@ -81,7 +81,9 @@ impl<'a> Presenter<'a> {
     ) -> RecordView {
         let (mut fields, mut pending) = (BTreeMap::new(), Vec::new());
         let outdated = self.outdated.fields(id);
-        for (name, field) in record.fields.iter().filter(|(name, field)| !field.is_gone() && !is_note(name)) {
+        for (name, field) in
+            record.fields.iter().filter(|(name, field)| !field.is_gone() && !is_note(name) && !is_device_note(name))
+        {
             // What this device wrote itself stays readable, however old it is.
             let is_stale = outdated.is_some_and(|fields| fields.contains(name))
                 && field.values.iter().any(|value| value.slot != Slot::Removed)
@@ -90,6 +92,7 @@ impl<'a> Presenter<'a> {
                 Some(mut values) => {
                     values::add_counted(id, record, name, &mut values);
                     values.iter_mut().for_each(|value| credit_first_writer(self.membership, record, name, value));
+                    values.iter_mut().for_each(|value| super::device_notes::annotate(id, record, name, value));
                     values.extend(record.count_in_doubt(name).map(|count| values::unattributed(record, count)));
                     fields.insert(name.to_string(), without_twins(record, values));
                 }

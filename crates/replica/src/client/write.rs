@@ -8,6 +8,7 @@ use rand_chacha::rand_core::RngCore;
 
 use super::Seen;
 use super::counts::Counts;
+use super::device_notes::Sight;
 use super::retries::{Retries, WriteDigests};
 use super::view::add_twins;
 use crate::Replica;
@@ -185,11 +186,14 @@ impl Replica {
             add_twins(&current, seen);
         }
         let target = self.stranded().retarget(target, &mut draft);
-        let (update, body) = self.stranded().make_update(draft, id, target, &current).map_err(|error| match error {
-            BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
-            _ => Refusal::Invalid(error.to_string()),
-        })?;
+        let sight = Sight::of(&draft, &current);
+        let (mut update, body) =
+            self.stranded().make_update(draft, id, target, &current).map_err(|error| match error {
+                BadWrite::TooLarge(_) | BadWrite::TooManyFields(_) => Refusal::TooLarge(error.to_string()),
+                _ => Refusal::Invalid(error.to_string()),
+            })?;
         self.note_edited(&update, &current);
+        sight.add_notes(&mut update, body.as_ref());
         rests_on.into_iter().for_each(|record| self.cache.renew_lease(&mut self.cx, record));
         self.cache.return_overdue_leases(self.budget(), &mut self.cx, self.room, &mut self.links);
         let long_past = if self.history.seen().is_long() { encode(self.history.seen()).len() } else { 0 };

@@ -69,7 +69,9 @@ pub(super) fn outline(
         if field.values.iter().any(|value| matches!(value.slot, Slot::Long { .. })) {
             pending.push(name.to_string());
         } else {
-            fields.insert(name.to_string(), field.values.iter().filter_map(short).collect());
+            let mut values = Vec::from_iter(field.values.iter().filter_map(short));
+            values.iter_mut().for_each(|value| crate::client::device_notes::annotate(id, record, name, value));
+            fields.insert(name.to_string(), values);
         }
     }
     let view = RecordView { id, kind, camp: home_camp(id.writer.device), fields, pending, ..RecordView::default() };

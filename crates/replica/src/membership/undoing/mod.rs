@@ -332,7 +332,11 @@ impl Undoer<'_> {
                 undone.by_hand.push((id, name.to_string()));
             }
             // A stamp belongs to the update that wrote it, so writing it again would only hide that it was tampered with.
-            if is_mark || name.starts_with(RESTORED) || name.starts_with(AGAIN) {
+            if is_mark
+                || name.starts_with(RESTORED)
+                || name.starts_with(AGAIN)
+                || floodline_record::is_device_note(name)
+            {
                 continue;
             }
             let is_unreadable = |value: &Value| {

@@ -1,0 +1,141 @@
+//! What a device adds to a client's edit, so that readers can tell what the merge would otherwise forget.
+//!
+//! A note is a field of the same update, so it travels with the value that it describes and is replaced with it. No
+//! client sees it as a field: a view gives it as the value's `after` or `since`. Most edits need none.
+
+use floodline_api::{ACCOUNT, EntryId, GUEST, Kind, RESTORED, SINCE, Stamp, ValueView};
+use floodline_names::{Agreement, compare};
+use floodline_record::{Action, Body, DEVICE_NOTE, Draft, Record, RecordId, Slot, Update, UpdateId, Value};
+use serde::de::DeserializeOwned;
+use serde_json::json;
+
+fn note_on(record: RecordId, field: &str) -> String {
+    match field.starts_with(GUEST) {
+        true => EntryId::of_field(record, field).mark(SINCE) + DEVICE_NOTE,
+        false => format!("{field}{DEVICE_NOTE}"),
+    }
+}
+
+fn noted<T: DeserializeOwned>(id: RecordId, record: &Record, field: &str, by: UpdateId) -> Option<T> {
+    match &record.fields.get(&*note_on(id, field))?.values.iter().find(|note| note.by == by)?.slot {
+        Slot::Short(json) => serde_json::from_value(json.parse()).ok(),
+        _ => None,
+    }
+}
+
+fn standing<'a>(record: &'a Record, field: &str) -> impl Iterator<Item = &'a Value> + use<'a> {
+    record.fields.get(field).into_iter().flat_map(|it| &it.values).filter(|value| value.slot != Slot::Removed)
+}
+
+/// Gives a value of that field whatever its device noted with it.
+pub(crate) fn annotate(id: RecordId, record: &Record, field: &str, value: &mut ValueView) {
+    let Some(by) = value.by.filter(|&by| by != id) else { return };
+    if ACCOUNT.contains(&field) {
+        value.after = noted(id, record, field, by);
+    } else if field.starts_with(GUEST) {
+        value.since = noted(id, record, field, by);
+    }
+}
+
+/// The values that the writer of an edit knew of.
+pub(super) struct Sight<'a> {
+    copy: &'a Record,
+    /// Without a list, the writer knew all of the copy.
+    seen: Option<Vec<UpdateId>>,
+}
+
+impl<'a> Sight<'a> {
+    pub fn of(draft: &Draft, copy: &'a Record) -> Self {
+        Self { copy, seen: draft.seen.clone().filter(|_| draft.version != Some(copy.version)) }
+    }
+
+    /// A value that is written again or put back is old news, which says nothing of this copy.
+    pub fn add_notes(&self, update: &mut Update, body: Option<&Body>) {
+        if update.stands_for().next().is_some() || update.changes.iter().any(|it| it.field.starts_with(RESTORED)) {
+            return;
+        }
+        let after = self.rest_of_account(update);
+        let set = update.changes.iter().filter(|it| matches!(it.action, Action::Set(_) | Action::SetLong(_)));
+        let accounts =
+            set.filter(|it| ACCOUNT.contains(&&*it.field)).filter_map(|it| Some((&*it.field, json!(after.as_ref()?))));
+        let guests =
+            update.names().filter_map(|(field, name)| Some((field, json!(self.check_in(update, field, &name)?))));
+        let notes = Vec::from_iter(accounts.chain(guests).map(|(field, note)| (note_on(update.record(), field), note)));
+        update.add_device_notes(notes, body);
+    }
+
+    /// Of the edits behind the parts of a person's account that this one leaves alone, those that its writer knew of.
+    /// Nothing if there are no such edits, known or not.
+    fn rest_of_account(&self, update: &Update) -> Option<Vec<UpdateId>> {
+        self.copy.origin.filter(|origin| matches!(origin.kind, Kind::Person | Kind::Sighting))?;
+        let untouched = ACCOUNT.into_iter().filter(|&field| update.changes.iter().all(|it| *it.field != *field));
+        let values = untouched.flat_map(|field| standing(self.copy, field));
+        let mut edits = Vec::from_iter(values.map(|value| value.by).filter(|&by| by != update.record()));
+        edits.sort();
+        edits.dedup();
+        let is_known = |by: &UpdateId| self.seen.as_ref().is_none_or(|seen| seen.contains(by));
+        (!edits.is_empty()).then(|| edits.into_iter().filter(is_known).collect())
+    }
+
+    /// When the guest in `field` was checked in, if this edit only corrects them, and the roster has no other note of it.
+    fn check_in(&self, update: &Update, field: &str, name: &str) -> Option<Stamp> {
+        let id = update.record();
+        let own_note = field.starts_with(GUEST).then(|| EntryId::of_field(id, field).mark(SINCE))?;
+        let is_noted =
+            standing(self.copy, &own_note).next().is_some() || update.changes.iter().any(|it| *it.field == own_note);
+        if is_noted || self.copy.names_in(field).all(|old| compare(&old, name) == Agreement::Different) {
+            return None;
+        }
+        let first = |it: &Value| noted(id, self.copy, field, it.by).unwrap_or(Stamp { at: it.at.0, by: it.by });
+        standing(self.copy, field).map(first).min_by_key(|stamp| stamp.at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_api::{PLACE, Request, STATUS};
+    use floodline_fleet::Role::Shelter;
+
+    use super::*;
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_view_tells_whether_a_status_and_a_place_were_written_apart_and_shows_no_note_as_a_field() {
+        for meets_between in [false, true] {
+            let mut bed = Testbed::new(&[Shelter, Shelter]);
+            let ana = bed.create(0, json!({ "name": "Ana Ruiz", "status": "injured", "place": "The ford" }));
+            bed.meet(0, 1);
+            bed.edit(0, ana, json!({ "set": { "status": "dead" } }));
+            if meets_between {
+                bed.meet(0, 1);
+            }
+            bed.edit(1, ana, json!({ "set": { "place": "Ward" } }));
+            bed.meet(0, 1);
+            let view = bed.read(0, ana).unwrap();
+            let [status, place] = [STATUS, PLACE].map(|field| (field, &view.fields[field][0]));
+            assert_eq!(view.are_written_apart(status, place), !meets_between);
+            assert_eq!(Vec::from_iter(view.fields.keys()), ["name", "place", "status"]);
+        }
+    }
+
+    #[test]
+    fn a_check_in_outlasts_corrections_but_not_a_check_out_or_another_guest() {
+        let mut bed = Testbed::new(&[Shelter]);
+        let roster = bed.create(0, json!({ "guest/1": "Ana Ruiz", "guest/2": "Ana Ruiz" }));
+        let since_after = |bed: &mut Testbed, field: &str, name: &str| {
+            bed.edit(0, roster, json!({ "set": { field: { "name": name } } }));
+            bed.read(0, roster).unwrap().fields[field][0].since.map(|stamp| stamp.by)
+        };
+        let stamps = ["Anna Ruiz", "Ana Ruiz", "Bo Chen"].map(|name| since_after(&mut bed, "guest/1", name));
+        assert_eq!(stamps, [Some(roster), Some(roster), None]);
+        bed.edit(0, roster, json!({ "unset": ["guest/2"] }));
+        assert_eq!(since_after(&mut bed, "guest/2", "Ana Ruiz"), None);
+    }
+
+    #[test]
+    fn a_client_cannot_write_a_field_that_would_be_hidden() {
+        let create = json!({ "kind": "person", "fields": { note_on(RecordId::default(), STATUS): 1 } });
+        let request = Request::Create(serde_json::from_value(create).unwrap());
+        assert!(Testbed::new(&[Shelter]).try_to_ask(0, request).is_err());
+    }
+}
