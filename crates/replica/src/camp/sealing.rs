@@ -23,6 +23,8 @@ use crate::{Millis, Replica};
 const MAX_LOOSE_BYTES: u64 = 2 << 20;
 /// While a contact lasts, what is written meanwhile is sealed this often: at first, and once it proves to be a stay.
 const RESEAL: (Millis, Millis) = (Millis::seconds(12), Millis::seconds(60));
+/// And this often for marks of "do not disclose".
+const RESEAL_FOR_A_MARK: Millis = Millis::seconds(1);
 /// And this soon, while the camp has to rely on a keeper that takes segments only.
 pub(crate) const LEAN_SEAL: Millis = Millis(500);
 
@@ -48,14 +50,16 @@ impl Replica {
         if self.hub.keepers.iter().any(|&keeper| self.exchanges.follows_lean(keeper) == Some(true)) {
             self.cx.timers.set(Timer::Seal, self.cx.now + LEAN_SEAL);
         }
+        // Another camp's kiosk gives a person's place until their mark arrives.
+        let is_urgent = self.log.index().bears_on_marks(&entry.write.update);
         let far = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
         if let Some(opened) = far.filter_map(|(id, _)| self.links.get(id)).map(|link| link.opened).max() {
-            self.cx
-                .timers
-                .set(Timer::Seal, self.last_seal + if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 });
+            let pause = if self.cx.now - opened < RESEAL.1 { RESEAL.0 } else { RESEAL.1 };
+            self.cx.timers.set(Timer::Seal, self.last_seal + if is_urgent { RESEAL_FOR_A_MARK } else { pause });
         }
         if let Some(interval) = self.exchanges.thin_seal_interval(&self.membership) {
-            self.cx.timers.set(Timer::Seal, self.batch.next_seal(interval).max(self.last_seal + RESEAL.0));
+            let due = if is_urgent { self.cx.now } else { self.batch.next_seal(interval) };
+            self.cx.timers.set(Timer::Seal, due.max(self.last_seal + RESEAL.0));
         }
         Ok(())
     }

@@ -163,7 +163,21 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+    use crate::Millis;
     use crate::testbed::Testbed;
+
+    #[test]
+    fn a_mark_reaches_a_shelter_that_is_in_range_within_seconds() {
+        let mut bed = Testbed::divided(&[(Shelter, Some(0)); 2]);
+        let ana = bed.create(0, json!({"name": "Ana Ruiz"}));
+        let stay = bed.connect(0, 1);
+        bed.run(stay, Millis::minutes(2), |_| false);
+        for edit in [json!({"set": {"place": "Safe house"}}), json!({"set": {"withheld": true}})] {
+            bed.edit(0, ana, edit);
+            bed.run(stay, Millis::seconds(3), |_| false);
+        }
+        assert_eq!(bed.devices[1].log.index().marks().len(), 1);
+    }
 
     #[test]
     fn a_mark_that_the_hub_lacks_covers_former_names_or_raises_a_doubt() {
