@@ -5,9 +5,14 @@ use floodline_api::{LOOKS, RELATIVES, RecordView, UNACCOMPANIED, brief_text};
 use crate::fields::distinct;
 use crate::photo::{self, PHOTO};
 
+/// More than a search has room for.
+const DESCRIPTION_CHARS: usize = 256;
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Appearance {
     pub looks: String,
+    /// The start of a report's description.
+    pub description: String,
     pub relatives: String,
     pub has_photo: bool,
     /// It has a photo that is not in this view of its record.
@@ -19,6 +24,7 @@ impl Appearance {
         let all = |field| distinct(view.values(field).map(|it| brief_text(&it.value))).join("; ");
         Self {
             looks: all(LOOKS),
+            description: all("description").chars().take(DESCRIPTION_CHARS).collect(),
             relatives: all(RELATIVES),
             has_photo: photo::of(view).is_some(),
             awaits_photo: view.pending.iter().any(|field| field == PHOTO),

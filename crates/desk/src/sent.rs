@@ -1,6 +1,6 @@
 //! The writes lately made at this desk, so that each can show how safe it is.
 
-use floodline_api::{UpdateId, Written};
+use floodline_api::{RecordId, UpdateId, Written};
 use serde::{Deserialize, Serialize};
 
 use crate::device::Device;
@@ -9,6 +9,7 @@ use crate::problem::Outcome;
 
 const KEPT: usize = 60;
 const ROW: &str = "sent";
+const FORMS: &str = "sent forms";
 
 #[derive(Serialize, Deserialize)]
 pub struct Sent {
@@ -37,5 +38,34 @@ pub async fn note(device: &Device, written: &Written, entry: EntryId, what: Stri
     });
     if let Err(problem) = noted.await {
         tracing::warn!(status = %problem.status, "a write is missing from the desk's list of writes");
+    }
+}
+
+/// A form that has made a report or a sighting.
+#[derive(Serialize, Deserialize)]
+pub struct Form {
+    /// It is the same however the form is changed.
+    pub key: String,
+    /// The fingerprint of what was typed.
+    pub words: String,
+    pub record: RecordId,
+}
+
+/// Newest first.
+pub async fn forms_with_key(device: &Device, key: String) -> Outcome<Vec<Form>> {
+    let all: Vec<Form> = device.rows(|rows| Ok(rows.get(FORMS).unwrap_or_default())).await?;
+    Ok(all.into_iter().filter(|form| form.key == key).collect())
+}
+
+/// As with `note`, a failure is not the writer's concern.
+pub async fn note_form(device: &Device, form: Form) {
+    let noted = device.rows(move |rows| {
+        let mut all: Vec<Form> = rows.get(FORMS).unwrap_or_default();
+        all.insert(0, form);
+        all.truncate(KEPT);
+        rows.put(FORMS, &all)
+    });
+    if let Err(problem) = noted.await {
+        tracing::warn!(status = %problem.status, "a form is missing from the desk's list of forms");
     }
 }

@@ -9,14 +9,15 @@ use floodline_names::parse_age;
 use futures_util::future::try_join_all;
 use maud::{Markup, html};
 
-use super::form::{self, AGE, Input, PLACE, RELATIVES, SEX, Shape, Typed, hidden};
+use super::form::{self, AGE, Input, MAX_LINE, PLACE, RELATIVES, SEX, Shape, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
 use super::list::List;
-use super::marks::verdicts_shown;
+use super::marks::{ruled_out_shown, verdicts_shown};
 use super::parts::{self, entry_line, traits_of};
 use super::{coverage, photos};
 use crate::address::{address, escaped};
+use crate::appearance::Appearance;
 use crate::entry::{Entry, EntryId, Source, Verdict};
 use crate::people::Graph;
 use crate::privacy::cautions;
@@ -56,13 +57,18 @@ pub fn linking_notice(subject: Option<&Entry>) -> Markup {
     }
 }
 
-pub fn link_button(subject: &Entry, other: &Entry) -> Markup {
+/// `person` has the entries that are shown as one with `other`.
+pub fn link_button(subject: &Entry, other: &Entry, person: &[Entry]) -> Markup {
+    let is_ruled_out = |entry: &&Entry| subject.verdict_on(entry) == Some(Verdict::Different);
+    let other = [other].into_iter().chain(person).find(|entry| !is_ruled_out(entry)).unwrap_or(other);
+    let ruled_out = person.iter().filter(is_ruled_out).filter(|entry| entry.id != other.id);
     let [one, two] = [subject, other].map(|entry| format!("{} ({})", entry.title(), traits_of(entry)));
     form::action(
         &(address(&subject.id) + "/link"),
         html! {
             (hidden("other", &other.id.to_string()))
             (verdicts_shown(subject, other))
+            (ruled_out_shown(subject, ruled_out))
             button name="same" value="yes" data-confirm=(say!("describe.link_sure", one = one, other = two)) {
                 (icon("tick")) (say!("record.same"))
             }
@@ -76,13 +82,24 @@ pub async fn submit(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outc
     Ok(Redirect::to(&format!("{}&{LINK}={}", visit.address_with("/describe", &values), escaped(typed.get(LINK)))))
 }
 
+/// Its looks, and as much of its description as the input has room for.
+fn words_of(appearance: &Appearance) -> String {
+    let mut words = appearance.looks.clone();
+    for word in appearance.description.split_whitespace() {
+        if words.chars().count() + word.chars().count() < MAX_LINE {
+            words.extend([" ", word]);
+        }
+    }
+    words.trim().into()
+}
+
 /// A search for an entry's match starts from what the entry says.
 fn described(entry: &Entry) -> BTreeMap<String, String> {
     let values = [
         (AMONG, if entry.source == Source::Report { "sightings" } else { "reports" }.into()),
         (AGE, entry.age.map(|_| entry.ages.to_text()).unwrap_or_default()),
         (SEX, entry.sex.clone()),
-        (WORDS, entry.appearance.looks.clone()),
+        (WORDS, words_of(&entry.appearance)),
         (RELATIVES, entry.appearance.relatives.clone()),
     ];
     values.map(|(input, text)| (input.field.into(), text)).into()
@@ -150,9 +167,10 @@ async fn results(visit: &Visit, query: &Typed, subject: Option<&Entry>) -> Outco
                 div.who {
                     h3 { bdi { (entry.title()) } } p { (traits_of(entry)) } (parts::caution(cautions.get(&entry.id)))
                 }
-                @for entry in graph.person(&entry.id).iter().flat_map(|it| &it.entries) { (entry_line(entry, &entry.name, now)) }
+                @let person = graph.person(&entry.id).map(|it| it.entries).unwrap_or_default();
+                @for entry in &person { (entry_line(entry, &entry.name, now)) }
                 (reasons(fit))
-                @if let Some(subject) = subject { (photos::side_by_side([subject, entry])) (link_button(subject, entry)) }
+                @if let Some(subject) = subject { (photos::side_by_side([subject, entry])) (link_button(subject, entry, &person)) }
                 @else {
                     @if entry.appearance.has_photo { (photos::photo(&entry.id)) }
                     p.aside dir="auto" { (entry.appearance.looks) }

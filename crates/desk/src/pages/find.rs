@@ -225,7 +225,7 @@ fn card(person: &Person, graph: &Graph, caution: Option<&Caution>, subject: Opti
             (parts::absent(graph, person))
             @for entry in &person.entries { (entry_line(entry, name, now)) }
             @if let Some(subject) = subject.filter(|subject| person.entries.iter().all(|entry| entry.id != subject.id)) {
-                (describe::link_button(subject, person.principal()))
+                (describe::link_button(subject, person.principal(), &person.entries))
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
-use axum::response::Redirect;
+use axum::response::{IntoResponse, Redirect, Response};
 use axum::{Extension, Form, Json};
 use floodline_api::{Edit, RecordView, UpdateId, WITHHELD_AS, Written};
 use floodline_fleet::Role;
@@ -12,6 +12,7 @@ use serde_json::json;
 
 use super::form::{self, Typed, follows_text, hidden, seen_text};
 use super::icons::icon;
+use super::question::Question;
 use crate::address::{Path, address};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, FOLLOWS, WITHHELD};
@@ -22,13 +23,23 @@ use crate::people::{self, Graph, verdicts_seen};
 use crate::privacy::{self, Caution};
 use crate::problem::{Outcome, Problem};
 use crate::visit::Visitor;
+use crate::words::term;
 
 /// A longer name would not travel with the mark's summary.
 const MAX_NAME_CHARS: usize = 120;
+const RULED_OUT: &str = "ruled-out";
+/// The answer that the entries which were ruled out are of this person after all.
+const LINK_ALL: &str = "all";
 
 /// What a verdict from this form replaces. One that a colleague gives meanwhile stays beside it.
 pub fn verdicts_shown(one: &Entry, other: &Entry) -> Markup {
     hidden("seen", &seen_text(&verdicts_seen(one, other)))
+}
+
+/// The entries on a person's card that have been ruled out for `subject`, each with the verdicts that say so.
+pub fn ruled_out_shown<'a>(subject: &Entry, entries: impl Iterator<Item = &'a Entry>) -> Markup {
+    let shown = Vec::from_iter(entries.map(|entry| (&entry.id, verdicts_seen(subject, entry))));
+    html! { @if !shown.is_empty() { (hidden(RULED_OUT, &serde_json::json!(shown).to_string())) } }
 }
 
 pub fn verdict_buttons() -> Markup {
@@ -38,14 +49,31 @@ pub fn verdict_buttons() -> Markup {
     }
 }
 
-pub async fn link(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed): Form<Typed>) -> Outcome<Redirect> {
+pub async fn link(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed): Form<Typed>) -> Outcome<Response> {
     let (entry, other) =
         (Entry::open(&visit.device, &id).await?.1, Entry::open(&visit.device, &typed.get("other").parse()?).await?.1);
     let same = typed.get("same") == "yes";
+    let ruled_out: Vec<(EntryId, Vec<UpdateId>)> = serde_json::from_str(typed.get(RULED_OUT)).unwrap_or_default();
+    if !ruled_out.is_empty() && typed.answer().is_empty() {
+        let mut entries = Vec::new();
+        for (id, _) in &ruled_out {
+            let (_, it) = Entry::open(&visit.device, id).await?;
+            entries.push(format!("{}, {}, {}", it.title(), term("status", it.status()), it.place));
+        }
+        let question = Question {
+            text: say!("question.ruled_out", name = entry.title(), entries = entries.join("; ")),
+            answers: vec![(LINK_ALL, say!("question.link_all")), ("one", say!("question.link_the_rest"))],
+            back: address(&id),
+        };
+        return Ok(visit.ask("find", question, &typed).await);
+    }
+    for (other, seen) in ruled_out.iter().filter(|_| typed.answer() == LINK_ALL) {
+        people::judge(&visit.device, [&id, other], same, seen, &typed.key()).await?;
+    }
     let written = people::judge(&visit.device, [&id, &other.id], same, &typed.seen(), &typed.key()).await?;
     let what =
         if same { say!("sent.linked", name = entry.title()) } else { say!("sent.unlinked", name = entry.title()) };
-    Ok(visit.wrote(&written, id.clone(), what, &address(&id)).await)
+    Ok(visit.wrote(&written, id.clone(), what, &address(&id)).await.into_response())
 }
 
 /// Setting the mark sets it on every linked entry. Lifting it lifts only this person's marks that were on the screen.

@@ -28,6 +28,7 @@ mod qr;
 mod question;
 mod reasons;
 mod record;
+mod resent;
 mod rosters;
 mod sent;
 mod sign_in;

@@ -16,7 +16,7 @@ use super::frame::Page;
 use super::icons::icon;
 use super::parts::traits_of_person;
 use super::question::{Question, contradictions};
-use super::{describe, waiting};
+use super::{describe, resent, waiting};
 use crate::address::address;
 use crate::entry::{EntryId, FOLLOWS, SAME, WITHHELD};
 use crate::news::Person;
@@ -43,6 +43,7 @@ const SIGHTING: &[Input] = &[
 const BEFORE_WHEN: usize = 4;
 /// The answer that a sighting is of somebody other than the person from whose page it was logged.
 const SOMEBODY_ELSE: &str = "somebody-else";
+const SAME_PERSON: &str = "same";
 
 fn new_form(section: &'static str, [title, submit]: [String; 2], lead: Markup, inputs: Markup, typed: &Typed) -> Page {
     let body = html! {
@@ -119,11 +120,15 @@ pub fn after_unnamed_sighting(entry: &EntryId) -> (String, String) {
 pub async fn report(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
     let file = async {
         let mut fields = new_fields(&typed, REPORT)?;
+        if let Some(response) = resent::correct(&visit, "report", &typed, REPORT, &fields).await? {
+            return Ok(response);
+        }
         fields.insert("status".into(), "missing".into());
         let written = file_report(&visit, fields, typed.key()).await?;
+        resent::note(&visit, &typed, written.record).await;
         let entry = written.record.into();
         let next = address(&entry);
-        Ok(visit.wrote(&written, entry, say!("sent.report", name = typed.get("name")), &next).await)
+        Ok(visit.wrote(&written, entry, say!("sent.report", name = typed.get("name")), &next).await.into_response())
     };
     visit.or_again(file.await, report_page(&typed)).await
 }
@@ -149,7 +154,7 @@ fn doubt(typed: &Typed, subject: &Person) -> Option<Question> {
     let name = subject.principal().title();
     (differences.count() > 0).then(|| Question {
         text: say!("sighting.doubt", subject = described(subject), typed = differences.typed),
-        answers: vec![(SOMEBODY_ELSE, say!("sighting.log_apart")), ("same", say!("sighting.log_as", name = name))],
+        answers: vec![(SOMEBODY_ELSE, say!("sighting.log_apart")), (SAME_PERSON, say!("sighting.log_as", name = name))],
         back: address(&subject.principal().id),
     })
 }
@@ -164,9 +169,12 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
             return Err(Problem::invalid(say!("sighting.needs_name_or_looks")));
         }
         fields.extend(typed.seen_at(visit.device.now())?.map(|seen| (SEEN_AT.into(), seen.into())));
-        if typed.answer().is_empty()
-            && let Some(question) = subject.as_ref().and_then(|subject| doubt(&typed, subject))
-        {
+        // Whoever has answered the question below has already said that this is another sighting.
+        let is_answered = [SAME_PERSON, SOMEBODY_ELSE].contains(&typed.answer());
+        if !is_answered && let Some(response) = resent::correct(&visit, "sighting", &typed, SIGHTING, &fields).await? {
+            return Ok(response);
+        }
+        if !is_answered && let Some(question) = subject.as_ref().and_then(|subject| doubt(&typed, subject)) {
             return Ok(visit.ask("sighting", question, &typed).await);
         }
         let about: Option<EntryId> = typed.get("about").parse().ok().filter(|_| typed.answer() != SOMEBODY_ELSE);
@@ -176,6 +184,7 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
         }
         let record = about.as_ref().filter(|about| about.guest.is_none()).map(|about| about.record);
         let written = visit.device.create(Kind::Sighting, record, fields, typed.key()).await?;
+        resent::note(&visit, &typed, written.record).await;
         let entry: EntryId = written.record.into();
         if let Some(about) = &about {
             people::link(&visit.device, [about, &entry], true, &[], &typed.key()).await?;

@@ -50,6 +50,13 @@ fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup 
     let has_earlier = list.previous.as_ref().is_some_and(|last| last.shares_a_place_with(key));
     let has_later = list.next.as_ref().is_some_and(|(_, next)| next.shares_a_place_with(key));
     let is_filtered = !fold(query.get("q")).split_whitespace().all(|word| fold(&place.to_string()).contains(word));
+    // Desks that are apart cannot ask before they add a second count.
+    let item_of = |supply: &RecordView| item_key(&field(supply, ITEM));
+    let items = Vec::from_iter(stock.iter().map(|(_, supply)| item_of(supply)).filter(|item| !item.is_empty()));
+    let is_repeated = |supply| {
+        let item = item_of(supply);
+        items.iter().filter(|other| **other == item).count() > 1
+    };
     html! {
         table.card.supplies {
             caption {
@@ -61,7 +68,7 @@ fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup 
             thead { tr {
                 th { (say!("field.item")) } th.end { (say!("field.quantity")) } th { (say!("list.updated")) } td.screen-only {}
             } }
-            tbody { @for (_, supply) in stock { (row(supply, query)) } }
+            tbody { @for (_, supply) in stock { (row(supply, query, is_repeated(supply))) } }
         }
     }
 }
@@ -71,7 +78,7 @@ fn stock_text(supply: &RecordView) -> String {
     [QUANTITY, "unit"].map(|field| parts::either(accounts(supply, field))).join(" ").trim().into()
 }
 
-fn row(supply: &RecordView, query: &Typed) -> Markup {
+fn row(supply: &RecordView, query: &Typed, is_repeated: bool) -> Markup {
     let item = parts::either(accounts(supply, ITEM));
     let item = if item.is_empty() { say!("record.on_its_way") } else { item };
     let places = Place::all(supply);
@@ -80,6 +87,7 @@ fn row(supply: &RecordView, query: &Typed) -> Markup {
             th scope="row" {
                 a href=(address(&supply.id.into())) { bdi { (item) } }
                 @if supply.fields.keys().any(|field| is_disputed(supply, field)) { " " (parts::disputed()) }
+                @if is_repeated { p.aside { (say!("supplies.listed_twice")) } }
                 @if places.len() > 1 { " " small { (parts::places(&places)) } }
             }
             td.end.quantity.overdrawn[in_stock(supply).is_some_and(|count| count < 0)] {

@@ -28,6 +28,7 @@ mod random_casework;
 mod random_tables;
 mod reuniting;
 mod roll_out;
+mod second_looks;
 mod seen;
 mod sheets;
 mod stays;
