@@ -10,7 +10,7 @@ use crate::evidence::Population;
 use crate::likeness::{AGREEING_RANK, Likeness, Sought, THRESHOLD};
 use crate::pages::Pages;
 use crate::postings::{Block, Tail};
-use crate::query::SAME_WORDS;
+use crate::query::{Reach, SAME_WORDS};
 use crate::shortlist::{InvertedIndex, SPARE_CANDIDATES, Shared, Shortlist, Shortlister, first_room};
 use crate::spelling::words;
 use crate::superseded::{EVERY_FIELD, Superseded};
@@ -242,6 +242,20 @@ impl NameIndex {
             room = room.saturating_mul(16);
             candidates.clone_from(&self.shortlist(disk, query, room).candidates);
         };
+        if has_unread && agreeing < limit {
+            // A name that agrees only by its sound has had the same estimate as the strangers who were not read.
+            self.catch_up(disk);
+            let by_sound = self.shared.read().shortlist_with(query, enough, Reach::BySound);
+            let bearers = |term| by_sound.bearers.get(&term).copied().unwrap_or(0);
+            let population = Population { names: by_sound.names, bearers: &bearers };
+            let unread = by_sound.candidates.iter().filter(|candidate| !read.contains(candidate));
+            for (number, mention) in unread.filter_map(|&(_, number)| Some((number, self.pages.get(disk, number)?))) {
+                if listed.insert((mention.record, mention.field.clone(), mention.name.clone())) {
+                    let (likeness, rank) = sought.likeness(&mention.name, &population);
+                    found.extend((likeness.score >= THRESHOLD).then_some((rank, number, mention, likeness)));
+                }
+            }
+        }
         let has_more = has_unread || found.len() > limit;
         found.sort_by(|a, b| b.0.total_cmp(&a.0).then(b.1.cmp(&a.1)));
         (found.into_iter().take(limit).map(|(_, _, mention, likeness)| (mention, likeness)).collect(), has_more)

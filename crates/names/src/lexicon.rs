@@ -106,6 +106,10 @@ pub(crate) fn look_up(sounds: &[u8]) -> Option<&'static Known> {
     LEXICON.by_sound.get(sounds)
 }
 
+pub(crate) fn courtesy_names() -> impl Iterator<Item = &'static [u8]> {
+    COURTESY_NAMES.split(' ').map(str::as_bytes)
+}
+
 /// The listed words that stand for the same name as this one.
 pub(crate) fn other_forms(word: &[u8]) -> impl Iterator<Item = &'static [u8]> + use<> {
     let ids = look_up(&sounds(word)).into_iter().flat_map(|known| known.spelling_of.iter().chain(&known.short_for));

@@ -25,6 +25,14 @@ pub(crate) const SAME_WORDS: u32 = u32::MAX;
 /// A mention's estimated likeness, then its number: the greater is the better.
 pub(crate) type Candidate = (u32, u32);
 
+/// Which loose spellings are looked up.
+#[derive(Clone, Copy)]
+pub(crate) enum Reach {
+    Usual,
+    /// This is slower, so it is only for a search that has met more strangers than it can read.
+    BySound,
+}
+
 /// One way to divide the query into words.
 pub(crate) struct Reading {
     parts: Vec<Word>,
@@ -37,7 +45,7 @@ pub(crate) struct Reading {
 impl Reading {
     /// The query as it was typed, then its own words if it has titles or a relative's name besides, and then the query
     /// with a space taken out or put in.
-    pub fn all(query: &str, vocabulary: &Vocabulary, blocks: usize) -> Vec<Self> {
+    pub fn all(query: &str, vocabulary: &Vocabulary, blocks: usize, reach: Reach) -> Vec<Self> {
         let (words, writings): (Vec<_>, Vec<_>) = written_words(query).into_iter().unzip();
         let (words, own) = (&words[..], Name::new(query).own_words());
         let writing_of = |part: &Word| writings[words.iter().position(|word| word == part).unwrap_or(0)];
@@ -53,8 +61,11 @@ impl Reading {
                     true => vec![(term(part), 1.0)],
                     false => {
                         let resembling = vocabulary.resembling(part, writing_of(part), 0, most);
-                        let related =
-                            if guessed { Vec::new() } else { vocabulary.related(part, writing_of(part), most) };
+                        let related = match reach {
+                            _ if guessed => Vec::new(),
+                            Reach::Usual => vocabulary.related(part, writing_of(part), most),
+                            Reach::BySound => vocabulary.sounding_like(part, writing_of(part), most),
+                        };
                         [resembling, related].concat()
                     }
                 });

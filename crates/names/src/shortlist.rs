@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard, Weak};
 
 use crate::postings::{Block, Tail};
-use crate::query::{Best, Candidate, Reading};
+use crate::query::{Best, Candidate, Reach, Reading};
 use crate::spelling::{words, written_words};
 use crate::vocabulary::{Term, Vocabulary, term};
 
@@ -62,7 +62,11 @@ impl InvertedIndex {
     }
 
     pub fn shortlist(&self, query: &str, room: usize) -> Shortlist {
-        let readings = Reading::all(query, &self.vocabulary, self.blocks.len());
+        self.shortlist_with(query, room, Reach::Usual)
+    }
+
+    pub fn shortlist_with(&self, query: &str, room: usize, reach: Reach) -> Shortlist {
+        let readings = Reading::all(query, &self.vocabulary, self.blocks.len(), reach);
         let mut wanted = vec![false; 1 << 14];
         readings.iter().flat_map(Reading::terms).for_each(|term| wanted[term as usize % (1 << 14)] = true);
         let tail = self.tail.to_block(self.first, |term| wanted[term as usize % (1 << 14)]);

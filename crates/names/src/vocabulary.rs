@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use hashbrown::HashTable;
 
 use crate::evidence::ratio_across;
-use crate::lexicon::other_forms;
+use crate::lexicon::{courtesy_names, is_courtesy_name, other_forms};
 use crate::outline::Outline;
 use crate::part::{Fit, Part};
 use crate::sounds::Script;
@@ -26,6 +26,9 @@ const FOR_EACH_BIT: f32 = 0.035;
 const BEST_TRANSLITERATION: f32 = 0.96;
 /// So many words of other writings are weighed for each that is wanted. Weighing one takes about 0.2 microseconds.
 const WEIGHED_FOR_EACH: usize = 8;
+
+/// So many words are weighed for `sounding_like`.
+const WEIGHED_BY_SOUND: usize = 4096;
 
 /// Stands for a word in the postings. Two words may share one: that costs a wasted read, no more.
 pub(crate) type Term = u32;
@@ -47,6 +50,10 @@ fn best(mut spellings: Vec<(Term, f32)>, limit: usize) -> Vec<(Term, f32)> {
     spellings.sort_by(|a, b| b.1.total_cmp(&a.1));
     spellings.truncate(limit);
     spellings
+}
+
+fn as_part(word: &[u8], writing: Writing) -> Part {
+    Part::new(word.to_vec(), Script::Alphabet, writing, false)
 }
 
 fn tagged_words(text: &[u8]) -> impl Iterator<Item = (&[u8], Writing)> {
@@ -133,24 +140,45 @@ impl Vocabulary {
 
     /// Words that begin as this one does, and that agree with it when names are compared, though too many slips part them
     /// for `resembling`: Morris for Morison. The longest shared beginnings are weighed first.
+    /// With them come other courtesy names (Khatun for Begum), and initials that have its first sound.
     pub fn related(&self, word: &[u8], writing: Writing, limit: usize) -> Vec<(Term, f32)> {
         let alike =
             word.first_chunk().filter(|_| word[0].is_ascii_lowercase()).and_then(|it| self.by_beginning.get(it));
         let mut others = Vec::from_iter(alike.into_iter().flatten().map(|&at| self.word(at as usize)));
         others.sort_by_cached_key(|other| Reverse(other.iter().zip(word).take_while(|(a, b)| a == b).count()));
-        let part = |word: &[u8]| Part::new(word.to_vec(), Script::Alphabet, writing, false);
+        let part = |word: &[u8]| as_part(word, writing);
         let (ours, weighed) = (part(word), others.into_iter().take(limit * WEIGHED_FOR_EACH));
         let agreeing = weighed.filter(|other| ours.fit(&part(other)) > Some(Fit::Initial));
+        let courtesies = courtesy_names().filter(|_| is_courtesy_name(word));
+        let initials = b"abcdefghijklmnopqrstuvwxyz".chunks(1);
+        let others = courtesies.chain(initials).filter(|it| self.knows(it) && ours.fit(&part(it)).is_some());
+        agreeing.take(limit).map(term).chain(others.map(term)).map(|term| (term, RELATED)).collect()
+    }
+
+    /// Words that agree with this one however they begin: Esteban for Steven. It takes milliseconds.
+    pub fn sounding_like(&self, word: &[u8], writing: Writing, limit: usize) -> Vec<(Term, f32)> {
+        if !word[0].is_ascii_lowercase() {
+            return Vec::new();
+        }
+        let (ours, nearest) = (as_part(word, writing), self.nearest(word, |it| it == writing, 0, WEIGHED_BY_SOUND));
+        let others = nearest.map(|(at, _)| self.word(at as usize));
+        let agreeing = others.filter(|other| ours.fit(&as_part(other, writing)) > Some(Fit::Initial));
         agreeing.take(limit).map(|other| (term(other), RELATED)).collect()
     }
 
-    /// The words of other writings that may be this one. It weighs at most `most`: those with the nearest outlines.
-    fn transliterations(&self, word: &[u8], writing: Writing, from: usize, most: usize) -> Vec<(Term, f32)> {
+    /// The positions of at most `most` words in the wanted writings, the nearest outlines first.
+    fn nearest(
+        &self,
+        word: &[u8],
+        is_wanted: impl Fn(Writing) -> bool,
+        from: usize,
+        most: usize,
+    ) -> impl Iterator<Item = (u32, Writing)> {
         let outline = Outline::of(word);
         let mut by_distance: [Vec<(u32, Writing)>; Outline::FAR] = Default::default();
         // Once there are enough nearer words, those from this distance on are passed over.
         let (mut too_far, mut nearer) = (Outline::FAR, 0);
-        for other in Writing::ALL.into_iter().filter(|&other| other != writing) {
+        for other in Writing::ALL.into_iter().filter(|&other| is_wanted(other)) {
             let outlines = &self.outlines[other as usize];
             let outlines = &outlines[outlines.partition_point(|it| (it.0 as usize) < from)..];
             // This has no branches, so that the processor takes several words at once.
@@ -166,7 +194,12 @@ impl Vocabulary {
                 }
             }
         }
-        let weighed = by_distance.into_iter().flatten().take(most).filter_map(|(at, other)| {
+        by_distance.into_iter().flatten().take(most)
+    }
+
+    /// The words of other writings that may be this one. It weighs at most `most`: those with the nearest outlines.
+    fn transliterations(&self, word: &[u8], writing: Writing, from: usize, most: usize) -> Vec<(Term, f32)> {
+        let weighed = self.nearest(word, |other| other != writing, from, most).filter_map(|(at, other)| {
             let theirs = self.word(at as usize);
             let bits = (ratio_across((word, writing), (theirs, other)) as u64).checked_ilog2()?;
             Some((term(theirs), BEST_TRANSLITERATION.min(WORST_TRANSLITERATION + FOR_EACH_BIT * bits as f32)))

@@ -1,7 +1,7 @@
 //! What a family can type, and what the index keeps.
 
 use floodline_disk::{Disk, MemoryDisk, Table};
-use floodline_names::{LIKELY, Mention, NameIndex, THRESHOLD, similarity};
+use floodline_names::{Agreement, LIKELY, Mention, NameIndex, THRESHOLD, compare, similarity};
 use floodline_record::RecordId;
 
 fn mention(seq: u32, name: &str) -> Mention {
@@ -131,4 +131,22 @@ fn trimming_keeps_the_newest_within_any_size() {
             }
         }
     }
+}
+
+#[test]
+fn a_name_that_agrees_is_found_behind_strangers_who_share_its_other_word() {
+    let words = "Jamal Kamal Gamal Osman Usman Uthman Yusuf Yousef Josef Iosif Catherine Kathryn Ekaterina Liz Beth Betty \
+                 Stephen Steven Esteban Mohammed Muhammad Mehmet Qasim Kassem Gheorghe George Jorge Rafiq Rafiqul K J \
+                 Chaudhry Choudhury Tchaikovsky Chaykovski Schmidt Smith Phillips Filips Begum Khatun Xiao Hsiao";
+    let (words, (mut index, disk)) = (Vec::from_iter(words.split_whitespace()), crowd(0));
+    words.iter().zip(0..).for_each(|(word, seq)| index.add(mention(seq, &format!("{word} Okafor"))));
+    (1000..2500).for_each(|seq| index.add(mention(seq, "Wanjiru Okafor")));
+    let mut missed = Vec::new();
+    for query in words.iter().filter(|word| word.len() > 1).map(|word| format!("{word} Okafor")) {
+        let found = records(&index, &disk, &query, 30);
+        let agrees = |word: &str| compare(&query, &format!("{word} Okafor")) >= Agreement::Possible;
+        let lacking = words.iter().zip(0..).filter(|(word, seq)| agrees(word) && !found.contains(seq));
+        missed.extend(lacking.map(|(word, _)| format!("{word} for {query}")));
+    }
+    assert_eq!(missed, [""; 0]);
 }
