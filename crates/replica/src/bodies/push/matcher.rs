@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use floodline_disk::Disk;
 use floodline_names::{Linker, Person};
-use floodline_record::{ALIAS, Action, Change, GUEST, Kind, Record, RecordId, Slot, Target, Update};
+use floodline_record::{ALIAS, Action, Change, GUEST, Kind, Record, RecordId, Slot, Target, Update, UpdateId};
 
 use crate::bodies::BodyStore;
 use crate::index::Index;
@@ -18,6 +18,8 @@ const MAX_RECENT: usize = 24_000;
 const SEARCHED: usize = 48;
 /// A sighting is matched with this many reports at most.
 const MAX_MATCHES: usize = 24;
+/// A family is checked in together. The body of a longer list is mostly about strangers, so it is not pushed.
+const MAX_GUESTS: usize = 16;
 /// Work is counted in reports that are only remembered. A search takes about a millisecond.
 const WORK_OF_A_SEARCH: usize = 16;
 /// The host serves its clients between steps.
@@ -52,17 +54,28 @@ pub(super) enum Arrival {
     Report(RecordId),
     /// The body of this record's create is now held. If this is the first shelter to have it, the whole index is searched.
     Body { record: RecordId, is_first_shelter: bool },
+    /// The body of an update that checks these guests in is now held, and this is the first shelter to have it.
+    CheckIn { update: UpdateId, guests: Vec<String> },
     /// An edit has given this record another name, or says that its person is missing after all.
     Correction(RecordId),
 }
 
 impl Arrival {
+    /// What the body of an update that was written in this camp, or handed in here, calls for.
+    pub fn of_body(update: &Update) -> Option<Self> {
+        update.body?;
+        if created_kind(update).is_some() {
+            return Some(Self::Body { record: update.id, is_first_shelter: true });
+        }
+        let guests = Vec::from_iter(update.names().filter(|(field, _)| field.starts_with(GUEST)).map(|(_, name)| name));
+        (1..=MAX_GUESTS).contains(&guests.len()).then_some(Self::CheckIn { update: update.id, guests })
+    }
+
     /// What an update that has entered the log calls for, if anything.
     pub fn of(update: &Update) -> Option<Self> {
         if update.is_create() {
             return (created_kind(update) == Some(Kind::Person)).then_some(Self::Report(update.id));
         }
-        // A guest's entry is all in its summary, so a check-in has no body to send ahead.
         let corrects = |change: &Change| match &change.action {
             Action::Set(json) if &*change.field == "status" => json.parse() == "missing",
             _ => &*change.field == "name" || change.field.starts_with(ALIAS),
@@ -140,6 +153,7 @@ impl Matcher {
             work += match next {
                 Arrival::Report(_) => 1 + WORK_OF_A_SEARCH * self.sightings.order.len() / MAX_RECENT,
                 Arrival::Body { .. } | Arrival::Correction(_) => WORK_OF_A_SEARCH,
+                Arrival::CheckIn { guests, .. } => WORK_OF_A_SEARCH * guests.len(),
             };
             // A report that has become news of its person is among both kinds.
             matches.extend(self.match_next(disk, index, body_store).into_iter().filter(|it| it.report != it.sighting));
@@ -161,6 +175,9 @@ impl Matcher {
                 }
                 matches
             }),
+            Some(Arrival::CheckIn { update, guests }) => {
+                Some(self.match_body(disk, index, (update, Person { names: guests, ..Person::default() }), None, true))
+            }
             None => None,
         }
         .unwrap_or_default()
@@ -197,15 +214,24 @@ impl Matcher {
     ) -> Vec<Match> {
         let is_of_a_person = |kind| kind == Kind::Sighting || (kind == Kind::Person && !is_missing(record));
         let Some(origin) = record.origin.filter(|origin| is_of_a_person(origin.kind)) else { return Vec::new() };
-        let seen = person(record);
-        if searches_index
-            && !self.reports.is_complete
-            && let Some(name) = seen.names.first()
-        {
-            self.recall_reports(disk, index, name);
+        let about = origin.about.map(|about| about.record);
+        self.match_body(disk, index, (sighting, person(record)), about, searches_index)
+    }
+
+    /// The open reports of whoever was `seen` in the update `sighting`.
+    fn match_body(
+        &mut self,
+        disk: &dyn Disk,
+        index: &Index,
+        (sighting, seen): (UpdateId, Person),
+        about: Option<RecordId>,
+        searches_index: bool,
+    ) -> Vec<Match> {
+        if searches_index && !self.reports.is_complete {
+            seen.names.iter().take(MAX_GUESTS).for_each(|name| self.recall_reports(disk, index, name));
         }
         let alike = self.reports.linker.matches(&seen).into_iter().map(|(report, it)| (report, it.probability));
-        let found = origin.about.map(|about| (about.record, 1.0)).into_iter().chain(alike);
+        let found = about.map(|report| (report, 1.0)).into_iter().chain(alike);
         let open = found.filter(|&(report, _)| index.get(disk, report).is_some_and(|it| is_open_report(&it)));
         let matches = open.take(MAX_MATCHES).map(|(report, probability)| Match { sighting, report, probability });
         let matches = matches.collect();

@@ -133,10 +133,9 @@ impl Pushes {
     /// The log has gained a whole entry, which was written in this camp or handed in here.
     pub fn note_entry(&mut self, cx: &mut Context, update: &Update) {
         if let Some(matcher) = &mut self.matcher
-            && update.body.is_some()
-            && matcher::created_kind(update).is_some()
+            && let Some(arrival) = Arrival::of_body(update)
         {
-            matcher.note(Arrival::Body { record: update.id, is_first_shelter: true });
+            matcher.note(arrival);
             cx.timers.set(Timer::Match, cx.now + Millis(1));
         }
     }
@@ -154,7 +153,7 @@ impl Pushes {
         }
         let (own, own_camp) = (self.advert(parts), parts.camp_served_by(parts.me.device));
         let addressed = matches.into_iter().flat_map(|Match { sighting, report, probability }| {
-            let camps = reporters::waiting_camps(&*parts.cx.disk, parts.membership, report);
+            let camps = reporters::waiting_camps(&*parts.cx.disk, parts.membership, parts.districts, report);
             camps.into_iter().filter(|&it| Some(it) != own_camp).map(move |camp| (sighting, camp, probability))
         });
         for (sighting, camp, probability) in Vec::from_iter(addressed) {

@@ -9,8 +9,9 @@ use floodline_record::{DeviceId, RecordId};
 
 use super::camp_of;
 use super::store::MAX_CAMPS;
+use crate::districts::Districts;
 use crate::inventory::SharedKey;
-use crate::membership::Membership;
+use crate::membership::{Membership, Site};
 use crate::storage::rows::Rows;
 
 fn key(report: RecordId) -> Vec<u8> {
@@ -28,6 +29,21 @@ pub(super) fn note_placed(disk: &mut dyn Disk, membership: &Membership, report: 
     }
 }
 
-pub(super) fn waiting_camps(disk: &dyn Disk, membership: &Membership, report: RecordId) -> Vec<CampId> {
-    disk.load(Table::Answers, &key(report)).unwrap_or_else(|| Vec::from_iter(camp_of(membership, report.writer.device)))
+/// A vehicle's crew may have met the family anywhere on its rounds, so its report is for its district's shelters.
+pub(super) fn waiting_camps(
+    disk: &dyn Disk,
+    membership: &Membership,
+    districts: &Districts,
+    report: RecordId,
+) -> Vec<CampId> {
+    let writer = report.writer.device;
+    let known = disk.load(Table::Answers, &key(report)).or_else(|| Some(vec![camp_of(membership, writer)?]));
+    known.unwrap_or_else(|| {
+        let home = membership.first_district(writer);
+        let on_its_rounds = |site: &Site| match *site {
+            Site::Camp(camp) if districts.of_camp(camp).zip(home).is_none_or(|(its, home)| its == home) => Some(camp),
+            _ => None,
+        };
+        membership.shelter_sites().iter().filter_map(on_its_rounds).take(MAX_CAMPS).collect()
+    })
 }

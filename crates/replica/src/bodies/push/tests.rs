@@ -78,8 +78,7 @@ fn create(bed: &mut Testbed, device: usize, create: serde_json::Value) -> Record
 }
 
 #[test]
-#[should_panic(expected = "its text is not pushed")]
-fn known_bug_a_check_in_sets_off_a_push() {
+fn a_check_in_sets_off_a_push() {
     let mut bed = valley();
     report(&mut bed, "Ana Ruiz");
     drive(&mut bed, &[WAITING, SEEN_AT]);
@@ -90,8 +89,7 @@ fn known_bug_a_check_in_sets_off_a_push() {
 }
 
 #[test]
-#[should_panic(expected = "its text is not pushed")]
-fn known_bug_a_report_that_a_vehicles_crew_made_sets_off_a_push() {
+fn a_report_that_a_vehicles_crew_made_sets_off_a_push() {
     let mut bed = valley();
     create(&mut bed, TRUCK, json!({"kind": "person", "fields": {"name": "Ana Ruiz", "status": "missing"}}));
     drive(&mut bed, &[WAITING, SEEN_AT]);
