@@ -2,6 +2,9 @@
 //!
 //! A search runs again only when a write touches an entry that its last run looked at, or brings somebody who is
 //! likely to be its person. So the work follows the news, and not the number of searches.
+//!
+//! The matcher that decides this is quicker than a search, and misses some names that one finds. So when there is nothing
+//! else to do, families' searches get a second look.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,6 +19,8 @@ pub type Turn = i64;
 /// The greater goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
+    /// Somebody has arrived who woke no such search, though the index may yet call them likely.
+    SecondLook,
     /// The first run for an imported report. A file can bring tens of thousands at once.
     Imported,
     BulkNewsForImported,
@@ -56,6 +61,8 @@ pub struct Schedule {
     queued: BTreeMap<Id, (Urgency, i64)>,
     turns: Turn,
     first_runs: usize,
+    /// Somebody has arrived since the last second look.
+    has_arrivals: bool,
 }
 
 impl Schedule {
@@ -135,7 +142,16 @@ impl Schedule {
     }
 
     pub fn person_arrived(&mut self, person: &Person, urgency: Urgency) {
+        self.has_arrivals = true;
         self.sought.matches(person).iter().for_each(|(id, _)| self.wake(id, urgency));
+    }
+
+    /// Imported reports get none, since there may be a hundred thousand of them.
+    pub fn queue_second_looks(&mut self) {
+        if self.is_idle() && std::mem::take(&mut self.has_arrivals) {
+            let open = self.interests.iter().filter(|(id, it)| !it.is_imported && self.sought.contains(id));
+            Vec::from_iter(open.map(|(id, _)| id.clone())).iter().for_each(|id| self.queue(id, Urgency::SecondLook));
+        }
     }
 
     pub fn entry_changed(&mut self, entry: &EntryId, urgency: Urgency) {

@@ -26,6 +26,8 @@ const ASK_ANYWAY: Duration = Duration::from_secs(20);
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// The searches take at most one part in this many of the device's time.
 const SHARE_OF_TIME: u32 = 4;
+/// And second looks take at most one part in this many.
+const SECOND_LOOKS_SHARE: u32 = 30;
 /// A run that was slow has mostly waited for other work, and news must not then wait three times as long again.
 const MAX_REST: Duration = Duration::from_secs(1);
 /// Changes are matched for this long at a time, so that runs and pages are not held up.
@@ -64,6 +66,7 @@ struct Task {
     /// Nobody knows whether the sweep or the runs will finish sooner, so each gets half of the time. These are their totals.
     swept_for: Duration,
     ran_for: Duration,
+    next_second_look: Instant,
 }
 
 /// Runs until the device stops.
@@ -88,6 +91,7 @@ pub async fn stand(device: Device, cards: Arc<Cards>) {
         has_sweep_failed: false,
         swept_for: Duration::ZERO,
         ran_for: Duration::ZERO,
+        next_second_look: Instant::now(),
     };
     loop {
         tokio::select! {
@@ -114,6 +118,10 @@ pub async fn stand(device: Device, cards: Arc<Cards>) {
             task.must_read_all |= !task.is_shelter && !cards.ids().is_empty();
             task.must_read_all |= task.adopt_camps().await.unwrap_or(false);
             std::mem::take(&mut task.unfinished).iter().for_each(|id| task.schedule.queue(id, Urgency::New));
+            if task.next_second_look <= Instant::now() {
+                task.next_second_look = Instant::now();
+                task.schedule.queue_second_looks();
+            }
         }
         // A session would outlive a repair of the disk, and nobody is here to give up one that is left ahead of it.
         task.step(&task.device.new_session()).await;
@@ -204,6 +212,9 @@ impl Task {
             };
             self.unfinished.extend((!is_finished).then_some(id));
             self.ran_for += began.elapsed();
+            if urgency == Urgency::SecondLook {
+                self.next_second_look += began.elapsed().min(MAX_REST) * SECOND_LOOKS_SHARE;
+            }
         } else {
             return;
         }

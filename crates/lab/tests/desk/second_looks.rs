@@ -58,3 +58,16 @@ fn two_counts_of_one_item_at_one_place_are_flagged() {
     }
     assert_eq!(laptop.page("/supplies").text().matches("Listed more than once").count(), 2);
 }
+
+#[test]
+fn a_family_is_told_of_a_later_sighting_that_only_a_search_finds() {
+    let laptop = Laptop::start();
+    laptop.report(&[("name", "Michael Morison"), ("age", "40")]);
+    for surname in "Okafor Banda Silva Chen Haddad Walsh Kolb Ruiz Demirci Nguyen".split(' ') {
+        laptop.report(&[("name", &format!("Michael {surname}")), ("age", "40")]);
+    }
+    for (name, place) in [("Michael Morison", "Stadium"), ("Michael Morris", "Hill chapel")] {
+        laptop.create(Kind::Sighting, json!({ "name": name, "age": 40, "status": "alive", "place": place }));
+        laptop.comes_to_say("/waiting", place);
+    }
+}
