@@ -20,10 +20,12 @@ use crate::imported::{
     AS_FILED, BORN, FOREIGN_REST, FOREIGN_SEEN, Imported, as_last_imported, has_copied_expiry, imports_of,
     is_from_a_superseded_import, was_created_from_pfif,
 };
-use crate::news::{BEFORE_REUNION, Clock, Timing, has_a_place_apart, has_rival_statuses};
+use crate::news::{BEFORE_REUNION, Clock, Timing, guests_timing, has_a_place_apart, has_rival_statuses};
 use crate::presence::{PRESENCE_NOTES, mentions_a_death, noted_statuses};
 use crate::seen::{CLOCKS_AGREE_WITHIN_S, Seen};
 
+/// The field that says that a record came from the public: `self` for "I am safe", and otherwise `visitor`.
+pub const TOLD_BY: &str = "told_by";
 /// The time, in RFC 3339, after which a record is hidden.
 pub const EXPIRES: &str = "expires";
 /// Written with a status: the labels of the accounts that its writer had been shown, and that it is later than.
@@ -291,16 +293,15 @@ impl Entry {
         }
         let removals = view.fields.get(guest).into_iter().flatten().filter(|value| value.removed);
         self.may_have_left = removals.filter_map(|it| Some(Stamp { at: it.at, by: it.by? })).min_by_key(|it| it.at);
-        if let Some(Stamp { at, by }) = check_in(view, &self.id) {
-            (self.at, self.timings) = (at, vec![Timing::new(self.label.clone(), at, Clock::Writer(by))]);
-        }
+        self.at = check_in(view, &self.id).map_or(self.at, |it| it.at);
+        self.timings.extend(guests_timing(view, &self.id, self.left.map(|left| (left, self.is_left_backdated))));
         let noted = noted_statuses(view, &self.id);
         if !noted.is_empty() {
             self.disputed |= noted.len() > 1;
             self.statuses = noted;
         }
-        if let Some(Stamp { at, by }) = self.left.filter(|_| self.says("dead")) {
-            (self.at, self.timings) = (at, vec![Timing::new(by.to_string(), at, Clock::Writer(by))]);
+        if let Some(death) = self.timings.first().filter(|_| self.status() == "dead") {
+            self.at = death.span().from;
         }
         self.may_have_bad_news = PRESENCE_NOTES.map(|note| self.id.mark(note)).iter().any(|note| {
             view.pending.contains(note) || (!is_here && view.values(note).any(|it| mentions_a_death(&text(&it.value))))

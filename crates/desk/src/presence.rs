@@ -3,7 +3,7 @@
 //! A cell is read only if all of it is understood, since any further word can change its meaning, as in "Deceased spouse"
 //! or "Left to fetch water". An import keeps the cell as a note, which the desk reads.
 
-use floodline_api::{EntryId, RecordView};
+use floodline_api::{EntryId, RecordView, Stamp, ValueView};
 use floodline_sheets::{comparable, is_part_of_a_date};
 
 use crate::entry::CHECKED_OUT;
@@ -99,20 +99,37 @@ pub fn noted_cell(note: &str) -> &str {
     note.split_once(": ").map_or(note, |(_, cell)| cell)
 }
 
+/// The status that one of `PRESENCE_NOTES` gives its guest, if that is "dead" or "injured".
+fn noted_status(view: &RecordView, guest: &EntryId, note: &ValueView) -> Option<&'static str> {
+    let (field, words) = (guest.guest_field()?, words(noted_cell(&text(&note.value))));
+    let has_left = view.departed.contains_key(&field);
+    let may_have_left = has_left || view.fields.get(&field).into_iter().flatten().any(|value| value.removed);
+    // An import leaves an unclear cell out, so one that is stored was taken for a death by an earlier release.
+    let dead = after(DEAD, &words).filter(|_| may_have_left).map(|_| "dead");
+    // Staff may have added to the note, which must not put the guest on the kiosk.
+    dead.or(after("injured", &words).filter(|_| !has_left).map(|_| "injured"))
+}
+
 /// The statuses of a guest whom a sheet has called dead or injured: one for each concurrent account. Otherwise it is empty.
 pub fn noted_statuses(view: &RecordView, guest: &EntryId) -> Vec<String> {
     let has_left = guest.guest_field().is_some_and(|field| view.departed.contains_key(&field));
     let usual = if has_left { CHECKED_OUT } else { "sheltered" };
-    let status = |cell: &str| match has_left {
-        // An import leaves an unclear cell out, so one that is stored was taken for a death by an earlier release.
-        true if after(DEAD, &words(cell)).is_some() => "dead",
-        // Staff may have added to the note, which must not put the guest on the kiosk.
-        false if after("injured", &words(cell)).is_some() => "injured",
-        _ => usual,
+    let statuses = |note| match noted_status(view, guest, note) {
+        // The check-out that came with the death is in dispute.
+        Some("dead") if !has_left => vec![usual, "dead"],
+        status => vec![status.unwrap_or(usual)],
     };
-    let accounts =
-        |note| distinct(view.values(&guest.mark(note)).map(|note| status(noted_cell(&text(&note.value))).to_owned()));
+    let accounts = |note| distinct(view.values(&guest.mark(note)).flat_map(statuses).map(String::from));
     PRESENCE_NOTES.into_iter().map(accounts).find(|all| all.iter().any(|it| it != usual)).unwrap_or_default()
+}
+
+/// The last write that has called a guest dead or injured.
+pub fn bad_news(view: &RecordView, guest: &EntryId) -> Option<Stamp> {
+    let last_in = |field: String| {
+        let notes = view.values(&field).filter(|note| noted_status(view, guest, note).is_some());
+        notes.filter_map(|note| view.stamp(&field, note)).max_by_key(|it| it.at)
+    };
+    PRESENCE_NOTES.into_iter().filter_map(|note| last_in(guest.mark(note))).max_by_key(|it| it.at)
 }
 
 #[cfg(test)]

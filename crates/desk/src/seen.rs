@@ -59,6 +59,12 @@ impl Seen {
             .reduce(|a, b| Self { from: a.from.min(b.from), until: a.until.max(b.until) })
     }
 
+    /// A time that a sheet gave. A date alone is stored as its first second.
+    pub fn day_or_moment(at: i64) -> Self {
+        let day = Self::parse(&local(at).date().to_string());
+        day.filter(|day| day.from == at).unwrap_or(Self { from: at, until: at })
+    }
+
     /// The margin allows for a watch that is a little ahead of the device's clock.
     pub fn is_in_the_future(self, now: i64) -> bool {
         self.from > now.saturating_add(FUTURE_S)

@@ -1,6 +1,7 @@
 //! A person's latest news. Every page, alert and export takes it from `Person`, so that none can disagree with another.
 
 mod account;
+mod guests;
 mod order;
 mod timing;
 
@@ -10,6 +11,7 @@ pub use self::account::{
     BEFORE_REUNION, ShownAccount, Side, account_writers, date_of, has_a_place_apart, has_rival_statuses,
     is_account_field, undoing_reunion,
 };
+pub use self::guests::guests_timing;
 pub use self::timing::{Clock, Timing};
 use crate::entry::{DISPUTED, EVERY_STATUS, Entry, EntryId, Source};
 use crate::seen::FUTURE_S;

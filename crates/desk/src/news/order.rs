@@ -141,9 +141,13 @@ fn is_dated_later(one: Account, other: Account, was_shown: bool, now: i64) -> bo
     if let Some((a, b)) = on_one_device {
         // A device numbers its writes in order, unless it has lost its disk. Then its clock must agree.
         let is_written_later = a.seq > b.seq && (a.writer == b.writer || ours.written >= theirs.written);
-        if is_written_later && (are_undated || (ours.seen.is_none() && !one.entry.is_as_filed)) {
+        let [ours_is_of_now, theirs_is_of_now] = [ours, theirs].map(|it| it.seen.is_none() && it.backdated.is_none());
+        if is_written_later && ours_is_of_now && (theirs.seen.is_none() || !one.entry.is_as_filed) {
             return true;
-        } else if are_undated && (a.writer == b.writer || !other.entry.is_as_filed || from == until) {
+        } else if ours_is_of_now
+            && theirs_is_of_now
+            && (a.writer == b.writer || !other.entry.is_as_filed || from == until)
+        {
             return false;
         }
     }

@@ -2,7 +2,7 @@
 
 use floodline_api::{RecordView, STATUS, Stamp, UpdateId, ValueView};
 
-use crate::entry::{EVERY_STATUS, FOLLOWS, SOURCE_DATE, instant, written_by};
+use crate::entry::{EVERY_STATUS, FOLLOWS, SOURCE_DATE, TOLD_BY, instant, written_by};
 use crate::fields::text;
 use crate::imported::NEWS;
 use crate::seen::Seen;
@@ -26,6 +26,10 @@ pub struct Timing {
     pub clock: Clock,
     /// When the person was seen, if the writer has said.
     pub seen: Option<Seen>,
+    /// That is only when a visitor typed it, by the clock of the laptop that took it in.
+    pub is_seen_by_a_clock: bool,
+    /// When a sheet says that it was true. The order in which sheets are imported then says nothing.
+    pub backdated: Option<Seen>,
     /// How other entries refer to the status, in what they `follow`.
     pub label: String,
     /// The labels of the news that its writer listed as shown.
@@ -34,7 +38,7 @@ pub struct Timing {
 
 impl Timing {
     pub fn new(label: String, written: i64, clock: Clock) -> Self {
-        Self { written, clock, seen: None, label, follows: Vec::new() }
+        Self { written, clock, seen: None, is_seen_by_a_clock: false, backdated: None, label, follows: Vec::new() }
     }
 
     /// `status` is missing for a record that has none. The stamp is then that of its create.
@@ -46,8 +50,13 @@ impl Timing {
             None => view.stamp(FOLLOWS, list).is_some_and(|stamp| stamp.by == by),
         };
         let lists = view.values(FOLLOWS).filter(is_its_own).filter_map(|list| list.value.as_array());
+        let seen = status.and_then(|status| Seen::of(view, status));
         Self {
-            seen: status.and_then(|status| Seen::of(view, status)),
+            seen,
+            // A visitor can give a day, but no time.
+            is_seen_by_a_clock: by == view.id
+                && view.fields.contains_key(TOLD_BY)
+                && seen.is_some_and(|it| !it.is_a_day()),
             follows: lists.flatten().map(text).collect(),
             ..Self::new(label(view, by), written, clock)
         }
@@ -55,12 +64,12 @@ impl Timing {
 
     /// The first and the last second at which the status may have been true.
     pub fn span(&self) -> Seen {
-        self.seen.unwrap_or(Seen { from: self.written, until: self.written })
+        self.seen.or(self.backdated).unwrap_or(Seen { from: self.written, until: self.written })
     }
 
     /// Whether its time was given by a person or a file, and so rests on no device's clock.
     pub fn is_stated(&self) -> bool {
-        self.seen.map_or(self.clock == Clock::Foreign, Seen::is_known)
+        self.seen.map_or(self.clock == Clock::Foreign, Seen::is_known) && !self.is_seen_by_a_clock
     }
 
     /// Whether one label in `follows` stands for all of an entry's concurrent statuses.

@@ -5,10 +5,9 @@ use maud::{Markup, html};
 use serde_json::Value;
 
 use super::icons::icon;
-use super::visitors::TOLD_BY;
 use crate::address::address;
 use crate::age::Age;
-use crate::entry::{DISPUTED, Entry, EntryId, Source};
+use crate::entry::{DISPUTED, Entry, EntryId, Source, TOLD_BY};
 use crate::fields::{distinct, text};
 use crate::news::{Person, Timing};
 use crate::people::Graph;

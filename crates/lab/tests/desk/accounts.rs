@@ -179,7 +179,8 @@ fn commands_that_set_a_status_and_a_place_apart_make_a_dispute_with_three_answer
         [("Dead", &["dead"], &[]), ("Ward", &[], &["Ward"]), ("both accounts", &["dead"], &["Ward"])];
     for (entry, (words, status, place)) in entries.into_iter().zip(answers) {
         assert!(north.card(entry).contains("Another account gives the place as Ward"), "{}", north.card(entry));
-        assert!(!keep(&north, entry, words).contains("Another account"));
+        north.record(entry).send(words, &[]);
+        assert!(!north.card(entry).contains("ccount"), "{}", north.card(entry));
         assert_eq!([north.values(entry, "status"), north.values(entry, "place")], [status, place]);
     }
 }

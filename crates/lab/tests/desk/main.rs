@@ -3,6 +3,7 @@
 mod accounts;
 mod announcing;
 mod asking;
+mod backdated;
 mod backups;
 mod browser;
 mod care;

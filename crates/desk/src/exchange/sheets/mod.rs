@@ -28,8 +28,8 @@ use serde::{Deserialize, Serialize};
 
 use self::cells::Cell;
 use self::rows::Rows;
-pub use self::stored::IMPORTED;
 use self::stored::Mark;
+pub use self::stored::{IMPORTED, date_of_row};
 pub use self::twins::Twins;
 use super::{Import, Progress, ROWS_AHEAD, Subject, pfif, pfif_in};
 use crate::device::Device;

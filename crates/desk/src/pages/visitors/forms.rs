@@ -5,15 +5,13 @@ use std::collections::BTreeMap;
 use floodline_api::{Kind, SEEN_AT};
 use serde_json::Value;
 
-use crate::entry::{SOURCE_DATE, WITHHELD, rfc_3339};
+use crate::entry::{SOURCE_DATE, TOLD_BY, WITHHELD, rfc_3339};
 use crate::pages::form::{
     AGE, CONTACT, DESCRIPTION, Input, LOOKS, NAME, NAME_IF_KNOWN, NOTES, PLACE, RELATIVES, SEEN_AS, SEEN_DAY, SEX,
     Typed,
 };
 use crate::seen::Seen;
 
-/// The field that says that a record came from the public: `self` for "I am safe", and otherwise `visitor`.
-pub const TOLD_BY: &str = "told_by";
 /// With this much prose in any script, a whole form still fits in `MAX_PUBLIC_FORM_BYTES`.
 pub const MAX_PROSE: usize = 1000;
 

@@ -14,7 +14,6 @@ use axum::{Extension, Form, Json};
 use floodline_api::{CAMP, SOURCE_DATE};
 use serde::Serialize;
 
-pub use self::forms::TOLD_BY;
 pub use self::languages::{LANGUAGES, Language};
 use super::form::Typed;
 use crate::ids::fingerprint;

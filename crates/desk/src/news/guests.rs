@@ -1,0 +1,33 @@
+//! When a guest's status was true. A sheet's row can be much older than its import, and can give news of a past stay.
+
+use floodline_api::{EntryId, RecordView, SINCE, Stamp};
+
+use super::timing::{Clock, Timing};
+use crate::entry::{check_in, written_by};
+use crate::presence::bad_news;
+use crate::seen::Seen;
+
+/// `left` is the check-out of a guest who has one, and whether a sheet gave its time. Nothing if the roster does not tell.
+pub fn guests_timing(view: &RecordView, guest: &EntryId, left: Option<(Stamp, bool)>) -> Option<Timing> {
+    let timing = |label, Stamp { at, by }, is_backdated: bool| Timing {
+        backdated: is_backdated.then(|| Seen::day_or_moment(at)),
+        ..Timing::new(label, at, Clock::Writer(by))
+    };
+    let check_in = check_in(view, guest);
+    let of_check_in = |it: Stamp| {
+        let is_from_a_sheet = written_by(view, &guest.mark(SINCE), it.by).any(|since| since.value.is_i64());
+        timing(guest.to_string(), it, is_from_a_sheet)
+    };
+    let Some(news) = bad_news(view, guest) else { return check_in.map(of_check_in) };
+    let came_with_the_guest = check_in.is_some_and(|it| it.by == news.by);
+    match left {
+        Some((left, is_backdated)) if came_with_the_guest || left.by == news.by => {
+            Some(timing(left.by.to_string(), left, is_backdated))
+        }
+        _ if came_with_the_guest => check_in.map(of_check_in),
+        _ => Some(Timing {
+            backdated: crate::exchange::date_of_row(view, guest, news.by),
+            ..timing(news.by.to_string(), news, false)
+        }),
+    }
+}

@@ -1,0 +1,96 @@
+//! News that is older or newer than the write that brings it: a sheet's rows, and visitors' drafts.
+
+use std::fmt::Display;
+
+use floodline_api::{Kind, RecordId};
+use serde_json::json;
+
+use crate::exchange::import;
+use crate::laptop::Laptop;
+use crate::latest::NAME;
+use crate::seen::hours_ago;
+use crate::visitors::{records, send};
+
+fn days_ago(days: i64) -> String {
+    hours_ago(24 * days, "%F")
+}
+
+fn import_row(laptop: &Laptop, place: &str, headings: &str, cells: impl Display) {
+    import(laptop, "rosters", &format!("place,name,age,{headings}\n{place},{NAME},58,{cells}\n"));
+}
+
+/// Confirms every guest, present or departed, for the report.
+fn confirm_guests(laptop: &Laptop, report: RecordId) {
+    for roster in records(laptop, "roster") {
+        let fields =
+            ["fields", "departed"].into_iter().filter_map(|it| roster[it].as_object()).flat_map(|it| it.keys());
+        for guest in fields.filter_map(|field| field.strip_prefix("guest/")) {
+            laptop.edit(report, json!({ "set": { format!("same/{}.{guest}", roster["id"].as_str().unwrap()): true } }));
+        }
+    }
+}
+
+#[track_caller]
+fn assert_latest(laptop: &Laptop, report: RecordId, news: &str) {
+    let card = laptop.card(report);
+    assert!(card.contains(&format!("years old {news}")), "{card}");
+}
+
+#[test]
+fn a_register_that_is_imported_late_does_not_bury_a_later_death() {
+    let laptop = Laptop::start();
+    let report = laptop.reports();
+    laptop.sees(report, "dead", "Morgue", &[]);
+    import_row(&laptop, "Gym", "arrived", days_ago(5));
+    confirm_guests(&laptop, report);
+    assert_latest(&laptop, report, "Dead Morgue");
+}
+
+#[test]
+fn stays_go_by_their_dates_in_whatever_order_they_are_imported() {
+    let laptop = Laptop::start();
+    let report = laptop.reports();
+    import_row(&laptop, "Mill", "arrived,left", format!("{},{}", days_ago(12), days_ago(10)));
+    confirm_guests(&laptop, report);
+    assert!(laptop.lists_as_missing(NAME));
+    import_row(&laptop, "School", "arrived", days_ago(3));
+    import_row(&laptop, "Gym", "arrived,left", format!("{},{}", days_ago(7), days_ago(5)));
+    confirm_guests(&laptop, report);
+    assert_latest(&laptop, report, "In a shelter School");
+}
+
+#[test]
+fn a_sighting_does_not_answer_a_death_or_an_injury_that_a_sheet_gives_afterwards() {
+    for (left, status, news) in [(days_ago(2), "Died in hospital", "Dead"), (String::new(), "Injured", "Injured")] {
+        let laptop = Laptop::start();
+        let report = laptop.reports();
+        import_row(&laptop, "Gym", "left", &left);
+        confirm_guests(&laptop, report);
+        laptop.sees(report, "alive", "Market", &[]);
+        import_row(&laptop, "Gym", "status", status);
+        assert_latest(&laptop, report, news);
+    }
+}
+
+#[test]
+fn a_death_is_shown_while_its_check_out_is_in_dispute() {
+    let laptop = Laptop::start();
+    let roster = laptop.create(Kind::Roster, json!({ "place": "Gym", "guest/1": { "name": NAME, "age": 58 } }));
+    let report = laptop.reports();
+    confirm_guests(&laptop, report);
+    laptop
+        .edit(roster, json!({ "set": { "of/1/notes/status": "status: Deceased" }, "unset": ["guest/1"], "seen": [] }));
+    assert!(laptop.card(report).contains("Dead"), "{}", laptop.card(report));
+    assert_eq!(laptop.fates(), [0, 0, 0, 1]);
+}
+
+#[test]
+fn a_laptops_clock_does_not_put_a_visitors_sighting_after_a_death() {
+    let laptop = Laptop::start();
+    let body = laptop.sees("", "dead", "Morgue", &[("seen_day", &days_ago(1))]);
+    send(&laptop, &[("form", "sighting"), ("name", NAME), ("age", "58"), ("status", "alive"), ("place", "The ford")]);
+    laptop.page("/tray").send("/accept", &[]);
+    let told = records(&laptop, "sighting").into_iter().find(|it| it["id"] != body.to_string()).unwrap();
+    laptop.record(body).judge(told["id"].as_str().unwrap(), true);
+    assert!(laptop.card(body).contains("not known which"), "{}", laptop.card(body));
+}
