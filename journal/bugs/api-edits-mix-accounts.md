@@ -1,11 +1,17 @@
-# A status and a place that API clients write apart are shown as one account
+# A status and a place that API clients wrote apart were shown as one account
 
-Status: open
+Status: fixed
 
-**How it showed.** We found it while fixing [the same fault at the desk](kept-status-takes-the-rejected-date.md). One client sets a sighting's status to "dead", another sets its place to "Ward", and the pages say "Dead, Ward".
+**How it showed.** We found it while fixing [the same fault at the desk](kept-status-takes-the-rejected-date.md). One client set a sighting's status to "dead", another set its place to "Ward", and the pages said "Dead, Ward". A date or a camp that was written alone went by the clocks.
 
-**Cause.** The API and the command line write only the fields that they are given, and a record does not say that two edits of different fields were concurrent.
+**Cause.** The API and the command line write only the fields that they are given, and a record did not say that two edits of different fields were concurrent.
 
-**Attempts.** A date or a camp that is written alone has the same fault. We showed both readings of it, as in "East / South", but that put ordinary corrections and stored records in doubt, so we withdrew it (`known_bug_no_clock_gives_a_place_the_camp_that_another_device_wrote_alone` in `crates/api/src/places.rs`). The device could add the other field, but the API promises that edits of different fields merge. The two updates are the same as those of clients that saw each other's, so no reader can tell them apart: a fix needs more in each update. A client avoids it by writing the place with each status.
+**Attempts.** Showing both readings of every such edit put ordinary corrections in doubt, so we withdrew it. The device cannot write the other fields again, because the API promises that edits of different fields merge.
 
-**Test.** `known_bug_a_status_and_a_place_that_api_clients_write_apart_are_not_mixed` in `crates/lab/tests/desk/accounts.rs`.
+**Fix.** When an edit leaves alone a part of the account that has been edited before, the device notes in the same update which of those edits its writer had seen (`client/device_notes.rs`). A view gives that as the value's `after`, and its fields merge as before.
+The desk shows a status and a place that were written apart as a dispute, in which staff keep either or both. A camp that was written apart from its place is shown beside the other, and such a date counts as unknown.
+
+**Cost and limits.** Such an edit has one more short field. Its bytes were not measured. Earlier releases wrote no notes, so their API edits of two parts on two devices now count as written apart.
+A value that is written again or put back loses its note, and is not doubted. Nor is a desk's status for an entry that had no place.
+
+**Test.** `a_status_and_a_place_that_api_clients_write_apart_are_not_mixed`, `commands_that_set_a_status_and_a_place_apart_make_a_dispute_with_three_answers` and `a_death_does_not_take_a_date_that_an_api_client_wrote_for_the_living` in `crates/lab/tests/desk/accounts.rs`; `no_clock_gives_a_place_the_camp_that_another_device_wrote_alone` in `crates/api/src/places.rs`.

@@ -78,7 +78,6 @@ fn only_a_person_ends_the_doubt_about_a_mark_that_is_gone_everywhere_and_need_do
         bed.repair(KIOSK, |table, _| LOG_AND_STATE.contains(&table) || table == Table::Parity);
         in_person(&mut bed, BEHIND);
         assert_eq!(doubt(&mut bed), expected);
-        bed.ask(KIOSK, Request::CarryOn);
         bed.ask(KIOSK, Request::AcceptMarks);
         assert_eq!(doubt(&mut bed), None);
     }
@@ -104,5 +103,13 @@ fn a_repair_does_not_end_the_doubt_about_a_drive() {
     bed.devices[KIOSK].finish_unloading(None);
     bed.repair(KIOSK, |table, _| table == Table::Segments);
     in_person(&mut bed, WITNESS);
+    let d = &bed.devices[0];
+    eprintln!("DBG2 {:?} {:?} {:?} {}", super::rows(&*d.cx.disk, super::DOUBT), d.cx.disk.get(Table::State, super::WITNESSES), d.cx.disk.get(Table::Retries, b"marks ledger"), super::lacks_what_it_forgot(&*d.cx.disk, &d.log)); eprintln!(
+        "DBG {} {:?} {:?} {}",
+        d.withholding().is_rolled_back(),
+        d.log.vector(),
+        bed.devices[2].log.vector(),
+        d.orphans.spans().count()
+    );
     assert_eq!(doubt(&mut bed), Some(Doubt::PartOfADrive));
 }
