@@ -239,6 +239,8 @@ pub enum Doubt {
     Trimmed,
     /// No device that indexes marks answered, or the one that did is still catching up.
     NoAnswer,
+    /// Its drive is full, so no new mark can reach it.
+    ReadOnly,
 }
 
 #[cfg(test)]

@@ -94,6 +94,7 @@ pub fn doubt(doubt: Doubt) -> String {
         Doubt::Repaired => say!("doubt.repaired"),
         Doubt::Restoring => say!("doubt.restoring"),
         Doubt::PartOfADrive => say!("doubt.part_of_a_drive"),
+        Doubt::ReadOnly => say!("doubt.read_only"),
         Doubt::Trimmed => say!("doubt.trimmed"),
         Doubt::NoAnswer => say!("doubt.no_answer"),
     }

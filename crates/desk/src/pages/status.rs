@@ -87,7 +87,7 @@ fn kiosk_closed(why: Doubt, status: &Status) -> Markup {
     html! {
         div.notice.warning.partial {
             span { (say!("problem.may_lack_marks", why = doubt(why))) }
-            @if why != Doubt::NoAnswer && (status.duty == "hub" || status.role == "shelter") {
+            @if !matches!(why, Doubt::NoAnswer | Doubt::ReadOnly) && (status.duty == "hub" || status.role == "shelter") {
                 (form::action("/status/accept-marks", html! {
                     button data-confirm=(say!("doubt.accept_sure")) { (say!("doubt.accept")) }
                 }))

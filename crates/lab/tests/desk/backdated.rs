@@ -9,6 +9,7 @@ use crate::exchange::import;
 use crate::laptop::Laptop;
 use crate::latest::NAME;
 use crate::seen::hours_ago;
+use crate::until;
 use crate::visitors::{records, send};
 
 fn days_ago(days: i64) -> String {
@@ -93,4 +94,18 @@ fn a_laptops_clock_does_not_put_a_visitors_sighting_after_a_death() {
     let told = records(&laptop, "sighting").into_iter().find(|it| it["id"] != body.to_string()).unwrap();
     laptop.record(body).judge(told["id"].as_str().unwrap(), true);
     assert!(laptop.card(body).contains("not known which"), "{}", laptop.card(body));
+}
+
+#[test]
+#[should_panic(expected = "a clock has chosen")]
+fn known_bug_a_clock_that_is_two_days_fast_does_not_outrank_later_news() {
+    let (mut north, mut south) = Laptop::two_camps();
+    north.set_clock_ahead(48 * 3600);
+    let (earlier, later) = (north.sees("", "alive", "Market", &[]), south.sees("", "injured", "Hospital", &[]));
+    south.exchange_with(&north);
+    until("North has both", || !north.values(later, "status").is_empty());
+    north.edit(earlier, json!({ "set": { format!("same/{later}"): true } }));
+    let card = north.card(earlier);
+    assert!(card.contains("Hospital"), "{card}");
+    assert!(card.contains("not known which"), "a clock has chosen: {card}");
 }

@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 
 use floodline_api::Doubt;
 use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
 use floodline_record::DeviceId;
 
 pub(crate) use self::ledger::Ledger;
@@ -61,15 +62,22 @@ fn lacks_what_it_forgot(disk: &dyn Disk, log: &Log) -> bool {
     disk.load(Table::Retries, FORGOTTEN).is_some_and(|had| !log.had(&had).covers(&had))
 }
 
+/// The devices that could have a mark which this one lacks.
+pub(crate) fn others(membership: &Membership, me: DeviceId) -> impl Iterator<Item = DeviceId> {
+    membership.certificates().map(|it| it.claims.device).filter(move |&it| it != me && !membership.is_lost(it))
+}
+
 /// One reason why this disk may have lost a mark, if there is any.
 pub(crate) fn current(disk: &dyn Disk, log: &Log) -> Option<Doubt> {
     let noted = rows(disk, DOUBT).first().and_then(|row| decode(&row[DOUBT.len()..]));
     noted.or_else(|| lacks_what_it_forgot(disk, log).then_some(Doubt::Repaired))
 }
 
-/// A repair has left out some rows. [`Ledger::salvage`] must have seen the disk first.
-pub(crate) fn note_repair(disk: &mut dyn Disk) {
-    note_loss(disk, &key(Doubt::Repaired));
+/// A repair has left out some rows. [`Ledger::salvage`] must have seen the disk first. A vehicle never vouches for its marks.
+pub(crate) fn note_repair(disk: &mut dyn Disk, role: Role) {
+    if !role.is_vehicle() {
+        note_loss(disk, &key(Doubt::Repaired));
+    }
 }
 
 /// The log has skipped ahead. A repair starts the log again, and so ends this doubt.
@@ -125,8 +133,7 @@ pub(crate) fn note_caught_up(
     if witnesses.insert(peer) {
         disk.save(Table::State, WITNESSES, &witnesses);
     }
-    let mut devices = membership.certificates().map(|it| it.claims.device);
-    let has_met_all = devices.all(|it| it == me || witnesses.contains(&it) || membership.is_lost(it));
+    let has_met_all = others(membership, me).all(|it| witnesses.contains(&it));
     if has_met_all {
         remove(disk, &key(Doubt::PartOfADrive));
         remove(disk, FORGOTTEN);

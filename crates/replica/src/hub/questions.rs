@@ -163,7 +163,7 @@ impl Replica {
             )),
             Query::Marks { known } => {
                 let can_vouch = !self.me.role.is_vehicle() && !self.past.is_suspect(self.log.vector(), self.cx.now);
-                Answer::Marks(marks::marks_in_index(
+                let mut marks = marks::marks_in_index(
                     &mut self.cx,
                     &self.log,
                     &self.waiting,
@@ -171,7 +171,11 @@ impl Replica {
                     &mut self.fetch_requests,
                     can_vouch,
                     *known,
-                ))
+                );
+                if self.is_read_only && crate::doubts::others(&self.membership, self.me.device).next().is_some() {
+                    marks.doubt = Some(floodline_api::Doubt::ReadOnly);
+                }
+                Answer::Marks(marks)
             }
             Query::Custody { record, writer, known } => {
                 if self.are_custodied(*record, *writer, known) {

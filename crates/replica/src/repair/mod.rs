@@ -130,7 +130,9 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
         RepairWait::begin(disk, evidence);
     }
     if has_lost_log || !keeps_view {
-        Ledger::salvage(disk, damage, |table| !damaged.contains(&table));
+        if !me.role.is_vehicle() {
+            Ledger::salvage(disk, damage, |table| !damaged.contains(&table));
+        }
         place_keyless(disk);
         let prefixes: &[&[u8]] = if keeps_view { &LOG_ROWS } else { &[&[]] };
         for key in Vec::from_iter(prefixes.iter().flat_map(|prefix| disk.keys(Table::State, prefix))) {
@@ -142,7 +144,7 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
         GossipState::salvage(disk);
         seal_loose(disk);
         Orphans::set_aside(disk);
-        doubts::note_repair(disk);
+        doubts::note_repair(disk, me.role);
     } else if has_lost(&[Table::Notices]) {
         GossipState::salvage(disk);
     }
@@ -153,7 +155,7 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
     }
     if has_lost(&[Table::State, Table::Cache]) {
         Cache::note_damage(disk, has_lost(&[Table::State]));
-        doubts::note_repair(disk);
+        doubts::note_repair(disk, me.role);
     }
     if has_lost(&[Table::State, Table::Outbox, Table::CacheBodies]) {
         cache.records().for_each(|record| Recovery::default().add(disk, record));
