@@ -83,6 +83,9 @@ fn account(id: &EntryId, view: &RecordView, side: &Side, now: i64) -> Markup {
             @if let Some(status) = status {
                 div { @if status.removed { (say!("record.removed")) } @else { (field_value(STATUS, &status.value)) } }
             }
+            @if side.status.is_none() && has_a_place_apart(view) && !is_disputed(view, PLACE) {
+                div { (say!("record.no_status")) }
+            }
             @if let Some(date) = date { div { (say!("person.sighted_on", date = date.trim())) } }
             @if let Some(place) = side.place {
                 div { @if place.removed { (say!("record.removed")) } @else { (parts::place(&Place::in_value(place))) } }

@@ -87,7 +87,7 @@ fn row(supply: &RecordView, query: &Typed, is_repeated: bool) -> Markup {
             th scope="row" {
                 a href=(address(&supply.id.into())) { bdi { (item) } }
                 @if supply.fields.keys().any(|field| is_disputed(supply, field)) { " " (parts::disputed()) }
-                @if is_repeated { p.aside { (say!("supplies.listed_twice")) } }
+                @if is_repeated { " " small { (say!("supplies.listed_twice")) } }
                 @if places.len() > 1 { " " small { (parts::places(&places)) } }
             }
             td.end.quantity.overdrawn[in_stock(supply).is_some_and(|count| count < 0)] {
