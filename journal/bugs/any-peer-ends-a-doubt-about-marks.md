@@ -11,6 +11,7 @@ A device that has lost both copies, or lacks part of a drive, must catch up with
 
 **Attempts.** At first a repaired vehicle stored a ledger too, which it never uses. The simulator picks damage by a row's number, so `small-camp-drowns-and-its-truck-is-damaged` then lost other rows, and a write stayed on its truck.
 That looks like [a bug that is still open](writes-behind-a-lost-update-stay-put.md), and was not traced further.
+An empty ledger on full phones broke `wiped-laptops-writes-stay-saved`, so a phone starts one only with its first mark.
 
 **Cost and limits.** In a large fleet a device never meets every other, so after such a loss staff have to decide. The ledger takes two rows, which grow with the number of writers of marks. Speed was not measured.
 A disk that was put back to an older copy [is trusted until a peer says otherwise](older-disk-vouches-for-its-marks.md).

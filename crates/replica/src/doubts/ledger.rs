@@ -2,6 +2,7 @@
 
 use floodline_api::Doubt;
 use floodline_disk::{Damage, Disk, Table};
+use floodline_fleet::Role;
 use floodline_record::UpdateId;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,7 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    /// There is none before the log's first update, or if damage has taken both copies.
+    /// There is none before a shelter's first update or a handheld's first mark, or if damage has taken both copies.
     pub(super) fn load(disk: &dyn Disk) -> Option<Self> {
         COPIES.into_iter().filter_map(|table| disk.load::<Self>(table, KEY)).reduce(|mut one, other| {
             one.updates.merge(&other.updates);
@@ -56,14 +57,15 @@ impl Ledger {
     }
 
     /// Decides whether what is left of the ledger is complete. The disk must still have all its intact rows.
-    pub fn salvage(disk: &mut dyn Disk, damage: &Damage, is_spared: impl Fn(Table) -> bool) {
+    pub fn salvage(disk: &mut dyn Disk, role: Role, damage: &Damage, is_spared: impl Fn(Table) -> bool) {
         let may_be_old = |table| !is_spared(table) && (damage.took_commits || damage.may_leave_old_rows);
         let has_latest = COPIES.into_iter().any(|table| disk.get(table, KEY).is_some() && !may_be_old(table));
         // The log lists its updates again as it takes them back.
         let has_whole_log = [Table::Segments, Table::Loose, Table::Waiting].into_iter().all(&is_spared);
+        let never_had_a_mark = role == Role::Handheld && is_spared(Table::Retries) && Self::load(disk).is_none();
         let mut ledger = Self::load(disk)
             .unwrap_or_else(|| Self { is_complete: !is_raised(disk, Doubt::Repaired), ..Self::default() });
-        ledger.is_complete &= has_latest || has_whole_log;
+        ledger.is_complete &= has_latest || has_whole_log || never_had_a_mark;
         ledger.save(disk);
     }
 

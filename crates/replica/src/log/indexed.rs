@@ -151,6 +151,10 @@ impl IndexedLog {
 
     /// Lists in the ledger those of some updates that marks rest on. The index must have them already.
     fn note_marks(&mut self, disk: &mut dyn Disk, updates: &[Arc<Update>]) {
+        // A handheld spends none of its room on a ledger until it has a mark.
+        if !self.index.is_complete() && self.index.marks_bytes() == 0 {
+            return;
+        }
         if !std::mem::replace(&mut self.has_started_ledger, true) {
             Ledger::start(disk, |disk| {
                 let marked = BTreeSet::from_iter(self.index.marks().into_iter().map(|it| it.entry.record));

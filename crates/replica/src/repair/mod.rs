@@ -131,7 +131,7 @@ pub fn salvage(disk: &mut dyn Disk, me: &Claims, damage: &Damage) {
     }
     if has_lost_log || !keeps_view {
         if !me.role.is_vehicle() {
-            Ledger::salvage(disk, damage, |table| !damaged.contains(&table));
+            Ledger::salvage(disk, me.role, damage, |table| !damaged.contains(&table));
         }
         place_keyless(disk);
         let prefixes: &[&[u8]] = if keeps_view { &LOG_ROWS } else { &[&[]] };
