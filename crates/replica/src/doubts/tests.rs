@@ -118,8 +118,7 @@ fn a_shelter_that_can_store_no_mark_doubts_its_marks_until_it_can() {
 }
 
 #[test]
-#[should_panic(expected = "the kiosk stays shut")]
-fn known_bug_one_call_of_a_truck_that_restores_a_whole_log_ends_the_doubt() {
+fn one_call_of_a_truck_that_restores_a_whole_log_ends_the_doubt() {
     let mut bed = Testbed::new(&[Shelter, Truck, Truck]);
     mark_somebody(&mut bed, in_person);
     bed.repair(KIOSK, |table, _| table == Table::Segments);
