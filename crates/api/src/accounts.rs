@@ -2,7 +2,7 @@
 //!
 //! Each of the four is a field of its own, so a merge can leave one writer's date beside another writer's status.
 
-use crate::{CAMP, PLACE, RecordView, SEEN_AT, Stamp, ValueView};
+use crate::{CAMP, HISTORY, PLACE, RecordView, SEEN_AT, Stamp, ValueView};
 
 /// The field that says what has become of a person.
 pub const STATUS: &str = "status";
@@ -35,8 +35,14 @@ impl RecordView {
 
     /// The values of `detail` that were written alone, and may have been meant for this value or for the one before it.
     pub fn doubtful_details(&self, detail: &str, field: &str, value: &ValueView) -> std::vec::IntoIter<&ValueView> {
+        // Only an earlier release's desk wrote one alone. Its staff have been shown that as a correction ever since.
+        let is_a_desks = |candidate: &ValueView| {
+            let notes = self.fields.iter().filter(|(name, _)| name.starts_with(HISTORY));
+            notes.flat_map(|(_, notes)| notes).any(|note| note.by == candidate.by)
+        };
         let is_doubtful = |candidate: &&ValueView| {
             self.are_written_apart((field, value), (detail, candidate))
+                && !is_a_desks(candidate)
                 && !self.values(field).any(|it| self.are_written_together((field, it), (detail, candidate)))
         };
         Vec::from_iter(self.values(detail).filter(is_doubtful)).into_iter()
@@ -63,7 +69,8 @@ impl RecordView {
                 false if candidate.is_after(value) || value.is_after(candidate) => candidate.is_after(value),
                 false => written.by == self.id || given.at > written.at,
             };
-            goes_with(value) || (is_alone && is_later && !self.are_written_apart((field, value), (detail, candidate)))
+            goes_with(value)
+                || (is_alone && is_later && self.doubtful_details(detail, field, value).all(|it| it != *candidate))
         };
         Vec::from_iter(self.values(detail).filter(is_its_own)).into_iter()
     }

@@ -27,6 +27,8 @@ pub const SAME: &str = "same/";
 pub const MESSAGE: &str = "message/";
 /// Followed by the update that wrote a message or a verdict: the name of a camp whose staff have read it.
 pub const READ: &str = "read/";
+/// Begins the note of who made an edit, which a desk adds to each of its own.
+pub const HISTORY: &str = "history/";
 /// Followed by the name of a field that the same update puts back: the `Stamp` of the value's first writing.
 pub const RESTORED: &str = "restored/";
 /// Followed by `status` or `place`. Written when an edit writes that value again: the `Stamp` of its first writing.

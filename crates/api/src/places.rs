@@ -188,6 +188,12 @@ mod tests {
     }
 
     #[test]
+    fn a_camp_that_an_earlier_releases_desk_corrected_stays_corrected() {
+        let [camp, note] = [CAMP, "history/1"].map(|field| (field, json!("East"), NORTHERN_EDIT, 9));
+        assert_eq!(places("person", &[clinic(SOUTHERN_EDIT, 5), camp, note]), ["Clinic (East)"]);
+    }
+
+    #[test]
     fn a_place_that_is_kept_does_not_take_the_camp_of_the_one_that_was_rejected() {
         let settlement = "1-0000000a-3";
         let kept = ("kept/place", json!({ "at": 5, "by": SOUTHERN_EDIT }), settlement, 9);

@@ -16,7 +16,7 @@ use crate::ids::fingerprint;
 use crate::problem::Outcome;
 
 /// Followed by a part of the write's key: a list of the member of staff, what they did, and the fields that they changed.
-pub const HISTORY: &str = "history/";
+pub const HISTORY: &str = floodline_api::HISTORY;
 /// A name or a value is cut to this length, so that a note has room for several.
 const MAX_TEXT_CHARS: usize = 40;
 
