@@ -252,6 +252,9 @@ pub struct ValueView {
     /// For a count that amounts have changed: the number that it was set to, or 0 if it was unset.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counted: Option<i64>,
+    /// For a count: the sum of every amount that its field has had, before it was set or since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub added: Option<i64>,
     /// The field was unset, concurrently with its other values.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub removed: bool,

@@ -17,7 +17,7 @@ use crate::output::{despite_early_reader, print};
 #[derive(Subcommand)]
 pub enum Command {
     /// Import rosters, supplies or people from CSV or .xlsx, or people from PFIF. Importing a file twice adds nothing
-    Import(Import),
+    Import(Box<Import>),
     /// Export people as PFIF 1.4, or rosters or supplies as CSV with HXL hashtags
     Export {
         subject: Subject,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::Args;
-use floodline_desk::{BadRow, Layout, Progress};
+use floodline_desk::{BadRow, Layout, Progress, UnclearCell};
 use floodline_sheets::{Question, Usage};
 use indicatif::ProgressBar;
 
@@ -55,6 +55,18 @@ pub struct Import {
     /// The status of people whose rows give none
     #[arg(long, value_parser = ["missing", "alive", "injured", "dead"])]
     status: Option<String>,
+    /// What an unclear cell means, as in "Died of cholera=dead". A guest's status is here, injured, left or dead, and a
+    /// person's is missing, alive, injured, dead or reunited. A row that may be a title or a total is data or skip
+    #[arg(long, value_name = "CELL=MEANING", value_parser = meaning, allow_hyphen_values = true)]
+    means: Vec<(String, String)>,
+    /// Write nothing unless the plan is still the one for which a dry run printed this code
+    #[arg(long, value_name = "CODE")]
+    shown: Option<String>,
+}
+
+fn meaning(text: &str) -> Result<(String, String)> {
+    let (cell, meaning) = text.rsplit_once('=').ok_or_else(|| anyhow!("write it as in \"Died of cholera=dead\""))?;
+    Ok((cell.trim().into(), meaning.trim().into()))
 }
 
 fn column_choice(text: &str) -> Result<(String, String)> {
@@ -67,7 +79,9 @@ impl Import {
         let mut query = form_urlencoded::Serializer::new(String::new());
         query.extend_pairs([("dry_run", self.dry_run.to_string()), ("replace", self.replace.to_string())]);
         query.extend_pairs(self.column.iter().map(|(what, heading)| (format!("column.{what}"), heading)));
+        query.extend_pairs(self.means.iter().map(|(cell, meaning)| (format!("means.{cell}"), meaning)));
         let answers = [
+            ("shown", &self.shown),
             ("sheet", &self.sheet),
             ("headings", &self.headings.map(|line| line.to_string())),
             ("dates", &self.dates.as_ref().map(|order| order.replace('-', "_"))),
@@ -113,14 +127,25 @@ impl Import {
         let [plan, outcome] = [plan(&progress), outcome(&progress)].map(|it| it.replace(['\u{2068}', '\u{2069}'], ""));
         if progress.dry_run {
             output.show(&progress, || plan + &outcome + " (a dry run: nothing was written)")?;
+            if !progress.plan.is_empty() {
+                output.explain(&format!(
+                    "To import exactly this, give --shown {} in place of --dry-run\n",
+                    progress.plan
+                ));
+            }
         } else {
             output.explain(&plan);
             output.show(&progress, || outcome)?;
         }
         let questions = progress.layout.iter().flat_map(|layout| &layout.questions);
+        let unclear = progress.layout.iter().flat_map(|layout| &layout.unclear).filter(|it| it.answer.is_none());
+        let unclear: String = unclear.map(how_to_explain).collect();
         match (progress.stopped, questions.map(how_to_answer).collect::<Vec<_>>().join(" and ")) {
             (Some(why), answers) if answers.is_empty() => bail!(why),
             (Some(why), answers) => bail!("nothing was imported. {why}\nRepeat the command with {answers}"),
+            (None, _) if !unclear.is_empty() => {
+                bail!("some rows were left out. Repeat the command, and say what these cells mean:{unclear}")
+            }
             (None, _) if progress.bad > 0 => bail!("some rows were left out: correct them, and import the file again"),
             (None, _) => Ok(()),
         }
@@ -136,6 +161,11 @@ fn how_to_answer(question: &Question) -> String {
         Question::Decimal { .. } => "--decimal point or comma".into(),
         Question::MIs { .. } => "--m-is male or female".into(),
     }
+}
+
+/// The cell is quoted for a shell, since the line is there to be copied.
+fn how_to_explain(UnclearCell { cell, meanings, .. }: &UnclearCell) -> String {
+    format!("\n  --means '{}=MEANING' ({})", cell.replace('\'', r"'\''"), meanings.join(", "))
 }
 
 fn listed(label: &str, rows: &[BadRow]) -> String {

@@ -306,6 +306,8 @@ impl Entry {
         self.may_have_bad_news = PRESENCE_NOTES.map(|note| self.id.mark(note)).iter().any(|note| {
             view.pending.contains(note) || (!is_here && view.values(note).any(|it| mentions_a_death(&text(&it.value))))
         });
+        // An import has checked them in, and has yet to check them out.
+        self.may_have_bad_news |= view.values(&self.id.mark(LEFT_BY)).any(|mark| values().any(|it| it.by == mark.by));
     }
 
     /// Whether it is of a guest who is no longer on their roster, for whatever reason.
@@ -356,7 +358,9 @@ impl Entry {
         let aliases = view.fields.keys().filter(|field| field.starts_with(ALIAS));
         self.names = distinct(texts("name").chain(aliases.flat_map(|field| texts(field))));
         self.rival_names = distinct(texts("name")).len().max(1);
-        let accounts = |status: String| status.split(OR).map(|it| it.trim().to_lowercase()).collect::<Vec<_>>();
+        let plain =
+            |word: &str| crate::exchange::status_called(word).map_or_else(|| word.trim().to_lowercase(), String::from);
+        let accounts = |status: String| status.split(OR).map(plain).collect::<Vec<_>>();
         self.statuses = distinct(texts("status").flat_map(accounts));
         self.disputed |= self.statuses.len() > 1;
         // Any device can add an amount to an age, and the sum does not say which did.
@@ -465,6 +469,12 @@ impl Entry {
             [status] => status,
             _ => DISPUTED,
         }
+    }
+
+    /// Whether it says what has become of its person. A program may have written any word as a status.
+    pub fn has_news(&self) -> bool {
+        ["missing", "alive", "injured", "dead", "reunited", "found", "sheltered", CHECKED_OUT, DISPUTED]
+            .contains(&self.status())
     }
 
     /// The first and the last second at which its status may have been true.

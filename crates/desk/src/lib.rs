@@ -50,7 +50,7 @@ use floodline_node::Handle;
 
 pub use drives::{DriveReport, Drives};
 pub use entry::{check_in_note, settlement_notes};
-pub use exchange::{BadRow, Exported, Layout, Progress};
+pub use exchange::{BadRow, Exported, Layout, Progress, UnclearCell};
 pub use host::Host;
 pub use presence::noted_statuses;
 pub use privacy::Caution;

@@ -91,6 +91,32 @@ impl Screen {
         bearers
     }
 
+    /// Takes out of an entry's relatives each who could be a marked person, since the entry would tell where they are.
+    /// Gives the entries whose marks decide that.
+    pub async fn screen_relatives(
+        &mut self,
+        device: &Device,
+        graph: &mut Graph,
+        entry: &mut Entry,
+    ) -> Outcome<BTreeSet<EntryId>> {
+        let (mut all, mut public) = (BTreeSet::new(), String::new());
+        for relative in entry.appearance.relatives.split_inclusive([',', ';', '،', '、', '，']) {
+            // A name may have other words beside it, as in "her mother Ana Ruiz".
+            let words: Vec<_> = relative.split_whitespace().collect();
+            let mut bearers = BTreeSet::new();
+            for name in words.windows(2).chain(words.windows(3)).chain([&words[..]]) {
+                bearers.extend(self.names.of(&name.join(" ")).into_iter().map(|(bearer, _)| bearer.clone()));
+            }
+            graph.look_up(device, bearers.clone()).await?;
+            if !bearers.iter().flat_map(|id| graph.possibly(id)).any(|id| self.is_marked(graph, id)) {
+                public += relative;
+            }
+            all.extend(bearers);
+        }
+        entry.appearance.relatives = public.trim_matches([',', ';', ' ']).into();
+        Ok(all)
+    }
+
     /// Those of these entries, which are in the graph, that a mark covers.
     async fn withheld(&mut self, device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> Outcome<BTreeSet<EntryId>> {
         // The marks are read after the entries, so they are at least as new.

@@ -61,7 +61,7 @@ impl<'a> Cell<'a> {
                     Holds::Name => has_no_letter || is_none || (is_a_word && !could_be_a_name()),
                     Holds::Place => has_no_letter || is_none || is_a_word,
                     Holds::Date => is_none || is_a_word || date::is_day_zero(text),
-                    Holds::Text | Holds::Count | Holds::Sex => is_none || is_a_word,
+                    Holds::Text | Holds::Status | Holds::Count | Holds::Sex => is_none || is_a_word,
                 }
         };
         match self.kind {

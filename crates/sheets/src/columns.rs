@@ -38,6 +38,11 @@ pub struct Column {
     /// For an optional column: whether a cell is one that must not be missed. A column that only might be this one is
     /// asked about if it has such a cell.
     pub telling: Option<fn(&str) -> bool>,
+    /// Whether a cell belongs in this column, whatever its heading. An unused column that has one is asked about.
+    pub revealing: Option<fn(&str) -> bool>,
+    /// How words or phrases begin that suggest this column, in any language. An unused column that has one in its heading
+    /// is asked about, and never taken.
+    pub stems: &'static [&'static str],
     /// A cell of it can keep somebody safe. So a column that fits well does not win, unasked, over another that might be it.
     pub protects: bool,
 }
@@ -55,6 +60,8 @@ impl Column {
             qualifiers: &[],
             spans_rows: false,
             telling: None,
+            revealing: None,
+            stems: &[],
             protects: false,
         }
     }
@@ -83,6 +90,8 @@ pub enum Holds {
     Place,
     Count,
     Date,
+    /// Words that may have a date among them.
+    Status,
     Sex,
 }
 
@@ -136,7 +145,8 @@ impl Column {
     /// Whether a heading says more than this column's hashtags can, as "Age in months" does over `#beneficiary+age`.
     fn has_other_unit(&self, heading: &[String]) -> bool {
         let is_own = |word: &String| self.headings.iter().any(|own| own.split(' ').any(|it| it == word));
-        self.holds == Holds::Text && heading.iter().any(|word| UNITS_OF_TIME.contains(&&**word) && !is_own(word))
+        matches!(self.holds, Holds::Text | Holds::Status)
+            && heading.iter().any(|word| UNITS_OF_TIME.contains(&&**word) && !is_own(word))
     }
 
     /// Whether a heading in this group may mean something else than it does in `own`, the group of the person's name.
@@ -157,6 +167,11 @@ impl Column {
     pub(crate) fn is_mentioned_in(&self, label: &Label) -> bool {
         let stem = |word: &String| word.trim_end_matches(char::is_numeric).trim_end_matches('s').to_owned();
         self.fit(label).or_else(|| self.fit_of_heading(&Vec::from_iter(label.words.iter().map(stem)))).is_some()
+    }
+
+    pub(crate) fn has_a_stem_in(&self, label: &Label) -> bool {
+        let words = format!(" {} {} ", label.words.join(" "), label.hashtag.join(" ").replace('#', ""));
+        self.stems.iter().any(|stem| words.contains(&if stem.is_ascii() { format!(" {stem}") } else { (*stem).into() }))
     }
 
     pub(crate) fn fit(&self, label: &Label) -> Option<Fit> {

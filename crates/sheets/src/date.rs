@@ -26,6 +26,8 @@ const MONTHS: [&[&str]; 12] = [
 const FILLERS: &str = "mon monday tue tues tuesday wed wednesday thu thur thurs thursday fri friday sat saturday sun sunday \
     st nd rd th of at t de del lunes martes miercoles jueves viernes sabado domingo \
     lundi mardi mercredi jeudi vendredi samedi dimanche er 年 月 日";
+/// Bounds the work of finding a date among a cell's words.
+const MAX_WORDS_SEARCHED: usize = 24;
 /// Spreadsheets count days from here.
 const SERIAL_EPOCH: Date = Date::constant(1899, 12, 30);
 
@@ -65,6 +67,28 @@ pub fn read(cell: &str, order: DateOrder, now: &ZonedDateTime) -> Option<Period>
         Some(clock) => first + if clock.has_seconds { 0 } else { 59 },
     };
     Some(Period { day, first, last })
+}
+
+/// The longest run of a cell's words that is a date, as in "Left on 14 Jan with family".
+pub fn among_words<'a>(cell: &'a str, now: &ZonedDateTime) -> Option<&'a str> {
+    if !cell.contains(char::is_numeric) {
+        return None;
+    }
+    let (mut starts, mut end, mut longest) = (Vec::new(), 0, None::<&str>);
+    for word in cell.split_inclusive(char::is_whitespace).take(MAX_WORDS_SEARCHED) {
+        starts.push(end);
+        end += word.len();
+        if !words(word).iter().all(|part| is_part_of_a_date(part)) {
+            starts.clear();
+        }
+        let runs = starts.iter().map(|&start| cell[start..end].trim_matches(|it: char| !it.is_alphanumeric()));
+        let is_a_date = |run: &&str| {
+            run.parse::<f64>().is_err()
+                && [DateOrder::DayFirst, DateOrder::MonthFirst].iter().any(|&order| read(run, order, now).is_some())
+        };
+        longest = runs.filter(|run| Some(run.len()) > longest.map(str::len)).find(is_a_date).or(longest);
+    }
+    longest
 }
 
 /// Whether a word in lower case could be part of a date or a time: a number, a weekday, or a month in English.

@@ -1,6 +1,6 @@
 //! Where the wanted columns are in a file, and the doubts about that which a person must settle.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +86,7 @@ impl Layout {
         let contested = layout.match_columns(columns, &open, data);
         layout.let_stand_in(columns, &contested);
         layout.look_for_names(columns, &open, data);
+        layout.look_for_signs(columns, &open, data);
         Ok(layout)
     }
 
@@ -199,6 +200,37 @@ impl Layout {
             self.ask(whole, &[&[at][..], &further].concat());
         }
         self.further_people = further;
+    }
+
+    /// No list has every heading. So this asks about each unused column that has a stem or a revealing cell of a wanted
+    /// one, unless the person is asked about it anyway, or has been.
+    fn look_for_signs(&mut self, columns: &[Column], open: &[&Column], data: &[RawRow]) {
+        let is_asked = |it: &&Column| {
+            let is_declined = !self.positions.contains_key(it.name) && open.iter().all(|open| open.name != it.name);
+            is_declined || self.questions.iter().any(|question| question.is_about(it.name))
+        };
+        let is_seen = |at: usize| columns.iter().filter(is_asked).any(|it| it.fit(&self.labels[at]).is_some());
+        let unseen: Vec<_> = self.unused().filter(|&at| !is_seen(at)).collect();
+        for column in open {
+            let taken = self.positions.get(column.name).copied();
+            if self.is_settled(column) && !(column.protects && taken.is_some()) {
+                continue;
+            }
+            let sign = |&at: &usize| match &self.labels[at] {
+                label if !column.protects && label.is_of_somebody_else() => None,
+                label if column.has_a_stem_in(label) => Some((at, column.telling.unwrap_or(|_| true))),
+                _ => Some((at, column.revealing?)),
+            };
+            let (signs, mut found): (BTreeMap<_, _>, _) = (unseen.iter().filter_map(sign).collect(), BTreeSet::new());
+            for (at, cell) in data.iter().take_while(|_| !signs.is_empty()).flat_map(RawRow::filled) {
+                if !found.contains(&at) && signs.get(&at).is_some_and(|is_a_sign| is_a_sign(cell)) {
+                    found.insert(at);
+                }
+            }
+            if !found.is_empty() {
+                self.ask(column, &Vec::from_iter(taken.into_iter().chain(found)));
+            }
+        }
     }
 
     fn is_settled(&self, column: &Column) -> bool {

@@ -62,7 +62,13 @@ pub struct Answers {
     pub decimal: Option<DecimalMark>,
     /// What `M` stands for in a column of sexes.
     pub m_is: Option<Sex>,
+    /// What cells mean, by their `comparable` texts. [`DATA`] and [`SKIP`] say whether a row that has the cell, and may be a
+    /// title, a total or a signature, is data. Any other word is the caller's: see [`Row::meaning`].
+    pub means: BTreeMap<String, String>,
 }
+
+pub const DATA: &str = "data";
+pub const SKIP: &str = "skip";
 
 /// Something that could be read in two ways. The rows must not be used until it has been answered.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -168,6 +174,15 @@ pub enum Flaw {
     MayBeATitle,
     #[error("it stands apart under the table, so it may be a signature: delete it, or the blank line above it")]
     MayBeAFooter,
+    #[error("it has the word \"total\" and the sum of the rows above it, so it may be their total")]
+    MayBeATotal,
+}
+
+impl Flaw {
+    /// Whether it is only a doubt that the row is data, which [`Answers::means`] settles.
+    pub fn is_a_doubt(self) -> bool {
+        matches!(self, Self::Labelled | Self::MayBeATitle | Self::MayBeAFooter | Self::MayBeATotal)
+    }
 }
 
 /// What a spreadsheet calls the column with this number, from 1.

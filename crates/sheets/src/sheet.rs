@@ -12,8 +12,9 @@ use crate::header::{Header, MAX_PREAMBLE};
 use crate::layout::{Heading, Layout, Usage};
 use crate::merged::join_headings;
 use crate::sex::{self, Sex};
-use crate::sift::{Sifted, sift};
+use crate::sift::{Sifted, cell_in_doubt, sift};
 use crate::table::{RawRow, Table};
+use crate::text::comparable;
 use crate::workbook::Workbook;
 use crate::{Answers, Flaw, MAX_FILE_BYTES, Question, Remark, Unreadable, container, csv};
 
@@ -152,7 +153,7 @@ impl Sheet {
         sifted.remarks.extend(hidden.chain(further).map(|remark| (line.max(1), remark)));
 
         let (rows, counts_from_1904) = (sifted.not_data.len() + table.rows.len(), table.counts_from_1904);
-        let sifted = sift(table, &layout, columns, sifted)?;
+        let sifted = sift(table, &layout, columns, &answers.means, sifted)?;
         assert_eq!(sifted.rows.len() + sifted.not_data.len(), rows, "every row is handed over or has a remark");
         let (answers, now) = (Answers { headings: Some(line), ..answers.clone() }, now.clone());
         let mut sheet = Self {
@@ -186,7 +187,12 @@ impl Sheet {
         let mut questions = Vec::new();
         let orders = [DateOrder::DayFirst, DateOrder::MonthFirst];
         let dates = self.answers.dates.or_else(|| {
-            let shown = convention(self.cells_holding(Holds::Date), orders, |cell, it| date::read(cell, it, &self.now));
+            let read = |cell: &str, order| {
+                let whole = date::read(cell, order, &self.now);
+                whole.or_else(|| date::read(date::among_words(cell, &self.now)?, order, &self.now))
+            };
+            let shown =
+                convention(self.cells_holding(Holds::Date).chain(self.cells_holding(Holds::Status)), orders, read);
             shown.map_err(|(line, cell)| questions.push(Question::Dates { line, cell })).ok().flatten()
         });
         let decimal = self.answers.decimal.or_else(|| {
@@ -233,10 +239,7 @@ impl Sheet {
                 row.flaw,
                 Some(Flaw::Lacks(_) | Flaw::ErrorValue(_) | Flaw::Uncalculated(_) | Flaw::Struck(_))
             );
-            let is_a_doubt = matches!(
-                row.flaw,
-                Some(Flaw::Labelled | Flaw::MayBeATitle | Flaw::MayBeAFooter | Flaw::SentAgain { .. })
-            );
+            let is_a_doubt = row.flaw.is_some_and(|it| it.is_a_doubt() || matches!(it, Flaw::SentAgain { .. }));
             if (is_of_a_cell || is_a_doubt) && required.clone().all(is_filled) {
                 plain.flaw = None;
             }
@@ -296,6 +299,11 @@ impl Sheet {
     /// The lines of titles, totals, repeated headings and repeated submissions.
     pub fn lines_that_are_not_data(&self) -> &[u64] {
         &self.sifted.not_data
+    }
+
+    /// Those of them that were in doubt, and that the person has said to skip, each with its [`Row::cell_in_doubt`].
+    pub fn skipped(&self) -> &[(u64, String)] {
+        &self.sifted.skipped
     }
 
     /// A workbook's other sheets that are not empty.
@@ -361,6 +369,11 @@ impl<'a> Row<'a> {
         self.raw.flaw
     }
 
+    /// If the row's flaw is only a doubt that it is data: the cell that names it in [`Answers::means`].
+    pub fn cell_in_doubt(self) -> Option<&'a str> {
+        cell_in_doubt(self.raw)
+    }
+
     fn position(self, column: &str) -> Option<usize> {
         debug_assert!(self.sheet.columns.iter().any(|it| it.name == column), "{column} was not asked for");
         self.sheet.layout.positions.get(column).copied()
@@ -381,7 +394,12 @@ impl<'a> Row<'a> {
         self.position(column).map_or("", |at| self.raw.value(at))
     }
 
-    /// The same, but with a placeholder as it is written.
+    /// What the person has said that the cell means.
+    pub fn meaning(self, column: &str) -> Option<&'a str> {
+        self.sheet.answers.means.get(&comparable(self.text(column))).map(String::as_str)
+    }
+
+    /// As [`Self::text`], but with a placeholder as it is written.
     pub fn written(self, column: &str) -> &'a str {
         self.position(column).map_or("", |at| self.raw.cell(at))
     }
@@ -409,12 +427,10 @@ impl<'a> Row<'a> {
         self.date_as_of(column, &self.half_a_year_on()?)
     }
 
-    /// The earliest that a date at the end of a cell's words could be, as in "Discharged 14 Jan".
-    pub fn closing_date(self, column: &str) -> Option<Period> {
-        let (text, latest) = (self.text(column), self.half_a_year_on()?);
-        let orders = self.sheet.answers.dates.map_or([DateOrder::DayFirst, DateOrder::MonthFirst], |order| [order; 2]);
-        let read = |end| orders.into_iter().filter_map(|it| date::read(end, it, &latest)).min_by_key(|it| it.first);
-        text.match_indices(' ').find_map(|(at, _)| read(&text[at..]))
+    /// A date among a cell's words, as in "Discharged 14 Jan": as [`Self::date`] would read it, and as [`Self::nearest_date`] would.
+    pub fn date_among_words(self, column: &str) -> [Option<Period>; 2] {
+        let text = date::among_words(self.text(column), &self.sheet.now);
+        [Some(self.sheet.now.clone()), self.half_a_year_on()].map(|now| self.read_date(text?, &now?))
     }
 
     fn half_a_year_on(self) -> Option<ZonedDateTime> {
@@ -424,8 +440,12 @@ impl<'a> Row<'a> {
 
     fn date_as_of(self, column: &str, now: &ZonedDateTime) -> Option<Period> {
         let serial = self.sheet.counts_from_1904.then(|| date::serial_from_1904(self.text(column))).flatten();
+        self.read_date(serial.as_deref().unwrap_or(self.text(column)), now)
+    }
+
+    fn read_date(self, text: &str, now: &ZonedDateTime) -> Option<Period> {
         let mut orders = self.sheet.answers.dates.into_iter().chain([DateOrder::DayFirst, DateOrder::MonthFirst]);
-        orders.find_map(|order| date::read(serial.as_deref().unwrap_or(self.text(column)), order, now))
+        orders.find_map(|order| date::read(text, order, now))
     }
 
     pub fn sex(self, column: &str) -> Option<Sex> {

@@ -9,7 +9,7 @@ use crate::layout::{Layout, Usage};
 use crate::merged::FillDown;
 use crate::table::{RawRow, Table};
 use crate::text::{comparable, is_a_label, words};
-use crate::{Flaw, MAX_FILE_BYTES, MAX_NOTES_BYTES, Remark, Unreadable};
+use crate::{DATA, Flaw, MAX_FILE_BYTES, MAX_NOTES_BYTES, Remark, SKIP, Unreadable};
 
 /// What people write for "the same as in the row above".
 const DITTO_MARKS: [&str; 12] =
@@ -32,6 +32,8 @@ pub struct Sifted {
     /// Each of these lines has a remark.
     pub not_data: Vec<u64>,
     pub remarks: Vec<(u64, Remark)>,
+    /// Those of `not_data` that the person has said to skip, each with its `cell_in_doubt`.
+    pub skipped: Vec<(u64, String)>,
 }
 
 impl Sifted {
@@ -39,6 +41,24 @@ impl Sifted {
         self.not_data.push(line);
         self.remarks.push((line, why));
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Total {
+    No,
+    Perhaps,
+    Yes,
+}
+
+fn is_a_total_word(word: &str) -> bool {
+    TOTAL_WORDS.split(' ').any(|known| known == word)
+}
+
+/// The cell by which a person is asked whether this row is data.
+pub fn cell_in_doubt(row: &RawRow) -> Option<&str> {
+    let says_total = |cell: &&str| words(cell).iter().any(|word| is_a_total_word(word));
+    row.flaw.filter(|flaw| flaw.is_a_doubt())?;
+    row.cells().find(says_total).or_else(|| row.cells().find(|cell| !cell.is_empty()))
 }
 
 struct Sieve<'a> {
@@ -56,11 +76,18 @@ struct Sieve<'a> {
     submissions: BTreeMap<Vec<String>, usize>,
     /// For each column: the first line with a placeholder, its text, and how many there are.
     placeholders: BTreeMap<usize, (u64, String, u64)>,
+    means: &'a BTreeMap<String, String>,
     sifted: Sifted,
 }
 
 /// Goes on from `sifted`, which accounts for the titles. `table` has only the rows under the headings.
-pub fn sift(table: Table, layout: &Layout, columns: &'static [Column], sifted: Sifted) -> Result<Sifted, Unreadable> {
+pub fn sift(
+    table: Table,
+    layout: &Layout,
+    columns: &'static [Column],
+    means: &BTreeMap<String, String>,
+    sifted: Sifted,
+) -> Result<Sifted, Unreadable> {
     let wanted: Vec<_> = columns.iter().filter_map(|it| Some((*layout.positions.get(it.name)?, it))).collect();
     let holds = layout.headings.iter().enumerate().map(|(at, heading)| {
         let own = wanted.iter().find(|it| it.0 == at).map(|it| it.1.holds);
@@ -76,7 +103,8 @@ pub fn sift(table: Table, layout: &Layout, columns: &'static [Column], sifted: S
     };
     let in_capitals = wanted.iter().map(|(at, _)| *at).filter(is_in_capitals).collect();
     let (holds, (submissions, placeholders)) = (holds.collect(), Default::default());
-    let mut sieve = Sieve { columns, layout, wanted, holds, signed, in_capitals, submissions, placeholders, sifted };
+    let mut sieve =
+        Sieve { columns, layout, wanted, holds, signed, in_capitals, submissions, placeholders, means, sifted };
     let titles = sieve.merged_titles(&table);
     let (mut other_table, mut merged, mut bytes, mut notes_bytes) = (None, FillDown::new(table.merges), 0, 0);
     for row in table.rows {
@@ -86,12 +114,15 @@ pub fn sift(table: Table, layout: &Layout, columns: &'static [Column], sifted: S
         if let Some(has_same_columns) = repeats_headings {
             other_table = (!has_same_columns).then_some(row.line);
         }
-        if repeats_headings.is_some() || is_a_title || (row.flaw.is_none() && sieve.is_not_data(&row)) {
+        let total = sieve.total(&row);
+        let is_not_data = is_a_title || (row.flaw.is_none() && (total == Total::Yes || sieve.is_not_data(&row)));
+        if repeats_headings.is_some() || (is_not_data && sieve.answer(&row) != Some(true)) {
             sieve.sifted.pass_over(row.line, Remark::NotData(row.quotation()));
             continue;
         }
         let mut row = sieve.classified(sieve.without_ditto_marks(row));
         row.flaw = row.flaw.or(other_table.map(|line| Flaw::OtherTable { line })).or_else(|| sieve.flaw(&row, &shared));
+        row.flaw = row.flaw.or((total == Total::Perhaps).then_some(Flaw::MayBeATotal));
         // Merged cells and ditto marks can make the rows far larger than the file.
         bytes += row.bytes();
         let notes = row.filled().filter_map(|(at, _)| layout.headings.get(at)).filter(|it| it.usage == Usage::Other);
@@ -106,6 +137,7 @@ pub fn sift(table: Table, layout: &Layout, columns: &'static [Column], sifted: S
     }
     sieve.doubt_section_titles();
     sieve.doubt_the_footer(&table.after_blanks);
+    sieve.settle_doubts();
     for (at, (line, text, count)) in sieve.placeholders {
         let heading = layout.headings[at].text.clone();
         sieve.sifted.remarks.push((line, Remark::Placeholders { heading, text, count }));
@@ -136,30 +168,38 @@ impl Sieve<'_> {
         let is_a_remark = filled.next().is_some_and(|(_, cell)| is_a_label(cell)) && filled.next().is_none();
         (is_a_remark && self.required().count() > 1 && row.cells().any(|it| it.ends_with([':', '：'])))
             || is_hashtag_row(row, self.columns)
-            || self.is_a_total(row)
     }
 
-    /// A row is a total if one of its required cells says only that, or a person's name says it. So is one such as "Total
-    /// food", if it is the sum of the rows since the last line that was not data.
-    fn is_a_total(&self, row: &RawRow) -> bool {
-        let is_among = |list: &str, word: &str| list.split(' ').any(|known| known == word);
+    /// A row is a total if one of its required cells says only that, or a person's name says it. One with further words must
+    /// also be the sum of the rows since the last total or title. That can be chance, as for "Colgate Total", unless the
+    /// row lacks a required cell, or begins with the word and sums several rows.
+    fn total(&self, row: &RawRow) -> Total {
         let is_plain = |word: &String| {
-            is_among(TOTAL_WORDS, word) || is_among(WORDS_BESIDE_A_TOTAL, word) || word.parse::<u64>().is_ok()
+            is_a_total_word(word) || WORDS_BESIDE_A_TOTAL.split(' ').any(|it| it == word) || word.parse::<u64>().is_ok()
         };
-        let is_the_sum = || {
+        let rows_summed = || {
             let (at, _) = *self.wanted.iter().find(|(_, column)| column.holds == Holds::Count)?;
             let count = |row: &RawRow| row.cell(at).replace([',', '.', ' '], "").parse::<i64>().ok();
-            let above = self.sifted.rows.iter().rev().take_while(|it| Some(&it.line) > self.sifted.not_data.last());
-            Some(count(row)? == above.take(MAX_ROWS_SUMMED).filter_map(count).fold(0, i64::saturating_add))
+            let is_in_section =
+                |it: &&RawRow| Some(&it.line) > self.sifted.not_data.last() && it.flaw != Some(Flaw::MayBeATotal);
+            let above = self.sifted.rows.iter().rev().take_while(is_in_section).take(MAX_ROWS_SUMMED).filter_map(count);
+            (count(row)? == above.clone().fold(0, i64::saturating_add)).then(|| above.count())
         };
         let says_total = |at: usize| {
             let (words, is_a_name) = (words(row.cell(at)), self.holds.get(at) == Some(&Some(Holds::Name)));
-            words.iter().any(|word| is_among(TOTAL_WORDS, word))
-                && (words.iter().all(is_plain)
-                    || (is_a_name && is_among(TOTAL_WORDS, &words[0]))
-                    || is_the_sum() == Some(true))
+            let Some(nth) = words.iter().position(|word| is_a_total_word(word)) else { return Total::No };
+            if words.iter().all(is_plain) || (is_a_name && nth == 0) {
+                return Total::Yes;
+            }
+            match rows_summed() {
+                None | Some(0) => Total::No,
+                Some(2..) if nth == 0 => Total::Yes,
+                Some(_) if self.required().any(|(at, _)| row.cell(at).is_empty()) => Total::Yes,
+                Some(_) => Total::Perhaps,
+            }
         };
-        self.required().map(|(at, _)| at).chain(row.filled().next().map(|(at, _)| at)).any(says_total)
+        let cells = self.required().map(|(at, _)| at).chain(row.filled().next().map(|(at, _)| at));
+        cells.map(says_total).max().unwrap_or(Total::No)
     }
 
     fn without_ditto_marks(&self, row: RawRow) -> RawRow {
@@ -246,19 +286,40 @@ impl Sieve<'_> {
         self.sifted.rows.push(row);
     }
 
+    /// Whether the person has said that this row is data.
+    fn answer(&self, row: &RawRow) -> Option<bool> {
+        let mut meanings = row.filled().filter_map(|(_, cell)| self.means.get(&comparable(cell)));
+        meanings.find(|it| [DATA, SKIP].contains(&it.as_str())).map(|it| it == DATA)
+    }
+
+    fn settle_doubts(&mut self) {
+        for mut row in std::mem::take(&mut self.sifted.rows) {
+            match row.flaw.filter(|flaw| flaw.is_a_doubt()).and_then(|_| self.answer(&row)) {
+                Some(false) => {
+                    self.sifted.skipped.extend(cell_in_doubt(&row).map(|cell| (row.line, cell.into())));
+                    self.sifted.pass_over(row.line, Remark::NotData(row.quotation()));
+                }
+                answer => {
+                    row.flaw = row.flaw.filter(|_| answer.is_none());
+                    self.sifted.rows.push(row);
+                }
+            }
+        }
+        self.sifted.not_data.sort_unstable();
+    }
+
     /// CSV has lost the merges that show a title. But a list that begins with a lone cell, and has fuller rows under each
-    /// of several such cells, may be in sections. One such cell is doubted if every other row is much fuller. So is any
-    /// lone name with a digit in it among fuller rows, such as "Page 1 of 2".
+    /// of several such cells, may be in sections. Elsewhere, one that has rows under it is doubted if all the rest
+    /// are much fuller. So is any lone name with a digit in it among fuller rows, such as "Page 1 of 2".
     fn doubt_section_titles(&mut self) {
         let filled: Vec<_> = self.sifted.rows.iter().map(|row| row.filled().count()).collect();
         let lone: Vec<_> = (0..filled.len()).filter(|&at| filled[at] == 1).collect();
-        let is_in_sections = match lone[..] {
-            [0] => filled.len() > 2 && filled[1..].iter().all(|&cells| cells > 2),
-            [0, ..] => lone.iter().all(|at| filled.get(at + 1) > Some(&1)),
-            _ => false,
-        };
+        let heads_a_row = |at: &usize| filled.get(at + 1) > Some(&1);
+        let is_in_sections = matches!(lone[..], [0, _, ..]) && lone.iter().all(heads_a_row);
+        let stands_out = filled.len() > 2 && !filled.contains(&2);
         for &at in lone.iter().filter(|_| lone.len() * 2 <= filled.len()) {
-            if is_in_sections || self.names(&self.sifted.rows[at]).any(|(_, name)| name.contains(char::is_numeric)) {
+            let has_a_digit = self.names(&self.sifted.rows[at]).any(|(_, name)| name.contains(char::is_numeric));
+            if is_in_sections || has_a_digit || (stands_out && heads_a_row(&at)) {
                 self.sifted.rows[at].flaw.get_or_insert(Flaw::MayBeATitle);
             }
         }

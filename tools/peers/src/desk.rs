@@ -60,6 +60,7 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         vec![ValueView {
             value,
             counted: None,
+            added: None,
             stands_for: None,
             removed: false,
             by: Some(id),

@@ -25,9 +25,9 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 
 pub use self::download::Exported;
 pub(crate) use self::download::{Exports, export};
-pub use self::sheets::Layout;
 pub(crate) use self::sheets::date_of_row;
 pub(crate) use self::sheets::{IMPORTED, Options, Twins};
+pub use self::sheets::{Layout, UnclearCell, status_called};
 use crate::device::Device;
 use crate::problem::{Outcome, Problem};
 

@@ -116,7 +116,10 @@ impl Dossier {
         }
         let former: Vec<_> = ever.difference(&own).filter_map(|id| graph.get(id).cloned()).collect();
         // A mark on a namesake withdraws this person, and lifting it brings them back, so each makes a later version.
-        let marks: BTreeSet<_> = person.entries.iter().flat_map(|entry| screen.marks_like(entry)).collect();
+        let mut marks: BTreeSet<_> = person.entries.iter().flat_map(|entry| screen.marks_like(entry)).collect();
+        for entry in &mut person.entries {
+            marks.extend(screen.screen_relatives(device, graph, entry).await?);
+        }
         let marks = marks.iter().flat_map(|id| graph.possibly(id)).filter(|id| !ever.contains(id));
         let marks: Vec<_> = marks.filter_map(|id| graph.get(id).cloned()).collect();
         let mut views = BTreeMap::new();

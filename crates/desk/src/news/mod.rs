@@ -58,7 +58,7 @@ impl Person {
     pub fn fate(&self) -> Option<Fate> {
         Some(match self.status() {
             _ if self.is_missing() => Fate::Missing,
-            "unknown" => return None,
+            _ if !self.latest().iter().any(Entry::has_news) => return None,
             "dead" => Fate::Dead,
             _ if self.latest().iter().any(|entry| entry.says("dead")) => Fate::Disputed,
             _ => Fate::Found,

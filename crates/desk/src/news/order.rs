@@ -27,7 +27,7 @@ pub fn latest(entries: &[Entry], now: i64) -> BTreeSet<usize> {
     let is_answered = |report| news.iter().any(|&it| order.is_later(it, report) || ends(entry(it), entry(report)));
     let open = Vec::from_iter(reports.iter().copied().filter(|&report| !has_a_death && !is_answered(report)));
     latest.retain(|&it| {
-        let rivals = if has_news(entry(it)) { &open } else { &reports };
+        let rivals = if entry(it).has_news() { &open } else { &reports };
         !rivals.iter().any(|&report| order.is_later(report, it))
     });
     latest.extend(order.maximal(&open));
@@ -37,10 +37,6 @@ pub fn latest(entries: &[Entry], now: i64) -> BTreeSet<usize> {
         true => (0..entries.len()).collect(),
         false => latest.into_iter().map(|account| order.accounts[account].position).collect(),
     }
-}
-
-fn has_news(entry: &Entry) -> bool {
-    entry.status() != "unknown"
 }
 
 /// One of an entry's concurrent statuses.
@@ -82,7 +78,7 @@ impl<'a> Order<'a> {
 
     /// An account is later than what its writer had been shown, unless it says when the person was seen.
     fn answers(&self, one: usize, other: usize) -> bool {
-        let is_of_now = self.accounts[one].timing.seen.is_none() || !has_news(self.accounts[other].entry);
+        let is_of_now = self.accounts[one].timing.seen.is_none() || !self.accounts[other].entry.has_news();
         is_of_now && self.shown[one].contains(&other) && !self.shown[other].contains(&one)
     }
 
@@ -90,7 +86,7 @@ impl<'a> Order<'a> {
         let (ours, theirs) = (self.accounts[one], self.accounts[other]);
         let is_dated_later = || is_dated_later(ours, theirs, self.shown[one].contains(&other), self.now);
         ours.position != theirs.position
-            && has_news(ours.entry)
+            && ours.entry.has_news()
             && (self.answers(one, other) || (!self.answers(other, one) && is_dated_later()))
     }
 

@@ -14,7 +14,7 @@ use serde_json::{Map, Value};
 use super::frame::Page;
 use super::icons::icon;
 use crate::address::Path;
-use crate::exchange::{self, BadRow, Exported, Layout, Options, Progress, Subject};
+use crate::exchange::{self, BadRow, Exported, Layout, Options, Progress, Subject, UnclearCell};
 use crate::ids::fingerprint;
 use crate::problem::{Outcome, Problem};
 use crate::visit::{Visit, Visitor};
@@ -23,6 +23,7 @@ use crate::words::term;
 const SUBJECTS: [&str; 3] = ["people", "rosters", "supplies"];
 /// The value of a choice that the person has not made.
 const UNANSWERED: &str = "?";
+const MEANS: &str = "means.";
 
 pub async fn page(Extension(visit): Visitor) -> Markup {
     let body = html! {
@@ -86,17 +87,19 @@ pub async fn import(
     Ok(if wants_html { outcome(&progress, subject, &options).into_response() } else { Json(progress).into_response() })
 }
 
-/// Each option is a parameter of the query, and a column's is `column.NAME`. Others are passed over.
+/// Each option is a parameter of the query, a column's is `column.NAME`, and a cell's is `means.CELL`. Others are passed over.
 fn options(query: BTreeMap<String, String>) -> Outcome<Options> {
-    let (mut options, mut columns) = (Map::new(), Map::new());
+    let (mut options, mut columns, mut means) = (Map::new(), Map::new(), Map::new());
     for (name, value) in query.into_iter().filter(|(_, value)| value != UNANSWERED) {
         match name.strip_prefix("column.") {
             Some(column) => columns.insert(column.into(), value.into()),
+            None if name.starts_with(MEANS) => means.insert(name[MEANS.len()..].into(), value.into()),
             None if name == "replace" => options.insert(name, (value == "true").into()),
             None if name == "headings" => options.insert(name, value.parse::<u64>().map_or(value.into(), Value::from)),
             None => options.insert(name, value.into()),
         };
     }
+    options.insert("means".into(), means.into());
     options.insert("columns".into(), columns.into());
     serde_json::from_value(options.into()).map_err(|error| Problem::invalid(say!("problem.refused", reason = error)))
 }
@@ -134,6 +137,7 @@ fn outcome(progress: &Progress, subject: Subject, options: &Options) -> Markup {
         }
         @if let Some(layout) = &progress.layout {
             section.card.sheet {
+                (unclear_cells(&layout.unclear))
                 (choices(layout, subject, options))
                 @if progress.dry_run && !has_questions {
                     div.actions { button.primary form="import" name="dry_run" value="false" data-shown=(progress.plan) { (say!("exchange.import_as_shown")) } }
@@ -145,7 +149,7 @@ fn outcome(progress: &Progress, subject: Subject, options: &Options) -> Markup {
 
 /// How the sheet was read, as more controls of the form. Changing one checks the file again.
 fn choices(layout: &Layout, subject: Subject, options: &Options) -> Markup {
-    let Layout { columns, wanted, positions, top, answers, questions } = layout;
+    let Layout { columns, wanted, positions, top, answers, questions, .. } = layout;
     let text = |value: serde_json::Result<Value>| value.ok().and_then(|it| Some(it.as_str()?.to_owned()));
     let asks = |is_it: fn(&Question) -> bool| questions.iter().any(is_it);
     let worded = |name: &str, chosen: Option<String>, values: &[&str]| {
@@ -204,6 +208,25 @@ fn choices(layout: &Layout, subject: Subject, options: &Options) -> Markup {
     }
 }
 
+fn unclear_cells(cells: &[UnclearCell]) -> Markup {
+    html! {
+        @if !cells.is_empty() { h2 { (say!("exchange.what_cells_mean")) } }
+        @for UnclearCell { line, cell, meanings, answer } in cells {
+            @let values = meanings.iter().map(|it| (it.clone(), term("import_answer", it))).collect();
+            (select(&format!("{MEANS}{cell}"), &say!("exchange.numbered_line", line = line, text = cell), answer.clone(), values))
+        }
+    }
+}
+
+/// A reason names, in brackets, the command's flag for the choice that it describes. The page has a control instead.
+fn without_flags(reason: &str) -> String {
+    let flag = |name: &&str| {
+        let (before, rest) = reason.split_once(&format!(" (--{name}"))?;
+        Some(before.to_owned() + rest.split_once(')')?.1)
+    };
+    ["column", "headings", "means", "namesakes", "replace", "status"].iter().find_map(flag).unwrap_or(reason.into())
+}
+
 fn select(name: &str, label: &str, chosen: Option<String>, values: Vec<(String, String)>) -> Markup {
     html! {
         label.field {
@@ -221,7 +244,7 @@ fn lines(heading: String, rows: &[BadRow]) -> Markup {
         @if !rows.is_empty() {
             table {
                 thead { tr { th { (say!("exchange.line")) } th { (heading) } } }
-                tbody { @for row in rows { tr { th scope="row" { (row.line) } td { (row.reason) } } } }
+                tbody { @for row in rows { tr { th scope="row" { (row.line) } td { (without_flags(&row.reason)) } } } }
             }
         }
     }
@@ -244,4 +267,17 @@ pub async fn export(Extension(visit): Visitor, Path(subject): Path<Subject>) -> 
     };
     let body = exchange::export(visit.desk.exports.clone(), visit.device.clone(), subject, ticket(&visit)).await?;
     Ok(([(header::CONTENT_TYPE, kind), (header::CONTENT_DISPOSITION, file)], body))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn no_reason_on_the_page_names_a_flag_of_the_command() {
+        let section = crate::ENGLISH.split("\n[exchange]\n").nth(1).unwrap().split("\n[").next().unwrap();
+        let reasons: Vec<_> = section.lines().filter(|line| line.contains("--")).collect();
+        assert!(!reasons.is_empty());
+        for reason in reasons {
+            assert!(!super::without_flags(reason.trim_end_matches('"')).contains("--"), "{reason}");
+        }
+    }
 }

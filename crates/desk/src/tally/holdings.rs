@@ -147,7 +147,7 @@ impl Holdings {
                 let repeated = redundant.iter().filter(|it| it.record == view.id && it.guest.is_some()).count();
                 Amount::Guests(view.guests().saturating_sub(repeated) as i64)
             } else {
-                twins.add_amounts(&mut view, now);
+                twins.add_amounts(&mut view);
                 let stock = stock_of(&view);
                 self.pending.extend((stock.is_none() && !view.pending.is_empty()).then_some(view.id));
                 Amount::Stock(stock.filter(|_| !redundant.contains(&view.id.into())))

@@ -10,7 +10,7 @@ use crate::sheets::{ago, check_out, counts, go_back_to_the_copy, id_of, left_out
 use crate::until;
 
 /// Whether the command succeeds, and all that it says.
-fn run(laptop: &Laptop, subject: &str, text: &str, options: &[&str]) -> (bool, String) {
+pub fn run(laptop: &Laptop, subject: &str, text: &str, options: &[&str]) -> (bool, String) {
     let output = laptop.run(&[&["import", subject, &laptop.file("import", text)], options].concat());
     (output.status.success(), String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into())
 }

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod announcing;
+mod answers;
 mod asking;
 mod backdated;
 mod backups;
@@ -27,6 +28,7 @@ mod ports;
 mod protecting;
 mod random_casework;
 mod random_tables;
+mod registers;
 mod reuniting;
 mod roll_out;
 mod second_looks;

@@ -17,7 +17,7 @@ fn after_imports(subject: &str, files: [&str; 2]) -> Laptop {
     north
 }
 
-fn records(laptop: &Laptop, kind: &str) -> Vec<(RecordId, Value)> {
+pub fn records(laptop: &Laptop, kind: &str) -> Vec<(RecordId, Value)> {
     let listing: Value =
         serde_json::from_str(&laptop.page(&format!("/v1/records?kind={kind}&limit=500")).source).unwrap();
     let records = listing["records"].as_array().unwrap().iter();

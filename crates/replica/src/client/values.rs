@@ -13,6 +13,7 @@ pub(super) fn unattributed(record: &Record, count: i64) -> ValueView {
     ValueView {
         value: count.into(),
         counted: None,
+        added: None,
         stands_for: None,
         removed: false,
         by: None,
@@ -63,6 +64,7 @@ pub(super) fn values(
         let device = value.by.writer.device;
         Some(ValueView {
             counted: None,
+            added: None,
             stands_for: Some(record.original(value.by)).filter(|original| {
                 *original != value.by && (original.writer.device == device || is_trusted_shelter(membership, device))
             }),
@@ -85,10 +87,11 @@ pub(super) fn values(
     shown.map(view).chain(field.uncounted().into_iter().map(amounts).map(Some)).collect()
 }
 
-/// Gives each count of the field `name` that has had amounts the number that it was set to.
+/// Gives each count of the field `name` that has had amounts their sum, and the number that it was set to.
 pub(super) fn add_counted(id: RecordId, record: &Record, name: &str, views: &mut [ValueView]) {
     for view in views.iter_mut().filter(|view| view.value.is_i64()) {
         let value = record.fields[name].values.iter().find(|value| Some(value.by) == view.by);
+        view.added = Some(record.fields[name].added).filter(|&added| added != 0);
         view.counted = value.filter(|it| record.has_amounts_after(id, name, it)).and_then(|value| match &value.slot {
             Slot::Short(json) => json.as_integer(),
             Slot::Removed | Slot::Restarted => Some(0),

@@ -38,8 +38,8 @@ fn create(kind: Kind, mut fields: Fields, own_camp: &str) -> Request {
     Request::Create(Create { kind, about: None, fields, key })
 }
 
-/// Gives the lines of the rows that were left out.
-pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>) -> Outcome<Vec<u64>> {
+/// Reports each decision, and writes it unless the run `is_dry`. Gives the lines of the rows that were left out.
+pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>, is_dry: bool) -> Outcome<Vec<u64>> {
     let (mut new_rosters, mut left_out) = (BTreeMap::new(), Vec::new());
     loop {
         let mut batch: Vec<_> = plan.by_ref().take(ROWS_A_BATCH).collect();
@@ -47,11 +47,7 @@ pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>) ->
             return Ok(left_out);
         }
         let mut failures = BTreeMap::new();
-        if import.dry_run {
-            let decisions = format!("{:?}", Vec::from_iter(batch.iter().map(|it| (it.line, &it.fate, &it.remark))));
-            let plan = &mut import.progress().plan;
-            *plan = crate::ids::fingerprint([&**plan, &decisions]);
-        } else {
+        if !is_dry {
             write(import, &mut batch, &mut new_rosters, &mut failures).await;
         }
         // The rows that were written are counted even if an earlier one stops the import.

@@ -3,6 +3,8 @@
 use floodline_sheets::Need::{Important, Optional, Required, RequiredOr};
 use floodline_sheets::{Column, Holds};
 
+use super::stay;
+
 const PLACE: Column = Column {
     holds: Holds::Place,
     hashtags: &["#loc+name", "#loc+shelter", "#loc+site", "#loc"],
@@ -154,23 +156,83 @@ const LEFT: Column = Column {
         "discharged",
         "date out",
         "salida",
+        "depart",
+        "sortie",
     ],
     qualifiers: &["date", "time", "on", "at", "fecha", "shelter"],
     ..Column::new("left", Important)
 };
 const STATUS: Column = Column {
+    holds: Holds::Status,
     hashtags: &["#status"],
     synonyms: &["estado", "statut"],
     qualifiers: &["current", "guest", "person"],
-    telling: Some(crate::presence::may_say_gone),
+    telling: Some(stay::tells_of_a_status),
+    revealing: Some(stay::reveals_a_status),
     ..Column::new("status", Optional)
 };
+pub const DIED: Column = Column {
+    holds: Holds::Date,
+    hashtags: &["#date+death"],
+    headings: &["deceased", "dead", "date death"],
+    qualifiers: &["date", "on"],
+    telling: Some(stay::is_not_no),
+    revealing: Some(stay::reveals_a_death),
+    stems: stay::DEATH_STEMS,
+    ..Column::new("died", Optional)
+};
+
+/// A stem does not show whether "yes" allows disclosure or forbids it, so both columns are asked about.
+const DISCLOSURE_STEMS: &[&str] = &[
+    "consent",
+    "consenso",
+    "confidenti",
+    "confidenci",
+    "disclos",
+    "nondisclos",
+    "divulg",
+    "privacy",
+    "privacid",
+    "anonym",
+    "anonim",
+    "opt out",
+    "opted out",
+    "not release",
+    "not tell",
+    "not reveal",
+    "not list",
+    "keep private",
+    "keep secret",
+    "permission",
+    "autoriza ",
+    "autorizac",
+    "autorisation",
+    "compartir",
+    "compartilhar",
+    "partager",
+    "publicar",
+    "publier",
+    "einwillig",
+    "vertraulich",
+    "persetujuan",
+    "rahasia",
+    "idhini",
+    "соглас",
+    "згод",
+    "конфиденц",
+    "конфіденц",
+    "موافق",
+    "सहमति",
+    "同意",
+    "保密",
+];
 
 const WITHHOLD: Column = Column {
     headings: &["do not share", "do not publish", "withhold", "withheld", "confidential", "protected", "restricted"],
     synonyms: &["no consent", "no consent share", "no publish", "no share", "no disclosure"],
     qualifiers: &["to", "location", "details", "information"],
     protects: true,
+    stems: DISCLOSURE_STEMS,
     ..Column::new("do not disclose", Important)
 };
 const CONSENT: Column = Column {
@@ -179,6 +241,7 @@ const CONSENT: Column = Column {
     synonyms: &["disclose", "publish", "share"],
     qualifiers: &["to", "given", "location", "details", "information"],
     protects: true,
+    stems: DISCLOSURE_STEMS,
     ..Column::new("consent", Important)
 };
 
@@ -201,6 +264,7 @@ pub const GUESTS: &[Column] = &[
     WITHHOLD,
     CONSENT,
     STATUS,
+    DIED,
     ID,
     NOTES,
     UPDATED,
@@ -254,6 +318,7 @@ pub const PEOPLE: &[Column] = &[
     BORN,
     SEX,
     Column { need: Important, ..STATUS },
+    DIED,
     Column { need: Important, qualifiers: &["name", "last", "seen", "known", "found", "current"], ..PLACE },
     CAMP,
     Column {

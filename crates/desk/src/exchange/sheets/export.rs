@@ -103,7 +103,7 @@ pub async fn supplies(device: &Device, download: &mut Download) -> Outcome<()> {
     download.begin_with(header(Kind::Supply));
     while let Some(mut page) = supplies.next_page(|_| true).await? {
         page.values_mut().for_each(|supply| twins.add_notes(supply, device.now()));
-        page.values_mut().for_each(|supply| twins.add_amounts(supply, device.now()));
+        page.values_mut().for_each(|supply| twins.add_amounts(supply));
         let stored: Vec<_> = page.values().flat_map(|supply| Stored::all_in(supply, device.now())).collect();
         for supply in stored.iter().filter(|supply| !twins.is_redundant(supply)) {
             if supply.is_incomplete() {

@@ -15,6 +15,7 @@ use super::rows::Row;
 use super::stored::{Mark, Stored};
 use super::twins::Twins;
 use super::{Context, Namesakes};
+use crate::entry::SINCE;
 use crate::ids::fingerprint;
 
 /// Of the rows in one file that have the same name and age, this many are known again by their field's name alone.
@@ -31,7 +32,7 @@ enum Relation {
     Compatible,
     /// The same id and age, and a name that could be another spelling.
     Respelt,
-    /// The same name and age, in another bed.
+    /// The same name and age, in another bed. Or a supply that has left the row's place, and had this count there.
     Moved,
     /// Much the same name, and too little else to tell a namesake from the guest.
     Doubtful,
@@ -122,11 +123,18 @@ fn relation(stored: &Stored, row: &Row, context: &Context) -> Option<Relation> {
         true if is_of_same_age => Moved,
         true => Doubtful,
     };
+    // A new count at a place that a supply no longer has may be a second stock, or the place may only have been renamed.
+    let has_moved = context.kind == Kind::Supply && comparable(&stored.texts[Place]) != row.place_key();
+    let relation = match has_moved && !(has_same_id && row.version.is_some()) {
+        true if same(Quantity) => Moved,
+        true => Doubtful,
+        false => relation,
+    };
     // A list that never had a guest before may be from before they left, or may say that they are back.
     let was_listed = has_same_id || !stored.marks.is_empty() || was_made_from(stored, row);
-    let relation = match stored.left_at().filter(|_| row.left_by.is_none()) {
+    let relation = match stored.left_at() {
         Some(left_at) if is_back(stored, row, left_at) && !is_own_export => return None,
-        Some(_) if !was_listed || relation == Moved => Doubtful,
+        Some(_) if row.left_by.is_none() && (!was_listed || relation == Moved) => Doubtful,
         _ => relation,
     };
     (relation < Moved || context.options.namesakes != Some(Namesakes::New)).then_some(relation)
@@ -135,7 +143,14 @@ fn relation(stored: &Stored, row: &Row, context: &Context) -> Option<Relation> {
 /// Whether a row shows that a guest has come back: by their arrival, or by a date after that of every list that had them.
 fn is_back(stored: &Stored, row: &Row, left_at: i64) -> bool {
     let last_listed = stored.marks.iter().filter_map(|mark| Some(mark.as_of?.last)).fold(left_at, i64::max);
-    matches!(row.arrived, Some(Ok(at)) if at > left_at) || row.as_of.is_some_and(|as_of| as_of.first > last_listed)
+    (matches!(row.arrived, Some(Ok(at)) if at > left_at) && has_same_arrival(stored, row) != Some(true))
+        || (row.left_by.is_none() && row.as_of.is_some_and(|as_of| as_of.first > last_listed))
+}
+
+/// Nothing if the row gives no arrival.
+fn has_same_arrival(stored: &Stored, row: &Row) -> Option<bool> {
+    let &arrived = row.arrived.as_ref()?.as_ref().ok()?;
+    Some(stored.values(&stored.id.mark(SINCE)).any(|since| since.value == arrived || since.value["at"] == arrived))
 }
 
 /// The relation of a row that has been imported for this entry with other choices of columns. With another place or another
@@ -234,6 +249,16 @@ pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Mat
             })
             .collect()
     };
+    // If one of a register's rows has a stay's arrival, those with other arrivals are for other stays.
+    let own_stays = |row| {
+        related(row).into_iter().map(|it| it.1).filter(move |&at| has_same_arrival(&stored[at], row) == Some(true))
+    };
+    let listed_stays: BTreeSet<_> = rows.iter().filter(|row| row.arrived.is_some()).flat_map(own_stays).collect();
+    let related = |row: &Row| {
+        let is_another_stay =
+            |at: usize| listed_stays.contains(&at) && has_same_arrival(&stored[at], row) == Some(false);
+        Vec::from_iter(related(row).into_iter().filter(|&(relation, at)| relation == SameRow || !is_another_stay(at)))
+    };
     let (mut matches, mut taken) = (vec![None; rows.len()], BTreeMap::<usize, u64>::new());
     // The rows that wait for each relation, so that a row is looked at again only if it loses an entry to another.
     // A register may have a row for each of a guest's stays, so the rows of those who are here choose first.
@@ -260,6 +285,9 @@ pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Mat
             Doubtful if context.options.namesakes.is_none() && entry.left_at().is_some() => {
                 Match::LeftOut(say!("exchange.may_be_back", name = entry.texts[Name]))
             }
+            Doubtful if context.options.namesakes.is_none() && context.kind == Kind::Supply => {
+                Match::LeftOut(say!("exchange.may_be_moved_stock", item = entry.texts[Name], place = entry.place))
+            }
             Doubtful if context.options.namesakes.is_none() => {
                 Match::LeftOut(say!("exchange.may_be_a_namesake", guest = super::wording::summary(&entry.texts)))
             }
@@ -279,7 +307,7 @@ pub fn match_rows(rows: &[Row], stored: &[Stored], context: &Context) -> Vec<Mat
         let lost_to = || {
             related(row)
                 .into_iter()
-                .filter(|it| is_supply || it.0 == SameIdAndName)
+                .filter(|it| (is_supply && it.0 < Moved) || it.0 == SameIdAndName)
                 .find_map(|it| taken.get(&it.1).copied())
         };
         let is_own_export = row.version.as_ref().is_some_and(|version| version.fleet == context.fleet);

@@ -16,7 +16,7 @@ use super::cells::{GUEST_PARTS, Version, digest, has_become_a_date, is_same_note
 use super::matching::{is_export_of, was_made_from};
 use super::rows::Row;
 use super::stored::{Mark, Stored, cell_text, details};
-use super::twins::{TWINS_COUNTED, is_a_twins};
+use super::twins::{is_a_twins, notes_for_a_count};
 use crate::entry::{LEFT_BY, NOTES, SINCE, check_in_note};
 use crate::fields::values_here;
 use crate::presence::{PRESENCE_NOTES, Presence, noted_cell};
@@ -261,10 +261,16 @@ impl Merge<'_> {
     }
 
     /// A sheet's check-out is later than a sheet's check-in, unless their dates say otherwise. It is disputed if the desk
-    /// has written the guest since.
+    /// has written the guest since. An import that was stopped between a row's check-in and its check-out is finished.
     fn check_out(&mut self, field: &str) {
         let mark = self.stored.id.mark(LEFT_BY);
-        if self.stored.guest().is_some() && (self.replace || !self.stored.view.fields.contains_key(&mark)) {
+        let is_half_done = |merge: &Self, guest: &ValueView| {
+            merge.stored.values(&mark).any(|it| it.by == guest.by)
+                || merge.stored.marks.iter().any(|it| it.by == guest.by && it.key == Some(&merge.row.key))
+        };
+        let is_new =
+            !self.stored.view.fields.contains_key(&mark) || self.stored.values(field).all(|it| is_half_done(self, it));
+        if self.stored.guest().is_some() && (self.replace || is_new) {
             let dates = || self.stored.marks.iter().filter_map(|mark| Some(mark.as_of?.first));
             if !self.replace && self.row.as_of.is_some_and(|as_of| dates().any(|listed| listed > as_of.last)) {
                 return self.merged.passed_over.push(say!("exchange.checks_out"));
@@ -276,6 +282,8 @@ impl Merge<'_> {
                 let is_imported = merge.stored.marks.iter().any(|mark| mark.by == value.by);
                 (is_imported && (!was_here_later || merge.order(value) == Order::Later))
                     || merge.row.left_by >= Some(value.at)
+                    || (merge.row.left_by == Some(i64::MIN) && merge.order(value) == Order::Later)
+                    || is_half_done(merge, value)
             });
             self.merged.edit.set.insert(mark, self.row.check_out_mark());
             self.keep_check_in(field);
@@ -302,11 +310,8 @@ impl Merge<'_> {
                 merge.has_shown(&[cell], field, value) || merge.order(value) == Order::Later
             });
         }
-        if let Some(sums) = stored.view.value(TWINS_COUNTED).filter(|_| self.merged.edit.set.contains_key("quantity")) {
-            // A twin's count that stays in dispute has not been taken the place of.
-            let mut sums = sums.as_object().cloned().unwrap_or_default();
-            sums.retain(|twin, _| self.keeps.iter().all(|kept| kept.to_string() != *twin));
-            self.merged.edit.set.insert(TWINS_COUNTED.into(), sums.into());
+        if self.merged.edit.set.contains_key("quantity") {
+            self.merged.edit.set.extend(notes_for_a_count(stored.view, &self.keeps));
         }
     }
 

@@ -1,18 +1,23 @@
 //! Rosters, supplies and people as spreadsheets.
 //!
 //! An import reads the file (`rows`), finds the entry that each row is about (`matching`), decides what the row does to
-//! it (`merge` and `plan`), and only then writes (`apply`). All but the last step are pure functions.
+//! it (`merge` and `plan`), and keeps every decision (`packed`). Only then does it write
+//! (`apply`). All but the last step are pure functions.
 
+mod accounting;
 mod apply;
 mod cells;
 mod columns;
+mod doubts;
 pub mod export;
 mod matching;
 mod merge;
+mod packed;
 mod people;
 mod plan;
 mod refusals;
 mod rows;
+mod stay;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -20,6 +25,7 @@ mod twins;
 mod wording;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use axum::body::Bytes;
 use floodline_api::{Kind, RecordId};
@@ -27,6 +33,9 @@ use floodline_sheets::{Answers, Column, Heading, Question, Sheet, Usage, compara
 use serde::{Deserialize, Serialize};
 
 use self::cells::Cell;
+pub use self::doubts::UnclearCell;
+use self::packed::Plan;
+pub use self::people::status_called;
 use self::rows::Rows;
 use self::stored::Mark;
 pub use self::stored::{IMPORTED, date_of_row};
@@ -38,6 +47,8 @@ use crate::problem::{Outcome, Problem};
 
 /// A large file is planned a few places at a time, with about this many rows, since their records take 5 KB a row.
 const ROWS_A_PLAN: usize = 5000;
+/// A column of age groups must not crowd the other remarks out of the report.
+const MAX_AGES_REMARKED_ON: usize = 20;
 
 /// What a person has said about a sheet.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,6 +90,9 @@ pub struct Layout {
     pub answers: Answers,
     /// Nothing is written until these have been answered.
     pub questions: Vec<Question>,
+    /// The rows that have these cells are left out until they have been answered.
+    #[serde(default)]
+    pub unclear: Vec<UnclearCell>,
 }
 
 /// What a plan depends on, besides the rows and the records.
@@ -93,36 +107,64 @@ struct Context {
 }
 
 pub(super) async fn import(import: &Import, subject: Subject, file: Bytes, options: Options) -> Outcome<()> {
-    if let Some(shown) = options.shown.as_ref().filter(|_| !import.dry_run) {
+    let answers = Answers { means: doubts::answers(&options.answers.means, subject)?, ..options.answers.clone() };
+    let (now, shown) = (import.now, options.shown.clone().filter(|_| !import.dry_run));
+    let read = tokio::task::spawn_blocking(move || (blake3::hash(&file), read(&file, subject, &answers, now)));
+    let (file, read) = read.await.expect("reading a sheet does not panic");
+    let ((sheet, columns), mut plan) = (read?, Plan::default());
+    describe(import, &sheet, columns)?;
+    let Answers { dates, decimal, m_is, means, .. } = sheet.answers();
+    plan.depends_on(format!("{file} {:?} {dates:?} {decimal:?} {m_is:?} {means:?}", sheet.positions()));
+    if is_person_finders(columns) {
+        return import_person_finders(import, sheet, plan, shown).await;
+    }
+    describe_rows(import, &sheet, subject);
+    let refusals = if subject == Subject::Supplies { Vec::new() } else { refusals::read(&sheet, now) };
+    match subject {
+        Subject::People => plan_people(import, sheet, options, &mut plan).await?,
+        Subject::Rosters => plan_entries(import, sheet, Kind::Roster, options, &mut plan).await?,
+        Subject::Supplies => plan_entries(import, sheet, Kind::Supply, options, &mut plan).await?,
+    };
+    if import.dry_run || shown.is_some() {
+        let marks = refusals::honour(import, &refusals, &plan.lines_left_out().collect(), true).await?;
+        plan.depends_on(format!("{marks:?}"));
+        import.progress().plan = plan.digest();
+    }
+
+    let has_changed = shown.is_some_and(|shown| shown != plan.digest());
+    let is_dry = import.dry_run || has_changed;
+    import.progress().dry_run = is_dry;
+    let left_out = apply::apply(import, plan.into_decisions(), is_dry).await?;
+    let marks = refusals::honour(import, &refusals, &left_out.into_iter().collect(), is_dry).await?;
+    marks.remarks.into_iter().for_each(|(line, remark)| import.remark(line, remark));
+    let progress = import.progress().clone();
+    assert_eq!(progress.rows_done(), progress.rows, "every row is counted once");
+    if has_changed { Err(Problem::invalid(say!("exchange.plan_has_changed"))) } else { Ok(()) }
+}
+
+/// PFIF's importer streams, and so has no plan to keep. A dry run of it shows whether it would still do what was `shown`.
+async fn import_person_finders(import: &Import, sheet: Sheet, mut plan: Plan, shown: Option<String>) -> Outcome<()> {
+    let sheet = Arc::new(sheet);
+    let mut digest = |check: &Import| {
+        let Progress { added, changed, already_here, expired, bad, bad_rows, remarks, .. } = check.progress().clone();
+        plan.depends_on(format!("{added} {changed} {already_here} {expired} {bad} {bad_rows:?} {remarks:?}"));
+        check.progress().plan = plan.digest();
+    };
+    if let Some(shown) = shown {
         let check =
             Import { latest: Default::default(), device: import.device.clone(), dry_run: true, now: import.now };
-        plan_and_apply(&check, subject, file.clone(), options.clone()).await?;
-        let checked = check.progress().clone();
-        if checked.plan != *shown {
-            *import.progress() = Progress { running: true, dry_run: true, ..checked };
+        *check.progress() = Progress { dry_run: true, ..import.progress().clone() };
+        as_pfif(&check, sheet.clone()).await?;
+        digest(&check);
+        if check.progress().plan != shown {
+            *import.progress() = check.progress().clone();
             return Err(Problem::invalid(say!("exchange.plan_has_changed")));
         }
     }
-    plan_and_apply(import, subject, file, options).await
-}
-
-async fn plan_and_apply(import: &Import, subject: Subject, file: Bytes, options: Options) -> Outcome<()> {
-    let (answers, now) = (options.answers.clone(), import.now);
-    let read = tokio::task::spawn_blocking(move || read(&file, subject, &answers, now));
-    let (sheet, columns) = read.await.expect("reading a sheet does not panic")?;
-    describe(import, &sheet, columns)?;
-    if is_person_finders(columns) {
-        return as_pfif(import, sheet).await;
+    as_pfif(import, sheet).await?;
+    if import.dry_run {
+        digest(import);
     }
-    let refusals = if subject == Subject::Supplies { Vec::new() } else { refusals::read(&sheet, now) };
-    let left_out = match subject {
-        Subject::People => import_people(import, sheet, options).await?,
-        Subject::Rosters => import_entries(import, sheet, Kind::Roster, options).await?,
-        Subject::Supplies => import_entries(import, sheet, Kind::Supply, options).await?,
-    };
-    refusals::honour(import, refusals, &left_out).await?;
-    let progress = import.progress().clone();
-    assert_eq!(progress.rows_done(), progress.rows, "every row is counted once");
     Ok(())
 }
 
@@ -130,27 +172,26 @@ fn is_person_finders(columns: &[Column]) -> bool {
     columns[0].name == columns::PERSON_FINDER[0].name
 }
 
-/// Gives the lines of the rows that were left out.
-async fn import_people(import: &Import, sheet: Sheet, options: Options) -> Outcome<BTreeSet<u64>> {
+async fn plan_people(import: &Import, sheet: Sheet, options: Options, plan: &mut Plan) -> Outcome<()> {
     if !sheet.has("seen") && options.status.as_deref() != Some("missing") {
         import.remark(1, say!("exchange.undated_sightings"));
     }
     if let Some(row) = sheet.rows().find(|&row| people::has_row_number(row, people::SHORT_NUMBER_DIGITS)) {
         import.remark(row.line(), say!("exchange.row_numbers", heading = row.heading("id").unwrap_or_default()));
     }
-    let (literal, mut left_out) = (sheet.literal(), BTreeSet::new());
-    let (mut plan, mut claimed) = (people::plan(&sheet, &literal, &options, import.now).peekable(), BTreeSet::new());
-    while plan.peek().is_some() {
-        let part = plan.by_ref().take(people::ROWS_A_CHECK).collect();
+    let literal = sheet.literal();
+    let (mut rows, mut claimed) = (people::plan(&sheet, &literal, &options, import.now).peekable(), BTreeSet::new());
+    while rows.peek().is_some() {
+        let part = rows.by_ref().take(people::ROWS_A_CHECK).collect();
         let part = people::check(&import.device, part, &mut claimed, options.replace).await?;
-        left_out.extend(apply::apply(import, part.into_iter()).await?);
+        part.into_iter().for_each(|decision| plan.push(decision));
     }
-    Ok(left_out)
+    Ok(())
 }
 
-/// The same for guests or supplies.
-async fn import_entries(import: &Import, sheet: Sheet, kind: Kind, options: Options) -> Outcome<BTreeSet<u64>> {
-    let (now, mut left_out) = (import.now, BTreeSet::new());
+/// For guests or supplies.
+async fn plan_entries(import: &Import, sheet: Sheet, kind: Kind, options: Options, plan: &mut Plan) -> Outcome<()> {
+    let now = import.now;
     let (camp, fleet) = (import.device.camp().into(), pfif::fleet_mark(&import.device));
     let mut context = Context { kind, options, camp, fleet, now };
     let rows = rows::read(&sheet, kind, &context.fleet, now);
@@ -173,11 +214,14 @@ async fn import_entries(import: &Import, sheet: Sheet, kind: Kind, options: Opti
         context.now = import.device.now();
         if kind == Kind::Supply {
             let (twins, _) = Twins::among(views.iter(), context.now);
-            views.iter_mut().for_each(|view| twins.add_amounts(view, context.now));
+            views.iter_mut().for_each(|view| twins.add_amounts(view));
         }
-        left_out.extend(apply::apply(import, plan::plan(rows, &views, &context)).await?);
+        for decision in plan::plan(rows, &views, &context) {
+            plan.push(decision);
+            tokio::task::coop::consume_budget().await;
+        }
     }
-    Ok(left_out)
+    Ok(())
 }
 
 fn read(file: &[u8], subject: Subject, answers: &Answers, now: i64) -> Outcome<(Sheet, &'static [Column])> {
@@ -212,6 +256,7 @@ fn describe(import: &Import, sheet: &Sheet, columns: &[Column]) -> Outcome<()> {
         wanted: columns.iter().map(|column| column.name.into()).collect(),
         answers: sheet.answers().clone(),
         questions: sheet.questions().to_vec(),
+        unclear: Vec::new(),
     });
     if !sheet.questions().is_empty() {
         return Err(Problem::invalid(sheet.questions().iter().map(wording::question).collect::<Vec<_>>().join(" ")));
@@ -225,12 +270,34 @@ fn describe(import: &Import, sheet: &Sheet, columns: &[Column]) -> Outcome<()> {
     Ok(())
 }
 
-async fn as_pfif(import: &Import, sheet: Sheet) -> Outcome<()> {
+/// Reports the cells that need an answer, and the ages that cannot be read.
+fn describe_rows(import: &Import, sheet: &Sheet, subject: Subject) {
+    let unclear = doubts::list(sheet, subject, import.now);
+    if let Some(layout) = &mut import.progress().layout {
+        layout.unclear = unclear;
+    }
+    let people = sheet.rows().filter(|row| subject != Subject::Supplies && row.flaw().is_none());
+    let mut ages = people.filter_map(|row| Some((row.line(), rows::unclear_age(row, import.now)?)));
+    for (line, age) in ages.by_ref().take(MAX_AGES_REMARKED_ON) {
+        import.remark(line, say!("exchange.unclear_age", cell = age));
+    }
+    if let Some((line, _)) = ages.next() {
+        import.remark(line, say!("exchange.more_unclear_ages", count = 1 + ages.count()));
+    }
+}
+
+async fn as_pfif(import: &Import, sheet: Arc<Sheet>) -> Outcome<()> {
+    let (refusals, lines) = (refusals::read_person_finders(&sheet), sheet.rows().map(|row| row.line()).collect());
     let (sender, elements) = tokio::sync::mpsc::channel(ROWS_AHEAD);
-    tokio::task::spawn_blocking(move || {
-        sheet.rows().flat_map(people::elements).all(|it| sender.blocking_send(Ok(it)).is_ok())
+    let sending = tokio::task::spawn_blocking(move || {
+        sheet.rows().flat_map(people::elements).map_while(|it| sender.blocking_send(Ok(it)).ok()).count()
     });
-    pfif_in::import(import, elements).await
+    pfif_in::import(import, elements).await?;
+    let (sent, done) = (sending.await.expect("reading rows does not panic"), import.progress().rows_done());
+    assert_eq!(done, sent as u64, "every person and every note is counted once");
+    let marks = refusals::honour(import, &refusals, &lines, import.dry_run).await?;
+    marks.remarks.into_iter().for_each(|(line, remark)| import.remark(line, remark));
+    Ok(())
 }
 
 /// For each of the file's places, the records that its rows could be about: those that they name, and those that have or

@@ -12,17 +12,18 @@ use serde_json::Value;
 use super::cells::{is_same_note, note_parts};
 use super::merge::is_marked;
 use super::plan::{Decision, Fields, Write};
-use super::{IMPORTED, Options, rows, wording};
+use super::{IMPORTED, Options, accounting, rows, stay, wording};
 use crate::device::Device;
 use crate::entry::rfc_3339;
 use crate::exchange::Fate;
 use crate::exchange::pfif::{Element, our_status};
 use crate::fields::{field, seen, text, values_here};
 use crate::ids::fingerprint;
+use crate::presence::Presence;
 use crate::problem::{Outcome, Problem};
 
 /// The desk's statuses, and what sheets call them. "Found" does not say whether somebody is alive, so it is not here.
-const STATUSES: [(&str, &[&str]); 5] = [
+pub const STATUSES: [(&str, &[&str]); 5] = [
     ("missing", &["missing", "not found", "still missing", "desaparecido", "desaparecida", "disparu", "disparue"]),
     ("alive", &["alive", "safe", "found alive", "found safe", "safe and well", "rescued", "evacuated", "vivo", "viva"]),
     ("injured", &["injured", "hurt", "hospitalised", "hospitalized", "in hospital", "herido", "herida"]),
@@ -43,7 +44,7 @@ pub const SHORT_NUMBER_DIGITS: usize = 4;
 /// No list is so long that its rows' numbers have more.
 const MAX_ROW_NUMBER_DIGITS: usize = 6;
 /// The columns that a row's fields are made of. A cell in any other is kept as a note.
-const FIELD_COLUMNS: &str = "name|given name|middle name|family name|second family name|age|status|seen|place|camp|contact|\
+const FIELD_COLUMNS: &str = "name|given name|middle name|family name|second family name|seen|place|camp|contact|\
     description|notes";
 
 /// A row's decision, given that none of the file is here yet.
@@ -208,15 +209,32 @@ fn is_a_number_tag(line: &str) -> bool {
     line.strip_prefix("id: ").is_some_and(|id| id.parse::<f64>().is_ok())
 }
 
+/// The desk's status for a word that plainly means one, such as "deceased".
+pub fn status_called(word: &str) -> Option<&'static str> {
+    let word = comparable(word).replace('_', " ");
+    let listed = STATUSES.iter().find(|(_, words)| words.contains(&&*word)).map(|(ours, _)| *ours);
+    listed.or(Some(our_status(&word.replace(' ', "_"))).filter(|&ours| ours != "unknown"))
+}
+
+/// The status that a row gives, if any. The error is the column of a cell that is not understood.
+pub fn status(row: Row, now: i64) -> Result<Option<&'static str>, &'static str> {
+    let said = |column| status_called(row.text(column)).or_else(|| status_called(row.meaning(column)?));
+    let died = match stay::died(row, None, now) {
+        Ok(saying) => saying.is_some_and(|it| it.presence == Presence::Dead),
+        Err(_) => said("died").ok_or("died")? == "dead",
+    };
+    match row.text("status") {
+        _ if died => Ok(Some("dead")),
+        cell if comparable(cell).is_empty() => Ok(None),
+        _ => said("status").map(Some).ok_or("status"),
+    }
+}
+
 /// A row's fields, and how to describe it.
 fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), String> {
-    let status = match comparable(row.text("status")).replace('_', " ") {
-        blank if blank.is_empty() => options.status.clone().ok_or_else(|| say!("exchange.no_status"))?,
-        written => written,
-    };
-    let listed = STATUSES.iter().find(|(_, words)| words.contains(&&*status)).map(|(ours, _)| *ours);
-    let status = listed.or(Some(our_status(&status.replace(' ', "_"))).filter(|&ours| ours != "unknown"));
-    let status = status.ok_or_else(|| say!("exchange.unclear_status", cell = row.text("status")))?;
+    let status = status(row, now).map_err(|column| say!("exchange.unclear_status", cell = row.text(column)))?;
+    let status =
+        status.or_else(|| status_called(options.status.as_ref()?)).ok_or_else(|| say!("exchange.no_status"))?;
     let seen_at = match rows::recent_date(row, "seen").filter(|date| date.first <= now) {
         // Without it, old news would be shown as today's.
         None if !row.text("seen").is_empty() => return Err(say!("exchange.unclear_date", cell = row.text("seen"))),
@@ -228,6 +246,7 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
     let is_spare = |&(column, cell): &(&str, &str)| match column {
         "id" => !has_row_number(row, SHORT_NUMBER_DIGITS),
         "sex" => sex.is_empty(),
+        "status" => status_called(cell) != Some(status),
         "do not disclose" | "consent" => !rows::is_yes_or_no(cell),
         _ => !FIELD_COLUMNS.split('|').any(|used| used == column),
     };
@@ -255,6 +274,13 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
         // A list's places may be anywhere, so they are not taken to be in the importer's camp.
         fields.entry(CAMP.into()).or_insert("".into());
     }
+    let kept: Vec<_> = fields.values().map(crate::fields::text).collect();
+    accounting::check(row, kept.iter().map(String::as_str), |column| match column {
+        "id" | "sex" | "status" | "do not disclose" | "consent" => !is_spare(&(column, row.text(column))),
+        "seen" => fields.contains_key(SEEN_AT),
+        "age" => fields.get("age").is_some_and(Value::is_number),
+        _ => false,
+    })?;
     Ok((fields, what))
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{CAMP, Edit, EntryId, Kind, Place, RecordId, RecordView};
 use floodline_sheets::comparable;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::cells::{Cell, Digests, GUEST_PARTS};
@@ -12,8 +13,9 @@ use super::matching::{Match, fields_for, match_rows};
 use super::merge::{Merged, merge, value_of, withholding};
 use super::rows::{Row, Rows};
 use super::stored::{Mark, Stored};
+use super::twins::{Origins, PILE};
 use super::{Context, Namesakes, wording};
-use crate::entry::{SINCE, has_expired};
+use crate::entry::{LEFT_BY, SINCE, has_expired};
 use crate::exchange::Fate;
 
 pub type Fields = BTreeMap<String, Value>;
@@ -28,12 +30,12 @@ pub struct Decision {
     pub write: Option<Write>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Write {
     Create(Kind, Fields),
     Edit(RecordId, Edit),
     /// A new guest's `field`, among all the `fields` of theirs. One who has left is checked out straight afterwards,
-    /// with `check_out` as their mark `LEFT_BY`.
+    /// with `check_out` as their mark `LEFT_BY`. The check-in has that mark too, which shows that it is only half done.
     CheckIn {
         roster: Roster,
         field: String,
@@ -42,7 +44,7 @@ pub enum Write {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Roster {
     Existing(RecordId),
     /// The first guest to be checked in there makes it.
@@ -58,7 +60,7 @@ impl Decision {
     }
 }
 
-/// Decisions are made as they are asked for, so that the writes of a large file are never all in memory.
+/// Decisions are made as they are asked for, so that each can be packed before the next.
 pub fn plan<'a>(
     mut rows: Rows,
     records: &'a [RecordView],
@@ -102,8 +104,9 @@ pub fn plan<'a>(
     let spellings = stored.iter().rev().map(|it| (comparable(&it.place.name), it.place.name.clone())).collect();
     let supplies = stored.iter().filter(|it| it.id.guest.is_none());
     let items = supplies.map(|it| (key(it.place.clone()), comparable(&it.texts[Cell::Name]))).collect();
+    let (note_fields, origins) = (rows.note_fields, Origins::new(&stored));
     let mut planner =
-        Planner { context, note_fields: rows.note_fields, spellings, items, rosters, taken, untried: BTreeMap::new() };
+        Planner { context, note_fields, spellings, items, origins, rosters, taken, untried: BTreeMap::new() };
     let matches = match_rows(&rows.good, &stored, context);
     let good = rows.good.into_iter().zip(matches).map(move |(row, found)| match found {
         Match::New
@@ -135,6 +138,7 @@ struct Planner<'a> {
     spellings: BTreeMap<String, String>,
     /// The camp and the place of each supply that is here, and its item.
     items: BTreeSet<((String, String), String)>,
+    origins: Origins,
     /// By camp and place.
     rosters: BTreeMap<(String, String), Roster>,
     /// The guests' fields that are in use.
@@ -163,6 +167,8 @@ impl Planner<'_> {
             let own = [(Cell::Name, "item"), (Cell::Quantity, "quantity"), (Cell::Unit, "unit")]
                 .into_iter()
                 .filter_map(filled);
+            let pile = self.origins.free_pile(row, &Place { name: place.clone(), camp: row.camp.clone() });
+            let own = own.chain((pile > 0).then(|| (PILE.into(), pile.into())));
             Write::Create(
                 Kind::Supply,
                 place_fields(place, &row.camp, &self.context.camp).into_iter().chain(own).chain(marks).collect(),
@@ -175,6 +181,7 @@ impl Planner<'_> {
             let arrived =
                 row.arrived.clone().and_then(Result::ok).or(row.there_until().filter(|&at| at <= self.context.now));
             let marks = marks.chain(arrived.map(|at| (SINCE.into(), at.into())));
+            let marks = marks.chain(row.left_by.map(|_| (LEFT_BY.into(), row.check_out_mark())));
             let field = self.free_field(&roster, row);
             let id = EntryId::of_field(RecordId::default(), &field);
             let guest: Map<_, _> = GUEST_PARTS.into_iter().filter_map(filled).collect();

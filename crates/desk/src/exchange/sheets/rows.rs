@@ -8,28 +8,28 @@ use serde_json::Value;
 
 use super::cells::Cell::{self, *};
 use super::cells::{Cells, Digests, Version, digest};
-use super::columns::ARRIVED;
-use super::wording;
+use super::columns::{ARRIVED, DIED};
+use super::{accounting, stay, wording};
 use crate::age;
 use crate::entry::NOTES;
 use crate::ids::fingerprint;
-use crate::presence::{PRESENCE_NOTES, Presence, mentions_a_death};
+use crate::presence::{PRESENCE_NOTES, Presence};
 
 /// Lists of what a cell may say, with bars between the texts.
-const YES: &str = "yes|y|true|1|x|si|sí|oui";
-const NO: &str = "no|n|false|0|non";
+pub const YES: &str = "yes|y|true|1|x|si|sí|oui";
+pub const NO: &str = "no|n|false|0|non";
 /// What a list of beds has for a name where a bed is free.
 const NOBODY: &str = "vacant|empty|unoccupied";
 /// The columns that a row's name, age and other details are made of. A cell in any other is kept as a note.
-const DETAILS: &str = "place|camp|name|given name|middle name|family name|second family name|age|bed|item|quantity|unit|\
+const DETAILS: &str = "place|camp|name|given name|middle name|family name|second family name|bed|item|quantity|unit|\
     id|updated|notes";
 /// These are acted on, and are notes too.
 const ALWAYS_NOTED: [&str; 5] = ["born", "left", "status", "do not disclose", "consent"];
 /// An arrival, a departure or a sighting with an earlier year has a slip in it, is a spreadsheet's first day (1/1/00 or
 /// 1/1/04), or is dated by another calendar.
-const FIRST_YEAR: i16 = 2005;
-/// So is a departure that is further ahead than this.
-const MAX_PLANNED_S: i64 = 366 * 86_400;
+pub const FIRST_YEAR: i16 = 2005;
+/// A spreadsheet shows a year that is typed into a column of dates as a day of 1905. Nobody alive was born so early.
+const FIRST_YEAR_OF_BIRTH: i16 = 1906;
 /// Leaves room in a field's name for the guest's id.
 const MAX_HEADING_BYTES: usize = 60;
 /// A longer text is not in its record's summary, which is all that a search has.
@@ -172,9 +172,10 @@ pub fn note_field(heading: &str) -> String {
     }
 }
 
-/// The date of arrival is a note as well, since exports have no column for it.
+/// An arrival and a death are notes as well, since exports have no columns for them.
 fn is_a_note(heading: &Heading) -> bool {
-    heading.usage == Usage::Other || matches!(&heading.usage, Usage::As(column) if column == ARRIVED.name)
+    heading.usage == Usage::Other
+        || matches!(&heading.usage, Usage::As(column) if [ARRIVED.name, DIED.name].contains(&&**column))
 }
 
 /// `fleet` is this fleet's mark.
@@ -232,6 +233,7 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
     let noted = from.cells().filter(|(heading, _)| is_a_note(heading));
     let mut noted: Vec<_> = noted.map(|(heading, cell)| (&*heading.text, one_line(cell))).collect();
     let mut keep_as_note = |column| noted.push((column, text(column)));
+    let mut restated = Vec::new();
 
     if kind == Kind::Supply {
         let count = from.count("quantity").ok_or_else(|| say!("exchange.not_a_count", cell = text("quantity")))?;
@@ -239,9 +241,10 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
     } else {
         (row.texts[Name], row.texts[Age], row.texts[Bed]) = (name(from)?, age(from, now), plain(from, "bed"));
         row.texts[Sex] = sex(from).into();
-        let arrived = recent_date(from, ARRIVED.name).map(|date| date.first).filter(|&first| first <= now);
+        let arrived = arrival(from, now);
         row.arrived = Some(text(ARRIVED.name)).filter(|cell| !cell.is_empty()).map(|cell| arrived.ok_or(cell));
-        row.left_by = left_by(from, arrived, now)?;
+        let stay = stay::read(from, arrived, now).map_err(|doubt| doubt.reason(from))?;
+        (row.left_by, restated) = (stay.left_by, stay.restated);
         row.is_withheld = is_withheld(from);
         let unread_sex = sex(from).is_empty().then_some("sex");
         ALWAYS_NOTED.into_iter().chain(unread_sex).for_each(&mut keep_as_note);
@@ -256,10 +259,16 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         }
     }
     let spare = spare_cells(from, &row.texts[Age]).filter(|(column, _)| {
-        let is_kept = [ARRIVED.name, "sex", "version", "disputed"].contains(column) || ALWAYS_NOTED.contains(column);
+        let is_kept =
+            [ARRIVED.name, DIED.name, "sex", "version", "disputed"].contains(column) || ALWAYS_NOTED.contains(column);
         !is_kept && !is_among(DETAILS, column)
     });
     noted.extend(spare.map(|(column, cell)| (column, one_line(cell))));
+    for (column, presence) in restated {
+        let in_full = if column == "left" { "left in full" } else { "status in full" };
+        noted.iter_mut().filter(|(heading, _)| *heading == column).for_each(|(heading, _)| *heading = in_full);
+        noted.push((column, presence.in_short().into()));
+    }
     row.unread_notes = from.unreadable().map(note_field).collect();
     let cells = from.cells().map(|(_, cell)| cell).collect::<Vec<_>>().join("\t");
     row.source = [digest(&cells), digest(&(cells + "\t"))];
@@ -282,6 +291,15 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         row.texts[Notes] = row.notes.iter().map(|(_, note)| &**note).collect::<Vec<_>>().join("; ");
     }
     row.digests = row.texts.digests();
+    let details = [Id, Place, Name, Age, Bed, Unit, Updated].map(|cell| &row.texts[cell]);
+    let kept = details.into_iter().chain([&row.camp, &row.disputed]).chain(row.notes.iter().map(|(_, note)| note));
+    accounting::check(from, kept.map(String::as_str), |column| match column {
+        "quantity" => !row.texts[Quantity].is_empty(),
+        "sex" => !row.texts[Sex].is_empty(),
+        // `restore` may have put back what the export had.
+        "version" | "place" | "unit" | "age" | "bed" | "notes" => row.version.is_some(),
+        _ => false,
+    })?;
     if kind == Kind::Roster {
         row.separate_injury();
         row.shorten_presence();
@@ -331,13 +349,15 @@ pub fn spare_cells<'a>(row: floodline_sheets::Row<'a>, age: &str) -> impl Iterat
     row.wanted().filter(move |&(column, _)| match column {
         "age in months" | "age unit" | "do not disclose" | "consent" if row.is_literal() => false,
         "age in months" => !matches!(&*plain(row, "age"), "" | "0") || !age.starts_with(&plain(row, column)),
+        // A date of birth can take its place.
+        "age" => !row.is_literal() && !age.contains(&plain(row, column)) && plain(row, column) != "0",
         "age unit" => !age.ends_with(&plain(row, column)),
         _ => true,
     })
 }
 
 /// A cell that may be a number, without the `.0` or the exponent that some programs write after a small one.
-fn plain(row: floodline_sheets::Row, column: &str) -> String {
+pub fn plain(row: floodline_sheets::Row, column: &str) -> String {
     let text = ascii_digits(&one_line(row.text(column)));
     if let Some(number) = text.parse::<f64>().ok().filter(|it| text.contains("E+") && *it < 1e6) {
         return number.to_string();
@@ -353,22 +373,26 @@ pub fn age(row: floodline_sheets::Row, now: i64) -> String {
     let plain = |column| plain(row, column);
     // A birthday with no year gives no age.
     let has_year = plain("born").matches(char::is_numeric).count() > 2;
+    let born = row.date("born").filter(|_| has_year).map(|born| match born.day.year() {
+        ..FIRST_YEAR_OF_BIRTH if !row.is_literal() => age::Age::Unclear,
+        _ => age::Age::born(&born.day.to_string(), now),
+    });
     match (plain("age"), plain("age in months")) {
         (years, months) if matches!(&*years, "" | "0") && months.ends_with(char::is_numeric) => {
             format!("{months} months")
         }
         (number, _) if !number.is_empty() && !plain("age unit").is_empty() => format!("{number} {}", plain("age unit")),
         (years, months) if years.is_empty() && !months.is_empty() => months,
-        (years, _) if years.is_empty() => {
-            let born = row.date("born").filter(|_| has_year).map_or_else(|| plain("born"), |born| born.day.to_string());
-            age::Age::born(&born, now).to_text()
-        }
+        (years, _) if years.is_empty() => born.unwrap_or_else(|| age::Age::born(&plain("born"), now)).to_text(),
         (years, _) if row.is_literal() => years,
-        (years, _) => {
-            let born = row.date("born").filter(|_| has_year).map(|born| age::Age::born(&born.day.to_string(), now));
-            younger_if_a_child(&years, born.map(|age| age.to_text().into()))
-        }
+        (years, _) => younger_if_a_child(&years, born.map(|age| age.to_text().into())),
     }
+}
+
+/// The cells of an age that cannot be read, and that the desk therefore takes for a child's.
+pub fn unclear_age(row: floodline_sheets::Row, now: i64) -> Option<String> {
+    let cells = || one_line(&["age", "age unit", "age in months", "born"].map(|column| row.text(column)).join(" "));
+    (age::Age::of([age(row, now).into()].iter()) == age::Age::Unclear).then(cells)
 }
 
 pub fn sex(row: floodline_sheets::Row) -> &'static str {
@@ -380,7 +404,7 @@ pub fn sex(row: floodline_sheets::Row) -> &'static str {
     }
 }
 
-fn is_among(list: &str, text: &str) -> bool {
+pub fn is_among(list: &str, text: &str) -> bool {
     list.split('|').any(|listed| listed == text)
 }
 
@@ -395,35 +419,13 @@ pub fn is_withheld(row: floodline_sheets::Row) -> bool {
     says_other_than(row.text("do not disclose"), NO) || says_other_than(row.written("consent"), YES)
 }
 
+pub fn arrival(row: floodline_sheets::Row, now: i64) -> Option<i64> {
+    recent_date(row, ARRIVED.name).map(|date| date.first).filter(|&first| first <= now)
+}
+
 /// Nothing for a date that is too early to be that of any news.
 pub fn recent_date(row: floodline_sheets::Row, column: &str) -> Option<Period> {
     row.date(column).filter(|date| date.day.year() >= FIRST_YEAR)
-}
-
-/// A date in the future is only a plan.
-fn left_by(row: floodline_sheets::Row, arrived: Option<i64>, now: i64) -> Result<Option<i64>, String> {
-    let left = comparable(row.text("left"));
-    // A year such as 2999 is how databases say that no departure is planned.
-    let is_believable = |date: &Period| {
-        date.day.year() >= FIRST_YEAR && (date.first <= now + MAX_PLANNED_S || date.day.year() % 100 == 99)
-    };
-    let since_arriving = row.date("left").filter(|date| arrived.is_some_and(|at| at <= date.last));
-    let is_past = |column| row.closing_date(column).is_none_or(|date| date.first <= now);
-    let presence = |column| Presence::read(row.text(column)).filter(|_| is_past(column));
-    let says_gone = |column| presence(column).is_some_and(Presence::has_left);
-    let is_unclear = |column| !comparable(row.text(column)).is_empty() && presence(column).is_none();
-    let unclear_status = || Err(say!("exchange.unclear_presence", cell = row.text("status")));
-    match since_arriving.or_else(|| row.nearest_date("left")).filter(is_believable) {
-        _ if is_unclear("status") && mentions_a_death(row.text("status")) => unclear_status(),
-        Some(date) if Some(date.last) < arrived => Err(say!("exchange.left_before_arriving", cell = row.text("left"))),
-        Some(date) if date.first <= now => Ok(Some(date.last)),
-        _ if is_among(YES, &left) || says_gone("left") || says_gone("status") => Ok(Some(i64::MIN)),
-        None if !is_among(NO, &left) && is_unclear("left") => {
-            Err(say!("exchange.unclear_check_out", cell = row.text("left")))
-        }
-        _ if is_unclear("status") => unclear_status(),
-        _ => Ok(None),
-    }
 }
 
 /// A guest who is a child by another fleet's other account gets an age that says so, which keeps them off the kiosk.

@@ -201,18 +201,10 @@ impl<'a> Stored<'a> {
         notes.chain(values_here(self.view, &guest)).all(|value| self.is_imported(value))
     }
 
-    /// Whether nothing but imports, casework, receiving and handing out has happened to it.
+    /// Whether it is a guest to whom nothing but imports and casework has happened.
     pub fn is_untouched(&self) -> bool {
-        if self.id.guest.is_some() {
-            let mut marks = fields_under(self.view, self.id.mark(WITHHELD)).flat_map(|(_, values)| values);
-            return self.is_as_listed() && marks.all(|value| self.is_imported(value));
-        }
-        let has_only_amounts = self.marks.iter().any(|mark| self.digests[Cell::Unit] == mark.digests[Cell::Unit])
-            && self.values("quantity").count() == 1
-            && self.view.pending.iter().all(|field| field.starts_with(NOTES));
-        let values = || self.view.fields.values().flatten();
-        values().all(|value| self.is_imported(value))
-            && (self.view.version.updates as usize == self.marks.len() || has_only_amounts)
+        let mut marks = fields_under(self.view, self.id.mark(WITHHELD)).flat_map(|(_, values)| values);
+        self.is_as_listed() && marks.all(|value| self.is_imported(value))
     }
 }
 

@@ -22,6 +22,7 @@ pub fn flaw(flaw: Flaw) -> String {
         Flaw::SentAgain { line } => say!("exchange.sent_again", line = line),
         Flaw::Labelled => say!("exchange.labelled"),
         Flaw::MayBeATitle => say!("exchange.may_be_a_title"),
+        Flaw::MayBeATotal => say!("exchange.may_be_a_total"),
         Flaw::MayBeAFooter => say!("exchange.may_be_a_footer"),
     }
 }

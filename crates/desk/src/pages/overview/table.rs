@@ -48,12 +48,13 @@ impl Cell {
         Self::Number(count.try_into().ok())
     }
 
-    fn show(&self) -> Markup {
+    /// A narrow screen shows the `label` over the cell, in place of the table's headings.
+    fn show(&self, label: String) -> Markup {
         html! { @match self {
-            Self::Text(text) => td { bdi { (text) } },
-            Self::Number(Some(number)) => td { (number) },
-            Self::Age(Some(seconds)) => td { (ago(*seconds)) },
-            Self::Number(None) | Self::Age(None) => td.pending { (say!("overview.unknown")) },
+            Self::Text(text) => td.text data-label=(label) { bdi { (text) } },
+            Self::Number(Some(number)) => td data-label=(label) { (number) },
+            Self::Age(Some(seconds)) => td data-label=(label) { (ago(*seconds)) },
+            Self::Number(None) | Self::Age(None) => td.pending data-label=(label) { (say!("overview.unknown")) },
         } }
     }
 
@@ -83,7 +84,7 @@ impl Table {
                     div.scroller tabindex="0" role="group" aria-label=(self.title) { table {
                         thead { tr { @for &at in &columns { th { (term("overview_column", self.columns[at])) } } } }
                         tbody { @for row in self.rows.iter().take(ROWS_SHOWN) {
-                            tr { @for &at in &columns { (row.cells[at].show()) } }
+                            tr { @for &at in &columns { (row.cells[at].show(term("overview_column", self.columns[at]))) } }
                         } }
                     } }
                 }

@@ -81,12 +81,17 @@ impl Twins {
     /// The records that have an entry with a twin.
     pub(in super::super) fn records(&self) -> BTreeSet<RecordId> {
         let groups = self.groups.values().filter(|group| !group.others.is_empty());
-        groups.flat_map(|group| group.others.iter().chain([&group.kept.id])).map(|id| id.record).collect()
+        groups
+            .flat_map(|group| group.others.iter().chain([&group.kept.id]))
+            .map(|id| id.record)
+            .chain(self.stocks.with_twins())
+            .collect()
     }
 
     /// Call it once every entry has been noted.
     pub(in super::super) fn note_copy(&mut self, stored: &Stored) {
-        if self.groups_of(stored).any(|group| !group.others.is_empty()) {
+        let is_a_twin_stock = !self.stocks.twins_of(stored.id.record).is_empty();
+        if is_a_twin_stock || self.groups_of(stored).any(|group| !group.others.is_empty()) {
             self.copies.insert(stored.id.clone(), Twin::of(stored, self.is_redundant(stored)));
         }
     }
@@ -99,8 +104,10 @@ impl Twins {
         let mut notes = Vec::new();
         for kept in Stored::all_in(view, now) {
             let own = self.groups_of(&kept).filter(|group| group.kept.id == kept.id);
-            let others: BTreeSet<_> = own.flat_map(|group| &group.others).collect();
-            let copies = others.into_iter().filter_map(|id| self.copies.get(id)).filter(|copy| copy.is_redundant);
+            let stock = Some(self.stocks.twins_of(view.id)).filter(|all| all.first() == Some(&view.id));
+            let stock = stock.into_iter().flatten().map(Into::into);
+            let others: BTreeSet<_> = own.flat_map(|group| group.others.clone()).chain(stock).collect();
+            let copies = others.iter().filter_map(|id| self.copies.get(id)).filter(|copy| copy.is_redundant);
             notes.extend(copies.flat_map(|copy| copy.notes_lacking_from(&kept)));
         }
         notes.into_iter().for_each(|(field, values)| add_note(view, field, values));

@@ -7,7 +7,7 @@ use floodline_api::{
 };
 use futures_util::future::try_join_all;
 
-use super::{TWINS_COUNTED, Twins, sharing_a_key};
+use super::{Twins, notes_for_a_count, sharing_a_key};
 use crate::device::Device;
 use crate::exchange::IMPORTED;
 use crate::fields::setting;
@@ -89,7 +89,7 @@ impl Twins {
         let (twins, _) = Self::around(device, vec![&view]).await?;
         twins.follow_the_kept(&mut view, device.now());
         twins.add_notes(&mut view, device.now());
-        twins.add_amounts(&mut view, device.now());
+        twins.add_amounts(&mut view);
         twins.add_beds(&mut view, device.now());
         Ok(Some(view))
     }
@@ -105,7 +105,7 @@ impl Twins {
             }
             let is_emptied = view.fields.len() < before && view.guests() + view.departed.len() == 0;
             twins.add_notes(&mut view, device.now());
-            twins.add_amounts(&mut view, device.now());
+            twins.add_amounts(&mut view);
             twins.add_beds(&mut view, device.now());
             (!is_emptied && !redundant.contains(&first)).then_some(view)
         };
@@ -127,12 +127,11 @@ impl Twins {
         let merged = Self::merge_one(device, view.clone()).await?;
         let Some(kept) = merged.values(field).find(|value| value.by == keep) else { return Ok(None) };
         let mut edit = setting(field, kept.value.clone());
-        Ok(match merged.value(TWINS_COUNTED).filter(|_| field == QUANTITY) {
-            Some(sums) => {
-                edit.set.insert(TWINS_COUNTED.into(), sums.clone());
-                Some(Edit { version: Some(view.version), ..edit })
-            }
-            None => view.values(field).all(|own| own.by != keep).then_some(edit),
-        })
+        let notes = notes_for_a_count(&merged, &BTreeSet::new());
+        if field != QUANTITY || notes.is_empty() {
+            return Ok(view.values(field).all(|own| own.by != keep).then_some(edit));
+        }
+        edit.set.extend(notes);
+        Ok(Some(Edit { version: Some(view.version), ..edit }))
     }
 }
