@@ -352,7 +352,7 @@ impl Replica {
     /// Does a short step of the search for what a device overwrote. Returns whether there is more to do.
     pub fn go_on_undoing(&mut self, search: &mut Undoing) -> bool {
         let Self { cx, membership, gossip, fetch_requests, .. } = &*self;
-        let is_carrier = |id| self.links.peer(id).is_some_and(|it| it.role > Role::Handheld && it.bond != Bond::Camp);
+        let is_carrier = |id| self.links.peer(id).is_some_and(|it| it.role > Role::Handheld && it.bond == Bond::Far);
         let has_news_now = self.exchanges.iter().any(|(&id, exchange)| exchange.peer_drained && is_carrier(id));
         let last_news =
             if has_news_now { Some(cx.now) } else { self.entrusted.age_of_news(cx).map(|age| cx.now - age) };

@@ -142,6 +142,16 @@ mod tests {
     }
 
     #[test]
+    fn a_thin_link_is_not_taken_for_a_vehicle_that_came_without_the_text() {
+        let (mut bed, _) = lose_the_phone(false);
+        assert_eq!(restore(&mut bed), (0, 1));
+        bed.skip(ANSWERED_WITHIN);
+        bed.connect_thin(DESK, FAR, crate::LinkClass { bits_per_s: 1_000_000, bytes_per_day: None });
+        bed.wait(Millis::seconds(30));
+        assert_eq!(restore(&mut bed), (0, 1));
+    }
+
+    #[test]
     fn more_texts_than_can_be_sent_for_at_once_have_their_turns() {
         const TEXTS: usize = 800;
         let mut bed = Testbed::new(&[Shelter, Shelter, Shelter, Truck]);

@@ -94,6 +94,15 @@ impl Undoing {
         let (suspect, pledged, histories, collected, wanted, undone) = Default::default();
         Self { device, since, passes: [Some(0); 2], suspect, pledged, histories, collected, wanted, undone }
     }
+
+    /// Adds an update to its record's history, if that record has a suspect edit.
+    fn collect(&mut self, update: &Update) {
+        if let Some(history) = self.histories.get_mut(&update.record())
+            && self.collected.insert(update.id)
+        {
+            history.push(update.clone());
+        }
+    }
 }
 
 /// The stamp that an update wrote in a `RESTORED` field.
@@ -283,12 +292,14 @@ impl Undoer<'_> {
                             search.pledged.insert(update.id);
                         }
                     }
-                } else if let Some(history) = search.histories.get_mut(&update.record())
-                    && search.collected.insert(update.id)
-                {
-                    history.push(update.clone());
+                } else {
+                    search.collect(update);
                 }
             });
+        }
+        // A full shelter shows writes of its own that its log has no room for.
+        if search.passes == [None; 2] {
+            self.local.outbox.beyond().for_each(|update| search.collect(update));
         }
         true
     }
@@ -770,6 +781,19 @@ mod tests {
         let (mut bed, roster) = vandalised(json!({"place": "Hall"}), guest(1));
         bed.edit(DESK, roster, guest(2));
         assert_eq!(undo(&mut bed, PHONE).by_hand, [(roster, "guest/1".to_owned())]);
+    }
+
+    #[test]
+    fn an_undo_knows_of_a_full_shelters_writes_that_its_log_has_no_room_for() {
+        let stolen = json!({"set": {"status": "dead", "place": "Weir"}});
+        let (mut bed, report) = vandalised(json!({"status": "missing", "place": "Hall"}), stolen);
+        bed.shrink_disk(DESK, 16 << 20, 10);
+        let correction = bed.edit(DESK, report, json!({"set": {"status": "reunited"}})).update;
+        assert!(!bed.devices[DESK].log.heads().has(correction));
+        assert_eq!([(); 2].map(|()| undo(&mut bed, PHONE).edits.len()), [1, 0]);
+        let view = bed.read(DESK, report).unwrap();
+        let values = |field| Vec::from_iter(view.values(field).map(|it| &it.value));
+        assert_eq!([values("status"), values("place")], [["reunited"], ["Hall"]]);
     }
 
     #[test]
