@@ -194,6 +194,25 @@ fn a_device_whose_drive_is_full_hands_its_writes_on() {
 
 #[cfg(target_os = "linux")]
 #[test]
+fn a_shelter_on_a_full_drive_tells_a_volunteer_so_and_keeps_the_code_good() {
+    let mut site = Site::with(&["desk,shelter,North"]);
+    site.tune(&["desk", "ana"], radio());
+    site.run("", "delegate desk");
+    let pid = serve_limited(&mut site, "desk", "unlimited");
+    site.run("desk", "sighting 'Ana Ruiz'");
+    limit_files(&pid, 12_288);
+    site.refuses("desk", "sighting 'Bo Chen'", "the disk is full");
+    let code = site.json("desk", "invite")["code"].as_str().unwrap().to_owned();
+    let join = format!("join {code} --name Ana --at {}", site.addresses("desk").links.unwrap());
+    site.refuses("ana", &join, "the shelter's disk is full");
+
+    limit_files(&pid, rlimit::INFINITY);
+    until("the shelter takes writes", || site.json("desk", "status")["duty"] != "read_only");
+    site.shows("ana", &join, &["Joined"]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
 fn a_revocation_that_is_heard_on_a_full_drive_outlives_a_restart() {
     let mut site = Site::with(&["desk,shelter,North", "phone,handheld,North", "stolen,truck,"]);
     site.tune(&["desk", "phone"], radio());

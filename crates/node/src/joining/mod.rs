@@ -37,6 +37,8 @@ enum Verdict {
     Revoked,
     /// The handheld's certificate is of another fleet.
     Foreign,
+    /// The shelter could not store the admission.
+    NotSaved,
 }
 
 /// The purpose of the signature, on a code's name, with which a returning handheld proves that a certificate is its own.

@@ -198,9 +198,11 @@ impl Reception {
         if !has_a_place && let Err(verdict) = self.redeem(code) {
             return Ok(verdict);
         }
-        let outcome = handle.with_replica(move |replica| replica.readmit(&certificate)).await;
-        if outcome.map_err(io::Error::other)?.is_err() {
-            return Ok(Verdict::Revoked);
+        match handle.with_replica(move |replica| replica.readmit(&certificate)).await {
+            Ok(Ok(_)) => {}
+            Ok(Err(_)) => return Ok(Verdict::Revoked),
+            Err(_) if has_a_place => return Ok(Verdict::NotSaved),
+            Err(_) => return Ok(self.give_back(code)),
         }
         tracing::info!(device = device.0, "a volunteer's handheld has been readmitted");
         self.note_joined(code, device, name);
@@ -219,7 +221,9 @@ impl Reception {
             Ok(delegation) => delegation,
             Err(verdict) => return talk.say(&verdict).await,
         };
-        let certificate = certify(volunteer, delegation, handle).await?;
+        let Ok(certificate) = certify(volunteer, delegation, handle).await else {
+            return talk.say(&self.give_back(code)).await;
+        };
         let device = certificate.claims.device;
         self.note_joined(code, device, certificate.claims.name.clone());
         tracing::info!(device = device.0, "a volunteer's handheld has joined");
@@ -243,6 +247,14 @@ impl Reception {
             verdict => return Err(verdict),
         }
         Ok(issued.delegation.clone())
+    }
+
+    /// Frees the place that `redeem` took for an admission that could not be stored.
+    fn give_back(&self, code: Code) -> Verdict {
+        if let Some(issued) = self.codes().iter_mut().find(|issued| issued.code == code) {
+            issued.places_left += 1;
+        }
+        Verdict::NotSaved
     }
 
     fn codes(&self) -> MutexGuard<'_, VecDeque<Issued>> {

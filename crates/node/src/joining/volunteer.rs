@@ -46,6 +46,8 @@ pub enum JoinError {
     Revoked,
     #[error("this folder already belongs to a device of another fleet: name an empty folder")]
     Foreign,
+    #[error("the shelter's disk is full or has failed: tell its staff, and then use the same code again")]
+    NotSaved,
     #[error("the shelter could not be talked to ({0}): move closer, and try again")]
     Network(#[from] io::Error),
 }
@@ -60,6 +62,7 @@ impl Verdict {
             Self::NameTaken => Err(JoinError::NameTaken),
             Self::Revoked => Err(JoinError::Revoked),
             Self::Foreign => Err(JoinError::Foreign),
+            Self::NotSaved => Err(JoinError::NotSaved),
         }
     }
 }
