@@ -328,6 +328,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the link was dropped")]
+    fn known_bug_a_full_shelter_hands_its_writes_to_a_shelter_that_it_cannot_dial() {
+        let mut bed = Testbed::new(&[Shelter, Shelter]);
+        let sighting = bed.create(0, serde_json::json!({"name": "Ana Ruiz"}));
+        bed.restart(0, true);
+        bed.meet_until(1, 0, |devices| devices[1].log.heads().has(sighting));
+        assert!(bed.read(1, sighting).is_some());
+    }
+
+    #[test]
     fn a_full_device_refuses_every_link_that_it_has_not_dialled() {
         let mut bed = Testbed::new(&[Shelter, Truck]);
         bed.restart(0, true);
