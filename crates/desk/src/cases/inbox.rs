@@ -2,14 +2,14 @@
 //!
 //! The records say what is unread. A shelter finds them by following its changes. Whenever it may have missed one, as at
 //! a start, it reads every record, since a notice for this camp can be on any camp's.
-//! A phone hears of no changes, so it looks at the entries that were lately written at its desk.
+//! Most phones hear of no changes, so each looks at the entries that were lately written at its desk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use floodline_api::{EntryId, IMPORT_KEY, Kind, RecordId, RecordView};
-use floodline_node::Changes;
+use floodline_node::{Change, Changes};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -74,6 +74,17 @@ fn owner_if_concerned(record: RecordId, field: &str) -> Option<EntryId> {
     field.contains('/').then(|| EntryId::owning(record, field)).filter(|entry| concerns(entry, field))
 }
 
+/// Adds the entries whose cases a change may concern, and the records that must be read to tell.
+fn note_change(change: &Change, is_shelter: bool, changed: &mut BTreeSet<EntryId>, unread: &mut BTreeSet<RecordId>) {
+    let record = change.record();
+    changed.extend(change.fields().filter_map(|field| owner_if_concerned(record, field)));
+    // What a phone reads takes the place of the records that its owner has read, and its next write depends on it.
+    if is_shelter {
+        changed.extend(change.about().map(|_| record.into()));
+        unread.extend((change.created().is_none() && change.fields().any(says_where)).then_some(record));
+    }
+}
+
 struct Collector {
     device: Device,
     inbox: Arc<Inbox>,
@@ -124,11 +135,7 @@ impl Collector {
         };
         for change in changes.iter().filter(|it| it.created().is_none() || it.fields().all(|field| field != IMPORT_KEY))
         {
-            let record = change.record();
-            self.changed.extend(change.fields().filter_map(|field| owner_if_concerned(record, field)));
-            self.changed.extend(change.about().map(|_| record.into()));
-            let has_moved = change.created().is_none() && change.fields().any(says_where);
-            self.unread.extend(has_moved.then_some(record));
+            note_change(change, self.device.is_shelter(), &mut self.changed, &mut self.unread);
         }
         !self.changed.is_empty() || !self.unread.is_empty()
     }
@@ -171,5 +178,28 @@ impl Collector {
             self.stored = device.rows(move |rows| rows.put(ROW, &records).map(|()| records)).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_record::{About, Draft, Record, Target, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_phone_reads_no_record_for_a_sighting_or_a_move_that_it_only_carries() {
+        let (report, id) = ("1-00000001-1".parse().unwrap(), "2-00000001-1".parse().unwrap());
+        let sighting = Target::Create { kind: Kind::Sighting, about: Some(About { record: report, seen: true }) };
+        for target in [sighting, Target::Edit(report)] {
+            let draft = Draft { set: [("place".into(), "Mill".into())].into(), ..Draft::default() };
+            let change = Arc::new(draft.into_update(id, Timestamp(0), target, &Record::default()).unwrap().0).into();
+            let reads = [true, false].map(|is_shelter| {
+                let (mut changed, mut unread) = Default::default();
+                note_change(&change, is_shelter, &mut changed, &mut unread);
+                changed.len() + unread.len()
+            });
+            assert_eq!(reads, [1, 0]);
+        }
     }
 }
