@@ -71,8 +71,8 @@ pub struct Event {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum What {
     Wrote(Box<Write>),
-    /// A write to this record, or a create, was never answered: it may or may not have been made.
-    Unanswered(Option<RecordId>),
+    /// A write was never answered: it may or may not have been made, and its id is not known.
+    Unanswered(Box<Write>),
     /// No view means "unavailable here".
     Read {
         record: RecordId,

@@ -12,4 +12,5 @@ mod verdict;
 pub use history::{Device, Fate, History, HistoryError};
 pub use judging::judge;
 pub use recording::Recorder;
+pub use recording::reduce;
 pub use verdict::{Clause, Tally, Verdict};

@@ -664,3 +664,34 @@ fn a_shelter_in_company_may_not_go_on_catching_up_once_it_has_everything_back() 
         assert_eq!(tale.broken().contains(&Clause::Running), is_back);
     }
 }
+
+#[test]
+fn an_unanswered_write_accounts_for_one_update_with_what_it_sent() {
+    use floodline_record::{Draft, Record, Target, Timestamp};
+    let fields = |status: &str| [("status".to_owned(), status.into())].into();
+    for (stored, is_broken) in [(&["alive"][..], false), (&["dead"], true), (&["alive", "alive"], true)] {
+        let mut tale = Tale::new();
+        let create = floodline_api::Create { kind: Kind::Person, about: None, fields: fields("alive"), key: None };
+        tale.tell(ANA, What::Unanswered(Box::new(floodline_check::reduce::create(&create, UpdateId::default()))));
+        for (status, seq) in stored.iter().zip(1..) {
+            let id = UpdateId { writer: Writer { device: ANA, incarnation: 1 }, seq };
+            let (draft, target) =
+                (Draft { set: fields(status), ..Draft::default() }, Target::Create { kind: Kind::Person, about: None });
+            let (update, _) = draft.into_update(id, Timestamp(0), target, &Record::default()).unwrap();
+            tale.history.rows.push(vec![floodline_check::reduce::summary(&update, false)]);
+        }
+        assert_eq!(tale.broken() == [Clause::Intact], is_broken, "{stored:?}");
+    }
+}
+
+#[test]
+fn a_record_that_was_just_read_stays_readable_if_it_fits_whatever_other_disks_there_are() {
+    for (capacity, is_broken) in [(64 << 20, true), (500_000, true), (1000, false)] {
+        let mut tale = Tale::new();
+        tale.history.devices[1].capacity_bytes = capacity;
+        let report = tale.write(SHELTER, None);
+        tale.show(ANA, &[report], &[report]);
+        tale.say_unavailable(ANA, report, false);
+        assert_eq!(tale.broken() == [Clause::Availability], is_broken, "{capacity}");
+    }
+}

@@ -66,8 +66,9 @@ impl Judge<'_> {
             (entry.device, entry.write.record) == (device, id) && self.is_made(number)
         };
         let Some(number) = self.ledger.by_id.get(&listed.id).copied().filter(is_its_own) else {
-            let was_unanswered = self.ledger.interrupted.contains(&device)
-                || self.ledger.records.get(&id).is_some_and(|record| record.uncertain);
+            let was_unanswered = listed.id.writer.device == device
+                && self.ledger.interrupted.contains(&listed.id)
+                && self.ledger.records.get(&id).is_some_and(|record| record.uncertain);
             return verdict.expect(Clause::OwnWrites, was_unanswered, || vec![ending(", which it never made")]);
         };
         let (entry, record) = (&self.ledger.entries[number], &self.ledger.records[&id]);
@@ -89,7 +90,7 @@ impl Judge<'_> {
 
     /// The run has ended within reach of a shelter that may show the record, or the device has had 2 minutes beside
     /// one that has the record, the past of its create, and the device's past.
-    fn is_copy_overdue(&self, device: DeviceId, id: RecordId, edited: Duration) -> bool {
+    pub(super) fn is_copy_overdue(&self, device: DeviceId, id: RecordId, edited: Duration) -> bool {
         let Some(&create) = self.ledger.by_id.get(&id) else { return false };
         let could_send = |shelter: DeviceId| {
             let (ours, theirs) = (self.standing(device), self.standing(shelter));

@@ -56,7 +56,7 @@ impl Judge<'_> {
         let mut summary_marks = vec![None; self.ledger.entries.len()];
         for piece in self.history.rows.iter().flatten() {
             let Some(&number) = self.ledger.by_id.get(&piece.id) else {
-                let excused = self.ledger.interrupted.contains(&piece.id.writer.device);
+                let excused = self.ledger.interrupted.contains(&piece.id);
                 verdict.expect(Clause::Intact, excused, || {
                     vec![format!("a disk has {}, which no client wrote", piece.id)]
                 });

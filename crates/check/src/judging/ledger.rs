@@ -9,12 +9,17 @@ use floodline_replica::audit::CopyKind;
 use foldhash::{HashMap, HashSet};
 
 use crate::history::{Change, Fate, History, Part, What, Write, index};
+use crate::recording::reduce::mark_of_write;
 
 /// A write's place in [`Ledger::entries`].
 pub type WriteNo = usize;
 
 /// How long before the start the first records may have been written.
 const STAGING_SECONDS: i64 = 60 * 86_400;
+/// What a copy of a record may keep with a value, such as its writer and its time.
+const BYTES_A_VALUE: u64 = 48;
+/// A longer value is in a body, which a copy need not have.
+const LONGEST_SHORT_VALUE: u64 = 1024;
 
 #[derive(Clone, Copy)]
 pub struct Entry<'h> {
@@ -73,6 +78,8 @@ pub struct Chronicle<'h> {
     pub fields: BTreeMap<&'h str, Vec<Touch>>,
     /// A write to it was made but never answered, so not all of its updates are known.
     pub uncertain: bool,
+    /// The most that a copy of it can take.
+    bytes: u64,
 }
 
 #[derive(Default)]
@@ -85,8 +92,8 @@ pub struct Ledger<'h> {
     pub by_name: HashMap<u64, Vec<(WriteNo, &'h str)>>,
     /// How many camp numbers there are.
     pub camps: usize,
-    /// Devices that left a write unanswered.
-    pub interrupted: HashSet<DeviceId>,
+    /// The updates that were made for requests which were never answered.
+    pub interrupted: HashSet<UpdateId>,
 }
 
 impl<'h> Ledger<'h> {
@@ -147,6 +154,9 @@ impl<'h> Ledger<'h> {
                 self.by_name.entry(*name).or_default().push((number, field));
             }
         }
+        let names = write.changes.iter().map(|(field, _)| field.len() as u64 + BYTES_A_VALUE).sum::<u64>();
+        record.bytes +=
+            2 * BYTES_A_VALUE + names + u64::from(write.bytes).min(write.changes.len() as u64 * LONGEST_SHORT_VALUE);
         record.writes.push(number);
         record.authors.push(entry.author());
         record.entries.push(entry);
@@ -177,16 +187,45 @@ impl<'h> Ledger<'h> {
         }
     }
 
-    /// An unanswered write matters only if it left a trace on some disk.
+    /// An unanswered write matters only if it left a trace on some disk. It accounts for one update by its own device,
+    /// which must have what was sent. If a part of that update was never seen on a disk, any request will do.
     fn find_interruptions(&mut self, history: &History) {
-        let unknown = history.rows.iter().flatten().filter(|piece| !self.by_id.contains_key(&piece.id));
-        let authors: HashSet<_> = unknown.map(|piece| piece.id.writer.device).collect();
-        for event in history.events.iter().filter(|event| authors.contains(&event.device)) {
-            if let What::Unanswered(record) = event.what {
-                self.interrupted.insert(event.device);
-                record.inspect(|record| self.records.entry(*record).or_default().uncertain = true);
+        let mut unknown = BTreeMap::<UpdateId, [Option<u64>; 2]>::new();
+        for piece in history.rows.iter().flatten().filter(|piece| !self.by_id.contains_key(&piece.id)) {
+            let [summary, body] = unknown.entry(piece.id).or_default();
+            match piece.part {
+                Part::Whole => (*summary, *body) = (Some(piece.mark), Some(0)),
+                Part::Summary => *summary = Some(piece.mark),
+                Part::Body => *body = Some(piece.mark),
             }
         }
+        let whole =
+            |(id, [summary, body]): (_, [Option<u64>; 2])| (id, summary.zip(body).map(|(a, b)| a.wrapping_add(b)));
+        let mut unknown = Vec::from_iter(unknown.into_iter().map(whole));
+        unknown.sort_by_key(|(_, mark)| mark.is_none());
+        let mut requests = Vec::from_iter(history.events.iter().filter_map(|event| match &event.what {
+            What::Unanswered(write) => Some((event.device, &**write)),
+            _ => None,
+        }));
+        for (id, mark) in unknown {
+            let record = |write: &Write| if write.kind.is_some() { id } else { write.record };
+            let fits = |&(device, write): &(DeviceId, &Write)| {
+                device == id.writer.device && mark.is_none_or(|it| it == mark_of_write(record(write), &write.changes))
+            };
+            for (_, write) in requests.iter().copied().filter(fits) {
+                self.records.entry(record(write)).or_default().uncertain = true;
+            }
+            if let Some(at) = requests.iter().position(fits) {
+                requests.remove(at);
+                self.interrupted.insert(id);
+            }
+        }
+    }
+
+    /// The most that copies of a record, what it is about, and so on, can take.
+    pub fn bytes_with_subjects(&self, record: RecordId) -> u64 {
+        let trail = std::iter::successors(Some(record), |id| self.entries[*self.by_id.get(id)?].write.about);
+        trail.filter_map(|id| self.records.get(&id)).take(self.records.len()).map(|record| record.bytes).sum()
     }
 
     pub fn entries_of<'a>(

@@ -65,7 +65,6 @@ struct Judge<'h> {
     shelters: Vec<DeviceId>,
     /// The devices that have ever been in each camp.
     visitors: HashMap<&'h str, BTreeSet<DeviceId>>,
-    smallest_disk_bytes: u64,
     /// Disks destroyed, wiped, rolled back or damaged so far.
     losses: Vec<DeviceId>,
     /// When anything last befell any device.
@@ -144,7 +143,6 @@ impl<'h> Judge<'h> {
             event: 0,
             devices: history.devices.iter().map(standing).collect(),
             shelters: history.device_ids().filter(|id| history.device(*id).role == Role::Shelter).collect(),
-            smallest_disk_bytes: history.devices.iter().map(|device| device.capacity_bytes).min().unwrap_or(0),
             losses: Vec::new(),
             last_upset: Duration::ZERO,
             rulings: Vec::new(),

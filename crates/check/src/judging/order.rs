@@ -18,8 +18,9 @@ const LOAN: (Duration, usize) = (Duration::from_secs(12 * 3600), 32);
 /// However long ago it read one, it can read its own edit of it, unless it has shown as many more as `Lease` says. Within
 /// that time, and while no disk has been lost, it may have shown this many.
 const MORE_FOR_AN_EDIT: usize = 512;
-/// That is asked only of fleets in which no disk is smaller than this.
+/// A smaller disk than this is held to that only while those records fit in this part of it.
 const ROOMY_BYTES: u64 = 32 << 20;
+const LOANS_SHARE: u64 = 64;
 
 impl<'h> Judge<'h> {
     pub(super) fn read(&mut self, device: DeviceId, record: RecordId, view: &'h View, verdict: &mut Verdict) {
@@ -101,11 +102,14 @@ impl<'h> Judge<'h> {
     }
 
     fn could_keep(&self, sight: &Sight) -> bool {
+        let capacity = self.history.device(sight.device).capacity_bytes;
+        let bytes_since = self.sights.screens[index(sight.device)].bytes - sight.bytes_before;
+        let fit = self.history.one_record_in == 1 && bytes_since <= capacity / LOANS_SHARE;
         !sight.released
             && sight.view.extent != Extent::Summary
             && self.standing(sight.device).disk_lost_at.is_none_or(|lost| lost < sight.at)
             && self.has_room(sight.device)
-            && self.smallest_disk_bytes >= ROOMY_BYTES
+            && (capacity >= ROOMY_BYTES || fit)
     }
 
     pub(super) fn searched(&mut self, device: DeviceId, search: &'h Search, verdict: &mut Verdict) {
@@ -156,12 +160,10 @@ impl<'h> Judge<'h> {
     pub(super) fn shown(&mut self, device: DeviceId, view: &'h View, verdict: &mut Verdict) -> Option<Bounds> {
         let ledger = self.ledger;
         self.resume(device, verdict);
-        let interrupted =
-            ledger.interrupted.contains(&view.record.writer.device) && !ledger.by_id.contains_key(&view.record);
         let record = match ledger.records.get(&view.record) {
-            Some(record) if !record.uncertain && !interrupted && view.copy_of != Some(DeviceId::default()) => record,
+            Some(record) if !record.uncertain && view.copy_of != Some(DeviceId::default()) => record,
             other => {
-                let excused = interrupted || other.is_some_and(|record| record.uncertain);
+                let excused = other.is_some_and(|record| record.uncertain);
                 verdict.expect(Clause::Version, excused, || {
                     vec![self.tell_view(self.now, device, view, ", which does not exist")]
                 });
@@ -189,17 +191,21 @@ impl<'h> Judge<'h> {
         self.check_outdated(device, record, view, &bounds, verdict);
         self.note_spared(device, view, &bounds);
         self.check_is_a_copy(device, record, view, &bounds, verdict);
-        let screen = &mut self.sights.screens[index(device)];
-        screen.creates.extend(view.kind.map(|_| view.record));
-        // A writer must show its own record, even if it had already let go of the subject when it wrote.
+        // A writer must show its own record, even if it had already let go of the subject when it wrote. A copy of that
+        // is due like one of a record that it has edited.
         let is_excused = |create: WriteNo| {
-            ledger.entries[create].device == device && view.copy_of.is_none() && !self.origins[create].had_subject
+            ledger.entries[create].device == device
+                && view.copy_of.is_none()
+                && !self.origins[create].had_subject
+                && view.about.is_none_or(|subject| !self.is_copy_overdue(device, subject, ledger.entries[create].at))
         };
-        if ledger
+        let owes_subject = ledger
             .by_id
             .get(&view.record)
-            .is_some_and(|create| self.origins[*create].knew_subject && !is_excused(*create))
-        {
+            .is_some_and(|&create| self.origins[create].knew_subject && !is_excused(create));
+        let screen = &mut self.sights.screens[index(device)];
+        screen.creates.extend(view.kind.map(|_| view.record));
+        if owes_subject {
             screen.subjects.extend(view.about.map(|subject| (subject, (self.now, view))));
         }
         let sight = Sight {
@@ -208,11 +214,13 @@ impl<'h> Judge<'h> {
             view,
             bounds: bounds.clone(),
             serial: screen.views,
+            bytes_before: screen.bytes,
             withdrawn: false,
             released: false,
         };
         screen.last.insert(view.record, sight);
         screen.views += 1;
+        screen.bytes += ledger.bytes_with_subjects(view.record);
         Some(bounds)
     }
 

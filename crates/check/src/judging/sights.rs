@@ -17,6 +17,8 @@ pub struct Sight<'h> {
     pub bounds: Bounds,
     /// How many views the device had shown before it.
     pub serial: usize,
+    /// What those took, as in `Screen::bytes`.
+    pub bytes_before: u64,
     /// It has said "unavailable here" since.
     pub withdrawn: bool,
     /// It has released the record since, which ends a lease and excuses nothing else.
@@ -28,6 +30,8 @@ pub struct Sight<'h> {
 pub struct Screen<'h> {
     pub last: HashMap<RecordId, Sight<'h>>,
     pub views: usize,
+    /// The most that copies of them all can take, with their subjects.
+    pub bytes: u64,
     pub creates: HashSet<RecordId>,
     /// Records that others it has shown are about: when, and which other.
     pub subjects: HashMap<RecordId, (Duration, &'h View)>,

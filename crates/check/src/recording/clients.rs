@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use floodline_api::{
     Create, DeviceId, Edit, Found, MAX_RESULTS, Reading, RecordId, RecordView, Refusal, Reply, Request, Response,
-    Stage, UpdateId,
+    Stage, UpdateId, Written,
 };
 
 use super::{Recorder, lock, reduce};
@@ -99,12 +99,15 @@ impl Recorder {
         let mut events = Vec::new();
         for (open, device) in self.open.iter().zip((1..).map(DeviceId)) {
             for asked in lock(open).values() {
-                let record = match asked.request {
-                    Request::Create(_) => None,
-                    Request::Edit(record, _) if self.follows(record) || !asked.with_session => Some(record),
+                let write = match &asked.request {
+                    Request::Create(create) => reduce::create(create, RecordId::default()),
+                    &Request::Edit(record, ref edit) if self.follows(record) || !asked.with_session => {
+                        let update = UpdateId::default();
+                        reduce::edit(record, edit, &Written { record, update, replaced: Vec::new(), retried: false })
+                    }
                     _ => continue,
                 };
-                events.push(Event { at: asked.at, device, what: What::Unanswered(record) });
+                events.push(Event { at: asked.at, device, what: What::Unanswered(Box::new(write)) });
             }
         }
         events

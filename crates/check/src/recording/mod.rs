@@ -3,7 +3,7 @@
 mod clients;
 mod closing;
 mod disks;
-mod reduce;
+pub mod reduce;
 mod stand_ins;
 mod unsampled;
 

@@ -97,7 +97,7 @@ pub fn view(view: &RecordView, extent: Extent, copy_of: Option<DeviceId>) -> Vie
 // A mark is a sum, so it does not matter how a device splits a write between summary and body: the pieces
 // on a disk are what the client sent if their marks add up to the write's.
 
-fn mark_of_write(record: RecordId, changes: &[(Box<str>, Change)]) -> u64 {
+pub fn mark_of_write(record: RecordId, changes: &[(Box<str>, Change)]) -> u64 {
     let marks = changes.iter().map(|(field, change)| match *change {
         Change::Set(value, _) => mark_of_set(field).wrapping_add(mark_of_value(value)),
         Change::Unset => mark_of_unset(field),
