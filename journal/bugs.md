@@ -294,7 +294,7 @@ And passing light writes round sooner did not mend the burst on a slow radio, wh
 - Survivors of such a flood wait until somebody declares the witnesses lost.
 - With fewer than three shelters and vehicles, a handheld may never drop a summary. Once the log outgrows it, its writes may stay
   *saved*: what they depend on is then on two disks only.
-- If a laptop is lost while no handheld in its camp has room even for summaries, what they write next is held back until a person rules on it.
+- If a laptop is lost while no handheld in its camp has room even for summaries, what they write next is held back until a person rules on it, if they had shown its lost news. Otherwise it is not (`mended/full-phones-write-on-after-their-laptop-is-lost.story`).
 - A handheld that edits a record with no hub in range says "unavailable here" for it, and lists its edits, if it has shown the record and has had no room to keep it, or its hub could not feed it. After a lost disk it says "catching up".
 - A device that has shown the updates of more than 256 writers since its last write can name its past only by places. So where no third device has room, a mark can be withheld that would have been safe.
 - A handheld that has shown an update which is then lost from every log within reach shows only its own pocket, [until a person has it carry on](carrying-on.md). Meanwhile its copies may

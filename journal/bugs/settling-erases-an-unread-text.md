@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** The button replaces only values that the page has shown. With one value here, there is nothing to settle, and the page says why.
 
-**Cost and limits.** A text that is really gone stays listed as missing. An API client can still replace it by naming it in `seen`, and so does an edit of that field with no `seen`.
+**Cost and limits.** A text that is really gone stays listed as missing. An API client can still replace it by naming it in `seen`.
 
 **Test.** `a_value_beside_a_missing_one_is_shown_and_keeping_it_never_replaces_the_unread_one` in `crates/desk/src/pages/dispute.rs`. It replaces a test that required the form to name the missing value.

@@ -90,7 +90,8 @@ pub struct Edit {
     pub keep: BTreeMap<String, UpdateId>,
     /// The `by` of each value that the person saw. Any other value stays beside the new one.
     /// So does a value that this device has never shown or received. The reply lists what was replaced.
-    /// Without it, the edit replaces the values that the device has now, and the reply lists them.
+    /// Without it, the edit replaces the values that the device has now, but not a text that has yet to arrive. On a phone
+    /// or a vehicle that has never shown the record, only a stocktake replaces another device's value.
     #[schema(value_type = Option<Vec<Id>>)]
     pub seen: Option<Vec<UpdateId>>,
     /// The `version` of the read that `seen` is from. With it, a field that has been unset since that read stays

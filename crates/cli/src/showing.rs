@@ -98,6 +98,10 @@ pub fn replaced(edit: &Edit, replaced: &[UpdateId], before: Option<&RecordView>)
     let (mut gone, mut kept, mut unread) = (Vec::new(), Vec::new(), BTreeSet::from_iter(replaced));
     for field in edit.set.keys().chain(&edit.unset) {
         let Some(before) = before else { break };
+        let awaited = before.pending_values.get(field).into_iter().flat_map(|values| &values.awaited);
+        for text in awaited.filter(|text| !replaced.contains(&text.by)) {
+            kept.push([field.clone(), format!("a text that has not arrived  [{}, {}]", text.device, text.by)]);
+        }
         for one in before.fields.get(field).into_iter().flatten() {
             let Some(by) = &one.by else { continue };
             let row = [field.clone(), format!("{}  [{}, {by}]", value(one), one.device.as_deref().unwrap_or("?"))];

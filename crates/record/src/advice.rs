@@ -4,10 +4,11 @@
 //! update that has any is not well formed.
 
 use crate::twins::{arrival_note, is_note};
-use crate::{Action, Change, Json, Residue, Update, UpdateId};
+use crate::{Action, Change, Json, Residue, TurnedUp, Update, UpdateId};
 
 const AWAITED: &str = "again\0!";
 const RESIDUES: &str = "again\0~";
+const TURNED_UP: &str = "again\0+";
 
 #[derive(Default)]
 pub struct Advice {
@@ -17,6 +18,8 @@ pub struct Advice {
     pub(crate) awaited: Vec<UpdateId>,
     /// For a settling edit: the rivals' residues, each with whether the log applied that rival.
     pub(crate) residues: Vec<(Residue, bool)>,
+    /// For a sum of lost amounts: those that have been applied before it.
+    pub(crate) turned_up: Option<TurnedUp>,
 }
 
 fn change(field: Box<str>, value: &serde_json::Value) -> Change {
@@ -38,6 +41,13 @@ impl Update {
         advised
     }
 
+    /// A copy of a sum of lost amounts that tells a record how much of it has been applied before it.
+    pub fn following(&self, turned_up: &TurnedUp) -> Self {
+        let mut advised = self.clone();
+        advised.changes.push(change(TURNED_UP.into(), &serde_json::json!(turned_up)));
+        advised
+    }
+
     /// A copy of a settling edit that tells a record of the residues, and of which the log has applied.
     pub fn with_residues(&self, residues: &[(Residue, bool)]) -> Self {
         let mut advised = self.clone();
@@ -45,11 +55,12 @@ impl Update {
         advised
     }
 
-    /// Whether it is a stand-in with no advice on its original, or a settling edit. The advice on that holds only for the
+    /// Whether it is a stand-in or a sum with no advice, or a settling edit. The advice on that holds only for the
     /// record that the adviser made from its own log, since any other copy may have had another rival.
     pub fn lacks_advice(&self) -> bool {
         let is_other = |last: &Change| !is_note(&last.field) || *last.field == *AWAITED;
-        self.settles().is_some() || (self.original() != self.id && self.changes.last().is_some_and(is_other))
+        let has_originals = self.original() != self.id || !self.summed_edits().is_empty();
+        self.settles().is_some() || (has_originals && self.changes.last().is_some_and(is_other))
     }
 
     /// The update as it was signed, and the advice. Nothing if it has none.
@@ -60,6 +71,7 @@ impl Update {
         for note in notes {
             let value = note.text();
             match &*note.field {
+                TURNED_UP => advice.turned_up = serde_json::from_str(value).ok(),
                 AWAITED => advice.awaited = serde_json::from_str(value).unwrap_or_default(),
                 RESIDUES => advice.residues = serde_json::from_str(value).unwrap_or_default(),
                 _ => advice.follows_original = Some(value == "true"),

@@ -7,13 +7,15 @@
 //! there is one record, however many devices write it again. `twins` has the rules by which they merge.
 
 mod sums;
+mod superseded;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as JsonValue, json};
 
-pub use self::sums::LostSum;
+pub use self::sums::{EditRange, LostSum, TurnedUp};
+pub use self::superseded::Superseded;
 use crate::merge::tag;
 use crate::update::is_field_name;
 use crate::{

@@ -66,7 +66,7 @@ impl Record {
 
     /// Whether an edit has claimed to replace an update that has yet to arrive, or to be written.
     pub fn has_claim_on(&self, id: UpdateId) -> bool {
-        self.notes_of_claims_on(id).next().is_some()
+        self.notes_of_claims_on(id).next().is_some() || self.may_supersede(id)
     }
 
     /// Drops the values of an update that has just been merged, wherever an earlier edit claimed to replace them.

@@ -116,7 +116,7 @@ impl Record {
         self.remove_departures(field, &awaited_by(claimant));
     }
 
-    fn remove_departures(&mut self, field: &str, writer: &str) {
+    pub(crate) fn remove_departures(&mut self, field: &str, writer: &str) {
         let prefix = format!("{}{writer}\0", departed_notes(field));
         for note in Vec::from_iter(self.fields_under(&prefix).map(|(note, _)| note.to_owned())) {
             self.fields.remove(&*note);

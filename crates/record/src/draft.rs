@@ -32,6 +32,8 @@ pub struct Draft {
     pub seen: Option<Vec<UpdateId>>,
     /// Those of `seen` whose values the writer's copy may lack, though the updates are certainly in the writer's past.
     pub seen_elsewhere: Vec<UpdateId>,
+    /// These updates are not replaced, whatever else it says.
+    pub spared: BTreeSet<UpdateId>,
     /// The version that the writer read, if it says. Nothing that was written since then is replaced.
     pub version: Option<Version>,
 }
@@ -123,6 +125,7 @@ impl Draft {
         let old_fields: Vec<_> =
             rewritten.iter().filter_map(|(field, _)| Some((&**field, current.fields.get(&**field)?))).collect();
         let mut replaces = replaced(&old_fields, seen.as_deref(), self.version, current);
+        replaces.retain(|by| !self.spared.contains(by));
         // A stand-in is old news, so a removal that its original had not seen may well have come after it.
         if let Some(seen) = seen.as_ref().filter(|_| actions.iter().any(|(field, _)| is_marker(field))) {
             replaces.retain(|by| seen.contains(by));

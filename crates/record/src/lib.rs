@@ -25,7 +25,9 @@ mod twins;
 mod update;
 
 pub use advice::Advice;
-pub use again::{AGAIN, LostSum, Original, add_origin, is_late_marker, late_marker, original_in};
+pub use again::{
+    AGAIN, EditRange, LostSum, Original, Superseded, TurnedUp, add_origin, is_late_marker, late_marker, original_in,
+};
 pub use coder::{Coder, Costs, Digests, pack_adaptive};
 pub use compression::{deflate, deflate_quickly, inflate};
 pub use departed::{departed_guest, departed_notes};

@@ -332,7 +332,8 @@ impl Record {
 
     /// The updates that, with the create, imply all the others in it. Nothing if it cannot name them all.
     pub fn newest(&self) -> Option<impl Iterator<Item = UpdateId>> {
-        let valueless = self.valueless.as_deref().or_else(|| self.last_edits())?;
+        let valueless =
+            self.valueless.as_deref().filter(|_| !self.may_have_superseded()).or_else(|| self.last_edits())?;
         Some(
             self.fields.values().flat_map(|field| &field.values).map(|value| value.by).chain(valueless.iter().copied()),
         )

@@ -130,6 +130,7 @@ impl Record {
         let affected: BTreeSet<_> = update.stands_for().chain([update.id]).collect();
         self.count_markers(&affected, -1);
         self.count_lost_sums(-1);
+        self.add_to_turned_up(update);
         self.unmark_emptied_fields();
 
         if original != update.id && self.stand_in_for(original).is_none() {
@@ -145,6 +146,8 @@ impl Record {
         if is_awaited {
             self.take_in_original(update);
         }
+        self.drop_superseded(update);
+        self.settle_turned_up(update, advice.turned_up.as_ref());
         if update.is_create() {
             self.fields.remove(LACKS_CREATE);
         } else if self.origin.is_none() || update.origin().is_some() {
@@ -174,8 +177,10 @@ impl Record {
     /// Whether applying `update` would take a guess, because it lacks advice and needs some.
     pub fn needs_advice_on(&self, update: &Update) -> bool {
         let original = update.original();
-        let cannot_tell =
-            || self.stand_in_for(original).is_none() && self.includes(update.record(), original).is_none();
+        let cannot_tell = || match original == update.id {
+            true => self.has_part_of_sum_in(update),
+            false => self.stand_in_for(original).is_none() && self.includes(update.record(), original).is_none(),
+        };
         update.settles().is_some() || (update.lacks_advice() && cannot_tell())
     }
 

@@ -1,8 +1,11 @@
 //! Writing lost amounts again when only their sum is known, as in a copy that a phone was sent after they were added.
 //!
 //! One update names the lost edits, as a range for each writer, and gives their sum for each field. The sum counts
-//! until the last edit of every range has turned up, less those of its amounts that have stand-ins of their own. Of
-//! sums that share an edit, only the widest counts. All this follows from which updates a record has, in any order.
+//! less those of its amounts that have turned up, or that have stand-ins of their own. Of sums that share an edit, only
+//! the widest counts. All this follows from which updates a record has, in any order.
+//!
+//! A record adds up the amounts that come after the sum, in a note. Of those that came before, it has only the total with
+//! all other amounts, so the log [tells it](Update::following).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,17 +14,26 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value as JsonValue, json};
 
 use super::{AGAIN, original_in, parse_amount};
+use crate::twins::NOTE;
 use crate::update::is_field_name;
-use crate::{Original, Record, RecordId, Slot, Update, UpdateId};
+use crate::{Action, Json, Original, Record, RecordId, Slot, Update, UpdateId};
 
 /// By field.
 type Amounts = BTreeMap<String, i64>;
 
 /// A writer's edits above the number `after`, up to `last`.
 #[derive(Clone, Copy)]
-struct EditRange {
-    after: u32,
-    last: UpdateId,
+pub struct EditRange {
+    pub after: u32,
+    pub last: UpdateId,
+}
+
+/// Those of a sum's edits that have turned up.
+#[derive(Default, Serialize, Deserialize)]
+pub struct TurnedUp {
+    /// Each writer's last.
+    lasts: Vec<UpdateId>,
+    amounts: Amounts,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +50,46 @@ pub struct LostSum {
     sums: Amounts,
     /// For each field, the update that had set the count.
     counts: BTreeMap<String, UpdateId>,
+    /// The update that gives it.
+    by: UpdateId,
+}
+
+/// Followed by the amounts that have turned up of the sum in that update, as JSON.
+fn turned_up_note(by: UpdateId) -> String {
+    format!("{NOTE}+{by}\0")
+}
+
+fn add_amounts(total: &mut Amounts, edit: &Update) {
+    for (field, amount) in Original::of(edit).amounts {
+        let sum = total.entry(field.into()).or_default();
+        *sum = sum.wrapping_add(amount);
+    }
+}
+
+impl TurnedUp {
+    /// Each edit must be added once, and after its writer's earlier ones.
+    pub fn add(&mut self, edit: &Update) {
+        self.lasts.retain(|last| last.writer != edit.id.writer);
+        self.lasts.push(edit.id);
+        add_amounts(&mut self.amounts, edit);
+    }
+}
+
+impl Update {
+    /// The lost edits whose amounts it gives as a sum.
+    pub fn summed_edits(&self) -> Vec<EditRange> {
+        self.lost_sum().ranges
+    }
+
+    fn lost_sum(&self) -> LostSum {
+        let mut sum = LostSum { by: self.id, ..LostSum::default() };
+        for marker in self.changes.iter().filter(|it| it.field.starts_with(AGAIN) && it.field.starts_with(&prefix())) {
+            if let Action::Set(json) = &marker.action {
+                sum.take_marker(json);
+            }
+        }
+        sum
+    }
 }
 
 /// A sum is no one update's stand-in, so its markers name an id that no update has.
@@ -52,7 +104,7 @@ fn subtract(from: &mut Amounts, amounts: impl IntoIterator<Item = (impl Into<Str
 }
 
 impl EditRange {
-    fn has(self, edit: UpdateId) -> bool {
+    pub fn has(self, edit: UpdateId) -> bool {
         edit.writer == self.last.writer && self.after < edit.seq && edit.seq <= self.last.seq
     }
 
@@ -106,11 +158,36 @@ impl LostSum {
         self.ranges.iter().any(|range| range.beyond(record).len() < range.len())
     }
 
-    /// What the record's stand-ins for single amounts leave of it.
+    /// Nothing if none of its edits has turned up, or if no log could say what those come to.
+    fn turned_up(&self, record: &Record) -> Option<Amounts> {
+        let prefix = turned_up_note(self.by);
+        serde_json::from_str(&record.fields_under(&prefix).next()?.0[prefix.len()..]).ok()
+    }
+
+    fn is_in_doubt(&self, record: &Record) -> bool {
+        self.has_partly_turned_up(record) && self.turned_up(record).is_none()
+    }
+
+    /// What the record's originals, and its stand-ins for single amounts, leave of it.
     fn remainder(&self, record: &Record) -> Amounts {
-        let mut sums = self.sums.clone();
-        subtract(&mut sums, record.amounts_in_markers(|original| self.has(original)));
+        let (mut sums, turned_up) = (self.sums.clone(), self.turned_up(record));
+        let is_counted = |original| turned_up.is_some() && record.has_arrived(original);
+        subtract(&mut sums, record.amounts_in_markers(|original| self.has(original) && !is_counted(original)));
+        subtract(&mut sums, turned_up.unwrap_or_default());
         sums
+    }
+
+    fn take_marker(&mut self, json: &Json) {
+        match Marker::deserialize(json.parse()) {
+            Ok(Marker::Range { after, last }) => {
+                self.ranges.extend(last.parse().ok().map(|last| EditRange { after, last }));
+            }
+            Ok(Marker::Sum { field, sum, of }) if is_field_name(&field) => {
+                self.counts.extend(of.and_then(|of| Some((field.clone(), of.parse().ok()?))));
+                self.sums.insert(field, sum);
+            }
+            _ => {}
+        }
     }
 }
 
@@ -138,15 +215,63 @@ impl Record {
         self.horizons().all(|earliest| !lost.has(earliest)).then_some(lost)
     }
 
-    /// The other end of what a count may be, if only some of the edits in a sum have turned up. Their amounts count both
-    /// by themselves and in the sum, and nothing says how much they are. The next stocktake ends the doubt.
+    /// The other end of what a count may be, if some of the edits in a sum came before it, and no log could say how much
+    /// they are. They then count both by themselves and in the sum. The next stocktake ends the doubt.
     pub fn count_in_doubt(&self, name: &str) -> Option<i64> {
         let field = self.fields.get(name).filter(|_| self.has_lost_sums())?;
         let count = field.values.first().map(|value| self.original(value.by));
         let mut sums = self.lost_sums_in_force();
-        sums.retain(|sum| sum.has_partly_turned_up(self) && sum.counts.get(name) == count.as_ref());
+        sums.retain(|sum| sum.is_in_doubt(self) && sum.counts.get(name) == count.as_ref());
         let doubtful = sums.iter().filter_map(|sum| sum.remainder(self).remove(name)).fold(0, i64::wrapping_add);
         field.total()?.checked_sub(doubtful).filter(|_| doubtful != 0)
+    }
+
+    /// Whether it has some of the edits in that update's sum, and not all.
+    pub(crate) fn has_part_of_sum_in(&self, update: &Update) -> bool {
+        let sum = update.lost_sum();
+        sum.has_partly_turned_up(self) && sum.missing_from(self) > 0
+    }
+
+    /// Call it before `edit` is merged.
+    pub(crate) fn add_to_turned_up(&mut self, edit: &Update) {
+        for sum in self.lost_sums() {
+            if sum.has(edit.id) && !edit.is_create() && !sum.is_in_doubt(self) {
+                let mut amounts = sum.turned_up(self).unwrap_or_default();
+                add_amounts(&mut amounts, edit);
+                self.note_turned_up(sum.by, Some(&amounts));
+            }
+        }
+    }
+
+    /// Call it after `update` is merged. A cache may have other edits than the log that gives the `advice`.
+    pub(crate) fn settle_turned_up(&mut self, update: &Update, advice: Option<&TurnedUp>) {
+        for sum in self.lost_sums() {
+            let is_of_this_copy = |TurnedUp { lasts, .. }: &&TurnedUp| {
+                let has_no_more = |range: &EditRange| {
+                    let told = lasts.iter().find(|&&last| range.has(last)).map_or(range.after, |last| last.seq);
+                    range.beyond(self).after.min(range.last.seq) <= told
+                };
+                !lasts.is_empty()
+                    && sum.ranges.iter().all(has_no_more)
+                    && lasts.iter().all(|&last| self.includes(update.record(), last) != Some(false))
+            };
+            if sum.missing_from(self) == 0 {
+                self.note_turned_up(sum.by, None);
+            } else if let Some(advice) = advice.filter(|_| sum.by == update.id).filter(is_of_this_copy) {
+                self.note_turned_up(sum.by, Some(&advice.amounts));
+            }
+        }
+    }
+
+    fn note_turned_up(&mut self, by: UpdateId, amounts: Option<&Amounts>) {
+        let prefix = turned_up_note(by);
+        let old = self.fields_under(&prefix).next().map(|(note, _)| note.to_owned());
+        if let Some(old) = old {
+            self.fields.remove(&*old);
+        }
+        if let Some(amounts) = amounts {
+            self.note(format!("{prefix}{}", json!(amounts)).into());
+        }
     }
 
     /// Adds `sign` times what the sums come to.
@@ -188,16 +313,10 @@ impl Record {
     fn lost_sums(&self) -> Vec<LostSum> {
         let mut sums = BTreeMap::<_, LostSum>::new();
         for value in self.fields_under(&prefix()).flat_map(|(_, marker)| &marker.values) {
-            let (Slot::Short(json), lost) = (&value.slot, sums.entry(value.by).or_default()) else { continue };
-            match Marker::deserialize(json.parse()) {
-                Ok(Marker::Range { after, last }) => {
-                    lost.ranges.extend(last.parse().ok().map(|last| EditRange { after, last }));
-                }
-                Ok(Marker::Sum { field, sum, of }) if is_field_name(&field) => {
-                    lost.counts.extend(of.and_then(|of| Some((field.clone(), of.parse().ok()?))));
-                    lost.sums.insert(field, sum);
-                }
-                _ => {}
+            if let Slot::Short(json) = &value.slot {
+                sums.entry(value.by)
+                    .or_insert_with(|| LostSum { by: value.by, ..LostSum::default() })
+                    .take_marker(json);
             }
         }
         sums.into_values().collect()
@@ -205,7 +324,7 @@ impl Record {
 
     fn lost_sums_in_force(&self) -> Vec<LostSum> {
         let (mut sums, mut in_force) = (self.lost_sums(), Vec::<LostSum>::new());
-        sums.sort_by_cached_key(|sum| (Reverse(sum.missing_from(self)), sum.has_partly_turned_up(self)));
+        sums.sort_by_cached_key(|sum| (Reverse(sum.missing_from(self)), sum.is_in_doubt(self)));
         for sum in sums {
             if sum.missing_from(self) > 0 && !in_force.iter().any(|wider| wider.overlaps(&sum)) {
                 in_force.push(sum);
@@ -268,32 +387,31 @@ mod tests {
     }
 
     #[test]
-    fn a_count_is_in_doubt_from_when_a_part_of_a_sum_turns_up_until_it_is_counted() {
+    fn with_no_advice_a_sum_that_follows_a_part_of_it_leaves_a_doubt_until_it_is_counted() {
         let lost = [adding(id(2, 1), -30), adding(id(3, 1), -7)];
-        let mut record = stock([&sum(id(4, 1), &stock(&lost), &stock([]), None), &lost[1]]);
+        let sum = sum(id(4, 1), &stock(&lost), &stock([]), None);
+        assert_eq!([&lost[..0], &lost[1..], &lost].map(|had| stock(had).needs_advice_on(&sum)), [false, true, false]);
+        let mut record = stock([&lost[1], &sum]);
         assert_eq!(shown(&record), (56, Some(93)));
         record.apply(&edit(id(5, 1), counting(63), &record));
         assert_eq!(shown(&record), (63, None));
     }
 
     #[test]
-    #[should_panic(expected = "the count is in dispute")]
-    fn known_bug_a_count_is_exact_when_a_part_of_a_sum_turns_up() {
+    fn a_count_is_exact_when_a_part_of_a_sum_turns_up() {
         let lost = [adding(id(2, 1), -30), adding(id(3, 1), -7)];
         let record = stock([&sum(id(4, 1), &stock(&lost), &stock([]), None), &lost[1]]);
         assert_eq!(shown(&record), (63, None), "the count is in dispute");
     }
 
     #[test]
-    #[should_panic(expected = "the amount has counted twice")]
-    fn known_bug_a_recount_stands_when_a_part_of_a_sum_turns_up_after_it() {
+    fn a_recount_stands_when_a_part_of_a_sum_turns_up_after_it() {
         let lost = [adding(id(2, 1), -30), adding(id(2, 2), -7)];
         let mut record = stock([&sum(id(4, 1), &stock(&lost), &stock([]), None)]);
         record.apply(&edit(id(5, 1), counting(63), &record));
         assert_eq!(shown(&record), (63, None));
         record.apply(&lost[0]);
-        let (count, doubt) = shown(&record);
-        assert!(count == 63 || doubt.is_some(), "the amount has counted twice, and {count} is not in dispute");
+        assert_eq!(shown(&record), (63, None), "the amount has counted twice");
     }
 
     proptest! {
@@ -308,10 +426,15 @@ mod tests {
             let (mut record, mut originals, mut known) = (stock([]), 0, 0);
             for next in order {
                 originals += usize::from(next == 0_usize);
-                record.apply(if next == 0 { &lost[originals - 1] } else { &again[next - 1] });
+                let mut turned_up = TurnedUp::default();
+                lost[..originals].iter().for_each(|edit| turned_up.add(edit));
+                match next {
+                    0 => record.apply(&lost[originals - 1]),
+                    1 | 2 => record.apply(&again[next - 1].following(&turned_up)),
+                    _ => record.apply(&again[2]),
+                }
                 known = known.max([originals, 2, 3, 1][next]);
-                let (count, doubt) = shown(&record);
-                prop_assert!(count == [100, 70, 63, 62][known] || (doubt.is_some() && (1..known).contains(&originals)));
+                prop_assert_eq!(shown(&record), ([100, 70, 63, 62][known], None));
             }
             prop_assert_eq!(shown(&record), (62, None));
             prop_assert_eq!(record, stock(lost.iter().chain(&again)));

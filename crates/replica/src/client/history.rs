@@ -106,6 +106,11 @@ impl History {
         self.shown.may_have(disk, id)
     }
 
+    /// Whether a disk that the device has lost may have shown the record.
+    pub fn may_have_lost(&self, disk: &dyn Disk, id: RecordId) -> bool {
+        self.shown.may_have_lost(disk, id)
+    }
+
     /// Whether copies of the records that a lost disk may have shown are still worth waiting for.
     pub fn is_in_doubt(&self, now: Millis) -> bool {
         self.shown.is_in_doubt(now)

@@ -176,6 +176,10 @@ impl LastCopy {
         let Self { id, record: ours, bodies, lost, .. } = self;
         let (is_lost, original) = (self.is_lost(outbox, theirs, by), ours.original(by));
         let lost_origin = ours.origin.filter(|_| is_lost && original == *id);
+        // The device's own lost edits all get stand-ins, which replace each other by name.
+        let may_have_replaced_lost = original != *id
+            && theirs.includes(*id, by) != Some(true)
+            && ours.superseded_in(*id, theirs, []).last_edits().iter().any(|&last| outbox.get(last).is_none());
         let (mut restored, mut replaced) = (ours.clone(), Vec::new());
         restored.fields.retain(|name, field| {
             field.values.retain(|value| value.by == by);
@@ -190,12 +194,13 @@ impl LastCopy {
             // Another device may have written it again already, or only its name.
             let same = Vec::from_iter(surviving.values.iter().filter(|it| theirs.original(it.by) == original));
             let is_long = |value: &Value| matches!(value.slot, Slot::Long { .. });
-            let is_equal = |other: &Value| (&other.slot, other.absorbed) == (&value.slot, value.absorbed);
             let outdated = self.outdated(theirs, name);
             let is_due = if same.is_empty() {
-                is_lost && (!surviving.values.iter().any(is_equal) || !outdated.iter().all(|old| is_equal(old)))
+                is_lost && !theirs.is_superseded(original, name)
             } else {
-                !outdated.is_empty() || (is_lost && is_long(value) && !same.iter().any(|twin| is_long(twin)))
+                !outdated.is_empty()
+                    || (is_lost && is_long(value) && !same.iter().any(|twin| is_long(twin)))
+                    || (may_have_replaced_lost && !theirs.knows_what_was_replaced_by(original, name))
             };
             // A stocktake may have absorbed amounts that have not been written again.
             let is_sound = value.absorbed == 0 || lost.are_all || field.added == surviving.added;
@@ -207,6 +212,9 @@ impl LastCopy {
         let mut edit = (!restored.fields.is_empty()).then(|| values::as_edit(membership, &restored, bodies))?;
         let at = restored.fields.values().flat_map(|field| &field.values).map(|value| value.at).next()?;
         edit.set.extend(standing_for(original, at));
+        if may_have_replaced_lost {
+            edit.set.extend(ours.superseded_in(*id, theirs, restored.fields.keys().map(|it| &**it)).markers(original));
+        }
         lost_origin.into_iter().for_each(|origin| add_lost_origin(&mut edit.set, *id, origin));
         Some(Edit { seen: Some(replaced), ..edit })
     }

@@ -77,7 +77,7 @@ impl LocalView<'_> {
     pub fn links(&self, entries: &[EntryId], answer: Answer) -> Links {
         let mut own: Vec<_> = self.outbox.beyond().map(Mentions::in_update).collect();
         let mut links = match answer {
-            Answer::Links(links) => links,
+            Answer::Links(links, _) => links,
             _ => {
                 own.extend(self.cache.records().filter_map(|id| Some(Mentions::in_record(id, &self.own_copy(id)?))));
                 Links { cut_short: true, ..Links::default() }

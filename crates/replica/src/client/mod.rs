@@ -28,6 +28,7 @@ mod status;
 #[cfg(test)]
 mod stocktake_tests;
 mod stranded;
+pub(crate) mod unread;
 mod values;
 mod view;
 mod write;
@@ -52,6 +53,7 @@ use self::shown_copies::ShownCopies;
 pub(crate) use self::sights::Moment;
 pub(crate) use self::status::Tally;
 pub(crate) use self::stranded::StrandedWrites;
+use self::unread::Unread;
 pub(crate) use self::view::Presenter;
 use crate::custody::Standing;
 use crate::encounters::overview::Sources;
@@ -206,13 +208,15 @@ impl Replica {
     }
 
     fn query_for(&self, request: &Request) -> Option<Query> {
-        let keep = |record| {
-            (!self.cache.owns(record) && !self.cache.has_lease_of(&self.cx, record)).then_some(Query::Keep(record))
+        let keep = |record, overwritten: Vec<String>| {
+            let lacks_copy = !self.cache.owns(record) && !self.cache.has_lease_of(&self.cx, record);
+            (lacks_copy || Unread::of(self).lacks_text_in(record, &overwritten))
+                .then_some(Query::Keep { record, overwritten })
         };
         match request {
             Request::Create(_) | Request::Edit(..) if !self.has_cache() => None,
-            Request::Create(create) => create.about.and_then(keep),
-            Request::Edit(record, _) => keep(*record),
+            Request::Create(create) => create.about.and_then(|subject| keep(subject, Vec::new())),
+            Request::Edit(record, edit) => keep(*record, unread::overwritten_fields(edit)),
             &(Request::Read(record) | Request::Fetch(record)) => {
                 let kept_with = self.cache.keeps(record).then(|| {
                     self.cache
@@ -364,6 +368,9 @@ impl Replica {
             }
             Request::List(list) => self.list(&list, answer).map(Reply::Listing),
             Request::Links(entries) => {
+                if let Answer::Links(_, sources) = &answer {
+                    self.recorder().note_updates(Some(sources.iter().copied()));
+                }
                 let mut links = self.local().links(&entries, answer);
                 links.cut_short |= self.withholding().is_rolled_back();
                 Ok(Reply::Links(links))

@@ -54,6 +54,16 @@ fn a_write_depends_on_a_bare_name_that_a_search_has_shown() {
 }
 
 #[test]
+fn a_link_that_a_phone_has_listed_is_in_its_past() {
+    let mut bed = camp();
+    let report = bed.create(DESK, json!({"name": "Ana Ruiz"}));
+    let sighting = create_about(&mut bed, DESK, report);
+    let unrelated = bed.create(DESK, json!({"name": "Bo Chen"}));
+    bed.ask(PHONE, Request::Links(vec![report.into()]));
+    assert_eq!([sighting, unrelated].map(|id| bed.devices[PHONE].history.seen().updates.has(id)), [true, false]);
+}
+
+#[test]
 fn a_lone_phone_reads_all_that_it_has_listed_with_its_subjects() {
     let mut bed = camp();
     for _ in 0..12 {
@@ -174,8 +184,7 @@ fn a_lone_phone_reads_the_last_of_a_long_trail() {
 }
 
 #[test]
-#[should_panic(expected = "it depends on a record that was never shown")]
-fn known_bug_an_edit_with_no_seen_does_not_depend_on_a_record_that_was_never_shown() {
+fn an_edit_with_no_seen_does_not_depend_on_a_record_that_was_never_shown() {
     let mut bed = camp();
     let bo = bed.create(DESK, json!({"status": "missing"}));
     let edit = bed.edit(PHONE, bo, json!({"set": {"status": "reunited"}})).update;

@@ -115,6 +115,7 @@ mod tests {
         let mut bed = Testbed::new(&[Shelter, Handheld]);
         let roster = bed.create(DESK, json!({"contact": "Tent 4"}));
         bed.meet(PHONE, DESK);
+        bed.read(PHONE, roster).unwrap();
         let guest = json!({"name": "Maria Santos", "notes": noise(0, 30_000)});
         bed.edit(PHONE, roster, json!({"set": {"contact": "Tent 9", "guest/1": guest}}));
         let lost = bed.edit(PHONE, roster, json!({"set": {"contact": noise(1, 30_000)}})).update;

@@ -383,6 +383,11 @@ impl Replica {
         if self.has_cache() {
             Counts::note_shown(&mut *self.cx.disk, id, record);
         }
+        // It may have come to keep the record by an edit, without having shown it.
+        if self.cache.keeps(id) && id.writer.device != self.me.device && !self.is_read_only {
+            super::unread::note_shown(&mut *self.cx.disk, &self.history, id);
+        }
+        self.clients.shown_copies.note_texts(record, bodies);
         self.presenter().record(latest, id, record, bodies, copy_of)
     }
 }

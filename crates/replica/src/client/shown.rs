@@ -111,7 +111,7 @@ impl Shown {
     }
 
     /// Whether an earlier disk may have had it.
-    fn may_have_lost(&self, disk: &dyn Disk, id: RecordId) -> bool {
+    pub fn may_have_lost(&self, disk: &dyn Disk, id: RecordId) -> bool {
         self.incomplete && disk.load::<Known>(Table::State, KNOWN).is_none_or(|known| known.may_have(id))
     }
 

@@ -1,9 +1,9 @@
 //! What a device remembers of the neighbours' copies that it has just shown.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodline_api::Reply;
-use floodline_record::{Record, RecordId, UpdateId};
+use floodline_record::{Body, Record, RecordId, UpdateId};
 
 use crate::context::Context;
 use crate::link::message::Answer;
@@ -12,7 +12,7 @@ use crate::version::HighWaterMarks;
 
 /// The most fields in all glimpses together. The latest is kept whatever its size.
 const MAX_FIELDS: usize = 512;
-/// The most writers, and the most records, that are remembered to have been shown. Each takes about 200 KB.
+/// The most writers, records and texts that are remembered to have been shown. Each takes about 200 KB.
 const MAX_REMEMBERED: usize = 8192;
 
 pub(super) struct ShownCopy {
@@ -30,6 +30,8 @@ pub(super) struct ShownCopies {
     writers: HighWaterMarks,
     /// The records whose last copy had no amounts.
     without_amounts: BTreeSet<RecordId>,
+    /// The updates with long values that have been shown, each with whether its body was too.
+    texts: BTreeMap<UpdateId, bool>,
 }
 
 impl ShownCopies {
@@ -71,6 +73,23 @@ impl ShownCopies {
     /// Whether that update is in the past of a copy that was shown.
     pub fn have_shown(&self, update: UpdateId) -> bool {
         self.writers.has(update)
+    }
+
+    pub fn have_shown_text(&self, update: UpdateId) -> bool {
+        self.texts.get(&update) == Some(&true)
+    }
+
+    pub fn have_shown_summary_of_text(&self, update: UpdateId) -> bool {
+        self.texts.contains_key(&update)
+    }
+
+    pub fn note_texts(&mut self, record: &Record, bodies: &BTreeMap<UpdateId, Body>) {
+        if self.texts.len() > MAX_REMEMBERED {
+            self.texts.clear();
+        }
+        for by in record.bodies().into_keys() {
+            *self.texts.entry(by).or_default() |= bodies.contains_key(&by);
+        }
     }
 
     /// Keeps those of the copies that the reply shows, and returns their records.

@@ -134,6 +134,28 @@ fn a_stocktake_is_refused_once_the_phones_own_amounts_have_gone_with_its_copy() 
     assert!(refusal(&mut bed, PHONE, rice, edit).to_string().contains("has forgotten which amounts"));
 }
 
+#[test]
+fn a_stocktake_is_refused_while_only_a_lost_disk_knows_which_amounts_were_shown() {
+    let mut bed = Testbed::new(&[Shelter, Handheld]);
+    let rice = bed.create(DESK, json!({"quantity": 100}));
+    add(&mut bed, DESK, rice, -10);
+    let ask_in_camp = |bed: &mut Testbed, request, session| {
+        bed.gather();
+        bed.wait(crate::Millis::minutes(1));
+        let response = bed.ask_in_session(PHONE, request, Option::as_ref(&session));
+        bed.wait(crate::Millis::seconds(5));
+        bed.scatter();
+        bed.wait(crate::Millis::seconds(30));
+        response.result.map(|_| response.session).unwrap()
+    };
+    let session = ask_in_camp(&mut bed, Request::Read(rice), None);
+    bed.wipe(PHONE);
+    ask_in_camp(&mut bed, Request::Links(Vec::new()), Some(session));
+    lose_copy(&mut bed, rice);
+    let refusal = refusal(&mut bed, PHONE, rice, json!({"set": {"quantity": 85}}));
+    assert!(refusal.to_string().contains("has forgotten which amounts"));
+}
+
 fn check_flag_after_amounts_that_cancel(is_recounted_first: bool) {
     let mut bed = Testbed::new(&[Shelter, Handheld]);
     let rice = bed.create(DESK, json!({"quantity": 100}));

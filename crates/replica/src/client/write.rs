@@ -10,6 +10,7 @@ use super::Seen;
 use super::counts::Counts;
 use super::device_notes::Sight;
 use super::retries::{Retries, WriteDigests};
+use super::unread::Unread;
 use super::view::add_twins;
 use crate::Replica;
 use crate::context::Context;
@@ -156,7 +157,10 @@ impl Replica {
                 if let Some(field) = draft.recounted().find(|&field| draft.set.contains_key(field))
                     && !has_copy
                     && !is_stand_in
-                    && Counts::has_forgotten_amounts(&*self.cx.disk, record)
+                    && (Counts::has_forgotten_amounts(&*self.cx.disk, record)
+                        || (counts.is_none()
+                            && self.clients.shown_copies.may_have_shown_amounts(record)
+                            && self.history.may_have_lost(&*self.cx.disk, record)))
                 {
                     return Err(Refusal::Invalid(BadWrite::ForgottenAmounts(field.into()).to_string()));
                 }
@@ -167,6 +171,8 @@ impl Replica {
                 if !lacking.is_empty() && !is_unsure {
                     draft.seen_elsewhere = self.surely_shown(&lacking);
                 }
+                let at_hub = if let Answer::Texts(bodies) = answer { &bodies[..] } else { &[] };
+                draft.spared = Unread::of(self).spared_by(record, &copy, &draft, at_hub);
                 copy
             }
             Target::Create { about, .. } => {

@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{MAX_LINKS_ASKED, Scope, Search};
+use floodline_api::{EntryId, Links, MAX_LINKS_ASKED, Scope, Search};
 use floodline_disk::Disk;
 use floodline_record::{Record, RecordId, UpdateId};
 
 use super::subscription::{MAX_WATCHED, Subscription};
 use crate::bodies::FetchRequests;
+use crate::client::unread::texts_in;
 use crate::client::{Known, NO_REQUEST, marks};
 use crate::context::Context;
 use crate::index::{MAX_ABOUT_DEPTH, MAX_ANSWER_BYTES};
@@ -62,6 +63,22 @@ fn subjects_beyond(
     subjects
 }
 
+/// The updates that made those links, or that have since set or unset them.
+fn sources_of(disk: &dyn Disk, log: &IndexedLog, links: &Links) -> Vec<UpdateId> {
+    let pairs: BTreeSet<_> =
+        links.pairs.iter().flat_map(|(a, b)| [(a.record, b.record), (b.record, a.record)]).collect();
+    let mut sources = HighWaterMarks::default();
+    for id in BTreeSet::from_iter(pairs.iter().map(|&(id, _)| id)) {
+        let Some(record) = log.index().get(disk, id) else { continue };
+        let is_listed = |other| pairs.contains(&(id, other));
+        let is_link = |name: &str| EntryId::linked_by(id, name).is_some_and(|(_, other)| is_listed(other.record));
+        let marks = record.fields.iter().filter(|(name, _)| is_link(name)).flat_map(|(_, field)| &field.values);
+        let is_about = record.origin.and_then(|origin| origin.about).is_some_and(|about| is_listed(about.record));
+        marks.map(|value| value.by).chain(record.founder(id).filter(|_| is_about)).for_each(|by| sources.add(by));
+    }
+    sources.lasts().collect()
+}
+
 impl Replica {
     pub(super) fn query(&mut self, id: LinkId, number: u64, query: &Query) -> Result<(), Fault> {
         let live = matches!(self.hub.subscription(id)?, Subscription::Live(_));
@@ -78,7 +95,7 @@ impl Replica {
             return Ok(());
         }
         match query {
-            Query::Keep(record) if !self.local().is_an_edit(*record) => self.hub.watch(id, *record)?,
+            Query::Keep { record, .. } if !self.local().is_an_edit(*record) => self.hub.watch(id, *record)?,
             Query::Vouch(seen) if !seen.is_in(&self.log) => return Ok(()),
             _ => {}
         }
@@ -97,6 +114,9 @@ impl Replica {
             && let Some(record) = self.log.index().get(&*self.cx.disk, *record)
         {
             member.outgoing.trim(bodies, &record);
+        }
+        if let Answer::Links(links, sources) = &mut answer {
+            *sources = sources_of(&*self.cx.disk, &self.log, links);
         }
         self.lend(id, Answered { number, answer, subjects: Vec::new(), held_back })
     }
@@ -129,8 +149,13 @@ impl Replica {
     pub(crate) fn answer(&mut self, query: &Query) -> Answer {
         let (disk, scope) = (&*self.cx.disk, self.log.index().scope());
         match query {
-            Query::Keep(record) if self.local().is_an_edit(*record) => Answer::IsAnEdit,
-            Query::Nothing | Query::Keep(_) => Answer::Nothing,
+            Query::Keep { record, .. } if self.local().is_an_edit(*record) => Answer::IsAnEdit,
+            Query::Keep { record, overwritten } if !overwritten.is_empty() => {
+                let mut texts = texts_in(&self.log.index().get(disk, *record).unwrap_or_default(), overwritten);
+                texts.retain(|&by, &mut digest| self.bodies().get(by, digest).is_some());
+                Answer::Texts(texts.into_keys().collect())
+            }
+            Query::Nothing | Query::Keep { .. } => Answer::Nothing,
             Query::Vouch(_) => Answer::Vouched,
             Query::Known => Answer::Known(Known::by(&self.log)),
             Query::Read { record: id, kept_with, gathered, fetch } => {
@@ -156,11 +181,10 @@ impl Replica {
                     && self.fetch_requests.inquire_after_name(&mut self.cx, &search.name);
                 Answer::Matches { search: crate::storage::rows::fingerprint(search), matches, scope, more, sent_out }
             }
-            Query::Links(entries) => Answer::Links(marks::links_in_index(
-                &*self.cx.disk,
-                &self.log,
-                &entries[..entries.len().min(MAX_LINKS_ASKED)],
-            )),
+            Query::Links(entries) => Answer::Links(
+                marks::links_in_index(&*self.cx.disk, &self.log, &entries[..entries.len().min(MAX_LINKS_ASKED)]),
+                Vec::new(),
+            ),
             Query::Marks { known } => {
                 let can_vouch = !self.me.role.is_vehicle() && !self.past.is_suspect(self.log.vector(), self.cx.now);
                 let mut marks = marks::marks_in_index(

@@ -14,6 +14,7 @@ use crate::link::{LOCAL, Links};
 use crate::log::indexed::IndexedLog;
 use crate::member::{FIRM_LEASES, Missed, rescue, with_subjects};
 use crate::storage::log_holes::Holes;
+use crate::storage::rows::encode;
 use crate::timers::Timer;
 use crate::version::{HighWaterMarks, VersionVector};
 use crate::{LinkId, Millis, Replica};
@@ -92,23 +93,21 @@ pub(crate) fn missed(
 
 /// What a cache at that vector needs in order to keep `leases` of which it is sent no copies, and to tell which of
 /// the amounts in the `compared` records are lost.
-fn missed_by_leases(
+pub(crate) fn missed_by_leases(
     disk: &dyn Disk,
     log: &IndexedLog,
-    vector: &VersionVector,
-    own: &HighWaterMarks,
+    (vector, own): (&VersionVector, &HighWaterMarks),
+    floor: &VersionVector,
     leases: &[RecordId],
     compared: &BTreeSet<RecordId>,
 ) -> Option<Missed> {
     let leases: BTreeSet<_> = leases.iter().copied().collect();
-    let records = &leases | compared;
-    if records.is_empty() || !log.peer_meets(vector, log.floor()) {
-        return None;
-    }
+    let records = Some(&leases | compared).filter(|records| !records.is_empty())?;
     let matters = |it: &Update| leases.contains(&it.record()) || it.changes.iter().any(|change| change.is_amount());
-    let updates = log.since_to(disk, vector, &records, |update| !own.has(update.id) && matters(update))?;
-    let missed = Missed { heads: log.heads().clone(), updates };
-    (crate::storage::rows::encode(&missed).len() <= MAX_MISSED_BYTES).then_some(missed)
+    let since = || log.since_to(disk, vector, &records, |update| !own.has(update.id) && matters(update));
+    let room = MAX_MISSED_BYTES.checked_sub(encode(log.heads()).len())?;
+    let updates = log.peer_meets(vector, floor).then(since).flatten().filter(|updates| encode(updates).len() <= room);
+    Some(Missed { heads: log.heads().clone(), updates })
 }
 
 impl Hub {
@@ -277,8 +276,9 @@ impl Replica {
                 );
                 feed.owed = all.iter().chain(&lent).copied().collect();
                 let compared = if has_lost_positions { &feed.owed } else { &BTreeSet::new() };
-                if let Some(missed) = missed_by_leases(&*self.cx.disk, &self.log, &vector, &own, &feed.lapsed, compared)
-                {
+                let (disk, floor) = (&*self.cx.disk, self.log.floor());
+                let missed = missed_by_leases(disk, &self.log, (&vector, &own), floor, &feed.lapsed, compared);
+                if let Some(missed) = missed.filter(|missed| has_lost_positions || missed.updates.is_some()) {
                     // The member returns those that it cannot keep.
                     lent.extend(&feed.lapsed);
                     self.send(id, ToMember::Missed(Box::new(missed)));

@@ -225,7 +225,7 @@ pub(crate) enum SyncMessage {
     Withdrawn(Load),
     /// My hub cannot bring my cache up to date. Do it once, if you can.
     Stale(Box<RefreshRequest>),
-    Refresh(Box<Refresh>),
+    Refresh(Box<(Refresh, Option<crate::member::Missed>)>),
     /// I hold these writes, and lack what they depend on.
     Unplaced(Vec<UpdateId>),
     /// Of those, I will carry these.
@@ -461,6 +461,8 @@ pub(crate) struct RefreshRequest {
     /// What is in the cache's records, if you lack some of my positions.
     pub contents: Option<Contents>,
     pub tail: Option<Tail>,
+    /// The device will write again what only it has, so it must be able to tell what that is.
+    pub is_carrying_on: bool,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -490,8 +492,11 @@ pub(crate) enum Query {
     Nothing,
     /// Say if you have all this, which a client of mine saw. Another query follows.
     Vouch(Seen),
-    /// Add this record to my cache.
-    Keep(RecordId),
+    /// Add this record to my cache, and say which texts you have of the fields that I am about to overwrite.
+    Keep {
+        record: RecordId,
+        overwritten: Vec<String>,
+    },
     Read {
         record: RecordId,
         /// If my cache has the record exactly: the bodies that it has.
@@ -545,11 +550,14 @@ pub(crate) enum Answer {
         next: Option<RecordId>,
         scope: Scope,
     },
+    /// The bodies that I have, of those that you asked about.
+    Texts(Vec<UpdateId>),
     /// What you asked me to keep is the id of an edit, and so of no record.
     IsAnEdit,
     /// A shelter has said that the record is too large to be sent to me.
     TooLargeToFetch,
-    Links(Links),
+    /// With the updates that made those links, which you then depend on.
+    Links(Links, Vec<UpdateId>),
     Marks(Marks),
     Custodied,
     Stage {
@@ -567,8 +575,9 @@ impl Answer {
                 matches.iter().filter_map(|found| Some((found.record, found.copy.as_ref()?, !found.abridged))).collect()
             }
             Self::Page { records, .. } => records.iter().map(|(id, record)| (*id, record, true)).collect(),
+            Self::Texts(_) => Vec::new(),
             Self::Nothing | Self::Vouched | Self::Known(_) | Self::IsAnEdit | Self::TooLargeToFetch => Vec::new(),
-            Self::Links(_) | Self::Marks(_) | Self::Custodied | Self::Stage { .. } => Vec::new(),
+            Self::Links(..) | Self::Marks(_) | Self::Custodied | Self::Stage { .. } => Vec::new(),
         }
     }
 }

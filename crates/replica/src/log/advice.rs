@@ -36,6 +36,9 @@ impl Log {
         for (index, follows_original) in self.advise_on_stand_ins(disk, due) {
             advised.insert(index, advised.get(&index).unwrap_or(due[index]).with_advice(follows_original));
         }
+        for (index, turned_up) in self.advise_on_sums(disk, due) {
+            advised.insert(index, advised.get(&index).unwrap_or(due[index]).following(&turned_up));
+        }
         let rivals = self.rivals_under(disk, due.iter().filter_map(|update| update.settles()).collect());
         for (index, edit) in due.iter().enumerate().filter(|_| !rivals.is_empty()) {
             let Some(rivals) = edit.settles().and_then(|id| rivals.get(&id)) else { continue };
@@ -227,8 +230,8 @@ mod tests {
         assert_eq!(counts(|bed, _| bed.create(WRITER, json!({"name": "Ana Ruiz"}))), [Some(50); 2]);
     }
 
-    #[test]
-    fn a_handheld_whose_log_cannot_advise_shows_no_guess_and_gets_a_shelters_copy() {
+    /// A handheld has just taken a new report, and then a stand-in for its own count on which its log cannot advise.
+    fn unadvised() -> (Testbed, RecordId, RecordId) {
         let mut bed = Testbed::new(&[Shelter, Shelter, Handheld, Handheld]);
         let rice = bed.create(READER, json!({"quantity": 100}));
         [RULER, WRITER].into_iter().for_each(|device| bed.meet(READER, device));
@@ -241,16 +244,31 @@ mod tests {
         let offsets: Vec<_> = log.items_from(0).map(|(offset, _)| offset).collect();
         log.drop_segments(cx, &offsets);
         assert!(log.writers.is_unsure_of(lost));
+        let report = bed.create(RULER, json!({"name": "Ana Ruiz"}));
 
         let amounts = vec![("quantity".into(), -10)];
         let set = Original { id: lost, at: Timestamp(0), amounts, absorbed: Vec::new() }.markers();
         bed.devices[RULER].edit(rice, Edit { set, ..Edit::default() }, &Answer::Nothing).unwrap();
         bed.meet(WRITER, RULER);
+        bed.meet_until(RULER, READER, |devices| devices[READER].log.vector().covers(devices[RULER].log.vector()));
+        (bed, rice, report)
+    }
+
+    #[test]
+    #[should_panic(expected = "one record holds up another")]
+    fn known_bug_a_handheld_whose_log_cannot_advise_on_one_record_shows_another() {
+        let (mut bed, _, report) = unadvised();
+        bed.wait(crate::Millis::minutes(1));
+        assert!(bed.read(READER, report).is_some(), "one record holds up another");
+    }
+
+    #[test]
+    fn a_handheld_whose_log_cannot_advise_shows_no_guess_and_gets_a_shelters_copy() {
+        let (mut bed, rice, _) = unadvised();
         let count = |bed: &mut Testbed| {
             let view = bed.read(READER, rice).expect("its own record stays readable");
             (view.version.updates, view.value("quantity").and_then(|count| count.as_i64()))
         };
-        bed.meet_until(RULER, READER, |devices| devices[READER].log.vector().covers(devices[RULER].log.vector()));
         let shown = count(&mut bed);
         assert!(shown.0 == 10 || shown == (11, Some(0)), "it shows {shown:?}");
         for _ in 0..2 {

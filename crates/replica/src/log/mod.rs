@@ -21,6 +21,7 @@ mod signed_past;
 #[cfg(test)]
 mod signed_past_tests;
 mod since;
+mod sums;
 mod verifying;
 pub(crate) mod write_proofs;
 mod writer_proof;

@@ -95,14 +95,27 @@ impl Log {
         wanted: impl Fn(&Update) -> bool,
     ) -> Vec<(UpdateId, Lane, Position)> {
         let mut positions = Vec::new();
+        self.visit_writes(disk, device, known, |position, update| {
+            positions.extend(wanted(update).then(|| (update.id, Lane::of(update), position)));
+        });
+        positions
+    }
+
+    /// Visits a device's writes that are not in `known`, once for each position that they have.
+    pub(super) fn visit_writes(
+        &self,
+        disk: &dyn Disk,
+        device: DeviceId,
+        known: &HighWaterMarks,
+        mut visit: impl FnMut(Position, &Update),
+    ) {
         for offset in items_with_writes(disk, device, known, usize::MAX) {
             let Some(segment) = self.contents(disk, offset) else { continue };
-            let is_wanted = |it: &Update| wanted(it) && it.id.writer.device == device && !known.has(it.id);
+            let is_wanted = |it: &Update| it.id.writer.device == device && !known.has(it.id);
             let writes = segment.camp_positions().zip(&segment.updates).filter(|(_, update)| is_wanted(update));
-            positions.extend(writes.map(|(position, update)| (update.id, Lane::of(update), position)));
+            writes.for_each(|(position, update)| visit(position, update));
         }
         self.close_segment();
-        positions
     }
 
     /// Every position of those of these writes that are `wanted`, whoever made them.

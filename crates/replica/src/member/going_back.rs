@@ -10,16 +10,19 @@ use floodline_record::{Record, RecordId, Update};
 use serde::{Deserialize, Serialize};
 
 use super::{Cache, Pinning};
+use crate::client::Loss;
+use crate::context::Context;
+use crate::link::Links;
 use crate::link::message::Refresh;
 use crate::version::HighWaterMarks;
 
-/// What a hub knows of the leases that its first refresh will list as lapsed.
+/// What a hub or a vehicle knows of the leases that its first refresh will list as lapsed.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Missed {
     /// Every update that the hub's log is sure to have.
     pub heads: HighWaterMarks,
-    /// Those to the leased records that are at positions which the cache lacks.
-    pub updates: Vec<Update>,
+    /// Those to the leased records that are at positions which the cache lacks. Nothing if the log cannot give them all.
+    pub updates: Option<Vec<Update>>,
 }
 
 /// Nothing if the copy may have an update that is not in `heads`, or cannot tell whether it has one of `missed`.
@@ -40,10 +43,27 @@ fn as_of(heads: &HighWaterMarks, id: RecordId, mut copy: Record, missed: &[Updat
 }
 
 impl Missed {
+    /// Call it before the refresh is taken.
+    pub(super) fn take(
+        self,
+        cx: &mut Context,
+        links: &mut Links,
+        cache: &mut Cache,
+        loss: &mut Loss,
+        refresh: &mut Refresh,
+    ) {
+        if loss.is_accepted() {
+            cache.keep_last_copies(cx, links, &refresh.lapsed, &self.heads);
+            loss.missed.clone_from(&self.updates);
+        }
+        self.keep_leases(cache, &*cx.disk, refresh);
+    }
+
     /// Gives the refresh a copy in place of each lapsed lease that can be brought to the hub's vector.
-    pub(super) fn keep_leases(self, cache: &Cache, disk: &dyn Disk, refresh: &mut Refresh) {
+    fn keep_leases(self, cache: &Cache, disk: &dyn Disk, refresh: &mut Refresh) {
         let mut by_record = BTreeMap::<_, Vec<_>>::new();
-        for update in self.updates {
+        let Some(updates) = self.updates else { return };
+        for update in updates {
             by_record.entry(update.record()).or_default().push(update);
         }
         for id in std::mem::take(&mut refresh.lapsed) {

@@ -222,7 +222,8 @@ impl Cache {
     ) {
         for &id in lapsed {
             let copy = self.get(&*cx.disk, id).unwrap_or_default();
-            if copy.last_edits().unwrap_or_default().iter().any(|&edit| !heads.has(edit)) {
+            let edits = copy.last_edits().unwrap_or_default().iter().copied();
+            if edits.chain(copy.has_create().then_some(id)).any(|update| !heads.has(update)) {
                 self.keep_lease(cx, links, id);
             }
         }

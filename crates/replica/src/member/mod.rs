@@ -216,11 +216,7 @@ impl Replica {
             ToMember::Missed(missed) => self.cache.leases.missed = Some(*missed),
             ToMember::Refresh(mut refresh) => {
                 if let Some(missed) = self.cache.leases.missed.take() {
-                    if self.loss.is_accepted() {
-                        self.cache.keep_last_copies(&mut self.cx, &mut self.links, &refresh.lapsed, &missed.heads);
-                        self.loss.missed = Some(missed.updates.clone());
-                    }
-                    missed.keep_leases(&self.cache, &*self.cx.disk, &mut refresh);
+                    missed.take(&mut self.cx, &mut self.links, &mut self.cache, &mut self.loss, &mut refresh);
                 }
                 if !self.is_between_hubs() {
                     self.cache.leases.set_may_be_last(&mut *self.cx.disk, self.loss.is_accepted());

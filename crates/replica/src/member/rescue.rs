@@ -12,6 +12,7 @@ use floodline_disk::Disk;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Record, RecordId, Update};
 
+use super::Missed;
 use crate::camp::election;
 use crate::client::Loss;
 use crate::context::Context;
@@ -80,6 +81,18 @@ fn copies_alongside(
         group.iter().all(is_exact).then_some(group)
     });
     groups.flatten().collect()
+}
+
+/// What a device that is carrying on needs besides the refresh, in order to tell what only it has.
+fn missed_by_last_copies(
+    disk: &dyn Disk,
+    log: &IndexedLog,
+    RefreshRequest { cache, is_carrying_on, .. }: &RefreshRequest,
+    refresh: &Refresh,
+    recent: &Base,
+) -> Option<Missed> {
+    let copied = (*is_carrying_on && refresh.afresh).then(|| refresh.copies.iter().map(|&(id, _)| id).collect())?;
+    subscription::missed_by_leases(disk, log, (&cache.vector, &cache.own), &recent.vector, &refresh.lapsed, &copied)
 }
 
 impl Rescue {
@@ -164,10 +177,8 @@ impl Replica {
             (self.rescue.is_wanted, self.rescue.asked) = (false, Some((id, fingerprint(&cache))));
             self.rescue.not_before = self.cx.now + VEHICLE_ASKS_EVERY;
             self.exchanges.entry(id).and_modify(|exchange| exchange.pleaded_at = Some(confirmed));
-            self.send(
-                id,
-                SyncMessage::Stale(Box::new(RefreshRequest { cache, contents, tail: self.cache.cut.tail.clone() })),
-            );
+            let (tail, is_carrying_on) = (self.cache.cut.tail.clone(), self.loss.is_accepted());
+            self.send(id, SyncMessage::Stale(Box::new(RefreshRequest { cache, contents, tail, is_carrying_on })));
         }
     }
 
@@ -185,11 +196,20 @@ impl Replica {
         }
     }
 
-    pub(crate) fn take_rescue(&mut self, from: LinkId, refresh: Refresh) -> Result<(), Fault> {
+    pub(crate) fn take_rescue(
+        &mut self,
+        from: LinkId,
+        (mut refresh, missed): (Refresh, Option<Missed>),
+    ) -> Result<(), Fault> {
         // If the cache has changed meanwhile, or more has been shown, the next contact will do.
         if self.rescue.asked.take() == Some((from, fingerprint(&self.cache_to_rescue()))) && self.subscribed {
             self.subscribed_at = self.history.moment();
-            self.take_refresh(refresh)?;
+            if let Some(missed) = missed {
+                missed.take(&mut self.cx, &mut self.links, &mut self.cache, &mut self.loss, &mut refresh);
+            }
+            let taken = self.take_refresh(refresh);
+            self.loss.missed = None;
+            taken?;
             if self.subscribed {
                 self.note_refreshed_after_repair(from);
             }
@@ -213,7 +233,8 @@ impl Replica {
             .or_else(|| self.start_afresh(device, &refresh_request.cache, &recent))
             .or_else(|| self.go_on_alongside(device, refresh_request, &recent));
         if let Some(refresh) = refresh.filter(|refresh| encode(refresh).len() <= MAX_SENT_BYTES) {
-            self.send(id, SyncMessage::Refresh(Box::new(refresh)));
+            let missed = missed_by_last_copies(&*self.cx.disk, &self.log, refresh_request, &refresh, &recent);
+            self.send(id, SyncMessage::Refresh(Box::new((refresh, missed))));
         }
     }
 
@@ -328,11 +349,54 @@ mod tests {
         let listing = Refresh { edits: knows_its_tail.then(Vec::new), ..Refresh::default() };
         let tail = Tail::after(None, &cache.vector, &listing);
         cache.vector.raise(Stream(Writer::default()), 1);
-        let refresh_request = RefreshRequest { cache, contents: phone.cache.contents(&*phone.cx.disk), tail };
+        let contents = phone.cache.contents(&*phone.cx.disk);
+        let refresh_request = RefreshRequest { cache, contents, tail, is_carrying_on: false };
 
         let truck = &mut bed.devices[TRUCK];
         let recent = recent_base(&*truck.cx.disk, &truck.log);
         truck.go_on_alongside(device, &refresh_request, &recent).map(|refresh| refresh.updates.len())
+    }
+
+    #[test]
+    fn a_phone_that_carries_on_by_way_of_a_vehicle_restores_a_sum_and_its_oldest_lease() {
+        let mut bed = Testbed::new(&[Shelter, Handheld, Truck]);
+        let beds = || (0..50).map(|n| (format!("bed {n}"), json!("x".repeat(40)))).collect();
+        let mut shown = vec![bed.create(DESK, json!({"quantity": 100}))];
+        shown.extend((0..300).map(|_| bed.create(DESK, beds())));
+        let (rice, oldest) = (shown[0], shown[300]);
+        bed.meet(TRUCK, DESK);
+        bed.edit(TRUCK, rice, json!({"add": {"quantity": 500}}));
+        bed.edit(DESK, rice, json!({"add": {"quantity": -30}}));
+        bed.edit(DESK, oldest, json!({"set": {"bed 0": "Ana Ruiz"}}));
+        bed.wait(Millis::seconds(30));
+
+        // The phone has leased them all, and has no log.
+        let [desk, phone, _] = &mut bed.devices[..] else { unreachable!() };
+        let nothing = VersionVector::default();
+        let refresh =
+            subscription::refresh_from(&desk.log, &desk.log_holes, desk.me.device, &nothing, Default::default());
+        phone.cache.refresh(&mut *phone.cx.disk, refresh);
+        let copies = Vec::from_iter(shown.iter().map(|&id| desk.local().own_copy(id).unwrap()));
+        phone.borrow(1, shown.into_iter().zip(&copies).collect());
+        let (stream, last) = (desk.stream, desk.log.vector().get(desk.stream));
+        phone.loss.positions = vec![crate::version::Span { stream, first: last - 1, last }];
+        bed.ask(PHONE, floodline_api::Request::CarryOn);
+
+        let [_, phone, truck] = &mut bed.devices[..] else { unreachable!() };
+        let recent = recent_base(&*truck.cx.disk, &truck.log);
+        for _pass in 0..2 {
+            assert!(phone.loss.is_accepted(), "it has gone back without comparing its oldest lease");
+            let request =
+                RefreshRequest { cache: phone.cache_to_rescue(), contents: None, tail: None, is_carrying_on: true };
+            phone.rescue.asked = Some((crate::link::LOCAL, fingerprint(&request.cache)));
+            let refresh = truck.start_afresh(phone.me.device, &request.cache, &recent).unwrap();
+            let missed = missed_by_last_copies(&*truck.cx.disk, &truck.log, &request, &refresh, &recent);
+            phone.take_rescue(crate::link::LOCAL, (refresh, missed)).unwrap();
+        }
+        let [rice, oldest] = [rice, oldest].map(|id| phone.local().own_copy(id).unwrap());
+        let count = &rice.fields["quantity"];
+        assert_eq!(Vec::from_iter(count.values.iter().map(|value| count.count(value))), [Some(570)]);
+        assert_eq!(oldest.fields["bed 0"].values[0].by.writer.device, phone.me.device);
     }
 
     #[test]

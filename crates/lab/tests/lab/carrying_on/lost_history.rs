@@ -43,7 +43,20 @@ fn a_staler_phone_that_carries_on_first_leaves_a_death_corrected() {
 }
 
 #[test]
-#[should_panic(expected = "the corrected death has come back")]
-fn known_bug_a_staler_phone_that_carries_on_second_leaves_a_death_corrected() {
+fn a_staler_phone_that_carries_on_second_leaves_a_death_corrected() {
     assert_eq!(status_after_a_missed_correction(["h4", "h3"]), json!(["alive"]), "the corrected death has come back");
+}
+
+#[test]
+fn a_staler_phone_brings_back_nothing_that_had_been_replaced() {
+    for (wrong, correction, field, expected) in [
+        ("status=dead", "h4 own status=alive", "status", json!(["alive"])),
+        ("status=dead", "s0 own status=missing", "status", json!(["missing"])),
+        ("status=dead", "h0 own -status", "status", json!([])),
+        ("quantity=5", "s0 own quantity=50", "quantity", json!([50])),
+        ("guest/1=Bed_2", "s0 own guest/1=Bed_3", "guest/1", json!([{"name": "Bed 3"}])),
+    ] {
+        let (wrong, correction) = (format!("edit s0 own {wrong}"), format!("edit {correction}"));
+        check_south_shows(&[&wrong, "read h3 own", "move h3", &correction], "own", field, expected);
+    }
 }

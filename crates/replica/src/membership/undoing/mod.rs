@@ -637,6 +637,7 @@ mod tests {
         let mut bed = Testbed::new(&[Shelter, Handheld]);
         let record = bed.create(DESK, fields);
         bed.meet(PHONE, DESK);
+        bed.read(PHONE, record).unwrap();
         bed.edit(PHONE, record, edit);
         bed.meet(PHONE, DESK);
         (bed, record)
@@ -748,6 +749,7 @@ mod tests {
             let roster = bed.create(DESK, guests(lina(70, 1), 2));
             for (device, set) in edits {
                 bed.meet(PHONE, DESK);
+                bed.read(device, roster).unwrap();
                 bed.edit(device, roster, json!({"set": set}));
             }
             bed.meet(PHONE, DESK);
@@ -881,6 +883,7 @@ mod tests {
         let report = bed.create(DESK, json!({"place": "Hall"}));
         bed.edit(DESK, report, json!({"set": {"place": "Mill"}, "seen": []}));
         bed.meet(PHONE, DESK);
+        bed.read(PHONE, report).unwrap();
         bed.edit(PHONE, report, json!({"set": {"place": "Weir"}}));
         bed.meet(PHONE, DESK);
         let first = plan(&mut bed, PHONE).edits.remove(0).1;
@@ -914,6 +917,7 @@ mod tests {
         let roster = bed.create(DESK, guest(7, 1));
         for phone in [1, 2] {
             bed.meet(phone, DESK);
+            bed.read(phone, roster).unwrap();
             bed.edit(phone, roster, json!({"set": guest(36 + phone as u8, 1)}));
             bed.meet(phone, DESK);
         }

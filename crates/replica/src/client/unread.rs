@@ -1,0 +1,230 @@
+//! The values that an edit with no `seen` leaves beside its own, because nobody can have read them on this device.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_api::Edit;
+use floodline_disk::{Disk, Table};
+use floodline_record::{
+    Body, Digest, Draft, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, Record, RecordId, Slot, UpdateId, Value,
+};
+
+use super::read::own_body;
+use super::shown_copies::ShownCopies;
+use super::{History, values};
+use crate::bodies::BodyReader;
+use crate::member::LocalView;
+use crate::membership::Membership;
+
+pub(super) struct Unread<'a> {
+    pub local: LocalView<'a>,
+    pub bodies: BodyReader<'a>,
+    pub membership: &'a Membership,
+    pub history: &'a History,
+    pub shown_copies: &'a ShownCopies,
+}
+
+/// The fields in which an edit replaces values that it does not name.
+pub(super) fn overwritten_fields(edit: &Edit) -> Vec<String> {
+    let fields = edit.set.keys().chain(&edit.unset).chain(edit.keep.keys());
+    fields.filter(|name| edit.seen.is_none() && name.len() <= MAX_FIELD_NAME_BYTES).take(MAX_FIELDS).cloned().collect()
+}
+
+/// The bodies that the values of those fields need.
+pub(crate) fn texts_in<'a>(
+    record: &Record,
+    fields: impl IntoIterator<Item = &'a String>,
+) -> BTreeMap<UpdateId, Digest> {
+    let values = fields.into_iter().filter_map(|name| record.fields.get(&**name)).flat_map(|field| &field.values);
+    let text = |value: &Value| if let Slot::Long { digest, .. } = value.slot { Some((value.by, digest)) } else { None };
+    values.filter_map(text).collect()
+}
+
+/// The row is beside a kept record's bodies, and goes with them. The history lists the records that are not kept.
+fn shown_key(id: RecordId) -> Vec<u8> {
+    [&id.to_key()[..], b"!"].concat()
+}
+
+fn may_have_shown(disk: &dyn Disk, history: &History, id: RecordId) -> bool {
+    history.may_have_shown(disk, id) || disk.get(Table::CacheBodies, &shown_key(id)).is_some()
+}
+
+/// The device is showing a record that it keeps.
+pub(super) fn note_shown(disk: &mut dyn Disk, history: &History, id: RecordId) {
+    if !may_have_shown(disk, history, id) {
+        disk.put(Table::CacheBodies, &shown_key(id), &[0]);
+    }
+}
+
+impl<'a> Unread<'a> {
+    pub fn of(replica: &'a crate::Replica) -> Self {
+        Self {
+            local: replica.local(),
+            bodies: replica.bodies(),
+            membership: &replica.membership,
+            history: &replica.history,
+            shown_copies: &replica.clients.shown_copies,
+        }
+    }
+
+    fn is_own(&self, update: UpdateId) -> bool {
+        update.writer.device == self.local.me.device
+    }
+
+    fn knows_text(&self, id: RecordId, by: UpdateId, digest: Digest) -> bool {
+        self.is_own(by)
+            || self.shown_copies.have_shown_text(by)
+            || own_body(self.bodies, self.local.disk, self.local.outbox, id, by, digest).is_some()
+    }
+
+    /// Whether only the hub can say if the texts in those fields have arrived.
+    pub fn lacks_text_in(&self, id: RecordId, fields: &[String]) -> bool {
+        let copy = (!fields.is_empty()).then(|| self.local.own_copy(id)).flatten().unwrap_or_default();
+        texts_in(&copy, fields).into_iter().any(|(by, digest)| !self.knows_text(id, by, digest))
+    }
+
+    /// Whether the device has its `copy` only because it is editing the record. To replace a value in that would make
+    /// all its later writes wait for a record that it never showed. A stocktake has to, or the amounts that came before
+    /// it would be taken off again.
+    fn is_blind(&self, id: RecordId, copy: &Record, draft: &Draft) -> bool {
+        let is_supply = copy.origin.is_some_and(|origin| origin.kind == Kind::Supply);
+        let is_stocktake = !draft.keep.is_empty() || draft.recounted().any(|it| is_supply || copy.has_amounts_in(it));
+        self.local.has_cache()
+            && draft.version.is_none()
+            && !is_stocktake
+            && !self.is_own(id)
+            && !may_have_shown(self.local.disk, self.history, id)
+    }
+
+    /// The updates that `draft` must not replace in `copy`. The hub has the bodies `at_hub`.
+    pub fn spared_by(&self, id: RecordId, copy: &Record, draft: &Draft, at_hub: &[UpdateId]) -> BTreeSet<UpdateId> {
+        let (mut spared, is_blind) = (BTreeSet::new(), self.is_blind(id, copy, draft));
+        let names = draft.set.keys().chain(&draft.unset).chain(draft.keep.keys()).filter(|_| draft.seen.is_none());
+        let fields = names.filter_map(|name| Some((name, copy.fields.get(&**name)?)));
+        // An update is replaced in all of an edit's fields or in none, and a value that has just been read must be.
+        let short =
+            fields.clone().flat_map(|(_, field)| &field.values).filter(|it| !matches!(it.slot, Slot::Long { .. }));
+        let read: BTreeSet<_> =
+            short.map(|it| it.by).filter(|&by| self.shown_copies.have_shown_summary_of_text(by)).collect();
+        for (name, field) in fields {
+            let texts = texts_in(copy, [name]);
+            let arrived = texts.iter().filter(|&(by, &digest)| at_hub.contains(by) || self.knows_text(id, *by, digest));
+            let arrived: BTreeMap<_, _> = arrived.map(|(&by, _)| (by, Body(Vec::new()))).collect();
+            let is_awaited = |value: &Value| {
+                texts.contains_key(&value.by)
+                    && !arrived.contains_key(&value.by)
+                    && !read.contains(&value.by)
+                    && values::twin_with_body(self.membership, copy, field, value, &arrived).is_none()
+            };
+            let unread = field.values.iter().filter(|value| is_awaited(value) || (is_blind && !self.is_own(value.by)));
+            // Twins fall together.
+            let originals: BTreeSet<_> = unread.map(|value| copy.original(value.by)).collect();
+            let writers = field.values.iter().map(|value| value.by);
+            spared.extend(writers.filter(|&by| !originals.is_empty() && originals.contains(&copy.original(by))));
+        }
+        spared
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Handheld, Shelter};
+    use serde_json::json;
+
+    use super::*;
+    use crate::Millis;
+    use crate::member::Cache;
+    use crate::testbed::{Testbed, noise};
+
+    const DESK: usize = 0;
+    const PHONE: usize = 1;
+
+    fn camp() -> Testbed {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        bed.gather();
+        bed.wait(Millis::seconds(30));
+        bed
+    }
+
+    #[test]
+    fn an_edit_with_no_seen_leaves_a_text_that_has_not_arrived() {
+        for edit in [json!({"set": {"text": "Gone home"}}), json!({"unset": ["text"]})] {
+            let (mut bed, text) = (Testbed::new(&[Shelter, Handheld]), noise(1, 30_000));
+            let report = bed.create(PHONE, json!({"name": "Ana Ruiz", "text": text}));
+            bed.meet_until(PHONE, DESK, |devices| devices[DESK].log.heads().has(report));
+            assert_eq!(bed.read(DESK, report).unwrap().pending, ["text"]);
+            assert_eq!(bed.edit(DESK, report, edit.clone()).replaced, []);
+            bed.meet(PHONE, DESK);
+            assert!(bed.read(DESK, report).unwrap().fields["text"].iter().any(|it| it.value == text));
+            assert_eq!(bed.edit(DESK, report, edit).replaced.len(), 2);
+        }
+    }
+
+    /// Whether a text that has not arrived outlives an edit of it and of the status that was written with it.
+    fn outlives_an_edit_of_both(reads_first: bool) -> bool {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let report = bed.create(PHONE, json!({"status": "missing", "text": noise(1, 30_000)}));
+        bed.meet_until(PHONE, DESK, |devices| devices[DESK].log.heads().has(report));
+        if reads_first {
+            bed.read(DESK, report).unwrap();
+        }
+        bed.edit(DESK, report, json!({"set": {"status": "reunited", "text": "Gone home"}}));
+        let view = bed.read(DESK, report).unwrap();
+        assert_eq!(view.fields["status"].len(), if reads_first { 1 } else { 2 });
+        view.pending == ["text"]
+    }
+
+    #[test]
+    fn an_edit_of_two_fields_leaves_a_text_that_has_not_arrived() {
+        assert!(outlives_an_edit_of_both(false));
+    }
+
+    #[test]
+    #[should_panic(expected = "the text has gone with the status")]
+    fn known_bug_an_edit_leaves_an_unread_text_though_it_replaces_the_status_that_came_with_it() {
+        assert!(outlives_an_edit_of_both(true), "the text has gone with the status");
+    }
+
+    #[test]
+    fn a_phone_replaces_a_text_only_if_it_has_shown_it_or_its_hub_has_it() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        // With so little room, the phone holds no text for its camp.
+        bed.shrink_disk(PHONE, 2_000_000, 20);
+        bed.gather();
+        bed.wait(Millis::seconds(30));
+        let [at_hub, shown, unread] = [0, 1, 2].map(|seed| {
+            let report = bed.create(PHONE, json!({"name": "Ana Ruiz"}));
+            bed.wait(Millis::seconds(5));
+            (report, bed.edit(DESK, report, json!({"set": {"text": noise(seed, 300)}})).update)
+        });
+        let has_text = |bed: &Testbed, (id, _)| !Unread::of(&bed.devices[PHONE]).lacks_text_in(id, &["text".into()]);
+        let overwrite = |bed: &mut Testbed, (id, _)| bed.edit(PHONE, id, json!({"set": {"text": "Home"}})).replaced;
+        assert!(bed.read(PHONE, shown.0).unwrap().pending.is_empty());
+        Cache::drop_bodies(&mut *bed.devices[PHONE].cx.disk, shown.0);
+        assert!(!has_text(&bed, at_hub) && !has_text(&bed, unread));
+        assert_eq!(overwrite(&mut bed, at_hub), [at_hub.1]);
+        bed.scatter();
+        bed.wait(Millis::seconds(30));
+        assert_eq!([shown, unread].map(|it| overwrite(&mut bed, it)), [vec![shown.1], vec![]]);
+    }
+
+    #[test]
+    fn a_phone_replaces_only_its_own_values_until_it_has_shown_the_record() {
+        let mut bed = camp();
+        let bo = bed.create(DESK, json!({"status": "missing"}));
+        let status = |bed: &mut Testbed, status| bed.edit(PHONE, bo, json!({"set": {"status": status}}));
+        let [first, second] = ["alive", "reunited"].map(|it| status(&mut bed, it));
+        assert_eq!((first.replaced, second.replaced), (vec![], vec![first.update]));
+        assert_eq!(bed.read(PHONE, bo).unwrap().fields["status"].len(), 2);
+        bed.restart(PHONE, false);
+        assert_eq!(status(&mut bed, "reunited").replaced, [bo, second.update]);
+    }
+
+    #[test]
+    fn a_stocktake_of_a_record_that_was_never_shown_absorbs_the_earlier_amounts() {
+        let mut bed = camp();
+        let rice = bed.create(DESK, json!({"quantity": 100}));
+        bed.edit(DESK, rice, json!({"add": {"quantity": -30}}));
+        bed.edit(PHONE, rice, json!({"set": {"quantity": 65}}));
+        assert_eq!(Vec::from_iter(bed.read(PHONE, rice).unwrap().fields["quantity"].iter().map(|it| &it.value)), [65]);
+    }
+}
