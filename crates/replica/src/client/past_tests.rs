@@ -143,8 +143,9 @@ fn a_restart_keeps_the_order_in_which_records_were_last_read() {
     assert_eq!(bed.devices[PHONE].cache.subscription().lent[0], records[0]);
 }
 
-#[test]
-fn a_hub_that_lacks_unshown_news_ends_only_the_leases_that_it_changed() {
+/// The ages in three records that a phone has just read, once a handheld hub has taken its cache back. Only the hub has an
+/// edit to the second, and only the cache had one to the third.
+fn ages_after_going_back() -> [Option<serde_json::Value>; 3] {
     let other = 2;
     let mut bed = Testbed::new(&[Shelter, Handheld, Handheld]);
     let [unchanged, edited_here, edited_there] = [1, 2, 3].map(|age| bed.create(DESK, json!({"age": age})));
@@ -170,7 +171,18 @@ fn a_hub_that_lacks_unshown_news_ends_only_the_leases_that_it_changed() {
     bed.meet(PHONE, other);
     bed.wait(Millis::minutes(3));
     let mut age = |id| bed.read(PHONE, id).map(|view| view.fields["age"][0].value.clone());
-    assert_eq!([age(unchanged), age(edited_here), age(edited_there)], [Some(json!(1)), Some(json!(7)), None]);
+    [age(unchanged), age(edited_here), age(edited_there)]
+}
+
+#[test]
+fn a_hub_that_lacks_unshown_news_ends_only_the_leases_that_it_changed() {
+    assert_eq!(ages_after_going_back(), [Some(json!(1)), Some(json!(7)), None]);
+}
+
+#[test]
+#[should_panic(expected = "a record that was just read is unavailable")]
+fn known_bug_a_hub_that_lacks_unshown_news_ends_no_recent_lease() {
+    assert_eq!(ages_after_going_back()[2], Some(json!(3)), "a record that was just read is unavailable");
 }
 
 #[test]
