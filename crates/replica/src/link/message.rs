@@ -212,7 +212,7 @@ pub(crate) enum SyncMessage {
     },
     Push(PushMessage),
     /// Indexes into the last offer, each with the bytes of it that I already have.
-    Want(Vec<(u16, u32)>),
+    Want(Vec<(u16, Option<Prefix>)>),
     /// I have these spans only through editions, so send their segments ahead of their bundles. A `Want` comes next.
     WantSegments(Vec<Span>),
     /// Offer me at most this many bytes of this end of a bundle that is too large for me. A `Want` comes next.
@@ -315,6 +315,13 @@ pub(crate) struct Piece {
     pub start: Option<(Load, u32, u32)>,
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
+}
+
+/// What a device has of a load whose transfer was cut.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Prefix {
+    pub length: u32,
+    pub fingerprint: [u8; 8],
 }
 
 /// A light bundle of edits that is this old goes ahead of the backlog of other bundles.

@@ -25,7 +25,7 @@ use crate::custody::holdings::{BodyRange, Lane};
 use crate::editions::Surroundings;
 use crate::link::Links;
 use crate::link::fault::Fault;
-use crate::link::message::{Bond, Load, Message, Offer, SyncMessage, Urgency};
+use crate::link::message::{Bond, Load, Message, Offer, Prefix, SyncMessage, Urgency};
 use crate::log::{Log, Offset};
 use crate::membership::Membership;
 use crate::storage::eviction::Use;
@@ -65,8 +65,8 @@ pub(super) struct Loading {
     stale: bool,
     /// The last offer left some out.
     more: bool,
-    /// What the peer wants, most urgent first, each with the offset to start from.
-    wanted: VecDeque<(Offer, u32)>,
+    /// What the peer wants, most urgent first, each with what it has of it already.
+    wanted: VecDeque<(Offer, Option<Prefix>)>,
     /// The segments that the peer wants ahead of their bundles, with their offsets unless they are only in memory.
     enclosures: BTreeMap<Span, Option<Offset>>,
     /// The parts of bundles that have been cut for the peer, each with its offer.
@@ -117,12 +117,12 @@ impl Loading {
         if self.expected.len() > MAX_EXPECTED { Err(Fault::Overloaded) } else { Ok(()) }
     }
 
-    pub fn take_want(&mut self, wanted: &[(u16, u32)]) -> Result<(), Fault> {
+    pub fn take_want(&mut self, wanted: &[(u16, Option<Prefix>)]) -> Result<(), Fault> {
         let offers = self.unanswered.take().filter(|offers| wanted.len() <= offers.len()).ok_or(Fault::OutOfTurn)?;
-        for &(index, offset) in wanted {
+        for &(index, prefix) in wanted {
             let offer = *offers.get(usize::from(index)).ok_or(Fault::Garbled)?;
             self.early_bytes += if self.has_offered { 0 } else { u64::from(offer.bytes) };
-            self.wanted.push_back((offer, offset));
+            self.wanted.push_back((offer, prefix));
         }
         self.wanted.make_contiguous().sort_by_key(|(offer, _)| offer.rank());
         Ok(())
@@ -542,7 +542,7 @@ impl Replica {
                     share.expect(offer);
                 }
                 promised += u64::from(offer.bytes);
-                wanted.push((index as u16, self.partials.offset(offer.load, offer.bytes)));
+                wanted.push((index as u16, self.partials.prefix(offer.load)));
                 expected.push((offer.load, offer));
                 segments.extend(segment);
                 continue;
@@ -685,7 +685,7 @@ impl Replica {
     pub(super) fn next_load(&mut self, id: LinkId) -> Option<Message> {
         let loading = &mut self.exchanges.get_mut(&id)?.loading;
         if let Some(offer) = loading.unasked.announced.take() {
-            loading.wanted.push_front((offer, 0));
+            loading.wanted.push_front((offer, None));
         } else if let load @ Load::Pushed(batch) = loading.next_wanted()?.load {
             loading.pushing.note_sent(batch);
             let (parts, exchange) = (parts!(self), &self.exchanges[&id]);
@@ -699,7 +699,7 @@ impl Replica {
         {
             return self.exchanges.start_load(id, Load::Segment(span), bytes, 0);
         }
-        let (Offer { load, bytes: length, .. }, offset) = loading.wanted.pop_front()?;
+        let (Offer { load, .. }, prefix) = loading.wanted.pop_front()?;
         let bytes = match load {
             Load::Bundle(part) if loading.parts.contains_key(&part) => {
                 loading.parts.remove(&part).map(|(_, bytes)| bytes)
@@ -711,14 +711,10 @@ impl Replica {
             _ => sender!(self).pack(load),
         };
         match bytes.or_else(|| self.memory_relay.send(load)) {
-            // Two shelters' reports on one inquiry differ, as do their remains of one bundle, so those cannot be resumed.
-            Some(bytes)
-                if bytes.len() == length as usize
-                    && !matches!(load, Load::Report(..) | Load::Bundle(BodyRange { lane: Lane::Remains, .. })) =>
-            {
+            Some(bytes) => {
+                let offset = prefix.filter(|prefix| prefix.begins(&bytes)).map_or(0, |prefix| prefix.length);
                 self.exchanges.start_load(id, load, bytes, offset)
             }
-            Some(bytes) => self.exchanges.start_load(id, load, bytes, 0),
             None => Some(SyncMessage::Withdrawn(load).into()),
         }
     }

@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 
 use crate::link::FRAME_BYTES;
 use crate::link::fault::Fault;
-use crate::link::message::{Load, Message, Piece, SyncMessage};
+use crate::link::message::{Load, Message, Piece, Prefix, SyncMessage};
 use crate::log::{Opened, Opening, Segment, delta_header};
 use crate::storage::log_holes;
+use crate::storage::rows::fingerprint;
 use crate::sync::Exchanges;
 use crate::sync::transit::Elsewhere;
 use crate::version::Span;
@@ -49,6 +50,17 @@ pub(super) struct Incoming {
     may_differ: bool,
 }
 
+impl Prefix {
+    fn of(bytes: &[u8]) -> Self {
+        Self { length: bytes.len() as u32, fingerprint: fingerprint(&serde_bytes::Bytes::new(bytes)) }
+    }
+
+    /// Whether the load goes on from here. Two devices' forms of one load can differ, as can one device's over time.
+    pub(super) fn begins(self, load: &[u8]) -> bool {
+        load.get(..self.length as usize).is_some_and(|start| Self::of(start) == self)
+    }
+}
+
 /// Loads that were cut short, the latest first.
 #[derive(Default)]
 pub(crate) struct Partials(VecDeque<Incoming>);
@@ -65,9 +77,8 @@ impl Partials {
         self.0.iter().filter_map(segment).collect()
     }
 
-    pub(super) fn offset(&self, load: Load, length: u32) -> u32 {
-        let partial = self.0.iter().find(|partial| (partial.load, partial.length) == (load, length));
-        partial.map_or(0, |partial| partial.bytes.len() as u32)
+    pub(super) fn prefix(&self, load: Load) -> Option<Prefix> {
+        self.0.iter().find(|partial| partial.load == load).map(|partial| Prefix::of(&partial.bytes))
     }
 
     fn take(&mut self, load: Load) -> Option<Incoming> {
@@ -112,7 +123,9 @@ impl Replica {
             (Some((_, length, offset)), None) if offset > length => return Err(Fault::Garbled),
             (Some((load, length, offset)), None) => {
                 // With no start to join it to, what comes is of no use, but reading it keeps the link in step.
-                let partial = self.partials.take(load).filter(|partial| offset > 0 && partial.length == length);
+                // A body's length changes with the proof of custody at its end.
+                let is_alike = |partial: &Incoming| partial.length == length || matches!(load, Load::Body(_));
+                let partial = self.partials.take(load).filter(|partial| offset > 0 && is_alike(partial));
                 let (mut bytes, cost) = partial.map(|partial| (partial.bytes, partial.cost)).unwrap_or_default();
                 bytes.resize(offset as usize, 0);
                 Incoming { load, length, bytes, cost, may_differ: offset > 0 }

@@ -10,6 +10,8 @@ mod fault_tests;
 pub(crate) mod neighbours;
 mod pacer;
 #[cfg(test)]
+mod resuming_tests;
+#[cfg(test)]
 mod tests;
 
 use serde::{Deserialize, Serialize};
