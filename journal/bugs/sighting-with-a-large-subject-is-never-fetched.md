@@ -1,11 +1,11 @@
 # A small truck's fetch of a sighting about a large roster never ends
 
-Status: open
+Status: fixed
 
 **How it showed.** In an independent test of fetching, a truck of 1 MB answered "unavailable here" after every call at the shelter, and never refused.
 
-**Cause.** From reading the code: the report brings the sighting and its roster. The roster is too large to stay in the truck's index, and the sighting cannot be shown without it. [The refusal](large-roster-is-never-fetched.md) goes by each record's own size.
+**Cause.** The report brings the sighting and its roster. The roster is too large to stay in the truck's index, and the sighting cannot be shown without it. [The refusal](large-roster-is-never-fetched.md) went by each record's own size.
 
-**Fix.** None has been tested. `Report::oversized_for` could count what a record is about.
+**Fix.** `Report::oversized_for` counts what a record is about, so the fetch is refused as `too_large`. The sighting can be read at a shelter.
 
-**Test.** `crates/lab/tests/stories/open/sighting-with-a-large-subject-is-never-fetched.story` is expected to fail. It passes with 25 edits in place of 35. A refusal would also be right, but a story cannot expect one.
+**Test.** `a_sighting_is_shown_or_refused_whatever_the_size_of_its_subject`. It replaces a story that expected the sighting itself, since a story cannot expect a refusal.

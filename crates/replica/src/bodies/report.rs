@@ -24,7 +24,7 @@ use crate::version::VersionVector;
 const REPORT: &str = "report";
 /// The most that a report's records may take, so that small devices on the way can carry it.
 const USUAL_BYTES: u64 = 1 << 20;
-/// The same for a record that is asked for by itself. A report cannot be resumed, so it must cross in one pass.
+/// The same for a record that is asked for by itself.
 const MAX_BYTES: u64 = 4 << 20;
 /// The low byte of an inquiry's number gives its asker's own limit, in these units.
 const LIMIT_UNIT_BYTES: u64 = MAX_BYTES / 256;
@@ -125,7 +125,13 @@ impl Report {
 
     /// The records that were left out for their size, and those that are too large to stay in this device's index.
     pub fn oversized_for(&self, disk: &dyn Disk) -> Vec<(RecordId, u64)> {
-        let sizes = self.records.iter().map(|(id, record)| (*id, encode(record).len() as u64));
+        let own =
+            BTreeMap::from_iter(self.records.iter().map(|(id, it)| (*id, (encode(it).len() as u64, it.subject()))));
+        // A record cannot be shown without what it is about.
+        let sizes = own.iter().map(|(&id, first)| {
+            let trail = std::iter::successors(Some(first), |(_, subject)| own.get(subject.as_ref()?));
+            (id, trail.take(own.len()).map(|(bytes, _)| bytes).sum::<u64>())
+        });
         sizes
             .filter(|&(_, bytes)| !can_come_alone(disk, bytes))
             .chain(self.oversized.0.iter().flatten().copied())
