@@ -182,7 +182,8 @@ impl Districts {
     }
 
     pub fn review_scoping_soon(&self, cx: &mut Context) {
-        if self.is_divided() {
+        // Shelters complete their records in any fleet.
+        if self.is_divided() || self.me.role == Role::Shelter {
             cx.timers.set(Timer::Scoping, cx.now);
         }
     }
