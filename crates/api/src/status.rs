@@ -33,6 +33,10 @@ pub struct Status {
     /// Device numbers that an old copy of the fleet's key has given to two devices, each with their names.
     #[serde(default)]
     pub shared_numbers: BTreeMap<String, String>,
+    /// The latest records that it has stopped sending for, though they have not come. A hub lists those of its whole camp.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub unanswered_fetches: Vec<RecordId>,
     /// At a shelter: the devices that it has found to have signed two histories. Shelters may differ on what they wrote.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forks: Vec<Fork>,

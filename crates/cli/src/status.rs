@@ -13,7 +13,7 @@ const MAX_NEIGHBOURS_SHOWN: usize = 12;
 
 pub fn run(device: &mut Connection, output: Output) -> Result<()> {
     let Reply::Status(status) = device.ask(Request::Status)? else { return unexpected() };
-    let sections = [identity, shared_numbers, forks, writes, neighbours, failed_links, contacts, news, disk];
+    let sections = [identity, shared_numbers, forks, writes, fetches, neighbours, failed_links, contacts, news, disk];
     output.show(&status, || {
         sections
             .map(|section| section(&status))
@@ -62,6 +62,13 @@ fn identity(status: &Status) -> String {
         false => "",
     };
     format!("{name} (device {device}), a {role}{camp}. {duty}{behind}{lost}{}\n", cut_off.unwrap_or_default())
+}
+
+fn fetches(status: &Status) -> String {
+    let line = |record| {
+        format!("no device has answered the fetch of {record}: its text may be lost. Fetch it again to go on asking\n")
+    };
+    status.unanswered_fetches.iter().map(line).collect()
 }
 
 fn shared_numbers(status: &Status) -> String {

@@ -16,11 +16,12 @@ use crate::custody::release::{Grounds, permit};
 use crate::gossip::state::{Asks, GossipState, Topic};
 use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Offer, Urgency};
+use crate::link::{LOCAL, Links};
 use crate::log::WriterProof;
 use crate::membership::Membership;
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
-use crate::sync::{Exchange, memory_allowance};
+use crate::sync::{Exchange, Exchanges, memory_allowance};
 use crate::views::body_reader;
 use crate::{LinkId, Millis, Replica};
 
@@ -49,6 +50,11 @@ fn askers(gossip: &GossipState, load: Load) -> impl Iterator<Item = DeviceId> {
 
 pub(crate) fn is_asked_for(gossip: &GossipState, load: Load) -> bool {
     askers(gossip, load).next().is_some()
+}
+
+/// Whether some peer could bring an answer: one from outside the camp, or this device's hub.
+fn is_in_contact(links: &Links, exchanges: &Exchanges) -> bool {
+    links.upstream.is_some_and(|hub| hub != LOCAL) || exchanges.values().any(|exchange| exchange.bond != Bond::Camp)
 }
 
 fn is_genuine(held: BodyReader, fetch_requests: &FetchRequests, load: Load, row: &[u8]) -> Result<bool, Fault> {
@@ -359,8 +365,26 @@ impl Replica {
         for (id, message) in self.hub.take_arrived_bodies(body_reader!(self)) {
             self.send(id, message);
         }
-        for body in self.fetch_requests.review(body_reader!(self), self.cx.now) {
-            self.pushes.keep(&mut self.cx, body);
+        if is_in_contact(&self.links, &self.exchanges) {
+            self.fetch_requests.note_contact(self.cx.now);
+        }
+        let reviewed = self.fetch_requests.review(body_reader!(self), self.me.role, self.cx.now);
+        reviewed.needed.into_iter().for_each(|body| self.pushes.keep(&mut self.cx, body));
+        // A bundle goes as soon as it is safe elsewhere, so a fetch ends only once its texts are kept as answers.
+        for (record, bodies) in reviewed.carried {
+            let is_kept = bodies.into_iter().all(|id| {
+                let row = self.fits(Use::Carry, 0).then(|| self.bodies().pack(id)).flatten();
+                let Some(row) = row.filter(|row| self.fits(Use::Carry, row.len() as u64)) else { return false };
+                self.answers.put(&mut *self.cx.disk, Load::Body(id), &row);
+                self.fetch_requests.granted.push((id, self.cx.now));
+                true
+            });
+            if is_kept {
+                self.fetch_requests.withdraw_fetch(record);
+            }
+        }
+        if self.fetch_requests.can_dequeue() {
+            self.fetch_requests.review_soon(&mut self.cx);
         }
         let contacts = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
         self.fetch_requests.close_draft_for(&mut self.cx, contacts.map(|(&id, _)| id).collect());

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
+use floodline_fleet::Role;
 use floodline_record::{Digest, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::answers::OUTLASTS_NEWS_FOR;
+use super::fetch_ledger::{Ask, FetchLedger};
 use super::report;
 use crate::bodies::BodyReader;
 use crate::context::Context;
@@ -62,11 +64,21 @@ pub(crate) struct FetchRequests {
     /// The reports for other devices that have been taken in here too.
     #[serde(skip)]
     pub(super) shared: BTreeSet<Load>,
+    #[serde(skip)]
+    ledger: FetchLedger,
+}
+
+#[derive(Default)]
+pub(super) struct Reviewed {
+    /// All the bodies of the records that were requested.
+    pub needed: Vec<UpdateId>,
+    /// The records that are whole only while this device carries some bundles, each with its bodies in those.
+    pub carried: Vec<(RecordId, Vec<UpdateId>)>,
 }
 
 impl FetchRequests {
     pub fn open(disk: &dyn Disk) -> Self {
-        disk.load(Table::State, KEY).unwrap_or_default()
+        Self { ledger: FetchLedger::open(disk), ..disk.load(Table::State, KEY).unwrap_or_default() }
     }
 
     pub fn asks(&self) -> Asks {
@@ -76,6 +88,16 @@ impl FetchRequests {
 
     pub fn wanted_since(&self, record: RecordId) -> Option<Millis> {
         self.whole.get(&record).copied()
+    }
+
+    /// The records that are no longer asked for, though they have not come.
+    pub fn given_up(&self) -> Vec<RecordId> {
+        self.ledger.given_up().collect()
+    }
+
+    /// A peer is in range that could bring an answer.
+    pub fn note_contact(&mut self, now: Millis) {
+        self.ledger.note_contact(now);
     }
 
     pub fn is_unhurried(&self, body: UpdateId) -> bool {
@@ -138,6 +160,7 @@ impl FetchRequests {
 
     pub fn withdraw_fetch(&mut self, id: RecordId) {
         self.whole.remove(&id);
+        self.ledger.forget(id);
     }
 
     pub fn inquire_after_record(&mut self, id: RecordId) {
@@ -152,9 +175,14 @@ impl FetchRequests {
         if is_new {
             self.closed = None;
         }
-        if is_new && self.whole.len() >= MAX_FETCH_REQUESTS {
-            let oldest = self.whole.iter().min_by_key(|&(_, since)| since).map(|(&id, _)| id);
-            self.whole.retain(|&id, _| Some(id) != oldest);
+        self.ledger.renew(id, cx.now);
+        if is_new
+            && self.whole.len() >= MAX_FETCH_REQUESTS
+            && let Some((&oldest, _)) =
+                self.whole.iter().min_by_key(|&(&id, since)| (self.ledger.last_asked(id), since))
+        {
+            self.whole.remove(&oldest);
+            self.ledger.enqueue(oldest, cx.disk.capacity(), cx.now);
         }
         self.whole.entry(id).or_insert(cx.now);
         cx.timers.set(Timer::PublishAsks, cx.now);
@@ -219,17 +247,44 @@ impl FetchRequests {
 
     /// More has arrived, so some wishes may have come true, or become more exact.
     pub(crate) fn review_soon(&mut self, cx: &mut Context) {
-        let has_records = !self.whole.is_empty() || !self.completing.is_empty();
+        let has_records =
+            self.whole.len() + self.completing.len() + self.ledger.queued() + self.ledger.given_up().count() > 0;
         if has_records || !self.inquiries.is_empty() || self.draft != Inquiry::default() {
             cx.timers.set(Timer::PublishAsks, cx.now + Millis(500));
         }
     }
 
-    /// Drops the requests that are fulfilled or too old. Returns all the bodies of the records that were requested.
-    pub(crate) fn review(&mut self, held: BodyReader, now: Millis) -> Vec<UpdateId> {
-        let (mut needed, mut awaited, mut unhurried) = (Vec::new(), Vec::new(), Vec::new());
-        self.whole.retain(|_, since| now - *since < GIVE_UP_AFTER);
-        self.inquiries.retain(|_, (_, since)| now - *since < GIVE_UP_AFTER);
+    /// Whether a fetch is waiting for room in the notice that it could now have.
+    pub(super) fn can_dequeue(&self) -> bool {
+        self.whole.len() < MAX_FETCH_REQUESTS && self.ledger.queued() > 0
+    }
+
+    /// Gives up the requests whose time is up, and gives the room in the notice to those that are queued.
+    fn rotate(&mut self, held: BodyReader, now: Millis) {
+        let out = self.whole.keys().copied().map(Ask::Fetch).chain(self.inquiries.keys().copied().map(Ask::Inquiry));
+        for ask in self.ledger.overdue(out, now) {
+            match ask {
+                Ask::Fetch(record) => {
+                    self.whole.remove(&record);
+                    self.ledger.give_up(record, now);
+                }
+                Ask::Inquiry(number) => _ = self.inquiries.remove(&number),
+            }
+        }
+        let is_here = |&id: &UpdateId| held.answers.has_body(id) || held.body_store.has_body(held.disk, id);
+        self.ledger.review_given_up(now, |id| {
+            let record = held.log.index().showable(held.disk, held.log, id);
+            record.is_some_and(|record| record.origin.is_some() && record.bodies().keys().all(is_here))
+        });
+        while self.can_dequeue() {
+            self.whole.extend(self.ledger.dequeue().map(|record| (record, now)));
+        }
+    }
+
+    /// Drops the requests that are fulfilled or overdue, and works out which bodies the others lack.
+    pub(super) fn review(&mut self, held: BodyReader, role: Role, now: Millis) -> Reviewed {
+        let (mut reviewed, mut awaited, mut unhurried) = (Reviewed::default(), Vec::new(), Vec::new());
+        self.rotate(held, now);
         self.refused.0.iter_mut().for_each(|refused| refused.retain(|&(.., when)| now - when < GIVE_UP_AFTER));
         for id in BTreeSet::from_iter(self.whole.keys().chain(&self.completing).copied()) {
             let Some(record) = held.log.index().showable(held.disk, held.log, id) else {
@@ -239,10 +294,16 @@ impl FetchRequests {
                 continue;
             };
             let mut lacking = record.bodies();
-            needed.extend(lacking.keys());
+            reviewed.needed.extend(lacking.keys());
+            let is_carried = |&id: &UpdateId| role != Role::Shelter && !held.answers.has_body(id);
+            let carried = Vec::from_iter(lacking.keys().copied().filter(is_carried));
             lacking.retain(|&id, &mut digest| held.get(id, digest).is_none());
             if lacking.is_empty() && record.origin.is_some() {
-                self.whole.remove(&id);
+                if carried.is_empty() {
+                    self.withdraw_fetch(id);
+                } else {
+                    reviewed.carried.push((id, carried));
+                }
             }
             let wanted = if self.whole.contains_key(&id) { &mut awaited } else { &mut unhurried };
             wanted.extend(lacking.into_iter().enumerate());
@@ -259,10 +320,11 @@ impl FetchRequests {
         let come = wished.keys().filter(|&&id| !bodies.contains_key(&id) && held.answers.has_body(id));
         granted.extend(come.map(|&id| (id, now)));
         *wished = bodies;
-        needed
+        reviewed
     }
 
     pub(crate) fn save_if_changed(&self, disk: &mut dyn Disk) {
+        self.ledger.save_if_changed(disk);
         if disk.get(Table::State, KEY) != Some(encode(self)) {
             disk.save(Table::State, KEY, self);
         }

@@ -5,6 +5,9 @@ pub(crate) mod answers;
 mod body_store;
 mod bundle;
 pub(crate) mod custody_proof;
+#[cfg(test)]
+mod fetch_ending_tests;
+mod fetch_ledger;
 mod fetch_requests;
 #[cfg(test)]
 mod fetch_tests;

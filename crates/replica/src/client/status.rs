@@ -112,6 +112,7 @@ impl Replica {
                 .map(|it| (it.to_string(), self.membership.name(it)))
                 .collect(),
             forks: forks::known(&*self.cx.disk, &self.membership, &self.gossip),
+            unanswered_fetches: self.fetch_requests.given_up(),
             has_shown_lost: !self.loss.positions.is_empty() && !self.loss.is_accepted(),
             turned_away_by: refusal::turned_away_by(&*self.cx.disk).map(|peer| self.membership.name(peer)),
             declared_lost: self.membership.is_declared_lost(self.me.device),

@@ -93,7 +93,7 @@ const LOG_ROWS: [&[u8]; 9] = [
 ];
 
 /// The rows of `Table::State` with what people have sent for. Nothing else says that, and they depend on no other row.
-const REQUESTS: [&[u8]; 2] = [b"sent for", b"wishes"];
+const REQUESTS: [&[u8]; 3] = [b"sent for", b"wishes", b"fetch ledger"];
 
 /// The tables that a repair copies. A handheld's index is small enough to copy too, so that it need not always start again.
 pub fn tables_to_salvage(role: Role) -> Vec<Table> {

@@ -331,6 +331,9 @@ impl Exchanges {
 impl Replica {
     /// Gets everything that a contact could take into the form in which it travels.
     pub(crate) fn prepare_for_contact(&mut self, bond: Bond) {
+        if bond != Bond::Camp {
+            self.fetch_requests.note_contact(self.cx.now);
+        }
         if bond == Bond::Far {
             self.seal_all();
             self.close_inquiry();
