@@ -403,7 +403,9 @@ impl Replica {
                     let is_frail = case.is_some_and(|case| firms_up && !case.holders.relieve(Role::Drone));
                     // Age brings a light bundle forward, but a handheld's little room is first for what is not lasting.
                     let ages = is_light(body_range, manifest.bytes) && peer.role != Role::Handheld;
-                    let age = if ages { manifest.age(self.cx.now) } else { 0 };
+                    // Next it is for what the handheld has not had yet. The rest may only be waiting for their receipts.
+                    let is_untried = peer.role == Role::Handheld && !manifest.handed_to.contains(&peer.device);
+                    let age = if ages { manifest.age(self.cx.now) } else { is_untried.into() };
                     ((spreads || is_frail).then_some(Urgency::Spread), age)
                 }
             };
@@ -541,7 +543,8 @@ impl Replica {
         let (Some(peer), Some(manifest)) = (self.links.peer(id), self.body_store.bundles.get(&body_range)) else {
             return;
         };
-        if peer.bond != Bond::Camp && body_range.lane != Lane::Remains && !manifest.is_lasting {
+        let is_under_way = body_range.lane != Lane::Remains && !manifest.is_lasting;
+        if peer.bond != Bond::Camp && (is_under_way || (peer.role == Role::Handheld && self.me.role.is_vehicle())) {
             let (device, worth): (DeviceId, _) = (
                 peer.device,
                 worth(
