@@ -386,7 +386,7 @@ impl Replica {
         if self.fetch_requests.can_dequeue() {
             self.fetch_requests.review_soon(&mut self.cx);
         }
-        let contacts = self.exchanges.iter().filter(|(_, exchange)| exchange.bond == Bond::Far);
+        let contacts = self.exchanges.iter().filter(|&(&id, it)| it.bond == Bond::Far || self.hub.is_walker(id));
         self.fetch_requests.close_draft_for(&mut self.cx, contacts.map(|(&id, _)| id).collect());
         self.fetch_requests.save_if_changed(&mut *self.cx.disk);
         let asks = self.fetch_requests.asks();

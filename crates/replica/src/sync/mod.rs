@@ -358,6 +358,9 @@ impl Replica {
         if is_walk && self.hub.is_walker(id) && !self.hub.is_keeper(id) {
             // Like a vehicle, it can carry only what is sealed.
             self.prepare_for_contact(Bond::Far);
+        } else if self.hub.is_walker(id) {
+            self.fetch_requests.note_contact(self.cx.now);
+            self.close_inquiry();
         }
         let is_on_route = is_stop || is_walk || (bond == Bond::Far && !self.links.is_on_foot(self.me.role, id));
         let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
