@@ -8,6 +8,7 @@ mod drill;
 mod ended_streams;
 mod exports;
 mod false_alarms;
+mod fetching;
 mod field;
 mod gathering;
 mod harsh_worlds;
