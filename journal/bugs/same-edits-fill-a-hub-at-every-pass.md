@@ -1,6 +1,6 @@
 # The same edits filled a phone hub at every pass, so others never crossed
 
-Status: fixed
+Status: open, tried
 
 **How it showed.** `valley-100 --faults --seed 41` [again](valley-100-faults-leaves-records-partial.md) broke `WholeAtThree`, for 6 of 12,580 sampled records at 88d4074. We traced four of them through the history of the disks.
 
@@ -10,10 +10,11 @@ Status: fixed
 - Nothing made up for a text that had failed to spread. Only the shelters of a divided fleet asked for the rest of their records.
 
 **Fix.** A vehicle remembers which phone hubs it has given a lasting bundle, and offers the others first.
-Shelters complete their records in any fleet. They ask two days after an edit's summary, plus the time for which heavy bundles rest at the present load, where a divided fleet had waited five days.
+The whole valley has not been run since. With a twentieth of its load and of its radio, 3 records were broken before and 4 are after, with completion too. The pass at hour 124 was nearly full there.
 
-We built the second half first. In the same valley with a twentieth of the load and of the radio, it left all 3 broken records broken, since the asks come too late for that pass.
+We also built completion for a fleet of one district, with a wait of two days. It mends the second story below, but its asks come too late for this valley.
+It is withdrawn for now. With it, the damage in `loose-write-behind-a-lost-place` broke `Dependencies`, as it does without it on 3 or 4 of that story's seeds 1 to 16. That bug of repairs must be fixed first.
 
-**Cost.** A shelter keeps a small row for each record with a recent edit of text, and walks its index once after the upgrade. With completion alone, that smaller valley's contacts moved 45.9 MB, where they had moved 45.7 MB. Speed was not measured.
+**Cost.** A vehicle rewrites the manifest of each lasting bundle that it gives to a phone hub. Speed was not measured.
 
-**Test.** The stories `same-edits-fill-a-hub-at-every-pass` and `long-edit-never-spreads-in-one-district`. No test plays the whole valley.
+**Test.** The story `same-edits-fill-a-hub-at-every-pass`. `open/long-edit-never-spreads-in-one-district` is expected to fail. No test plays the whole valley.

@@ -61,21 +61,14 @@ pub(super) fn thin_soon(cx: &mut Context, body_store: &BodyStore) {
 }
 
 impl BodyStore {
-    fn heavy(&self) -> impl Iterator<Item = (&BodyRange, &Manifest)> {
-        self.bundles.iter().filter(|&(&body_range, it)| body_range.lane == Lane::Edits && !it.spreads(body_range))
-    }
-
-    /// How long a heavy bundle rests, at the present load.
-    pub(crate) fn rest(&self, now: Millis, membership: &Membership) -> Millis {
-        let recent = self.heavy().filter(|(_, it)| now - it.arrived < LONGEST_REST);
-        let bytes = recent.map(|(_, it)| u64::from(it.bytes)).sum::<u64>() * membership.shelter_sites().len() as u64;
-        LONGEST_REST.min(Millis::hours(bytes.saturating_sub(FREE_BYTES) / REST_AN_HOUR_FOR_BYTES))
-    }
-
     /// Lists the heavy bundles that have rested, and whose remains no other shelter has sent.
     pub(crate) fn list_rested(&mut self, cx: &mut Context, membership: &Membership) {
-        let rest = self.rest(cx.now, membership);
-        let rested = self.heavy().filter(|(_, it)| cx.now - it.arrived >= rest).map(|(&body_range, _)| body_range);
+        let heavy =
+            self.bundles.iter().filter(|&(&body_range, it)| body_range.lane == Lane::Edits && !it.spreads(body_range));
+        let recent = heavy.clone().filter(|(_, it)| cx.now - it.arrived < LONGEST_REST);
+        let bytes = recent.map(|(_, it)| u64::from(it.bytes)).sum::<u64>() * membership.shelter_sites().len() as u64;
+        let rest = LONGEST_REST.min(Millis::hours(bytes.saturating_sub(FREE_BYTES) / REST_AN_HOUR_FOR_BYTES));
+        let rested = heavy.filter(|(_, it)| cx.now - it.arrived >= rest).map(|(&body_range, _)| body_range);
         self.rested = rested.filter(|body_range| !self.held().covers(body_range.remains())).collect();
         thin_soon(cx, self);
     }

@@ -1,8 +1,8 @@
-//! Keeping each record whole at three shelters, when its bodies have not all spread to them.
+//! Keeping each record whole at three shelters, when its bodies were written in different districts.
 //!
-//! Edits' bodies spread only within their district, and only as passes have room. So the shelters that hold a record's
-//! *first* body, which is its create's if that is still current, ask for the others. That body is lasting, so there are at
-//! least three of them. A shelter keeps that duty until the record is whole.
+//! Edits' bodies spread only within their district. So the shelters that hold a record's *first* body, which is its
+//! create's if that is still current, ask for the others. That body is lasting, so there are at least three of them.
+//! A shelter keeps that duty until the record is whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,20 +11,18 @@ use floodline_fleet::DistrictId;
 use floodline_record::{RecordId, Update, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use super::exports::ADRIFT_AFTER;
 use crate::Millis;
 use crate::bodies::{Answers, BodyStore};
 use crate::context::Context;
 use crate::log::indexed::IndexedLog;
-use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::waits::Elapsed;
 
 const PREFIX: &[u8] = b"completing ";
 const TURNS: &[u8] = b"turns of completion";
 const SURVEY: &[u8] = b"survey for completion";
-/// Bodies from one district usually arrive unasked within this long of their summaries, besides a heavy bundle's rest.
-const SPREADS_WITHIN: Millis = Millis::hours(2 * 24);
+/// Bodies from one district arrive unasked, though a heavy bundle first rests for up to three days.
+const SPREADS_WITHIN: Millis = Millis::hours(5 * 24);
 /// Each review reads the records that have changed, so a busy record is read only this often.
 const REVIEW_EVERY: Millis = Millis::hours(1);
 /// The most records that are asked for at once. It bounds the notice that every carrier on the way must take.
@@ -57,7 +55,6 @@ impl Default for Survey {
 #[derive(Clone, Copy)]
 pub(super) struct Sources<'a> {
     pub log: &'a IndexedLog,
-    pub membership: &'a Membership,
     pub body_store: &'a BodyStore,
     pub answers: &'a Answers,
     pub home: Option<DistrictId>,
@@ -128,13 +125,12 @@ impl Completion {
             return;
         }
         self.reviewed = Some(cx.now);
-        let wait = SPREADS_WITHIN + held.body_store.rest(cx.now, held.membership);
         let (mut turns, mut queue) = (BTreeMap::new(), Vec::new());
         self.records.retain(|&record, state| {
             let turn = self.turns.get(&record).copied();
             let due = match *state {
                 State::Due(from, first) if turn.is_none() => Some((from, first)),
-                _ => assess(&*cx.disk, held, wait, record),
+                _ => assess(&*cx.disk, held, record),
             };
             let is_pending = due.is_some_and(|(from, first)| {
                 *state = State::Due(from, first);
@@ -145,7 +141,7 @@ impl Completion {
                 let has_first = cx.now >= from && held.body_store.has_body(&*cx.disk, first);
                 queue.extend(has_first.then_some(record));
                 // A first body that comes later still is noted when it does.
-                has_first || from == Millis(0) || cx.now < from + ADRIFT_AFTER
+                has_first || from == Millis(0) || cx.now < from
             });
             if !is_pending {
                 cx.disk.delete(Table::State, &key(record));
@@ -158,7 +154,7 @@ impl Completion {
         for record in queue {
             if turns.len() == MAX_TURNS {
                 break;
-            } else if assess(&*cx.disk, held, wait, record).is_some() {
+            } else if assess(&*cx.disk, held, record).is_some() {
                 turns.insert(record, cx.elapsed());
                 cx.disk.save(Table::State, &key(record), &cx.now);
             } else {
@@ -174,8 +170,8 @@ impl Completion {
 }
 
 /// When to ask for the rest of a record, and its first body. Nothing if this shelter will never have to.
-fn assess(disk: &dyn Disk, held: Sources, wait: Millis, record: RecordId) -> Option<(Millis, UpdateId)> {
-    let Sources { log, body_store, answers, home, origin, .. } = held;
+fn assess(disk: &dyn Disk, held: Sources, record: RecordId) -> Option<(Millis, UpdateId)> {
+    let Sources { log, body_store, answers, home, origin } = held;
     let bodies = log.index().get(disk, record)?.bodies();
     let first = if bodies.contains_key(&record) { record } else { *bodies.keys().next()? };
     if bodies.keys().all(|&id| id == first || answers.has_body(id) || body_store.has_body(disk, id)) {
@@ -186,5 +182,5 @@ fn assess(disk: &dyn Disk, held: Sources, wait: Millis, record: RecordId) -> Opt
     }
     let last_edit: Millis = disk.load(Table::State, &key(record))?;
     // A first body from this district may be on its way here, behind its summary.
-    (body_store.has_body(disk, first) || origin(first) == home).then_some((last_edit + wait, first))
+    (body_store.has_body(disk, first) || origin(first) == home).then_some((last_edit + SPREADS_WITHIN, first))
 }

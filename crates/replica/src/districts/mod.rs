@@ -182,8 +182,7 @@ impl Districts {
     }
 
     pub fn review_scoping_soon(&self, cx: &mut Context) {
-        // Shelters complete their records in any fleet.
-        if self.is_divided() || self.me.role == Role::Shelter {
+        if self.is_divided() {
             cx.timers.set(Timer::Scoping, cx.now);
         }
     }

@@ -87,7 +87,7 @@ pub(crate) struct Scoping {
 impl Scoping {
     pub fn open(disk: &dyn Disk, membership: &Membership) -> Self {
         if !membership.is_divided() {
-            return Self { completion: Completion::open(disk), ..Self::default() };
+            return Self::default();
         }
         Self {
             routes: disk.load(Table::State, ROUTES).unwrap_or_default(),
@@ -101,11 +101,7 @@ impl Scoping {
 
     /// Where a notice of this device's goes. A district that is short of shelters needs the whole fleet's help.
     pub fn audiences(&self, districts: &Districts, topic: Topic, now: Millis) -> Option<Audiences> {
-        let details = || Trailing((!self.ask_details.is_empty()).then(|| self.ask_details.clone()));
         let home = match districts.own() {
-            _ if !districts.is_divided() && topic == Topic::Asks && !self.ask_details.is_empty() => {
-                return Some(Audiences { details: details(), ..Audience::Fleet.into() });
-            }
             _ if !districts.is_divided() => return None,
             _ if districts.is_short => Some(Audience::Fleet),
             own => own.map(Audience::District),
@@ -118,7 +114,7 @@ impl Scoping {
                 Some(Audiences {
                     general: general.unwrap_or(Audience::Neighbours),
                     bodies: self.asking.bodies(),
-                    details: details(),
+                    details: Trailing((!self.ask_details.is_empty()).then(|| self.ask_details.clone())),
                 })
             }
             _ => None,
@@ -147,13 +143,14 @@ impl Scoping {
         membership: &Membership,
         requests: &FetchRequests,
     ) {
-        let asks = &requests.asks();
-        self.ask_details.unhurried = asks.bodies.iter().map(|&body| requests.is_unhurried(body)).collect();
         if districts.is_divided() {
-            self.ask_details.receipts = self.receipt_requests.asks(cx.elapsed(), |body_range| {
+            let asks = &requests.asks();
+            let unhurried = asks.bodies.iter().map(|&body| requests.is_unhurried(body)).collect();
+            let receipts = self.receipt_requests.asks(cx.elapsed(), |body_range| {
                 let placed_in = membership.first_district(body_range.span.stream.0.device);
                 placed_in.map_or(Audience::Fleet, |district| self.audience_to(districts, district))
             });
+            self.ask_details = AskDetails { unhurried, receipts };
             let carriers = districts.border_carriers_if_needed(cx.now);
             let mut asking = std::mem::take(&mut self.asking);
             asking.review(cx, asks, |body| {
@@ -205,7 +202,7 @@ impl Scoping {
                 self.origins.note(&mut *cx.disk, membership, update.id, origin);
             }
         }
-        if districts.me.role == Role::Shelter {
+        if districts.is_divided() && districts.me.role == Role::Shelter {
             updates.iter().for_each(|update| self.completion.note(cx, log, update));
         }
     }
@@ -219,7 +216,11 @@ impl Scoping {
                 && Millis::hours(age.into()) < exports::ADRIFT_AFTER
                 && membership.first_district(body_range.span.stream.0.device) == districts.own()
         };
-        if districts.me.role == Role::Shelter && body_range.lane != Lane::Remains && !is_usual() {
+        if districts.is_divided()
+            && districts.me.role == Role::Shelter
+            && body_range.lane != Lane::Remains
+            && !is_usual()
+        {
             let mut records = Vec::new();
             log.visit(&*cx.disk, body_range.span, |_, update| {
                 records.extend((update.body.is_some() && Lane::of(update) == body_range.lane).then(|| update.record()));
@@ -240,7 +241,7 @@ impl Scoping {
     ) -> BTreeSet<RecordId> {
         if districts.me.role == Role::Shelter {
             let origin = &|body| self.origins.of(membership, body);
-            self.completion.review(cx, Sources { log, membership, body_store, answers, home: districts.own(), origin });
+            self.completion.review(cx, Sources { log, body_store, answers, home: districts.own(), origin });
         }
         self.completion.wanted()
     }
@@ -255,9 +256,6 @@ impl Scoping {
         body_store: &BodyStore,
         writes: impl Iterator<Item = BodyRange>,
     ) {
-        if !districts.is_divided() {
-            return;
-        }
         districts.save(&mut *cx.disk);
         districts.is_short = membership.has_few_shelters()
             || districts.learner.served().any(|district| exports::is_short(gossip, membership, district));
@@ -286,9 +284,6 @@ impl Scoping {
         links: &mut Links,
         exchanges: &Exchanges,
     ) {
-        if !districts.is_divided() {
-            return;
-        }
         let now_as = (districts.own(), districts.is_short);
         let has_changed = self.listed_as.replace(now_as) != Some(now_as);
         if has_changed {

@@ -361,9 +361,10 @@ impl GossipState {
 
     /// The bodies that a device asks for only to complete its records.
     pub fn unhurried_asks(&self, asker: DeviceId) -> BTreeSet<UpdateId> {
-        let signed = self.get((Topic::Asks, asker)).and_then(|it| decode::<(Asks, Audiences)>(&it.content));
-        let flagged = signed.and_then(|(asks, it)| Some(asks.bodies.into_iter().zip(it.details.0?.unhurried)));
-        flagged.into_iter().flatten().filter_map(|(id, is_unhurried)| is_unhurried.then_some(id)).collect()
+        let flags = self.audiences.get(&(Topic::Asks, asker)).and_then(|it| Some(&it.details.0.as_ref()?.unhurried));
+        let flagged =
+            self.asks.get(&asker).zip(flags).into_iter().flat_map(|(asks, flags)| asks.bodies.iter().zip(flags));
+        flagged.filter(|&(_, &is_unhurried)| is_unhurried).map(|(&id, _)| id).collect()
     }
 
     /// Whether the author has taken back this version of a receipt. The low bits of a version are random.
