@@ -53,7 +53,7 @@ use self::shown_copies::ShownCopies;
 pub(crate) use self::sights::Moment;
 pub(crate) use self::status::Tally;
 pub(crate) use self::stranded::StrandedWrites;
-use self::unread::Unread;
+use self::unread::unread;
 pub(crate) use self::view::Presenter;
 use crate::custody::Standing;
 use crate::encounters::overview::Sources;
@@ -210,7 +210,7 @@ impl Replica {
     fn query_for(&self, request: &Request) -> Option<Query> {
         let keep = |record, overwritten: Vec<String>| {
             let lacks_copy = !self.cache.owns(record) && !self.cache.has_lease_of(&self.cx, record);
-            (lacks_copy || Unread::of(self).lacks_text_in(record, &overwritten))
+            (lacks_copy || unread!(self).lacks_text_in(record, &overwritten))
                 .then_some(Query::Keep { record, overwritten })
         };
         match request {

@@ -55,17 +55,20 @@ pub(super) fn note_shown(disk: &mut dyn Disk, history: &History, id: RecordId) {
     }
 }
 
-impl<'a> Unread<'a> {
-    pub fn of(replica: &'a crate::Replica) -> Self {
-        Self {
-            local: replica.local(),
-            bodies: replica.bodies(),
-            membership: &replica.membership,
-            history: &replica.history,
-            shown_copies: &replica.clients.shown_copies,
+macro_rules! unread {
+    ($replica:expr) => {
+        $crate::client::unread::Unread {
+            local: $replica.local(),
+            bodies: $replica.bodies(),
+            membership: &$replica.membership,
+            history: &$replica.history,
+            shown_copies: &$replica.clients.shown_copies,
         }
-    }
+    };
+}
+pub(super) use unread;
 
+impl Unread<'_> {
     fn is_own(&self, update: UpdateId) -> bool {
         update.writer.device == self.local.me.device
     }
@@ -130,7 +133,6 @@ mod tests {
     use floodline_fleet::Role::{Handheld, Shelter};
     use serde_json::json;
 
-    use super::*;
     use crate::Millis;
     use crate::member::Cache;
     use crate::testbed::{Testbed, noise};
@@ -196,7 +198,7 @@ mod tests {
             bed.wait(Millis::seconds(5));
             (report, bed.edit(DESK, report, json!({"set": {"text": noise(seed, 300)}})).update)
         });
-        let has_text = |bed: &Testbed, (id, _)| !Unread::of(&bed.devices[PHONE]).lacks_text_in(id, &["text".into()]);
+        let has_text = |bed: &Testbed, (id, _)| !unread!(bed.devices[PHONE]).lacks_text_in(id, &["text".into()]);
         let overwrite = |bed: &mut Testbed, (id, _)| bed.edit(PHONE, id, json!({"set": {"text": "Home"}})).replaced;
         assert!(bed.read(PHONE, shown.0).unwrap().pending.is_empty());
         Cache::drop_bodies(&mut *bed.devices[PHONE].cx.disk, shown.0);

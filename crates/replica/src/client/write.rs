@@ -10,7 +10,7 @@ use super::Seen;
 use super::counts::Counts;
 use super::device_notes::Sight;
 use super::retries::{Retries, WriteDigests};
-use super::unread::Unread;
+use super::unread::unread;
 use super::view::add_twins;
 use crate::Replica;
 use crate::context::Context;
@@ -172,7 +172,7 @@ impl Replica {
                     draft.seen_elsewhere = self.surely_shown(&lacking);
                 }
                 let at_hub = if let Answer::Texts(bodies) = answer { &bodies[..] } else { &[] };
-                draft.spared = Unread::of(self).spared_by(record, &copy, &draft, at_hub);
+                draft.spared = unread!(self).spared_by(record, &copy, &draft, at_hub);
                 copy
             }
             Target::Create { about, .. } => {
