@@ -26,6 +26,7 @@ pub(crate) struct Beacon {
     /// A hub whose camp is too small to put a write on three disks.
     pub short_handed: bool,
     /// The other hubs that it has a link to, or is about to have. Their members need not repeat them for it.
+    /// A vehicle also lists the vehicles that it has dialled.
     pub linked: Vec<DeviceId>,
     /// How many repeaters it has come through. Whoever dials the sender reaches `device` through them all.
     pub hops: u8,

@@ -30,6 +30,8 @@ const STEP_DOWN_WITHIN: Millis = Millis::seconds(3);
 const DIRECT_FIRST: Millis = Millis(500);
 /// A device that has dialled a hub looks for another if not a byte has come back in this long.
 const FIRST_WORD_WITHIN: Millis = Millis::seconds(8);
+/// Vehicles that meet have this long to link to the first of them, and to say so in their beacons.
+const VEHICLES_LINK_WITHIN: Millis = Millis::seconds(10);
 /// So that a beacon fits in a small datagram.
 const MAX_LINKED: usize = 16;
 
@@ -114,9 +116,11 @@ impl Replica {
         let is_answering = |id| !(self.me.role.is_vehicle() && self.links.is_silent(self.cx.now, id, PONG_WITHIN));
         let links = self.links.iter().filter(|&(&id, _)| is_answering(id)).map(|(_, link)| link);
         let links = links.filter(|link| (link.address.is_some() && link.pacer.is_none()) || link.is_far());
-        let hubs = links
-            .filter_map(|link| self.hearing.expected_peer(self.cx.now, link))
-            .filter(|&device| !is_vehicle(device));
+        let hubs = links.filter_map(|link| {
+            let is_listed =
+                |&peer: &DeviceId| !is_vehicle(peer) || (self.me.role.is_vehicle() && link.address.is_some());
+            self.hearing.expected_peer(self.cx.now, link).filter(is_listed)
+        });
         hubs.collect::<BTreeSet<_>>().into_iter().take(MAX_LINKED).collect()
     }
 
@@ -326,11 +330,20 @@ impl Replica {
             .hearing
             .audible(&self.membership)
             .filter(|(_, heard)| heard.beacon.role.is_vehicle() && !heard.is_doubted());
-        let first_vehicle = vehicles.map(|(_, heard)| heard.beacon.rank()).max();
+        let first_vehicle = vehicles.map(|(_, heard)| heard).max_by_key(|heard| heard.beacon.rank());
+        let is_first = |heard: &Neighbour| first_vehicle.is_none_or(|first| heard.beacon.rank() >= first.beacon.rank());
+        // One that has still not linked to it by this time is out of its range, and needs a link of its own.
+        let stray_from = |heard: &Neighbour| {
+            let first = first_vehicle.filter(|first| !heard.beacon.linked.contains(&first.beacon.device))?;
+            let is_to_first = |link: &&Link| self.hearing.expected_peer(self.cx.now, link) == Some(first.beacon.device);
+            let own_link = self.links.values().find(is_to_first).map(|link| link.opened);
+            let since = if first.has_failed() { first.since } else { own_link? };
+            Some(since.max(heard.since) + VEHICLES_LINK_WITHIN)
+        };
         let (own, is_vehicle) = (self.beacon(), self.me.role.is_vehicle());
         let is_wanted = |heard: &Neighbour| match (is_vehicle, heard.beacon.role.is_vehicle()) {
             (true, false) => true,
-            (true, true) => Some(heard.beacon.rank()) >= first_vehicle && heard.beacon.rank() > own.rank(),
+            (true, true) => (is_first(heard) || stray_from(heard).is_some()) && heard.beacon.rank() > own.rank(),
             (false, false) => successor.is_none_or(|successor| successor == heard.beacon.device),
             // A vehicle dials first, but cannot reach a laptop that is behind NAT.
             (false, true) => own.role == Role::Shelter && heard.beacon.hops == 0,
@@ -365,7 +378,9 @@ impl Replica {
                 _ => DIRECT_FIRST,
             };
             let wait = if dials_first(heard) { wait } else { wait + SECOND_DIALLER_WAITS };
-            heard.next_try.max(heard.since + wait).max(self.cx.now)
+            let is_stray = is_vehicle && heard.beacon.role.is_vehicle() && !is_first(heard);
+            let due = stray_from(heard).filter(|_| is_stray).unwrap_or(heard.since + wait);
+            heard.next_try.max(due).max(self.cx.now)
         };
         let mut ways: Vec<_> = self.hearing.audible(&self.membership).collect();
         ways.retain(|&(address, heard)| is_wanted(heard) && !self.links.is_dialling(address) && !is_served(heard));
