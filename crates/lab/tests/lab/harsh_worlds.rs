@@ -1,8 +1,9 @@
 //! The promises under lasting hardships: nights, drives as the only carrier, damaged carriers and the rest.
 
 use floodline_check::Clause;
-use floodline_lab::hostile::{self, Draw};
+use floodline_lab::hostile::{self, Draw, Hardship};
 use floodline_lab::{Simulator, Story};
+use rayon::prelude::*;
 
 use crate::promises::assert_ends_well;
 
@@ -16,6 +17,43 @@ const TWO_CAMPS: &str = "camp north s0 h0 h1
 fn harsh_worlds_keep_every_promise() {
     let trial = hostile::trial(0..200, Draw { harsh: true, ..Draw::default() }, || ()).unwrap();
     assert_eq!(trial.failures, Default::default(), "{}", trial.verdict);
+}
+
+fn assert_all_hold(seeds: &[u64], draw: Draw) {
+    seeds.par_iter().for_each(|&seed| {
+        let verdict = hostile::verdict_on(&hostile::world(seed, draw)).unwrap();
+        assert!(verdict.passed(), "seed {seed}:\n{verdict}");
+    });
+}
+
+fn tiny_disks(hardship: Option<Hardship>) -> Draw {
+    Draw { harsh: true, tiny_disks: true, hardship, ..Draw::default() }
+}
+
+#[test]
+fn a_full_phone_learns_by_drive_the_position_of_a_write_that_is_below_its_floor() {
+    assert_all_hold(&[31_100_101, 32_100_120], tiny_disks(None));
+}
+
+#[test]
+fn a_drive_brings_a_small_hub_the_records_that_it_has_sent_for() {
+    assert_all_hold(&[31_100_118, 32_100_105, 32_100_154], tiny_disks(None));
+}
+
+#[test]
+fn a_vehicle_confirms_by_drive_the_positions_that_a_fleets_only_shelter_gave() {
+    assert_all_hold(&[41_100_081, 41_100_173], tiny_disks(Some(Hardship::OnlyDrives)));
+}
+
+#[test]
+fn a_drives_spare_bundles_do_not_keep_out_one_that_needs_a_third_holder() {
+    assert_all_hold(&[41_100_102], tiny_disks(Some(Hardship::OnlyDrives)));
+}
+
+#[test]
+#[should_panic(expected = "Broken (Identical)")]
+fn known_bug_a_phone_whose_records_fit_in_no_report_catches_up_by_drive() {
+    assert_all_hold(&[41_100_020], tiny_disks(Some(Hardship::OnlyDrives)));
 }
 
 #[test]

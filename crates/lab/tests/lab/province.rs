@@ -67,8 +67,7 @@ fn a_record_is_made_whole_at_a_shelter_that_gets_its_first_body_after_the_summar
 }
 
 #[test]
-#[should_panic(expected = "(14100, Running)")]
-fn known_bug_the_writes_of_a_fleets_only_laptop_gain_custody_among_small_phones() {
+fn the_writes_of_a_fleets_only_laptop_gain_custody_among_small_phones() {
     assert_eq!(broken_in(&[], &[14_100]), []);
 }
 
@@ -79,7 +78,13 @@ fn a_posted_phones_status_always_names_the_news_that_it_waits_for() {
 
 /// The late shelter has met nobody, and nobody else knows of it.
 #[test]
-#[should_panic(expected = "(5000031, Lasting), (5000031, Pledged)")]
+#[should_panic(expected = "[(5000031, Lasting)]")]
 fn known_bug_a_lasting_mark_waits_for_a_shelter_that_was_enrolled_late() {
     assert_eq!(broken_in(&[5_000_031], &[]), []);
+}
+
+/// In the same world, every device has room to spare.
+#[test]
+fn nothing_is_dropped_for_a_mark_that_a_ruling_has_made_easier() {
+    assert!(broken_in(&[5_000_031], &[]).iter().all(|&(_, clause)| clause == Clause::Lasting));
 }

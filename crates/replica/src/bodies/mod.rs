@@ -5,6 +5,7 @@ pub(crate) mod answers;
 mod body_store;
 mod bundle;
 pub(crate) mod custody_proof;
+mod drive_reports;
 #[cfg(test)]
 mod fetch_ending_tests;
 mod fetch_ledger;

@@ -88,6 +88,8 @@ impl Replica {
     pub(crate) fn publish_anchor(&mut self) {
         let is_needed = match self.me.role {
             Role::Shelter => self.gossip.on(Topic::Anchor).next().is_some(),
+            // No receipt speaks of the summaries that it has in editions.
+            Role::Truck if self.membership.is_divided() && self.gossip.on(Topic::Anchor).next().is_some() => true,
             _ => self.room != Room::Ample || self.log_holes.has_any(),
         };
         if is_needed && self.membership.has_few_shelters() {

@@ -5,6 +5,8 @@ pub(crate) mod backing;
 pub(crate) mod copies;
 pub(crate) mod holdings;
 #[cfg(test)]
+mod lowered_bar_tests;
+#[cfg(test)]
 mod model;
 pub(crate) mod release;
 pub(crate) mod sheltered;
@@ -159,6 +161,13 @@ impl<'a> Holders<'a> {
             .filter(|device| device.role == Role::Shelter && sites.insert(self.membership.site_of(device)));
         shelters.take(COPIES).chain(self.devices.iter().take(COPIES)).map(|device| device.device).collect()
     }
+}
+
+/// Whether rulings have left fewer than three sites, and so lowered the bar for *lasting*. A shelter that nobody has heard
+/// of may be about to raise it again, so a device with ample room then lets go of nothing for being lasting.
+pub(crate) fn is_bar_lowered(membership: &Membership) -> bool {
+    let mut shelters = membership.certificates().map(|it| &it.claims).filter(|it| it.role == Role::Shelter);
+    membership.has_few_shelters() && shelters.any(|it| !membership.shelter_sites().contains(&membership.site_of(it)))
 }
 
 impl GossipState {

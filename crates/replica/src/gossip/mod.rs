@@ -68,7 +68,9 @@ impl Replica {
             published.chain(pledged.map(|(volume, it)| (Topic::Holdings(volume), it))).collect();
         volumes.into_iter().for_each(|(topic, holdings)| self.publish(topic, &holdings));
         let (disk, held) = (&*self.cx.disk, self.body_store.held());
-        if let Some(attestations) = Attestation::to_publish(disk, &self.enrolment, &self.log, held, &self.gossip) {
+        if let Some(attestations) =
+            Attestation::to_publish(disk, &self.enrolment, &self.log, held, (&self.gossip, &self.membership))
+        {
             self.publish(Topic::Attestations, &attestations);
         }
     }
@@ -282,7 +284,7 @@ impl Replica {
         if let Topic::Fork(_) = pin.0 {
             crate::log::forks::review_soon(&mut self.cx);
         }
-        if pin.0 == Topic::Doubts && self.me.role == Role::Shelter {
+        if pin.0 == Topic::Doubts && self.me.role != Role::Handheld {
             self.cx.timers.set(Timer::PublishHoldings, self.cx.now + Millis::seconds(1));
         }
         self.exchanges.invalidate_offers();

@@ -62,7 +62,7 @@ pub(crate) enum Topic {
     BorderCalls,
     /// Positions of writes for which its author, a hub, has found no witness.
     Doubts,
-    /// A shelter's answers to those.
+    /// A shelter's or a vehicle's answers to those.
     Attestations,
     /// Proof that this stream's hub has signed two histories of it.
     Fork(Stream),
@@ -250,9 +250,8 @@ impl Notice {
                 (Topic::Ruling(Ruling::Annulled(_)), _) => {
                     decode::<Annulment>(&self.content).is_some_and(|it| it.is_genuine(&membership.fleet.root))
                 }
-                (Topic::Ruling(_) | Topic::Positions | Topic::BorderCalls | Topic::Attestations, role) => {
-                    role == Role::Shelter
-                }
+                (Topic::Ruling(_) | Topic::Positions | Topic::BorderCalls, role) => role == Role::Shelter,
+                (Topic::Attestations, role) => role != Role::Handheld,
                 (Topic::CampName | Topic::Retracted(_) | Topic::Doubts, _) => true,
                 (Topic::Fork(stream), _) => {
                     let proof = decode::<ForkProof>(&self.content).ok_or(Fault::Garbled)?;

@@ -69,14 +69,23 @@ impl Replica {
             Copying::Request(write, due) if is_far || self.hub.has_member(from) => {
                 self.hub.relay.take_request(from, write, due, self.cx.now);
             }
-            Copying::Done(id, holders) if is_from_hub => {
+            Copying::Done { id, holders, has_room } if is_from_hub => {
                 let is_custodied = self.outbox.get(id).is_none_or(|own| own.standing() > Standing::Saved);
-                self.outbox.backlog.note_answer(id, is_custodied || holders.len() >= COPIES);
+                let is_copied = is_custodied || holders.len() >= COPIES;
+                self.outbox.backlog.note_answer(id, is_copied);
+                if let Some(number) = self.outbox.get(id).map(|own| own.number) {
+                    self.outbox.backlog.note_whether_lone(number, holders.len() == 1);
+                }
+                if has_room && !is_copied {
+                    self.outbox.backlog.go_on_retrying();
+                }
                 self.hand_in();
             }
-            Copying::Done(id, holders) => self.hub.relay.note_relayed(from, id, &holders),
+            Copying::Done { id, holders, .. } => self.hub.relay.note_relayed(from, id, &holders),
             Copying::Retry if is_from_hub => {
                 self.outbox.backlog.retry(self.cx.now);
+                // A newcomer that is too full to pledge may yet keep second copies.
+                self.outbox.backlog.retry_seconds();
                 self.hand_in();
             }
             Copying::Retry => self.hub.relay.note_room(from, device),
@@ -96,7 +105,7 @@ impl Replica {
             }
             Copying::Withdrawn(id) => {
                 if self.hub.relay.withdraw(from, id) {
-                    self.send(from, Copying::Done(id, Vec::new()));
+                    self.send(from, Copying::Done { id, holders: Vec::new(), has_room: false });
                 }
             }
             Copying::BodyStore { handed, position, is_urgent } if is_from_hub || is_far => {
@@ -191,10 +200,31 @@ impl Replica {
             }
             Copying::SecondKept(id, mut holders) if from == LOCAL || self.hub.has_member(from) => {
                 holders.push(device);
-                if let Some(writer) = self.hub.link_to(id.writer.device).filter(|_| self.hub.may_find_holder(&holders))
-                {
-                    self.send(writer, Copying::SecondWanted(id, holders));
+                if let Some(writer) = self.hub.link_to(id.writer.device) {
+                    if holders.len() < COPIES {
+                        self.send(writer, Copying::Seconded(id, device));
+                    }
+                    if self.hub.may_find_holder(&holders) {
+                        self.send(writer, Copying::SecondWanted(id, holders));
+                    }
                 }
+            }
+            Copying::Seconded(id, holder) if is_from_hub => {
+                if let Some(number) = self.outbox.get(id).map(|own| own.number) {
+                    self.outbox.backlog.note_second_holder(number, Some(holder));
+                    self.outbox.backlog.note_whether_lone(number, false);
+                }
+                self.hand_in();
+            }
+            Copying::RoomForSeconds if self.hub.has_member(from) => {
+                self.hub.members.entry(from).and_modify(|member| member.smallest_refused = None);
+                Vec::from_iter(self.hub.members.keys().copied())
+                    .into_iter()
+                    .for_each(|to| self.send(to, Copying::RetrySeconds));
+            }
+            Copying::RetrySeconds if is_from_hub => {
+                self.outbox.backlog.retry_seconds();
+                self.hand_in();
             }
             Copying::WhoIsAbsent(writes) if self.hub.has_member(from) => {
                 let mut absent = BTreeSet::new();
@@ -255,6 +285,9 @@ impl Replica {
             | Copying::SecondWanted(..)
             | Copying::Second(_)
             | Copying::SecondKept(..)
+            | Copying::Seconded(..)
+            | Copying::RoomForSeconds
+            | Copying::RetrySeconds
             | Copying::SecondRefused(_)
             | Copying::WhoIsAbsent(_)
             | Copying::Absent(_)
@@ -302,7 +335,7 @@ impl Replica {
                 self.start_exchange(to, Shared::default());
             }
             let further = match &message {
-                Copying::Done(id, holders) if self.hub.has_member(to) && self.hub.may_find_holder(holders) => {
+                Copying::Done { id, holders, .. } if self.hub.has_member(to) && self.hub.may_find_holder(holders) => {
                     Some(Copying::SecondWanted(*id, holders.clone()))
                 }
                 _ => None,

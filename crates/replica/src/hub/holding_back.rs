@@ -10,7 +10,7 @@ use crate::hub::Hub;
 use crate::link::message::ToMember;
 use crate::log::indexed::IndexedLog;
 use crate::sync::Exchanges;
-use crate::version::VersionVector;
+use crate::version::{Position, VersionVector};
 
 /// A keeper with a larger backlog has bodies to take, or is some thirty entries behind.
 pub(super) const BUSY_BYTES: u64 = 512;
@@ -22,6 +22,7 @@ impl Hub {
         role: Role,
         log: &IndexedLog,
         exchanges: &Exchanges,
+        is_pledged_elsewhere: impl Fn(Position) -> bool,
     ) -> Vec<(LinkId, ToMember)> {
         if self.holding_back.is_empty() {
             return Vec::new();
@@ -43,6 +44,8 @@ impl Hub {
                 || needed > 0
                 || log.peer_meets(&self.exported, frontier)
                 || !witnesses(frontier).is_empty()
+                // Where only drives come, no peer ever says what it has.
+                || frontier.iter().all(|(stream, n)| is_pledged_elsewhere(Position { stream, n }))
         };
         let mut released = Vec::new();
         self.holding_back.retain(|id| {

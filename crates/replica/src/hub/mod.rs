@@ -56,7 +56,7 @@ use crate::log::Chain;
 use crate::member::RecentEdits;
 use crate::storage::eviction::Room;
 use crate::timers::Timer;
-use crate::version::{HighWaterMarks, VersionVector};
+use crate::version::{HighWaterMarks, Position, VersionVector};
 use crate::views::body_reader;
 use crate::{LinkId, Millis, Replica};
 
@@ -333,7 +333,12 @@ impl Replica {
     }
 
     pub(crate) fn release_held_back(&mut self) {
-        for (id, message) in self.hub.take_releasable(self.me.role, &self.log, &self.exchanges) {
+        let is_pledged_elsewhere = |position: Position| {
+            // A shelter has published an edition, and no receipt speaks of it.
+            self.log.cuts().is_of_editions(position.stream)
+                || BodyRange::both(position).iter().any(|&it| self.gossip.holders_of(&self.membership, it).has_firm())
+        };
+        for (id, message) in self.hub.take_releasable(self.me.role, &self.log, &self.exchanges, is_pledged_elsewhere) {
             if let Err(fault) = self.hub.deliver(&mut self.cx, &mut self.links, id, message) {
                 self.drop_link(id, fault);
             }

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 
-use floodline_disk::Disk;
 use floodline_record::UpdateId;
 
 use super::Hub;
@@ -24,18 +23,22 @@ impl Hub {
             .collect()
     }
 
+    /// Whether the log has had a write that this hub has refused. It may no longer be able to say where.
+    pub(crate) fn has_refused_any_of(&self, log: &Log) -> bool {
+        self.members.values().flat_map(|member| &member.refused).any(|&id| log.writers().may_have(id))
+    }
+
     /// Takes out the refused writes that have reached their shelters, each with its member and its position.
     pub(crate) fn take_refused_and_spread(
         &mut self,
-        disk: &dyn Disk,
-        log: &Log,
         gossip: &GossipState,
         membership: &Membership,
+        positions_of: impl Fn(&BTreeSet<UpdateId>) -> Vec<(UpdateId, Lane, Position)>,
     ) -> Vec<(LinkId, UpdateId, Lane, Position)> {
         let mut spread = Vec::new();
         for (&link, member) in &mut self.members {
             let (refused, mut found) = (member.refused.iter().copied().collect(), BTreeSet::new());
-            for (id, lane, position) in log.positions_of(disk, &refused, |_| true) {
+            for (id, lane, position) in positions_of(&refused) {
                 let holders = gossip.holders_of(membership, BodyRange { lane, span: position.into() });
                 if holders.is_spread() && found.insert(id) {
                     spread.push((link, id, lane, position));

@@ -242,7 +242,7 @@ impl Replica {
 
     fn try_subscription(&mut self, id: LinkId, mut subscribe: Subscribe) {
         let is_sure = is_sure_of(&mut self.cx, &self.log, &mut self.links, id, &subscribe.beyond);
-        let may_replay = is_sure && !subscribe.needs_copies && includes(&self.log, &subscribe);
+        let may_replay = is_sure && includes(&self.log, &subscribe);
         let updates = may_replay
             .then(|| missed(&*self.cx.disk, &self.log, &subscribe, &subscribe.own, &self.log.floor().clone()))
             .flatten();

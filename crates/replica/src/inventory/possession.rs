@@ -59,9 +59,19 @@ impl Inventory<'_> {
             Label::Write { id, .. } if self.waiting.has_unplaced(id) => Possession::Held,
             Label::Write { id, has_body: false } if self.log.heads().has(id) => Possession::Held,
             Label::Write { id, has_body: true } if self.log.heads().has(id) && has_body(id) => Possession::Held,
+            Label::Write { id, .. } if self.has_left_text_to_others(id) => Possession::LeftToOthers,
             Label::Text(id) if has_body(id) || self.has_text(id) => Possession::Held,
             _ => Possession::Lacked,
         }
+    }
+
+    /// A write that is taken again gets another position, so a drive would add one at every visit.
+    fn has_left_text_to_others(self, id: UpdateId) -> bool {
+        if self.role == Role::Shelter || !self.log.heads().has(id) {
+            return false;
+        }
+        let spans = self.log.spans_around(self.disk, id);
+        !spans.is_empty() && spans.iter().all(|&span| self.gossip.is_safe_elsewhere(self.membership, span, self.role))
     }
 
     /// The floor also rises over holes, and over segments for which an edition stood. Those may be safe nowhere.

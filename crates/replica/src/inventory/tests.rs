@@ -211,3 +211,24 @@ fn a_text_that_came_by_drive_is_pushed_to_the_waiting_family() {
     publish(&mut bed);
     assert!(has_text(&mut bed, ABROAD, record));
 }
+
+#[test]
+fn a_phone_does_not_place_again_a_drives_write_that_it_has_let_go_of() {
+    let (writer, taker) = (3, 4);
+    let mut bed = Testbed::new(&[Shelter, Shelter, Shelter, Handheld, Handheld]);
+    let id = sighting(&mut bed, writer);
+    bed.wait(Millis::minutes(1));
+    let mut drive = bed.fill_drive(writer);
+    for device in [0, 1, 2, taker] {
+        bed.take_drive(device, &drive, Source::Trusted);
+        drive.extend(bed.fill_drive(device));
+    }
+    for percent_free in [31, 20] {
+        bed.shrink_disk(taker, 1_000_000, percent_free);
+        bed.devices[taker].make_room();
+        assert!(!bed.devices[taker].body_store.has_body(&*bed.devices[taker].cx.disk, id));
+        bed.shrink_disk(taker, 1_000_000, 38);
+        bed.take_drive(taker, &drive, Source::Trusted);
+        assert_eq!(bed.devices[taker].log.vector().total(), 1, "after it had {percent_free}% free");
+    }
+}

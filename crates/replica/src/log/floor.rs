@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
-use floodline_record::{Record, RecordId};
+use floodline_record::{Record, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::{Cuts, Item, ItemRow, Log, Offset, Segment, Writers, needing_advice};
-use crate::storage::rows::{Rows, number_in};
+use crate::storage::rows::{Rows, decode, number_in};
 use crate::storage::trailing::Trailing;
 use crate::version::{Position, Span, VersionVector};
 
@@ -152,6 +152,19 @@ impl Log {
         let all = below.chain([Span { stream, first: floor.saturating_add(1), last: u32::MAX }]);
         all.map(move |held| Span { stream, first: held.first.max(span.first), last: held.last.min(span.last) })
             .filter(|part| part.first <= part.last)
+    }
+
+    /// Some spans, one of which has the first position of an update that the log has had.
+    pub fn spans_around(&self, disk: &dyn Disk, id: UpdateId) -> Vec<Span> {
+        if self.floor.writers.heads.has(id) {
+            return self.floor.vector.iter().map(|(stream, last)| Span { stream, first: 1, last }).collect();
+        }
+        let mut found = None;
+        disk.scan(Table::Items, &[], &mut |_, row| {
+            found = decode::<ItemRow>(row).filter(|it| it.heads.has(id)).map(|it| it.item.span);
+            found.is_none()
+        });
+        Vec::from_iter(found)
     }
 
     /// An empty log in place of `old`, whose segments keep their rows.

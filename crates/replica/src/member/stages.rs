@@ -9,11 +9,12 @@ use super::{Cache, Outbox};
 use crate::context::Context;
 use crate::custody::anchor::Anchors;
 use crate::custody::holdings::BodyRange;
-use crate::custody::{COPIES, Holders, Standing};
+use crate::custody::{COPIES, Holders, Standing, is_bar_lowered};
 use crate::gossip::state::Content;
 use crate::link::fault::Fault;
 use crate::link::message::{Answer, Evidence, ToMember};
 use crate::log::Write;
+use crate::storage::budget::Room;
 use crate::sync::placed;
 use crate::timers::Timer;
 use crate::{Action, Millis, Replica};
@@ -51,6 +52,8 @@ impl Replica {
         attested.extend(evidence.writes.iter().copied().filter(is_seconded));
         let unsure = evidence.writes.iter().filter(|claim| claim.1.stream != self.stream || !attested.contains(claim));
         let in_log = placed::check(&*self.cx.disk, &self.log, unsure.copied());
+        let keeps_own_copies = self.has_cache() && self.room == Room::Ample && is_bar_lowered(&self.membership);
+        let furthest = if keeps_own_copies { Standing::Lasting } else { Standing::Settled };
         // One write's mark may rest on the one before.
         evidence.writes.sort_by_key(|&(id, _)| self.outbox.get(id).map(|own| own.number));
         for (id, position) in evidence.writes {
@@ -71,7 +74,7 @@ impl Replica {
             let stands = |holder: &DeviceId| *holder != self.me.device || self.body_store.held().covers(body_range);
             let holders = pledges.iter().filter(|(_, holdings)| holdings.covers(body_range)).map(|&(holder, _)| holder);
             let holders = Vec::from_iter(holders.filter(stands).collect::<BTreeSet<_>>());
-            let mut standing = Holders::new(&self.membership, holders.iter().copied()).standing();
+            let mut standing = Holders::new(&self.membership, holders.iter().copied()).standing().min(furthest);
             if standing == Standing::Saved && holders.len() == COPIES - 1 {
                 standing = self.anchored_standing(id, body_range, &holders, &mut anchors);
             }

@@ -5,9 +5,10 @@ use floodline_fleet::{Claims, Role};
 
 use crate::camp::election;
 use crate::custody::backing::Backing;
+use crate::custody::copies::Copying;
 use crate::custody::holdings::BodyRange;
 use crate::custody::release::{Grounds, Release, permit};
-use crate::custody::{COPIES, Holders, volumes};
+use crate::custody::{COPIES, Holders, is_bar_lowered, volumes};
 use crate::gossip::state::GossipState;
 use crate::link::message::{Load, Offer, ToHub, Urgency};
 use crate::membership::Membership;
@@ -122,6 +123,9 @@ impl Replica {
         if fits && what == Use::OwnWrite {
             // It counted on the room that parity takes.
             self.trim_parity(bytes);
+            if self.room == Room::Ample && !self.fits(Use::Spare, bytes) && is_bar_lowered(&self.membership) {
+                self.set_room(Room::Tight);
+            }
         }
         fits
     }
@@ -167,9 +171,14 @@ impl Replica {
     }
 
     fn set_room(&mut self, room: Room) {
-        if std::mem::replace(&mut self.room, room) != room {
+        let before = std::mem::replace(&mut self.room, room);
+        if before != room {
             self.links.tell_hub(&mut self.cx, ToHub::Room(room));
             election::reconsider(&mut self.cx);
+            if before == Room::Ample && is_bar_lowered(&self.membership) {
+                // The hub has forgotten the writes that it proved to be settled, and that stayed here all the same.
+                self.await_again();
+            }
         }
     }
 
@@ -178,10 +187,16 @@ impl Replica {
         self.set_room(self.budget().room(self.room));
         if self.is_full() {
             self.restore_own_writes();
-            let spread = self.hub.take_refused_and_spread(&*self.cx.disk, &self.log, &self.gossip, &self.membership);
+            let in_log = |writes: &_| self.log.positions_of(&*self.cx.disk, writes, |_| true);
+            let spread = self.hub.take_refused_and_spread(&self.gossip, &self.membership, in_log);
             spread
                 .into_iter()
                 .for_each(|(member, id, lane, position)| self.report_placed(Some(member), id, lane, position));
+        }
+        if self.second_copies.take_regained_room(self.budget())
+            && let Some(hub) = self.links.upstream
+        {
+            self.send(hub, Copying::RoomForSeconds);
         }
         self.publish_anchor();
         let resumable: Vec<_> = self.exchanges.keys().copied().filter(|&id| self.may_resume(id)).collect();
@@ -196,7 +211,9 @@ impl Replica {
     fn evict(&mut self, low: bool, load: u64) {
         self.drop_answers(low);
         if self.me.role != Role::Shelter {
-            self.evict_bundles(low);
+            if low || self.room != Room::Ample || !is_bar_lowered(&self.membership) {
+                self.evict_bundles(low);
+            }
             for (table, most, least) in SHARES {
                 let (used, budget) = (self.cx.disk.bytes(table), self.budget());
                 let budget = if table == Table::Segments { budget.without_log_share() } else { budget };

@@ -3,6 +3,7 @@
 //! Each piece proves itself, and is checked as a peer's would be. A drive makes no pledge, so neither loading one
 //! nor losing one changes what is custodied.
 
+use std::collections::BTreeSet;
 use std::ops::AddAssign;
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use crate::bodies::{BodyStore, Bundle, Provenance};
-use crate::custody::holdings::BodyRange;
+use crate::custody::holdings::{BodyRange, Lane};
 use crate::editions::Surroundings;
 use crate::gossip::state::{self, GossipState, Notice, Topic};
 use crate::inventory::{Content, CopyKind, Label, Location, Possession};
@@ -75,7 +76,11 @@ impl Freight {
 
     /// Whether it has any part of a write, or a notice that nobody would make again. Other pieces are soon out of date.
     pub fn is_durable(&self) -> bool {
-        !matches!(decode(&self.0), Some(Piece::Notice(notice)) if !notice.pin.0.is_durable())
+        match decode(&self.0) {
+            Some(Piece::Notice(notice)) => notice.pin.0.is_durable(),
+            Some(Piece::Report(..)) => false,
+            _ => true,
+        }
     }
 }
 
@@ -89,6 +94,8 @@ enum Piece {
     Write(Box<Handed>),
     /// A body that was fetched on its own.
     Body(UpdateId, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// A shelter's answer to the inquiry with this asker and number.
+    Report(DeviceId, u32, #[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 impl Piece {
@@ -98,7 +105,7 @@ impl Piece {
             Self::Notice(notice) => Some(notice.pin.1),
             Self::Segment(span, _) | Self::Bundle(BodyRange { span, .. }, _) => Some(membership.signer_of(span.stream)),
             Self::Write(handed) => Some(handed.write.update.id.writer.device),
-            Self::Body(..) => None,
+            Self::Body(..) | Self::Report(..) => None,
         }
     }
 }
@@ -297,7 +304,10 @@ impl Replica {
             Next::Receipts => {
                 if !self.is_read_only {
                     self.publish_holdings();
+                    self.close_inquiry();
                 }
+                let reports = self.answers.reports(&*self.cx.disk);
+                freight.extend(reports.map(|(asker, number, signed)| Piece::Report(asker, number, signed).into()));
                 // Devices may have joined since the start, and signed some of what has been loaded.
                 freight.extend(notices(&self.gossip, true).chain(notices(&self.gossip, false)));
                 return None;
@@ -316,6 +326,19 @@ impl Replica {
             if let Some(Piece::Notice(notice)) = &piece {
                 self.admit_author(notice);
             }
+            if let Some(Piece::Segment(span, bytes)) = &piece
+                && self.log.floor().has(*span)
+                && self.hub.has_refused_any_of(&self.log)
+                && let Ok(segment) = Segment::verify(bytes, &self.membership)
+            {
+                let in_segment = |writes: &BTreeSet<_>| {
+                    let found =
+                        segment.camp_positions().zip(&segment.updates).filter(|(_, it)| writes.contains(&it.id));
+                    found.map(|(position, it)| (it.id, Lane::of(it), position)).collect()
+                };
+                let spread = self.hub.take_refused_and_spread(&self.gossip, &self.membership, in_segment);
+                spread.into_iter().for_each(|(member, id, lane, at)| self.report_placed(Some(member), id, lane, at));
+            }
             let outcome = match piece {
                 Some(piece) if self.has_piece(&piece) => Ok(Outcome::Had),
                 Some(piece) if source == Source::Unknown && is_from_revoked(&self.log, &self.membership, &piece) => {
@@ -327,6 +350,12 @@ impl Replica {
                 Some(Piece::Write(_)) if !consignment.after_segments => Ok(Outcome::Early),
                 Some(Piece::Write(handed)) => self.unload_write(*handed),
                 Some(Piece::Body(id, bytes)) => self.unload_body(id, &bytes, source),
+                // It has no part of any write, so it is not counted. One that does not fit is still asked for.
+                Some(Piece::Report(asker, number, signed)) => {
+                    let offer = Offer::new(Urgency::Asked, Load::Report(asker, number), signed.len() as u32);
+                    self.fetch_requests.review_soon(&mut self.cx);
+                    self.receive_answer(offer, &signed, None).map(|_| Outcome::Had)
+                }
                 None => Err(Fault::Garbled),
             };
             match outcome {
@@ -375,6 +404,11 @@ impl Replica {
     pub fn finish_unloading(&mut self, whole: Option<&[BoxId]>) {
         doubts::note_drive_ended(&mut *self.cx.disk, whole);
         restored_writes::forget_lasting(&mut *self.cx.disk, &self.gossip, &self.membership);
+        // The drive may have brought inquiries, and is the only way back to their askers.
+        if self.log.index().is_complete() && !self.past.is_behind(self.log.vector()) && !self.is_read_only {
+            let (budget, disk) = (self.budget(), &mut *self.cx.disk);
+            self.answers.report_on_all(disk, budget, &self.enrolment, &self.log, &self.gossip, &self.membership);
+        }
     }
 
     /// Whether the piece would add nothing.
@@ -389,10 +423,18 @@ impl Replica {
                 let may_add = notice.pin == (Topic::Positions, self.me.device);
                 return is_void || (notice.version <= self.gossip.version(notice.pin) && !may_add);
             }
+            &Piece::Segment(span, _)
+                if log_holes::wants_again(self.me.role, &self.membership, &self.gossip, &self.log, self.room, span) =>
+            {
+                return false;
+            }
             &Piece::Segment(span, _) => Label::Summaries(span),
             &Piece::Bundle(body_range, _) => Label::Bundle(body_range),
             Piece::Write(handed) => handed.as_ref().into(),
             &Piece::Body(id, _) => Label::Text(id),
+            &Piece::Report(asker, number, _) => {
+                return asker != self.me.device || !self.lacks_answer(Load::Report(asker, number));
+            }
         };
         self.inventory().possession(label) != Possession::Lacked
     }
@@ -463,6 +505,12 @@ impl Replica {
     fn unload_bundle(&mut self, body_range: BodyRange, bytes: &[u8], source: Source) -> Result<Outcome, Fault> {
         if !self.log.retains(body_range.span) {
             return Ok(Outcome::Early);
+        }
+        // One that is safe elsewhere must not take the room of those further on the drive that are not.
+        let holders = self.gossip.holders_of(&self.membership, body_range);
+        let is_spare = source != Source::Own && holders.relieve(self.me.role) && holders.is_spread();
+        if is_spare && !self.fits(Use::Spare, bytes.len() as u64) {
+            return Ok(Outcome::Had);
         }
         let has_room = match source {
             Source::Own => self.make_room_for(source.allows(Use::Carry), bytes.len() as u64),

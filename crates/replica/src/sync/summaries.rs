@@ -623,7 +623,8 @@ impl Replica {
         let count = growth.updates.len() as u64;
         self.last_segment.restart(&mut self.cx);
         self.log_grew(growth);
-        self.retry_parked(false);
+        // A cache that was ahead of the log can be given these updates only now.
+        self.retry_parked(true);
         self.log.pass_over_last(&mut self.cx);
         self.refresh_members(true);
         self.refuse_carry();

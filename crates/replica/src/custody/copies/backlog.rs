@@ -3,7 +3,8 @@
 //! The writer asks its hub to copy a window of them at a time, and the hub answers each request once. A write leaves
 //! the queue only when it has its copies, so no limit at the hub can make the camp forget one.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 
 use floodline_record::{DeviceId, UpdateId};
 
@@ -31,6 +32,8 @@ struct Uncopied {
     was_deferred: bool,
     /// The neighbour that was last known to have its second copy.
     second_holder: Option<DeviceId>,
+    /// No other disk is known to have it whole.
+    is_lone: bool,
 }
 
 impl Uncopied {
@@ -89,6 +92,12 @@ pub(crate) struct Backlog {
     background: Queue,
     /// The hub could find no more holders for these. They wait until it says that it may.
     deferred: BTreeMap<u64, Uncopied>,
+    /// Those that have not been tried since it last said so, in their turns.
+    untried: VecDeque<u64>,
+    /// The next retry begins here, so that one write which fits nowhere does not keep the others from their turns.
+    next_turn: u64,
+    /// Those that are on no other disk, and have not been tried since a full neighbour made some room. The smallest is last.
+    untried_seconds: Vec<u64>,
     /// When the last bulk write was made.
     last_bulk: Option<Millis>,
     /// When the device joined its present hub.
@@ -98,8 +107,16 @@ pub(crate) struct Backlog {
 impl Backlog {
     /// `made` is nothing for a write from before this start.
     pub fn add(&mut self, number: u64, id: UpdateId, bytes: u64, made: Option<Millis>) {
-        let write =
-            Uncopied { number, id, cost: cost(bytes), made, is_bulk: false, was_deferred: false, second_holder: None };
+        let write = Uncopied {
+            number,
+            id,
+            cost: cost(bytes),
+            made,
+            is_bulk: false,
+            was_deferred: false,
+            second_holder: None,
+            is_lone: true,
+        };
         let Some(now) = made else { return self.background.push(write) };
         self.demote_overdue(now);
         let continues_bulk = self.last_bulk.is_some_and(|at| now - at < BURST_GAP) && self.background.waiting_cost > 0;
@@ -163,9 +180,14 @@ impl Backlog {
             Some(write) if !is_copied => {
                 _ = self.deferred.insert(write.number, Uncopied { was_deferred: true, ..write })
             }
-            Some(_) => (0..2).for_each(|_| self.retry_oldest()),
+            Some(_) => self.go_on_retrying(),
             None => {}
         }
+    }
+
+    /// Some neighbour has room. Even if it could add nothing to the last write, it may be the next one's second disk.
+    pub fn go_on_retrying(&mut self) {
+        (0..2).for_each(|_| self.retry_next());
     }
 
     /// Remembers which neighbour has the second copy of a deferred write, if `holder` names one. Returns the one before.
@@ -175,17 +197,44 @@ impl Backlog {
     }
 
     /// The hub may now have holders for the writes that it could not copy. A camp that is nearly full says so often, so
-    /// only one old write is tried at first, and two more for each that is copied.
+    /// only one old write is tried at first, and the rest follow for as long as a neighbour has room.
     pub fn retry(&mut self, now: Millis) {
         while let Some(newest) = self.deferred.last_entry().filter(|it| it.get().age_if_urgent(now).is_some()) {
             self.urgent.push(newest.remove());
         }
-        self.retry_oldest();
+        let in_turn = self.deferred.range(self.next_turn..).chain(self.deferred.range(..self.next_turn));
+        self.untried = in_turn.map(|(&number, _)| number).collect();
+        self.retry_next();
     }
 
-    fn retry_oldest(&mut self) {
-        if let Some((_, write)) = self.deferred.pop_first() {
+    fn retry_next(&mut self) {
+        let mut untried = std::iter::from_fn(|| self.untried.pop_front());
+        if let Some(write) = untried.find_map(|number| self.deferred.remove(&number)) {
+            self.next_turn = write.number + 1;
             self.background.push(write);
+        }
+    }
+
+    /// A full neighbour has made some room. The writes that have no second copy are tried, until one is refused.
+    pub fn retry_seconds(&mut self) {
+        let mut lone = Vec::from_iter(self.deferred.values().filter(|write| write.is_lone));
+        lone.sort_by_key(|write| Reverse((write.cost, write.number)));
+        self.untried_seconds = lone.into_iter().map(|write| write.number).collect();
+        self.go_on_retrying_seconds();
+    }
+
+    fn go_on_retrying_seconds(&mut self) {
+        let mut untried = std::iter::from_fn(|| self.untried_seconds.pop());
+        if let Some(write) = untried.find_map(|number| self.deferred.remove(&number)) {
+            self.background.push(write);
+        }
+    }
+
+    /// The hub has said whether any other disk has a write whole.
+    pub fn note_whether_lone(&mut self, number: u64, is_lone: bool) {
+        self.deferred.entry(number).and_modify(|write| write.is_lone = is_lone);
+        if !is_lone {
+            self.go_on_retrying_seconds();
         }
     }
 
@@ -257,6 +306,20 @@ mod tests {
         assert_eq!(requests(&mut backlog, Millis(0)), []);
         backlog.retry(Millis(0));
         assert_eq!(requests(&mut backlog, Millis(0)), [(0, true)]);
+    }
+
+    #[test]
+    fn an_old_write_that_fits_nowhere_does_not_take_every_retry() {
+        let mut backlog = with_writes(2, 100, Millis(0));
+        let mut refused = Vec::new();
+        for _ in 0..3 {
+            for (seq, _) in requests(&mut backlog, FRESH_FOR) {
+                backlog.note_answer(id(seq.into()), false);
+                refused.push(seq);
+            }
+            backlog.retry(FRESH_FOR);
+        }
+        assert_eq!(refused, [0, 1, 0, 1]);
     }
 
     #[test]

@@ -54,6 +54,21 @@ fn a_hub_gives_up_its_room_for_news_if_nobody_else_can_keep_the_text() {
 }
 
 #[test]
+fn texts_that_were_refused_get_second_copies_once_a_full_neighbour_has_some_room() {
+    for is_hub_the_writer in [true, false] {
+        let mut bed = camp(2, 18);
+        let writer = if is_hub_the_writer { hub(&bed) } else { 1 - hub(&bed) };
+        bed.shrink_disk(1 - writer, CAPACITY, 7);
+        let ids = [(); 3].map(|()| write(&mut bed, writer));
+        assert_eq!(ids.map(|id| second_holders(&bed, id)), [0; 3]);
+        bed.shrink_disk(1 - writer, CAPACITY, 18);
+        bed.devices[1 - writer].make_room();
+        bed.wait(Millis::minutes(2));
+        assert_eq!(ids.map(|id| second_holders(&bed, id)), [1; 3]);
+    }
+}
+
+#[test]
 fn a_new_hub_makes_no_further_second_copy() {
     let mut bed = camp(3, 18);
     let (hub, writer) = (hub(&bed), (hub(&bed) + 1) % 3);

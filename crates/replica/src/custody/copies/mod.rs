@@ -49,7 +49,12 @@ pub(crate) enum Copying {
     /// From a writer to a hub: see that this write of mine is on three disks.
     Request(Wanted, Due),
     /// The hub's one answer to a request: these devices have the write. If they are too few, nobody else can take it.
-    Done(UpdateId, Vec<DeviceId>),
+    Done {
+        id: UpdateId,
+        holders: Vec<DeviceId>,
+        /// Some other device than the writer would take a write that it lacks.
+        has_room: bool,
+    },
     /// From a hub to a writer: there may be holders now for the writes that had too few.
     Retry,
     /// From a hub to a writer: send me this write.
@@ -76,6 +81,12 @@ pub(crate) enum Copying {
     SecondRefused(Box<Unpledged>),
     /// From that holder: I have it whole, and so have these others.
     SecondKept(UpdateId, Vec<DeviceId>),
+    /// From the hub to the writer: this neighbour has that write now.
+    Seconded(UpdateId, DeviceId),
+    /// From a member: I have room again for a second copy that I refused.
+    RoomForSeconds,
+    /// From the hub to its members: ask again for the writes that are on no other disk.
+    RetrySeconds,
     /// From a holder of second copies to its hub: which of these writers are not your members, or have lost these writes?
     WhoIsAbsent(HighWaterMarks),
     Absent(BTreeSet<Writer>),

@@ -295,7 +295,7 @@ impl Relay {
                 }
             }
         }
-        finished.into_iter().for_each(|(link, id, holders)| self.answer(link, id, holders, &mut review));
+        finished.into_iter().for_each(|(link, id, holders)| self.answer(link, id, holders, &candidates, &mut review));
         ready.sort_by_key(|&(turn, link, ..)| (turn, link));
         self.send_in_turn(ready, &silent, now, &mut review);
         self.review_pause(now, &mut review);
@@ -321,12 +321,22 @@ impl Relay {
         }
     }
 
-    fn answer(&mut self, link: LinkId, id: UpdateId, holders: BTreeSet<DeviceId>, review: &mut Review) {
+    fn answer(
+        &mut self,
+        link: LinkId,
+        id: UpdateId,
+        holders: BTreeSet<DeviceId>,
+        candidates: &[Candidate],
+        review: &mut Review,
+    ) {
         assert!(self.withdraw(link, id), "a request is answered once");
         if holders.len() < COPIES {
             self.turned_down.insert(link);
         }
-        review.messages.push((link, Copying::Done(id, holders.into_iter().take(COPIES).collect())));
+        let mut others = candidates.iter().filter(|it| it.device != id.writer.device);
+        let has_room = others.any(|it| !it.is_full && !self.refusing.contains(&it.link));
+        let holders = holders.into_iter().take(COPIES).collect();
+        review.messages.push((link, Copying::Done { id, holders, has_room }));
     }
 
     /// Sends as much as one window has room for, and fetches the writes that are not in memory.
@@ -466,7 +476,7 @@ mod tests {
         let [id] = sent(&review(&mut relay, &[HOLDER, other], NOW + LOG_FIRST.0))[..] else { panic!("one copy") };
         assert!(relay.note_held(HOLDER.link, HOLDER.device, id, true));
         let last = review(&mut relay, &[HOLDER, other], NOW + LOG_FIRST.0);
-        assert!(matches!(&last.messages[..], [(LinkId(1), Copying::Done(_, holders))] if holders.len() == COPIES));
+        assert!(matches!(&last.messages[..], [(LinkId(1), Copying::Done { holders, .. })] if holders.len() == COPIES));
         assert!(relay.is_idle() && relay.kept_bytes == 0);
     }
 
@@ -495,7 +505,7 @@ mod tests {
         let mut relay = Relay::default();
         hand_in(&mut relay, 1, 1, 10);
         let answers = review(&mut relay, &[], NOW).messages;
-        assert!(matches!(&answers[..], [(LinkId(1), Copying::Done(_, holders))] if holders.len() < COPIES));
+        assert!(matches!(&answers[..], [(LinkId(1), Copying::Done { holders, .. })] if holders.len() < COPIES));
         assert!(review(&mut relay, &[], NOW).messages.is_empty());
         assert!(matches!(review(&mut relay, &[HOLDER], NOW).messages[..], [(LinkId(1), Copying::Retry)]));
     }

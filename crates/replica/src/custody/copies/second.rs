@@ -90,6 +90,8 @@ pub(crate) struct SecondCopies {
     total: CopySize,
     /// The writers that the hub has called absent whenever it was asked since then.
     absent: Waits<Writer>,
+    /// The smallest second copy of a text that there has been no room for, or else of a summary.
+    refused: Option<CopySize>,
 }
 
 /// How far a write has got without the second copy, as a vehicle or a shelter knows it.
@@ -142,8 +144,12 @@ fn key(id: UpdateId) -> Vec<u8> {
 
 impl SecondCopies {
     pub fn open(disk: &dyn Disk) -> Self {
-        let mut copies =
-            Self { rows: BTreeMap::new(), total: CopySize::default(), absent: Waits::open(disk, "missing writers") };
+        let mut copies = Self {
+            rows: BTreeMap::new(),
+            total: CopySize::default(),
+            absent: Waits::open(disk, "missing writers"),
+            refused: None,
+        };
         disk.scan(Table::Answers, PREFIX, &mut |found, row| {
             let row = found.starts_with(PREFIX).then(|| decode::<Row>(row)).flatten();
             if let Some(row) = row.filter(|row| found == key(row.summary.write.update.id)) {
@@ -198,7 +204,15 @@ impl SecondCopies {
 
     /// Keeps a verified write, with its text if it comes with that. Returns whether there was room.
     pub fn keep(&mut self, disk: &mut dyn Disk, budget: Budget, handed: &Handed) -> bool {
-        self.keep_if(disk, handed, |used, size| budget.has_room_for_second_copy(used, size))
+        let is_kept = self.keep_if(disk, handed, |used, size| budget.has_room_for_second_copy(used, size));
+        let refused = self.refused.into_iter().chain((!is_kept).then(|| Row::of(handed).size()));
+        self.refused = refused.min_by_key(|size| (size.text == 0, size.summary + size.text));
+        is_kept
+    }
+
+    /// Whether a copy that was refused would fit now. The device may still be full, so nothing else tells its hub.
+    pub fn take_regained_room(&mut self, budget: Budget) -> bool {
+        self.refused.take_if(|size| budget.has_room_for_second_copy(self.total, *size)).is_some()
     }
 
     /// The same, in the room that a copy of its rank may have.

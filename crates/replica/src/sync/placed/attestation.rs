@@ -1,7 +1,7 @@
 //! A witness's signed word on which writes its log has at some positions.
 
 use floodline_disk::Disk;
-use floodline_fleet::{Enrolment, Role, Signature};
+use floodline_fleet::{Claims, Enrolment, Role, Signature};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
@@ -57,20 +57,32 @@ impl Attestation {
     }
 
     /// What a shelter should publish in answer to other devices' notices of doubts, for the positions that it holds.
+    /// A vehicle answers too while only one shelter could, since that may be the device whose word is in doubt.
     /// Nothing if it has never had anything to answer.
     pub fn to_publish(
         disk: &dyn Disk,
         enrolment: &Enrolment,
         log: &Log,
         held: &Holdings,
-        gossip: &GossipState,
+        (gossip, membership): (&GossipState, &Membership),
     ) -> Option<Vec<Self>> {
-        let me = Some(&enrolment.certificate.claims).filter(|me| me.role == Role::Shelter)?.device;
+        let Claims { device: me, role, .. } = enrolment.certificate.claims;
+        if role == Role::Handheld {
+            return None;
+        }
+        // Doubts stay in their author's district.
+        let shelters_near = |asker, body_range| {
+            let is_near = |it: &&Claims| membership.first_district(it.device) == membership.first_district(asker);
+            let holds = |it: &&Claims| gossip.holdings().get(&it.device).is_some_and(|held| held.covers(body_range));
+            membership.shelters().filter(is_near).filter(holds).take(2).count()
+        };
         let mut asked: Vec<Vec<Position>> = Vec::new();
         for notice in gossip.on(Topic::Doubts).filter(|notice| notice.pin.1 != me) {
             let Some(Content::Doubts(spans)) = notice.read() else { continue };
             let all = spans.into_iter().flat_map(|it| (it.first..=it.last).map(move |n| Position { n, ..it.end() }));
-            let is_held = |&position: &Position| BodyRange::both(position).into_iter().any(|it| held.covers(it));
+            let is_needed = |it| role == Role::Shelter || shelters_near(notice.pin.1, it) == 1;
+            let is_held =
+                |&position: &Position| BodyRange::both(position).into_iter().any(|it| held.covers(it) && is_needed(it));
             asked.push(all.take(MAX_DOUBTED).filter(is_held).collect());
         }
         asked.retain(|positions| !positions.is_empty());

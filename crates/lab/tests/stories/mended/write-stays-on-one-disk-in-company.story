@@ -1,4 +1,3 @@
-# fails: has had company for 2 minutes, and its holders are [h1]
 # Hostile world 22007668, not shrunk.
 seed 22007668  # ManyLosses
 ragged

@@ -1,4 +1,3 @@
-# fails: Broken (Identical)
 # Only a drive reaches a camp of two phones. The small one's own writes have filled it, and it never shows another camp's edit.
 by-drive
 camp c1 s1
