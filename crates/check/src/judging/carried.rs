@@ -9,7 +9,7 @@ use floodline_replica::audit::CopyKind;
 use super::Judge;
 use super::copies::Hold;
 use super::ledger::WriteNo;
-use crate::history::Part;
+use crate::history::{Part, Piece};
 use crate::{Clause, Verdict};
 
 /// A row, the device that has it, and how.
@@ -54,7 +54,7 @@ impl Judge<'_> {
     }
 
     /// Those that keep a whole second copy, or would but for the loss of their disk.
-    fn second_holders(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> {
+    pub(super) fn second_holders(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> {
         let whole = self.copies.rows_of(number).filter(|(_, hold)| hold.is_whole());
         let copies = whole.flat_map(|(row, _)| self.carried.of_row(row));
         copies.filter(|&(_, kind, _)| kind == CopyKind::SecondCopy).map(|(device, ..)| device)
@@ -65,9 +65,7 @@ impl Judge<'_> {
         for (row, device, kind) in std::mem::take(&mut self.carried.dropped) {
             for piece in &self.history.rows[row as usize] {
                 if let Some(&number) = self.ledger.by_id.get(&piece.id) {
-                    // An edition never holds a write whole, even one with no body, since it lacks the writer's signature.
-                    let part = if piece.in_edition { Part::Summary } else { piece.part };
-                    self.check_carried_drop(number, part, (device, kind), verdict);
+                    self.check_carried_drop(number, piece, (device, kind), verdict);
                 }
             }
         }
@@ -76,17 +74,25 @@ impl Judge<'_> {
     fn check_carried_drop(
         &self,
         number: WriteNo,
-        part: Part,
+        &Piece { part, in_edition, .. }: &Piece,
         (device, kind): (DeviceId, CopyKind),
         verdict: &mut Verdict,
     ) {
-        let suffices = |hold: Hold| if part == Part::Summary { hold.has_summary() } else { hold.is_whole() };
+        // An edition never holds a write whole, even one with no body, since it lacks the writer's signature.
+        let part = if in_edition { Part::Summary } else { part };
+        let suffices = |hold: Hold| match part {
+            Part::Summary if in_edition => hold.has_summary(),
+            Part::Summary => hold.has_signed_summary(),
+            _ => hold.is_whole(),
+        };
         let is_still_here = suffices(self.copies.hold(number, device))
             || self.carriers(number).any(|(carrier, hold)| carrier == device && suffices(hold));
         let is_other = |holder: &DeviceId| *holder != device;
         // Shelters come first, so the first few holders settle it.
-        let mut others: BTreeSet<_> = if part == Part::Summary {
+        let mut others: BTreeSet<_> = if in_edition {
             self.copies.counted_for_summary(number).filter(is_other).take(3).collect()
+        } else if part == Part::Summary {
+            self.copies.counted_for_signed_summary(number).filter(is_other).take(3).collect()
         } else {
             self.copies.counted(number).filter(is_other).take(3).collect()
         };

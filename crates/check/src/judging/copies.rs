@@ -23,6 +23,7 @@ const IN_EDITION: Parts = 4;
 /// What the device held when it lost a disk.
 const LOST_WHOLE: Parts = 8;
 const LOST_SUMMARY: Parts = 16;
+const LOST_EDITION: Parts = 32;
 
 fn parts_of(piece: &Piece) -> Parts {
     match piece.part {
@@ -46,6 +47,11 @@ impl Hold {
 
     pub fn has_summary(&self) -> bool {
         self.parts & (SUMMARY | IN_EDITION) != 0
+    }
+
+    /// An edition lacks the writer's signature and the digest of the body, so no body can be pledged with it.
+    pub fn has_signed_summary(&self) -> bool {
+        self.parts & SUMMARY != 0
     }
 
     /// It holds the write, or did when it lost a disk. Nobody else need know yet, so its receipt may still be relied on.
@@ -140,8 +146,8 @@ impl Copies {
         for number in 0..self.rows_of.len() {
             let hold = self.hold(number, device);
             if hold.has_summary() {
-                *self.lost[number].entry(rank).or_default() |=
-                    LOST_SUMMARY | if hold.is_whole() { LOST_WHOLE } else { 0 };
+                let summary = if hold.has_signed_summary() { LOST_SUMMARY } else { LOST_EDITION };
+                *self.lost[number].entry(rank).or_default() |= summary | if hold.is_whole() { LOST_WHOLE } else { 0 };
             }
         }
         self.rows.iter_mut().for_each(|row| _ = row.holders.remove(&rank));
@@ -202,7 +208,12 @@ impl Copies {
 
     /// Those who have the summary, or would but for the loss of their disk.
     pub fn counted_for_summary(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> + Clone {
-        self.having(number, SUMMARY | IN_EDITION | LOST_SUMMARY)
+        self.having(number, SUMMARY | IN_EDITION | LOST_SUMMARY | LOST_EDITION)
+    }
+
+    /// The same, but an edition does not count.
+    pub fn counted_for_signed_summary(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> + Clone {
+        self.having(number, SUMMARY | LOST_SUMMARY)
     }
 
     pub fn whole_holders(&self, number: WriteNo) -> impl Iterator<Item = DeviceId> + Clone {

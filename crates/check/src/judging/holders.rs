@@ -127,7 +127,7 @@ impl Judge<'_> {
         }
     }
 
-    /// The others with room that have been up and in one camp with the writer ever `since`.
+    /// The others with room for a copy that have been up and in one camp with the writer ever `since`.
     fn company(&self, number: WriteNo, since: Duration) -> Vec<DeviceId> {
         let writer = self.ledger.entries[number].device;
         let camp = self.standing(writer).camp;
@@ -136,13 +136,20 @@ impl Judge<'_> {
             standing.camp == camp && !standing.down && standing.steady_since <= since && !self.is_ruled_out(device)
         };
         let visitors = camp.into_iter().flat_map(|camp| &self.visitors[camp]).copied();
-        let others = visitors.filter(|&other| other != writer && stayed(other) && self.has_room(other));
+        let others =
+            visitors.filter(|&other| other != writer && stayed(other) && self.can_keep_a_second_copy(other, number));
         if stayed(writer) { others.collect() } else { Vec::new() }
     }
 
     /// A device that is more than half full may refuse carry work.
     pub(super) fn has_room(&self, device: DeviceId) -> bool {
         self.standing(device).disk_bytes < self.history.device(device).capacity_bytes / 2
+    }
+
+    /// A device that refuses carry work still keeps the only other copy of a write, up to three fifths of its disk.
+    fn can_keep_a_second_copy(&self, device: DeviceId, number: WriteNo) -> bool {
+        let bytes = self.standing(device).disk_bytes + u64::from(self.ledger.entries[number].write.bytes);
+        self.has_room(device) || bytes < self.history.device(device).capacity_bytes / 5 * 3
     }
 
     /// Call it only when every disk is known.
@@ -172,6 +179,9 @@ impl Judge<'_> {
                     if copies > 0 {
                         let has_them = holders.clone().nth(copies).is_some();
                         expect(Clause::ThreeDisks, has_them, writer, "has had company for 2 minutes");
+                    } else if company.iter().any(|other| self.can_keep_a_second_copy(*other, number)) {
+                        let has_two = holders.clone().chain(self.second_holders(number)).any(|it| it != writer);
+                        expect(Clause::ThreeDisks, has_two, writer, "has had a neighbour with some room for 2 minutes");
                     }
                     copied.extend(holders.clone().nth(2).map(|_| number));
                 }
