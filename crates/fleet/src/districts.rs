@@ -26,6 +26,14 @@ pub fn edition_alias(publisher: DeviceId) -> DeviceId {
     DeviceId(FIRST + publisher.0 % FIRST)
 }
 
+/// How many low bits of its witness's number the name of a stream of editions holds. They tell 32,768 founders apart.
+pub const WITNESS_BITS: u32 = 15;
+
+/// Those bits. A publisher could have rival editions signed by two devices with one tag, so only one may witness under it.
+pub fn witness_tag(device: DeviceId) -> u32 {
+    device.0 % (1 << WITNESS_BITS)
+}
+
 /// A point on the earth, in millionths of a degree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {

@@ -10,7 +10,8 @@ mod members;
 pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, are_alike, is_good_name, letters};
 pub use delegation::{Delegation, DelegationError, Volunteer};
 pub use districts::{
-    District, DistrictId, DistrictMap, MappedCamp, PUBLISHERS, Position, SignedMap, TooManyDistricts, edition_alias,
+    District, DistrictId, DistrictMap, MappedCamp, PUBLISHERS, Position, SignedMap, TooManyDistricts, WITNESS_BITS,
+    edition_alias, witness_tag,
 };
 pub use enrolment::{Applicant, Authority, Enrolment, Fleet, later_camp_number, later_camp_numbers};
 pub use keys::{PublicKey, SecretKey, Signature};

@@ -159,14 +159,20 @@ impl Editions {
         let lacks_witness = self.round.is_some_and(|(_, since)| now - since >= FIND_WITNESS_WITHIN);
         let own = around.districts.own();
         let lacks_publisher = own.is_some() && around.publishers().next().is_none();
-        let uncovered_before =
-            if is_keeper || lacks_witness || lacks_publisher || around.districts.needs_neighbours(now) {
-                Offset::MAX
-            } else if peer.bond == Bond::Far && (own.is_none() || own == peer.district) {
-                self.arrivals.older_than(BRING_ALONG_AFTER, now)
-            } else {
-                self.arrivals.older_than(OVERDUE_AFTER, now)
-            };
+        // A lone publisher gives a border carrier its segments to witness. One that cannot must take them across as they are.
+        let cannot_witness = own.is_none() && !witness::owns_its_tag(around.membership, self.me);
+        let uncovered_before = if is_keeper
+            || lacks_witness
+            || cannot_witness
+            || lacks_publisher
+            || around.districts.needs_neighbours(now)
+        {
+            Offset::MAX
+        } else if peer.bond == Bond::Far && (own.is_none() || own == peer.district) {
+            self.arrivals.older_than(BRING_ALONG_AFTER, now)
+        } else {
+            self.arrivals.older_than(OVERDUE_AFTER, now)
+        };
         // One or two phones on their own cannot make three copies, so any vehicle must take what they have written.
         let is_patrol = around.membership.get(self.me).is_some_and(|me| me.role == Role::Handheld)
             && links.values().filter_map(|it| it.peer.as_ref()).filter(|it| it.bond == Bond::Camp).count() < COPIES - 1;

@@ -1,5 +1,7 @@
 //! Whole replicas publishing, carrying and admitting editions.
 
+mod theft;
+
 use floodline_disk::Table;
 use floodline_fleet::Role::{Handheld, Shelter, Truck};
 use floodline_record::{RecordId, pack};
