@@ -127,6 +127,11 @@ fn folders_of_format_12_open_whole() {
 }
 
 #[test]
+fn folders_of_format_13_open_whole() {
+    check_folders(13);
+}
+
+#[test]
 fn a_drive_of_format_7_is_taken_whole() {
     check_drive(7);
 }
@@ -144,6 +149,11 @@ fn a_drive_of_format_11_is_taken_whole() {
 #[test]
 fn a_drive_of_format_12_is_taken_whole() {
     check_drive(12);
+}
+
+#[test]
+fn a_drive_of_format_13_is_taken_whole() {
+    check_drive(13);
 }
 
 /// The damage is more than can be mended in place, and takes no row.

@@ -20,7 +20,7 @@ use crate::link::fault::Fault;
 use crate::storage::rows::{decode, encode};
 
 /// The first byte of every link and every beacon.
-pub const WIRE_VERSION: u8 = 16;
+pub const WIRE_VERSION: u8 = 17;
 const PATTERN: &str = "Noise_XXpsk0_25519_ChaChaPoly_BLAKE2s";
 /// The most plaintext in a frame, and so the most that a cut wastes.
 pub(crate) const FRAME_BYTES: usize = 8192;
