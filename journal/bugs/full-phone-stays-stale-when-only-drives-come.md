@@ -18,8 +18,9 @@ Status: open, partly fixed
 
 **What is still so.** A phone whose own records take about 30% of its disk can refuse a refresh for lack of room, and then fall below its own log's floor. It needs copies of all its records at once, and no report that fits on it has them.
 We saw that in 2 of 200 worlds with tiny disks and only drives, and inferred the cause from the sizes.
+In seed 32100154, a phone with 162 KB of records joins a hub that has 41 KB free and cannot send it updates. It stays stale too, though the hub now reads its own edits.
 
 **Cost.** A drive can leave holes in a full phone's log, as a vehicle can. A drive has a new kind of piece, which an earlier release counts as refused. A shelter compiles its reports when it takes in a drive. The time was not measured.
 
 **Test.** `crates/lab/tests/lab/harsh_worlds.rs`, and the stories `full-phone-stays-stale-when-only-drives-come`, `lone-full-phone-stays-stale-when-only-drives-come` and `cache-ahead-of-its-log-stays-parked`.
-`known_bug_a_phone_whose_records_fit_in_no_report_catches_up_by_drive` is expected to fail.
+`known_bug_a_phone_whose_records_fit_in_no_report_catches_up_by_drive` and `known_bug_a_phone_that_joins_a_tiny_full_hub_catches_up_by_drive` are expected to fail.
