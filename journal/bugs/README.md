@@ -1,59 +1,63 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-812 are fixed and 50 are open. A fix has been tried for 26 of the open ones, which are marked "tried" or "partly fixed".
+883 are fixed and 54 are open. A fix has been tried for 25 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
-- [Any device can make up a vehicle's passes](any-device-makes-up-passes.md) (tried)
-- [A peer that never had a lost mark ends the doubt about it](any-peer-ends-a-doubt-about-marks.md)
-- [An API client's edit loses a guest's check-in time](api-edit-loses-a-check-in-time.md)
-- [A status and a place that API clients write apart are shown as one account](api-edits-mix-accounts.md)
 - [A phone whose own records have outgrown its disk cannot read its edit of another](blind-edit-exception-is-wider.md) (tried)
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bounds-on-exact-pasts.md) (tried)
+- [A burst of text that does not compress is late to three disks on a slow radio](burst-outruns-a-slow-radio.md)
 - [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md)
-- [A modified carrier can have a write shown without its past](carrier-strips-a-writes-past.md) (tried)
 - [A change to a draft that 0.2.0 accepted is not called late](change-after-an-old-acceptance-is-not-late.md)
 - [The check of 44 real devices counted a text that had died with its writer](chaos-counts-a-text-that-died.md) (traced, and not a fault of the program in that run)
 - [Two copies of the key can still disagree on a camp's number](copies-of-the-key-can-disagree-on-a-camp.md)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
 - [A delivery lifts the flag from a revoked phone's amount](delivery-lifts-the-flag-from-a-revoked-amount.md)
-- [False bundles fill a carrier's room for transit](false-bundles-fill-a-carrier.md)
+- [An edit with no `seen` erases a text that has not arrived](edit-with-no-seen-erases-an-unread-text.md) (partly fixed)
+- [False bundles fill a carrier's room for transit](false-bundles-fill-a-carrier.md) (partly fixed)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
+- [Clocks that are over 14 hours apart misorder news](far-clocks-misorder-news.md)
 - [The fleet's password and root key cannot be changed](fleet-password-cannot-be-changed.md)
+- [A record from another district is proved by its writers only in part](foreign-record-is-proved-only-in-part.md)
 - [With a forger in the camp, a write can be late to reach three disks](forger-delays-a-write.md)
 - [In a full camp, a new write gets too few copies while spare ones have the room](full-camp-makes-too-few-copies.md) (partly fixed)
+- [A shelter on a full drive hands nothing to a peer that it cannot dial](full-drive-gives-nothing-to-a-peer-behind-nat.md)
 - [A full phone that only drives reach goes on showing an older version](full-phone-stays-stale-when-only-drives-come.md) (partly fixed)
 - [A repaired device on a full drive cannot catch up with its camp](full-repaired-device-cannot-catch-up.md) (tried)
 - [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md) (tried)
 - [With one or two shelters, a full truck stops carrying though phones have room](full-truck-stops-though-phones-have-room.md) (partly fixed)
 - [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md) (tried)
 - [A modified hub can give its camp's phones false answers](hub-lies-to-its-camp.md)
-- [A write is called lasting without a shelter that nobody has heard of](lasting-before-a-late-shelter-is-heard-of.md)
+- [A write is called lasting without a shelter that nobody has heard of](lasting-before-a-late-shelter-is-heard-of.md) (partly fixed)
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
+- [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
 - [Marks hide strangers with like names](marks-hide-strangers-with-like-names.md)
-- [A stock that is moved beside the same item is taken for its twin](moved-stock-is-taken-for-a-twin.md) (partly fixed)
+- [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md)
+- [A kiosk on an older copy of its disk shows people who were marked since](older-disk-vouches-for-its-marks.md)
+- [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
 - [A stolen shelter can revoke every device](one-shelter-can-revoke-the-fleet.md)
 - [A stranger with twenty addresses fills the tray](one-stranger-fills-the-tray.md) (tried)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
-- [A count is in dispute if only some of the amounts in a lost sum turn up](part-of-a-lost-sum-turns-up.md) (tried)
+- [A device that has lost its disk goes back if no peer in range remembers what it showed](past-that-no-peer-in-range-remembers.md)
 - [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md) (not reproduced)
 - [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
-- [A device called a record unavailable just after it had read it](record-just-read-becomes-unavailable.md) (tried)
-- [After a recount, part of a lost sum that turns up counts twice](recount-then-part-of-a-sum-counts-twice.md)
+- [A stolen publisher alone can hide an edition](publisher-alone-hides-an-edition.md) (partly fixed)
+- [A relay keeps a forger's text](relay-keeps-a-false-text.md) (partly fixed)
+- [Renaming a row that two shelters imported under an earlier release lists it twice](renaming-parts-twins-from-an-earlier-release.md) (partly fixed)
 - [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md) (tried)
 - [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md) (tried)
 - [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md)
 - [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md) (partly fixed)
-- [A small truck's fetch of a sighting about a large roster never ends](sighting-with-a-large-subject-is-never-fetched.md)
-- [A staler phone that carries on second brings back a corrected death](staler-phone-revives-a-corrected-death.md)
-- [A thin link opened a kiosk that lacked a mark](thin-link-opens-a-doubtful-kiosk.md) (partly fixed)
-- [A modified device that signs two histories splits the shelters for good](two-histories-split-the-shelters.md) (partly fixed)
-- [An edit with no `seen` makes later writes wait for a record that was never shown](unseen-record-delays-a-sighting.md)
+- [A salvaged segment is not taken back on a disk with less free room than its size](salvaged-segment-needs-room.md)
+- [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
+- [A stream of editions can be used again after two lost disks](stream-is-used-again-after-two-lost-disks.md)
+- [A truncated shelter shows a record without an update that its past depends on](truncated-shelter-shows-older-than-its-past.md)
+- [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
-- [A wiped laptop refuses new reports until its whole history has crossed a thin link](wiped-laptop-takes-no-reports.md) (tried)
+- [A whole write stays on a damaged truck](whole-write-stays-on-a-damaged-truck.md)
+- [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
 - [A wiped phone's receipt still counts](wiped-phones-receipt-still-counts.md)
-- [A phone's earlier write stays on one disk though it has company](write-stays-on-one-disk-in-company.md)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (tried)
 
 ## Shown not to be bugs
@@ -90,8 +94,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A sighting about a report never reached it](answer-to-a-report-is-never-shown.md)
 - [A handheld passed off the answer to an altered search as complete](answer-to-another-search.md)
 - [Relayed answers fill a phone, and block the road between districts](answers-meet-head-on.md)
+- [Any device can make up a vehicle's passes](any-device-makes-up-passes.md)
+- [A peer that never had a lost mark ended the doubt about it](any-peer-ends-a-doubt-about-marks.md)
 - [A device that had had no news from others showed a count without its stranded hand-outs once any phone was in range](any-phone-ends-the-wait-for-a-stranded-edit.md)
+- [Any vehicle ends a wiped laptop's wait, though its old receipt names more](any-vehicle-ends-a-wiped-laptops-wait.md)
 - [Any handheld could bury a held-back write](any-write-poses-as-a-ruling.md)
+- [An API client's edit lost a guest's check-in time](api-edit-loses-a-check-in-time.md)
+- [A status and a place that API clients wrote apart were shown as one account](api-edits-mix-accounts.md)
 - [A date of arrival disputed itself](arrival-date-disputes-itself.md)
 - [After a repair, `fill` left out the writes behind the gap](backup-after-repair-leaves-out-strays.md)
 - [After a restore, nobody watched for the waiting families](backup-lacks-standing-searches.md)
@@ -120,6 +129,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A power cut after `enrol` lost the device's capacity](capacity-lost-with-the-power.md)
 - [A device whose capacity was below what it held failed every request](capacity-lowered.md)
 - [A carrier counts a phone as the holder of a segment that it only read](carrier-counts-a-phone-that-kept-nothing.md)
+- [A modified carrier can have a write shown without its past](carrier-strips-a-writes-past.md)
 - [After carrying on, an amount counts twice once its original turns up](carry-on-counts-an-amount-twice.md)
 - [Carrying on drops a guest who had checked out](carry-on-drops-a-departed-guest.md)
 - [Carrying on dropped the last copy of a large write](carry-on-drops-a-large-write.md)
@@ -128,15 +138,18 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Carrying on dropped a lost amount that the phone's own amount cancelled](carry-on-drops-an-amount-that-its-own-cancels.md)
 - [Carrying on leaves out long values of records that the phone only read](carry-on-drops-text-that-was-only-read.md)
 - [After carrying on, a roster whose place had been corrected stayed partial](carry-on-leaves-a-renamed-roster-partial.md)
+- [Carrying on restored less by way of a vehicle](carry-on-restores-less-by-way-of-a-vehicle.md)
 - [Carrying on brought back a guest's earlier stay](carry-on-revives-an-earlier-stay.md)
 - [Carrying on brought back a death that had been corrected](carry-on-revives-corrected-values.md)
 - [Carrying on left the phone's own stocktake stranded](carry-on-strands-an-own-stocktake.md)
 - ["Catching up" outlasted any number of days switched off](catching-up-outlasts-days-switched-off.md)
 - ["Catching up" never ended on a phone that was restarted every 15 minutes](catching-up-through-short-runs.md)
 - [Changing one report erases another that is being typed](change-erases-another-draft.md)
+- [A form that was changed and sent again filed a second report](changed-form-files-a-second-report.md)
 - [One changed note in 65,536 was ignored](changed-note-has-the-same-key.md)
 - [On a patchy radio with lost disks, devices lacked their own writes](chaos-with-lost-disks.md)
 - [A check-in did not warn of a waiting family](check-in-ignores-a-sighted-child.md)
+- [A check-in, or a vehicle's report, set off no push](check-in-sets-off-no-push.md)
 - [A check-in split twin rosters](check-in-splits-twin-rosters.md)
 - [A check-out by the command line lost the time of the guest's check-in](check-out-command-forgets-when.md)
 - [A check-out put a child's place on the kiosk, and brought back a corrected name](check-out-forgets-a-child.md)
@@ -150,6 +163,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Checking a child out put her place on the kiosk](check-out-uncovers-a-namesake.md)
 - [The checker allowed no answer for a blind edit that followed an unseen replacement](checker-allows-no-answer-after-an-unseen-replacement.md)
 - [The checker demands a copy of a record that is held back](checker-demands-a-held-back-record.md)
+- [The checker excused unknown updates, lost leases and missing subjects too widely](checker-excuses-too-much-order.md)
 - [The checker did not count a bare name in a search as shown](checker-ignores-bare-names.md)
 - [A wrong clock, or a correction, decided the latest news](clocks-decide-the-latest-news.md)
 - [`edit` replaced news without a word](command-overwrites-unseen-news.md)
@@ -179,12 +193,14 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Columns that were not known vanished](csv-unknown-column-vanishes.md)
 - [A sheet with CR line ends imported nothing](csv-with-cr-line-ends.md)
 - [A volunteer's phone did not say that it had been cut off](cut-off-volunteer-is-not-told.md)
+- [A fetched text started again whenever its link was cut](cut-thin-link-never-finishes-a-text.md)
 - [Damage to its cache makes a lone handheld hide its intact writes](damaged-cache-hides-own-writes.md)
 - [An older backup of the desk passed for a damaged later one](damaged-desk-backup-called-whole.md)
 - [One flipped bit in `device.key` locked away unsent writes](damaged-device-key.md)
 - [A device that found damage just after it started refused requests for a second](damaged-device-refuses-for-a-second.md)
 - [After losing its state, a phone showed its own edit as the version of a record](damaged-state-shows-a-lone-edit.md)
 - [A device made a new store beneath an unmounted drive](data-drive-drops-out.md)
+- ["Checked out 2027-01-04" checks the guest out today](date-in-a-status-is-dropped.md)
 - [The kiosk gave the place of a child whose file had only a date of birth](date-of-birth-is-not-an-age.md)
 - [A dated stocktake erased the hand-outs made since its date](dated-stocktake-erases-later-hand-outs.md)
 - [A stocktake with a date could still replace a later count](dated-stocktake-replaces-a-later-count.md)
@@ -197,17 +213,21 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A death that was logged without knowing of a reunion was shown as a death](death-beats-an-unseen-reunion.md)
 - [A death took an old sighting's date](death-keeps-the-old-date.md)
 - [A guest whom a sheet called deceased was exported as alive](deceased-guest-is-alive.md)
+- [A search from a report ignored its description](description-is-not-searched-for.md)
 - [A desk on an old disk showed older news to a browser that had been closed, and to waiting families](desk-on-an-old-disk-shows-older-news.md)
 - [Adding a detail to a place moved a child between camps](detail-of-a-place-moves-a-child.md)
 - [A stay whose check-out was in dispute answered a later report](disputed-check-out-answers-a-later-report.md)
+- [A disputed check-out hid the death that came with it](disputed-check-out-hides-a-death.md)
 - [A guest whose check-out was in dispute was exported as plainly there](disputed-check-out-is-exported-as-a-stay.md)
 - [A disputed death counted as found](disputed-death-counts-as-found.md)
 - [A dispute between dead and alive was shown and exported as dead](disputed-death-is-shown-as-a-death.md)
 - [A guest's disputed death was shown as certain](disputed-death-of-a-guest-is-a-death.md)
 - [A disputed match was announced as confirmed](disputed-match-is-called-confirmed.md)
+- [Twin stocks that are both in dispute are listed and counted twice](disputed-twins-double-a-stock.md)
 - [Dividing a fleet strands an answer that is on the road](division-strands-a-fetch.md)
 - [A double click accepts two reports](double-click-accepts-two-reports.md)
 - [The Drive page shows a doubtful fill as a success](doubtful-fill-is-shown-as-finished.md)
+- [A phone gave a drive's old writes new positions at every visit](drive-has-a-write-placed-at-every-visit.md)
 - [A drive left out the copies that a device only carried](drive-leaves-out-carried-copies.md)
 - [A drive leaves out the reports in the tray](drive-leaves-out-the-tray.md)
 - [A link on a drive destroyed the laptop's store](drive-link-overwrites-store.md)
@@ -243,6 +263,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An export from an old disk gave somebody who had since been protected](export-goes-back-on-an-old-disk.md)
 - [An export replaced the last one before it was on the disk](export-is-not-synced.md)
 - [An export gave news of a protected person that came while it ran](export-misses-news-of-the-withheld.md)
+- [An export names a marked woman as her child's relative](export-names-a-marked-relative.md)
 - [A phone's export was empty, and exited with 0](export-on-a-phone-is-silently-empty.md)
 - [An export with no token emptied the earlier file](export-with-no-token-empties-the-file.md)
 - [An exported age came back as a date](exported-age-comes-back-as-a-date.md)
@@ -285,6 +306,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A device on a full drive forgot a revocation when it was restarted](full-drive-forgets-a-revocation.md)
 - [A device on a full drive kept a revocation and forgot its annulment](full-drive-forgets-an-annulment.md)
 - [A device on a full drive hands no writes on](full-drive-hands-no-writes-on.md)
+- [A shelter on a full drive showed a person whom its own camp had marked](full-drive-kiosk-shows-a-marked-person.md)
 - [Staff cannot sign in on a full drive](full-drive-locks-staff-out.md)
 - [A full drive still failed the desk's pages and backups](full-drive-still-fails-the-desk.md)
 - [A full drive stopped reads, searches and status](full-drive-stops-reads.md)
@@ -316,6 +338,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Any handheld could lift a mark or hide a report, and the kiosk believed a revoked one](handheld-lifts-a-mark.md)
 - [A handheld uncovered a withheld person by editing her sighting](handheld-uncovers-a-namesake.md)
 - [A truck with no disk space did not hand on a last copy](handover-leaves-out-carried-copies.md)
+- [Columns such as "Consentimiento" and "Deceased" become notes unasked](headings-that-protect-become-notes.md)
 - [A mark that was held back protected nobody](held-back-mark-protects-nobody.md)
 - [Fetching old slices for a far route held up the devices that did it](helping-a-far-route-holds-up-the-helper.md)
 - [A hidden row was imported with no remark](hidden-row-is-imported-unsaid.md)
@@ -332,12 +355,15 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - ["Import as shown" could do something else](import-differs-from-the-plan-shown.md)
 - [Another fleet took one account of a dispute for the truth](import-drops-a-dispute.md)
 - [A rollback after an import went unnoticed](import-leaves-no-session.md)
+- ["Import as shown" checks one plan and carries out another](import-plans-a-second-time.md)
 - [One long row took all of a device's memory](import-takes-all-memory.md)
 - [An imported report stayed missing although she was on a roster](imported-report-is-not-answered-by-a-stay.md)
 - [An import can erase notes that its file never had](imports-erase-later-notes.md)
 - [One interrupted `fill` made a drive look damaged for good](interrupted-fill-spoils-the-drive.md)
+- [An interrupted import leaves departed and dead guests checked in](interrupted-import-leaves-the-dead-in-shelter.md)
 - [An interrupted undo checked departed guests in for good](interrupted-undo-checks-guests-in.md)
 - [`join --at` forgot the address](join-forgets-the-address.md)
+- [Joining at a shelter on a full drive spent the code](join-on-a-full-drive-spends-the-code.md)
 - [Joined words raise no alert](joined-words-raise-no-alert.md)
 - [A search with no report missed later news of its confirmed match](keep-looking-misses-later-news.md)
 - [Settling a count absorbed a hand-out](keep-this-one-swallows-a-hand-out.md)
@@ -365,11 +391,14 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A camp that was added later was missing from status and from searches](later-camp-never-listed.md)
 - [A truck's later pages had better hits](later-pages-have-better-hits.md)
 - [Two copies of the fleet's key gave two later shelters the same range of volunteers' numbers](later-shelters-share-a-range.md)
+- [A later sighting raised no alert, though a search found it](later-sighting-raises-no-alert.md)
 - [After a take that left out a stolen laptop's writes, the kiosk gave a protected person's place](left-out-mark-opens-the-kiosk.md)
 - [A row that was left out dropped its "do not disclose"](left-out-row-drops-its-mark.md)
 - [Lifting a namesake's mark lifted the protected person's](lifting-one-mark-frees-another-person.md)
+- [*Same person* silently left out a sighting that had been ruled out](link-leaves-out-a-ruled-out-sighting.md)
 - [A linked sighting that was not on the device was passed over in silence](linked-news-that-is-not-here.md)
 - [Linking two parents' reports did not tell the other camp](linked-reports-alert-nobody.md)
+- [A phone listed a link, and later said that there was none](links-go-backward.md)
 - [A list doubled when it was saved as a workbook](list-saved-as-a-workbook-doubles.md)
 - [A list with no headings lost its first person](list-with-no-headings-loses-a-person.md)
 - [A listed peer was dialled only if a hub heard its beacon](listed-peer-is-not-dialled.md)
@@ -401,6 +430,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A workbook with many styles stopped a shelter](many-styles-stop-the-shelter.md)
 - [A mark made a second report](mark-makes-a-second-report.md)
 - [A mark on a guest who had left protected nobody, and invented a sighting](mark-on-a-departed-guest-covers-nobody.md)
+- [A mark took a minute to reach a shelter that was in range](mark-waits-a-minute-in-range.md)
 - [A standing search never sent for its matches beyond the first ten](matches-beyond-ten-are-never-fetched.md)
 - [A vehicle's large burst is late to its third disk through a repeater on a slow radio](megabyte-through-a-repeater-on-a-slow-radio.md)
 - [Mending the log corrupted a sound database](mending-the-log-spoils-the-database.md)
@@ -408,6 +438,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A message was read in "South", and unread in "South camp"](message-is-read-and-unread.md)
 - [One camp's receipt silenced a message in another](message-read-elsewhere-is-never-shown.md)
 - [The list of the missing was wrong in both directions](missing-list-is-wrong.md)
+- [A stock that is moved beside the same item is taken for its twin](moved-stock-is-taken-for-a-twin.md)
 - [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
 - [Namesakes exposed a protected person](namesakes-expose-the-withheld.md)
 - [A narrowed search denied a sighting](narrowed-search-denies-a-sighting.md)
@@ -433,6 +464,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A fill relied on unsigned boxes, which a take refuses after a revocation](old-drive-is-not-made-whole.md)
 - [An old copy of the fleet's key gave two shelters the same range of volunteers' numbers](old-key-gives-two-shelters-one-range.md)
 - [After the upgrade, a sheet's old note can stand beside its new one](old-note-stands-beside-the-new.md)
+- [An old register that was imported late buried a death](old-register-revives-the-dead.md)
 - [A retry counts again once its key has been forgotten](old-retry-keys-are-forgotten.md)
 - [Old slices for a wiped shelter took the room of a truck's crew](old-slices-take-the-crews-room.md)
 - [A ruling doubled the writes that the first release had already written again](old-stand-ins-are-written-a-third-time.md)
@@ -454,6 +486,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A standing search for one word never alerted](one-word-search-never-alerts.md)
 - [One long value stopped `revoke --undo-since` for good](one-write-blocks-the-undo.md)
 - [Only JSON true counted as "do not disclose"](only-json-true-is-a-mark.md)
+- [The writes of a fleet's only laptop stayed saved though they were on three disks](only-laptops-writes-stay-saved-among-districts.md)
+- [A full phone's write stayed saved beside the only shelter of its fleet or district](only-shelters-word-is-never-confirmed.md)
 - [The OpenAPI description was inexact](openapi-is-inexact.md)
 - [Ordinary stocktakes were refused, or made a dispute](ordinary-stocktakes-are-refused.md)
 - [A write that has been written again stays saved on its writer](originals-stay-saved.md)
@@ -468,14 +502,17 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A shelter that had lost its disk could not load its own export](own-sheet-cannot-restore-a-lost-shelter.md)
 - [A full phone stopped again and again after a repair](own-text-takes-the-room-of-parity.md)
 - [After a lost disk, a phone's own text can stay pending though its hub has it](own-text-waits-half-an-hour.md)
+- [A search never left a camp whose only link was one of its own phones](own-walker-carries-no-search.md)
 - [A page break split twin stock](page-break-splits-twin-stock.md)
 - [A parked truck's fetch waits until it leaves and comes back](parked-truck-never-fetches.md)
 - [A vehicle that stayed beside a shelter could not read a record that it had edited](parked-vehicle-never-gets-a-copy.md)
 - [A parked vehicle's write stayed on too few disks while the camp's hub hung](parked-vehicle-writes-beside-a-hung-hub.md)
+- [A count is in dispute if only some of the amounts in a lost sum turn up](part-of-a-lost-sum-turns-up.md)
 - [A lone phone's partial record can become unavailable](partial-blind-edit-becomes-unavailable.md)
 - [Parts of bundles jam a small truck, beside phones that have room](parts-of-bundles-jam-a-small-truck.md)
 - [A desk that was left signed in gave away its account](password-changed-without-old.md)
 - [A column of Person Finder's CSV was not kept](person-finder-column-is-not-kept.md)
+- [A Person Finder row that asks for "do not disclose" marks nobody](person-finder-refusal-marks-nobody.md)
 - [A person was taken for the headings](person-is-taken-for-the-headings.md)
 - [Corrections and verdicts never reached an importer](pfif-corrections-never-cross.md)
 - [A PFIF file's encoding was not named](pfif-encoding-is-not-named.md)
@@ -516,10 +553,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - ["Do not disclose" lapsed with no attacker](protection-is-narrower-than-matching.md)
 - [About a hundred quick restarts ended a wiped phone's day of "catching up" in seconds](quick-restarts-end-the-wait-for-own-text.md)
 - [A repair took read errors for damage](reads-fail-during-a-repair.md)
+- [A device called a record unavailable just after it had read it](record-just-read-becomes-unavailable.md)
 - [Reading a record with over 8 MB of bodies dropped a phone's link](record-with-many-bodies-drops-the-link.md)
 - [A stocktake had the phone's own earlier hand-out taken off it again](recount-takes-own-amount-off-again.md)
 - [A recount has the amounts that its phone had shown taken off again](recount-takes-shown-amounts-off-again.md)
+- [After a recount, part of a lost sum that turns up counts twice](recount-then-part-of-a-sum-counts-twice.md)
 - [A report form that failed after its write was written again](refused-report-is-written-twice.md)
+- [A text that every neighbour had refused stayed on one disk after they had made room](refused-second-copy-is-never-offered-again.md)
 - [A refused `--undo-since` did not say that the device had been revoked](refused-undoing-hides-the-revocation.md)
 - [A register checked out a guest who had come back](register-checks-out-a-returned-guest.md)
 - [A rejected death left its place behind](rejected-death-leaves-its-morgue.md)
@@ -552,6 +592,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A repaired shelter's kiosk showed people whom it had been hiding](repaired-kiosk-tells-too-much.md)
 - [A repaired laptop's kiosk stayed shut after a truck had brought everything back](repaired-kiosk-waits-for-a-second-truck.md)
 - [A stocktake at a repaired laptop had an earlier hand-out taken off again](repaired-laptop-takes-a-hand-out-twice.md)
+- [After a repair that lost a write, a laptop's drives cannot be taken whole](repaired-laptops-drives-close-kiosks.md)
 - [A repaired phone showed a new session an older count for a moment](repaired-phone-beside-its-hub-shows-an-older-count.md)
 - [A nearly full phone said "catching up" for ever after a repair](repaired-phone-has-no-room-to-catch-up.md)
 - [A repaired phone showed an older count as whole, though it had the later write](repaired-phone-shows-an-older-count.md)
@@ -559,6 +600,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A repaired shelter's search gave a name that it had shown corrected](repaired-search-gives-old-names.md)
 - [One earlier record with a like name made a repaired shelter refuse a whole search](repaired-shelter-cannot-find-its-new-records.md)
 - [A shelter that had lost one of its own writes hid the reports that its camp made afterwards](repaired-shelter-hides-new-reports.md)
+- [A repaired shelter's new writes do not depend on what the damage took](repaired-shelters-write-forgets-its-past.md)
 - [A repaired vehicle never again showed its edit of a record that had yet to reach it](repaired-vehicle-hides-its-edits-for-good.md)
 - [Repeated headings became people](repeated-headings-become-people.md)
 - [Repeating `revoke` used up a shelter's rulings on a device](repeated-revoke-uses-up-its-rounds.md)
@@ -572,6 +614,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A report that is deleted and sent again never reaches the tray](resent-report-keeps-a-withdrawn-key.md)
 - [A restart silently ended an open search](restart-empties-an-open-search.md)
 - [A restart forgets which records were read last](restart-forgets-the-last-read.md)
+- [A shelter that stopped just after a message arrived never announced it](restart-forgets-to-announce-a-message.md)
 - [A restart undid a sign-out that was made on a full drive](restart-undoes-a-sign-out.md)
 - [An amount on an age that had been unset passed for the unsetting device's word](restarted-count-hides-its-amounts.md)
 - [A phone that restarts between passes never hands over a lost neighbour's sighting](restarts-strand-a-second-copy.md)
@@ -583,10 +626,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A restore reopens a search that staff had stopped](restore-reopens-a-stopped-search.md)
 - [An older drive stopped a search, and the latest did not start it again](restore-stops-a-live-search.md)
 - [`lost --restore` sent for only 256 texts, and said that it had sent for all](restore-stops-at-256-texts.md)
+- [`lost --restore` took a thin link for a vehicle](restore-takes-a-thin-link-for-a-vehicle.md)
 - [A handheld's expiry that had been put back could pass for a shelter's](restored-expiry-passes-for-a-shelters.md)
 - [Words that had waited in their form were dated today](restored-form-is-dated-today.md)
 - [A full phone that is alone says "catching up" for days after a restore](restored-full-phone-catches-up-for-days.md)
 - [A restored laptop showed another district's count older than it had shown it](restored-laptop-shows-older-far-news.md)
+- [A kiosk stayed shut after a truck had restored its whole log](restored-log-leaves-the-kiosk-shut.md)
+- [A restored shelter says that it did not make its own writes](restored-shelter-disowns-its-writes.md)
 - [A restart made a restored shelter forget that it was behind, and nothing else could](restored-shelter-forgets-that-it-is-behind.md)
 - [A shelter that had lost its store gave a volunteer's number out again](restored-shelter-gives-a-number-twice.md)
 - [A restored shelter refused every request](restored-shelter-is-mute.md)
@@ -652,6 +698,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A passing drone makes a phone drop a second copy that is not custodied](second-copy-dropped-below-the-floor.md)
 - [A second copy erases a keeper's index](second-copy-erases-a-keepers-names.md)
 - [A second copy is never handed over again once the truck that took it is destroyed](second-copy-waits-for-a-destroyed-truck.md)
+- [Two counts of one item that were added apart looked like two stocks](second-count-apart-is-not-flagged.md)
 - [A second damage during an unfinished repair stops it](second-damage-stops-a-repair.md)
 - [With laptops in only one or two camps, a record ended whole at fewer than three of them](second-laptops-never-get-the-text.md)
 - [A fixed link was not used if its laptop was not the hub](second-laptops-peer-is-unused.md)
@@ -659,6 +706,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A second repair waits for a write that the first knew to be gone](second-repair-waits-for-a-write-that-is-gone.md)
 - [A second sheet's blank column of notes erased a note with a heading](second-sheet-erases-a-headed-note.md)
 - [A second sheet's blank column of notes erases a note with no heading](second-sheet-erases-a-plain-note.md)
+- [A register's second stay is merged with the first, or swapped with it](second-stay-is-confused-with-the-first.md)
 - [When one truck left in the middle of a transfer, a second with the same text did not finish it](second-truck-does-not-finish-a-transfer.md)
 - [A phone that lost its disk twice showed its own text as pending](second-wipe-forgets-the-session-wrote.md)
 - [A section's title was reported missing](section-title-is-reported-missing.md)
@@ -679,10 +727,12 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An undated stocktake from before the upgrade replaces later changes, once](sheet-from-before-the-upgrade.md)
 - [A sheet did not replace its own notes](sheet-keeps-its-own-replaced-notes.md)
 - [A sheet's "do not disclose" was ignored](sheet-mark-is-ignored.md)
+- [A sheet's later death or injury was outranked by earlier sightings](sheets-death-is-dated-at-the-check-out.md)
 - [Sheets took a disputed or absent value for a plain one](sheets-hide-disputes-and-pending-values.md)
 - [A sheet erased notes that it never had](sheets-still-erase-added-notes.md)
 - [Sheets still undid the desk's work in five ways](sheets-still-undo-the-desk.md)
 - [A shelter that is 71% full drops the texts that it had fetched](shelter-evicts-fetched-text.md)
+- [A shelter dropped accepted fetches in silence](shelter-forgets-fetches.md)
 - [A time with GMT+3 was not read](short-offset-is-not-a-date.md)
 - [What a phone showed while its drive was full dropped out of its past](shown-on-a-full-drive-is-forgotten.md)
 - [A district that a map leaves with two camps keeps its texts at two shelters](shrunken-district-keeps-two-copies.md)
@@ -692,8 +742,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A sighting about an expired person stayed on the kiosk](sighting-outlives-its-expired-person.md)
 - [A sighting waited for a lost update if its phone had shown over 256 writers](sighting-waits-after-reading-many-writers.md)
 - [A sighting waited for a lost update that its phone never showed](sighting-waits-for-unrelated-loss.md)
+- [A small truck's fetch of a sighting about a large roster never ends](sighting-with-a-large-subject-is-never-fetched.md)
 - [Sightings did not get through, though radio links could carry them](sightings-stop-at-the-edge-of-a-camp.md)
 - [A signature became a guest](signature-line-is-a-guest.md)
+- [An earlier program destroyed the writes in a newer folder](signed-pasts-kept-the-old-format-number.md)
 - [A version of a sheet that was skipped undoes a later one](skipped-version-undoes-a-later-one.md)
 - [A very slow link was reset while a phone's writes were still arriving](slow-link-is-reset-while-it-works.md)
 - [A slow link to a fixed peer was dropped again and again](slow-link-stalls-a-phone.md)
@@ -711,6 +763,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A stale edit that names no version can fill in a field that was cleared since](stale-edit-with-no-version.md)
 - [An old copy of the fleet's key can give one camp a second number](stale-key-gives-one-camp-two-numbers.md)
 - [A verdict from an older page erased a colleague's](stale-verdict-replaces-a-colleagues.md)
+- [A staler phone that carries on second brings back a corrected death](staler-phone-revives-a-corrected-death.md)
 - [Sign-ins that were never finished took unbounded memory](stalled-sign-ins-eat-memory.md)
 - [One vanished browser blocked every import](stalled-upload-blocks-all-imports.md)
 - [An amount that was written again could count twice](stand-in-counts-beside-its-original.md)
@@ -720,6 +773,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A family was not told of news under another of their relative's names](standing-search-misses-another-name.md)
 - [A waiting family was never alerted](standing-search-misses.md)
 - [A verdict on a search with no report could not be undone](standing-search-verdict-is-final.md)
+- [A row whose status has free words cannot be imported](status-in-free-words-cannot-be-imported.md)
 - [A widow was imported as dead, and guests who were here were checked out](status-is-read-by-its-first-word.md)
 - ["Left arm broken" checked a guest out](status-prefix-checks-out.md)
 - [A status with a capital letter meant nothing to the desk](status-with-a-capital.md)
@@ -736,6 +790,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A stranded write hid its record whenever the drive was full or the hub was lost](stranded-write-hides-its-record.md)
 - [A shelter held stranded writes, and its searches said nothing of them](stranded-writes-go-unseen.md)
 - [Strangers hid a likely match](strangers-hid-a-likely-match.md)
+- [Strangers hid a name that agrees but begins otherwise](strangers-hide-a-related-name.md)
 - [A new guest was taken for a stranger whose row had the same digest](strangers-share-a-row-digest.md)
 - [Three small holes were open to strangers](strangers-small-holes.md)
 - [A stray phone made a silent camp's news look fresh](stray-phone-freshens-a-silent-camp.md)
@@ -748,6 +803,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Suspended phones stalled a camp](suspended-phones-stall-the-camp.md)
 - [After a repair, a laptop's drive did not restore its standing searches](take-after-a-repair-restores-no-searches.md)
 - [`take` calls a good drive empty when given its inner folder](take-misjudges-the-drives-own-folder.md)
+- [`drive take` never ends on a phone that has no room for the whole drive](take-never-ends-on-a-full-phone.md)
 - [`take` exited 0 and left texts on the drive](take-skips-texts-behind-an-edition.md)
 - [A desk test's laptop could lose its port while it was stopped](test-laptop-loses-its-port.md)
 - [A text that came by drive was not sent to the waiting family](text-by-drive-is-not-pushed.md)
@@ -759,6 +815,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A thin link's budget left out the transport's overhead](thin-budget-leaves-out-overhead.md)
 - [A thin link whose dial was accepted and not answered was never dialled again](thin-dial-waits-for-ever.md)
 - [A shelter on a full drive hung up its thin link](thin-link-of-a-full-drive-hangs-up.md)
+- [A thin link opened a kiosk that lacked a mark](thin-link-opens-a-doubtful-kiosk.md)
 - [Enrolments and reconnections overran the daily budget](thin-link-overruns-its-budget.md)
 - [A thin link's peer on the camp's network hid phones that had only IPv6](thin-peer-hides-ipv6-phones.md)
 - [A thin link's radio carried beacons, and even an ordinary link](thin-radio-is-guessed-from-the-order-of-events.md)
@@ -769,23 +826,29 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A third copy can be late when it has to cross a repeater](third-copy-is-late-through-a-repeater.md)
 - [A write stays saved when its third holder has only its first place](third-holder-has-only-the-first-place.md)
 - [Thousands of strangers hide a likely match](thousands-of-strangers-hide-a-likely-match.md)
+- [A vehicle that heard two others linked to only one](three-trucks-in-a-line-never-link.md)
 - [A timer showed a write without what it depended on](timer-shows-write-without-its-past.md)
+- [A title in the middle of a list becomes a person, and an item is passed over as a total](titles-and-totals-are-guessed.md)
 - [A lost block was not mended after a kill tore the parity](torn-parity.md)
 - [The totals added up different items](totals-add-up-different-items.md)
 - [The totals counted imported people whom nobody had reported](totals-count-imported-sightings.md)
+- [The totals cut a number short on a phone](totals-cut-a-number-on-a-phone.md)
 - [The totals split "box" and "boxes"](totals-split-box-and-boxes.md)
 - [A carrier drops copies in transit before they are custodied](transit-drops-what-is-not-custodied.md)
 - [A truck's driver is told to drive on before a phone that has just been switched on has its news](truck-drives-on-before-a-lone-phone-is-a-hub.md)
 - [A truck drops a carried write once one other truck has it](truck-drops-a-write-for-one-truck.md)
+- [A truck dropped the text that its crew had fetched](truck-drops-the-text-that-it-fetched.md)
 - [A truck claimed to search the records that it carried](truck-overstates-its-search.md)
 - [A parked truck's own write stayed on two disks](truck-write-on-two-disks.md)
 - [After a ruling, a phone and the shelters put different values first](twin-changes-the-first-value.md)
 - [A guest's twin escaped the mark](twin-guest-escapes-the-mark.md)
 - [A guest's twin outlived a check-out](twin-guest-outlives-a-check-out.md)
+- [A stock that both twins count as 70 is listed as 90](twin-stocktakes-add-hand-outs-back.md)
 - [A relative, a verdict or a long note brought back a twin](twins-are-merged-in-some-places-only.md)
 - [A second shelter's import brought back a rejected death](twins-bring-back-a-rejected-death.md)
 - [Twins doubled on the second day](twins-double-on-the-second-day.md)
 - [Two drills that started together wrote to each other's devices](two-drills-share-their-ports.md)
+- [A modified device that signs two histories splits the shelters for good](two-histories-split-the-shelters.md)
 - [Two likely columns were both unused](two-likely-columns-are-both-unused.md)
 - [Two lost blocks of the log cost every later commit](two-lost-blocks-of-the-log.md)
 - [Two shelters that ruled on one new record made two records](two-rulings-double-a-record.md)
@@ -812,15 +875,19 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Undoing a thief's edits made old news the latest](undo-makes-old-news-the-latest.md)
 - [What a thief wrote of a guest stayed, once staff had moved her bed](undo-misses-a-guest-whose-bed-moved.md)
 - [Undoing two stolen phones swapped their values for ever](undo-of-two-thieves-never-ends.md)
+- [An undo at a full shelter made a reunited person missing again](undo-on-a-full-shelter-revives-old-values.md)
+- [`revoke --undo-since` ignores a time's offset](undo-since-ignores-an-offset.md)
 - [Hand-outs that were logged during `revoke --undo-since` vanished from the count](undo-swallows-hand-outs.md)
 - [Undoing a thief's edit makes a handheld's earlier value a shelter's](undo-vouches-for-a-handheld.md)
 - [A guest whom a thief made up stayed on a family's card after the undo](undone-guest-stays-on-the-card.md)
 - [A thief's "Not them" still hid a match after it had been undone](undone-verdict-hides-a-match.md)
+- [A sighting with the status "still missing" counts its person as found](unknown-status-counts-as-found.md)
 - [A sent-out search for a less alike name never came back](unlike-search-is-crowded-out.md)
 - [Rows from before there were marks were imported twice](unmarked-rows-are-imported-twice.md)
 - [A replayed beacon took a camp's hub away](unproved-beacon-deposes-hub.md)
 - [A block that the drive could not read was never mended](unreadable-block.md)
 - [A formula with no value lifted a protection](unsaved-formula-lifts-protection.md)
+- [An edit with no `seen` makes later writes wait for a record that was never shown](unseen-record-delays-a-sighting.md)
 - [An edit that unset `again/ID` buried a held-back report](unset-marker-buries-a-held-back-report.md)
 - [An edit that a phone never showed keeps it from reading at its next camp](unshown-edit-parks-a-phone.md)
 - [A mark that was held back, or still on its phone, missed former names](unshown-mark-misses-former-names.md)
@@ -830,10 +897,12 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An upgrade disputed every hand-out](upgrade-disputes-every-hand-out.md)
 - [An upgrade leaves a nearly full phone read-only](upgrade-leaves-a-phone-read-only.md)
 - [An upgrade made the reunited missing](upgrade-makes-the-reunited-missing.md)
+- [An upgraded shelter's index differs from a new shelter's](upgraded-index-differs-from-a-new-one.md)
 - [After an upgrade, two shelters differed on a record that had been ruled on](upgraded-shelters-differ-on-an-unsure-stand-in.md)
 - [In one valley with faults, some records never became whole at three shelters](valley-100-faults-leaves-records-partial.md)
 - [Revoking a device repaired nothing that it had overwritten](vandalism-outlives-revocation.md)
 - [A vehicle could not read a record that its crew had edited, though its log had it](vehicle-cannot-read-what-it-edited.md)
+- [A repaired device shows a record without its own lost edit once it has met a vehicle](vehicle-ends-the-wait-for-an-own-edit.md)
 - [With fewer than three shelters, a vehicle that is full of summaries carries no more news](vehicle-fills-with-summaries-among-two-shelters.md)
 - [A vehicle's own held-back write stayed on two disks](vehicles-held-back-write-stays-on-two-disks.md)
 - [What a vehicle's crew wrote stayed on one or two disks in most company](vehicles-writes-miss-three-disks.md)
@@ -847,6 +916,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A second laptop that is away from its camp made that camp's news look fresh](visiting-laptop-freshens-its-camp.md)
 - [A laptop in another camp was never told of custody](visiting-laptop-is-never-custodied.md)
 - [A visiting laptop kept trucks from being given a camp's writes](visiting-laptop-keeps-writes-from-trucks.md)
+- [A visitor's undated sighting buried a death](visitors-sighting-buries-a-death.md)
+- [A volunteer cannot join again once the first shelter's name is gone](volunteer-cannot-rejoin.md)
 - [A volunteer could write under a shelter's name](volunteer-takes-shelter-name.md)
 - [A wiped phone that was restarted daily never stopped waiting for lost text](wait-for-own-text-starts-again.md)
 - [The waiting card gave a family's contact from before their report was corrected](waiting-card-keeps-the-old-contact.md)
@@ -857,11 +928,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After a wipe, an accepted draft made a second record, and a warning went](wipe-forgets-an-acceptance.md)
 - [A wiped laptop's sighting did not answer its own report](wiped-laptop-cannot-answer-its-report.md)
 - [A wiped laptop refused everything beside its own phones, after a map had moved its camp](wiped-laptop-of-a-moved-camp-waits.md)
+- [A wiped laptop refuses new reports until its whole history has crossed a thin link](wiped-laptop-takes-no-reports.md)
 - [A wiped laptop's writes stay saved among full phones](wiped-laptops-writes-stay-saved.md)
 - [A wiped phone never learns which records it wrote](wiped-phone-never-learns-its-records.md)
 - [A wiped phone did not take back a record that it only edited, if its hub's log had skipped the edit](wiped-phone-skips-a-record-that-it-edited.md)
 - [A wiped phone on its own did not take back a record that its new log had skipped](wiped-phone-skips-its-own-record.md)
 - [A wiped phone's receipt counted for 30 minutes after it had rejoined](wiped-phones-receipt-counts-for-30-minutes.md)
+- [After a lost disk, a phone's stocktake had a hand-out taken off again](wiped-phones-recount-is-wrong.md)
 - [A very small phone that is wiped, and leaves its camp at once, goes on catching up](wiped-small-phone-walks-off.md)
 - [A truck that had lost its disk was not given a report's text again](wiped-truck-is-not-given-a-text-again.md)
 - [A workbook's number was read a thousandfold](workbook-number-is-read-a-thousandfold.md)
@@ -869,8 +942,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After heavy damage, a new session's write does not depend on what the device had shown](write-after-a-repair-forgets-what-was-shown.md)
 - [A repaired phone's writes are held back for an update that is gone, even after it carries on](write-after-a-repair-waits-for-what-is-gone.md)
 - [A phone lost its copy of its own text when the write reached the hub by a vehicle](write-overtakes-its-watch.md)
+- [A phone's earlier write stayed on one disk though it had company](write-stays-on-one-disk-in-company.md)
 - [A write could travel without its writer's certificate](write-travels-without-its-certificate.md)
 - [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)
 - [Writing a stranded write again swallowed hand-outs, and made old news the latest](written-again-changes-its-meaning.md)
 - [An amount that was written again counted twice when the original turned up](written-again-counts-twice.md)
 - [A message that its recipient wrote again was never announced](written-again-message-is-silent.md)
+- [A year of birth in a column of dates makes a child 121](year-in-a-date-cell-makes-a-child-121.md)
