@@ -653,3 +653,31 @@ Three tests are gone. Each is judged below.
 | `a_repaired_shelter_shows_its_other_records_though_fifty_updates_are_gone`, `a_repaired_phone_that_has_released_a_record_shows_its_own_unrelated_one` and `a_stock_that_is_moved_beside_another_is_not_its_twin` must now pass | The same steps and assertions as their expected failures |
 | `a_refusal_of_consent_sets_the_mark_or_is_asked_about`, `a_cell_is_read_only_if_all_of_it_is_understood` and `a_status_that_is_not_wholly_understood_is_left_out` gained cases | Stricter |
 | The helpers of the tests of lost sums and of carrying on | As strict. One follows a new signature, and one was split in two |
+
+## A twentieth review: the changes since `88d40742`
+
+A model that wrote none of these changes reviewed them, up to `cb991986`. It ran no Rust test. Stories were played with the previous programs (old) and those of `091b47fd` (new).
+A run of the planted bugs was stopped after `hide-the-subject`, and had caught each one until then. The lab's worlds and `tools/promise-check` are unchanged.
+
+### Weaker, at least in part
+
+| change | verdict | to make it good |
+| --- | --- | --- |
+| `loose-write-behind-a-lost-place` and `small-camp-drowns-and-its-truck-is-damaged` are unchanged, but failed until changes to the stored rows were taken back | **They pass only by where the damage falls.** Of seeds 1 to 16, the first breaks `Dependencies` with 2, 3, 6 and 15, and the second `Remade` with 7. The old programs pass all 32. We did not find whether the system, the damage or the stricter checker makes the difference | Trace both, and keep seeds 2 and 7 as open stories meanwhile |
+| `sighting-with-a-large-subject-is-never-fetched` became `a_sighting_is_shown_or_refused_whatever_the_size_of_its_subject` | **Weaker:** it demands a refusal where the story demanded the record, though the bug's file already allowed that. **A unit test of that name failed with the fix, and was removed in `0f18b270` with no cause found** | Restore the unit test, as an expected failure if need be |
+| The excuse for a repaired device's held-back writes now covers shelters | **Weaker,** though order requires the wait. It covers only a saved write whose remembered past is out of reach. No new test shows that it ends | Add a case that must break once that past is back |
+| `Intact` leaves out a device's notes | **Weaker.** No client sends them, but disks may now differ in them unnoticed, and clients see them as `after` and `since` | Demand the same notes in every copy of an update |
+| The property test of sums always gives advice. `a_count_is_in_doubt_from_when_a_part_of_a_sum_turns_up_until_it_is_counted` became `with_no_advice_a_sum_that_follows_a_part_of_it_leaves_a_doubt_until_it_is_counted` | Stricter with advice, and the old order must now be exact. **Weaker without advice,** where only fixed cases remain | Run the old property without advice too |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `ThreeDisks` demands a second copy up to 60% full, an edition is no signed summary, and a writer's excuse for a missing subject ends | Stricter. No test of the judge demands that these break |
+| A repaired device is held to its past, a shelter must stop catching up, an unanswered write excuses one update, and small disks keep loans | Stricter, with tests of both outcomes |
+| `a_handheld_with_no_news_does_not_end_the_wait_for_a_stranded_hand_out`, `a_member_of_a_camp_with_no_laptop_waits_for_a_stranded_hand_out_until_a_vehicle_passes` and `a_member_of_a_camp_with_no_laptop_waits_for_a_write_that_is_gone_only_until_a_vehicle_passes` were renamed | Stricter. They were wrong to demand an older version. The record now waits for a person |
+| `a_laptop_that_has_lost_a_certificate_is_still_heard` | As strict. It was wrong to demand a report without its past. The report must be carried, and arrive after `carry-on` |
+| The tests of undoing and of pending texts read before they edit, and the first release's set-up ends the repair's wait | As strict. Each keeps its situation and its assertions |
+| Expected failures that must now pass | The same demands, or stricter for the recount and the rival amounts. The liar now also signs its false trail. Both moved stories fail with the old programs, and pass with the new |
+| `known_bug_a_lasting_mark_waits_for_a_shelter_that_was_enrolled_late` | Stricter. `Pledged` may no longer break |
+| Helpers that were split, and tests that follow new signatures | As strict |
