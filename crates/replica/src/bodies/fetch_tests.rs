@@ -1,6 +1,6 @@
 //! Every fetch ends in an answer or a refusal, and a person's goes first.
 
-use floodline_api::{Refusal, Request};
+use floodline_api::{Reading, Refusal, Reply, Request};
 use floodline_disk::MemoryDisk;
 use floodline_fleet::Role::{Handheld, Shelter, Truck};
 use floodline_record::RecordId;
@@ -87,4 +87,33 @@ fn answers_go_to_people_first_and_to_each_asker_in_turn() {
     let offers = bed.devices[HOLDER].answers_for(contact.0[1].1);
     assert_eq!(Vec::from_iter(offers.iter().map(|it| it.load)), [first, others, second, unhurried].map(Load::Body));
     assert!(offers[2].rank() < offers[3].rank());
+}
+
+#[test]
+#[should_panic(expected = "[true, true, true, true, true, true]")]
+fn known_bug_a_sighting_whose_subject_is_over_the_stated_size_is_refused() {
+    let is_shown = [15, 20, 22, 24, 28, 45].map(fetch_a_sighting_about_a_roster);
+    assert!(matches!(is_shown, [true, .., false]), "{is_shown:?}");
+}
+
+/// Returns whether it is shown. Otherwise it is refused.
+fn fetch_a_sighting_about_a_roster(edits: usize) -> bool {
+    let (mut bed, shelter, truck) = (Testbed::new(&[Shelter, Truck]), 0, 1);
+    bed.devices[truck].cx.disk = Box::new(MemoryDisk::new(1 << 20));
+    bed.restart(truck, false);
+    let subject = roster(&mut bed, shelter, edits);
+    bed.read(shelter, subject);
+    let create = json!({"kind": "sighting", "about": subject, "fields": {"name": "Ana Ruiz"}});
+    let Reply::Written(sighting) = bed.ask(shelter, Request::Create(serde_json::from_value(create).unwrap())) else {
+        panic!("not a write")
+    };
+    bed.meet(truck, shelter);
+    bed.ask(truck, Request::Fetch(sighting.record));
+    bed.meet(truck, shelter);
+    bed.skip(Millis::hours(1));
+    match bed.try_to_ask(truck, Request::Fetch(sighting.record)) {
+        Ok(Reply::Reading(Reading::Whole(_))) => true,
+        Err(Refusal::TooLarge(_)) => false,
+        other => panic!("with {edits} edits, the fetch has not ended: {other:?}"),
+    }
 }

@@ -1,0 +1,9 @@
+# A record took over 99 hours to be whole at three shelters
+
+Status: open, not reproduced
+
+**How it showed.** In one run of CI at `f554f132`, on a busy machine, the scene `short` of `tools/promise-check` found one record short of three shelters after 2, 19 and 99 hours of tours. It was whole after 324 hours, which is the last survey, so the run passed and its record was removed.
+
+**Cause.** It is unknown. Six more runs of that program passed.
+
+**Test.** There is only that scene, and no expected failure.
