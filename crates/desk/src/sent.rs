@@ -1,5 +1,7 @@
 //! The writes lately made at this desk, so that each can show how safe it is.
 
+use std::collections::BTreeMap;
+
 use floodline_api::{RecordId, UpdateId, Written};
 use serde::{Deserialize, Serialize};
 
@@ -41,14 +43,17 @@ pub async fn note(device: &Device, written: &Written, entry: EntryId, what: Stri
     }
 }
 
-/// A form that has made a report or a sighting.
+/// A form that has made or corrected a report or a sighting.
 #[derive(Serialize, Deserialize)]
 pub struct Form {
     /// It is the same however the form is changed.
     pub key: String,
     /// The fingerprint of what was typed.
     pub words: String,
+    /// The fingerprint of each field that it gave.
+    pub fields: BTreeMap<String, String>,
     pub record: RecordId,
+    pub update: UpdateId,
 }
 
 /// Newest first.

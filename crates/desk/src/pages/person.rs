@@ -119,13 +119,14 @@ pub fn after_unnamed_sighting(entry: &EntryId) -> (String, String) {
 
 pub async fn report(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
     let file = async {
-        let mut fields = new_fields(&typed, REPORT)?;
-        if let Some(response) = resent::correct(&visit, "report", &typed, REPORT, &fields).await? {
+        let given = new_fields(&typed, REPORT)?;
+        if let Some(response) = resent::correct(&visit, "report", &typed, &given).await? {
             return Ok(response);
         }
+        let mut fields = given.clone();
         fields.insert("status".into(), "missing".into());
         let written = file_report(&visit, fields, typed.key()).await?;
-        resent::note(&visit, &typed, written.record).await;
+        resent::note(&visit, &typed, &given, &written).await;
         let entry = written.record.into();
         let next = address(&entry);
         Ok(visit.wrote(&written, entry, say!("sent.report", name = typed.get("name")), &next).await.into_response())
@@ -171,12 +172,13 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
         fields.extend(typed.seen_at(visit.device.now())?.map(|seen| (SEEN_AT.into(), seen.into())));
         // Whoever has answered the question below has already said that this is another sighting.
         let is_answered = [SAME_PERSON, SOMEBODY_ELSE].contains(&typed.answer());
-        if !is_answered && let Some(response) = resent::correct(&visit, "sighting", &typed, SIGHTING, &fields).await? {
+        if !is_answered && let Some(response) = resent::correct(&visit, "sighting", &typed, &fields).await? {
             return Ok(response);
         }
         if !is_answered && let Some(question) = subject.as_ref().and_then(|subject| doubt(&typed, subject)) {
             return Ok(visit.ask("sighting", question, &typed).await);
         }
+        let given = fields.clone();
         let about: Option<EntryId> = typed.get("about").parse().ok().filter(|_| typed.answer() != SOMEBODY_ELSE);
         if let Some(about) = &about {
             fields.insert(format!("{SAME}{about}"), true.into());
@@ -184,7 +186,7 @@ pub async fn sighting(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Re
         }
         let record = about.as_ref().filter(|about| about.guest.is_none()).map(|about| about.record);
         let written = visit.device.create(Kind::Sighting, record, fields, typed.key()).await?;
-        resent::note(&visit, &typed, written.record).await;
+        resent::note(&visit, &typed, &given, &written).await;
         let entry: EntryId = written.record.into();
         if let Some(about) = &about {
             people::link(&visit.device, [about, &entry], true, &[], &typed.key()).await?;

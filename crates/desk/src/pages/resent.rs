@@ -1,17 +1,18 @@
 //! A form that has been saved, and is sent again with changes. Its answer may have been lost, or staff may have gone
 //! back to it for the next person.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::response::{IntoResponse, Redirect, Response};
-use floodline_api::{Edit, RecordId};
+use floodline_api::{Edit, WITHHELD, Written};
 use floodline_names::{Agreement, compare};
 use serde_json::Value;
 
-use super::form::{Input, NAME, Typed};
+use super::form::{NAME, Typed};
 use super::question::Question;
 use crate::address::address;
 use crate::fields::field;
+use crate::ids::fingerprint;
 use crate::problem::Outcome;
 use crate::sent;
 use crate::visit::Visit;
@@ -19,47 +20,69 @@ use crate::visit::Visit;
 const CORRECTION: &str = "correction";
 const ANOTHER: &str = "another";
 
-/// Remembers which record a form has made.
-pub async fn note(visit: &Visit, typed: &Typed, record: RecordId) {
+type Fields = BTreeMap<String, Value>;
+
+fn fingerprints(fields: &Fields) -> BTreeMap<String, String> {
+    fields.iter().map(|(field, value)| (field.clone(), fingerprint([value.to_string().as_str()]))).collect()
+}
+
+/// Remembers what a form has written. `fields` has what was typed.
+pub async fn note(visit: &Visit, typed: &Typed, fields: &Fields, written: &Written) {
     if !typed.get("key").is_empty() {
-        sent::note_form(&visit.device, sent::Form { key: typed.get("key").into(), words: typed.fingerprint(), record })
-            .await;
+        let (key, words, fields) = (typed.get("key").into(), typed.fingerprint(), fingerprints(fields));
+        let form = sent::Form { key, words, fields, record: written.record, update: written.update };
+        sent::note_form(&visit.device, form).await;
     }
 }
 
+/// What has been changed in the form since it was last saved. Only the record's own page lifts a mark.
+fn changes(last: &sent::Form, fields: &Fields) -> Edit {
+    let (mut set, now) = (fields.clone(), fingerprints(fields));
+    set.retain(|field, _| last.fields.get(field) != now.get(field));
+    let cleared = last.fields.keys().filter(|&field| !fields.contains_key(field) && field != WITHHELD);
+    Edit { set, unset: cleared.cloned().collect(), ..Edit::default() }
+}
+
 /// Asks whether the form corrects the record that it made before, and if so corrects it. `fields` has what was typed.
-/// Gives nothing if the form is to make a record.
+/// Gives nothing if the form is to make a record, or is a retry of the one that did.
 pub async fn correct(
     visit: &Visit,
     section: &'static str,
     typed: &Typed,
-    inputs: &[Input],
-    fields: &BTreeMap<String, Value>,
+    fields: &Fields,
 ) -> Outcome<Option<Response>> {
     // A device that cannot read the earlier record can still save a new one.
     let earlier = sent::forms_with_key(&visit.device, typed.get("key").into()).await.unwrap_or_default();
-    let is_new = earlier.iter().all(|form| form.words != typed.fingerprint()) && typed.answer() != ANOTHER;
-    let Some(record) = earlier.first().filter(|_| is_new).map(|form| form.record) else { return Ok(None) };
+    let words = typed.fingerprint();
+    let alike = earlier.iter().find(|form| form.words == words);
+    let last = earlier.iter().find(|form| alike.is_none_or(|alike| alike.record == form.record));
+    let Some(last) = last.filter(|_| typed.answer() != ANOTHER) else { return Ok(None) };
+    let (record, page) = (last.record, address(&last.record.into()));
+    let is_as_created = alike.is_some_and(|form| form.update == record);
+    if last.words == words {
+        return Ok((!is_as_created).then(|| Redirect::to(&page).into_response()));
+    }
     let Ok(Some(view)) = visit.device.read(record).await else { return Ok(None) };
-    let (name, page) = (field(&view, NAME.field), address(&record.into()));
-    if compare(&name, typed.get(NAME.field)) == Agreement::Different {
+    let name = field(&view, NAME.field);
+    if alike.is_none() && compare(&name, typed.get(NAME.field)) == Agreement::Different {
         return Ok(None);
     } else if typed.answer() != CORRECTION {
-        let answers = vec![(CORRECTION, say!("question.correct_it")), (ANOTHER, say!("question.save_another"))];
+        let mut answers = vec![(CORRECTION, say!("question.correct_it"))];
+        // The words that made a record have its retry key, so they cannot make another.
+        answers.extend((!is_as_created).then(|| (ANOTHER, say!("question.save_another"))));
         let question = Question { text: say!("question.resent", name = name), answers, back: page };
         return Ok(Some(visit.ask(section, question, typed).await));
     }
-    let mut set = fields.clone();
-    set.retain(|field, new| view.values(field).all(|old| old.value != *new));
-    let is_cleared = |field: &&str| !fields.contains_key(*field) && view.values(field).any(|it| it.by == Some(record));
-    let unset = inputs.iter().map(|input| input.field).filter(is_cleared).map(String::from).collect();
-    let edit = Edit { set, unset, ..Edit::default() };
+    let edit = changes(last, fields);
     if edit == Edit::default() {
         return Ok(Some(Redirect::to(&page).into_response()));
     }
-    // The form showed none of what other desks have written since, so that stays beside the changes.
-    let writers = view.fields.values().flatten().filter_map(|value| value.by);
-    let seen = writers.filter(|by| by.writer.device == record.writer.device).collect();
-    let written = visit.device.edit(record, edit, seen, typed.key()).await?;
+    // The form showed nothing that anybody else has written since, even at this desk, so that stays beside the changes.
+    let seen = BTreeSet::from_iter(earlier.iter().filter(|form| form.record == record).map(|form| form.update));
+    // The same words are a new write each time that the form comes back to them.
+    let mut keyed = typed.clone();
+    keyed.0.insert("corrects".into(), last.update.to_string());
+    let written = visit.device.edit(record, edit, Vec::from_iter(seen), keyed.key()).await?;
+    note(visit, typed, fields, &written).await;
     Ok(Some(visit.wrote(&written, record.into(), say!("sent.edit", name = name), &page).await.into_response()))
 }

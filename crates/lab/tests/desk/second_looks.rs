@@ -71,3 +71,35 @@ fn a_family_is_told_of_a_later_sighting_that_only_a_search_finds() {
         laptop.comes_to_say("/waiting", place);
     }
 }
+
+#[test]
+fn a_correction_from_a_resent_form_keeps_a_colleagues_edit() {
+    let laptop = Laptop::start();
+    let form = laptop.page("/sighting");
+    let send = |status, age| {
+        let typed = [("name", NAME), ("status", status), ("place", "Clinic"), ("age", age), ("answer", "correction")];
+        form.send("/sighting", &typed).parse().unwrap()
+    };
+    let record = send("injured", "58");
+    laptop.edit(record, json!({ "set": { "status": "dead", "place": "Morgue" } }));
+    assert_eq!(send("injured", "59"), record);
+    let saved = ["status", "place", "age"].map(|field| laptop.values(record, field));
+    assert_eq!(saved, [[json!("dead")], [json!("Morgue")], [json!(59)]]);
+    send("alive", "59");
+    let statuses = laptop.values(record, "status");
+    assert!(statuses.contains(&json!("dead")) && statuses.contains(&json!("alive")), "{statuses:?}");
+}
+
+#[test]
+fn a_form_can_be_corrected_back_to_any_earlier_wording() {
+    let laptop = Laptop::start();
+    let (form, typed) = (laptop.page("/sighting"), |status| [("name", NAME), ("status", status), ("place", "Clinic")]);
+    let record = form.send("/sighting", &typed("alive"));
+    for status in ["dead", "alive", "dead", "alive"] {
+        let question = form.question("/sighting", &typed(status));
+        for _ in 0..2 {
+            assert_eq!(question.send("/sighting", &[("answer", "correction")]), record);
+            assert_eq!(laptop.values(record.parse().unwrap(), "status"), [status]);
+        }
+    }
+}
