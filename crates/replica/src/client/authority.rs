@@ -2,7 +2,7 @@
 
 use floodline_api::is_explicit_false;
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, Field, Record, RecordId, Slot, UpdateId, Value};
+use floodline_record::{DeviceId, Field, Record, RecordId, Slot, UpdateId, Value, is_device_note};
 
 use crate::membership::Membership;
 
@@ -55,7 +55,9 @@ pub(crate) fn is_in_force(membership: &Membership, id: RecordId, record: &Record
 
 /// A record does not say who added each amount, so any of its editors may have, or anybody if it has too many to name.
 pub(super) fn bears_on_revoked(membership: &Membership, id: RecordId, record: &Record) -> bool {
-    let values = record.fields.values().flat_map(|field| &field.values).map(|value| value.by);
+    // A device's note can outlast the value that it describes, and then nothing reads it.
+    let fields = record.fields.iter().filter(|(name, _)| !is_device_note(name));
+    let values = fields.flat_map(|(_, field)| &field.values).map(|value| value.by);
     let is_counting = |name: &str, field: &Field| match field.values.as_slice() {
         [] => record.has_amounts_in(name),
         values => values.iter().any(|value| record.has_amounts_after(id, name, value)),

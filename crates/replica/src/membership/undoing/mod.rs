@@ -980,4 +980,18 @@ mod tests {
             ["missing"]
         );
     }
+
+    #[test]
+    fn a_thiefs_hidden_note_does_not_flag_a_record_once_its_value_is_undone() {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let report = bed.create(DESK, json!({"status": "alive", "place": "Ford"}));
+        bed.edit(DESK, report, json!({"set": {"place": "School"}}));
+        bed.meet(PHONE, DESK);
+        bed.edit(PHONE, report, json!({"set": {"status": "dead"}}));
+        bed.meet(PHONE, DESK);
+        assert!(bed.read(DESK, report).unwrap().fields["status"][0].after.is_some());
+        undo(&mut bed, PHONE);
+        let view = bed.read(DESK, report).unwrap();
+        assert_eq!((view.value("status"), view.revoked), (Some(&json!("alive")), false));
+    }
 }
