@@ -138,4 +138,19 @@ mod tests {
         let request = Request::Create(serde_json::from_value(create).unwrap());
         assert!(Testbed::new(&[Shelter]).try_to_ask(0, request).is_err());
     }
+
+    #[test]
+    #[should_panic(expected = "edits that were made in turn are disputed")]
+    fn known_bug_edits_that_an_earlier_release_made_in_turn_are_not_disputed() {
+        let mut bed = Testbed::new(&[Shelter, Shelter]);
+        let ana = bed.create(0, json!({ "name": "Ana Ruiz", "status": "injured", "place": "The ford" }));
+        bed.edit(0, ana, json!({ "set": { "status": "alive" } }));
+        bed.meet(0, 1);
+        bed.edit(1, ana, json!({ "set": { "place": "School" } }));
+        let mut view = bed.read(1, ana).unwrap();
+        // An earlier release wrote no notes.
+        view.fields.values_mut().flatten().for_each(|value| value.after = None);
+        let [status, place] = [STATUS, PLACE].map(|field| (field, &view.fields[field][0]));
+        assert!(!view.are_written_apart(status, place), "edits that were made in turn are disputed");
+    }
 }

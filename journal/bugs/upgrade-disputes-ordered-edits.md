@@ -1,0 +1,13 @@
+# An upgrade turns command-line edits that were made in turn into disputes
+
+Status: open
+
+**How it showed.** An independent test of the desk found it. Under an earlier release, one shelter set a status, and another received it and then set the place. After the upgrade the card says "Accounts differ", and the kiosk says "Ask at the desk". No value is lost.
+
+**Cause.** `are_written_apart` in `crates/api/src/accounts.rs` takes a missing `after` to mean that the writer had not seen the other edit. Earlier releases wrote none.
+
+Two edits on one device make the same false dispute if each gives `--seen` for only its own field. That case has no test.
+
+**Fix.** None has been tried. Concurrent first edits also lack `after`, so its absence cannot be read as order.
+
+**Test.** The expected failure `known_bug_edits_that_an_earlier_release_made_in_turn_are_not_disputed` in `crates/replica/src/client/device_notes.rs` strips the notes from a view. It does not run an earlier release.
