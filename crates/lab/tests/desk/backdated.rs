@@ -109,3 +109,26 @@ fn known_bug_a_clock_that_is_two_days_fast_does_not_outrank_later_news() {
     assert!(card.contains("Hospital"), "{card}");
     assert!(card.contains("not known which"), "a clock has chosen: {card}");
 }
+
+#[test]
+fn a_guest_who_left_and_was_seen_before_their_date_of_death_is_dead() {
+    let laptop = Laptop::start();
+    let report = laptop.reports();
+    laptop.sees(report, "alive", "Market", &[("seen_day", &days_ago(3))]);
+    let cells = format!("{},{},Deceased,{},{}", days_ago(9), days_ago(6), days_ago(1), days_ago(0));
+    import_row(&laptop, "Gym", "arrived,left,status,date of death,updated", cells);
+    confirm_guests(&laptop, report);
+    assert_latest(&laptop, report, "Dead");
+}
+
+#[test]
+fn a_listed_death_is_as_of_its_date_and_keeps_the_last_sighting_as_a_note() {
+    let (laptop, seen, died) = (Laptop::start(), days_ago(6), days_ago(1));
+    let file = format!("name,age,status,seen,date of death\n{NAME},58,Deceased,{seen},{died}\n");
+    import(&laptop, "people", &file);
+    import(&laptop, "people", &file);
+    let [death] = &records(&laptop, "sighting")[..] else { panic!("the row is one record") };
+    let stored =
+        |field| format!("{:?}", laptop.values(death["id"].as_str().unwrap().parse::<RecordId>().unwrap(), field));
+    assert!(stored(floodline_api::SEEN_AT).contains(&died) && stored("text").contains(&seen), "{death}");
+}

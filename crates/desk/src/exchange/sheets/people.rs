@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_api::{
     CAMP, Edit, EntryId, IMPORT_KEY, Kind, MAX_LINKS_ASKED, RecordId, RecordView, SEEN_AT, WITHHELD, WITHHELD_AS,
 };
-use floodline_sheets::{Row, Sheet, any_spelling, comparable, is_a_placeholder, one_line};
+use floodline_sheets::{Period, Row, Sheet, any_spelling, comparable, is_a_placeholder, one_line};
 use serde_json::Value;
 
 use super::cells::{is_same_note, note_parts};
@@ -114,6 +114,7 @@ pub fn plan<'a>(
         let mark = format!("{IMPORTED}/{}", &digest(&fields, &DETAILS, str::to_owned)[..8]);
         fields.extend([(IMPORT_KEY.into(), keys[0].clone().into()), (mark, true.into())]);
         fields.extend(rows::is_withheld(row).then(|| (ASKED_TO_WITHHOLD.into(), true.into())));
+        date_by_death(row, &mut fields, now);
         let kind = if fields["status"] == "missing" { Kind::Person } else { Kind::Sighting };
         let write = Some(Write::Create(kind, fields));
         Planned {
@@ -230,6 +231,24 @@ pub fn status(row: Row, now: i64) -> Result<Option<&'static str>, &'static str> 
     }
 }
 
+/// The value for `SEEN_AT`.
+fn date_text(date: Period) -> String {
+    if date.last - date.first > 60 { date.day.to_string() } else { rfc_3339(date.first) }
+}
+
+/// Dates a row by its death, if that is after `seen`, which becomes a note. The row's keys and mark are made before this,
+/// so that they are those of earlier releases.
+fn date_by_death(row: Row, fields: &mut Fields, now: i64) {
+    let death = stay::died(row, None, now).ok().flatten().filter(|it| it.presence == Presence::Dead);
+    if let Some(died) = death.and_then(|it| it.date)
+        && rows::recent_date(row, "seen").is_some_and(|seen| seen.last < died.last)
+    {
+        let notes =
+            format!("{}\nseen: {}", fields.get("text").map(text).unwrap_or_default(), one_line(row.text("seen")));
+        fields.extend([(SEEN_AT.into(), date_text(died).into()), ("text".into(), notes.trim().into())]);
+    }
+}
+
 /// A row's fields, and how to describe it.
 fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), String> {
     let status = status(row, now).map_err(|column| say!("exchange.unclear_status", cell = row.text(column)))?;
@@ -239,8 +258,7 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
         // Without it, old news would be shown as today's.
         None if !row.text("seen").is_empty() => return Err(say!("exchange.unclear_date", cell = row.text("seen"))),
         None => String::new(),
-        Some(date) if date.last - date.first > 60 => date.day.to_string(),
-        Some(date) => rfc_3339(date.first),
+        Some(date) => date_text(date),
     };
     let (name, age, sex) = (rows::name(row)?, rows::age(row, now), rows::sex(row));
     let is_spare = |&(column, cell): &(&str, &str)| match column {

@@ -141,9 +141,11 @@ pub fn read(row: Row, arrived: Option<i64>, now: i64) -> Result<Stay, Doubt> {
         }
     }
     let mut departures = sayings.iter().filter(|it| it.presence.has_left());
+    // The desk dates a death by its check-out, so that must not be earlier than the death.
+    let deaths = sayings.iter().filter(|it| it.presence == Presence::Dead).filter_map(|it| Some(it.date?.last));
     let left_by = match departures.clone().find_map(|it| Some((it.column, it.date?.last))) {
         Some((column, at)) if Some(at) < arrived => return Err(Doubt::BeforeArriving(column)),
-        Some((_, at)) => Some(at),
+        Some((_, at)) => Some(deaths.fold(at, i64::max)),
         None => departures.next().map(|_| i64::MIN),
     };
     let restatement = |it: &Saying| match (it.column, it.presence) {
