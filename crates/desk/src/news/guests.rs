@@ -20,14 +20,13 @@ pub fn guests_timing(view: &RecordView, guest: &EntryId, left: Option<(Stamp, bo
     };
     let Some(news) = bad_news(view, guest) else { return check_in.map(of_check_in) };
     let came_with_the_guest = check_in.is_some_and(|it| it.by == news.by);
+    let label = if came_with_the_guest { guest.to_string() } else { news.by.to_string() };
     match left {
         Some((left, is_backdated)) if came_with_the_guest || left.by == news.by => {
             Some(timing(left.by.to_string(), left, is_backdated))
         }
-        _ if came_with_the_guest => check_in.map(of_check_in),
-        _ => Some(Timing {
-            backdated: crate::exchange::date_of_row(view, guest, news.by),
-            ..timing(news.by.to_string(), news, false)
-        }),
+        _ => {
+            Some(Timing { backdated: crate::exchange::date_of_row(view, guest, news.by), ..timing(label, news, false) })
+        }
     }
 }

@@ -132,3 +132,26 @@ fn a_listed_death_is_as_of_its_date_and_keeps_the_last_sighting_as_a_note() {
         |field| format!("{:?}", laptop.values(death["id"].as_str().unwrap().parse::<RecordId>().unwrap(), field));
     assert!(stored(floodline_api::SEEN_AT).contains(&died) && stored("text").contains(&seen), "{death}");
 }
+
+#[test]
+fn a_new_guests_injury_is_as_of_its_row_or_else_of_its_import() {
+    for (updated, news) in [(days_ago(1), "Injured"), (String::new(), "Injured"), (days_ago(5), "Alive")] {
+        let laptop = Laptop::start();
+        let report = laptop.reports();
+        laptop.sees(report, "alive", "Market", &[("seen_day", &days_ago(3))]);
+        import_row(&laptop, "Gym", "arrived,status,updated", format!("{},Injured,{updated}", days_ago(6)));
+        confirm_guests(&laptop, report);
+        assert_latest(&laptop, report, news);
+    }
+}
+
+#[test]
+#[should_panic(expected = "years old Alive")]
+fn known_bug_a_guest_who_is_listed_after_a_sighting_is_in_the_shelter() {
+    let laptop = Laptop::start();
+    let report = laptop.reports();
+    laptop.sees(report, "alive", "Market", &[("seen_day", &days_ago(3))]);
+    import_row(&laptop, "Gym", "arrived,updated", format!("{},{}", days_ago(6), days_ago(1)));
+    confirm_guests(&laptop, report);
+    assert_latest(&laptop, report, "In a shelter Gym");
+}
