@@ -56,8 +56,12 @@ fn is_a_total_word(word: &str) -> bool {
 
 /// The cell by which a person is asked whether this row is data.
 pub fn cell_in_doubt(row: &RawRow) -> Option<&str> {
+    row.flaw.filter(|flaw| flaw.is_a_doubt()).and_then(|_| naming_cell(row))
+}
+
+/// The cell that stands for its row in a question and in the answer.
+fn naming_cell(row: &RawRow) -> Option<&str> {
     let says_total = |cell: &&str| words(cell).iter().any(|word| is_a_total_word(word));
-    row.flaw.filter(|flaw| flaw.is_a_doubt())?;
     row.cells().find(says_total).or_else(|| row.cells().find(|cell| !cell.is_empty()))
 }
 
@@ -288,8 +292,8 @@ impl Sieve<'_> {
 
     /// Whether the person has said that this row is data.
     fn answer(&self, row: &RawRow) -> Option<bool> {
-        let mut meanings = row.filled().filter_map(|(_, cell)| self.means.get(&comparable(cell)));
-        meanings.find(|it| [DATA, SKIP].contains(&it.as_str())).map(|it| it == DATA)
+        let meaning = self.means.get(&comparable(naming_cell(row)?));
+        meaning.filter(|it| [DATA, SKIP].contains(&it.as_str())).map(|it| it == DATA)
     }
 
     fn settle_doubts(&mut self) {

@@ -151,3 +151,11 @@ fn a_status_that_the_desk_does_not_know_finds_nobody() {
     assert!(missing.contains("Omar Said") && missing.contains("Helen Brandt"), "{missing}");
     assert!(found(&laptop, "Ivo Marku").contains("Dead"));
 }
+
+#[test]
+fn an_answer_settles_only_the_rows_that_are_asked_about_by_its_cell() {
+    let laptop = Laptop::start();
+    let stock = "place,item,quantity\nNorth bank,Rice,40\nNorth bank,Colgate Total,40\n";
+    let (succeeded, said) = run(&laptop, "supplies", stock, &["--means=North bank=skip", "--means=Colgate Total=data"]);
+    assert!(succeeded && said.contains("2 new"), "{said}");
+}
