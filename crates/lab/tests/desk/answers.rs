@@ -159,3 +159,14 @@ fn an_answer_settles_only_the_rows_that_are_asked_about_by_its_cell() {
     let (succeeded, said) = run(&laptop, "supplies", stock, &["--means=North bank=skip", "--means=Colgate Total=data"]);
     assert!(succeeded && said.contains("2 new"), "{said}");
 }
+
+#[test]
+fn a_list_is_known_again_once_its_column_of_deaths_is_understood() {
+    let laptop = Laptop::start();
+    let file = "name,age,status,place,Deceased\nKim Lund,,missing,Ford,no\nGil Hart,41,dead,Weir,yes\n";
+    // Earlier releases took the column for notes.
+    for (flags, counts) in [(&["--column", "died="][..], "2 new"), (&[], "2 already here")] {
+        let (succeeded, said) = run(&laptop, "people", file, flags);
+        assert!(succeeded && said.contains(counts), "{said}");
+    }
+}

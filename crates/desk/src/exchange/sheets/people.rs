@@ -268,8 +268,10 @@ fn record(row: Row, options: &Options, now: i64) -> Result<(Fields, String), Str
         "do not disclose" | "consent" => !rows::is_yes_or_no(cell),
         _ => !FIELD_COLUMNS.split('|').any(|used| used == column),
     };
+    // The notes are part of what a row is known again by, and earlier releases kept this one under the file's heading.
+    let heading = |column: &'static str| row.heading(column).filter(|_| column == "died").unwrap_or(column);
     let others =
-        row.others().chain(rows::spare_cells(row, &age).filter(is_spare).map(|(column, cell)| (column as &str, cell)));
+        row.others().chain(rows::spare_cells(row, &age).filter(is_spare).map(|(column, cell)| (heading(column), cell)));
     let mut text: Vec<_> = others.map(|(heading, cell)| format!("{heading}: {}", one_line(cell))).collect();
     text.sort();
     text.insert(0, row.text("notes").into());
