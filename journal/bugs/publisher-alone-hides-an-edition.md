@@ -13,7 +13,7 @@ Status: open, partly fixed
 
 **Cost.** No format or message changes. That carrier sends segments, which are larger than editions. Bytes and CPU were not measured.
 
-**Still open.** Two later devices with one tag both sign until they hear of each other, and a witness that has lost its disk signs a rival draft. No fix for either has been built, for lack of time.
+**Still open.** Two later devices with one tag both sign until they hear of each other, and a witness that has lost its disk signs a rival draft. Naming a stream after 19 bits of its witness passed the test of the first case, though it only makes a clash 16 times rarer, and it broke other tests. There was no time for an attempt at the second.
 Waiting to catch up cannot help, since the publisher need not have shown the first edition to anybody. The name would have to hold the witness's whole number and fresh random bits of the witness's choosing, and [it has no room for them](stream-is-used-again-after-two-lost-disks.md).
 
 **Tests.** `devices_that_one_key_enrols_later_have_different_witness_tags` in `crates/fleet/src/enrolment.rs`. In `crates/replica/src/editions/tests/theft.rs`,
