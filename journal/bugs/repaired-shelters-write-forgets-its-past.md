@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** A shelter's write depended on its log, which the damage had shortened. Only phones and vehicles added the past that they were waiting for, and they left out any part of it that was named by positions.
 
-**Fix.** `RepairWait::past_for_a_write` gives every role's next write that past. It leaves out what may have been on the damaged disk alone: the device's own writes that had not settled, and its own positions that no other device is known to have. `floodline carry-on` now writes a shelter's held-back writes again, as it does a phone's.
+**Fix.** `RepairWait::past_for_a_write` gives every role's next write that past. It leaves out what may have been on the damaged disk alone: [the device's own writes that had not settled](write-overtakes-its-writers-lost-write.md), and its own positions that no other device is known to have. `floodline carry-on` now writes a shelter's held-back writes again, as it does a phone's.
 
 The change uncovered a second fault. A device that needed one neighbour's whole log compared the two logs only when that neighbour said that it had sent everything. If the neighbour had just placed a write, the wait went on. The logs are now compared again as the rest arrives.
 

@@ -81,6 +81,8 @@ impl StoreFolder {
 
     /// Puts the store back just as it was if that can be done, and otherwise starts again from what is intact.
     pub fn recover(&self, unreadable: Unreadable) -> Result<Rescued, OpenError> {
+        #[cfg(test)]
+        slow_repair_tests::pause(&self.path);
         keep_flag(&self.path);
         floodline_store::recover(&self.path, self.settings, unreadable, &self.tables(), |disk, damage| {
             self.rebuild(disk, damage)
@@ -128,6 +130,9 @@ impl StoreFolder {
 }
 
 #[cfg(test)]
+mod slow_repair_tests;
+
+#[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
     use std::fs;
@@ -144,7 +149,7 @@ mod tests {
     const PAGE_BYTES: usize = 1024;
     const BLOCK_BYTES: usize = 4096;
 
-    fn phone(folder: &Path) -> StoreFolder {
+    pub(super) fn phone(folder: &Path) -> StoreFolder {
         device(folder, Role::Handheld)
     }
 
@@ -165,7 +170,7 @@ mod tests {
     }
 
     /// Its clock stands still, so it is still listening for a hub, and has given no write a place.
-    fn write_alone(folder: &Path, count: usize) {
+    pub(super) fn write_alone(folder: &Path, count: usize) {
         let enrolment = phone(folder).enrolment;
         let store = Box::new(phone(folder).open().unwrap());
         let mut replica = Replica::open(enrolment, store, Options::default(), [3; 32], Now::default()).unwrap();

@@ -66,3 +66,28 @@ fn known_bug_a_laptop_on_an_older_copy_of_its_disk_doubts_its_marks() {
     bed.wait(Millis::minutes(1));
     assert!(doubt_about_marks(&mut bed.devices[LAPTOP]).is_some(), "it vouches for its marks");
 }
+
+/// Whether a shelter that lacks the laptop's edit shows the laptop's next write. An absent shelter has the edit.
+fn shows_a_write_before_its_writers_edit(is_edit_lost: bool) -> bool {
+    let mut bed = Testbed::new(&[Shelter, Shelter, Shelter]);
+    let ana = bed.create(LAPTOP, json!({ "name": "Ana Ruiz", "status": "missing" }));
+    [ABSENT, BEHIND].into_iter().for_each(|device| bed.meet(LAPTOP, device));
+    bed.edit(LAPTOP, ana, json!({ "set": { "status": "alive" } }));
+    bed.meet(LAPTOP, ABSENT);
+    let rows =
+        [Table::Outbox, Table::Segments].map(|table| (table, bed.devices[LAPTOP].cx.disk.keys(table, &[]).pop()));
+    bed.repair(LAPTOP, |table, key| {
+        table == Table::Parity || (is_edit_lost && rows.contains(&(table, Some(key.to_vec()))))
+    });
+    bed.wait(Millis::minutes(1));
+    let sighting = bed.create(LAPTOP, json!({ "name": "Bo Chen" }));
+    bed.meet(LAPTOP, BEHIND);
+    bed.read(BEHIND, sighting).is_some() && bed.read(BEHIND, ana).unwrap().version.updates == 1
+}
+
+#[test]
+#[should_panic(expected = "it is shown before the lost edit")]
+fn known_bug_a_repaired_laptops_write_depends_on_its_own_lost_write_that_had_not_settled() {
+    assert!(!shows_a_write_before_its_writers_edit(false), "it is shown before an intact edit");
+    assert!(!shows_a_write_before_its_writers_edit(true), "it is shown before the lost edit");
+}
