@@ -24,7 +24,7 @@ use crate::log::indexed::IndexedLog;
 use crate::log::{Handed, Segment, forks, write_proofs};
 use crate::membership::Membership;
 use crate::membership::rulings::{Ruled, Ruling};
-use crate::repair::restored_writes;
+use crate::repair::{restored_writes, spent};
 use crate::storage::eviction::Use;
 use crate::storage::log_holes;
 use crate::storage::rows::{decode, encode, number_in};
@@ -96,6 +96,8 @@ enum Piece {
     Body(UpdateId, #[serde(with = "serde_bytes")] Vec<u8>),
     /// A shelter's answer to the inquiry with this asker and number.
     Report(DeviceId, u32, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// A bundle whose segment its loader has lost, so that the drive is whole without that segment.
+    OrphanBundle(BodyRange, #[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 impl Piece {
@@ -103,7 +105,9 @@ impl Piece {
     fn signer(&self, membership: &Membership) -> Option<DeviceId> {
         match self {
             Self::Notice(notice) => Some(notice.pin.1),
-            Self::Segment(span, _) | Self::Bundle(BodyRange { span, .. }, _) => Some(membership.signer_of(span.stream)),
+            Self::Segment(span, _)
+            | Self::Bundle(BodyRange { span, .. }, _)
+            | Self::OrphanBundle(BodyRange { span, .. }, _) => Some(membership.signer_of(span.stream)),
             Self::Write(handed) => Some(handed.write.update.id.writer.device),
             Self::Body(..) | Self::Report(..) => None,
         }
@@ -242,7 +246,7 @@ pub(crate) fn segment_in(membership: &Membership, piece: &Freight) -> Option<Arc
 fn is_from_revoked(log: &IndexedLog, membership: &Membership, piece: &Piece) -> bool {
     match piece {
         // Summaries that have been accepted vouch for their bodies.
-        Piece::Bundle(body_range, _) if log.retains(body_range.span) => false,
+        Piece::Bundle(body_range, _) | Piece::OrphanBundle(body_range, _) if log.retains(body_range.span) => false,
         // It has the coordinator's own signature.
         Piece::Notice(notice) if matches!(notice.pin.0, Topic::Ruling(Ruling::Annulled(_))) => false,
         _ => piece.signer(membership).is_some_and(|signer| membership.is_revoked(signer)),
@@ -280,7 +284,7 @@ impl Replica {
                     self.orphans.spans().for_each(|span| loaded.raise(span.stream, span.last));
                 }
                 let Some((at, content)) = self.inventory().next(from) else { return Some(Next::Receipts) };
-                if crate::repair::spent::is_spent(&content, &self.orphans, self.stranded(), &self.body_store) {
+                if spent::is_spent(&content, &self.orphans, self.stranded(), &self.body_store) {
                     return Some(Next::Copies(at.successor(), loaded));
                 }
                 let disk = &*self.cx.disk;
@@ -289,6 +293,12 @@ impl Replica {
                     Content::Write(handed) => freight.extend(write(*handed)),
                     // It came after the segments had been loaded, and is of no use without its own.
                     Content::Bundle(BodyRange { span, .. }, _) if !loaded.has(span) && self.log.retains(span) => {}
+                    // A taker that has the segment may have no other way to its bodies.
+                    Content::Bundle(body_range, bytes)
+                        if spent::has_lost_segment(body_range, &self.orphans, &self.log) =>
+                    {
+                        freight.push(Piece::OrphanBundle(body_range, bytes).into());
+                    }
                     content => freight.extend(pieces_of(content)),
                 }
                 // The gap before an orphan may never be filled, so its writes go singly too.
@@ -341,12 +351,18 @@ impl Replica {
             }
             let outcome = match piece {
                 Some(piece) if self.has_piece(&piece) => Ok(Outcome::Had),
+                // Another device may have put its segment on the drive. If none has, it is of no use here.
+                Some(Piece::OrphanBundle(body_range, _)) if !self.log.retains(body_range.span) => {
+                    Ok(if consignment.after_segments { Outcome::Had } else { Outcome::Early })
+                }
                 Some(piece) if source == Source::Unknown && is_from_revoked(&self.log, &self.membership, &piece) => {
                     Err(Fault::Revoked)
                 }
                 Some(Piece::Notice(notice)) => self.unload_notice(notice),
                 Some(Piece::Segment(span, bytes)) => self.unload_segment(span, &bytes, source),
-                Some(Piece::Bundle(body_range, bytes)) => self.unload_bundle(body_range, &bytes, source),
+                Some(Piece::Bundle(body_range, bytes) | Piece::OrphanBundle(body_range, bytes)) => {
+                    self.unload_bundle(body_range, &bytes, source)
+                }
                 Some(Piece::Write(_)) if !consignment.after_segments => Ok(Outcome::Early),
                 Some(Piece::Write(handed)) => self.unload_write(*handed),
                 Some(Piece::Body(id, bytes)) => self.unload_body(id, &bytes, source),
@@ -429,7 +445,7 @@ impl Replica {
                 return false;
             }
             &Piece::Segment(span, _) => Label::Summaries(span),
-            &Piece::Bundle(body_range, _) => Label::Bundle(body_range),
+            &Piece::Bundle(body_range, _) | &Piece::OrphanBundle(body_range, _) => Label::Bundle(body_range),
             Piece::Write(handed) => handed.as_ref().into(),
             &Piece::Body(id, _) => Label::Text(id),
             &Piece::Report(asker, number, _) => {
