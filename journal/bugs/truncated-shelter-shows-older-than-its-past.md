@@ -1,9 +1,15 @@
-# A truncated shelter shows a record without an update that its past depends on
+# After damage that erases its history, a device shows a new session less than its past
 
 Status: open
 
-**How it showed.** The story `loose-write-behind-a-lost-place` broke the Dependencies clause with 4 of the seeds 1 to 16.
+**How it showed.** In the simulator, the story `loose-write-behind-a-lost-place` broke the Dependencies clause with seeds 2, 3 and 6 of the first 16, and so did the plain hostile worlds 895 and 1177.
+In 1177 it is the repaired phone's next write that lacks the dependency. Seed 15 of the story failed for [another reason](checker-ignores-a-closing-carry-on.md).
 
-**Cause.** Not traced yet.
+**Cause.** The truncation takes nearly the whole disk: 88 to 608 bytes of rows were left in the three runs that were traced. No row then says what the device had shown. It refuses an old token, but serves a new session from what its neighbours have.
+This is [the past that no peer in range remembers](past-that-no-peer-in-range-remembers.md), and `docs/promises.md` treats it as a lost disk. The checker asks more: it holds every repaired device to all that it had shown, whatever the damage has spared.
 
-**Test.** The open story `truncated-shelter-shows-older-than-its-past`.
+**Why it is open.** The device cannot tell whether it had shown more than its neighbours have. It could wait for `floodline carry-on` after every such repair, but would then refuse reads when nothing is lost, which the Running clause forbids. That was not tried.
+
+**A related gap, from reading only.** `Evidence::gather` takes a disk with no trace of another device to have shown only its own writes, even if the damage took those traces. Such a device does not wait for one neighbour's whole log.
+
+**Test.** The story `open/truncated-shelter-shows-older-than-its-past` is expected to fail.
