@@ -1,10 +1,11 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-883 are fixed and 54 are open. A fix has been tried for 25 of the open ones, which are marked "tried" or "partly fixed".
+891 are fixed and 60 are open. A fix has been tried for 26 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
+- [A guest who is listed as here gives way to a sighting from before the list](a-listed-guest-gives-way-to-an-older-sighting.md)
 - [A phone whose own records have outgrown its disk cannot read its edit of another](blind-edit-exception-is-wider.md) (tried)
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bounds-on-exact-pasts.md) (tried)
 - [A burst of text that does not compress is late to three disks on a slow radio](burst-outruns-a-slow-radio.md)
@@ -18,6 +19,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [False bundles fill a carrier's room for transit](false-bundles-fill-a-carrier.md) (partly fixed)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
 - [Clocks that are over 14 hours apart misorder news](far-clocks-misorder-news.md)
+- [A fetch can bring a subject that is larger than its stated limit](fetch-passes-its-stated-limit.md)
 - [The fleet's password and root key cannot be changed](fleet-password-cannot-be-changed.md)
 - [A record from another district is proved by its writers only in part](foreign-record-is-proved-only-in-part.md)
 - [With a forger in the camp, a write can be late to reach three disks](forger-delays-a-write.md)
@@ -33,6 +35,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
 - [Marks hide strangers with like names](marks-hide-strangers-with-like-names.md)
+- [A device answers nothing while it tries again at a repair that had no room](no-answers-during-a-repair-try.md)
 - [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md)
 - [A kiosk on an older copy of its disk shows people who were marked since](older-disk-vouches-for-its-marks.md)
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
@@ -43,6 +46,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md) (not reproduced)
 - [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
 - [A stolen publisher alone can hide an edition](publisher-alone-hides-an-edition.md) (partly fixed)
+- [A record took over 99 hours to be whole at three shelters](record-is-days-late-to-three-shelters.md) (not reproduced)
 - [A relay keeps a forger's text](relay-keeps-a-false-text.md) (partly fixed)
 - [Renaming a row that two shelters imported under an earlier release lists it twice](renaming-parts-twins-from-an-earlier-release.md) (partly fixed)
 - [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md) (tried)
@@ -51,13 +55,15 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md) (partly fixed)
 - [A salvaged segment is not taken back on a disk with less free room than its size](salvaged-segment-needs-room.md)
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
-- [A stream of editions can be used again after two lost disks](stream-is-used-again-after-two-lost-disks.md)
-- [A truncated shelter shows a record without an update that its past depends on](truncated-shelter-shows-older-than-its-past.md)
+- [A stream of editions can be used again after two lost disks](stream-is-used-again-after-two-lost-disks.md) (tried)
+- [After damage that erases its history, a device shows a new session less than its past](truncated-shelter-shows-older-than-its-past.md)
 - [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md)
+- [An upgrade turns command-line edits that were made in turn into disputes](upgrade-disputes-ordered-edits.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
-- [A whole write stays on a damaged truck](whole-write-stays-on-a-damaged-truck.md)
+- [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md)
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
 - [A wiped phone's receipt still counts](wiped-phones-receipt-still-counts.md)
+- [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (tried)
 
 ## Shown not to be bugs
@@ -67,8 +73,10 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 ## Fixed
 
 - [A corrected alias was still a lead](a-corrected-alias-was-still-a-lead.md)
+- [A death is dated at `left` or `seen`, though its row has a later date of death](a-date-of-death-is-ignored.md)
 - [A doubt dropped the warning of a mark](a-doubt-dropped-the-warning-of-a-mark.md)
 - [A guessed age uncovered her other name](a-guessed-age-uncovered-her-other-name.md)
+- [A list of people with a column "Deceased" is doubled or disputed after an upgrade](a-list-with-deaths-is-doubled-after-an-upgrade.md)
 - [A long guest escaped age and sex](a-long-guest-escaped-age-and-sex.md)
 - [A mark waited in the batch](a-mark-waited-in-the-batch.md)
 - [A phone forgot a report with many fields](a-phone-forgot-a-report-with-many-fields.md)
@@ -86,6 +94,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A stocktake that is written again can miss amounts that cancelled before the upgrade](amounts-that-cancelled-before-the-upgrade.md)
 - [An export forgot a relinked sighting](an-export-forgot-a-relinked-sighting.md)
 - [Of two confirmed men, a report kept only the dead one](an-id-chose-between-two-confirmed-men.md)
+- [A sheet's injury is dated at the guest's arrival](an-injury-is-dated-at-arrival.md)
 - [An upgrade kept the old indexes](an-upgrade-kept-the-old-indexes.md)
 - [An upgraded phone lacks a departed guest](an-upgraded-phone-lacks-a-departed-guest.md)
 - [A thief's annulled rulings made an honest backup refuse to restore](annulled-rulings-block-a-drive.md)
@@ -179,6 +188,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Respelling a place made a found person missing again at the importer](corrected-place-makes-the-found-missing.md)
 - [A corrected place made a match only after a restart](corrected-place-raises-no-alert.md)
 - [Correcting a unit or an item in an export doubled the stock](corrected-unit-doubles-stock.md)
+- [A form that was corrected back to its first wording changed nothing](correcting-a-form-back-is-ignored.md)
 - [A count that came to zero before the upgrade stayed unset at that device](count-of-zero-before-the-upgrade.md)
 - [A count vanished if amounts cancelled after it was unset](count-vanishes-at-zero.md)
 - [Bursts on a crowded radio were late more often once members could stand in for their hub](crowded-radio-is-worse-with-repeaters.md)
@@ -491,6 +501,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The OpenAPI description was inexact](openapi-is-inexact.md)
 - [Ordinary stocktakes were refused, or made a dispute](ordinary-stocktakes-are-refused.md)
 - [A write that has been written again stays saved on its writer](originals-stay-saved.md)
+- [A repaired laptop's drives cannot be taken whole if bundles outlive their segment](orphan-bundles-close-kiosks.md)
 - [Others' edits stop a phone's own writes](others-edits-stop-a-phones-writes.md)
 - [The desk's overlap of pages could skip all of a hub's hits](overlap-of-pages-skips-the-hubs-hits.md)
 - [A busy camp ended a returning phone's cached copies](own-edit-unavailable.md)
@@ -611,6 +622,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A reply alerted nobody](reply-alerts-nobody.md)
 - [A report that was filed after a death outranked it](report-outranks-a-death.md)
 - [A rescue made a phone drop the last copies of shown reports](rescue-drops-last-copies.md)
+- [A correction from a resent form erased a colleague's edit](resent-form-erases-a-colleagues-edit.md)
 - [A report that is deleted and sent again never reaches the tray](resent-report-keeps-a-withdrawn-key.md)
 - [A restart silently ended an open search](restart-empties-an-open-search.md)
 - [A restart forgets which records were read last](restart-forgets-the-last-read.md)
@@ -746,6 +758,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Sightings did not get through, though radio links could carry them](sightings-stop-at-the-edge-of-a-camp.md)
 - [A signature became a guest](signature-line-is-a-guest.md)
 - [An earlier program destroyed the writes in a newer folder](signed-pasts-kept-the-old-format-number.md)
+- ["North bank=skip" skips another row, against that row's own answer](skip-overrides-another-rows-answer.md)
 - [A version of a sheet that was skipped undoes a later one](skipped-version-undoes-a-later-one.md)
 - [A very slow link was reset while a phone's writes were still arriving](slow-link-is-reset-while-it-works.md)
 - [A slow link to a fixed peer was dropped again and again](slow-link-stalls-a-phone.md)
@@ -869,6 +882,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A past stay that a thief had written over did not come back](undo-keeps-a-thiefs-departed-guest.md)
 - [Undoing a thief's check-in left a true-looking stay](undo-launders-a-false-guest.md)
 - [Undoing put a thief's earlier age of a child back on the shelter's word](undo-launders-a-thiefs-age-for-a-guest.md)
+- [A hidden note kept a record flagged after a thief's edit was undone](undo-leaves-the-revoked-flag.md)
 - [Undoing a thief's edits lifted "do not disclose"](undo-lifts-a-mark.md)
 - [Undoing could lose an honest value, or bring it back twice](undo-loses-an-honest-value.md)
 - [After an undo, a corrected death was among the latest news again](undo-loses-order-and-import.md)

@@ -3,7 +3,7 @@
 Status: open
 
 **How it showed.** In the simulator, the story `loose-write-behind-a-lost-place` broke the Dependencies clause with seeds 2, 3 and 6 of the first 16, and so did the plain hostile worlds 895 and 1177.
-In 1177 it is the repaired phone's next write that lacks the dependency. Seed 15 of the story failed for [another reason](checker-ignores-a-closing-carry-on.md).
+In 1177 it is the repaired phone's next write that lacks the dependency. Seed 15 of the story failed for another reason: the checker ignores a `carry-on` at the end of a run.
 
 **Cause.** The truncation takes nearly the whole disk: 88 to 608 bytes of rows were left in the three runs that were traced. No row then says what the device had shown. It refuses an old token, but serves a new session from what its neighbours have.
 This is [the past that no peer in range remembers](past-that-no-peer-in-range-remembers.md), and `docs/promises.md` treats it as a lost disk. The checker asks more: it holds every repaired device to all that it had shown, whatever the damage has spared.
