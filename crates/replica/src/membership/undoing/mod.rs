@@ -987,6 +987,7 @@ mod tests {
         let report = bed.create(DESK, json!({"status": "alive", "place": "Ford"}));
         bed.edit(DESK, report, json!({"set": {"place": "School"}}));
         bed.meet(PHONE, DESK);
+        bed.read(PHONE, report).unwrap();
         bed.edit(PHONE, report, json!({"set": {"status": "dead"}}));
         bed.meet(PHONE, DESK);
         assert!(bed.read(DESK, report).unwrap().fields["status"][0].after.is_some());
