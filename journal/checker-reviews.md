@@ -681,3 +681,29 @@ A run of the planted bugs was stopped after `hide-the-subject`, and had caught e
 | Expected failures that must now pass | The same demands, or stricter for the recount and the rival amounts. The liar now also signs its false trail. Both moved stories fail with the old programs, and pass with the new |
 | `known_bug_a_lasting_mark_waits_for_a_shelter_that_was_enrolled_late` | Stricter. `Pledged` may no longer break |
 | Helpers that were split, and tests that follow new signatures | As strict |
+
+## A twenty-first review: the changes since `cb991986`
+
+A model that wrote none of these changes reviewed them, up to `2c89423b`, from the diff and the log. It ran nothing.
+`crates/check` and `tools/promise-check` are unchanged since `cb991986`.
+
+### Weaker, at least in part
+
+The first three rows break the rule for fault tests: a test failed, the system was not fixed, and no test as strict took its place. An expected failure records a bug, and does not fix it.
+
+| change | against `88d40742` | against just before | to make it good |
+| --- | --- | --- | --- |
+| `hostile_worlds_keep_every_promise` lets worlds 895 and 1177 break `Dependencies`, and an expected failure has them (`615c29d8`) | **WEAKER.** All 2,000 worlds had to keep every clause. The checker has become stricter since, but the whole clause is waived in these worlds, even what the old checker caught | **WEAKER.** Any number of violations of that clause pass there, with any cause. Other clauses and worlds must still hold. The bug's file says that the checker asks more than the docs, but the checker was not replaced | Fix the system and remove the filter. If the checker is wrong, replace its rule and have that reviewed. Meanwhile, demand the exact violations |
+| World 1228 took the place of 1177 in both tests (`b2b332c1`) | **WEAKER,** for 895 and 1228 | **WEAKER** for 1228, and stricter for 1177. **The excused seed was changed to follow a failure.** By the commit's account, 1177 passes only because the cut moved, so its failure, a repaired phone's write that lacks a dependency, is no longer shown there. No trace of 1228 is recorded. The bug's file still names 1177, and names neither 1228 nor this expected failure | Trace 1228, keep the failure of 1177 as an open story, and correct `truncated-shelter-shows-older-than-its-past.md` |
+| Seed 32100154 left `a_drive_brings_a_small_hub_the_records_that_it_has_sent_for`, and is an expected failure (`acde8f69`) | Stricter only in that no test named this seed. It came in `852cbaf0` | **WEAKER.** Every clause had to hold, and now `Identical` must break, on any device and with any cause. The others, `OwnWrites` among them, must still hold. The old test was right. The commit says that the seed "now" breaks `Identical`, and does not say which change did that | Find whether a fix caused it, mend the stale phone, and put the seed back |
+| The unit test that `0f18b270` removed is back as `known_bug_a_sighting_whose_subject_is_over_the_stated_size_is_refused` (`40a88ca0`) | Stricter. There was only an open story | Stricter than no test: six fetches must end. **WEAKER than the test that was removed.** Its steps, sizes and assertion are the same, but it passes when the largest subject is shown, which had to be refused. It does what the twentieth review asked, but the cause is still not traced | Trace it, fix it, and remove `should_panic` |
+
+### As strict, or stricter
+
+| change | against `88d40742` | against just before |
+| --- | --- | --- |
+| `check_upgrade` demands format 14 in place of 13 (`f554f132`) | As strict | As strict. It still demands exactly the current format |
+| `a_later_format_is_refused_and_left_as_it_is` uses 15 in place of 14 | As strict | As strict. It is still the first unknown format, and the file must be untouched |
+| Folders and a drive of format 13 must open whole | Stricter | Stricter. The two tests are new |
+| The desk and import fixes (`def5e861`, `622573da`, `8dc55263`, `5d0d8aff`, `83e5c1b6`) | As strict: these commits changed no existing test or helper | As strict. They add seven tests that must pass, and the expected failure `known_bug_a_guest_who_is_listed_after_a_sighting_is_in_the_shelter` |
+| The helpers `phone` and `write_alone` in `recovery.rs` are shared with a new test (`35c75cc8`) | As strict | As strict. Only their visibility changed |

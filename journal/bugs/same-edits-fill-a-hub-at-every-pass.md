@@ -18,3 +18,5 @@ It is withdrawn for now. With it, the damage in `loose-write-behind-a-lost-place
 **Cost.** A vehicle rewrites the manifest of each lasting bundle that it gives to a phone hub. Speed was not measured.
 
 **Test.** The story `same-edits-fill-a-hub-at-every-pass`. `open/long-edit-never-spreads-in-one-district` is expected to fail. No test plays the whole valley.
+
+**The full run.** At `091b47fd`, `valley-100 --faults --seed 41` ends with 1 of 12,582 sampled records short of three shelters. At `88d4074` it was 6 of 12,580.

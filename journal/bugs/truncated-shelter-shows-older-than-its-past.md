@@ -12,4 +12,6 @@ This is [the past that no peer in range remembers](past-that-no-peer-in-range-re
 
 **A related gap, from reading only.** `Evidence::gather` takes a disk with no trace of another device to have shown only its own writes, even if the damage took those traces. Such a device does not wait for one neighbour's whole log.
 
-**Test.** The story `open/truncated-shelter-shows-older-than-its-past` is expected to fail.
+**Test.** The open stories `truncated-shelter-shows-older-than-its-past` and `truncated-phone-writes-without-its-past`, which is cut down from world 1177, are expected to fail.
+So is `known_bug_a_device_keeps_its_order_in_worlds_where_damage_erases_its_past`, which has worlds 895 and 1228. The sweep of 2,000 worlds waives `Dependencies` in those two.
+Later changes made 1177 pass and 1228 fail. World 1228 shrinks to a truncated shelter and a wiped phone, and has not been traced further.
