@@ -243,6 +243,8 @@ pub struct Piece {
     pub in_edition: bool,
     /// The sum of the hashes of the fields and values in it.
     pub mark: u64,
+    /// The same, for the notes that its device added. A body has none, and nor has a stand-in for another update.
+    pub notes: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

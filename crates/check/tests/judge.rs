@@ -52,7 +52,7 @@ impl Tale {
         let incarnation = 1 + self.history.events.iter().filter(is_loss).count() as u32;
         let id = UpdateId { writer: Writer { device, incarnation }, seq: number as u32 + 1 };
         let create = edits.map(|create| self.writes[create].0.id);
-        self.history.rows.push(vec![Piece { id, part: Part::Whole, in_edition: false, mark: 0 }]);
+        self.history.rows.push(vec![Piece { id, part: Part::Whole, in_edition: false, mark: 0, notes: Some(0) }]);
         self.store(device, number);
         let write = Write {
             id,
@@ -662,6 +662,36 @@ fn a_shelter_in_company_may_not_go_on_catching_up_once_it_has_everything_back() 
         let what = What::RefusedAsCatchingUp { with_session: false };
         tale.history.events.push(Event { at: Duration::from_secs(tale.now() as u64 + 700), device: SHELTER, what });
         assert_eq!(tale.broken().contains(&Clause::Running), is_back);
+    }
+}
+
+#[test]
+fn a_repaired_shelters_own_write_excuses_its_wait_only_until_the_remembered_past_is_back() {
+    for is_back in [false, true] {
+        let mut tale = Tale::new();
+        let north = || What::Befell(Fate::Moved(Some("north".into())));
+        [SHELTER, ANA].into_iter().for_each(|device| tale.tell(device, north()));
+        let shown = tale.write(BEN, None);
+        tale.show(SHELTER, &[shown], &[shown]);
+        [Fate::DiskLost, Fate::Salvaged].into_iter().for_each(|fate| tale.tell(SHELTER, What::Befell(fate)));
+        tale.tell(SHELTER, What::NewSession);
+        tale.write(SHELTER, None);
+        is_back.then(|| tale.store(SHELTER, shown));
+        let what = What::RefusedAsCatchingUp { with_session: false };
+        tale.history.events.push(Event { at: Duration::from_secs(tale.now() as u64 + 700), device: SHELTER, what });
+        assert_eq!(tale.broken().contains(&Clause::Running), is_back);
+    }
+}
+
+#[test]
+fn every_copy_of_an_update_has_the_same_notes_of_its_device() {
+    for (notes, broken) in [(0, &[][..]), (1, &[Clause::Intact])] {
+        let mut tale = Tale::new();
+        let write = tale.write(ANA, None);
+        let copy = tale.history.rows.len();
+        tale.history.rows.push(vec![Piece { notes: Some(notes), ..tale.history.rows[write][0] }]);
+        tale.store(SHELTER, copy);
+        assert_eq!(tale.broken(), broken);
     }
 }
 

@@ -52,8 +52,10 @@ impl Holders {
 
 impl Judge<'_> {
     /// However a write is split, every piece of it on every disk must add up to what the client sent.
+    /// Every copy must also have the same notes of its device.
     pub(super) fn check_rows(&self, verdict: &mut Verdict) {
         let mut summary_marks = vec![None; self.ledger.entries.len()];
+        let mut notes = summary_marks.clone();
         for piece in self.history.rows.iter().flatten() {
             let Some(&number) = self.ledger.by_id.get(&piece.id) else {
                 let excused = self.ledger.interrupted.contains(&piece.id);
@@ -71,6 +73,7 @@ impl Judge<'_> {
                     rest == *summary_marks[number].get_or_insert(rest)
                 }
             };
+            let intact = intact && piece.notes.is_none_or(|these| these == *notes[number].get_or_insert(these));
             let complaint = || format!("a disk has something else under that id, as its {:?}", piece.part);
             verdict.expect(Clause::Intact, intact, || vec![self.tell_write(number), complaint()]);
         }

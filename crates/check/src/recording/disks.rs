@@ -128,7 +128,8 @@ impl Recorder {
         for update in summaries {
             self.follow(update.id);
             let original = update.stands_for().next().and_then(|_| lock(&self.stand_ins).as_original(update));
-            pieces.push(reduce::summary(original.as_ref().unwrap_or(update), contents.is_edition));
+            let piece = reduce::summary(original.as_ref().unwrap_or(update), contents.is_edition);
+            pieces.push(Piece { notes: piece.notes.filter(|_| original.is_none()), ..piece });
         }
         let partial = self.partial.load(Ordering::Relaxed);
         let bodies = contents.bodies.iter().filter(|(id, _)| partial || self.follows_update(*id));

@@ -107,20 +107,24 @@ pub fn mark_of_write(record: RecordId, changes: &[(Box<str>, Change)]) -> u64 {
 }
 
 pub fn summary(update: &Update, in_edition: bool) -> Piece {
-    // No client sends or is shown a device's own notes.
-    let sent = update.changes.iter().filter(|change| !floodline_record::is_device_note(&change.field));
-    let marks = sent.map(|change| match &change.action {
-        Action::Set(json) => mark_of_set(&change.field).wrapping_add(mark_of_json(json)),
-        Action::SetLong(_) => mark_of_set(&change.field),
-        Action::Unset => mark_of_unset(&change.field),
-        Action::Add(amount) => mark_of_add(&change.field, *amount),
-    });
-    let mark = marks.fold(hash(&update.record().to_key()), u64::wrapping_add);
-    Piece { id: update.id, part: if update.body.is_some() { Part::Summary } else { Part::Whole }, in_edition, mark }
+    let (mut mark, mut notes) = (hash(&update.record().to_key()), 0);
+    for change in &update.changes {
+        // No client sends a device's own notes.
+        let sum = if floodline_record::is_device_note(&change.field) { &mut notes } else { &mut mark };
+        *sum = sum.wrapping_add(match &change.action {
+            Action::Set(json) => mark_of_set(&change.field).wrapping_add(mark_of_json(json)),
+            Action::SetLong(_) => mark_of_set(&change.field),
+            Action::Unset => mark_of_unset(&change.field),
+            Action::Add(amount) => mark_of_add(&change.field, *amount),
+        });
+    }
+    let part = if update.body.is_some() { Part::Summary } else { Part::Whole };
+    Piece { id: update.id, part, in_edition, mark, notes: Some(notes) }
 }
 
 pub fn body(id: UpdateId, body: &Body) -> Piece {
-    Piece { id, part: Part::Body, in_edition: false, mark: body.0.iter().map(mark_of_json).fold(0, u64::wrapping_add) }
+    let mark = body.0.iter().map(mark_of_json).fold(0, u64::wrapping_add);
+    Piece { id, part: Part::Body, in_edition: false, mark, notes: None }
 }
 
 fn mark_of_set(field: &str) -> u64 {
