@@ -308,6 +308,7 @@ impl Staging {
         let mut index = Index::open(disk, &log, claims.role, claims.device);
         log.skip_to(disk, self.base.clone());
         index.start_over(disk, &log);
+        crate::doubts::note_skip(disk);
         let is_local = |part: &&Part| {
             device.fleet.members.get(&part.author()).is_some_and(|author| author.claims.camp == claims.camp)
         };

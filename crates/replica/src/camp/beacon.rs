@@ -5,7 +5,6 @@ use floodline_fleet::{CampId, Claims, Fleet, Role};
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::HubTag;
 use crate::link::WIRE_VERSION;
 use crate::storage::rows::{decode, encode};
 
@@ -49,15 +48,6 @@ fn mask(fleet: &Fleet, tag: &[u8], bytes: &[u8]) -> Vec<u8> {
     let mut stream = vec![0; bytes.len()];
     blake3::Hasher::new_keyed(&fleet.password).update(b"beacon mask").update(tag).finalize_xof().fill(&mut stream);
     stream.iter().zip(bytes).map(|(mask, byte)| mask ^ byte).collect()
-}
-
-impl HubTag {
-    pub(crate) fn of(fleet: &Fleet, hub: DeviceId) -> Self {
-        let mut name = [0; 8];
-        let mut hasher = blake3::Hasher::new_keyed(&fleet.password);
-        hasher.update(b"membership").update(&encode(&hub)).finalize_xof().fill(&mut name);
-        Self(name)
-    }
 }
 
 impl Beacon {

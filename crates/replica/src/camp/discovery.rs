@@ -15,10 +15,10 @@ use crate::camp::election::Duty;
 use crate::camp::repeater::Call;
 use crate::context::Context;
 use crate::link::fault::Fault;
-use crate::link::{Link, Links, Release, WIRE_VERSION};
+use crate::link::{Link, Links, WIRE_VERSION};
 use crate::membership::Membership;
 use crate::timers::Timer;
-use crate::{Action, Address, Heard, HubTag, LinkId, Millis};
+use crate::{Action, Address, Heard, HubTag, LinkId, Millis, Release};
 
 /// Bounds the work and memory that a crowd of beacons can cause.
 const MAX_HEARD: usize = 256;

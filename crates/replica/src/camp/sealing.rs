@@ -89,7 +89,7 @@ impl Replica {
                 return Ok(());
             } else if !self.log.admits(segment.span, &segment.needs) {
                 return Err(Fault::OutOfTurn);
-            } else if !self.make_room_for(Use::Summaries, segment.bytes_on_disk(&bytes, true)) {
+            } else if !self.make_room_for(Use::Summaries, floodline_index::bytes_to_take(&segment, &bytes, true)) {
                 return Err(Fault::Overloaded);
             }
             forks::check_continuity(&mut self.cx, &self.log, &self.membership, &bytes);

@@ -3,38 +3,15 @@
 //! A note is a field of the same update, so it travels with the value that it describes and is replaced with it. No
 //! client sees it as a field: a view gives it as the value's `after` or `since`. Most edits need none.
 
-use floodline_api::{ACCOUNT, EntryId, GUEST, Kind, RESTORED, SINCE, Stamp, ValueView};
+use floodline_api::{ACCOUNT, EntryId, GUEST, Kind, RESTORED, SINCE, Stamp};
+pub(crate) use floodline_index::notes::annotate;
+use floodline_index::notes::{note_on, noted};
 use floodline_names::{Agreement, compare};
-use floodline_record::{Action, Body, DEVICE_NOTE, Draft, Record, RecordId, Slot, Update, UpdateId, Value};
-use serde::de::DeserializeOwned;
+use floodline_record::{Action, Body, Draft, Record, Slot, Update, UpdateId, Value};
 use serde_json::json;
-
-fn note_on(record: RecordId, field: &str) -> String {
-    match field.starts_with(GUEST) {
-        true => EntryId::of_field(record, field).mark(SINCE) + DEVICE_NOTE,
-        false => format!("{field}{DEVICE_NOTE}"),
-    }
-}
-
-fn noted<T: DeserializeOwned>(id: RecordId, record: &Record, field: &str, by: UpdateId) -> Option<T> {
-    match &record.fields.get(&*note_on(id, field))?.values.iter().find(|note| note.by == by)?.slot {
-        Slot::Short(json) => serde_json::from_value(json.parse()).ok(),
-        _ => None,
-    }
-}
 
 fn standing<'a>(record: &'a Record, field: &str) -> impl Iterator<Item = &'a Value> + use<'a> {
     record.fields.get(field).into_iter().flat_map(|it| &it.values).filter(|value| value.slot != Slot::Removed)
-}
-
-/// Gives a value of that field whatever its device noted with it.
-pub(crate) fn annotate(id: RecordId, record: &Record, field: &str, value: &mut ValueView) {
-    let Some(by) = value.by.filter(|&by| by != id) else { return };
-    if ACCOUNT.contains(&field) {
-        value.after = noted(id, record, field, by);
-    } else if field.starts_with(GUEST) {
-        value.since = noted(id, record, field, by);
-    }
 }
 
 /// The values that the writer of an edit knew of.
@@ -95,6 +72,7 @@ impl<'a> Sight<'a> {
 mod tests {
     use floodline_api::{PLACE, Request, STATUS};
     use floodline_fleet::Role::Shelter;
+    use floodline_record::RecordId;
 
     use super::*;
     use crate::testbed::Testbed;

@@ -18,7 +18,6 @@ mod pending;
 mod read;
 mod retries;
 pub(crate) mod rewritten;
-mod seen;
 mod sent_for;
 mod session;
 mod shown;
@@ -36,6 +35,7 @@ mod write;
 use std::collections::BTreeMap;
 
 use floodline_api::{HeldBack, MAX_LINKS_ASKED, Refusal, Reply, Request, Response, Session, Stage};
+pub(crate) use floodline_log::seen::{self, Seen};
 use floodline_record::{RecordId, UpdateId};
 
 pub(crate) use self::carrying_on::Loss;
@@ -44,7 +44,6 @@ pub(crate) use self::history::History;
 use self::history::{Recorder, Viewpoint};
 use self::paging::Paging;
 pub use self::retries::key_prefix;
-pub(crate) use self::seen::Seen;
 pub(crate) use self::sent_for::SentFor;
 pub(crate) use self::session::Sessions;
 use self::session::Token;

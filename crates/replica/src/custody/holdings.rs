@@ -3,35 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodline_record::{DeviceId, Update};
+pub(crate) use floodline_log::Lane;
+use floodline_record::DeviceId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Checks;
 use crate::version::{Span, Stream, VersionVector};
-
-/// The bodies of creates and of edits travel apart. A create's stays at a few shelters. Edits' bodies
-/// spread to them all, so that whoever holds a record's create has the record whole.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Lane {
-    Creates,
-    Edits,
-    /// Spare copies of the edits' bodies that were still current when a shelter looked. Custody never rests on them.
-    Remains,
-}
-
-impl Lane {
-    /// Each update is in one of these.
-    pub const BOTH: [Lane; 2] = [Lane::Creates, Lane::Edits];
-    const ALL: [Lane; 3] = [Lane::Creates, Lane::Edits, Lane::Remains];
-
-    pub fn of(update: &Update) -> Self {
-        if update.is_create() { Self::Creates } else { Self::Edits }
-    }
-
-    pub fn carries(self, update: &Update) -> bool {
-        update.body.is_some() && update.is_create() == (self == Self::Creates)
-    }
-}
 
 /// The updates of one lane within a span.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 
 use floodline_api::Stage;
 use floodline_fleet::{Claims, Role, SecretKey, Signature};
+pub(crate) use floodline_membership::COPIES;
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
@@ -25,8 +26,6 @@ use crate::link::fault::Fault;
 use crate::membership::{Membership, Site};
 use crate::storage::rows::encode;
 
-/// How many devices must hold an update whole.
-pub(crate) const COPIES: usize = 3;
 const RECEIPT: &str = "receipt";
 
 /// A keeper's pledge to its own camp. Shelters and vehicles pledge to the whole valley, by notice.

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Mutex;
 
+use floodline_context::release::WIRE_VERSION;
 use floodline_fleet::Enrolment;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{CryptoRng, Error, RngCore, SeedableRng};
@@ -19,8 +20,6 @@ use super::message::Introduction;
 use crate::link::fault::Fault;
 use crate::storage::rows::{decode, encode};
 
-/// The first byte of every link and every beacon.
-pub const WIRE_VERSION: u8 = 17;
 const PATTERN: &str = "Noise_XXpsk0_25519_ChaChaPoly_BLAKE2s";
 /// The most plaintext in a frame, and so the most that a cut wastes.
 pub(crate) const FRAME_BYTES: usize = 8192;

@@ -10,7 +10,7 @@
 use floodline_fleet::Role;
 
 use super::message::{Bond, Credential, Fingerprints, Hello, Introduction, Message};
-use super::{Link, Peer, refusal, release};
+use super::{Link, Peer, refusal};
 use crate::bodies::score::Reach;
 use crate::camp::election;
 use crate::districts::Affiliation;
@@ -117,7 +117,7 @@ impl Replica {
             free_mb: free_mb.try_into().unwrap_or(u32::MAX),
         };
         self.send(id, Message::Hello(hello));
-        self.send(id, Message::Release(release::own_number()));
+        self.send(id, Message::Release(floodline_context::release::own_number()));
         if dialled && self.links.get(&id).is_some_and(|link| link.tunnel.is_some()) {
             // The peer cannot see the repeater, and must acknowledge what comes through it.
             self.send(id, Message::Received(0));

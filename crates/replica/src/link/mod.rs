@@ -1,7 +1,6 @@
 //! Links: opening them, passing messages to whatever they are for, and closing them.
 
 mod channel;
-pub(crate) mod fault;
 mod greeting;
 mod liveness;
 pub(crate) mod message;
@@ -14,17 +13,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use floodline_api::{Contact, Traffic};
+pub(crate) use floodline_context::fault;
+pub(crate) use floodline_context::release::WIRE_VERSION;
 use floodline_fleet::{DistrictId, Role};
 use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
 pub(crate) use self::channel::FRAME_BYTES;
-pub use self::channel::WIRE_VERSION;
 use self::channel::{Channel, Event};
 pub(crate) use self::greeting::Shared;
 pub(crate) use self::liveness::PONG_WITHIN;
 use self::message::{Bond, Hello, Message, SyncMessage};
-pub use self::release::Release;
 pub(crate) use self::table::Links;
 pub(crate) use self::tunnel::Tunnels;
 use self::tunnel::{Tunnel, Window};

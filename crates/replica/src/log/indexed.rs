@@ -15,7 +15,7 @@ use floodline_record::{DeviceId, Kind, Record, RecordId, Target, Timestamp, Upda
 use crate::Checks;
 use crate::context::Context;
 use crate::custody::release::Release;
-use crate::doubts::Ledger;
+use crate::doubts::{self, Ledger};
 use crate::index::{Index, MAX_ABOUT_DEPTH};
 use crate::link::fault::Fault;
 use crate::log::{Base, Deltas, Entry, Log, Offset, Opened, Opening, Segment, needing_advice};
@@ -129,7 +129,7 @@ impl IndexedLog {
     }
 
     fn merge(&mut self, cx: &mut Context, mut updates: Vec<Arc<Update>>) -> Growth {
-        if self.index.is_complete() && self.log.items.last_key_value().is_some_and(|(_, it)| !it.repeats.is_empty()) {
+        if self.index.is_complete() && self.log.ends_with_repeats() {
             super::forks::review_soon(cx);
         }
         let advised = self.log.advise(&*cx.disk, &Vec::from_iter(updates.iter().map(Arc::as_ref)));
@@ -200,6 +200,7 @@ impl IndexedLog {
     pub fn skip_to(&mut self, disk: &mut dyn Disk, base: Base) -> Growth {
         self.log.skip_to(disk, base);
         self.index.start_over(disk, &self.log);
+        doubts::note_skip(disk);
         Growth { has_dropped_records: true, ..Growth::default() }
     }
 
@@ -207,6 +208,7 @@ impl IndexedLog {
     pub fn clear(&mut self, disk: &mut dyn Disk) {
         self.log = Log::cleared(disk, &self.log);
         self.index.start_over(disk, &self.log);
+        doubts::note_skip(disk);
     }
 
     /// Takes the segment that was added last out again, once the index has stored what it needs of it.

@@ -1,9 +1,10 @@
 //! The names and numbers of camps that were added later.
 
-use floodline_fleet::{Applicant, Authority};
+use std::sync::Arc;
+
+use floodline_fleet::{Applicant, Authority, Enrolment, Role};
 use floodline_record::Timestamp;
 
-use super::*;
 use crate::testbed::Testbed;
 
 fn applicant(role: Role, camp: &str, n: u8) -> Applicant {

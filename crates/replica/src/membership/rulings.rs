@@ -1,12 +1,11 @@
-//! What shelters rule about other devices, and how a ruling is taken back.
-//!
-//! Rulings only ever accumulate, and their effect does not depend on their order, so all devices come to agree.
+//! A shelter's requests to rule on other devices, and its list of them.
 
 use std::collections::BTreeSet;
 
 use floodline_api::{Edit, Refusal, Reply};
-use floodline_fleet::{Authority, Certificate, Claims, PublicKey, Role, Signature};
-use floodline_record::{DeviceId, RecordId, Timestamp};
+use floodline_fleet::{Certificate, Claims, Role};
+pub(crate) use floodline_membership::rulings::*;
+use floodline_record::{DeviceId, RecordId};
 use rand_chacha::rand_core::RngCore;
 use serde::{Deserialize, Serialize};
 
@@ -14,179 +13,16 @@ use super::undoing::{LostTexts, Undoer, Undoing, add_to_count};
 use crate::Replica;
 use crate::gossip::state::{NoticeKey, Topic};
 use crate::link::message::{Answer, Bond};
-use crate::storage::rows::{decode, encode, fingerprint};
+use crate::storage::rows::{decode, fingerprint};
 
-const ANNULMENT: &str = "annulment";
 /// How many rounds each ruling draws. An earlier ruling has drawn the same ones once in 32,640 times.
 const ROUNDS_DRAWN: usize = 2;
 /// Repeats of a ruling stop drawing once they hold one part in this many of the rounds that have not been annulled.
 const SHARE_OF_ROUNDS: usize = 4;
 
-/// Stores hold this encoding, so new kinds go at the end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Ruling {
-    Lost(DeviceId),
-    Revoked(DeviceId),
-    /// One of those two, in a form that an annulment of the shelter's earlier rulings on the device does not cover.
-    Renewed {
-        device: DeviceId,
-        revoked: bool,
-        round: u8,
-    },
-    /// The volunteer with this number and key stays in the fleet, even if the shelter that enrolled it is revoked.
-    Readmitted(DeviceId, KeyPrint),
-    /// The notice holds an [`Annulment`] with this fingerprint. Any device may post it.
-    Annulled([u8; 8]),
-    /// A repeat that could draw no round. It has no notice of its own: the notice of the first form holds the stamp.
-    Repeated {
-        device: DeviceId,
-        revoked: bool,
-        stamp: Stamp,
-    },
-}
-
-/// Tells one repeat of a ruling from every other. The time only chooses between two when a restored shelter has both.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Stamp(Timestamp, u32);
-
 /// Whether a row of `Table::Notices` is a ruling or an annulment.
 pub fn is_key_of_a_ruling(key: &[u8]) -> bool {
     matches!(decode::<NoticeKey>(key), Some((Topic::Ruling(_), _)))
-}
-
-pub(crate) type KeyPrint = [u8; 8];
-
-pub(crate) fn key_print(claims: &Claims) -> KeyPrint {
-    fingerprint(&claims.signing_key)
-}
-
-impl Ruling {
-    /// The device that it declares lost, and whether it also revokes it.
-    pub fn against(self) -> Option<(DeviceId, bool)> {
-        match self {
-            Self::Lost(device) => Some((device, false)),
-            Self::Revoked(device) => Some((device, true)),
-            Self::Renewed { device, revoked, .. } | Self::Repeated { device, revoked, .. } => Some((device, revoked)),
-            Self::Readmitted(..) | Self::Annulled(_) => None,
-        }
-    }
-
-    /// The form that this ruling's notice gives it, if that holds a stamp.
-    pub fn with(self, stamp: Option<Stamp>) -> Self {
-        match (self, stamp) {
-            (Self::Lost(device), Some(stamp)) => Self::Repeated { device, revoked: false, stamp },
-            (Self::Revoked(device), Some(stamp)) => Self::Repeated { device, revoked: true, stamp },
-            _ => self,
-        }
-    }
-}
-
-/// A ruling, and the shelter that made it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ruled {
-    pub(crate) ruling: Ruling,
-    pub by: DeviceId,
-}
-
-impl Ruled {
-    /// The device that it declares lost or revokes.
-    pub fn against(&self) -> Option<DeviceId> {
-        self.ruling.against().map(|(device, _)| device)
-    }
-
-    /// How an annulment names it. A repeat is named by its fingerprint, in a form that older programs can read.
-    pub fn name(self) -> Self {
-        match self.ruling {
-            Ruling::Repeated { .. } => Self { ruling: Ruling::Annulled(fingerprint(&self.ruling)), ..self },
-            _ => self,
-        }
-    }
-}
-
-/// The coordinator's word that some rulings are void.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Annulment {
-    pub(crate) rulings: Vec<Ruled>,
-    signature: Signature,
-}
-
-impl Annulment {
-    /// So that one fits in a notice.
-    pub const MAX_RULINGS: usize = 1024;
-
-    pub fn sign(authority: &Authority, rulings: &[Ruled]) -> Self {
-        let rulings: Vec<_> = rulings.iter().copied().map(Ruled::name).collect();
-        Self { signature: authority.sign(ANNULMENT, &encode(&rulings)), rulings }
-    }
-
-    pub(crate) fn is_genuine(&self, root: &PublicKey) -> bool {
-        self.rulings.len() <= Self::MAX_RULINGS && root.verifies(ANNULMENT, &encode(&self.rulings), &self.signature)
-    }
-}
-
-/// The rulings that a device has heard, and their effect.
-#[derive(Default)]
-pub(crate) struct Verdicts {
-    standing: BTreeSet<Ruled>,
-    annulled: BTreeSet<Ruled>,
-    lost: BTreeSet<DeviceId>,
-    revoked: BTreeSet<DeviceId>,
-}
-
-impl Verdicts {
-    pub fn add(&mut self, ruled: Ruled) {
-        if self.annulled.contains(&ruled.name()) {
-            return;
-        }
-        self.standing.insert(ruled);
-        if let Some((device, revoked)) = ruled.ruling.against() {
-            self.lost.insert(device);
-            self.revoked.extend(revoked.then_some(device));
-        }
-    }
-
-    pub fn annul(&mut self, annulment: Annulment) {
-        self.annulled.extend(annulment.rulings);
-        self.recount();
-    }
-
-    /// Forgets a repeat whose notice has been replaced, since a device that hears only the later one cannot annul it.
-    pub fn withdraw(&mut self, repeat: Ruled) {
-        self.standing.remove(&repeat);
-        self.recount();
-    }
-
-    fn recount(&mut self) {
-        (self.lost, self.revoked) = Default::default();
-        std::mem::take(&mut self.standing).into_iter().for_each(|ruled| self.add(ruled));
-    }
-
-    fn knows(&self, ruled: Ruled) -> bool {
-        self.standing.contains(&ruled) || self.annulled.contains(&ruled)
-    }
-
-    pub fn is_lost(&self, device: DeviceId) -> bool {
-        self.lost.contains(&device)
-    }
-
-    pub fn has_revocations(&self) -> bool {
-        !self.revoked.is_empty()
-    }
-
-    pub fn is_revoked(&self, device: DeviceId) -> bool {
-        self.revoked.contains(&device)
-    }
-
-    /// The shelters on whose word a volunteer is in the fleet: the one that enrolled it, and any that readmitted it.
-    /// A revoked shelter's word does not count, or a thief could readmit the handhelds that it has enrolled.
-    pub fn vouchers(&self, certificate: &Certificate) -> impl Iterator<Item = DeviceId> {
-        let readmitters = std::iter::once(&certificate.claims).flat_map(|claims| {
-            let ruling = Ruling::Readmitted(claims.device, key_print(claims));
-            let by = |shelter| Ruled { ruling, by: DeviceId(shelter) };
-            self.standing.range(by(0)..=by(u32::MAX)).map(|ruled| ruled.by)
-        });
-        certificate.sponsor().into_iter().chain(readmitters).filter(|&shelter| !self.is_revoked(shelter))
-    }
 }
 
 /// A device, as this one knows of it.
@@ -242,7 +78,7 @@ impl Replica {
         let keys = accepted.into_iter().flat_map(|device| self.membership.all_numbered(device)).map(|it| it.link_key);
         Readers {
             keys: keys.collect(),
-            refused: self.membership.verdicts.revoked.iter().copied().chain(refused).collect(),
+            refused: self.membership.verdicts.revoked().iter().copied().chain(refused).collect(),
         }
     }
 
@@ -267,11 +103,11 @@ impl Replica {
 
     /// Those that have not been annulled.
     pub fn rulings(&self) -> Vec<Ruled> {
-        self.membership.verdicts.standing.iter().copied().collect()
+        self.membership.verdicts.standing().iter().copied().collect()
     }
 
     pub fn annulled_rulings(&self) -> BTreeSet<Ruled> {
-        self.membership.verdicts.annulled.clone()
+        self.membership.verdicts.annulled().clone()
     }
 
     /// The device need not be known here: one that was enrolled later may be stolen before it has met anybody.
@@ -289,7 +125,7 @@ impl Replica {
         let mut forms = Vec::from_iter(Some(first).filter(is_unused));
         let rounds = (0..=u8::MAX).map(|round| Ruling::Renewed { device, revoked, round });
         let is_standing =
-            |&ruling: &Ruling| self.membership.verdicts.standing.contains(&Ruled { ruling, by: self.me.device });
+            |&ruling: &Ruling| self.membership.verdicts.standing().contains(&Ruled { ruling, by: self.me.device });
         let standing = rounds.clone().filter(is_standing).count();
         let mut unused: Vec<_> = rounds.filter(is_unused).collect();
         // One annulment voids every round that stands, so repeats must leave rounds for the rulings after it.
@@ -369,7 +205,8 @@ impl Replica {
 mod tests {
     use floodline_api::Request;
     use floodline_disk::{Disk, MemoryDisk, Table};
-    use floodline_fleet::{SecretKey, Volunteer};
+    use floodline_fleet::{Authority, SecretKey, Volunteer};
+    use floodline_record::Timestamp;
 
     use super::*;
     use crate::Millis;

@@ -491,9 +491,10 @@ impl Replica {
         if !self.log.admits(span, &segment.needs) {
             return Ok(Outcome::Early);
         }
-        if !self
-            .make_room_for(source.allows(Use::Summaries), segment.bytes_on_disk(bytes, self.log.index().is_complete()))
-        {
+        if !self.make_room_for(
+            source.allows(Use::Summaries),
+            floodline_index::bytes_to_take(&segment, bytes, self.log.index().is_complete()),
+        ) {
             let waited = self.last_segment.waited(&self.cx);
             if source != Source::Own
                 && self.duty.is_sequencing()

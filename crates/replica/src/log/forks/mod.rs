@@ -20,14 +20,14 @@ use floodline_record::{Body, DeviceId, RecordId, UpdateId};
 pub(crate) use self::copying::Copier;
 pub(crate) use self::proof::ForkProof;
 use self::proof::History;
-pub(crate) use self::rivals::{check_right_to_settle, compare_repeats, stand_ins_due};
+pub(crate) use self::rivals::{compare_repeats, stand_ins_due};
 pub(crate) use self::tips::{Compared, Tips};
 use crate::Millis;
 use crate::bodies::{BodyStore, Bundle};
 use crate::context::Context;
 use crate::gossip::state::GossipState;
 use crate::link::fault::Fault;
-use crate::log::{Log, Offset, Sealed, Segment};
+use crate::log::{Log, Sealed, Segment};
 use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::timers::Timer;
@@ -42,12 +42,6 @@ const UNPUBLISHED: &[u8] = b"fork proof ";
 pub(crate) const COMPARED: &[u8] = b"compared";
 const MAX_RECORDS: usize = 64;
 const BETWEEN_STEPS: Millis = Millis::seconds(10);
-
-impl Log {
-    fn camp_segment_ending_at(&self, end: Position) -> Option<Offset> {
-        self.by_end.get(&end).copied().filter(|at| self.items[at].sealed && !self.cuts.is_of_editions(end.stream))
-    }
-}
 
 /// The bodies that are stored for these positions. One that is looked up by its id may be a rival's.
 fn bodies_in(disk: &dyn Disk, log: &Log, body_store: &BodyStore, span: Span) -> BTreeMap<UpdateId, Body> {

@@ -4,7 +4,7 @@ use floodline_disk::{Disk, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::link::fault::Fault;
-use crate::log::segment::Runs;
+use crate::log::Runs;
 use crate::log::{Chain, Log, Sealed, Segment, StreamProof};
 use crate::membership::Membership;
 use crate::storage::rows::Rows;

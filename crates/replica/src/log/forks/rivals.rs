@@ -7,16 +7,13 @@
 use std::collections::BTreeMap;
 
 use floodline_disk::{Disk, Table};
-use floodline_fleet::Role;
 use floodline_record::{Draft, MAX_PACKED, RecordId, Residue, Rival, Update};
 
 use super::COMPARED;
 use crate::bodies::BodyStore;
 use crate::context::Context;
-use crate::link::fault::Fault;
 use crate::log::Item;
 use crate::log::indexed::IndexedLog;
-use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::version::{Position, VersionVector};
 
@@ -25,12 +22,6 @@ const RIVAL: &[u8] = b"rival ";
 /// A step reads repeats from this many items at most, since clients wait meanwhile.
 pub(super) const ITEMS_A_STEP: usize = 256;
 const WRITES_A_STEP: usize = 16;
-
-/// A settling edit makes every small device fetch its record again, so only a shelter may write one.
-pub(crate) fn check_right_to_settle(membership: &Membership, update: &Update) -> Result<(), Fault> {
-    let writer = update.settles().and_then(|_| membership.get(update.id.writer.device));
-    if writer.is_some_and(|it| it.role != Role::Shelter) { Err(Fault::Forged) } else { Ok(()) }
-}
 
 /// The items whose repeats the next step compares, and whether more are left.
 ///

@@ -1,0 +1,66 @@
+//! Pure computations that would keep clients waiting, and that the host may therefore run on other threads.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, TryRecvError, sync_channel};
+
+use crate::version::Span;
+
+/// Coding a segment with fewer updates takes under 4 ms, which is not worth another turn and its sync.
+const FEWEST_UPDATES: u32 = 512;
+
+/// The host must run it, and then have the replica take a turn.
+pub type Work = Box<dyn FnOnce() + Send>;
+
+/// The default does all work at once, on the replica's thread, so that a seed replays any run.
+#[derive(Clone, Default)]
+pub struct Workers(Option<Arc<Threads>>);
+
+struct Threads {
+    spawn: Box<dyn Fn(Work) + Send + Sync>,
+    is_awaited: AtomicBool,
+}
+
+/// A result that may not be ready yet.
+pub enum Job<T> {
+    Done(T),
+    Running(Receiver<T>, Workers),
+}
+
+impl Workers {
+    pub fn new(spawn: impl Fn(Work) + Send + Sync + 'static) -> Self {
+        Self(Some(Arc::new(Threads { spawn: Box::new(spawn), is_awaited: AtomicBool::new(false) })))
+    }
+
+    /// Whether the replica has found a result missing since the last call.
+    pub fn take_awaited(&self) -> bool {
+        self.0.as_ref().is_some_and(|threads| threads.is_awaited.swap(false, Ordering::Relaxed))
+    }
+
+    /// Whether work on that segment goes to another thread.
+    pub fn take_on(&self, segment: Span) -> bool {
+        self.0.is_some() && segment.last.saturating_sub(segment.first) >= FEWEST_UPDATES
+    }
+
+    pub fn start<T: Send + 'static>(&self, segment: Span, work: impl FnOnce() -> T + Send + 'static) -> Job<T> {
+        let Some(threads) = self.0.as_ref().filter(|_| self.take_on(segment)) else { return Job::Done(work()) };
+        let (sender, result) = sync_channel(1);
+        (threads.spawn)(Box::new(move || _ = sender.send(work())));
+        Job::Running(result, self.clone())
+    }
+}
+
+impl<T> Job<T> {
+    /// The result, or the job again if it is still running.
+    pub fn finish(self) -> Result<T, Self> {
+        let (result, workers) = match self {
+            Self::Done(value) => return Ok(value),
+            Self::Running(result, workers) => (result, workers),
+        };
+        result.try_recv().map_err(|error| {
+            assert!(error == TryRecvError::Empty, "a worker has panicked");
+            workers.0.iter().for_each(|threads| threads.is_awaited.store(true, Ordering::Relaxed));
+            Self::Running(result, workers)
+        })
+    }
+}

@@ -1,0 +1,44 @@
+//! The part of a record that comes with a search's hit: the record's own fields, and those of the guest who was found.
+
+use floodline_api::{EntryId, OF_GUEST};
+use floodline_record::{GUEST, HEADLINE_FIELDS, Record, RecordId, departed_guest, departed_notes};
+
+/// A roster with more fields of its own than this shows only its headline fields with each guest.
+const MAX_HEADLINE_FIELDS: usize = 256;
+
+/// Goes through a roster once, so that each of its hits costs only as much as that guest's fields.
+pub(super) struct Headlines {
+    whole: Record,
+    /// The fields that belong to no guest.
+    shared: Record,
+}
+
+impl Headlines {
+    pub fn new(whole: Record) -> Self {
+        let mut shared = whole.clone();
+        shared
+            .abridge(|name| !name.starts_with(GUEST) && !name.starts_with(OF_GUEST) && departed_guest(name).is_none());
+        Self { whole, shared }
+    }
+
+    /// The record without the guests other than the one in `field`.
+    pub fn of(&self, field: &str) -> Record {
+        let mut record = self.shared.clone();
+        let Some(guest) = field.strip_prefix(GUEST) else { return record };
+        // Each guest's hit has a copy of the shared fields, so those must be bounded. The ones that name this guest stay.
+        if record.fields.len() > MAX_HEADLINE_FIELDS {
+            let of_guest = format!("/{guest}/");
+            record.abridge(|name| HEADLINE_FIELDS.contains(&name) || name.contains(&of_guest));
+        }
+        let (marks, notes) = (EntryId::of_field(RecordId::default(), field).mark(""), departed_notes(field));
+        let own = self.whole.fields.get(field).map(|values| (field, values));
+        let own = own.into_iter().chain(self.whole.fields_under(&marks)).chain(self.whole.fields_under(&notes));
+        record.fields.extend(own.map(|(name, values)| (name.into(), values.clone())));
+        if record.fields.len() == self.whole.fields.len() { self.whole.clone() } else { record }
+    }
+}
+
+/// As [`Headlines::of`], for one hit.
+pub fn headline(record: Record, field: &str) -> Record {
+    Headlines::new(record).of(field)
+}

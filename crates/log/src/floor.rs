@@ -1,0 +1,210 @@
+//! The bottom of a small device's log: what it has let go of, or skipped, because it is safe elsewhere.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodline_context::rows::{Rows, decode, number_in};
+use floodline_context::trailing::Trailing;
+use floodline_context::version::{Position, Span, VersionVector};
+use floodline_disk::{Disk, Table};
+use floodline_record::{Record, RecordId, UpdateId};
+use serde::{Deserialize, Serialize};
+
+use super::{Cuts, Item, ItemRow, Log, Offset, Segment, Writers, needing_advice};
+
+pub(super) const KEY: &[u8] = b"floor";
+
+/// All that is remembered of a prefix of a log: enough to carry on from it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Base {
+    pub vector: VersionVector,
+    pub writers: Writers,
+    /// Records to which an edit came before the create.
+    pub early: BTreeSet<RecordId>,
+    /// Records that it has an edit to, though the create is above it. To whoever carries on from it, they are early.
+    undercut: BTreeSet<RecordId>,
+    /// Stored and sent after the rest, and only if there are any. See `trailing_cuts`.
+    #[serde(skip)]
+    cuts: Cuts,
+}
+
+impl Base {
+    pub fn may_have_updates_to(&self, id: RecordId) -> bool {
+        self.writers.may_have(id) || self.early.contains(&id) || self.undercut.contains(&id)
+    }
+
+    pub fn trailing_cuts(&self) -> Trailing<Box<Cuts>> {
+        Trailing((!self.cuts.is_empty()).then(|| Box::new(self.cuts.clone())))
+    }
+
+    pub fn with_cuts((base, cuts): (Self, Trailing<Box<Cuts>>)) -> Self {
+        Self { cuts: *cuts.0.unwrap_or_default(), ..base }
+    }
+
+    fn add(&mut self, item_row: ItemRow) {
+        if let Some(cut) = item_row.cut() {
+            self.cuts.add(item_row.item.span, &item_row.item.needs, cut, |_| false);
+        }
+        self.vector.raise(item_row.item.span.stream, item_row.item.span.last);
+        self.writers.heads.merge(&item_row.heads);
+        self.early.extend(item_row.early);
+    }
+}
+
+impl Log {
+    pub fn floor(&self) -> &VersionVector {
+        &self.floor.vector
+    }
+
+    pub(super) fn stand_on(&mut self, base: Base) {
+        self.frontier.merge(&base.vector.beyond(&self.vector));
+        self.basis.merge(&base.vector.beyond(&self.vector));
+        self.vector.merge(&base.vector);
+        self.writers.merge(&base.writers);
+        self.early.extend(&base.early);
+        self.cuts.merge(&base.cuts);
+        self.floor.cuts.merge(&base.cuts);
+        self.floor.vector.merge(&base.vector);
+        self.floor.writers.merge(&base.writers);
+        self.floor.early.extend(base.early);
+        self.floor.undercut.extend(base.undercut);
+        self.version += 1;
+    }
+
+    fn save_floor(&mut self, disk: &mut dyn Disk) {
+        self.cuts.forget_below(&self.floor.cuts);
+        if let Some(own) = self.handheld {
+            self.floor.cuts.forget_old(&mut self.cuts, &self.vector);
+            self.floor.writers.forget_old(&mut self.writers, own);
+        }
+        self.floor.undercut.retain(|&record| !self.floor.writers.may_have(record));
+        disk.save(Table::State, KEY, &(&self.floor, self.floor.trailing_cuts()));
+    }
+
+    /// Carries on from a peer's base, without the summaries below it.
+    pub fn skip_to(&mut self, disk: &mut dyn Disk, mut base: Base) {
+        base.early.extend(std::mem::take(&mut base.undercut).into_iter().filter(|&id| !base.writers.heads.has(id)));
+        self.stand_on(base);
+        self.save_floor(disk);
+    }
+
+    /// The end of the longest prefix that `may_go` allows, and that leaves about `keep` bytes of items that `count`.
+    pub fn prefix(&self, keep: u64, count: impl Fn(&Item) -> bool, mut may_go: impl FnMut(&Item) -> bool) -> Offset {
+        let weight = |item: &Item| if count(item) { u64::from(item.bytes) } else { 0 };
+        let mut left: u64 = self.items.values().map(weight).sum();
+        let stays = self.items.iter().find(|(_, item)| {
+            let stays = left <= keep || !item.sealed || !may_go(item);
+            left -= weight(item);
+            stays
+        });
+        stays.map_or(self.next, |(&offset, _)| offset)
+    }
+
+    pub fn base_before(&self, disk: &dyn Disk, end: Offset) -> Base {
+        let mut base = self.floor.clone();
+        disk.each(Table::Items, &[], |key, item_row| {
+            if number_in(key) < end {
+                base.add(item_row);
+            }
+        });
+        base
+    }
+
+    /// Makes these records again from their updates, if all of those come after `base`.
+    pub fn replay(&self, disk: &dyn Disk, base: &Base, mut ids: BTreeSet<RecordId>) -> BTreeMap<RecordId, Record> {
+        ids.retain(|&id| !base.may_have_updates_to(id));
+        let mut records = BTreeMap::<_, Record>::new();
+        if !ids.is_empty() {
+            let updates = self.since_to(disk, &base.vector, &ids, |_| true).unwrap_or_default();
+            let guessed = needing_advice(updates.iter(), |_| None);
+            for update in updates.iter().filter(|update| !guessed.contains(&update.record())) {
+                records.entry(update.record()).or_default().apply(update);
+            }
+        }
+        records
+    }
+
+    /// Takes the segment that was added last out again, before it has reached the disk. The floor rises over
+    /// it, and over all that it depends on, though whatever of that is here stays here.
+    pub fn pass_over_last(&mut self, disk: &mut dyn Disk) {
+        let Some((&last, item)) = self.items.last_key_value() else { return };
+        let end = Position { stream: item.span.stream, n: item.span.last };
+        let mut needed: VersionVector = [(end.stream, end.n)].into_iter().collect();
+        // Some of what it depends on may have come only in editions.
+        needed.merge(self.cuts.frontier());
+        let sinking = self.walk_past(&mut needed).filter(|(_, item)| !self.floor.vector.has(item.span));
+        for offset in sinking.map(|(offset, _)| offset).collect::<Vec<_>>() {
+            disk.load(Table::Items, &offset.to_be_bytes()).into_iter().for_each(|item_row| self.floor.add(item_row));
+            let updates = self.contents(disk, offset);
+            self.floor.undercut.extend(updates.iter().flat_map(|segment| &segment.updates).map(|it| it.record()));
+        }
+        self.save_floor(disk);
+        disk.delete(Table::Items, &last.to_be_bytes());
+        disk.delete(Table::Segments, &last.to_be_bytes());
+        self.items.remove(&last);
+        self.by_end.remove(&end);
+        self.close_segments();
+    }
+
+    /// The parts of a span, which the vector includes, whose summaries are still on the disk.
+    pub fn retained(&self, span: Span) -> impl Iterator<Item = Span> + '_ {
+        let (stream, floor) = (span.stream, self.floor.vector.get(span.stream));
+        let below = self.overlapping(Span { last: span.last.min(floor), ..span }).map(|(_, held)| held);
+        let all = below.chain([Span { stream, first: floor.saturating_add(1), last: u32::MAX }]);
+        all.map(move |held| Span { stream, first: held.first.max(span.first), last: held.last.min(span.last) })
+            .filter(|part| part.first <= part.last)
+    }
+
+    /// Some spans, one of which has the first position of an update that the log has had.
+    pub fn spans_around(&self, disk: &dyn Disk, id: UpdateId) -> Vec<Span> {
+        if self.floor.writers.heads.has(id) {
+            return self.floor.vector.iter().map(|(stream, last)| Span { stream, first: 1, last }).collect();
+        }
+        let mut found = None;
+        disk.scan(Table::Items, &[], &mut |_, row| {
+            found = decode::<ItemRow>(row).filter(|it| it.heads.has(id)).map(|it| it.item.span);
+            found.is_none()
+        });
+        Vec::from_iter(found)
+    }
+
+    /// An empty log in place of `old`, whose segments keep their rows.
+    pub fn cleared(disk: &mut dyn Disk, old: &Log) -> Self {
+        disk.clear(Table::Items, &[]);
+        disk.delete(Table::State, KEY);
+        let (handheld, checks) = (old.handheld, old.checks.clone());
+        Self { next: old.next, version: old.version + 1, handheld, checks, ..Self::default() }
+    }
+
+    /// Keeps a segment from below the floor, which stands for all that it brought. It comes after what needs it.
+    pub fn put_back(&mut self, disk: &mut dyn Disk, segment: &Segment, bytes: &[u8]) {
+        let (offset, Segment { span, needs, .. }) = (self.next, segment);
+        let item = Item {
+            span: *span,
+            needs: needs.clone(),
+            sealed: true,
+            bytes: bytes.len() as u32,
+            new_from: span.last + 1,
+            repeats: Vec::new(),
+            written: self.last_written(span.stream),
+            own: false,
+        };
+        let item_row = ItemRow { item, heads: Default::default(), early: Vec::new(), overlap: Default::default() };
+        disk.save(Table::Items, &offset.to_be_bytes(), &item_row);
+        disk.put(Table::Segments, &offset.to_be_bytes(), bytes);
+        self.remember(offset, item_row);
+    }
+
+    /// Lets go of these segments, which are in order. The floor rises over them, and over any that stay between them.
+    pub fn drop_segments(&mut self, disk: &mut dyn Disk, offsets: &[Offset]) {
+        let Some(last) = offsets.last() else { return };
+        self.floor = self.base_before(disk, last + 1);
+        self.save_floor(disk);
+        for (offset, item) in offsets.iter().filter_map(|offset| self.items.remove_entry(offset)) {
+            disk.delete(Table::Items, &offset.to_be_bytes());
+            disk.delete(Table::Segments, &offset.to_be_bytes());
+            self.by_end.remove(&Position { stream: item.span.stream, n: item.span.last });
+            self.touched.get_mut().remove(&offset);
+        }
+        self.close_segments();
+    }
+}

@@ -1,0 +1,12 @@
+//! Tests of the lower layers that need whole devices.
+
+mod advice;
+mod coverage;
+mod deltas;
+mod headlines;
+mod leads;
+mod outlines;
+mod signed_pasts;
+mod sums;
+mod waits;
+mod writer_proofs;
