@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use floodline_api::{Create, Edit, Kind, RecordView, Refusal, Reply, Request, Response, Session, Written};
+use floodline_custody::release::{Grounds, Release, permit};
 use floodline_disk::{Damage, Disk, MemoryDisk, Table};
 use floodline_fleet::{Applicant, Authority, DistrictId, DistrictMap, Enrolment, MappedCamp, Role};
 use floodline_record::{RecordId, Timestamp};
@@ -355,4 +356,9 @@ pub fn doubt_about_marks(device: &mut Replica) -> Option<floodline_api::Doubt> {
     let Replica { cx, me, log, waiting, stand_ins, fetch_requests, past, .. } = device;
     let can_vouch = !me.role.is_vehicle() && !past.is_suspect(log.vector(), cx.now);
     crate::client::marks::marks_in_index(cx, log, waiting, stand_ins, fetch_requests, can_vouch, None).doubt
+}
+
+/// Lets a test drop copies to set a scene.
+pub(crate) fn released<T: Copy>(copies: &[T]) -> Vec<Release<T>> {
+    copies.iter().filter_map(|&copy| permit(copy, Grounds::Duplicate)).collect()
 }

@@ -105,7 +105,8 @@ impl Replica {
             && self.exchanges.get(&id).is_some_and(Exchange::has_had_its_chance);
         let (mut offers, mut unreported) = (Vec::new(), Vec::new());
         for (&asker, asks) in askers.filter(|&(&asker, _)| is_worth_answering(&self.gossip, &self.membership, asker)) {
-            let (asks, unhurried) = (self.gossip.asks_through(asker, asks, peer), self.gossip.unhurried_asks(asker));
+            let (asks, unhurried) =
+                (self.gossip.asks_through(asker, asks, peer.device, peer.district), self.gossip.unhurried_asks(asker));
             let bodies = asks.bodies.iter().filter_map(|&id| {
                 let held = || self.body_store.has_body(&*self.cx.disk, id).then_some(TYPICAL_BODY_BYTES);
                 let bytes = self.answers.bytes_to_send(Load::Body(id)).or_else(held)?;

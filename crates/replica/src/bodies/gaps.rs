@@ -118,12 +118,12 @@ impl Replica {
 
     pub(crate) fn review_remains(&mut self) {
         if self.me.role == Role::Shelter && !self.past.is_behind(self.log.vector()) {
-            self.body_store.list_rested(&mut self.cx, &self.membership);
+            remains::list_rested(&mut self.body_store, &mut self.cx, &self.membership);
         }
     }
 
     pub(crate) fn store_next_remains(&mut self) {
-        if let Some((remains, bodies)) = self.body_store.take_remains(&*self.cx.disk, &self.log) {
+        if let Some((remains, bodies)) = remains::take_remains(&mut self.body_store, &*self.cx.disk, &self.log) {
             let bytes =
                 encode(&Bundle::remains(&*self.cx.disk, remains.span, &bodies, self.me.device, &self.enrolment.secret));
             if self.make_room_for(Use::Spare, bytes.len() as u64) {

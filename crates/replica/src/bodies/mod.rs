@@ -2,8 +2,6 @@
 
 mod answer_store;
 pub(crate) mod answers;
-mod body_store;
-mod bundle;
 pub(crate) mod custody_proof;
 mod drive_reports;
 #[cfg(test)]
@@ -26,15 +24,15 @@ mod reuniting;
 mod routing;
 pub(crate) mod score;
 mod sent_body;
-mod unpacked;
+
+use floodline_custody::{body_store, bundle};
 
 pub(crate) use self::answer_store::Answers;
-pub(crate) use self::body_store::{BodyStore, Manifest, Provenance};
+pub(crate) use self::body_store::{BodyStore, Manifest, Provenance, is_light};
 pub(crate) use self::bundle::Bundle;
 pub(crate) use self::fetch_requests::{FetchRequests, GIVE_UP_AFTER};
 pub(crate) use self::offer_queue::OfferQueue;
 pub(crate) use self::reader::BodyReader;
 pub(crate) use self::relay_share::RelayShare;
-pub(crate) use self::remains::is_light;
 pub(crate) use self::routing::{is_due_somewhere, is_surplus};
 pub(crate) use self::sent_body::unchecked_body;

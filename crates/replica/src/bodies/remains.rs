@@ -10,7 +10,6 @@ use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
 use floodline_record::{Body, UpdateId};
 
-use super::body_store::Manifest;
 use super::bundle::Bundle;
 use crate::Millis;
 use crate::bodies::BodyStore;
@@ -21,9 +20,6 @@ use crate::membership::Membership;
 use crate::storage::rows::{Rows, encode};
 use crate::timers::Timer;
 
-/// A bundle is light if it is no more than this, and about as much again as its summaries, which go everywhere anyway.
-const LIGHT_BYTES: u64 = 1024;
-const LIGHT_BYTES_A_POSITION: u64 = 24;
 /// The more it would take to bring every site the heavy bundles of the last few days, the longer it pays to wait
 /// for some of that to be replaced. A few passes' worth is not worth waiting for.
 const FREE_BYTES: u64 = 32 << 20;
@@ -32,19 +28,6 @@ const REST_AN_HOUR_FOR_BYTES: u64 = 8 << 20;
 const REVIEW_DELAY: Millis = Millis::seconds(2);
 /// However busy the fleet is, remains are made after this long, so that records do become whole.
 const LONGEST_REST: Millis = Millis::hours(72);
-
-/// Whether a bundle of that size is a light one of edits.
-pub(crate) fn is_light(BodyRange { lane, span }: BodyRange, bytes: u32) -> bool {
-    let positions = u64::from(span.last.saturating_sub(span.first));
-    lane == Lane::Edits && u64::from(bytes) <= LIGHT_BYTES + LIGHT_BYTES_A_POSITION * positions
-}
-
-impl Manifest {
-    /// Whether the bundle is meant for every shelter.
-    pub fn spreads(&self, body_range: BodyRange) -> bool {
-        body_range.lane == Lane::Remains || is_light(body_range, self.bytes)
-    }
-}
 
 /// Bundles of edits have come.
 pub(crate) fn review_remains_soon(cx: &mut Context, role: Role) {
@@ -60,38 +43,38 @@ pub(super) fn thin_soon(cx: &mut Context, body_store: &BodyStore) {
     }
 }
 
-impl BodyStore {
-    /// Lists the heavy bundles that have rested, and whose remains no other shelter has sent.
-    pub(crate) fn list_rested(&mut self, cx: &mut Context, membership: &Membership) {
-        let heavy =
-            self.bundles.iter().filter(|&(&body_range, it)| body_range.lane == Lane::Edits && !it.spreads(body_range));
-        let recent = heavy.clone().filter(|(_, it)| cx.now - it.arrived < LONGEST_REST);
-        let bytes = recent.map(|(_, it)| u64::from(it.bytes)).sum::<u64>() * membership.shelter_sites().len() as u64;
-        let rest = LONGEST_REST.min(Millis::hours(bytes.saturating_sub(FREE_BYTES) / REST_AN_HOUR_FOR_BYTES));
-        let rested = heavy.filter(|(_, it)| cx.now - it.arrived >= rest).map(|(&body_range, _)| body_range);
-        self.rested = rested.filter(|body_range| !self.held().covers(body_range.remains())).collect();
-        thin_soon(cx, self);
-    }
+/// Lists the heavy bundles that have rested, and whose remains no other shelter has sent.
+pub(crate) fn list_rested(body_store: &mut BodyStore, cx: &mut Context, membership: &Membership) {
+    let heavy = body_store
+        .bundles
+        .iter()
+        .filter(|&(&body_range, it)| body_range.lane == Lane::Edits && !it.spreads(body_range));
+    let recent = heavy.clone().filter(|(_, it)| cx.now - it.arrived < LONGEST_REST);
+    let bytes = recent.map(|(_, it)| u64::from(it.bytes)).sum::<u64>() * membership.shelter_sites().len() as u64;
+    let rest = LONGEST_REST.min(Millis::hours(bytes.saturating_sub(FREE_BYTES) / REST_AN_HOUR_FOR_BYTES));
+    let rested = heavy.filter(|(_, it)| cx.now - it.arrived >= rest).map(|(&body_range, _)| body_range);
+    body_store.rested = rested.filter(|body_range| !body_store.held().covers(body_range.remains())).collect();
+    thin_soon(cx, body_store);
+}
 
-    /// The range and the bodies of the next rested bundle's remains.
-    pub(super) fn take_remains(
-        &mut self,
-        disk: &dyn Disk,
-        log: &IndexedLog,
-    ) -> Option<(BodyRange, Vec<(UpdateId, Body)>)> {
-        let body_range = self.rested.pop()?;
-        let (mut bodies, mut records) =
-            (disk.load::<Bundle>(Table::Bundles, &encode(&body_range))?.open()?, BTreeMap::new());
-        let mut current = BTreeSet::new();
-        let known = log.visit(disk, body_range.span, |_, update| {
-            if body_range.lane.carries(update) {
-                let needed = records.entry(update.record()).or_insert_with(|| {
-                    log.index().get(disk, update.record()).map(|record| record.bodies()).unwrap_or_default()
-                });
-                current.extend(needed.contains_key(&update.id).then_some(update.id));
-            }
-        });
-        bodies.retain(|(id, _)| current.contains(id));
-        known.then_some((body_range.remains(), bodies))
-    }
+/// The range and the bodies of the next rested bundle's remains.
+pub(super) fn take_remains(
+    body_store: &mut BodyStore,
+    disk: &dyn Disk,
+    log: &IndexedLog,
+) -> Option<(BodyRange, Vec<(UpdateId, Body)>)> {
+    let body_range = body_store.rested.pop()?;
+    let (mut bodies, mut records) =
+        (disk.load::<Bundle>(Table::Bundles, &encode(&body_range))?.open()?, BTreeMap::new());
+    let mut current = BTreeSet::new();
+    let known = log.visit(disk, body_range.span, |_, update| {
+        if body_range.lane.carries(update) {
+            let needed = records.entry(update.record()).or_insert_with(|| {
+                log.index().get(disk, update.record()).map(|record| record.bodies()).unwrap_or_default()
+            });
+            current.extend(needed.contains_key(&update.id).then_some(update.id));
+        }
+    });
+    bodies.retain(|(id, _)| current.contains(id));
+    known.then_some((body_range.remains(), bodies))
 }

@@ -15,8 +15,8 @@ use floodline_record::DeviceId;
 use rand_chacha::rand_core::RngCore;
 
 use super::body_store::{Manifest, Provenance};
+use super::is_light;
 use super::offer_queue::Relation;
-use super::remains::is_light;
 use crate::bodies::score::Reach;
 use crate::camp::election::Duty;
 use crate::custody::backing::Backing;

@@ -166,7 +166,7 @@ mod tests {
     use serde_json::json;
 
     use crate::Millis;
-    use crate::testbed::Testbed;
+    use crate::testbed::{Testbed, released};
 
     #[test]
     fn a_truck_has_a_backlog_for_a_phone_that_has_yet_to_become_its_own_hub() {
@@ -217,7 +217,7 @@ mod tests {
         bed.devices.pop();
         let phone = &mut bed.devices[PHONE];
         let segments: Vec<_> = phone.log.items_from(0).map(|(offset, _)| offset).collect();
-        phone.log.drop_segments(&mut phone.cx, &segments);
+        phone.log.drop_segments(&mut phone.cx, &released(&segments));
         bed.gather();
         bed.wait(Millis::seconds(40));
         for device in [PHONE, TRUCK] {

@@ -6,7 +6,7 @@ use floodline_record::RecordId;
 use serde_json::{Value, json};
 
 use super::counts::Counts;
-use crate::testbed::Testbed;
+use crate::testbed::{Testbed, released};
 
 const DESK: usize = 0;
 const PHONE: usize = 1;
@@ -128,7 +128,7 @@ fn a_stocktake_is_refused_once_the_phones_own_amounts_have_gone_with_its_copy() 
     let phone = &mut bed.devices[PHONE];
     phone.seal_all();
     let segments: Vec<_> = phone.log.items_from(0).map(|(offset, _)| offset).collect();
-    phone.log.drop_segments(&mut phone.cx, &segments);
+    phone.log.drop_segments(&mut phone.cx, &released(&segments));
     lose_copy(&mut bed, rice);
     let edit = json!({"set": {"quantity": 80}, "seen": [rice]});
     assert!(refusal(&mut bed, PHONE, rice, edit).to_string().contains("has forgotten which amounts"));

@@ -6,32 +6,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use floodline_custody::anchor::Anchor;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
-use serde::{Deserialize, Serialize};
 
 use crate::Replica;
-use crate::custody::holdings::{BodyRange, Holdings};
+use crate::custody::holdings::BodyRange;
 use crate::custody::{COPIES, Holders, Standing};
 use crate::gossip::state::{Content, Topic};
 use crate::log::Handed;
 use crate::storage::eviction::Room;
 use crate::storage::log_holes;
 use crate::version::{HighWaterMarks, Position, Span, VersionVector};
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Anchor {
-    /// The part of its log that has no hole in it, by position and by update.
-    pub vector: VersionVector,
-    pub heads: HighWaterMarks,
-    /// The summaries that it has beyond that.
-    pub further: Holdings,
-    /// Writes whose summaries are on three disks with all their past, as the custodied ones are. They are its own,
-    /// unless it is a shelter.
-    pub marked: HighWaterMarks,
-    /// What it holds whole. Its receipts leave out what comes after a hole, orphans, and writes that it keeps waiting.
-    pub held: Holdings,
-}
 
 pub(crate) type Anchors = BTreeMap<DeviceId, Anchor>;
 
@@ -40,23 +26,6 @@ pub(crate) type Anchors = BTreeMap<DeviceId, Anchor>;
 pub(crate) struct OnThreeDisks {
     positions: VersionVector,
     heads: HighWaterMarks,
-}
-
-impl Anchor {
-    fn has_summary(&self, body_range: BodyRange) -> bool {
-        self.vector.has(body_range.span) || self.further.covers(body_range)
-    }
-
-    fn has_summary_at(&self, position: Position) -> bool {
-        BodyRange::both(position)
-            .into_iter()
-            .any(|body_range| self.has_summary(body_range) || self.held.covers(body_range))
-    }
-
-    /// A write with no body is whole in its summary, though the device may have had no room even for an empty bundle.
-    fn holds(&self, has_body: bool, body_range: BodyRange) -> bool {
-        self.held.covers(body_range) || (!has_body && self.has_summary(body_range))
-    }
 }
 
 impl Replica {

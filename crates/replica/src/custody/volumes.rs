@@ -5,48 +5,21 @@
 
 use std::collections::BTreeMap;
 
+pub(crate) use floodline_custody::volume::{Volume, bounded};
 use floodline_disk::Disk;
 use floodline_fleet::Role;
-use serde::{Deserialize, Serialize};
 
 use crate::Millis;
 use crate::bodies::BodyStore;
 use crate::camp::election::Duty;
 use crate::custody::holdings::{BodyRange, Holdings, Lane};
 use crate::custody::{COPIES, Standing};
-use crate::gossip::state::{Content, GossipState, MAX_NOTICE_BYTES, NoticeKey, Topic};
+use crate::gossip::state::{Content, GossipState, NoticeKey, Topic};
 use crate::hub::Hub;
 use crate::log::indexed::IndexedLog;
 use crate::membership::Membership;
 use crate::storage::log_holes;
 use crate::storage::log_holes::Holes;
-
-const WEEK: Millis = Millis::hours(7 * 24);
-/// A lot takes at most 23 bytes, if it is the only one of its stream.
-const MAX_BODY_RANGES: usize = MAX_NOTICE_BYTES / 24;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Volume(u16);
-
-impl Volume {
-    fn at(time: Millis) -> Self {
-        Self((time.0 / WEEK.0) as u16)
-    }
-}
-
-/// Moves what would not fit in one notice on to the next volume.
-pub(crate) fn bounded(mut volumes: BTreeMap<Volume, Holdings>) -> BTreeMap<Volume, Holdings> {
-    let mut fitting = BTreeMap::new();
-    while let Some((volume, mut held)) = volumes.pop_first() {
-        if let Some(next) = volume.0.checked_add(1).filter(|_| held.body_ranges().nth(MAX_BODY_RANGES).is_some()) {
-            let next = volumes.entry(Volume(next)).or_default();
-            *next = held.body_ranges().skip(MAX_BODY_RANGES).chain(next.body_ranges()).collect();
-            held = held.body_ranges().take(MAX_BODY_RANGES).collect();
-        }
-        fitting.insert(volume, held);
-    }
-    fitting
-}
 
 /// All that a shelter or a vehicle holds.
 pub(crate) fn of_all_held(now: Millis, log: &IndexedLog, body_store: &BodyStore) -> BTreeMap<Volume, Holdings> {
@@ -131,31 +104,4 @@ pub(crate) fn has_use_for(
     let is_further = gossip.version(pin) == 0 && gossip.volumes_of(author).next().is_some();
     !(is_idle && is_further)
         || volume.body_ranges().any(|body_range| log.vector().get(body_range.span.stream) >= body_range.span.first)
-}
-
-#[cfg(test)]
-mod tests {
-    use floodline_record::{DeviceId, Writer};
-
-    use super::*;
-    use crate::storage::rows::encode;
-    use crate::version::{Span, Stream};
-
-    #[test]
-    fn a_week_of_very_many_streams_is_pledged_whole_in_notices_that_peers_accept() {
-        let body_range = |n| {
-            let stream = Stream(Writer { device: DeviceId(u32::MAX - n), incarnation: u32::MAX });
-            BodyRange { lane: Lane::Edits, span: Span { stream, first: 1 << 29, last: 1 << 30 } }
-        };
-        let weeks = [
-            (Volume(3), (0..70_000).map(body_range).collect()),
-            (Volume(4), (70_000..70_010).map(body_range).collect()),
-        ];
-        let volumes = bounded(weeks.into());
-        assert!(volumes.values().all(|volume| encode(volume).len() <= MAX_NOTICE_BYTES));
-        assert_eq!(
-            volumes.values().flat_map(Holdings::body_ranges).collect::<Holdings>(),
-            (0..70_010).map(body_range).collect()
-        );
-    }
 }

@@ -2,7 +2,6 @@
 
 mod affiliation;
 mod asking;
-mod audience;
 mod completion;
 mod exports;
 #[cfg(test)]
@@ -19,6 +18,7 @@ mod unbundled;
 
 use std::sync::Arc;
 
+use floodline_custody::notices::audience;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{CampId, Claims, DistrictId, Role, SignedMap};
 use floodline_record::DeviceId;

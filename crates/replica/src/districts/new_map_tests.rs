@@ -13,7 +13,7 @@ use crate::Millis;
 use crate::gossip::state::Notice;
 use crate::link::LOCAL;
 use crate::storage::rows::Rows;
-use crate::testbed::{Testbed, noise};
+use crate::testbed::{Testbed, noise, released};
 
 const HILLS: u8 = 0;
 const COAST: u8 = 1;
@@ -108,7 +108,7 @@ fn a_camp_that_a_map_moves_exports_the_texts_that_it_had_published() {
         bed.meet_until(border, quay, |devices| !devices[border].log.cuts().is_empty());
         let truck = &mut bed.devices[border];
         let bundles = Vec::from_iter(truck.body_store.bundles.keys().copied());
-        truck.body_store.evict(&mut *truck.cx.disk, &truck.log, &bundles);
+        truck.body_store.evict(&mut *truck.cx.disk, &truck.log, &released(&bundles));
         tour(&mut bed, border, &[weir]);
         assert!(bed.read(weir, record).is_some());
         tour(&mut bed, hills, &[0, 1, 2]);

@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::Millis;
 use crate::gossip::state::Topic;
 use crate::log::Segment;
-use crate::testbed::{Testbed, noise};
+use crate::testbed::{Testbed, noise, released};
 
 /// A district of the province: three shelters, of which the first publishes, and a truck.
 struct District {
@@ -218,7 +218,7 @@ fn known_bug_a_posted_phones_custodied_write_is_placed_only_once() {
     // It stands in for a member, which has its text only in its outbox.
     let posted = &mut bed.devices[phone];
     let bundles = Vec::from_iter(posted.body_store.bundles.keys().copied());
-    posted.body_store.evict(&mut *posted.cx.disk, &posted.log, &bundles);
+    posted.body_store.evict(&mut *posted.cx.disk, &posted.log, &released(&bundles));
     for _ in 0..3 {
         tour(&mut bed, MIDDLE.truck, &[MIDDLE.town, MIDDLE.camps[0], phone]);
         bed.skip(Millis::hours(25));

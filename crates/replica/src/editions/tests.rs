@@ -11,7 +11,7 @@ use super::*;
 use crate::link::fault::Fault;
 use crate::log::{Chain, Draft, Entry, Segment};
 use crate::sync::transit::Elsewhere;
-use crate::testbed::{Testbed, noise};
+use crate::testbed::{Testbed, noise, released};
 use crate::version::{Span, VersionVector};
 use crate::{Consignment, Source};
 
@@ -87,7 +87,7 @@ fn a_handheld_that_has_dropped_its_log_takes_an_edition_whole_and_remembers_its_
     let drop_log = |bed: &mut Testbed| {
         let phone = &mut bed.devices[PHONE];
         let offsets: Vec<_> = phone.log.items_from(0).map(|(offset, _)| offset).collect();
-        phone.log.drop_segments(&mut phone.cx, &offsets);
+        phone.log.drop_segments(&mut phone.cx, &released(&offsets));
     };
     bed.meet(PHONE, TOWN[0]);
     drop_log(&mut bed);

@@ -8,7 +8,6 @@
 
 mod allowance;
 pub(crate) mod overview;
-pub(crate) mod positions;
 mod reports;
 mod signed;
 #[cfg(test)]
@@ -18,6 +17,7 @@ mod watch;
 use std::collections::BTreeSet;
 
 use floodline_api::Traffic;
+pub(crate) use floodline_custody::notices::positions;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{CampId, Claims, DistrictId, Role, SecretKey};
 use floodline_record::{DeviceId, Timestamp};

@@ -3,11 +3,11 @@
 mod later_shelters;
 #[cfg(test)]
 mod map_tests;
-pub(crate) mod state;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub(crate) use floodline_custody::notices as state;
 use floodline_fleet::{Certificate, Role};
 use rand_chacha::rand_core::RngCore;
 use serde::Serialize;

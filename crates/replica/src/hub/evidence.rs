@@ -577,7 +577,7 @@ mod tests {
     use crate::gossip::state::Notice;
     use crate::link::message::Message;
     use crate::storage::eviction::Room;
-    use crate::testbed::{Testbed, noise};
+    use crate::testbed::{Testbed, noise, released};
 
     #[test]
     fn writes_are_marked_in_a_camp_whose_two_laptops_hold_very_many_streams() {
@@ -606,7 +606,7 @@ mod tests {
         // It has the summary, and the body only in its outbox.
         phone.seal_all();
         let bundles: Vec<_> = phone.body_store.bundles.keys().copied().collect();
-        phone.body_store.evict(&mut *phone.cx.disk, &phone.log, &bundles);
+        phone.body_store.evict(&mut *phone.cx.disk, &phone.log, &released(&bundles));
         // The only pledge that is left is a phone's, which nobody knows to be lost.
         let (pin, pledged) = ((Topic::Holdings(Default::default()), lost.me.device), Holdings::from_iter(bundles));
         phone.take_notice(LOCAL, Notice::sign(&lost.enrolment.secret, pin, 1, &pledged).into()).unwrap();

@@ -218,9 +218,9 @@ impl IndexedLog {
     }
 
     /// Lets go of these segments, once the index has stored what it needs of them. See [`Log::drop_segments`].
-    pub fn drop_segments(&mut self, cx: &mut Context, releases: &[impl Into<Release<Offset>> + Copy]) {
+    pub fn drop_segments(&mut self, cx: &mut Context, releases: &[Release<Offset>]) {
         self.fold_all(cx);
-        self.log.drop_segments(&mut *cx.disk, &Vec::from_iter(releases.iter().map(|&it| it.into().copy())));
+        self.log.drop_segments(&mut *cx.disk, &Vec::from_iter(releases.iter().map(|&it| it.copy())));
     }
 
     /// Keeps a segment from below the floor. It brings no new update.

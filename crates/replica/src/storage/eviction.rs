@@ -6,16 +6,12 @@ use floodline_fleet::{Claims, Role};
 use crate::camp::election;
 use crate::custody::backing::Backing;
 use crate::custody::copies::Copying;
-use crate::custody::holdings::BodyRange;
-use crate::custody::release::{Grounds, Release, permit};
+use crate::custody::release::{Grounds, permit};
 use crate::custody::{COPIES, Holders, is_bar_lowered, volumes};
-use crate::gossip::state::GossipState;
 use crate::link::message::{Load, Offer, ToHub, Urgency};
-use crate::membership::Membership;
 use crate::storage::budget::Budget;
 pub(crate) use crate::storage::budget::{Room, Use};
 use crate::timers::Timer;
-use crate::version::Span;
 use crate::{Millis, Replica};
 
 const EMPTY_BUNDLE_BYTES: u64 = 32;
@@ -38,30 +34,6 @@ pub(crate) struct Eviction {
     load: u64,
     /// What was free afterwards.
     free: u64,
-}
-
-impl GossipState {
-    /// Whether a device of that role could let go of the whole of this span.
-    pub(crate) fn is_safe_elsewhere(&self, membership: &Membership, span: Span, role: Role) -> bool {
-        self.release_span((), membership, span, role).is_some()
-    }
-
-    /// For a `copy` of that span which a device of that role has pledged.
-    pub(crate) fn release_span<T: Copy>(
-        &self,
-        copy: T,
-        membership: &Membership,
-        span: Span,
-        role: Role,
-    ) -> Option<Release<T>> {
-        let ([creates, edits], mut backing) = (BodyRange::both(span), self.backing(membership));
-        let release = |lane| permit(copy, Grounds::Pledged(role, &Holders::sufficient(membership, self.holders(lane))));
-        // Backings are remembered, and so are far quicker than counting.
-        if backing(creates) < Backing::Firm || backing(edits) < Backing::Firm {
-            return None;
-        }
-        release(creates).and_then(|_| release(edits))
-    }
 }
 
 impl Replica {

@@ -143,7 +143,7 @@ mod tests {
     use serde_json::json;
 
     use crate::Millis;
-    use crate::testbed::Testbed;
+    use crate::testbed::{Testbed, released};
 
     #[test]
     fn a_blockage_is_found_by_a_device_that_restarts_between_contacts() {
@@ -152,7 +152,7 @@ mod tests {
         bed.meet(0, 2);
         let phone = &mut bed.devices[0];
         let offsets = Vec::from_iter(phone.log.items_from(0).map(|(offset, _)| offset));
-        phone.log.drop_segments(&mut phone.cx, &offsets);
+        phone.log.drop_segments(&mut phone.cx, &released(&offsets));
         let after_each_contact = [(); 4].map(|()| {
             bed.restart(0, false);
             bed.skip(Millis::hours(5));

@@ -4,21 +4,15 @@
 //! and finds the bundle false, sends the carrier the segments that prove it. The carrier checks those itself, since one
 //! device's refusal must not evict a true bundle.
 
-use std::collections::BTreeMap;
-
-use floodline_disk::{Disk, Table};
-use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
+pub(crate) use floodline_custody::disproof::Disproof;
+use floodline_disk::Disk;
 
 use crate::bodies::{BodyStore, Bundle};
-use crate::custody::holdings::{BodyRange, Lane};
+use crate::custody::holdings::BodyRange;
 use crate::link::fault::Fault;
-use crate::log::{Log, Segment};
+use crate::log::Log;
 use crate::membership::Membership;
 use crate::storage::rows::decode;
-
-/// An honest bundle is within one segment, or a few if the camp's keepers sealed it otherwise.
-const MAX_SEGMENTS: usize = 8;
 
 /// Checks a bundle that is about to go into transit.
 pub(super) fn check(
@@ -34,46 +28,16 @@ pub(super) fn check(
     decode::<Bundle>(bytes).filter(|it| it.body_range == range).and_then(|it| it.open()).map(drop).ok_or(Fault::Garbled)
 }
 
-/// The segments that a bundle does not match.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Disproof {
-    pub range: BodyRange,
-    segments: Vec<ByteBuf>,
-}
-
-impl Disproof {
-    pub(super) fn of(disk: &dyn Disk, log: &Log, range: BodyRange) -> Self {
-        let segments = log.segments_in(range.span).filter_map(|(at, _)| disk.get(Table::Segments, &at.to_be_bytes()));
-        Self { range, segments: segments.take(MAX_SEGMENTS).map(ByteBuf::from).collect() }
-    }
-
-    /// Whether its segments are genuine, have every position of the range, and announce other bodies than these.
-    pub fn disproves(&self, membership: &Membership, bundle: &[u8]) -> bool {
-        let (BodyRange { lane, span }, mut announced) = (self.range, BTreeMap::new());
-        let segments = self.segments.iter().take(MAX_SEGMENTS).filter_map(|it| Segment::verify(it, membership).ok());
-        for segment in segments.filter(|it| it.span.stream == span.stream && it.cut.is_empty()) {
-            for (n, update) in segment.entries().filter(|(n, _)| (span.first..=span.last).contains(n)) {
-                announced.insert(n, update.body.filter(|_| lane.carries(update)).map(|digest| (n, update.id, digest)));
-            }
-        }
-        let is_whole = span.last.checked_sub(span.first).is_some_and(|gap| announced.len() == gap as usize + 1);
-        let is_true = |bundle: Bundle| bundle.verify(membership, announced.into_values().flatten().collect()).is_ok();
-        // Remains are never pinned, and the other history of a forked stream may have this bundle.
-        is_whole
-            && lane != Lane::Remains
-            && !membership.forked.contains(&span.stream)
-            && !decode(bundle).is_some_and(is_true)
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use floodline_disk::Table;
     use floodline_fleet::Role::{Drone, Shelter};
     use floodline_record::{Body, Json, RecordId};
     use serde_json::json;
 
     use super::*;
     use crate::Millis;
+    use crate::custody::holdings::Lane;
     use crate::link::message::SyncMessage;
     use crate::storage::rows::encode;
     use crate::sync::transit::Retention;

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::link::message::Answer;
 use crate::log::{Entry, Handed, PreviousHash, Segment, Write};
-use crate::testbed::Testbed;
+use crate::testbed::{Testbed, released};
 use crate::version::{Position, Stream};
 
 /// The record has edits from four later runs of the thief, and so cannot tell whether it has the one that is claimed.
@@ -97,7 +97,7 @@ fn unadvised() -> (Testbed, RecordId, RecordId) {
     assert_eq!(bed.read(READER, rice).unwrap().version.updates, 10);
     let crate::Replica { log, cx, .. } = &mut bed.devices[READER];
     let offsets: Vec<_> = log.items_from(0).map(|(offset, _)| offset).collect();
-    log.drop_segments(cx, &offsets);
+    log.drop_segments(cx, &released(&offsets));
     assert!(log.writers.is_unsure_of(lost));
     let report = bed.create(RULER, json!({"name": "Ana Ruiz"}));
 

@@ -8,7 +8,7 @@ use super::*;
 use crate::gossip::state::{Asks, Topic};
 use crate::link::message::{Load, Urgency};
 use crate::storage::rows::encode;
-use crate::testbed::{Testbed, noise};
+use crate::testbed::{Testbed, noise, released};
 
 const SEEN_AT: usize = 0;
 const WAITING: usize = 1;
@@ -46,7 +46,7 @@ fn drop_bundles(bed: &mut Testbed, device: usize) {
     let it = &mut bed.devices[device];
     it.seal_all();
     let body_ranges = Vec::from_iter(it.body_store.bundles.keys().copied());
-    it.body_store.evict(&mut *it.cx.disk, &it.log, &body_ranges);
+    it.body_store.evict(&mut *it.cx.disk, &it.log, &released(&body_ranges));
 }
 
 fn is_whole(bed: &mut Testbed, device: usize, id: RecordId) -> bool {

@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(crate) use floodline_custody::release::Reached;
 use floodline_disk::{Disk, Table};
 use floodline_record::{DeviceId, MAX_WRITE_BYTES, UpdateId, Writer, deflate, inflate};
 use serde::{Deserialize, Serialize};
@@ -92,20 +93,6 @@ pub(crate) struct SecondCopies {
     absent: Waits<Writer>,
     /// The smallest second copy of a text that there has been no room for, or else of a summary.
     refused: Option<CopySize>,
-}
-
-/// How far a write has got without the second copy, as a vehicle or a shelter knows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Reached {
-    NoLog,
-    /// Its log has the summary. Only its own copy of the text counts, since any other holder may have been destroyed.
-    Log {
-        has_text: bool,
-        is_summary_custodied: bool,
-    },
-    /// Its log has let go of the summary, which is therefore safe. It can no longer tell who holds the text.
-    BelowFloor,
-    Custody,
 }
 
 /// What a vehicle or a shelter says of a holder's second copies.

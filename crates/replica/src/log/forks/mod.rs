@@ -5,7 +5,6 @@
 //! [`copying`]. Either way the status names the device, so that people can revoke it.
 
 mod copying;
-mod proof;
 mod rivals;
 #[cfg(test)]
 mod tests;
@@ -14,6 +13,7 @@ mod tips;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::Fork;
+use floodline_custody::notices::fork_proof as proof;
 use floodline_disk::{Disk, Table};
 use floodline_record::{Body, DeviceId, RecordId, UpdateId};
 

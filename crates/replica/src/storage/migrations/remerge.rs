@@ -137,7 +137,7 @@ mod tests {
     use crate::Millis;
     use crate::Replica;
     use crate::link::message::Answer;
-    use crate::testbed::Testbed;
+    use crate::testbed::{Testbed, released};
 
     const DESK: usize = 0;
     const PHONE: usize = 1;
@@ -192,7 +192,7 @@ mod tests {
         let (mut bed, rice) = count_of_zero();
         let Replica { log, cx, .. } = &mut bed.devices[PHONE];
         let offsets: Vec<_> = log.items_from(0).map(|(offset, _)| offset).collect();
-        log.drop_segments(cx, &offsets);
+        log.drop_segments(cx, &released(&offsets));
         upgrade(&mut bed, PHONE, rice);
         assert!(bed.read(PHONE, rice).is_some());
         bed.restart(PHONE, false);

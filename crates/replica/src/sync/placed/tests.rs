@@ -2,16 +2,16 @@
 
 use floodline_api::{Reply, Request, Stage};
 use floodline_fleet::Role::{Handheld, Shelter, Truck};
+use floodline_record::UpdateId;
 use serde_json::json;
 
 use super::*;
-use crate::Millis;
-use crate::Replica;
 use crate::custody::Receipt;
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::link::message::{Evidence, ToMember};
 use crate::testbed::Testbed;
+use crate::{Millis, Replica};
 
 fn stage(bed: &mut Testbed, device: usize, write: UpdateId) -> Stage {
     let Reply::Stage(stage) = bed.ask(device, Request::Stage(write)) else { panic!("not a stage") };

@@ -5,6 +5,7 @@ use floodline_record::{RecordId, Target, Timestamp, Update, Writer};
 use super::*;
 use crate::custody::holdings::Lane;
 use crate::log::{Handed, PreviousHash, Write};
+use crate::testbed::released;
 use crate::version::{Position, Stream};
 
 const NOW: Millis = Millis(0);
@@ -20,7 +21,7 @@ fn body_range(n: u32) -> BodyRange {
 /// A copy of 100 bytes that is custodied elsewhere.
 fn put_spare(transit: &mut Transit, disk: &mut dyn Disk, key: Key) {
     transit.put(disk, key, &[0xff; 100], NOW).worth = 0.5;
-    transit.set_retention(key, Retention::Spare(key.into()));
+    transit.set_retention(key, Retention::Spare(released(&[key])[0]));
 }
 
 /// A stalled vehicle with ten segments of 100 bytes in each of two streams. Each of two shelters lacks one stream.
@@ -62,7 +63,7 @@ fn a_bundle_takes_the_room_of_those_that_are_worth_less() {
     let (mut disk, log, mut transit) = (MemoryDisk::new(1 << 20), Log::default(), Transit::default());
     (1..=2).for_each(|n| put_spare(&mut transit, &mut disk, Key::Bundle(body_range(n))));
     let room = TransitRoom { total: 200, pinned: 0 };
-    let spare = Retention::Spare(Key::Bundle(body_range(3)).into());
+    let spare = Retention::Spare(released(&[Key::Bundle(body_range(3))])[0]);
     assert!(!transit.has_room_for_bundle(100, 0.5, spare, room));
     transit.note_delivered(body_range(1));
     assert!(transit.has_room_for_bundle(100, 0.5, spare, room));

@@ -3,16 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub(crate) use floodline_log::Lane;
+use floodline_context::Checks;
+use floodline_context::version::{Span, Stream, VersionVector};
+pub use floodline_log::Lane;
 use floodline_record::DeviceId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::Checks;
-use crate::version::{Span, Stream, VersionVector};
-
 /// The updates of one lane within a span.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct BodyRange {
+pub struct BodyRange {
     pub lane: Lane,
     pub span: Span,
 }
@@ -32,7 +31,7 @@ impl BodyRange {
 /// Sorted ranges that neither overlap nor touch. They are encoded as gaps and lengths, which are small.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<u32>", into = "Vec<u32>")]
-pub(crate) struct Ranges(Vec<(u32, u32)>);
+pub struct Ranges(Vec<(u32, u32)>);
 
 impl From<Vec<u32>> for Ranges {
     fn from(steps: Vec<u32>) -> Self {
@@ -97,7 +96,7 @@ fn contains(run: BodyRange, body_range: BodyRange) -> bool {
 /// Sorted runs that neither overlap nor touch. Copies share them until one changes, since a device knows the holdings
 /// of its whole district. They are encoded as a map from each stream to the [`Ranges`] of its three lanes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Holdings(Arc<Vec<BodyRange>>);
+pub struct Holdings(Arc<Vec<BodyRange>>);
 
 impl Holdings {
     /// The first run of that stream and lane that does not end before `body_range` starts.
@@ -259,7 +258,7 @@ impl<'de> Deserialize<'de> for Holdings {
 
 /// Says who holds each of many ranges. Each search of a device's holdings starts where its last one ended, so ranges
 /// that are taken in order cost a comparison or two for each device.
-pub(crate) struct Census<'a> {
+pub struct Census<'a> {
     all: &'a BTreeMap<DeviceId, Holdings>,
     /// Made at the first question, which often never comes.
     cursors: Option<Vec<(DeviceId, &'a [BodyRange], usize)>>,
@@ -299,8 +298,9 @@ impl<'a> Census<'a> {
 
 #[cfg(test)]
 mod tests {
+    use floodline_context::rows::{decode, encode};
+
     use super::*;
-    use crate::storage::rows::{decode, encode};
 
     fn body_range(first: u32, last: u32) -> BodyRange {
         BodyRange { lane: Lane::Edits, span: Span { stream: Stream::default(), first, last } }

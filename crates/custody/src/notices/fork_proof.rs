@@ -1,18 +1,16 @@
 //! Proof, which any device can check, that a hub has signed two histories of one stream.
 
+use floodline_context::fault::Fault;
+use floodline_context::rows::Rows;
+use floodline_context::version::{Position, Stream, VersionVector};
 use floodline_disk::{Disk, Table};
+use floodline_log::{Chain, Log, Runs, Sealed, Segment, StreamProof};
+use floodline_membership::Membership;
 use serde::{Deserialize, Serialize};
-
-use crate::link::fault::Fault;
-use crate::log::Runs;
-use crate::log::{Chain, Log, Sealed, Segment, StreamProof};
-use crate::membership::Membership;
-use crate::storage::rows::Rows;
-use crate::version::{Position, Stream, VersionVector};
 
 /// What a hub signed for one segment, with a hash in place of each update.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct History {
+pub struct History {
     pub end: Position,
     needs: VersionVector,
     proof: StreamProof,
@@ -21,11 +19,11 @@ pub(crate) struct History {
 
 /// Two histories that give the stream's chain different values at one position.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ForkProof([History; 2]);
+pub struct ForkProof([History; 2]);
 
 impl History {
     /// For a camp's segment that has been verified.
-    pub(super) fn of(sealed: &Sealed, segment: &Segment) -> Self {
+    pub fn of(sealed: &Sealed, segment: &Segment) -> Self {
         let (mut numbers, mut runs) = (Runs::default(), Vec::from_iter(sealed.runs.iter().map(|run| run.before)));
         let mut writes = Vec::new();
         for update in &segment.updates {
@@ -38,13 +36,13 @@ impl History {
     }
 
     /// Of the log's segment that ends at that position, unless that is an edition.
-    pub(super) fn ending_at(disk: &dyn Disk, log: &Log, end: Position) -> Option<Self> {
+    pub fn ending_at(disk: &dyn Disk, log: &Log, end: Position) -> Option<Self> {
         let offset = log.camp_segment_ending_at(end)?;
         Some(Self::of(&disk.load(Table::Segments, &offset.to_be_bytes())?, &*log.contents(disk, offset)?))
     }
 
     /// The same writes, as they would be signed at other positions.
-    pub(super) fn head_after(&self, before: Chain, needs: &VersionVector) -> Chain {
+    pub fn head_after(&self, before: Chain, needs: &VersionVector) -> Chain {
         chain(before, needs, &self.writes)
     }
 
@@ -68,7 +66,7 @@ fn chain(before: Chain, needs: &VersionVector, writes: &[Chain]) -> Chain {
 
 impl ForkProof {
     /// Nothing if the two agree. It does not check their signatures.
-    pub(super) fn of(one: History, other: History) -> Option<Self> {
+    pub fn of(one: History, other: History) -> Option<Self> {
         Some(Self([one, other])).filter(Self::disagrees)
     }
 

@@ -7,23 +7,22 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use floodline_context::version::{Span, Stream, VersionVector};
 use floodline_fleet::{Claims, Role};
+use floodline_log::{Item, Log, Offset};
+use floodline_membership::{Membership, Site};
 use floodline_record::Writer;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
-use crate::bodies::BodyStore;
-use crate::custody::COPIES;
-use crate::custody::release::{Grounds, Release, permit};
-use crate::gossip::state::GossipState;
-use crate::log::indexed::IndexedLog;
-use crate::log::{Item, Offset};
-use crate::membership::{Membership, Site};
-use crate::version::{Span, Stream, VersionVector};
+use crate::COPIES;
+use crate::body_store::BodyStore;
+use crate::notices::GossipState;
+use crate::release::{Grounds, Release, permit};
 
 /// It is empty until `find` has worked it out.
 #[derive(Default)]
-pub(crate) struct Sheltered(Option<Positions>);
+pub struct Sheltered(Option<Positions>);
 
 struct Positions {
     /// Shelters at three sites have had these, with all their past.
@@ -69,7 +68,7 @@ impl Furthest {
 fn at_three_sites(
     gossip: &GossipState,
     membership: &Membership,
-    log: &IndexedLog,
+    log: &Log,
     counts: impl Fn(Site, Stream) -> bool,
 ) -> VersionVector {
     let mut pledged = Furthest::default();
@@ -91,7 +90,7 @@ impl Sheltered {
     }
 
     /// It takes a walk through the log, so it is worked out only when it is needed.
-    pub(crate) fn find(&mut self, gossip: &GossipState, membership: &Membership, log: &IndexedLog) {
+    pub fn find(&mut self, gossip: &GossipState, membership: &Membership, log: &Log) {
         if self.0.is_some() {
             return;
         }
@@ -110,22 +109,22 @@ impl Sheltered {
     }
 
     /// As far as `find` found, if no notice has come since.
-    pub(crate) fn has(&self, span: Span) -> bool {
+    pub fn has(&self, span: Span) -> bool {
         self.0.as_ref().is_some_and(|it| it.had.has(span))
     }
 
     /// The same, but an edition does not count. It never holds an update whole, as a segment does if there is no body.
-    pub(crate) fn has_segment(&self, span: Span) -> bool {
+    pub fn has_segment(&self, span: Span) -> bool {
         self.0.as_ref().is_some_and(|it| it.as_segments.as_ref().unwrap_or(&it.had).has(span))
     }
 
     /// The oldest segments that may go, so as to free about `excess` bytes.
-    pub(crate) fn spare_segments(
+    pub fn spare_segments(
         &mut self,
         role: Role,
         membership: &Membership,
         gossip: &GossipState,
-        log: &IndexedLog,
+        log: &Log,
         body_store: &BodyStore,
         mut excess: u64,
     ) -> Vec<Release<Offset>> {

@@ -2,15 +2,15 @@
 //!
 //! Its author signs that after the content, so a notice from before the division keeps its layout and stays valid.
 
+use floodline_context::trailing::Trailing;
 use floodline_fleet::DistrictId;
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::custody::holdings::BodyRange;
-use crate::storage::trailing::Trailing;
+use crate::holdings::BodyRange;
 
 /// One bit for each district. In a fleet of over 64, districts share bits, and so carry some of each other's asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DistrictSet(u64);
+pub struct DistrictSet(u64);
 
 impl DistrictSet {
     fn contains(self, district: DistrictId) -> bool {
@@ -25,7 +25,7 @@ impl FromIterator<DistrictId> for DistrictSet {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Audience {
+pub enum Audience {
     /// Only the peers that the author itself meets.
     Neighbours,
     District(DistrictId),
@@ -62,7 +62,7 @@ impl Audience {
 
 /// A notice goes to all of these audiences.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Audiences {
+pub struct Audiences {
     /// For a notice of asks, this is where its inquiries and their reports go.
     pub general: Audience,
     /// For a notice of asks, where each body goes, in the order of their ids.
@@ -72,7 +72,7 @@ pub(crate) struct Audiences {
 
 /// What a notice of asks says only in a divided fleet.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct AskDetails {
+pub struct AskDetails {
     /// In the order of their ids, whether each body is only to complete a shelter's record, so that nobody is waiting for it.
     pub unhurried: Vec<bool>,
     /// The positions whose receipts are wanted, and where each ask goes.
@@ -105,7 +105,7 @@ impl Audiences {
 }
 
 /// A notice's content, followed by its audiences. A fleet of one district has none, and they then take no bytes.
-pub(crate) struct Addressed<'a, T>(pub &'a T, pub Option<Audiences>);
+pub struct Addressed<'a, T>(pub &'a T, pub Option<Audiences>);
 
 impl<T: Serialize> Serialize for Addressed<'_, T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

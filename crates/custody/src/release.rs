@@ -3,19 +3,22 @@
 //! Whatever deletes a copy, from a table or from memory, takes a [`Release`], and only [`permit`] makes one. Neither age
 //! nor lack of room is among its grounds: a device that is full refuses new work.
 
+use floodline_context::version::Span;
 use floodline_fleet::Role;
+use floodline_membership::Membership;
 use floodline_record::DeviceId;
+use serde::{Deserialize, Serialize};
 
-use super::copies::Reached;
 use super::sheltered::Sheltered;
 use super::{COPIES, Holders, Standing};
-use crate::membership::Membership;
-use crate::sync::false_bundles::Disproof;
-use crate::version::Span;
+use crate::backing::Backing;
+use crate::disproof::Disproof;
+use crate::holdings::BodyRange;
+use crate::notices::GossipState;
 
 /// Proof that this device may delete its copy of `T`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Release<T>(T);
+pub struct Release<T>(T);
 
 impl<T> Release<T> {
     pub fn copy(self) -> T {
@@ -23,16 +26,22 @@ impl<T> Release<T> {
     }
 }
 
-/// Tests may drop a copy to set a scene.
-#[cfg(test)]
-impl<T> From<T> for Release<T> {
-    fn from(copy: T) -> Self {
-        Self(copy)
-    }
+/// How far a write has got without the second copy, as a vehicle or a shelter knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reached {
+    NoLog,
+    /// Its log has the summary. Only its own copy of the text counts, since any other holder may have been destroyed.
+    Log {
+        has_text: bool,
+        is_summary_custodied: bool,
+    },
+    /// Its log has let go of the summary, which is therefore safe. It can no longer tell who holds the text.
+    BelowFloor,
+    Custody,
 }
 
 /// What a device knows of the other copies.
-pub(crate) enum Grounds<'a> {
+pub enum Grounds<'a> {
     /// A device of this role has pledged its copy, so others may be counting on it. It may count only on firmer roles.
     Pledged(Role, &'a Holders<'a>),
     /// The copy is the writer's own, and the write has got this far.
@@ -53,7 +62,7 @@ pub(crate) enum Grounds<'a> {
     False { membership: &'a Membership, disproof: &'a Disproof, bundle: &'a [u8] },
 }
 
-pub(crate) fn permit<T>(copy: T, grounds: Grounds) -> Option<Release<T>> {
+pub fn permit<T>(copy: T, grounds: Grounds) -> Option<Release<T>> {
     let is_safe = match grounds {
         Grounds::Pledged(role, holders) => holders.relieve(role),
         Grounds::Written(standing) => standing == Standing::Settled,
@@ -76,4 +85,28 @@ pub(crate) fn permit<T>(copy: T, grounds: Grounds) -> Option<Release<T>> {
         Grounds::False { membership, disproof, bundle } => disproof.disproves(membership, bundle),
     };
     is_safe.then_some(Release(copy))
+}
+
+impl GossipState {
+    /// Whether a device of that role could let go of the whole of this span.
+    pub fn is_safe_elsewhere(&self, membership: &Membership, span: Span, role: Role) -> bool {
+        self.release_span((), membership, span, role).is_some()
+    }
+
+    /// For a `copy` of that span which a device of that role has pledged.
+    pub fn release_span<T: Copy>(
+        &self,
+        copy: T,
+        membership: &Membership,
+        span: Span,
+        role: Role,
+    ) -> Option<Release<T>> {
+        let ([creates, edits], mut backing) = (BodyRange::both(span), self.backing(membership));
+        let release = |lane| permit(copy, Grounds::Pledged(role, &Holders::sufficient(membership, self.holders(lane))));
+        // Backings are remembered, and so are far quicker than counting.
+        if backing(creates) < Backing::Firm || backing(edits) < Backing::Firm {
+            return None;
+        }
+        release(creates).and_then(|_| release(edits))
+    }
 }

@@ -3,13 +3,13 @@
 //! A receipt may reach anyone, at any time after it is signed, however stale it is by then. So a device may
 //! act on any receipt that was ever signed, and may or may not have heard of any loss.
 
+use floodline_context::Checks;
 use floodline_fleet::{Applicant, Authority, Enrolment, Role};
+use floodline_membership::rulings::Ruling;
 use floodline_record::Timestamp;
 use stateright::{Checker, Model, Property};
 
 use super::*;
-use crate::Checks;
-use crate::membership::rulings::Ruling;
 
 /// A set of devices, a bit for each. The first device is the writer.
 type Set = u8;

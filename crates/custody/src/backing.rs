@@ -7,14 +7,14 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use floodline_fleet::Role;
+use floodline_membership::Membership;
 use floodline_record::DeviceId;
 
 use super::Holders;
 use super::holdings::{BodyRange, Census, Holdings};
-use crate::membership::Membership;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Backing {
+pub enum Backing {
     NoShelter,
     /// A shelter has it, but shelters and vehicles do not make three copies.
     Short,
@@ -24,12 +24,12 @@ pub(crate) enum Backing {
 }
 
 /// A handheld's receipts have no bearing on any [`Backing`].
-pub(crate) fn can_back(membership: &Membership, device: DeviceId) -> bool {
+pub fn can_back(membership: &Membership, device: DeviceId) -> bool {
     membership.get(device).is_some_and(|it| it.role > Role::Handheld)
 }
 
 #[derive(Default)]
-pub(crate) struct Backings(RefCell<BTreeMap<BodyRange, Backing>>);
+pub struct Backings(RefCell<BTreeMap<BodyRange, Backing>>);
 
 impl Backings {
     /// Call it when the membership changes, or the receipts of a device that [`can_back`].

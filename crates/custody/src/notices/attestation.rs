@@ -1,36 +1,36 @@
 //! A witness's signed word on which writes its log has at some positions.
 
+use floodline_context::fault::Fault;
+use floodline_context::rows::encode;
+use floodline_context::version::Position;
 use floodline_disk::Disk;
 use floodline_fleet::{Claims, Enrolment, Role, Signature};
+use floodline_log::Log;
+use floodline_membership::Membership;
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use super::{Claim, writes_at};
-use crate::custody::holdings::{BodyRange, Holdings};
-use crate::gossip::state::{Content, GossipState, Topic};
-use crate::link::fault::Fault;
-use crate::log::Log;
-use crate::membership::Membership;
-use crate::storage::rows::encode;
-use crate::version::Position;
+use crate::claims::{Claim, writes_at};
+use crate::holdings::{BodyRange, Holdings};
+use crate::notices::{Content, GossipState, Topic};
 
 const ATTESTATION: &str = "attestation";
 /// Each writer in an attestation is sent the whole of it, so it names only a few writes.
-pub(super) const MAX_ATTESTED: usize = 16;
+pub const MAX_ATTESTED: usize = 16;
 /// The most positions that one hub asks about by notice. The rest have their turn once those are answered.
-pub(super) const MAX_DOUBTED: usize = 1 << 10;
+pub const MAX_DOUBTED: usize = 1 << 10;
 /// The most writes in one shelter's notice, at about 18 bytes each.
 const MAX_PUBLISHED: usize = 1 << 12;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Attestation {
+pub struct Attestation {
     pub witness: DeviceId,
     pub writes: Vec<Claim>,
     signature: Signature,
 }
 
 impl Attestation {
-    pub(super) fn sign(enrolment: &Enrolment, writes: Vec<Claim>) -> Self {
+    pub fn sign(enrolment: &Enrolment, writes: Vec<Claim>) -> Self {
         let signature = enrolment.secret.sign(ATTESTATION, &encode(&writes));
         Self { witness: enrolment.certificate.claims.device, writes, signature }
     }

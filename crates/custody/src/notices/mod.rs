@@ -1,30 +1,34 @@
 //! The gossip state: each device's latest signed word on a few topics. Notices flood, and the newer replaces the older.
 
+pub mod attestation;
+pub mod audience;
+pub mod fork_proof;
+pub mod positions;
+
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
+use floodline_context::Checks;
+use floodline_context::fault::Fault;
+use floodline_context::rows::{Rows, decode, encode, fingerprint};
+use floodline_context::version::{Position, Span, Stream};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Certificate, DistrictId, PublicKey, Role, SecretKey, Signature, SignedMap, edition_alias};
+use floodline_membership::Membership;
+use floodline_membership::rulings::{Annulment, Ruled, Ruling, Stamp};
 use floodline_record::{DeviceId, RecordId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-use crate::Checks;
-use crate::custody::anchor::Anchor;
-use crate::custody::backing::{Backing, Backings, can_back};
-use crate::custody::holdings::{BodyRange, Census, Holdings};
-use crate::custody::volumes::Volume;
-use crate::districts::{Audience, Audiences};
-use crate::encounters::positions::Positions;
-use crate::link::Peer;
-use crate::link::fault::Fault;
-use crate::log::forks::ForkProof;
-use crate::membership::Membership;
-use crate::membership::rulings::{Annulment, Ruled, Ruling, Stamp};
-use crate::storage::rows::{Rows, decode, encode, fingerprint};
-use crate::sync::placed::Attestation;
-use crate::version::{Position, Span, Stream};
+use crate::anchor::Anchor;
+use crate::backing::{Backing, Backings, can_back};
+use crate::holdings::{BodyRange, Census, Holdings};
+use crate::notices::attestation::Attestation;
+use crate::notices::audience::{Audience, Audiences};
+use crate::notices::fork_proof::ForkProof;
+use crate::notices::positions::Positions;
+use crate::volume::Volume;
 
 const NOTICE: &str = "notice";
 /// One row for each author lists its forgotten volumes. They add up week by week, so each must take few bytes.
@@ -34,11 +38,11 @@ const FORGOTTEN_ONE: &[u8] = b"forgotten ";
 /// The start of both kinds of key.
 const FORGOTTEN: &[u8] = b"forgotten";
 /// Every device stores each notice, so no author may make one larger.
-pub(crate) const MAX_NOTICE_BYTES: usize = 512 << 10;
+pub const MAX_NOTICE_BYTES: usize = 512 << 10;
 
 /// In the order in which they are passed on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Topic {
+pub enum Topic {
     /// Certificates of devices that joined after the fleet set out.
     Enrolled,
     /// Each has a notice to itself, so that a shelter with an old disk cannot replace one that it has forgotten.
@@ -80,27 +84,27 @@ impl Topic {
     }
 }
 
-pub(crate) type NoticeKey = (Topic, DeviceId);
+pub type NoticeKey = (Topic, DeviceId);
 /// No device has the number 0.
-pub(crate) const MAP: NoticeKey = (Topic::Map, DeviceId(0));
-pub(crate) type Versions = BTreeMap<NoticeKey, u64>;
+pub const MAP: NoticeKey = (Topic::Map, DeviceId(0));
+pub type Versions = BTreeMap<NoticeKey, u64>;
 
 /// What a device wants brought to it. Taking an ask down tells the carriers that it has been answered.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Asks {
+pub struct Asks {
     pub bodies: BTreeSet<UpdateId>,
     /// Each is answered by one report from any shelter.
     pub inquiries: BTreeMap<u32, Inquiry>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Inquiry {
+pub struct Inquiry {
     pub records: BTreeSet<RecordId>,
     pub names: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Notice {
+pub struct Notice {
     pub pin: NoticeKey,
     pub version: u64,
     #[serde(with = "serde_bytes")]
@@ -122,7 +126,7 @@ fn signed_bytes(pin: NoticeKey, version: u64, content: &[u8]) -> Vec<u8> {
     encode(&(pin, version, serde_bytes::Bytes::new(content)))
 }
 
-pub(crate) enum Content {
+pub enum Content {
     Enrolled(Vec<Certificate>),
     Ruling(Ruling, Option<Stamp>),
     Annulment(Annulment),
@@ -271,7 +275,7 @@ impl Notice {
 }
 
 #[derive(Default)]
-pub(crate) struct GossipState {
+pub struct GossipState {
     notices: BTreeMap<NoticeKey, Arc<Notice>>,
     volumes: BTreeMap<DeviceId, BTreeMap<Volume, Holdings>>,
     /// Each device's volumes together.
@@ -341,15 +345,21 @@ impl GossipState {
         Some(&self.audiences.get(&latest)?.general)
     }
 
-    /// The asks of one device whose answers should go to the peer.
-    pub fn asks_through<'a>(&'a self, asker: DeviceId, asks: &'a Asks, peer: &Peer) -> Cow<'a, Asks> {
-        let Some(audiences) = self.audiences.get(&(Topic::Asks, asker)).filter(|_| asker != peer.device) else {
+    /// The asks of one device whose answers should go to a peer, which is of that district.
+    pub fn asks_through<'a>(
+        &'a self,
+        asker: DeviceId,
+        asks: &'a Asks,
+        peer: DeviceId,
+        district: Option<DistrictId>,
+    ) -> Cow<'a, Asks> {
+        let Some(audiences) = self.audiences.get(&(Topic::Asks, asker)).filter(|_| asker != peer) else {
             return Cow::Borrowed(asks);
         };
         // A notice from before the division has no audiences for its bodies.
         let each = audiences.bodies.iter().chain(std::iter::repeat(&audiences.general));
-        let bodies = asks.bodies.iter().zip(each).filter(|(_, it)| it.reaches(peer.district));
-        let inquiries = if audiences.general.reaches(peer.district) { asks.inquiries.clone() } else { BTreeMap::new() };
+        let bodies = asks.bodies.iter().zip(each).filter(|(_, it)| it.reaches(district));
+        let inquiries = if audiences.general.reaches(district) { asks.inquiries.clone() } else { BTreeMap::new() };
         Cow::Owned(Asks { bodies: bodies.map(|(&id, _)| id).collect(), inquiries })
     }
 

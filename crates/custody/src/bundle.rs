@@ -2,18 +2,18 @@
 
 use std::collections::BTreeSet;
 
+use floodline_context::fault::Fault;
+use floodline_context::rows::{Rows, decode, encode};
+use floodline_context::trailing::Trailing;
+use floodline_context::version::Span;
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Role, SecretKey, Signature};
+use floodline_log::{Checkpoints, Entry};
+use floodline_membership::Membership;
 use floodline_record::{Body, DeviceId, Digest, MAX_WRITE_BYTES, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
 
-use crate::custody::holdings::{BodyRange, Lane};
-use crate::link::fault::Fault;
-use crate::log::{Checkpoints, Entry};
-use crate::membership::Membership;
-use crate::storage::rows::{Rows, decode, encode};
-use crate::storage::trailing::Trailing;
-use crate::version::Span;
+use crate::holdings::{BodyRange, Lane};
 
 /// A bundle is closed at this size before compression. More compresses better, but is slower to read one body from.
 const FULL_BYTES: usize = 128 << 10;
@@ -22,18 +22,18 @@ const MAX_BYTES: usize = 2 * FULL_BYTES + 4 * MAX_WRITE_BYTES;
 const REMAINS: &str = "remains";
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Bundle {
+pub struct Bundle {
     pub body_range: BodyRange,
     /// On remains: the word of the shelter that made them, since no carrier can tell what may be left out.
     thinned_by: Option<(DeviceId, Signature)>,
     #[serde(with = "serde_bytes")]
     packed: Vec<u8>,
     /// Nothing vouches for these, so each is checked when it is used.
-    pub(super) checkpoints: Trailing<Checkpoints>,
+    pub checkpoints: Trailing<Checkpoints>,
 }
 
 /// A bundle's bodies, decompressed but not decoded.
-pub(crate) struct Inflated(Vec<u8>);
+pub struct Inflated(Vec<u8>);
 
 impl Inflated {
     pub fn bytes(&self) -> usize {
@@ -85,7 +85,7 @@ impl Bundle {
         Self::with_checkpoints(body_range, bodies, &Checkpoints::default())
     }
 
-    pub(super) fn with_checkpoints(body_range: BodyRange, bodies: &[(UpdateId, &Body)], all: &Checkpoints) -> Self {
+    pub fn with_checkpoints(body_range: BodyRange, bodies: &[(UpdateId, &Body)], all: &Checkpoints) -> Self {
         let packed = match bodies {
             [] => Vec::new(),
             _ => deflate(&encode(bodies)),
@@ -95,7 +95,7 @@ impl Bundle {
     }
 
     /// Those of the bundle that is stored for that range.
-    pub(crate) fn stored_checkpoints(disk: &dyn Disk, body_range: BodyRange) -> Checkpoints {
+    pub fn stored_checkpoints(disk: &dyn Disk, body_range: BodyRange) -> Checkpoints {
         disk.load::<Self>(Table::Bundles, &encode(&body_range)).and_then(|it| it.checkpoints.0).unwrap_or_default()
     }
 

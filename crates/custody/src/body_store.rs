@@ -3,20 +3,20 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use floodline_context::Millis;
+use floodline_context::fault::Fault;
+use floodline_context::rows::{Rows, decode, encode};
+use floodline_context::version::{Position, Span, Stream};
 use floodline_disk::{Disk, Table};
+use floodline_log::{Checkpoints, Entry, Log};
+use floodline_membership::Membership;
 use floodline_record::{Body, DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::bundle::Bundle;
 use super::unpacked::Unpacked;
-use crate::Millis;
-use crate::custody::holdings::{BodyRange, Holdings, Lane};
-use crate::custody::release::{Grounds, Release, permit};
-use crate::link::fault::Fault;
-use crate::log::{Checkpoints, Entry, Log};
-use crate::membership::Membership;
-use crate::storage::rows::{Rows, decode, encode};
-use crate::version::{Position, Span, Stream};
+use crate::holdings::{BodyRange, Holdings, Lane};
+use crate::release::{Grounds, Release, permit};
 
 const SETBACKS: &[u8] = b"setbacks";
 /// A camp is normally passed several times in this, so a bundle waits no longer for a particular carrier.
@@ -27,11 +27,11 @@ const MAX_CHANGES: usize = 1 << 12;
 
 /// Counts the changes to the hold's bundles, and to what is known of their other holders.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Revision(usize);
+pub struct Revision(usize);
 
 /// How a bundle came to be here. The earlier ones put more of the duty to deliver it on this device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Provenance {
+pub enum Provenance {
     /// It was written in this device's camp.
     Native,
     /// This is the copy that is counted on to reach the three sites.
@@ -42,7 +42,7 @@ pub(crate) enum Provenance {
 
 /// What is known of a bundle without opening it.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Manifest {
+pub struct Manifest {
     pub bytes: u32,
     pub provenance: Provenance,
     /// The devices outside the camp that have confirmed a copy from this one.
@@ -64,9 +64,23 @@ pub(crate) struct Manifest {
     pub awaits_a_carrier: bool,
 }
 
+/// A bundle is light if it is no more than this, and about as much again as its summaries, which go everywhere anyway.
+const LIGHT_BYTES: u64 = 1024;
+const LIGHT_BYTES_A_POSITION: u64 = 24;
+
+/// Whether a bundle of that size is a light one of edits.
+pub fn is_light(BodyRange { lane, span }: BodyRange, bytes: u32) -> bool {
+    let positions = u64::from(span.last.saturating_sub(span.first));
+    lane == Lane::Edits && u64::from(bytes) <= LIGHT_BYTES + LIGHT_BYTES_A_POSITION * positions
+}
+
 impl Manifest {
-    /// Of a bundle that was written in this camp at time zero, and has not moved.
-    #[cfg(test)]
+    /// Whether the bundle is meant for every shelter.
+    pub fn spreads(&self, body_range: BodyRange) -> bool {
+        body_range.lane == Lane::Remains || is_light(body_range, self.bytes)
+    }
+
+    /// Of a bundle that was written in this camp at time zero, and has not moved. Tests start from it.
     pub fn native() -> Self {
         Self {
             bytes: 1,
@@ -93,14 +107,14 @@ impl Manifest {
 }
 
 #[derive(Default)]
-pub(crate) struct BodyStore {
+pub struct BodyStore {
     pub bundles: BTreeMap<BodyRange, Manifest>,
     /// The bundles and the log's loose entries together.
     held: Holdings,
     /// Streams of which more is held than when `take_grown` was last called.
     grown: BTreeSet<Stream>,
     /// Heavy bundles of edits, whose remains are about to be made.
-    pub(super) rested: Vec<BodyRange>,
+    pub rested: Vec<BodyRange>,
     /// How often this disk has had word that what was lasting may be so no longer.
     setbacks: u32,
     unpacked: RefCell<Unpacked>,
@@ -128,12 +142,12 @@ impl BodyStore {
         &self.held
     }
 
-    pub(super) fn revision(&self) -> Revision {
+    pub fn revision(&self) -> Revision {
         self.revision
     }
 
     /// In order. It is nothing if any bundle may have changed.
-    pub(super) fn changed_since(&self, then: Revision) -> Option<Vec<BodyRange>> {
+    pub fn changed_since(&self, then: Revision) -> Option<Vec<BodyRange>> {
         let first = self.changes.len().checked_sub(self.revision.0 - then.0)?;
         Some(Vec::from_iter(BTreeSet::from_iter(self.changes.range(first..).copied())))
     }
@@ -350,13 +364,13 @@ impl BodyStore {
     }
 
     /// Lets go of bundles that are safe elsewhere.
-    pub fn evict(&mut self, disk: &mut dyn Disk, log: &Log, releases: &[impl Into<Release<BodyRange>> + Copy]) {
+    pub fn evict(&mut self, disk: &mut dyn Disk, log: &Log, releases: &[Release<BodyRange>]) {
         let mut bodies = Vec::new();
         for &release in releases {
-            let body_range = &release.into().copy();
+            let body_range = &release.copy();
             let bundle = disk.load::<Bundle>(Table::Bundles, &encode(body_range));
             bodies.extend(bundle.and_then(|bundle| bundle.open()).into_iter().flatten().map(|(id, _)| id));
-            self.remove_bundle(disk, release.into());
+            self.remove_bundle(disk, release);
         }
         if !releases.is_empty() {
             self.recount(log);

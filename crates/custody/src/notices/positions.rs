@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 
 use floodline_api::{Coordinates, Locate, Refusal};
 use floodline_fleet::{CampId, Claims, Position, Role};
+use floodline_membership::Membership;
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
-use crate::gossip::state::{Content, GossipState, Topic};
-use crate::membership::Membership;
+use crate::notices::{Content, GossipState, Topic};
 
 /// Each position has a revision, which is one more than any that its shelter had heard of. The highest wins.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Positions(BTreeMap<CampId, (u32, Position)>);
+pub struct Positions(BTreeMap<CampId, (u32, Position)>);
 
 impl Positions {
     /// Those of every shelter that is not revoked. Of two with one revision, that of the higher-numbered shelter is taken.

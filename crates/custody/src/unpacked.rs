@@ -3,10 +3,10 @@
 
 use std::collections::BTreeMap;
 
+use floodline_context::rows::decode;
 use floodline_record::{Body, UpdateId};
 
 use super::bundle::{Bundle, Inflated};
-use crate::storage::rows::decode;
 
 /// A device keeps a byte for every so many of its disk, which is 32 KB on a handheld, and at most this many.
 const DISK_BYTES_A_BYTE: u64 = 2048;
@@ -16,7 +16,7 @@ const OVERHEAD_BYTES: usize = 64;
 
 /// When `newer` has half the bytes, it takes the place of `older`.
 #[derive(Default)]
-pub(super) struct Unpacked {
+pub struct Unpacked {
     newer: BTreeMap<UpdateId, Body>,
     older: BTreeMap<UpdateId, Body>,
     newer_bytes: u64,
@@ -62,12 +62,12 @@ impl Unpacked {
 
 #[cfg(test)]
 mod tests {
+    use floodline_context::rows::encode;
+    use floodline_context::version::{Span, Stream};
     use floodline_record::Json;
 
     use super::*;
-    use crate::custody::holdings::{BodyRange, Lane};
-    use crate::storage::rows::encode;
-    use crate::version::{Span, Stream};
+    use crate::holdings::{BodyRange, Lane};
 
     #[test]
     fn a_large_device_decompresses_a_bundle_once_for_all_its_bodies() {

@@ -1,0 +1,182 @@
+//! Receipts, what a set of them proves, and which copies may therefore be dropped.
+//!
+//! Receipts spread as [`notices`], and speak of the bundles in a [`body_store`]. This layer knows nothing of links.
+
+pub mod anchor;
+pub mod backing;
+pub mod body_store;
+pub mod bundle;
+pub mod claims;
+pub mod disproof;
+pub mod holdings;
+#[cfg(test)]
+mod model;
+pub mod notices;
+pub mod release;
+pub mod sheltered;
+mod unpacked;
+pub mod volume;
+
+use std::collections::BTreeSet;
+
+use floodline_api::Stage;
+use floodline_context::fault::Fault;
+use floodline_context::rows::encode;
+use floodline_fleet::{Claims, Role, SecretKey, Signature};
+pub use floodline_membership::COPIES;
+use floodline_membership::{Membership, Site};
+use floodline_record::DeviceId;
+use serde::{Deserialize, Serialize};
+
+use crate::holdings::{BodyRange, Holdings};
+use crate::notices::GossipState;
+
+const RECEIPT: &str = "receipt";
+
+/// A keeper's pledge to its own camp. Shelters and vehicles pledge to the whole valley, by notice.
+///
+/// Like everything else that a replica says, it leaves only after the sync of what it speaks of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub holder: DeviceId,
+    pub holdings: Holdings,
+    signature: Signature,
+}
+
+impl Receipt {
+    pub fn sign(secret: &SecretKey, holder: DeviceId, holdings: Holdings) -> Self {
+        Self { holder, signature: secret.sign(RECEIPT, &encode(&holdings)), holdings }
+    }
+
+    pub fn verify(&self, membership: &Membership) -> Result<(), Fault> {
+        membership.verify(self.holder, RECEIPT, &encode(&self.holdings), &self.signature)
+    }
+}
+
+/// How far a write has got, as its writer cares.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    #[default]
+    Saved,
+    Custodied,
+    Lasting,
+    /// Lasting, and the writer may let go of it.
+    Settled,
+}
+
+impl Standing {
+    pub fn stage(self) -> Stage {
+        match self {
+            Self::Saved => Stage::Saved,
+            Self::Custodied => Stage::Custodied,
+            Self::Lasting | Self::Settled => Stage::Lasting,
+        }
+    }
+}
+
+/// The devices known to hold something whole, firmest first. Those declared lost do not count.
+pub struct Holders<'a> {
+    membership: &'a Membership,
+    devices: Vec<&'a Claims>,
+}
+
+impl<'a> Holders<'a> {
+    pub fn new(membership: &'a Membership, devices: impl IntoIterator<Item = DeviceId>) -> Self {
+        let living = devices.into_iter().filter(|&device| !membership.is_lost(device));
+        let mut devices: Vec<_> = living.filter_map(|device| membership.get(device)).collect();
+        devices.sort_by_key(|device| (std::cmp::Reverse(device.role), device.device));
+        devices.dedup_by_key(|device| device.device);
+        Self { membership, devices }
+    }
+
+    /// As `new`, but it stops once it has shelters at three sites, which prove all that can be proved. A whole district
+    /// may hold the same bundle. Use it only where nothing depends on who else does.
+    pub fn sufficient(membership: &'a Membership, devices: impl IntoIterator<Item = DeviceId>) -> Self {
+        let (mut taken, mut sites) = (Vec::new(), Vec::with_capacity(COPIES));
+        for device in devices {
+            taken.push(device);
+            let shelter = membership.get(device).filter(|it| it.role == Role::Shelter && !membership.is_lost(device));
+            sites.extend(shelter.map(|it| membership.site_of(it)).filter(|site| !sites.contains(site)));
+            if sites.len() == COPIES {
+                break;
+            }
+        }
+        Self::new(membership, taken)
+    }
+
+    pub fn count(&self) -> usize {
+        self.devices.len()
+    }
+
+    /// The sites at which a shelter holds it.
+    pub fn sites(&self) -> BTreeSet<Site> {
+        self.devices
+            .iter()
+            .take_while(|device| device.role == Role::Shelter)
+            .map(|device| self.membership.site_of(device))
+            .collect()
+    }
+
+    /// Whether a shelter or a vehicle has it.
+    pub fn has_firm(&self) -> bool {
+        self.devices.first().is_some_and(|device| device.role > Role::Handheld)
+    }
+
+    fn has_shelter(&self) -> bool {
+        self.devices.first().is_some_and(|device| device.role == Role::Shelter)
+    }
+
+    pub fn is_custodied(&self) -> bool {
+        self.count() >= COPIES && self.has_shelter()
+    }
+
+    /// Whether it has reached as many sites as it is meant to.
+    pub fn is_spread(&self) -> bool {
+        self.has_shelter() && self.sites().len() >= COPIES.min(self.membership.shelter_sites().len())
+    }
+
+    /// Whether it has further to go, and only shelters have it. If they are gone, nobody will take it on.
+    pub fn is_stalled(&self) -> bool {
+        !self.is_spread() && self.devices.iter().all(|device| device.role == Role::Shelter)
+    }
+
+    /// Whether a device may let go of its copy. It counts only on firmer roles than its own, and a
+    /// shelter never lets go, so devices cannot each count on the others.
+    pub fn relieve(&self, role: Role) -> bool {
+        self.has_shelter() && self.devices.get(COPIES - 1).is_some_and(|device| device.role > role)
+    }
+
+    /// A writer's own copy is the least firm of all, whatever its role: its log has another.
+    pub fn standing(&self) -> Standing {
+        match (self.is_custodied(), self.is_spread(), self.relieve(Role::Handheld)) {
+            (false, ..) => Standing::Saved,
+            (true, false, _) => Standing::Custodied,
+            (true, true, false) => Standing::Lasting,
+            (true, true, true) => Standing::Settled,
+        }
+    }
+
+    /// A few of them that prove as much as all of them do.
+    pub fn witnesses(&self) -> BTreeSet<DeviceId> {
+        let mut sites = BTreeSet::new();
+        let shelters = self
+            .devices
+            .iter()
+            .filter(|device| device.role == Role::Shelter && sites.insert(self.membership.site_of(device)));
+        shelters.take(COPIES).chain(self.devices.iter().take(COPIES)).map(|device| device.device).collect()
+    }
+}
+
+/// Whether rulings have left fewer than three sites, and so lowered the bar for *lasting*. A shelter that nobody has heard
+/// of may be about to raise it again, so a device with ample room then lets go of nothing for being lasting.
+pub fn is_bar_lowered(membership: &Membership) -> bool {
+    let mut shelters = membership.certificates().map(|it| &it.claims).filter(|it| it.role == Role::Shelter);
+    membership.has_few_shelters() && shelters.any(|it| !membership.shelter_sites().contains(&membership.site_of(it)))
+}
+
+impl GossipState {
+    /// Those whose notices pledge the whole of a lot.
+    pub fn holders_of<'a>(&self, membership: &'a Membership, body_range: BodyRange) -> Holders<'a> {
+        Holders::new(membership, self.holders(body_range))
+    }
+}
