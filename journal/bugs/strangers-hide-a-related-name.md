@@ -9,6 +9,17 @@ Status: fixed
 **Fix.** The vocabulary also offers courtesy names, and initials with the same sound. A search that runs out of reads makes a second shortlist, from those of the 4,096 words with the nearest consonants that agree with its own.
 Offering the words that the lexicon relates did not help, so we withdrew that.
 
-**Cost and limits.** Such a search is slower. Neither that nor the recall on the sets of names was measured again. In a much larger vocabulary, a word that agrees may not be among the nearest.
+**That was not enough.** Among 63,000 invented words, more than 4,096 had consonants nearer to Steven's than Esteban has, and the alert was missed again. Any fixed number has a vocabulary that beats it.
+The second shortlist now comes from every word of the query's writing. The vocabulary keeps each word's sounds, so that most words cost one short table-driven distance, and no allocation.
+We also considered reading every bearer of the query's other words. That grows with the records, 50,000 reads for a common surname, where the vocabulary grows much more slowly. It was not built.
 
-**Test.** `a_name_that_agrees_is_found_behind_strangers_who_share_its_other_word` in `crates/names/tests/finding.rs`.
+**Cost and limits.** The table is for a search for Steven Okafor behind 1,500 Okafors, as the quickest of five, in a development build on a machine with a load of 20.
+
+| invented words | 4,096 nearest | every word | every word, with the table of costs |
+| --- | --- | --- | --- |
+| 63,000 | 10.6 ms, missed | 14.7 ms, found | 13.7 ms, found |
+| 500,000 | 25 ms, missed | 63 ms, found | 39 ms, found |
+
+Words of other writings are still chosen by their nearest consonants, since weighing a transliteration costs 0.2 microseconds. The recall on the public sets of names was not measured again.
+
+**Tests.** `a_name_that_agrees_is_found_however_many_words_are_nearer` and `a_name_that_agrees_is_found_behind_strangers_who_share_its_other_word` in `crates/names/tests/finding.rs`.

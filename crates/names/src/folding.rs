@@ -2,12 +2,13 @@
 
 use any_ascii::any_ascii_char;
 
+use crate::normal::normal_letters;
 use crate::spelling::parts_words;
 
 /// Lower-case ASCII words with one space between them: "Zoë O'Brien-Müller" becomes "zoe obrien muller".
 pub fn fold(text: &str) -> String {
     let (mut folded, mut has_parted) = (String::with_capacity(text.len()), false);
-    for letter in text.chars().filter(|&letter| !is_vowel_point(letter)) {
+    for letter in normal_letters(text).chars() {
         if !letter.is_ascii_alphanumeric() && parts_words(letter) {
             has_parted = !folded.is_empty();
             continue;
@@ -18,11 +19,6 @@ pub fn fold(text: &str) -> String {
         }
     }
     folded
-}
-
-/// The vowel marks of Hebrew and Arabic. Like accents, one writer gives them and the next does not.
-fn is_vowel_point(letter: char) -> bool {
-    matches!(letter, '\u{5b0}'..='\u{5bd}' | '\u{5c1}'..='\u{5c2}' | '\u{64b}'..='\u{65f}' | '\u{670}')
 }
 
 #[cfg(test)]

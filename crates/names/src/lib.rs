@@ -20,6 +20,7 @@ mod linker;
 mod list;
 mod lookalikes;
 mod name;
+mod normal;
 mod outline;
 mod pages;
 mod part;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::evidence::{Population, weigh};
 use crate::linkage::Linkage;
 use crate::name::{Agreement, Name};
+use crate::normal::normal_form;
 use crate::person::Person;
 use crate::spelling::{MAX_WORDS, Word, at_most, letters, resemblance, slips, sound, words};
 use crate::words::Words;
@@ -205,7 +206,7 @@ impl Sought {
 /// Case and spacing do not make a different name.
 fn as_written(name: &str) -> Vec<char> {
     let mut written = Vec::with_capacity(name.len() + 1);
-    for part in name.split_whitespace() {
+    for part in normal_form(name).split_whitespace() {
         for letter in part.chars() {
             if letter.is_ascii() {
                 written.push(letter.to_ascii_lowercase())

@@ -36,6 +36,8 @@ pub struct Lookalikes<K> {
     /// Each word of those names, with the positions of the names that have it. Joined words are in the second list.
     words: [Vec<(Part, Vec<u32>)>; 2],
     positions: BTreeMap<Spelling, usize>,
+    /// The positions of the names that have each [`Name::as_one_run`].
+    runs: BTreeMap<Vec<u8>, Vec<usize>>,
     /// For a word that has been looked up, and for each list: how much of it has been searched, and what fitted.
     remembered: BTreeMap<Spelling, [(usize, Vec<u32>); 2]>,
 }
@@ -53,6 +55,7 @@ impl<K> Default for Lookalikes<K> {
             names: Vec::new(),
             words: Default::default(),
             positions: BTreeMap::new(),
+            runs: BTreeMap::new(),
             remembered: BTreeMap::new(),
         }
     }
@@ -73,6 +76,9 @@ impl<K> Lookalikes<K> {
             });
             list[at].1.push(self.names.len() as u32);
         }
+        if let Some(run) = name.as_one_run() {
+            self.runs.entry(run).or_default().push(self.names.len());
+        }
         self.names.push(Listed { text: text.into(), is_brief: name.is_brief(), key });
     }
 
@@ -85,6 +91,7 @@ impl<K> Lookalikes<K> {
             self.remembered.clear();
         }
         let (name, mut candidates) = (Name::new(text), BTreeSet::new());
+        candidates.extend(name.as_one_run().and_then(|run| self.runs.get(&run)).into_iter().flatten());
         // For each name, the first of the query's words that it has. A second makes it a candidate.
         let mut first_shared = vec![u8::MAX; self.names.len()];
         for (nth, part) in name.pieces().enumerate() {
@@ -147,7 +154,8 @@ mod tests {
         let given = "Ana|Anna Maria|Muhammad|Md.|Abd al Rahman|Abdalrahman|Иван|Ivan|Bill|William|W.|Mrs|محمد|K P|";
         let family = ["Ruiz", "Ruis", "Qasim", "Kassem", "Carvalho Duarte", "Duarte", "Li", "w/o Ivan Li", "قاسم", ""];
         let names = given.split('|').flat_map(|given| family.map(|family| format!("{given} {family}")));
-        let names: Vec<_> = names.collect();
+        let names: Vec<_> =
+            names.chain(["山田 花", "山田花", "สมชาย ใจดี", "พันเอกสมชาย ใจดี"].map(String::from)).collect();
         let mut lookalikes = Lookalikes::default();
         // Adding in two halves checks what is remembered between them.
         for added in [0..names.len() / 2, names.len() / 2..names.len()] {

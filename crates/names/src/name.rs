@@ -7,9 +7,11 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use crate::lexicon::{is_title_or_particle, look_up};
+use crate::normal::normal_form;
 use crate::part::{Fit, Part};
 use crate::sounds::{Script, sounds};
 use crate::spelling::{Word, assimilated, written_words};
+use crate::writing::Writing;
 
 /// Each of these starts the name of a relative, as in "Leela Devi W/o Ram Prasad". The list is model-made.
 const RELATIONS: [&str; 13] =
@@ -59,10 +61,11 @@ pub fn compare(one: &str, other: &str) -> Agreement {
 
 impl Name {
     pub fn new(text: &str) -> Self {
+        let text = &*normal_form(text);
         let (own, relative) = split_at_relation(text);
         // "Ruiz, Ana" is put in its spoken order.
         let own = own.split_once(',').map_or_else(|| parts(own), |(last, first)| [parts(first), parts(last)].concat());
-        let is_optional = |part: &Part| is_title_or_particle(&part.spelt);
+        let is_optional = |part: &Part| is_title_or_particle(&part.spelt) && !part.is_burmese_or_khmer();
         let mut roles: Vec<_> = own.iter().map(|it| if is_optional(it) { Role::Optional } else { Role::Own }).collect();
         if !roles.contains(&Role::Own) {
             roles.fill(Role::Own);
@@ -76,7 +79,10 @@ impl Name {
                 if roles[start + length - 1] != Role::Relative {
                     let [before @ .., first, last] = run else { continue };
                     let changed = assimilated(&first.spelt, &last.spelt);
-                    for end in [[&first.spelt[..], &last.spelt].concat()].into_iter().chain(changed) {
+                    // The Arabic article may be heard as the end of the word before it: Abdel Rahman.
+                    let ends_in_the_article = first.writing == Writing::Arabic && last.spelt == b"al";
+                    let (ending, last) = if ends_in_the_article { (&b"l"[..], first) } else { (&last.spelt[..], last) };
+                    for end in [[&first.spelt[..], ending].concat()].into_iter().chain(changed) {
                         let spelt = before.iter().flat_map(|part| &part.spelt).copied().chain(end).collect();
                         joined.push((Part::new(spelt, last.script, last.writing, true), start..start + length));
                     }
@@ -130,6 +136,13 @@ impl Name {
         own.map(|(part, _)| part.word()).collect()
     }
 
+    /// All its letters, if it is in Han or Hangul, where a writer may put the space anywhere or leave it out.
+    pub(crate) fn as_one_run(&self) -> Option<Word> {
+        let parts = || self.pieces().take(self.roles.len());
+        let is_such = !self.roles.is_empty() && parts().all(|part| part.writing.is_of_syllables());
+        is_such.then(|| parts().flat_map(|part| &part.spelt).copied().collect())
+    }
+
     /// A bit for the position of each part that must be accounted for.
     pub(crate) fn own(&self) -> u32 {
         self.roles.iter().enumerate().filter(|(_, role)| **role == Role::Own).map(|(at, _)| 1 << at).sum()
@@ -137,6 +150,9 @@ impl Name {
 
     /// The order of the two does not matter.
     pub fn compare(&self, other: &Self) -> Agreement {
+        if self.as_one_run().is_some_and(|run| Some(run) == other.as_one_run()) {
+            return Agreement::Same;
+        }
         // Pairing breaks ties by position, so it always starts from the same one of the two names.
         let is_first = self.pieces().map(|part| &part.spelt).le(other.pieces().map(|part| &part.spelt));
         let names = if is_first { [self, other] } else { [other, self] };
@@ -255,7 +271,7 @@ fn parts(text: &str) -> Vec<Part> {
             false if is_syllabic => Script::Syllabic,
             false => Script::Alphabet,
         };
-        if script == Script::Alphabet && is_initials(&word, text) {
+        if script == Script::Alphabet && writing != Writing::Indic && is_initials(&word, text) {
             parts.extend(word.iter().map(|&letter| Part::new(vec![letter], script, writing, false)));
         } else {
             parts.push(Part::new(word.to_ascii_lowercase(), script, writing, false));

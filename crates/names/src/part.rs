@@ -43,6 +43,11 @@ pub(crate) struct Part {
     known: Option<&'static Known>,
 }
 
+/// A quick test of two words' consonant families, which most pairs of unrelated words fail.
+fn are_near(one: u8, other: u8) -> bool {
+    (one ^ other).count_ones() <= 2
+}
+
 impl Part {
     pub fn new(spelt: Vec<u8>, script: Script, writing: Writing, is_joined: bool) -> Self {
         let sounds = sounds_in(&spelt, script);
@@ -88,6 +93,13 @@ impl Part {
             || (self.is_courtesy_name && other.is_courtesy_name)
             || self.begins(other)
             || other.begins(self)
+            || self.ends(other)
+            || other.ends(self)
+    }
+
+    /// Their romanisation drops vowels, so a syllable can look like a title: Mya becomes "mr".
+    pub fn is_burmese_or_khmer(&self) -> bool {
+        (self.writing, self.script) == (Writing::Indic, Script::Alphabet)
     }
 
     pub fn is_initial(&self) -> bool {
@@ -117,7 +129,8 @@ impl Part {
             Relation::SameName => Some(Fit::Close),
             Relation::Distinct => self.fit_by_slips(other).map(|_| Fit::Loose),
             Relation::Siblings | Relation::Unknown => {
-                let by_letters = self.is_near(other).then(|| self.fit_by_sound(other).max(self.fit_by_slips(other)));
+                let by_letters = are_near(self.families, other.families)
+                    .then(|| self.fit_by_sound(other).max(self.fit_by_slips(other)));
                 by_letters.flatten().max(self.is_related_to(other).then_some(Fit::Loose))
             }
         }
@@ -136,9 +149,13 @@ impl Part {
             && !self.is_listed_as(other)
     }
 
-    /// A quick test that most pairs of unrelated words fail.
-    fn is_near(&self, other: &Self) -> bool {
-        (self.families ^ other.families).count_ones() <= 2
+    /// Whether a word of this script, with these sounds and consonant families, may fit this by more than a list or a
+    /// slip. It is much quicker than making that word's `Part`, and passes every word that does.
+    pub fn may_sound_like(&self, sounds: &[u8], families: u8) -> bool {
+        let limit = LOOSE * (self.sounds.len() + sounds.len()).div_ceil(2) as u32 / 10;
+        let begin_alike = self.sounds.first_chunk::<SHORTEST_BEGINNING>().is_some_and(|it| sounds.starts_with(it));
+        begin_alike
+            || (are_near(self.families, families) && distance(&self.sounds, sounds, Script::Alphabet, limit).is_some())
     }
 
     /// Joining gives many more pairs the chance to agree, so they must agree closely, and in their consonants.
@@ -161,7 +178,11 @@ impl Part {
         };
         let allowed = |tenths: u32| tenths * length as u32 / 10;
         let loose = if script == Script::Alphabet { LOOSE } else { LOOSE_ACROSS_SCRIPTS };
-        let distance = distance(&plain.sounds, &foreign.sounds, script, allowed(loose))?;
+        let to = |sounds: &[u8]| distance(&plain.sounds, sounds, script, allowed(loose));
+        // The normal form has one letter for the Arabic endings of Ali and of Huda.
+        let may_end_in_a = script == Script::Unvowelled && foreign.writing == Writing::Arabic;
+        let ending_in_a = foreign.sounds.strip_suffix(b"i").filter(|_| may_end_in_a).and_then(to);
+        let distance = to(&foreign.sounds).into_iter().chain(ending_in_a).min()?;
         Some(if distance <= allowed(CLOSE) { Fit::Close } else { Fit::Loose })
     }
 
@@ -179,6 +200,13 @@ impl Part {
         let slips = slips(ours, theirs, if shorter >= LONG { 2 } else { 1 })?;
         let is_telling = self.script == Script::Alphabet && (ours[0] == theirs[0] || longer >= LONG);
         Some(if slips == 1 && is_telling { Fit::Close } else { Fit::Loose })
+    }
+
+    /// Whether the other could be this with a title or a rank joined to its front, as in South and South-East Asia.
+    fn ends(&self, other: &Self) -> bool {
+        [self.writing, other.writing] == [Writing::Indic; 2]
+            && (SHORTEST_BEGINNING..other.spelt.len()).contains(&self.spelt.len())
+            && other.spelt.ends_with(&self.spelt)
     }
 
     /// Whether this could be the other cut short, perhaps with a pet ending: Rafi or Rafiq for Rafiqul.

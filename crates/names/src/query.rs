@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::likeness::{QUERY_SHARE, THRESHOLD};
 use crate::name::Name;
 use crate::postings::Block;
-use crate::spelling::{Word, assimilated, syllables, written_words};
+use crate::spelling::{Word, assimilated, divisions, written_words};
 use crate::vocabulary::{Term, Vocabulary, term};
 
 /// A longer query is narrowed down by its longest words, and the rest count when mentions are read.
@@ -64,7 +64,7 @@ impl Reading {
                         let related = match reach {
                             _ if guessed => Vec::new(),
                             Reach::Usual => vocabulary.related(part, writing_of(part), most),
-                            Reach::BySound => vocabulary.sounding_like(part, writing_of(part), most),
+                            Reach::BySound => vocabulary.sounding_like(part, writing_of(part)),
                         };
                         [resembling, related].concat()
                     }
@@ -83,8 +83,9 @@ impl Reading {
         if (1..words.len()).contains(&own.len()) {
             readings.push(read(own, false));
         }
-        if let Some(syllables) = syllables(query) {
-            readings.push(read(syllables, false));
+        for division in divisions(query) {
+            let is_a_guess = division.len() == 2;
+            readings.push(read(division, is_a_guess));
         }
         if query.contains('-') {
             readings.push(read(crate::spelling::words(&query.replace('-', "")), true));

@@ -3,6 +3,8 @@
 //! A sound is one byte: a letter, or `S` for "sh", `C` for "ch" and `K` for "kh". The distance is an edit distance in
 //! which the changes that romanisations and listeners make are cheap. An unrelated change costs `EDIT`.
 
+use std::sync::LazyLock;
+
 pub(crate) const EDIT: u32 = 10;
 /// Longer words are compared by this many sounds.
 const MAX_SOUNDS: usize = 32;
@@ -125,6 +127,12 @@ fn change(plain: u8, other: u8, script: Script) -> u32 {
     }
 }
 
+/// What `change` gives for each script and each pair of sounds, since `distance` asks for millions.
+static CHANGES: LazyLock<[Vec<[u8; 128]>; 3]> = LazyLock::new(|| {
+    let row = |plain, script| std::array::from_fn(|other| change(plain, other as u8, script) as u8);
+    [Script::Alphabet, Script::Unvowelled, Script::Syllabic].map(|it| (0..128).map(|plain| row(plain, it)).collect())
+});
+
 /// The cost of a sound that only one of two words has. `is_plain` says that it is in the alphabetic one.
 fn gap(sound: u8, script: Script, is_plain: bool) -> u32 {
     match (script, sound) {
@@ -153,12 +161,15 @@ pub(crate) fn distance(plain: &[u8], other: &[u8], script: Script, limit: u32) -
         gaps[at] = if is_doubled { 1 } else { gap(sound, script, false) };
         row[at + 1] = row[at] + gaps[at];
     }
+    let changes = &CHANGES[script as usize];
     for &ours in plain {
+        let changes = &changes[usize::from(ours)];
         let (dropped, mut diagonal) = (gap(ours, script, true), row[0]);
         row[0] += dropped;
         let mut least = row[0];
         for (at, &theirs) in other.iter().enumerate() {
-            let best = (diagonal + change(ours, theirs, script)).min(row[at + 1] + dropped).min(row[at] + gaps[at]);
+            let changed = diagonal + u32::from(changes[usize::from(theirs)]);
+            let best = changed.min(row[at + 1] + dropped).min(row[at] + gaps[at]);
             diagonal = std::mem::replace(&mut row[at + 1], best);
             least = least.min(best);
         }

@@ -2,11 +2,14 @@
 
 use any_ascii::any_ascii_char;
 
+use crate::normal::{is_syllable, normal_form};
 use crate::writing::Writing;
 
 /// Longer words and names are cut, which bounds the cost of comparing them.
 const MAX_LETTERS: usize = 48;
 pub(crate) const MAX_WORDS: usize = 12;
+/// A longer run of Han or Hangul is a foreign name, or more than a name.
+const MAX_SYLLABLES: usize = 6;
 
 /// A word is ASCII letters and digits. It is in capitals if its script leaves vowels unwritten.
 pub(crate) type Word = Vec<u8>;
@@ -18,11 +21,14 @@ pub(crate) fn words(name: &str) -> Vec<Word> {
 
 /// The words that a part without spaces gives in any name, unless that depends on whether it stands alone.
 pub(crate) fn words_of_part(part: &str) -> Option<Vec<Word>> {
-    Some(words(part)).filter(|words| words[0] != b"0" && !part.chars().all(is_syllable))
+    // The normal form drops titles and spaces only in the scripts from Thai on.
+    let stands_alone = part.chars().all(|letter| letter < '\u{e00}' || Writing::of(letter) == Writing::Latin);
+    Some(words(part)).filter(|words| words[0] != b"0" && stands_alone)
 }
 
 /// As `words`, with the writing that each was in.
 pub fn written_words(name: &str) -> Vec<(Word, Writing)> {
+    let name = normal_form(name);
     // Chinese and Korean names are written as one run, of which the first syllable is the family's.
     let mut family_first = name.trim().chars().all(is_syllable);
     let mut words = Vec::new();
@@ -53,11 +59,18 @@ pub fn written_words(name: &str) -> Vec<(Word, Writing)> {
     words
 }
 
-/// A Chinese or Korean name of three syllables as three words, which is how Kim Min-jun is written in Latin letters.
-pub(crate) fn syllables(name: &str) -> Option<Vec<Word>> {
-    let letters = || name.chars().filter(|letter| !letter.is_whitespace());
-    let is_such = letters().count() == 3 && letters().all(is_syllable);
-    is_such.then(|| letters().flat_map(|letter| words(&letter.to_string())).collect())
+/// The other ways in which a name in Han or Hangul may have been divided into words: in two at any syllable, since a
+/// family name may have several, and in three if it has three syllables, which is how Kim Min-jun is in Latin letters.
+pub(crate) fn divisions(name: &str) -> Vec<Vec<Word>> {
+    let letters = Vec::from_iter(normal_form(name).chars().filter(|letter| !letter.is_whitespace()));
+    if !(3..=MAX_SYLLABLES).contains(&letters.len()) || !letters.iter().copied().all(is_syllable) {
+        return Vec::new();
+    }
+    let word = |letters: &[char]| Word::from_iter(letters.iter().flat_map(|it| words(&it.to_string()).concat()));
+    let in_two = (1..letters.len()).map(|at| vec![word(&letters[..at]), word(&letters[at..])]);
+    let in_three = (letters.len() == 3).then(|| letters.chunks(1).map(word).collect());
+    let as_given = words(name);
+    in_two.chain(in_three).filter(|division| *division != as_given).collect()
 }
 
 /// The letters to which the "l" of the Arabic article changes when it comes before them.
@@ -74,11 +87,6 @@ pub(crate) fn assimilated(first: &[u8], second: &[u8]) -> Option<Word> {
 
 pub(crate) fn parts_words(letter: char) -> bool {
     letter.is_whitespace() || "-‐–—,./_()\"،、，・·".contains(letter)
-}
-
-/// Han and Hangul.
-fn is_syllable(letter: char) -> bool {
-    matches!(letter, '\u{3400}'..='\u{9fff}' | '\u{ac00}'..='\u{d7af}')
 }
 
 /// Hebrew and Arabic, and the scripts of India and South-East Asia, where one vowel is implied.

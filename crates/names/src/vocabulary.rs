@@ -9,7 +9,7 @@ use crate::evidence::ratio_across;
 use crate::lexicon::{courtesy_names, is_courtesy_name, other_forms};
 use crate::outline::Outline;
 use crate::part::{Fit, Part};
-use crate::sounds::Script;
+use crate::sounds::{Script, consonant_families, sounds_in};
 use crate::spelling::{at_most, hash, letters, resemblance, slips_allowed, sound};
 use crate::writing::Writing;
 
@@ -26,9 +26,6 @@ const FOR_EACH_BIT: f32 = 0.035;
 const BEST_TRANSLITERATION: f32 = 0.96;
 /// So many words of other writings are weighed for each that is wanted. Weighing one takes about 0.2 microseconds.
 const WEIGHED_FOR_EACH: usize = 8;
-
-/// So many words are weighed for `sounding_like`.
-const WEIGHED_BY_SOUND: usize = 4096;
 
 /// Stands for a word in the postings. Two words may share one: that costs a wasted read, no more.
 pub(crate) type Term = u32;
@@ -53,7 +50,11 @@ fn best(mut spellings: Vec<(Term, f32)>, limit: usize) -> Vec<(Term, f32)> {
 }
 
 fn as_part(word: &[u8], writing: Writing) -> Part {
-    Part::new(word.to_vec(), Script::Alphabet, writing, false)
+    Part::new(word.to_ascii_lowercase(), script_of(word), writing, false)
+}
+
+fn script_of(word: &[u8]) -> Script {
+    if word[0].is_ascii_uppercase() { Script::Unvowelled } else { Script::Alphabet }
 }
 
 fn tagged_words(text: &[u8]) -> impl Iterator<Item = (&[u8], Writing)> {
@@ -69,6 +70,9 @@ pub(crate) struct Vocabulary {
     ends: Vec<u32>,
     letters: Vec<u64>,
     sounds: Vec<u32>,
+    /// For each word, how many of the sounds in `heard_text` it has, and its consonant families.
+    heard: Vec<(u8, u8)>,
+    heard_text: Vec<u8>,
     /// The positions of the words with each beginning.
     by_beginning: BTreeMap<[u8; BEGINNING], Vec<u32>>,
     /// The hash of each word, once for each writing that it has been met in. The writing is in the low byte.
@@ -91,6 +95,9 @@ impl Vocabulary {
             self.text.push(writing.tag());
             self.letters.push(letters(word));
             self.sounds.push(sound(word));
+            let heard = sounds_in(&word.to_ascii_lowercase(), script_of(word));
+            self.heard.push((heard.len() as u8, consonant_families(&heard)));
+            self.heard_text.extend(heard);
         }
     }
 
@@ -155,30 +162,27 @@ impl Vocabulary {
         agreeing.take(limit).map(term).chain(others.map(term)).map(|term| (term, RELATED)).collect()
     }
 
-    /// Words that agree with this one however they begin: Esteban for Steven. It takes milliseconds.
-    pub fn sounding_like(&self, word: &[u8], writing: Writing, limit: usize) -> Vec<(Term, f32)> {
-        if !word[0].is_ascii_lowercase() {
-            return Vec::new();
-        }
-        let (ours, nearest) = (as_part(word, writing), self.nearest(word, |it| it == writing, 0, WEIGHED_BY_SOUND));
-        let others = nearest.map(|(at, _)| self.word(at as usize));
+    /// Every word of the same writing that agrees with this one, however it begins: Esteban for Steven. It goes through
+    /// all the words, which takes milliseconds.
+    pub fn sounding_like(&self, word: &[u8], writing: Writing) -> Vec<(Term, f32)> {
+        let (ours, mut start) = (as_part(word, writing), 0);
+        let heard = self.heard.iter().enumerate().filter(|&(at, &(length, families))| {
+            let sounds = &self.heard_text[start..][..length.into()];
+            start += sounds.len();
+            ours.may_sound_like(sounds, families) && self.text[self.ends[at] as usize] == writing.tag()
+        });
+        let others = heard.map(|(at, _)| self.word(at));
         let agreeing = others.filter(|other| ours.fit(&as_part(other, writing)) > Some(Fit::Initial));
-        agreeing.take(limit).map(|other| (term(other), RELATED)).collect()
+        agreeing.map(|other| (term(other), RELATED)).collect()
     }
 
-    /// The positions of at most `most` words in the wanted writings, the nearest outlines first.
-    fn nearest(
-        &self,
-        word: &[u8],
-        is_wanted: impl Fn(Writing) -> bool,
-        from: usize,
-        most: usize,
-    ) -> impl Iterator<Item = (u32, Writing)> {
+    /// The positions of at most `most` words in other writings, the nearest outlines first.
+    fn nearest(&self, word: &[u8], writing: Writing, from: usize, most: usize) -> impl Iterator<Item = (u32, Writing)> {
         let outline = Outline::of(word);
         let mut by_distance: [Vec<(u32, Writing)>; Outline::FAR] = Default::default();
         // Once there are enough nearer words, those from this distance on are passed over.
         let (mut too_far, mut nearer) = (Outline::FAR, 0);
-        for other in Writing::ALL.into_iter().filter(|&other| is_wanted(other)) {
+        for other in Writing::ALL.into_iter().filter(|&other| other != writing) {
             let outlines = &self.outlines[other as usize];
             let outlines = &outlines[outlines.partition_point(|it| (it.0 as usize) < from)..];
             // This has no branches, so that the processor takes several words at once.
@@ -199,7 +203,7 @@ impl Vocabulary {
 
     /// The words of other writings that may be this one. It weighs at most `most`: those with the nearest outlines.
     fn transliterations(&self, word: &[u8], writing: Writing, from: usize, most: usize) -> Vec<(Term, f32)> {
-        let weighed = self.nearest(word, |other| other != writing, from, most).filter_map(|(at, other)| {
+        let weighed = self.nearest(word, writing, from, most).filter_map(|(at, other)| {
             let theirs = self.word(at as usize);
             let bits = (ratio_across((word, writing), (theirs, other)) as u64).checked_ilog2()?;
             Some((term(theirs), BEST_TRANSLITERATION.min(WORST_TRANSLITERATION + FOR_EACH_BIT * bits as f32)))

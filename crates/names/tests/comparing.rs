@@ -149,3 +149,42 @@ fn a_mans_and_a_womans_form_of_one_given_name_are_only_possible() {
     check(Possible, &["Renato Lima|Renata Lima", "Noel Adler|Noelle Adler", "Mr Fabian Roth|Fabiana Roth"]);
     check(Likely, &["Anna Petrov|Anna Petrova", "Renata Lima|Renatta Lima"]);
 }
+
+#[test]
+fn a_joined_title_another_encoding_or_other_spacing_makes_no_other_name() {
+    check(
+        Same,
+        &[
+            "มาลี ทองสุข|นางสาวมาลี ทองสุข",
+            "สำราญ บุญมี|ส\u{e4d}\u{e32}ราญ บุญมี",
+            "น้ำฝน แก้วดี|น\u{e4d}\u{e49}\u{e32}ฝน เเก้วดี",
+            "ខៀវ សុខា|លោកស្រីខៀវ\u{200b} សុខា",
+            "ခင်မြ|ဒေါ် ခင် မြ",
+            "အောင်ဆန်းစုကြည်|ဒေါ်အောင် ဆန်း စု ကြည်",
+            "田中 太郎|田中太郎さん",
+            "山田 花|山田花",
+            "김민준|김민준씨",
+            "مصطفى علي|مصطفي على",
+            "أحمد إبراهيم|احمد ابراهيم",
+            "مُحَمَّد حسن|محـــمد حسن",
+            "علي كريمي|علی کریمی",
+        ],
+    );
+}
+
+#[test]
+fn a_joined_title_that_is_not_listed_leaves_a_possible_match() {
+    check(Possible, &["สมชาย ใจดี|พันเอกสมชาย ใจดี", "บัว คำดี|ป้าบัว คำดี", "राम शर्मा|श्रीराम शर्मा"]);
+}
+
+#[test]
+fn one_syllable_in_common_does_not_make_two_burmese_names_alike() {
+    check(Different, &["ဒေါ်ခင်မြ|ခင်စန်း", "အောင်မြင့်|အောင်ကျော်", "ခင်မောင်ဝင်း|ခင်မောင်အေး"]);
+}
+
+#[test]
+fn an_arabic_article_or_ending_may_be_romanised_in_either_way() {
+    let pairs =
+        ["عبد الرحمن|Abdel Rahman", "عبد الكريم علي|Abdul Karim Ali", "هدى سالم|Huda Salem", "منى يوسف|Mona Youssef"];
+    check(Likely, &pairs);
+}

@@ -150,3 +150,37 @@ fn a_name_that_agrees_is_found_behind_strangers_who_share_its_other_word() {
     }
     assert_eq!(missed, [""; 0]);
 }
+
+#[test]
+fn a_name_that_agrees_is_found_however_many_words_are_nearer() {
+    let (mut index, disk) = crowd(0);
+    index.add(mention(0, "Esteban Okafor"));
+    (1..1500).for_each(|seq| index.add(mention(seq, "Wanjiru Okafor")));
+    // Each of these words has the consonants of Steven, as an outline keeps them, and sounds like no such name.
+    let syllable = |n: u32| format!("{}{}", ["w", "h", "y", "v"][n as usize % 4], ["a", "o", "u"][n as usize / 4 % 3]);
+    let word = |n: u32| format!("{}z{}d{}m{}", syllable(n), syllable(n / 12), syllable(n / 144), syllable(n / 1728));
+    (0..20_000).for_each(|n| index.add(mention(2000 + n, &format!("{} Wanjiru", word(n)))));
+    assert!(records(&index, &disk, "Steven Okafor", 30).contains(&0));
+}
+
+#[test]
+fn every_way_of_writing_a_name_finds_every_other() {
+    let (mut index, disk) = crowd(2000);
+    let groups = [
+        &["บัว คำดี", "นางบัว คำดี", "นางสาว บัว ค\u{e4d}\u{e32}ดี"][..],
+        &["田中太郎", "田中 太郎", "田中太郎さん"],
+        &["山田花", "山田 花"],
+        &["ခင်မောင်ဝင်း", "ဦးခင်မောင် ဝင်း", "ခင် မောင် ဝင်း"],
+        &["مصطفى علي", "مصطفي على", "مُصْطَفَى عَلِيّ"],
+        &["タナカ ハナコ", "ﾀﾅｶ ﾊﾅｺ"],
+    ];
+    for (group, first) in groups.into_iter().zip((10_000..).step_by(10)) {
+        group.iter().zip(first..).for_each(|(name, seq)| index.add(mention(seq, name)));
+        for query in group {
+            let likely = index.search(&disk, query, 10).into_iter().filter(|(_, likeness)| likeness.is_likely);
+            let mut found = Vec::from_iter(likely.map(|(mention, _)| mention.record.seq));
+            found.sort();
+            assert_eq!(found, Vec::from_iter(first..first + group.len() as u32), "{query}");
+        }
+    }
+}

@@ -74,6 +74,9 @@ pub(super) static CURRENT: LazyLock<Derivation> = LazyLock::new(|| {
         "王伟",
         "김민준",
         "たなか ハナコ",
+        "นางบัว ค\u{e4d}\u{e32}ดี",
+        "ဒေါ်ခင်မြ",
+        "مُصْطَفَى علی",
     ]);
     let short = |[a, b, c, d, ..]: [u8; 8]| [a, b, c, d];
     Derivation { records: short(fingerprint(&merged)), names: short(fingerprint(&(mentioned, postings))) }
