@@ -42,6 +42,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [Imports that do not guess](imports-that-do-not-guess.md)
 - [Folding summaries into the index](index-in-steps.md)
 - [Lasting copies across a border](lasting-across-borders.md)
+- [The replica's lower layers as crates](layers-as-crates.md)
 - [Reading back an edit, with no hub](loans.md)
 - [One scenario on many machines](many-machines.md)
 - [Mending a store in place](mending-in-place.md)
