@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use floodline_api::{Request, Session};
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_replica::{Action, Options, Replica, Ticket};
-use floodline_store::{IntactRows, OpenError, Store};
+use floodline_store::{IntactRows, OpenError, OpenFiles, Store};
 use tokio::sync::{broadcast, mpsc};
 
 use crate::group_commit::GroupCommit;
@@ -42,6 +42,8 @@ pub struct Device {
     /// Reads that one replica did not answer, for the next.
     pub carried_over: Vec<Errand>,
     pub unrepaired: Option<Unrepaired>,
+    /// The files of the store that was last open, until they are known to be in the folder.
+    pub open_files: Option<OpenFiles>,
     pub is_stopping: bool,
 }
 
@@ -126,14 +128,23 @@ impl Device {
     /// Runs until it is told to stop. A disk that fails costs the replica, and another is opened.
     /// `store` is absent if the disk is full.
     pub fn run(mut self, store: Option<Store>) {
+        self.serve_until_stopped(store);
+        if let Err(error) = self.put_files_back() {
+            tracing::error!(%error, "the store's files are not in the data folder");
+        }
+    }
+
+    fn serve_until_stopped(&mut self, store: Option<Store>) {
         let (mut had_store, mut opened) = (self.unrepaired.is_some(), store.ok_or(DiskError::Full));
-        let mut last_try = Duration::ZERO;
+        let (mut last_try, mut fruitless) = (Duration::ZERO, 0);
         let (mut unsaved, mut streak, mut wait_for_room) = (Unsaved::default(), None, Duration::ZERO);
         loop {
             let since = Instant::now();
             had_store |= opened.is_ok();
             let Err(mut failure) = opened.and_then(|store| self.serve(store, &mut unsaved)) else { return };
             tracing::error!(%failure, "the disk has failed");
+            // This must not wait, in case the process is killed. If it fails, `check_present` tries again and says why.
+            let _ = self.put_files_back();
             self.surroundings.reset(&failure);
             let mut has_served_reads = false;
             if failure == DiskError::Full && self.surroundings.has_own_clock() && !self.is_stopping {
@@ -149,10 +160,13 @@ impl Device {
                 // A repair may change the rows that these were made from.
                 unsaved = Unsaved::default();
             }
+            let is_repeated = streak.as_ref().is_some_and(|it: &Streak| it.goes_on_with(&failure, Instant::now()));
+            if !is_repeated {
+                fruitless = 0;
+            }
             // Requests wait for the repair of new damage, but not for ever if the same damage keeps coming back.
-            let is_new_damage = matches!(failure, DiskError::Damaged(_))
-                && self.surroundings.has_own_clock()
-                && !streak.as_ref().is_some_and(|it: &Streak| it.goes_on_with(&failure, Instant::now()));
+            let is_new_damage =
+                matches!(failure, DiskError::Damaged(_)) && self.surroundings.has_own_clock() && !is_repeated;
             if !(has_served_reads || is_new_damage) || self.is_stopping {
                 self.refuse_until(since + REOPEN_EVERY, &failure);
             }
@@ -162,7 +176,9 @@ impl Device {
             let is_persistent = Streak::note(&mut streak, &failure, Instant::now());
             let began = Instant::now();
             self.unrepaired.take_if(|store| store.rows.reads_files());
-            let reopened = self.check_present(had_store).and_then(|()| self.folder.reopen(&failure, is_persistent));
+            let reopened = self
+                .check_present(had_store)
+                .and_then(|()| self.folder.reopen(&failure, is_persistent, &mut fruitless));
             opened = self.note_reopening(reopened).map_err(failure_of);
             last_try = began.elapsed();
         }
@@ -183,10 +199,17 @@ impl Device {
         reopened
     }
 
+    fn put_files_back(&mut self) -> Result<(), OpenError> {
+        self.open_files.iter().try_for_each(OpenFiles::put_back)?;
+        self.open_files = None;
+        Ok(())
+    }
+
     /// If its drive has been unmounted, an empty store would be made in the folder beneath.
-    fn check_present(&self, had_store: bool) -> Result<(), OpenError> {
+    fn check_present(&mut self, had_store: bool) -> Result<(), OpenError> {
+        self.put_files_back()?;
         if had_store && !floodline_store::exists(&self.folder.path)? {
-            return Err(DiskError::Failed(format!("the store has gone from {}", self.folder.path.display())).into());
+            return Err(OpenError::Gone(self.folder.path.clone()));
         }
         Ok(())
     }
@@ -199,6 +222,7 @@ impl Device {
     }
 
     fn serve(&mut self, mut store: Store, unsaved: &mut Unsaved) -> Result<(), DiskError> {
+        self.open_files = Some(store.open_files());
         unsaved.apply_to(&self.folder.path, &mut store);
         restore_notices(&self.folder.path, &mut store).map_err(|error| failure_of(error.into()))?;
         let commits = GroupCommit::default();
@@ -226,7 +250,11 @@ impl Device {
                     let lock = floodline_store::lock(&self.folder.path).map_err(failure_of)?;
                     (Box::new(unsaved.over(folder, rows.clone())), Some(lock))
                 }
-                None => (Box::new(unsaved.over(folder, self.folder.open_read_only().map_err(failure_of)?)), None),
+                None => {
+                    let store = self.folder.open_read_only().map_err(failure_of)?;
+                    self.open_files = Some(store.open_files());
+                    (Box::new(unsaved.over(folder, store)), None)
+                }
             };
             restore_notices(folder, &mut *disk)
                 .and_then(|()| unsaved.raise_flag(folder))

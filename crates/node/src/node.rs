@@ -111,7 +111,7 @@ impl Setup {
         folder.keep_room_for_addresses();
         let opened = match store_folder.open() {
             Err(OpenError::Disk(DiskError::Full)) => match store_folder.open_read_only() {
-                Err(OpenError::Disk(damage @ DiskError::Damaged(_))) => store_folder.reopen(&damage, false),
+                Err(OpenError::Disk(damage @ DiskError::Damaged(_))) => store_folder.reopen(&damage, false, &mut 0),
                 read_only => read_only.and(Err(DiskError::Full.into())),
             },
             opened => opened,
@@ -180,6 +180,7 @@ impl Setup {
             last_heard: handle.last_heard.clone(),
             carried_over: Vec::new(),
             unrepaired,
+            open_files: None,
             is_stopping: false,
         };
         let thread = std::thread::Builder::new().name("replica".into()).spawn(move || device.run(store));

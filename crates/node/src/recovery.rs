@@ -18,6 +18,9 @@ pub struct StoreFolder {
     pub enrolment: Enrolment,
 }
 
+/// Damage that has come back after this many checks in a row found nothing is in something that they cannot see.
+const FRUITLESS_CHECKS: u32 = 3;
+
 /// Half of the memory that is free. Where the system does not say, that is taken to be 2 GB.
 fn memory_to_spare() -> u64 {
     let text = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
@@ -30,7 +33,8 @@ impl StoreFolder {
     pub fn open(&self) -> Result<Store, OpenError> {
         match self.open_as_it_is() {
             Err(OpenError::Disk(failure @ (DiskError::Damaged(_) | DiskError::Failed(_)))) => {
-                self.recover_from(&failure, Unreadable::Keep)
+                self.recover_from(&failure, Unreadable::Keep)?;
+                self.open_as_it_is()
             }
             opened => opened,
         }
@@ -65,18 +69,23 @@ impl StoreFolder {
 
     /// Opens the store again after it has failed. A large store is not read through when it is opened, so damage that
     /// has been met must be repaired unasked. Only a failure that `is_persistent` is worth losing anything to end.
-    pub fn reopen(&self, failure: &DiskError, is_persistent: bool) -> Result<Store, OpenError> {
+    /// `fruitless` counts the checks in a row that have found no cause for a run of failures.
+    pub fn reopen(&self, failure: &DiskError, is_persistent: bool, fruitless: &mut u32) -> Result<Store, OpenError> {
+        let unreadable = if is_persistent { Unreadable::GiveUp } else { Unreadable::Keep };
         match failure {
-            DiskError::Damaged(_) if is_persistent => {
-                // It is in some part of the file that `verify` does not read.
-                self.recover(Unreadable::GiveUp)?;
+            DiskError::Damaged(_) if is_persistent || *fruitless >= FRUITLESS_CHECKS => {
+                tracing::error!(%failure, "the damage keeps coming back, so the store is being rebuilt");
+                *fruitless = 0;
+                self.recover(unreadable)?;
                 self.salvage()?;
-                self.open_as_it_is()
             }
-            DiskError::Damaged(_) => self.recover_from(failure, Unreadable::Keep),
-            DiskError::Failed(_) if is_persistent => self.recover_from(failure, Unreadable::GiveUp),
-            DiskError::Failed(_) | DiskError::Full => self.open(),
+            DiskError::Damaged(_) => {
+                *fruitless = if self.recover_from(failure, unreadable)?.was_sound { *fruitless + 1 } else { 0 };
+            }
+            DiskError::Failed(_) if is_persistent => _ = self.recover_from(failure, unreadable)?,
+            DiskError::Failed(_) | DiskError::Full => return self.open(),
         }
+        self.open_as_it_is()
     }
 
     /// Puts the store back just as it was if that can be done, and otherwise starts again from what is intact.
@@ -102,11 +111,11 @@ impl StoreFolder {
         floodline_replica::tables_to_salvage(self.enrolment.certificate.claims.role)
     }
 
-    fn recover_from(&self, failure: &DiskError, unreadable: Unreadable) -> Result<Store, OpenError> {
+    fn recover_from(&self, failure: &DiskError, unreadable: Unreadable) -> Result<Rescued, OpenError> {
         tracing::error!(%failure, "the store is being checked, and repaired if need be");
-        let Rescued { rows, gaps } = self.recover(unreadable)?;
+        let rescued @ Rescued { rows, gaps, .. } = self.recover(unreadable)?;
         tracing::warn!(rows, gaps, "the store is repaired; other holders will supply anything that is missing");
-        self.open_as_it_is()
+        Ok(rescued)
     }
 
     fn open_as_it_is(&self) -> Result<Store, OpenError> {
@@ -201,8 +210,21 @@ mod tests {
         };
         let failure = start(store).err().expect("the row was taken to be absent");
         assert!(matches!(failure, DiskError::Damaged(_)), "{failure}");
-        drop(start(phone.reopen(&failure, false).unwrap()).unwrap());
+        drop(start(phone.reopen(&failure, false, &mut 0).unwrap()).unwrap());
         assert_eq!(outbox(folder.path()), before);
+    }
+
+    #[test]
+    fn damage_that_comes_back_after_every_check_forces_a_rebuild() {
+        let folder = tempfile::tempdir().unwrap();
+        write_alone(folder.path(), 20);
+        let (before, path, mut fruitless) = (outbox(folder.path()), folder.path().join("store.db"), 0);
+        let rebuilt = [(); 5].map(|()| {
+            let old = fs::File::open(&path).unwrap();
+            phone(folder.path()).reopen(&DiskError::Damaged("unseen".into()), false, &mut fruitless).unwrap();
+            floodline_platform::open_file_id(&old).unwrap() != floodline_platform::file_id(&path).unwrap()
+        });
+        assert_eq!((rebuilt, outbox(folder.path())), ([false, false, false, true, false], before));
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -60,6 +61,12 @@ impl Drive {
         file.map(|file| self.adopt(name, Some(file))).transpose()
     }
 
+    /// The open files that are on the drive, without any writes that are held in memory.
+    pub fn real_files(&self) -> BTreeMap<String, Arc<SystemFile>> {
+        let real = |file: &Option<DriveFile>| lock(&file.as_ref()?.0).base.file.clone();
+        lock(&self.files).iter().filter_map(|(name, file)| Some((name.clone(), real(file)?))).collect()
+    }
+
     /// Zero if the file is absent.
     pub fn length_of(&self, name: &str) -> io::Result<u64> {
         Ok(self.find(name)?.map_or(0, |file| file.length()))
@@ -79,7 +86,8 @@ impl Drive {
         let file = DriveFile(Arc::new(Mutex::new(State {
             folder: self.folder.clone(),
             syncing: self.syncing,
-            base: Base { file, layout: None },
+            base: Base { file: file.map(Arc::new), layout: None },
+            witness: None,
             length,
             held: matches!(self.syncing, None | Some(Syncing::Simulated)).then(|| Held::over(length)),
             is_name_synced: false,
@@ -132,7 +140,7 @@ pub struct Layout {
 /// What is really on the drive.
 struct Base {
     /// None for a file that was made on a read-only drive.
-    file: Option<SystemFile>,
+    file: Option<Arc<SystemFile>>,
     /// With the file's real length, and the pages that have been read.
     layout: Option<(Layout, u64, BTreeSet<u32>)>,
 }
@@ -174,6 +182,8 @@ struct State {
     is_name_synced: bool,
     /// The offsets of the blocks that the drive cannot read.
     lost: BTreeSet<u64>,
+    /// The range and checksum of the last write, or else of the first read. An older copy of the file differs there.
+    witness: Option<(Range<u64>, u32)>,
 }
 
 impl State {
@@ -232,6 +242,7 @@ impl DriveFile {
     pub fn read_around_lost_blocks(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let mut state = lock(&self.0);
         if state.lost.is_empty() && state.read(buffer, offset).is_ok() {
+            state.witness.get_or_insert_with(|| (offset..offset + buffer.len() as u64, crc32fast::hash(buffer)));
             return Ok(());
         }
         for (block, inside, part) in pieces(offset, buffer.len(), BLOCK_BYTES) {
@@ -240,6 +251,17 @@ impl DriveFile {
             }
         }
         Ok(())
+    }
+
+    /// Whether another program has copied a different version over the file, which keeps its identity.
+    pub fn is_overwritten(&self) -> io::Result<bool> {
+        let mut state = lock(&self.0);
+        let Some((range, sum)) = state.witness.clone() else { return Ok(false) };
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        match state.read(&mut bytes, range.start) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(true),
+            read => read.map(|()| crc32fast::hash(&bytes) != sum),
+        }
     }
 
     /// The offsets of those that have been met, and not written since.
@@ -261,6 +283,7 @@ impl DriveFile {
             None => state.base.file().write(bytes, offset)?,
         }
         state.length = state.length.max(end);
+        state.witness = Some((offset..end, crc32fast::hash(bytes)));
         state.lost.retain(|block| !(offset..end).contains(block));
         Ok(())
     }
@@ -272,6 +295,7 @@ impl DriveFile {
             state.base.file().set_length(length)?;
         }
         state.length = length;
+        state.witness.take_if(|(range, _)| range.end > length);
         if let Some(held) = &mut state.held {
             held.cut(length);
         }

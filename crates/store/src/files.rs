@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use crate::drive::{Drive, DriveFile, lock};
 use crate::folder::Names;
 use crate::log::{Commits, FRAME_HEADER_BYTES, HEAD_BYTES, Head};
-use crate::pages::{page_is_sound, summed};
+use crate::pages::{page_is_summed_or_blank, summed};
 use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Stripes};
 
 /// The files of one database, and the rules that they share.
@@ -164,7 +164,7 @@ impl OpenFile {
     /// Fills with zeros what lies past the end, and says whether all of `buffer` lay before it.
     pub fn read(&mut self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
         self.file.read(buffer, self.start() + offset)?;
-        if self.is_page(buffer) && !page_is_sound(buffer, offset) {
+        if self.is_page(buffer) && !page_is_summed_or_blank(buffer, offset) {
             return Err(io::ErrorKind::InvalidData.into());
         }
         if let Some((at, sum)) = self.frame_sum(buffer, offset)

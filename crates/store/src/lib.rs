@@ -13,9 +13,11 @@
 //! | `drive`, `held` | The files themselves: real, with the lab's power cuts, or read-only |
 //! | `system` | The calls to the operating system, each of which `sweep` fails in turn |
 //! | `pages` | Page checksums, and undoing a flipped bit |
+//! | `free_list` | Which pages may be all zeros |
 //! | `stripes` | Parity for a small store's pages |
 //! | `log` | Parity for the write-ahead log |
 //! | `mark` | Noticing that the newest commits have been cut off |
+//! | `displaced` | Putting back files that another program has moved, replaced or deleted |
 //! | `scrub` | Reading a large store through in the background |
 //! | `mend` | Putting damaged pages back as they were |
 //! | `repair` | Rescuing the rows of a store that cannot be mended |
@@ -27,10 +29,12 @@
 //! - Nothing is acknowledged on top of bytes that may not be on the drive, and nothing gets a fresh checksum
 //!   without having passed its old one.
 
+mod displaced;
 mod drive;
 mod engine;
 mod files;
 mod folder;
+mod free_list;
 mod held;
 mod log;
 mod mark;
@@ -49,6 +53,7 @@ mod vfs;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
+pub use displaced::OpenFiles;
 use floodline_disk::DiskError;
 pub use folder::{Lock, erase, exists, has_space, lock};
 pub use mark::{is_notched, set_notch};
@@ -93,8 +98,10 @@ pub enum OpenError {
         engine::FORMAT
     )]
     UnknownFormat { found: u32 },
-    #[error("a capacity of {cap} bytes is too small: give the device at least {needed}")]
-    CapTooSmall { cap: u64, needed: u64 },
+    #[error("a capacity of {cap} bytes is too small: give the device at least {needed}{advice}")]
+    CapTooSmall { cap: u64, needed: u64, advice: String },
+    #[error("the store has gone from {}: put the folder back, or start the device on the folder's new place", .0.display())]
+    Gone(PathBuf),
     #[error(
         "store.db is missing from {}, though the store's other files are there: nothing was changed; put it back, \
          or remove store.db-wal and store.mark to start again with nothing",

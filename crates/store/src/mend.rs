@@ -8,7 +8,7 @@ use crate::drive::{Drive, DriveFile};
 use crate::engine::{check_format, page_size_of};
 use crate::folder::{LIVE, Names, lock};
 use crate::log::{self, Commits};
-use crate::pages::{BLOCK_BYTES, each_page, page_is_sound, unflip};
+use crate::pages::{BLOCK_BYTES, each_page, page_is_summed, page_is_summed_or_blank, summed, unflip};
 use crate::plan::Plan;
 use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Survey};
 use crate::{OpenError, Settings};
@@ -78,9 +78,11 @@ pub fn mend_locked(
 fn mended_pages(database: &DriveFile, page_size: usize, logged: &BTreeSet<u64>) -> io::Result<BTreeMap<u64, Vec<u8>>> {
     let (mut mended, mut unmended) = (BTreeMap::new(), BTreeSet::new());
     each_page(database, page_size, |page, offset| {
-        if !page_is_sound(page, offset) {
+        let is_parity = page_size == STRIPED_PAGE_BYTES && AREA.contains(&offset);
+        let is_sound = if is_parity { page_is_summed } else { page_is_summed_or_blank };
+        if !is_sound(page, offset) {
             unflip(page, offset);
-            if page_is_sound(page, offset) {
+            if is_sound(page, offset) {
                 mended.insert(offset, page.to_vec());
             } else {
                 unmended.insert(offset);
@@ -92,7 +94,7 @@ fn mended_pages(database: &DriveFile, page_size: usize, logged: &BTreeSet<u64>) 
         unmended.retain(|offset| !mended.contains_key(offset) && !logged.contains(offset));
         // The next start works the parity out again. Until then, even a damaged page of it may have sound stripes.
         if unmended.iter().all(|offset| AREA.contains(offset)) {
-            mended.extend(unmended.into_iter().map(|offset| (offset, vec![0; page_size])));
+            mended.extend(unmended.into_iter().map(|offset| (offset, summed(&vec![0; page_size], offset))));
         }
     }
     Ok(mended)

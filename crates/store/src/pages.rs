@@ -30,8 +30,8 @@ pub fn page_is_summed(page: &[u8], offset: u64) -> bool {
     page.ends_with(&page_sum(page, offset))
 }
 
-/// A free page may never have been written. SQLite itself rejects a page of zeros that is in use.
-pub fn page_is_sound(page: &[u8], offset: u64) -> bool {
+/// A free page may never have been written. Only [`crate::free_list::FreeList`] can tell that from a zeroed page.
+pub fn page_is_summed_or_blank(page: &[u8], offset: u64) -> bool {
     page_is_summed(page, offset) || page.iter().all(|byte| *byte == 0)
 }
 

@@ -1,5 +1,7 @@
 //! How the cap is shared out between rows, the journal and the folder's other files.
 
+use std::ffi::OsString;
+
 use crate::OpenError;
 use crate::log::HEAD_BYTES;
 
@@ -28,13 +30,29 @@ pub struct Plan {
     page_size: u64,
 }
 
+/// Names the largest of the folder's other files, if those take enough of the cap to matter.
+fn advice_on(mut others: Vec<(u64, OsString)>, cap: u64) -> String {
+    others.sort_by(|one, other| other.cmp(one));
+    let total: u64 = others.iter().map(|(bytes, _)| bytes).sum();
+    if total < (cap / 10).max(MIN_CAP) {
+        return String::new();
+    }
+    let largest = others.iter().take(3).map(|(bytes, name)| format!("{name:?} ({bytes} bytes)"));
+    format!(
+        ", or move out of its data folder any files that are not the device's: everything there counts against the \
+         capacity, and the largest besides the store are {}",
+        Vec::from_iter(largest).join(", ")
+    )
+}
+
 impl Plan {
-    /// `database` is the length that the database's file already has.
-    pub fn new(cap: u64, other_files: u64, database: u64) -> Result<Self, OpenError> {
+    /// `others` are the sizes and names of what else is in the folder. `database` is the length that the database's file already has.
+    pub fn new(cap: u64, others: Vec<(u64, OsString)>, database: u64) -> Result<Self, OpenError> {
+        let other_files = others.iter().map(|(bytes, _)| bytes).sum();
         let plan = Self::sharing(cap, other_files);
         if plan.budget < MIN_CAP.max(database) {
             let needed = MIN_CAP.max(database * 3 / 2) + other_files + LOOSE_CHANGE + HEAD_BYTES;
-            return Err(OpenError::CapTooSmall { cap, needed });
+            return Err(OpenError::CapTooSmall { cap, needed, advice: advice_on(others, cap) });
         }
         Ok(plan)
     }

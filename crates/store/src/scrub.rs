@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::Duration;
 use std::{io, thread};
 
-use crate::pages::page_is_sound;
+use crate::free_list::FreeList;
 
 /// Together, 4 MB a second: a valley's shelter in a quarter of an hour, unnoticed.
 const STRIDE_BYTES: usize = 256 << 10;
@@ -36,13 +36,18 @@ impl Scrub {
 
 fn scrub(database: &File, page_size: usize, report: &SyncSender<u64>, stopped: &Receiver<()>) {
     let (mut stride, mut offset, mut pause) = (vec![0; STRIDE_BYTES], 0, BETWEEN_STRIDES);
+    let mut free = FreeList::default();
     while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
         let pages = floodline_platform::read_at(database, &mut stride, offset)
             .map(|length| stride[..length].chunks_exact(page_size));
         let suspects: Vec<_> = match &pages {
             Ok(pages) => {
                 let placed = pages.clone().zip((offset..).step_by(page_size));
-                placed.filter(|(page, at)| !page_is_sound(page, *at)).map(|(_, at)| at).collect()
+                if placed.clone().any(|(page, at)| !free.is_sound(page, at)) {
+                    let read = |page: &mut [u8], at| floodline_platform::read_exact_at(database, page, at);
+                    free = FreeList::read(page_size, read).ok().flatten().unwrap_or_default();
+                }
+                placed.filter(|(page, at)| !free.is_sound(page, *at)).map(|(_, at)| at).collect()
             }
             Err(_) => (offset..).step_by(page_size).take(STRIDE_BYTES / page_size).collect(),
         };
@@ -50,7 +55,10 @@ fn scrub(database: &File, page_size: usize, report: &SyncSender<u64>, stopped: &
             return;
         }
         (offset, pause) = match pages.map_or(STRIDE_BYTES, |pages| pages.len() * page_size) {
-            0 => (0, BETWEEN_ROUNDS),
+            0 => {
+                free = FreeList::default();
+                (0, BETWEEN_ROUNDS)
+            }
             length => (offset + length as u64, BETWEEN_STRIDES),
         };
     }

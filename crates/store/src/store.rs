@@ -4,16 +4,18 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use floodline_disk::{Disk, DiskError, Table};
 
+use crate::displaced::OpenFiles;
 use crate::drive::Drive;
 use crate::engine::{Batch, Change, Engine, Folding, bad_row};
 use crate::folder::{LIVE, Lock, Names, lock};
 use crate::mark::{Mark, Progress};
 use crate::plan::Plan;
 use crate::scrub::Scrub;
-use crate::system::bytes_beside;
+use crate::system::entries_beside;
 use crate::{OpenError, Settings, repair};
 
 /// The store's own rows. Every other key starts with its table's number.
@@ -21,8 +23,13 @@ pub const OWNER_KEY: [u8; 1] = [0xfd];
 pub const REPAIR_KEY: [u8; 1] = [0xfe];
 pub const TALLY_KEY: [u8; 1] = [0xff];
 
+/// How often an idle store checks that its files are in place. A commit that has changes always checks.
+const IDLE_CHECK: Duration = Duration::from_millis(100);
+
 pub struct Store {
     drive: Drive,
+    open_files: OpenFiles,
+    next_check: Instant,
     engine: Engine,
     mark: Mark,
     scrub: Option<Scrub>,
@@ -100,7 +107,8 @@ impl Store {
     }
 
     pub(crate) fn open_live(drive: Drive, settings: Settings) -> Result<Self, OpenError> {
-        let plan = Plan::new(settings.cap, bytes_beside(drive.folder(), LIVE.0)?, drive.length_of(&LIVE.database())?)?;
+        let plan =
+            Plan::new(settings.cap, entries_beside(drive.folder(), LIVE.0)?, drive.length_of(&LIVE.database())?)?;
         let engines = if drive.is_read_only() { Plan::unbounded(settings.cap, plan.page_size()) } else { plan };
         let mut store = Self::open_named(drive, LIVE, engines)?;
         store.plan = plan;
@@ -136,7 +144,22 @@ impl Store {
             engine.restripe()?;
         }
         let (used, batch, failure) = (engine.used()?, Batch::new(), OnceCell::new());
-        Ok(Self { drive, engine, mark, scrub: None, plan, batch, tally, used, failure, undecodable: None, _lock: None })
+        let (open_files, next_check) = (OpenFiles::of(&drive)?, Instant::now());
+        Ok(Self {
+            drive,
+            open_files,
+            next_check,
+            engine,
+            mark,
+            scrub: None,
+            plan,
+            batch,
+            tally,
+            used,
+            failure,
+            undecodable: None,
+            _lock: None,
+        })
     }
 
     /// Refuses a store that has another owner. One that has none is this owner's from the next commit on.
@@ -151,6 +174,17 @@ impl Store {
 
     pub fn has_owner(&self) -> Result<bool, DiskError> {
         Ok(self.committed(&OWNER_KEY)?.is_some())
+    }
+
+    /// Whoever opens the store again after a failure must first call [`OpenFiles::put_back`] on these.
+    pub fn open_files(&self) -> OpenFiles {
+        self.open_files.clone()
+    }
+
+    /// Fails unless the next start would find the files as this store has left them.
+    fn check_files(&self) -> Result<(), DiskError> {
+        self.open_files.check()?;
+        self.engine.check_not_overwritten()
     }
 
     /// Whether it has met an error, which the next commit will report.
@@ -181,7 +215,7 @@ impl Store {
     /// Commits, and leaves the whole store in `store.db`, which can then be copied on its own.
     pub fn close(mut self) -> Result<(), DiskError> {
         self.commit()?;
-        let closed = self.engine.close();
+        let closed = self.check_files().and_then(|()| self.engine.close());
         self.note(closed.clone());
         closed
     }
@@ -222,7 +256,9 @@ impl Store {
     fn write_batch(&mut self) -> Result<(), DiskError> {
         self.tally.commits += 1;
         self.replace(TALLY_KEY.to_vec(), Some(self.tally.encode()))?;
+        self.check_files()?;
         self.engine.commit(&self.batch, self.used)?;
+        self.open_files.check()?;
         self.batch.clear();
         self.used = self.engine.used()?;
         // A mark that lags does no harm, and the batch is already safe.
@@ -235,7 +271,7 @@ impl Drop for Store {
     fn drop(&mut self) {
         // If this fails, the log stays for the next start.
         if self.failure.get().is_none() && !self.drive.is_read_only() {
-            let _ = self.engine.close();
+            let _ = self.check_files().and_then(|()| self.engine.close());
         }
     }
 }
@@ -292,6 +328,10 @@ impl Disk for Store {
     fn commit(&mut self) -> Result<(), DiskError> {
         if let Some(offset) = self.scrub.as_ref().and_then(Scrub::suspect) {
             self.note(self.engine.check_pages(offset..offset + 1));
+        }
+        if Instant::now() >= self.next_check {
+            self.next_check = Instant::now() + IDLE_CHECK;
+            self.note(self.open_files.check());
         }
         let mut undecodable = self.undecodable.as_ref().map(RefCell::take).unwrap_or_default();
         if self.failure.get().is_none() && !undecodable.is_empty() {

@@ -1,5 +1,6 @@
 //! Every call that the store makes on its files, so that the tests can fail each one in turn.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
@@ -40,6 +41,10 @@ impl SystemFile {
         #[cfg(test)]
         faults::before(Call::Look)?;
         Ok(self.file.metadata()?.len())
+    }
+
+    pub fn id(&self) -> io::Result<floodline_platform::FileId> {
+        floodline_platform::open_file_id(&self.file)
     }
 
     pub fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
@@ -91,23 +96,31 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
 
 /// The bytes of all the files under `folder`, except those in it that are called `stem`, with any ending.
 pub fn bytes_beside(folder: &Path, stem: &str) -> io::Result<u64> {
+    Ok(entries_beside(folder, stem)?.iter().map(|(bytes, _)| bytes).sum())
+}
+
+/// What `bytes_beside` adds up: the size and name of each file and folder in `folder`.
+pub fn entries_beside(folder: &Path, stem: &str) -> io::Result<Vec<(u64, OsString)>> {
     #[cfg(test)]
     faults::before(Call::List(folder))?;
-    let mut bytes = 0;
+    let mut entries = Vec::new();
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            bytes += match bytes_beside(&entry.path(), "") {
+        let bytes = if entry.file_type()?.is_dir() {
+            match bytes_beside(&entry.path(), "") {
                 // Such as `lost+found`, which is not the device's.
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => 0,
-                counted => unless_absent(counted)?.unwrap_or(0),
-            };
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => None,
+                counted => unless_absent(counted)?,
+            }
         } else if entry.path().file_stem().is_none_or(|found| found != stem) {
             // A draft may have been renamed since the folder was listed.
-            bytes += unless_absent(entry.metadata())?.map_or(0, |file| file.len());
-        }
+            unless_absent(entry.metadata())?.map(|file| file.len())
+        } else {
+            None
+        };
+        entries.extend(bytes.map(|bytes| (bytes, entry.file_name())));
     }
-    Ok(bytes)
+    Ok(entries)
 }
 
 /// Only `NotFound` means that a file is absent. After any other error, nothing is known of it.

@@ -695,3 +695,54 @@ fn two_lost_blocks_of_the_log_cost_only_the_rows_that_were_in_them() {
         }
     }
 }
+
+#[test]
+fn verify_passes_a_page_of_zeros_only_if_it_is_a_free_leaf() {
+    for (cap, size) in [(64 * MB, 1024), (1000 * MB, 4096)] {
+        let folder = tempdir().unwrap();
+        let mut store = Store::open(folder.path(), settings(cap)).unwrap();
+        store.put(Table::Desk, b"kept", &[1; 9000]);
+        store.put(Table::Desk, b"freed", &[2; 20_000]);
+        store.commit().unwrap();
+        store.delete(Table::Desk, b"freed");
+        let before = rows(&store);
+        store.close().unwrap();
+        let sound = fs::read(folder.path().join("store.db")).unwrap();
+        let word = |at: usize| u32::from_be_bytes(*sound[at..].first_chunk().unwrap()) as usize;
+        let trunk = (word(32) - 1) * size;
+        let leaves: Vec<_> = (0..word(trunk + 4)).map(|leaf| word(trunk + 8 + 4 * leaf) - 1).collect();
+        assert!(!leaves.is_empty());
+        for page in 0..sound.len() / size {
+            let folder = copy(folder.path());
+            alter(&folder.path().join("store.db"), |bytes| bytes[page * size..][..size].fill(0));
+            let passes = || Store::open_to_verify(folder.path(), settings(cap)).is_ok_and(|it| it.verify().is_ok());
+            assert_eq!(passes(), leaves.contains(&page), "page {page} of {size} bytes");
+            if size == 1024 {
+                assert!(is_mended(folder.path(), cap, &before), "page {page}");
+            } else if page * size == trunk {
+                assert_eq!(lost_in_repair(folder.path(), cap, &before), 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_zeroed_page_that_nobody_reads_is_found_in_a_large_store() {
+    let (folder, _) = filled(1000 * MB, 0.002);
+    alter(&folder.path().join("store.db"), |bytes| bytes[170 * 4096..][..4096].fill(0));
+    let mut store = Store::open(folder.path(), settings(1000 * MB)).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while store.commit().is_ok() {
+        assert!(Instant::now() < deadline);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert!(matches!(store.commit(), Err(DiskError::Damaged(_))));
+}
+
+#[test]
+fn a_capacity_that_other_files_have_taken_is_refused_with_their_names() {
+    let folder = tempdir().unwrap();
+    fs::write(folder.path().join("holiday.mp4"), vec![0; MB as usize]).unwrap();
+    let error = Store::open(folder.path(), settings(MB)).err().unwrap().to_string();
+    assert!(error.contains("\"holiday.mp4\" (1000000 bytes)"), "{error}");
+}

@@ -468,3 +468,22 @@ fn the_settings_are_written_as_the_key_is() {
         floodline_node::Folder::create(site.path("devices/phone"), &site.folder("desk").enrolment().unwrap(), 1 << 22);
     assert!(made.unwrap_err().to_string().contains("floodline.toml"));
 }
+
+#[cfg(unix)]
+#[test]
+fn answered_writes_outlive_a_file_sync_program_that_brings_back_older_files() {
+    let mut site = Site::with(&["it,shelter,North"]);
+    site.serve("it");
+    let (folder, older) = (site.path("devices/it"), site.path("older"));
+    site.run("it", "status");
+    fs::create_dir(&older).unwrap();
+    copy_files(&folder, &older, "store.");
+    site.run("it", "sighting 'Ana Ruiz'");
+    for name in ["store.db", "store.db-wal", "store.mark"] {
+        fs::rename(older.join(name), folder.join(name)).unwrap();
+    }
+    until("it writes again", || site.attempt("it", "sighting 'Bo Chen'").is_ok());
+    site.signal("it", "KILL");
+    site.serve("it");
+    until("it has both", || site.finds("it", "Ana Ruiz") && site.finds("it", "Bo Chen"));
+}

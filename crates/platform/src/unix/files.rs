@@ -35,6 +35,11 @@ pub fn file_id(path: &Path) -> io::Result<FileId> {
     fs::metadata(path).map(id_of)
 }
 
+/// Identifies an open file, whatever has become of its name.
+pub fn open_file_id(file: &File) -> io::Result<FileId> {
+    file.metadata().map(id_of)
+}
+
 pub(super) fn id_of(metadata: Metadata) -> FileId {
     FileId { volume: metadata.dev(), index: metadata.ino() }
 }

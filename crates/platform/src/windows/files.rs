@@ -68,10 +68,10 @@ pub fn open_folder_lock(folder: &Path) -> io::Result<File> {
 }
 
 pub fn file_id(path: &Path) -> io::Result<FileId> {
-    id_of(&File::options().access_mode(0).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(path)?)
+    open_file_id(&File::options().access_mode(0).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(path)?)
 }
 
-pub(super) fn id_of(file: &File) -> io::Result<FileId> {
+pub fn open_file_id(file: &File) -> io::Result<FileId> {
     let mut about = BY_HANDLE_FILE_INFORMATION::default();
     // SAFETY: the handle is open, and `about` has the type that the call fills.
     check(unsafe { GetFileInformationByHandle(file.as_raw_handle(), &mut about) })?;

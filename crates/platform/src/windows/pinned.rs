@@ -9,7 +9,7 @@ use windows_sys::Win32::Storage::FileSystem::{
     FILE_FLAG_BACKUP_SEMANTICS, FILE_FLAG_OPEN_REPARSE_POINT, FILE_SHARE_READ, FILE_SHARE_WRITE,
 };
 
-use super::files::{file_id, id_of, sync_folder};
+use super::files::{file_id, open_file_id, sync_folder};
 use crate::FileId;
 
 /// Files are reached by path. Another drive may take the letter of one that was unplugged, so each use of the path
@@ -75,7 +75,7 @@ impl PinnedFolder {
     }
 
     pub fn id(&self) -> io::Result<FileId> {
-        id_of(&self.handle)
+        open_file_id(&self.handle)
     }
 
     pub fn is_in_place(&self) -> io::Result<bool> {

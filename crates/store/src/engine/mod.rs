@@ -16,8 +16,9 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi};
 use crate::drive::{Drive, DriveFile};
 use crate::files::Files;
 use crate::folder::Names;
+use crate::free_list::FreeList;
 use crate::log::{self, Commits};
-use crate::pages::{STRIDE_BYTES, page_is_sound, page_is_summed};
+use crate::pages::{STRIDE_BYTES, page_is_summed};
 use crate::plan::{PAGE_SIZES, Plan};
 use crate::scrub::Scrub;
 use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Stripes, Survey};
@@ -369,13 +370,27 @@ impl Engine {
         // A power cut may have torn a page that the log is about to replace.
         self.fold(Folding::Emptying)?;
         let (size, end) = (self.page_size as usize, offsets.end.min(self.database.length()));
+        let free = FreeList::read(size, |page, offset| self.database.read(page, offset)).map_err(drive_error)?;
+        let free = free.ok_or_else(|| DiskError::Damaged("the list of free pages is not as it was written".into()))?;
         let mut stride = vec![0; STRIDE_BYTES as usize];
         for start in (offsets.start..end).step_by(stride.len()) {
             let stride = &mut stride[..STRIDE_BYTES.min(end - start).next_multiple_of(self.page_size) as usize];
             self.database.read(stride, start).map_err(drive_error)?;
             let mut pages = stride.chunks(size).zip((start..).step_by(size));
-            if let Some((_, offset)) = pages.find(|(page, offset)| !page_is_sound(page, *offset)) {
+            if let Some((_, offset)) = pages.find(|(page, offset)| !free.is_sound(page, *offset)) {
                 return Err(DiskError::Damaged(format!("the page at byte {offset} fails its checksum")));
+            }
+        }
+        Ok(())
+    }
+
+    /// A commit on top of an older copy of either file would be answered, and then not be found by the next start.
+    pub fn check_not_overwritten(&self) -> Result<(), DiskError> {
+        let Files { drive, names, .. } = self.vfs.files();
+        for name in [names.database(), names.log()] {
+            let file = drive.find(&name).map_err(drive_error)?;
+            if file.map_or(Ok(false), |file| file.is_overwritten()).map_err(drive_error)? {
+                return Err(DiskError::Damaged(format!("{name} is not as it was written")));
             }
         }
         Ok(())

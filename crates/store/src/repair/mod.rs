@@ -5,7 +5,7 @@
 //! moment each intact row is on the drive, and a repair that is interrupted goes on from where it was.
 
 mod again;
-mod btree;
+pub mod btree;
 mod intact;
 mod rescue;
 mod shorten;
@@ -33,6 +33,8 @@ pub struct Rescued {
     pub rows: u64,
     /// Damaged rows and unreadable stretches that were passed over.
     pub gaps: u64,
+    /// The store passed every check as it was, so the failure was a passing one, or is one that the checks cannot see.
+    pub was_sound: bool,
 }
 
 /// Mends the store in `folder`. Only if it then still fails [`Store::verify`] as damaged does it go on to [`repair`].
@@ -46,10 +48,10 @@ pub fn recover(
     {
         let (_lock, drive) = (lock(folder)?, Drive::read_only(folder));
         if !is_under_way(&drive)? {
-            mend_locked(folder, LIVE, settings, unreadable)?;
+            let mended = mend_locked(folder, LIVE, settings, unreadable)?;
             match Store::open_live(Drive::read_only(folder), settings).and_then(|store| Ok(store.verify()?)) {
                 Err(OpenError::Disk(DiskError::Damaged(_))) => {}
-                verified => return verified.map(|rows| Rescued { rows, gaps: 0 }),
+                verified => return verified.map(|rows| Rescued { rows, gaps: 0, was_sound: mended == 0 }),
             }
         } else if unreadable == Unreadable::GiveUp {
             give_up_lost_blocks(folder, settings)?;
@@ -158,7 +160,7 @@ impl<'a> Repair<'a> {
         REPAIRED.remove_all_but_the_database(&drive)?;
         drive.rename(&REPAIRED.database(), &LIVE.database())?;
         drive.sync()?;
-        Ok(Rescued { rows: progress.cursor.rows, gaps: progress.cursor.gaps })
+        Ok(Rescued { rows: progress.cursor.rows, gaps: progress.cursor.gaps, was_sound: false })
     }
 
     /// Returns what is left to rescue, and how many damaged pages that has met. Nothing if an interrupted repair has

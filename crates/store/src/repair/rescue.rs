@@ -13,6 +13,7 @@ use super::btree::{Cell, Column, Page, Tree, columns, is_long_value};
 use crate::drive::{Drive, DriveFile, Layout};
 use crate::engine::{Engine, row_sum};
 use crate::folder::Names;
+use crate::free_list::FreeList;
 use crate::log::{self, Commits};
 use crate::mark::Mark;
 use crate::pages::{page_is_summed, unflip};
@@ -205,17 +206,10 @@ impl Rescue {
 
     /// The free pages, which still have rows that were removed or replaced. Nothing if some cannot be told.
     fn free_pages(&self) -> io::Result<Option<BTreeSet<u32>>> {
-        let (first, mut free) = (self.page(0)?, BTreeSet::new());
-        if !first.is_sound {
+        if !self.page(0)?.is_sound {
             return self.listed_in_trunks().map(Some);
         }
-        let (mut next, count) = first.free_list();
-        while let Some(trunk) = next.filter(|&trunk| free.insert(trunk)) {
-            let Some((after, listed)) = self.page(trunk)?.as_trunk(u32::MAX) else { return Ok(None) };
-            free.extend(listed);
-            next = after;
-        }
-        Ok(Some(free).filter(|free| free.len() == count))
+        Ok(FreeList::walk(|number| self.page(number))?.map(FreeList::into_pages))
     }
 
     /// A page that only looks like a trunk can do no more than hide a page that has lost its parent.
