@@ -18,11 +18,10 @@ use floodline_node::stamped::{self, FileError};
 use floodline_node::{BoxId, DeskBackup, Freight, Readers, random};
 use serde::{Deserialize, Serialize};
 
+use super::catalogue::{Catalogue, Entry, Kind, MAX_BOXES};
 use super::folder::DriveFolder;
 use super::lock::Lock;
 
-/// At a few megabytes each, more than any drive holds. It keeps a stray file's name from being taken for a number.
-const MAX_BOXES: u32 = 999_999;
 /// Well above the largest box that is written.
 const MAX_FILE_BYTES: u64 = 96 << 20;
 /// The purpose of a filler's signature.
@@ -33,31 +32,6 @@ pub type PieceId = [u8; 16];
 pub fn id_of(bytes: &[u8]) -> PieceId {
     let hash = blake3::hash(bytes);
     std::array::from_fn(|at| hash.as_bytes()[at])
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Kind {
-    Box,
-    /// A box whose plain text is a [`Lock`], and an ordinary box's plain text under that lock's key.
-    Locked,
-    List,
-}
-
-impl Kind {
-    fn label(self) -> &'static str {
-        match self {
-            Self::Box => "box",
-            Self::Locked => "locked box",
-            Self::List => "list",
-        }
-    }
-
-    fn name(self, number: u32) -> String {
-        match self {
-            Self::Box | Self::Locked => format!("{number:06}.box"),
-            Self::List => format!("{number:06}-list"),
-        }
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -107,16 +81,15 @@ pub enum Found {
     Damaged,
 }
 
+/// A box is known by its place in `entries`, counting from one. On a drive that only fills have touched, that is its number.
 pub struct Boxes {
-    pub folder: DriveFolder,
+    /// New boxes go in the first.
+    folders: Vec<(DriveFolder, Catalogue)>,
+    entries: Vec<Entry>,
     device: Enrolment,
     label: [u8; 32],
     cipher: XChaCha20Poly1305,
     own_cipher: XChaCha20Poly1305,
-    /// Those that have a box or a list, sound or not.
-    numbers: BTreeSet<u32>,
-    /// Those that were claimed by a fill which stopped before its box was in place.
-    abandoned: BTreeSet<u32>,
     /// For the boxes that are added.
     lock: Option<(Lock, [u8; 32])>,
     /// Opens the boxes of fillers that had not heard of this device, and if the flag is set, of those that refused it.
@@ -130,37 +103,36 @@ impl Boxes {
         }
         let empty = || anyhow!("there is nothing of Floodline's on that drive: fill it with `floodline drive fill`");
         let unusable = |error| anyhow!("cannot use the drive at {}: {error}", drive.display());
-        let folder = match DriveFolder::open(drive, create) {
-            Err(error) if error.kind() == ErrorKind::NotFound && !create => return Err(empty()),
-            folder => folder.map_err(unusable)?,
-        };
-        let files = folder.list(|name| {
-            let number = name.get(..6)?.parse().ok().filter(|number| (1..=MAX_BOXES).contains(number))?;
-            [Kind::Box, Kind::List].into_iter().find(|kind| kind.name(number) == name).map(|kind| (kind, number))
-        });
-        let files = files.map_err(unusable)?;
-        let numbers: BTreeSet<_> = files.iter().map(|&(_, number)| number).collect();
-        let boxed: BTreeSet<_> =
-            files.iter().filter(|(kind, _)| *kind == Kind::Box).map(|&(_, number)| number).collect();
-        let is_empty = |&number: &u32| matches!(folder.read(&Kind::List.name(number), 0), Ok(Some(_)));
-        let abandoned: BTreeSet<_> = numbers.difference(&boxed).copied().filter(is_empty).collect();
-        ensure!(create || numbers != abandoned, empty());
+        let mut folders = Vec::new();
+        for (position, folder) in DriveFolder::open_all(drive, create).map_err(unusable)?.into_iter().enumerate() {
+            let catalogue = Catalogue::of(&folder, position).map_err(unusable)?;
+            folders.push((folder, catalogue));
+        }
+        let entries = Vec::from_iter(folders.iter().flat_map(|(_, catalogue)| catalogue.entries.clone()));
+        ensure!(create || !entries.is_empty(), empty());
         let cipher = |purpose, secret: &[u8]| XChaCha20Poly1305::new(&blake3::derive_key(purpose, secret).into());
         Ok(Self {
             label: blake3::derive_key("floodline 1 drive label", &device.fleet.password),
             cipher: cipher("floodline 1 drive key", &device.fleet.password),
             own_cipher: cipher("floodline 1 own backup key", &device.secret.link_secret()),
-            folder,
+            folders,
+            entries,
             device,
-            numbers,
-            abandoned,
             lock: None,
             fleet_key: None,
         })
     }
 
+    pub fn folder(&self) -> &DriveFolder {
+        &self.folders[0].0
+    }
+
     pub fn numbers(&self) -> Vec<u32> {
-        self.numbers.difference(&self.abandoned).copied().collect()
+        (1..=self.entries.len() as u32).collect()
+    }
+
+    fn entry(&self, number: u32) -> &Entry {
+        &self.entries[number as usize - 1]
     }
 
     /// If any device is revoked, the boxes that are added from now on can be opened only by the others.
@@ -192,7 +164,10 @@ impl Boxes {
 
     /// The ids of the boxes, in order. Each is of the box's list, or if it has none, of the box. Both have a random nonce.
     pub fn ids(&self) -> Vec<BoxId> {
-        let file = |kind: Kind, number| self.folder.read(&kind.name(number), MAX_FILE_BYTES).ok().flatten();
+        let file = |kind: Kind, number| {
+            let entry = self.entry(number);
+            self.folders[entry.folder].0.read(entry.file(kind)?, MAX_FILE_BYTES).ok().flatten()
+        };
         let list = |number| self.list(number).and_then(|_| file(Kind::List, number));
         let files = self.numbers().into_iter().filter_map(|number| list(number).or_else(|| file(Kind::Box, number)));
         files.map(|bytes| id_of(&bytes)).collect()
@@ -202,15 +177,20 @@ impl Boxes {
         &self.device.fleet.root
     }
 
-    /// How many boxes are gone without trace, of those that came before the one with this number.
-    pub fn missing_before(&self, number: u32) -> u64 {
-        (1..number).filter(|number| !self.numbers.contains(number)).count() as u64
+    /// How many boxes are gone without trace, of those that came before one that is sound.
+    pub fn missing(&self, is_sound: impl Fn(u32) -> bool) -> u64 {
+        let sound = Vec::from_iter(self.numbers().into_iter().filter(|&it| is_sound(it)).map(|it| self.entry(it)));
+        let last = |folder| sound.iter().filter(|entry| entry.folder == folder).filter_map(|entry| entry.number).max();
+        let folders = self.folders.iter().enumerate();
+        folders.map(|(position, (_, catalogue))| catalogue.missing_before(last(position).unwrap_or(0)) as u64).sum()
     }
 
     /// The file may be of any of the `kinds`, which all have one name.
     fn read_file(&self, kinds: &[Kind], number: u32) -> Result<Option<(Kind, Vec<u8>)>> {
-        let (name, path) = (kinds[0].name(number), self.folder.path.join(kinds[0].name(number)));
-        let bytes = match self.folder.read(&name, MAX_FILE_BYTES) {
+        let entry = self.entry(number);
+        let (Some(name), (folder, _)) = (entry.file(kinds[0]), &self.folders[entry.folder]) else { return Ok(None) };
+        let path = folder.path.join(name);
+        let bytes = match folder.read(name, MAX_FILE_BYTES) {
             Ok(Some(bytes)) => bytes,
             Ok(None) => return Ok(None),
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {
@@ -221,8 +201,7 @@ impl Boxes {
                 return Err(io::Error::other(format!("cannot read {}: {error}: {advice}", path.display())).into());
             }
         };
-        let has_heading = |kind: &&Kind| bytes.starts_with(format!("floodline {} ", kind.label()).as_bytes());
-        let Some(&kind) = kinds.iter().find(has_heading) else { return Ok(None) };
+        let Some(kind) = Kind::of(&bytes).filter(|kind| kinds.contains(kind)) else { return Ok(None) };
         let sealed: Sealed = match stamped::decode(&bytes, &path, kind.label()) {
             Ok(sealed) => sealed,
             Err(error @ FileError::UnknownVersion { .. }) => return Err(error.into()),
@@ -230,7 +209,9 @@ impl Boxes {
         };
         ensure!(
             sealed.fleet == self.label,
-            "this drive was filled by another fleet, and was left alone: use another drive, or another folder on it"
+            "this drive was filled by another fleet, and was left alone: use another drive, or another folder on it. \
+             That fleet wrote {}",
+            path.display()
         );
         Ok(sealed.encrypted.open(&self.cipher).map(|plain| (kind, plain)))
     }
@@ -271,19 +252,24 @@ impl Boxes {
         };
 
         let advice = "What was copied so far is good: make room or plug the drive in again, and repeat the command";
-        let failed = |error| anyhow!("cannot write to {}: {error}. {advice}", self.folder.path.display());
-        let mut free = (self.next_number()?..=MAX_BOXES).filter(|number| !self.numbers.contains(number));
-        let names = free.clone().map(|number| [Kind::Box.name(number), Kind::List.name(number)]);
-        let position = self.folder.add(names, [&contents, &self.seal(Kind::List, &encode(&pieces))]).map_err(failed)?;
+        let failed = |error| anyhow!("cannot write to {}: {error}. {advice}", self.folder().path.display());
+        let mut free = (self.next_number()?..=MAX_BOXES).filter(|number| !self.folders[0].1.numbers.contains(number));
+        let names = |number| [Kind::Box.name(number), Kind::List.name(number)];
+        let files = [&contents[..], &self.seal(Kind::List, &encode(&pieces))];
+        let position = self.folder().add(free.clone().map(names), files).map_err(failed)?;
         let number = free.nth(position).expect("it is the position of a name");
-        self.numbers.insert(number);
+        let [contents, list] = names(number).map(Some);
+        self.folders[0].1.numbers.insert(number);
+        self.entries.push(Entry { folder: 0, number: Some(number), contents, list });
         Ok(())
     }
 
     /// The number after the last sound box. A lower one that is free belonged to a box that has gone missing.
     fn next_number(&self) -> Result<u32> {
-        for &number in self.numbers.iter().rev() {
-            if self.list(number).is_some() || self.read_file(&[Kind::Box, Kind::Locked], number)?.is_some() {
+        for place in self.numbers().into_iter().rev() {
+            if (self.list(place).is_some() || self.read_file(&[Kind::Box, Kind::Locked], place)?.is_some())
+                && let Some(number) = self.entry(place).number
+            {
                 return Ok(number + 1);
             }
         }
@@ -341,11 +327,11 @@ mod tests {
     #[test]
     fn a_fill_that_stopped_after_claiming_a_number_leaves_no_damage() {
         let drive = tempfile::tempdir().unwrap();
-        let folder = Boxes::on(drive.path(), shelter(), true).unwrap().folder.path;
+        let folder = Boxes::on(drive.path(), shelter(), true).unwrap().folder().path.clone();
         std::fs::write(folder.join("000001-list"), "").unwrap();
         let mut boxes = Boxes::on(drive.path(), shelter(), true).unwrap();
         boxes.add(&[piece(7)], None).unwrap();
-        assert_eq!((pieces_on(drive.path()), boxes.missing_before(2)), (vec![7], 0));
+        assert_eq!((pieces_on(drive.path()), boxes.missing(|_| true)), (vec![7], 0));
     }
 
     #[test]
@@ -354,12 +340,12 @@ mod tests {
         let (mount_point, elsewhere) = (disk.path().join("usb"), disk.path().join("elsewhere"));
         std::fs::create_dir(&mount_point).unwrap();
         let mut boxes = Boxes::on(&mount_point, shelter(), true).unwrap();
-        boxes.folder.check_in_place().unwrap();
+        boxes.folder().check_in_place().unwrap();
 
         std::fs::rename(&mount_point, &elsewhere).unwrap();
         std::fs::create_dir(&mount_point).unwrap();
         boxes.add(&[piece(7)], None).unwrap();
-        assert!(boxes.folder.check_in_place().is_err());
+        assert!(boxes.folder().check_in_place().is_err());
         assert_eq!(std::fs::read_dir(&mount_point).unwrap().count(), 0);
         assert_eq!(pieces_on(&elsewhere), [7]);
     }

@@ -89,11 +89,14 @@ pub fn run(boxes: &mut Boxes, device: &Client, me: &Certificate, data_folder: &P
         }
     }
     progress.finish_and_clear();
-    boxes.folder.check_in_place().map_err(|error| {
-        anyhow!("cannot finish with {}: {error}. Plug it in again, and repeat the command", boxes.folder.path.display())
+    boxes.folder().check_in_place().map_err(|error| {
+        anyhow!(
+            "cannot finish with {}: {error}. Plug it in again, and repeat the command",
+            boxes.folder().path.display()
+        )
     })?;
 
-    let same_disk = boxes.folder.shares_a_disk_with(data_folder);
+    let same_disk = boxes.folder().shares_a_disk_with(data_folder);
     Ok(Report { added_bytes: progress.position(), damaged_files: damaged, same_disk })
 }
 

@@ -4,6 +4,7 @@
 //! a vehicle's. It gives no receipts, so nothing is ever let go because a drive has it.
 
 mod boxes;
+mod catalogue;
 mod fill;
 mod folder;
 mod from_desk;

@@ -88,9 +88,9 @@ pub fn run(boxes: &Boxes, device: &Client, me: &Certificate, trust_revoked: bool
     taking.take_rulings()?;
     taking.take_freight()?;
     taking.take_desks()?;
-    let last_sound = boxes.numbers().into_iter().rfind(|number| taking.unopened.get(number) != Some(&false));
+    let missing = boxes.missing(|number| taking.unopened.get(&number) != Some(&false));
     let (locked, damaged): (Vec<_>, Vec<_>) = taking.lacking().partition(|number| taking.unopened[number]);
-    let damaged_files = damaged.len() as u64 + boxes.missing_before(last_sound.unwrap_or(0));
+    let damaged_files = damaged.len() as u64 + missing;
     let report = Report { damaged_files, locked_files: locked.len() as u64, ..taking.report };
     device.post_packed::<()>("/v1/freight/finish", &report.left_out().is_empty().then_some(ids))?;
     Ok(report)

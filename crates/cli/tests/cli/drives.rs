@@ -120,3 +120,34 @@ fn another_fleets_drive_is_left_alone() {
     site.refuses("stranger", "drive take usb", "another fleet");
     site.refuses("stranger", "drive fill usb", "another fleet");
 }
+
+#[test]
+fn two_drives_are_taken_whole_however_a_copy_has_merged_and_renamed_them() {
+    let renamings: [fn(&str) -> String; 6] = [
+        |name| format!("floodline-drive/{}", name.replace("-list", "-list (2)").replace(".box", " (2).box")),
+        |name| format!("floodline-drive/Copy of {name}"),
+        |name| format!("floodline-drive/FILE{}.CHK", name.replace("00000", "").replace(['.', '-'], "")),
+        |name| format!("FLOODLINE-DRIVE/{}", name.to_uppercase()),
+        |name| format!("floodline-drive (2)/{name}"),
+        |name| format!("floodline-drive/floodline-drive/{name}"),
+    ];
+    let mut site = with_drive(&["north,shelter,North", "south,shelter,South", "east,shelter,East"]);
+    ["north", "south", "east"].into_iter().for_each(|shelter| site.serve(shelter));
+    for (round, rename) in renamings.into_iter().enumerate() {
+        let records = ["north", "south"].map(|shelter| {
+            fs::create_dir(site.path(&format!("{shelter}{round}"))).unwrap();
+            let record = site.write(shelter, &format!("sighting 'Ana Ruiz' --text '{PROSE}'"));
+            site.run(shelter, &format!("drive fill {shelter}{round}"));
+            record
+        });
+        for file in fs::read_dir(site.path(&format!("south{round}/floodline-drive"))).unwrap().map(Result::unwrap) {
+            let copy = site.path(&format!("north{round}")).join(rename(file.file_name().to_str().unwrap()));
+            fs::create_dir_all(copy.parent().unwrap()).unwrap();
+            fs::copy(file.path(), copy).unwrap();
+        }
+        fs::write(site.path(&format!("north{round}/floodline-drive/._000001.box")), "A Mac leaves these").unwrap();
+        site.run("east", &format!("drive take north{round}"));
+        let is_whole = |record| site.attempt("east", &format!("read {record}")).is_ok_and(|it| it.contains(PROSE));
+        until("it has both", || records.iter().all(is_whole));
+    }
+}
