@@ -10,6 +10,8 @@ use crate::problem::{Outcome, Problem};
 
 /// The last `Transfer` that filled a drive, or failed to.
 const LAST_FILL: &str = "drive/last-fill";
+/// The last one before that which did not fail.
+const EARLIER_BACKUP: &str = "drive/earlier-backup";
 
 /// How a transfer ended, in words for people.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,6 +45,21 @@ pub struct Transfer {
     pub report: Option<DriveReport>,
 }
 
+impl Transfer {
+    pub fn is_backup(&self) -> bool {
+        self.direction == Direction::Fill
+            && matches!(self.report, Some(DriveReport::Done(_) | DriveReport::Doubtful(_)))
+    }
+}
+
+/// The last fill that was finished. Staff go by it to tell when a backup is due, so no other transfer replaces it.
+pub async fn last_backup(device: &Device) -> Option<Transfer> {
+    let find = |rows: &mut floodline_node::DeskRows| {
+        Ok([LAST_FILL, EARLIER_BACKUP].into_iter().filter_map(|key| rows.get(key)).find(Transfer::is_backup))
+    };
+    device.rows(find).await.ok()?
+}
+
 /// The transfer that is under way, or else the last one.
 #[derive(Clone, Default)]
 pub struct LatestTransfer(Arc<Mutex<Option<Transfer>>>);
@@ -52,7 +69,7 @@ impl LatestTransfer {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// After a restart it is the last fill, since staff go by that to tell when a backup is due.
+    /// After a restart it is the last fill.
     pub async fn get(&self, device: &Device) -> Option<Transfer> {
         let latest = self.lock().clone();
         match latest {
@@ -80,7 +97,13 @@ impl LatestTransfer {
                 if direction == Direction::Fill {
                     let fill = ended.clone();
                     // The drive is no worse if a full disk cannot note that it was filled.
-                    device.rows(move |rows| rows.put(LAST_FILL, &fill)).await.ok();
+                    let noted = device.rows(move |rows| {
+                        if let Some(backup) = rows.get(LAST_FILL).filter(Transfer::is_backup) {
+                            rows.put(EARLIER_BACKUP, &backup)?;
+                        }
+                        rows.put(LAST_FILL, &fill)
+                    });
+                    noted.await.ok();
                 }
                 *shared.lock() = Some(ended);
             });

@@ -133,6 +133,14 @@ fn the_drive_page_waits_for_a_button_and_shows_a_doubtful_fill_as_a_warning_even
     desk.lacks("Finished.");
     laptop.start_again();
     assert!(laptop.page("/drive").text().contains("Is the drive plugged in?"));
+
+    // A fill that fails must not hide when the last backup was made.
+    let desk = laptop.sign_in(Browser::laptop());
+    desk.go(&format!("{}/drive", laptop.url));
+    desk.fill(&[("The drive", &format!("{drive}/absent"))]);
+    desk.press("Fill the drive");
+    desk.sees("there is no folder");
+    desk.sees("Is the drive plugged in?");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use axum::{Extension, Form};
 use maud::{Markup, html};
 
 use super::tab;
-use crate::drives::{Direction, DriveReport, Transfer};
+use crate::drives::{Direction, DriveReport, Transfer, last_backup};
 use crate::pages::form::{self, Typed};
 use crate::problem::{Outcome, Problem};
 use crate::visit::Visitor;
@@ -17,12 +17,13 @@ pub const ADDRESS: &str = "/drive";
 
 pub async fn page(Extension(visit): Visitor) -> Markup {
     let (latest, plugged_in) = (visit.desk.transfer.get(&visit.device).await, visit.desk.host.drives.plugged_in());
+    let backup = last_backup(&visit.device).await.filter(|_| !latest.as_ref().is_some_and(Transfer::is_backup));
     let last_used = latest.as_ref().map(|transfer| &transfer.drive);
     let is_still_there = |folder: &&PathBuf| plugged_in.iter().any(|drive| folder.starts_with(drive));
     let likeliest = last_used.filter(is_still_there).or(plugged_in.last()).or(last_used);
     let body = html! {
         p.lead { (say!("drive.lead")) }
-        div #transfer .sheet data-live role="status" { @if let Some(transfer) = &latest { (progress(transfer, visit.device.now())) } }
+        div #transfer .sheet data-live role="status" { @for transfer in latest.iter().chain(&backup) { (progress(transfer, visit.device.now())) } }
         section.card.sheet {
             (form::action(ADDRESS, html! {
                 label.field {
