@@ -132,6 +132,37 @@ fn folders_of_format_13_open_whole() {
 }
 
 #[test]
+fn folders_of_format_14_open_whole() {
+    check_folders(14);
+}
+
+#[test]
+fn a_drive_of_format_14_is_taken_whole() {
+    check_drive(14);
+}
+
+#[test]
+fn a_desk_of_format_14_keeps_its_mark_twins_tray_and_saved_search_in_its_folder_and_on_its_drive() {
+    for is_restored in [false, true] {
+        let Upgraded { mut site, .. } = Upgraded::from(14);
+        if is_restored {
+            floodline_store::erase(site.folder("desk").path()).unwrap();
+        }
+        site.serve("desk");
+        if is_restored {
+            site.run("desk", "drive take usb");
+        }
+        let kiosk =
+            |name| crate::strangers::browse(site.addresses("desk").api.unwrap(), &format!("GET /?q={name}"), "", "");
+        until("the kiosk gives places", || kiosk("Omar+Haddad").contains("Church hall"));
+        assert_eq!(kiosk("Omar+Haddad").matches("Church hall").count(), 1, "his twin is shown too");
+        assert!(site.finds("desk", "Lucia Ferreira") && !kiosk("Lucia+Ferreira").contains("Clinic"));
+        until("the tray has the draft", || site.page("desk", "/tray").contains("Tomas Berg"));
+        assert!(site.page("desk", "/waiting").contains("Her brother, tent 4"));
+    }
+}
+
+#[test]
 fn a_drive_of_format_7_is_taken_whole() {
     check_drive(7);
 }
