@@ -114,6 +114,10 @@ pub struct Written {
     /// the updates in `seen` that it knows itself to have shown.
     #[schema(value_type = Vec<Id>)]
     pub replaced: Vec<UpdateId>,
+    /// By field, those of `replaced` whose values stay there, because they are texts that have not reached this device.
+    #[serde(default)]
+    #[schema(value_type = std::collections::BTreeMap<String, Vec<Id>>)]
+    pub spared: floodline_record::Spared,
     /// The key had been used for the same write: this is the earlier write, and nothing new was written.
     pub retried: bool,
 }

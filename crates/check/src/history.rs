@@ -157,6 +157,9 @@ pub struct Write {
     pub changes: Vec<(Box<str>, Change)>,
     pub seen: Option<Vec<UpdateId>>,
     pub replaced: Vec<UpdateId>,
+    /// The fields in which it says that it has left the values of some of those.
+    #[serde(default)]
+    pub spared: Vec<(Box<str>, UpdateId)>,
     pub key: Option<u64>,
     pub retried: bool,
     /// The size of its values, as JSON.

@@ -63,6 +63,7 @@ impl Tale {
             changes: vec![("status".into(), Change::Set(Value::Hashed(number as u64), None))],
             seen: None,
             replaced: create.into_iter().collect(),
+            spared: Vec::new(),
             key: None,
             retried: false,
             bytes: 1,

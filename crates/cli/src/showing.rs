@@ -94,18 +94,20 @@ pub fn changes(edit: &Edit) -> String {
 }
 
 /// What an edit took the place of, given the record as it was just before, and what it left standing.
-pub fn replaced(edit: &Edit, replaced: &[UpdateId], before: Option<&RecordView>) -> String {
+pub fn replaced(edit: &Edit, written: &floodline_api::Written, before: Option<&RecordView>) -> String {
+    let replaced = &written.replaced;
     let (mut gone, mut kept, mut unread) = (Vec::new(), Vec::new(), BTreeSet::from_iter(replaced));
     for field in edit.set.keys().chain(&edit.unset) {
         let Some(before) = before else { break };
         let awaited = before.pending_values.get(field).into_iter().flat_map(|values| &values.awaited);
-        for text in awaited.filter(|text| !replaced.contains(&text.by)) {
+        let is_replaced = |by| replaced.contains(by) && written.spared.get(field).is_none_or(|it| !it.contains(by));
+        for text in awaited.filter(|text| !is_replaced(&text.by)) {
             kept.push([field.clone(), format!("a text that has not arrived  [{}, {}]", text.device, text.by)]);
         }
         for one in before.fields.get(field).into_iter().flatten() {
             let Some(by) = &one.by else { continue };
             let row = [field.clone(), format!("{}  [{}, {by}]", value(one), one.device.as_deref().unwrap_or("?"))];
-            if replaced.contains(by) {
+            if is_replaced(by) {
                 gone.push(row)
             } else {
                 kept.push(row)

@@ -258,7 +258,6 @@ impl Command {
         if let (Request::Edit(_, edit), Some((_, Some(Reply::Reading(reading))))) = (&mut request, &looked)
             && let Some(view) = reading.view()
         {
-            check_spares_unread_text(view, edit)?;
             edit.set.extend(settlement_notes(view, &edit.set, edit.key.is_some()));
         }
         let written = match device.ask(request.clone())? {
@@ -280,7 +279,7 @@ impl Command {
             }
             let replaced = match (&request, &looked) {
                 (Request::Edit(_, edit), Some((_, Some(Reply::Reading(before))))) => {
-                    showing::replaced(edit, &written.replaced, before.view())
+                    showing::replaced(edit, &written, before.view())
                 }
                 _ => String::new(),
             };
@@ -399,19 +398,4 @@ fn guest_field(device: &mut Connection, roster: RecordId, guest: String) -> Resu
         [] => Err(NoSuchGuest(roster).into()),
         _ => bail!("several guests have that name: say which of {}", fields.join(", ")),
     }
-}
-
-/// An update is replaced in all of an edit's fields at once, so a text that has not arrived would go with a value that has.
-fn check_spares_unread_text(view: &floodline_api::RecordView, edit: &Edit) -> Result<()> {
-    let names = || edit.set.keys().chain(&edit.unset).filter(|_| edit.seen.is_none());
-    let is_read = |by| names().filter_map(|name| view.fields.get(name)).flatten().any(|value| value.by == Some(by));
-    let would_go = |name: &&String| {
-        view.pending_values.get(*name).is_some_and(|values| values.awaited.iter().any(|text| is_read(text.by)))
-    };
-    if let Some(name) = names().find(would_go) {
-        bail!(
-            "{name:?} has a text that has not arrived, and nothing was written: fetch it, or edit that field by itself"
-        );
-    }
-    Ok(())
 }

@@ -43,20 +43,19 @@ impl<'a> Claim<'a> {
 }
 
 impl Record {
-    /// Notes the updates that `update` replaces and that the record certainly lacks. Where it cannot tell, it
+    /// Notes the updates that `update` replaces in those `fields` and that the record certainly lacks. Where it cannot tell, it
     /// goes by those that the log says are `awaited`.
-    pub(crate) fn note_claim(&mut self, update: &Update, awaited: &[UpdateId]) {
+    pub(crate) fn note_claim(&mut self, update: &Update, fields: &[&str], replaces: &[UpdateId], awaited: &[UpdateId]) {
         let has = |id| self.includes(update.record(), id).unwrap_or_else(|| awaited.binary_search(&id).is_err());
-        let lacking = update.replaces.iter().filter(|&&id| !has(id));
+        let lacking = replaces.iter().filter(|&&id| !has(id));
         let mut tags: Vec<_> = lacking.map(|&id| hex_tag(id)).collect();
-        if tags.is_empty() || update.rewritten_fields().next().is_none() {
+        if tags.is_empty() {
             return;
         }
         tags.sort();
         tags.dedup();
-        let fields = Vec::from_iter(update.rewritten_fields()).join("\0");
-        self.note(Claim { by: &update.id.to_string(), awaited: &tags.concat(), fields: &fields }.note());
-        self.await_departures(update);
+        self.note(Claim { by: &update.id.to_string(), awaited: &tags.concat(), fields: &fields.join("\0") }.note());
+        self.await_departures(update, fields);
     }
 
     fn notes_of_claims_on(&self, id: UpdateId) -> impl Iterator<Item = &str> {

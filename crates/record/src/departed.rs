@@ -61,7 +61,7 @@ impl Record {
                 continue;
             }
             let own = update.twin_id().to_string();
-            let named = update.replaces.iter().map(|&id| self.twin_id(id).to_string());
+            let named = update.replaces_in(field).into_iter().map(|id| self.twin_id(id).to_string());
             let named: BTreeSet<_> = named.filter(|id| *id != own).collect();
             let notes = self.fields_under(&prefix).filter_map(|(note, _)| parts(note));
             let noted = notes.filter(|[writer, unset, _]| named.contains(*writer) || named.contains(*unset));
@@ -83,9 +83,10 @@ impl Record {
         }
     }
 
-    /// For an update that claims to replace some that have yet to come.
-    pub(crate) fn await_departures(&mut self, update: &Update) {
-        for change in update.changes.iter().filter(|it| it.field.starts_with(GUEST) && it.action == Action::Unset) {
+    /// For an update that claims to replace some that have yet to come, in those fields.
+    pub(crate) fn await_departures(&mut self, update: &Update, fields: &[&str]) {
+        let unsets = update.changes.iter().filter(|it| it.field.starts_with(GUEST) && it.action == Action::Unset);
+        for change in unsets.filter(|it| fields.contains(&&*it.field)) {
             let (prefix, writer) = (departed_notes(&change.field), awaited_by(update.id));
             self.note(format!("{prefix}{writer}\0{}\0", update.twin_id()).into());
         }

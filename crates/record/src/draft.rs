@@ -32,8 +32,8 @@ pub struct Draft {
     pub seen: Option<Vec<UpdateId>>,
     /// Those of `seen` whose values the writer's copy may lack, though the updates are certainly in the writer's past.
     pub seen_elsewhere: Vec<UpdateId>,
-    /// These updates are not replaced, whatever else it says.
-    pub spared: BTreeSet<UpdateId>,
+    /// These values are not replaced, whatever else it says.
+    pub spared: crate::Spared,
     /// The version that the writer read, if it says. Nothing that was written since then is replaced.
     pub version: Option<Version>,
 }
@@ -125,7 +125,11 @@ impl Draft {
         let old_fields: Vec<_> =
             rewritten.iter().filter_map(|(field, _)| Some((&**field, current.fields.get(&**field)?))).collect();
         let mut replaces = replaced(&old_fields, seen.as_deref(), self.version, current);
-        replaces.retain(|by| !self.spared.contains(by));
+        let unspared = old_fields.iter().flat_map(|(name, field)| {
+            let spared = self.spared.get(*name);
+            field.values.iter().map(|value| value.by).filter(move |by| spared.is_none_or(|it| !it.contains(by)))
+        });
+        let unspared = BTreeSet::from_iter(unspared);
         // A stand-in is old news, so a removal that its original had not seen may well have come after it.
         if let Some(seen) = seen.as_ref().filter(|_| actions.iter().any(|(field, _)| is_marker(field))) {
             replaces.retain(|by| seen.contains(by));
@@ -156,6 +160,7 @@ impl Draft {
         let digest = body.as_ref().map(|body| body.digest(id));
         let replaces = replaces.into_iter().take(MAX_REPLACED).collect();
         let mut update = Update { id, at, target, changes, replaces, body: digest };
+        update.spare(self.spared, body.as_ref(), |by| unspared.contains(&by));
         crate::again::restate(&mut update, current)?;
         Ok((update, body))
     }

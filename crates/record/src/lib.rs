@@ -20,6 +20,7 @@ mod pack;
 mod residue;
 mod rival;
 mod shape;
+mod spared;
 mod template;
 mod twins;
 mod update;
@@ -40,6 +41,7 @@ pub use merge::{Field, Origin, Record, Slot, Value, Version, cancelled_note};
 pub use pack::{MAX_PACKED, MAX_PACKED_WEIGHT, Malformed, pack, unpack};
 pub use residue::Residue;
 pub use rival::Rival;
+pub use spared::Spared;
 pub use twins::is_note;
 pub use update::{
     ALIAS, About, Action, Body, Change, DEVICE_NOTE, Digest, GUEST, Json, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS,

@@ -187,8 +187,10 @@ impl Record {
         // A stand-in for a create has a create's say in marks of "do not disclose", so like a create it replaces nothing.
         if !update.replaces.is_empty() && update.origin().is_none() {
             self.note_departures(update);
-            self.drop_replaced(update.rewritten_fields(), &update.replaces, update.twin_id());
-            self.note_claim(update, awaited);
+            for (fields, replaces) in update.replacements() {
+                self.drop_replaced(fields.iter().copied(), &replaces, update.twin_id());
+                self.note_claim(update, &fields, &replaces, awaited);
+            }
         }
         let mut indexes = 0..;
         for change in &update.changes {

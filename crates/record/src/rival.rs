@@ -69,7 +69,7 @@ impl<'a> Rival<'a> {
             }
         }
         draft.set.extend(Original { id: self.id(), at: self.update.at, amounts: Vec::new(), absorbed }.markers());
-        let replaced = std::iter::once(self.update.id).chain(self.update.replaces.iter().copied());
+        let replaced = std::iter::once(self.update.id).chain(self.update.replaces_everywhere());
         draft.seen_elsewhere = replaced.filter(|&id| has(id)).collect();
         Some(draft)
     }

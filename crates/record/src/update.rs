@@ -148,6 +148,7 @@ pub struct Update {
     pub target: Target,
     pub changes: Vec<Change>,
     /// The updates whose values, in the fields that this one sets or unsets, it has seen and takes the place of.
+    /// A few edits make exceptions: see [`Update::replaces_in`].
     pub replaces: Vec<UpdateId>,
     pub body: Option<Digest>,
 }

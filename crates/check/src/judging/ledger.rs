@@ -145,8 +145,10 @@ impl<'h> Ledger<'h> {
         for (field, change) in &write.changes {
             let touches = record.fields.entry(field).or_default();
             if !matches!(change, Change::Add(_)) && !write.replaced.is_empty() {
-                let replaced =
-                    |touch: &&mut Touch| write.replaced.contains(&self.entries[record.writes[touch.slot]].write.id);
+                let replaced = |touch: &&mut Touch| {
+                    let id = self.entries[record.writes[touch.slot]].write.id;
+                    write.replaced.contains(&id) && !write.spared.iter().any(|it| it.0 == *field && it.1 == id)
+                };
                 touches.iter_mut().filter(replaced).for_each(|touch| touch.replaced_by.push(entry.slot));
             }
             touches.push(Touch { slot: entry.slot, change: *change, replaced_by: Vec::new() });

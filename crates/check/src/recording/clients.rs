@@ -103,7 +103,17 @@ impl Recorder {
                     Request::Create(create) => reduce::create(create, RecordId::default()),
                     &Request::Edit(record, ref edit) if self.follows(record) || !asked.with_session => {
                         let update = UpdateId::default();
-                        reduce::edit(record, edit, &Written { record, update, replaced: Vec::new(), retried: false })
+                        reduce::edit(
+                            record,
+                            edit,
+                            &Written {
+                                record,
+                                update,
+                                replaced: Vec::new(),
+                                spared: Default::default(),
+                                retried: false,
+                            },
+                        )
                     }
                     _ => continue,
                 };

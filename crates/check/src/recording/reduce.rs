@@ -39,6 +39,7 @@ pub fn create(create: &Create, id: RecordId) -> Write {
         about: create.about,
         seen: None,
         replaced: Vec::new(),
+        spared: Vec::new(),
         key: create.key.as_ref().map(|key| hash(key.as_bytes())),
         retried: false,
         bytes: bytes(&create.fields),
@@ -67,6 +68,11 @@ pub fn edit(record: RecordId, edit: &Edit, written: &Written) -> Write {
         about: None,
         seen: edit.seen.clone(),
         replaced: written.replaced.clone(),
+        spared: written
+            .spared
+            .iter()
+            .flat_map(|(field, ids)| ids.iter().map(|&id| (field.as_str().into(), id)))
+            .collect(),
         key: edit.key.as_ref().map(|key| hash(key.as_bytes())),
         retried: written.retried,
         bytes: bytes(&edit.set),

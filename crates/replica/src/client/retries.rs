@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use floodline_api::{KEPT, KeyPrefix, Refusal, Written};
 use floodline_disk::{Disk, Table};
-use floodline_record::{Draft, RecordId, Target, UpdateId};
+use floodline_record::{Draft, RecordId, Spared, Target, UpdateId};
 use serde::{Deserialize, Serialize};
 
 use super::forgotten::Forgotten;
@@ -139,8 +139,15 @@ impl Retries {
     }
 
     pub fn earlier(disk: &dyn Disk, key: &str) -> Option<Written> {
-        let (record, update, replaced) = disk.load(Table::Retries, &Self::row(key))?;
-        Some(Written { record, update, replaced, retried: true })
+        let row = Self::row(key);
+        Self::decode_answer(disk, &row, &disk.get(Table::Retries, &row)?)
+    }
+
+    /// Only the row of a write that spared some values goes on after its digest.
+    fn decode_answer(disk: &dyn Disk, row: &[u8], answer: &[u8]) -> Option<Written> {
+        let (record, update, replaced) = disk.decode_row(Table::Retries, row, answer)?;
+        let whole = decode::<(RecordId, UpdateId, Vec<UpdateId>, WriteDigest, Spared)>(answer);
+        Some(Written { record, update, replaced, spared: whole.map(|it| it.4).unwrap_or_default(), retried: true })
     }
 
     /// The first answer to this write, if the key has been used. A row from before digests were kept matches any write.
@@ -160,8 +167,7 @@ impl Retries {
         {
             return Err(Refusal::KeyReused);
         }
-        let first = disk.decode_row(Table::Retries, &row, &answer);
-        Ok(first.map(|(record, update, replaced)| Written { record, update, replaced, retried: true }))
+        Ok(Self::decode_answer(disk, &row, &answer))
     }
 
     /// Nothing if a key that is not in the ring has certainly never been.
@@ -191,11 +197,11 @@ impl Retries {
             Self::retire(disk, &oldest);
         }
         disk.put(Table::Retries, &slot, &[Self::row(key), encode(&floor)].concat());
-        disk.save(
-            Table::Retries,
-            &Self::row(key),
-            &(written.record, written.update, &written.replaced, digests.of_changes),
-        );
+        let mut answer = encode(&(written.record, written.update, &written.replaced, digests.of_changes));
+        if !written.spared.is_empty() {
+            answer.extend(encode(&written.spared));
+        }
+        disk.put(Table::Retries, &Self::row(key), &answer);
     }
 }
 
@@ -215,7 +221,12 @@ mod tests {
     fn write_with(disk: &mut MemoryDisk, key: String) -> String {
         let id = UpdateId::default();
         assert_eq!(Retries::recall(disk, &key, DIGESTS), Ok(None), "the new key {key} was not taken");
-        Retries::note(disk, &key, DIGESTS, &Written { record: id, update: id, replaced: Vec::new(), retried: false });
+        Retries::note(
+            disk,
+            &key,
+            DIGESTS,
+            &Written { record: id, update: id, replaced: Vec::new(), spared: Default::default(), retried: false },
+        );
         key
     }
 
@@ -234,7 +245,13 @@ mod tests {
     #[test]
     fn a_small_disk_gives_the_first_answer_for_four_thousand_later_keys() {
         let (mut disk, id) = (MemoryDisk::new(640_000), |seq| UpdateId { seq, ..UpdateId::default() });
-        let written = |seq| Written { record: id(1), update: id(seq), replaced: vec![id(seq - 1)], retried: true };
+        let written = |seq| Written {
+            record: id(1),
+            update: id(seq),
+            replaced: vec![id(seq - 1)],
+            spared: Default::default(),
+            retried: true,
+        };
         let digests = |seq: u32| WriteDigests { of_changes: fingerprint(&seq), ..DIGESTS };
         (2..=6000).for_each(|seq| Retries::note(&mut disk, &format!("slip {seq}"), digests(seq), &written(seq)));
         for seq in (6000 - 4096..=6000).step_by(31) {
@@ -254,7 +271,7 @@ mod tests {
         let plain = digests(serde_json::json!({"status": "alive"}));
         let settling = digests(serde_json::json!({"status": "alive", "kept/status": {"at": 5}}));
         let of_an_earlier_release = WriteDigests { of_changes: settling.with_notes, ..settling };
-        let first = Written { record: id, update: id, replaced: Vec::new(), retried: true };
+        let first = Written { record: id, update: id, replaced: Vec::new(), spared: Default::default(), retried: true };
         for (tried, retried) in [(plain, settling), (settling, plain), (of_an_earlier_release, settling)] {
             Retries::note(&mut disk, "slip", tried, &first);
             assert_eq!(Retries::recall(&disk, "slip", retried), Ok(Some(first.clone())));
@@ -310,7 +327,7 @@ mod tests {
     fn a_key_from_before_digests_were_kept_is_a_retry_and_not_damage() {
         let (mut disk, id) = (small_disk(), UpdateId::default());
         disk.save(Table::Retries, &Retries::row("slip"), &(id, id, Vec::<UpdateId>::new()));
-        let first = Written { record: id, update: id, replaced: Vec::new(), retried: true };
+        let first = Written { record: id, update: id, replaced: Vec::new(), spared: Default::default(), retried: true };
         assert_eq!(Retries::recall(&disk, "slip", DIGESTS), Ok(Some(first)));
         disk.commit().unwrap();
     }

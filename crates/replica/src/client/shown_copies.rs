@@ -79,8 +79,8 @@ impl ShownCopies {
         self.texts.get(&update) == Some(&true)
     }
 
-    pub fn have_shown_summary_of_text(&self, update: UpdateId) -> bool {
-        self.texts.contains_key(&update)
+    pub fn have_shown_only_summary(&self, update: UpdateId) -> bool {
+        self.texts.get(&update) == Some(&false)
     }
 
     pub fn note_texts(&mut self, record: &Record, bodies: &BTreeMap<UpdateId, Body>) {

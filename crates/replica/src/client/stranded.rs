@@ -232,7 +232,7 @@ impl StrandedWrites<'_> {
             values::as_edit(self.membership, &alone, &body.map(|body| (update.id, body)).into_iter().collect());
         // If it is a stand-in itself, its markers have counted, but it adds nothing of its own.
         changes.add.retain(|field, _| update.changes.iter().any(|change| *change.field == **field));
-        let changes = Edit { seen: Some(update.replaces.clone()), key: Some(retry_key(update.id)), ..changes };
+        let changes = Edit { seen: Some(update.replaces_everywhere()), key: Some(retry_key(update.id)), ..changes };
         let mut again = Edit { add: BTreeMap::new(), ..changes.clone() };
         again.set.extend(markers);
         let origin = alone.origin.filter(|_| update.is_create());

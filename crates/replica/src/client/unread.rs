@@ -1,11 +1,12 @@
-//! The values that an edit with no `seen` leaves beside its own, because nobody can have read them on this device.
+//! The values that an edit leaves beside its own, because nobody can have read them on this device.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::Edit;
+use floodline_api::{Edit, RESTORED};
 use floodline_disk::{Disk, Table};
 use floodline_record::{
-    Body, Digest, Draft, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, Record, RecordId, Slot, UpdateId, Value,
+    Body, Digest, Draft, Kind, MAX_FIELD_NAME_BYTES, MAX_FIELDS, Record, RecordId, Slot, Spared, UpdateId, Value,
+    original_in,
 };
 
 use super::read::own_body;
@@ -98,31 +99,36 @@ impl Unread<'_> {
             && !may_have_shown(self.local.disk, self.history, id)
     }
 
-    /// The updates that `draft` must not replace in `copy`. The hub has the bodies `at_hub`.
-    pub fn spared_by(&self, id: RecordId, copy: &Record, draft: &Draft, at_hub: &[UpdateId]) -> BTreeSet<UpdateId> {
-        let (mut spared, is_blind) = (BTreeSet::new(), self.is_blind(id, copy, draft));
-        let names = draft.set.keys().chain(&draft.unset).chain(draft.keep.keys()).filter(|_| draft.seen.is_none());
+    /// The values that `draft` must not replace in `copy`. The hub has the bodies `at_hub`.
+    pub fn spared_by(&self, id: RecordId, copy: &Record, draft: &Draft, at_hub: &[UpdateId]) -> Spared {
+        let (mut spared, is_blind) = (Spared::new(), draft.seen.is_none() && self.is_blind(id, copy, draft));
+        let names = draft.set.keys().chain(&draft.unset).chain(draft.keep.keys());
         let fields = names.filter_map(|name| Some((name, copy.fields.get(&**name)?)));
-        // An update is replaced in all of an edit's fields or in none, and a value that has just been read must be.
-        let short =
-            fields.clone().flat_map(|(_, field)| &field.values).filter(|it| !matches!(it.slot, Slot::Long { .. }));
-        let read: BTreeSet<_> =
-            short.map(|it| it.by).filter(|&by| self.shown_copies.have_shown_summary_of_text(by)).collect();
-        for (name, field) in fields {
+        // `seen` has no fields. It may name an update for a short value that was read beside a text that had not come.
+        // Naming it in an edit of the text alone replaces that, as do a stand-in and an undoing.
+        let is_clients = !draft.set.keys().any(|name| original_in(name).is_some() || name.starts_with(RESTORED));
+        let values = fields.clone().flat_map(|(_, field)| &field.values);
+        let short = values.filter(|it| is_clients && matches!(it.slot, Slot::Short(_))).map(|it| it.by);
+        let half_read = BTreeSet::from_iter(short.filter(|&by| self.shown_copies.have_shown_only_summary(by)));
+        for (name, field) in fields.filter(|_| draft.seen.is_none() || !half_read.is_empty()) {
             let texts = texts_in(copy, [name]);
             let arrived = texts.iter().filter(|&(by, &digest)| at_hub.contains(by) || self.knows_text(id, *by, digest));
             let arrived: BTreeMap<_, _> = arrived.map(|(&by, _)| (by, Body(Vec::new()))).collect();
             let is_awaited = |value: &Value| {
                 texts.contains_key(&value.by)
-                    && !arrived.contains_key(&value.by)
-                    && !read.contains(&value.by)
+                    && match draft.seen {
+                        None => !arrived.contains_key(&value.by),
+                        Some(_) => half_read.contains(&value.by) && !self.is_own(value.by),
+                    }
                     && values::twin_with_body(self.membership, copy, field, value, &arrived).is_none()
             };
             let unread = field.values.iter().filter(|value| is_awaited(value) || (is_blind && !self.is_own(value.by)));
             // Twins fall together.
             let originals: BTreeSet<_> = unread.map(|value| copy.original(value.by)).collect();
             let writers = field.values.iter().map(|value| value.by);
-            spared.extend(writers.filter(|&by| !originals.is_empty() && originals.contains(&copy.original(by))));
+            if !originals.is_empty() {
+                spared.insert(name.clone(), writers.filter(|&by| originals.contains(&copy.original(by))).collect());
+            }
         }
         spared
     }
@@ -162,28 +168,36 @@ mod tests {
     }
 
     /// Whether a text that has not arrived outlives an edit of it and of the status that was written with it.
-    fn outlives_an_edit_of_both(reads_first: bool) -> bool {
-        let mut bed = Testbed::new(&[Shelter, Handheld]);
-        let report = bed.create(PHONE, json!({"status": "missing", "text": noise(1, 30_000)}));
+    fn outlives_an_edit_of_both(reads_first: bool, gives_seen: bool) -> bool {
+        let (mut bed, text) = (Testbed::new(&[Shelter, Handheld]), noise(1, 30_000));
+        let report = bed.create(PHONE, json!({"status": "missing", "text": text}));
         bed.meet_until(PHONE, DESK, |devices| devices[DESK].log.heads().has(report));
         if reads_first {
             bed.read(DESK, report).unwrap();
         }
-        bed.edit(DESK, report, json!({"set": {"status": "reunited", "text": "Gone home"}}));
-        let view = bed.read(DESK, report).unwrap();
-        assert_eq!(view.fields["status"].len(), if reads_first { 1 } else { 2 });
-        view.pending == ["text"]
+        let edit = json!({"set": {"status": "reunited", "text": "Gone home"}, "seen": gives_seen.then_some([report])});
+        let written = bed.edit(DESK, report, edit);
+        assert_eq!((written.replaced, written.spared), (vec![report], [("text".into(), [report].into())].into()));
+        bed.gather();
+        bed.wait(Millis::seconds(60));
+        [DESK, PHONE].into_iter().all(|device| {
+            let view = bed.read(device, report).unwrap();
+            assert_eq!(
+                Vec::from_iter(view.fields.iter().map(|(name, it)| (&**name, it.len()))),
+                [("status", 1), ("text", 2)]
+            );
+            view.fields["text"].iter().any(|it| it.value == text)
+        })
     }
 
     #[test]
     fn an_edit_of_two_fields_leaves_a_text_that_has_not_arrived() {
-        assert!(outlives_an_edit_of_both(false));
+        assert!(outlives_an_edit_of_both(false, false));
     }
 
     #[test]
-    #[should_panic(expected = "the text has gone with the status")]
-    fn known_bug_an_edit_leaves_an_unread_text_though_it_replaces_the_status_that_came_with_it() {
-        assert!(outlives_an_edit_of_both(true), "the text has gone with the status");
+    fn an_edit_leaves_an_unread_text_though_it_replaces_the_status_that_came_with_it() {
+        assert!(outlives_an_edit_of_both(true, false) && outlives_an_edit_of_both(true, true));
     }
 
     #[test]

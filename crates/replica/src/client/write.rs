@@ -244,7 +244,8 @@ impl Replica {
         }
         Counts::note_written(&mut *self.cx.disk, &update);
 
-        let written = Written { record, update: id, replaced: update.replaces.clone(), retried: false };
+        let written =
+            Written { record, update: id, replaced: update.replaces.clone(), spared: update.spared(), retried: false };
         if let Some((key, digest)) = key {
             Retries::note(&mut *self.cx.disk, &key, digest, &written);
         }

@@ -156,7 +156,7 @@ fn replay(membership: &Membership, history: &[Update]) -> (Record, BTreeMap<Box<
             let Some(value) = values.iter().find(|value| value.by == update.id) else { continue };
             // It may name a value that a concurrent edit has replaced already, and replace a twin without naming it.
             replaced.retain(|&by| values.iter().all(|value| value.by != by));
-            replaced.extend(&update.replaces);
+            replaced.extend(update.replaces_in(name));
             let first = stamp_in(membership, &record, update, name).map(|stamp| stamp.by);
             let first = first.filter(|_| !departures::is_interim(membership, &record, history, update, name));
             lineages.entry(name.clone()).or_default().add(value.clone(), first, replaced);
@@ -244,7 +244,7 @@ fn putting_back(
         let stamps: Vec<_> = stamps.filter(|&(_, first)| is_revoked(first)).collect();
         for &(field, first) in stamps.iter().filter(|(_, first)| suspect.contains(first)) {
             let between = thieves.iter().copied().rev().take_while(|&id| id != first).collect();
-            found.extend(&overwritten_by(&update.replaces, field, history, &between) & &between);
+            found.extend(&overwritten_by(&update.replaces_in(field), field, history, &between) & &between);
             found.insert(update.id);
         }
         thieves.extend((is_revoked(update.id) || !stamps.is_empty()).then_some(update.id));
@@ -492,7 +492,8 @@ impl Undoer<'_> {
                 let first = stamp_in(self.membership, &record, update, name).map(|stamp| stamp.by);
                 let has_details = |by: &&UpdateId| details.contains_key(*by);
                 // An update may be named for another field's sake, long after its value in this one was replaced.
-                let named = || update.replaces.iter().filter(has_details);
+                let replaces = update.replaces_in(name);
+                let named = || replaces.iter().filter(has_details);
                 let earlier = named().find(|by| stood.contains(by)).or_else(|| named().max_by_key(|by| positions[*by]));
                 // An undo's own set has none of the details of the void values that it replaces.
                 let earlier =
@@ -576,7 +577,7 @@ fn overwritten_by(
     for update in history.iter().rev().filter(|update| suspect.contains(&update.id)) {
         if found.contains(&update.id) && update.rewrites(field) {
             // Replacing a stand-in replaces its original too, even if the marker is false.
-            found.extend(update.replaces.iter().copied().chain([update.original()]));
+            found.extend(update.replaces_in(field).into_iter().chain([update.original()]));
         }
     }
     found
