@@ -15,7 +15,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Two copies of the key can still disagree on a camp's number](copies-of-the-key-can-disagree-on-a-camp.md)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
 - [A delivery lifts the flag from a revoked phone's amount](delivery-lifts-the-flag-from-a-revoked-amount.md)
-- [An edit with no `seen` erases a text that has not arrived](edit-with-no-seen-erases-an-unread-text.md) (partly fixed)
 - [False bundles fill a carrier's room for transit](false-bundles-fill-a-carrier.md) (partly fixed)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
 - [Clocks that are over 14 hours apart misorder news](far-clocks-misorder-news.md)
@@ -226,6 +225,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A search from a report ignored its description](description-is-not-searched-for.md)
 - [A desk on an old disk showed older news to a browser that had been closed, and to waiting families](desk-on-an-old-disk-shows-older-news.md)
 - [Adding a detail to a place moved a child between camps](detail-of-a-place-moves-a-child.md)
+- [Answered writes were lost when another program replaced the store's files](displaced-files-lose-answered-writes.md)
 - [A stay whose check-out was in dispute answered a later report](disputed-check-out-answers-a-later-report.md)
 - [A disputed check-out hid the death that came with it](disputed-check-out-hides-a-death.md)
 - [A guest whose check-out was in dispute was exported as plainly there](disputed-check-out-is-exported-as-a-stay.md)
@@ -250,6 +250,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A shelter asks only once for the rest of a record](edit-is-never-asked-for-again.md)
 - [An edit to the id of an edit was acknowledged and shown nowhere](edit-to-an-updates-id.md)
 - [A phone waits two minutes to read what it has edited](edit-waits-two-minutes.md)
+- [An edit with no `seen` erases a text that has not arrived](edit-with-no-seen-erases-an-unread-text.md)
 - [Editing an export put an injured guest on the kiosk](edited-export-heals-the-injured.md)
 - [A carrier drops an edition, or a segment in memory, without proof of custody](edition-in-transit-dropped-without-custody.md)
 - [Edits' text never crossed a camp with no laptop](edits-stop-at-a-camp-with-no-laptop.md)
@@ -278,6 +279,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An export with no token emptied the earlier file](export-with-no-token-empties-the-file.md)
 - [An exported age came back as a date](exported-age-comes-back-as-a-date.md)
 - [A vehicle that heard a camp before it could reach it wasted the pass](failed-dials-waste-the-pass.md)
+- [A failed fill erased the desk's note of the last backup](failed-fill-hides-the-last-backup.md)
 - [The desk's feed missed a write whose sync had failed](failed-sync-hides-a-change-from-the-desk.md)
 - [A power cut took the writes acknowledged after a failed sync](failed-sync-then-power-cut.md)
 - [A false marker made replicas differ on one version of a record](false-marker-makes-replicas-differ.md)
@@ -581,6 +583,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full handheld hub could make a copy that lacked an edit](remade-copy-lacks-a-passed-over-edit.md)
 - [A phone with no copy could still give a wrong count that stood alone](remembered-count-gives-a-lone-wrong-count.md)
 - [After a repair, `take` brought back a removed account](removed-staff-return-after-a-repair.md)
+- [`take` passed over boxes that a copy had renamed](renamed-boxes-are-not-taken.md)
 - [Renaming a stock or a place shows its twin](renamed-stock-shows-its-twin.md)
 - [Renumbering doubled names with no space](renumbered-list-doubles-spaceless-names.md)
 - [A repair as root locked the service out](repair-as-root-locks-the-service-out.md)
@@ -963,3 +966,4 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An amount that was written again counted twice when the original turned up](written-again-counts-twice.md)
 - [A message that its recipient wrote again was never announced](written-again-message-is-silent.md)
 - [A year of birth in a column of dates makes a child 121](year-in-a-date-cell-makes-a-child-121.md)
+- [A page of zeros counted as sound](zeroed-page-counts-as-sound.md)

@@ -9,5 +9,6 @@ Status: open
 Two edits on one device make the same false dispute if each gives `--seen` for only its own field. That case has no test.
 
 **Fix.** None has been tried. Concurrent first edits also lack `after`, so its absence cannot be read as order.
+Naming replaced values [by field](edit-with-no-seen-erases-an-unread-text.md) does not help: an old edit of the place says nothing of the status, and never will. A `seen` that names one field's value is the same request as that of a client which read the record before the other edit, and that dispute is real.
 
 **Test.** The expected failure `known_bug_edits_that_an_earlier_release_made_in_turn_are_not_disputed` in `crates/replica/src/client/device_notes.rs` strips the notes from a view. It does not run an earlier release.

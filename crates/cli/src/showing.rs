@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use floodline_api::{
-    Coverage, Edit, EntryId, Found, Hit, Kind, Listing, PendingValues, Reading, RecordView, Scope, Stage, UpdateId,
-    ValueView,
+    Coverage, Edit, EntryId, Found, Hit, Kind, Listing, PendingValues, Reading, RecordView, Scope, Stage, ValueView,
 };
 use floodline_desk::Seen;
 use floodline_names::LIKELY;

@@ -54,7 +54,7 @@ impl Transfer {
 
 /// The last fill that was finished. Staff go by it to tell when a backup is due, so no other transfer replaces it.
 pub async fn last_backup(device: &Device) -> Option<Transfer> {
-    let find = |rows: &mut floodline_node::DeskRows| {
+    let find = |rows: &mut crate::rows::Rows| {
         Ok([LAST_FILL, EARLIER_BACKUP].into_iter().filter_map(|key| rows.get(key)).find(Transfer::is_backup))
     };
     device.rows(find).await.ok()?

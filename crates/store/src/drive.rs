@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -182,8 +181,8 @@ struct State {
     is_name_synced: bool,
     /// The offsets of the blocks that the drive cannot read.
     lost: BTreeSet<u64>,
-    /// The range and checksum of the last write, or else of the first read. An older copy of the file differs there.
-    witness: Option<(Range<u64>, u32)>,
+    /// The offset and bytes of the last write, or else of the first read. An older copy of the file differs there.
+    witness: Option<(u64, Vec<u8>)>,
 }
 
 impl State {
@@ -242,7 +241,7 @@ impl DriveFile {
     pub fn read_around_lost_blocks(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let mut state = lock(&self.0);
         if state.lost.is_empty() && state.read(buffer, offset).is_ok() {
-            state.witness.get_or_insert_with(|| (offset..offset + buffer.len() as u64, crc32fast::hash(buffer)));
+            state.witness.get_or_insert_with(|| (offset, buffer.to_vec()));
             return Ok(());
         }
         for (block, inside, part) in pieces(offset, buffer.len(), BLOCK_BYTES) {
@@ -256,11 +255,11 @@ impl DriveFile {
     /// Whether another program has copied a different version over the file, which keeps its identity.
     pub fn is_overwritten(&self) -> io::Result<bool> {
         let mut state = lock(&self.0);
-        let Some((range, sum)) = state.witness.clone() else { return Ok(false) };
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        match state.read(&mut bytes, range.start) {
+        let Some((offset, expected)) = state.witness.clone() else { return Ok(false) };
+        let mut bytes = vec![0; expected.len()];
+        match state.read(&mut bytes, offset) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(true),
-            read => read.map(|()| crc32fast::hash(&bytes) != sum),
+            read => read.map(|()| bytes != expected),
         }
     }
 
@@ -283,7 +282,7 @@ impl DriveFile {
             None => state.base.file().write(bytes, offset)?,
         }
         state.length = state.length.max(end);
-        state.witness = Some((offset..end, crc32fast::hash(bytes)));
+        state.witness = Some((offset, bytes.to_vec()));
         state.lost.retain(|block| !(offset..end).contains(block));
         Ok(())
     }
@@ -295,7 +294,7 @@ impl DriveFile {
             state.base.file().set_length(length)?;
         }
         state.length = length;
-        state.witness.take_if(|(range, _)| range.end > length);
+        state.witness.take_if(|(offset, bytes)| *offset + bytes.len() as u64 > length);
         if let Some(held) = &mut state.held {
             held.cut(length);
         }
