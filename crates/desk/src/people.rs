@@ -278,6 +278,12 @@ impl Graph {
         Some(groups.swap_remove(own))
     }
 
+    /// The links from a person's entries that have been undone: the person's own entry, and the one that was ruled out.
+    pub fn undone<'a>(&'a self, person: &'a Person) -> impl Iterator<Item = (&'a Entry, &'a Entry)> {
+        let others = |own: &'a Entry| self.neighbours(&own.id).filter_map(|id| self.shown(id)).map(move |it| (own, it));
+        person.entries.iter().flat_map(others).filter(|(own, other)| own.verdict_on(other) == Some(Verdict::Different))
+    }
+
     /// The entries that a person's own are linked to, and that are not on this device. They may have later news.
     pub fn absent<'a>(&self, person: &'a Person) -> BTreeSet<&'a EntryId> {
         let links = person.entries.iter().flat_map(|entry| entry.links.iter().map(move |link| (entry, link)));

@@ -70,7 +70,22 @@ pub fn concerns(entry: &EntryId, field: &str) -> bool {
 }
 
 impl Case {
-    /// Each message once, the earliest first. It is for every camp that has an entry or a message in the case.
+    /// Every camp that has an entry or a message in the case, once. `None` stands for every camp.
+    fn camps(&self) -> Vec<Option<String>> {
+        let of_entry = |(entry, view): &(Entry, RecordView)| {
+            let senders = marks(view, &entry.id, MESSAGE).into_iter().filter_map(|(_, message)| message.camp.clone());
+            Vec::from_iter(camps_of(entry, view).into_iter().chain(senders.map(Some)))
+        };
+        let camps = self.0.iter().flat_map(of_entry).map(|camp| (camp.as_deref().map(str::to_lowercase), camp));
+        BTreeMap::from_iter(camps).into_values().collect()
+    }
+
+    /// Whether a message from this camp would now reach any other.
+    pub fn reaches_beyond(&self, own_camp: &str) -> bool {
+        self.camps().iter().any(|camp| camp.as_ref().is_none_or(|camp| !is_same_camp(camp, own_camp)))
+    }
+
+    /// Each message once, the earliest first. It is for all of the case's `camps`.
     pub fn messages(&self, own_camp: &str) -> Vec<Notice> {
         let mut entries = Vec::from_iter(&self.0);
         entries.sort_by_key(|(entry, view)| (view.camp.as_deref() != Some(own_camp), &entry.id));
@@ -86,10 +101,7 @@ impl Case {
                 messages.entry((id, words)).and_modify(|first| first.reads.extend(copy.reads.clone())).or_insert(copy);
             }
         }
-        let senders = messages.values().filter_map(|message| message.from.camp.clone()).map(Some);
-        let camps = self.0.iter().flat_map(|(entry, view)| camps_of(entry, view)).chain(senders);
-        let camps = BTreeMap::from_iter(camps.map(|camp| (camp.as_deref().map(str::to_lowercase), camp)));
-        let to = Vec::from_iter(camps.into_values());
+        let to = self.camps();
         let mut messages = Vec::from_iter(messages.into_values().map(|message| Notice { to: to.clone(), ..message }));
         messages.sort_by_key(|message| (message.from.at, message.from.by));
         messages
@@ -105,7 +117,7 @@ impl Case {
                 let is_logged_with_it = value.by.is_some_and(|by| view.is_create(by));
                 let changes_a_link =
                     value.value == true || (is_explicit_false(&value.value) && linked.contains(&other));
-                // The family's card tells a report's camp of every verdict but one on another family's report.
+                // `Match::learn` tells a report's camp of every verdict but one on another family's report.
                 let is_on_a_card =
                     entry.source == Source::Report && graph.get(&other).is_none_or(|it| !it.is_a_familys_report());
                 if changes_a_link && !is_logged_with_it && !is_on_a_card {

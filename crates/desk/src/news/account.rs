@@ -16,6 +16,8 @@ use crate::imported::is_as_imported;
 pub const BEFORE_REUNION: &str = "kept/before-reunion";
 /// Written with that: what the replaced status followed.
 const FOLLOWED_BEFORE_REUNION: &str = "kept/before-reunion/follows";
+/// Written with that if the status was in dispute: every `Account`.
+const RIVALS_BEFORE_REUNION: &str = "kept/before-reunion/rivals";
 
 /// Whether a field holds a part of an account.
 pub fn is_account_field(field: &str) -> bool {
@@ -64,6 +66,35 @@ impl Part {
     }
 }
 
+/// A status, its date, a place and its camp, as one value.
+#[derive(Clone, Serialize, Deserialize)]
+struct Account {
+    status: Option<Part>,
+    place: Option<Part>,
+    follows: Vec<String>,
+}
+
+impl Account {
+    fn of(view: &RecordView, side: &Side) -> Self {
+        let status = side.status.and_then(|status| Part::of(view, STATUS, status));
+        Self {
+            follows: status.as_ref().map(|part| Timing::of(view, side.status, part.first).follows).unwrap_or_default(),
+            status,
+            place: side.place.and_then(|place| Part::of(view, PLACE, place)),
+        }
+    }
+
+    /// The edit that writes all of it again, as old as it was.
+    fn keeping(&self) -> Edit {
+        let mut edit = Edit::default();
+        for (field, part) in [(STATUS, &self.status), (PLACE, &self.place)] {
+            part.iter().for_each(|part| part.keep(field, &mut edit));
+        }
+        edit.set.extend(self.status.as_ref().map(|_| (FOLLOWS.into(), json!(self.follows))));
+        edit
+    }
+}
+
 /// The date of one status, as it was written. Several are joined, which leaves the order open.
 pub fn date_of(view: &RecordView, status: &ValueView) -> Option<String> {
     let dates = distinct(view.details(SEEN_AT, STATUS, status).map(|date| text(&date.value)));
@@ -82,7 +113,14 @@ fn is_apart(view: &RecordView, status: &ValueView, place: &ValueView) -> bool {
     let follows_it = |note: &ValueView| {
         note.by == place.by && view.stamp(STATUS, status).is_some_and(|it| note.value[0] == it.by.to_string())
     };
+    // Each of two desks that settle a dispute in the same way writes the same pair.
+    let is_given_together = || {
+        let statuses = || view.values(STATUS).filter(|it| it.value == status.value);
+        let mut places = view.values(PLACE).filter(|it| (&it.value, &it.camp) == (&place.value, &place.camp));
+        places.any(|place| statuses().any(|status| !view.are_written_apart((STATUS, status), (PLACE, place))))
+    };
     view.are_written_apart((STATUS, status), (PLACE, place))
+        && !is_given_together()
         && view.values(FOLLOWS).all(|note| note.by != status.by)
         && !view.values(PLACE_FOLLOWS).any(follows_it)
         && !is_as_imported(view, PLACE)
@@ -114,6 +152,12 @@ pub struct ShownAccount {
     place: Option<Part>,
     /// An imported person's place is their home, which goes with no status.
     is_home: bool,
+    /// The status is an import's or a revoked device's. Writing it again would pass it off as this desk's.
+    #[serde(default)]
+    is_status_foreign: bool,
+    /// Every account, if their statuses differ.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rivals: Vec<Account>,
     /// The camp of a report's place, if that is where the person is.
     present_camp: Option<String>,
     disputed: Vec<String>,
@@ -131,6 +175,13 @@ impl ShownAccount {
             status: part.map(|part| Part { value: statuses.join(OR).into(), ..part }),
             place: view.values(PLACE).next().and_then(|place| Part::of(view, PLACE, place)),
             is_home: entry.source == Source::Report && is_as_imported(view, PLACE),
+            is_status_foreign: is_as_imported(view, STATUS) || view.values(STATUS).any(|status| status.revoked),
+            rivals: match has_rival_statuses(view) {
+                true => {
+                    Side::all_in(view).iter().filter(|it| !it.is_joined(view)).map(|it| Account::of(view, it)).collect()
+                }
+                false => Vec::new(),
+            },
             present_camp: (entry.source == Source::Report && !entry.place_is_stale).then(|| entry.place.camp.clone()),
             disputed: named([
                 (STATUS, has_rival_statuses(view)),
@@ -140,14 +191,17 @@ impl ShownAccount {
         }
     }
 
-    /// Adds the rest of the account to an edit of some of it. A status or a date brings all four parts, and a place or
-    /// a camp brings those two. So any two edits have at least the place in common.
+    /// Adds the rest of the account to an edit of any part of it.
     pub fn complete(&self, edit: &mut Edit) -> Result<(), MustSettleFirst> {
         if let Some(earlier) = self.status.as_ref().filter(|_| edit.set.get(STATUS).is_some_and(|it| it == "reunited"))
         {
             edit.set.insert(BEFORE_REUNION.into(), json!(earlier));
             edit.set.insert(FOLLOWED_BEFORE_REUNION.into(), json!(self.follows));
+            if !self.rivals.is_empty() {
+                edit.set.insert(RIVALS_BEFORE_REUNION.into(), json!(self.rivals));
+            }
         }
+        let is_touched = ACCOUNT.iter().any(|field| touches(edit, field));
         let is_redated = edit.set.contains_key(SEEN_AT);
         for (field, part) in [(STATUS, &self.status), (PLACE, &self.place)] {
             let is_corrected = touches(edit, detail_of(field));
@@ -155,7 +209,7 @@ impl ShownAccount {
             match part {
                 _ if touches(edit, field) => {}
                 _ if is_corrected && is_disputed => return Err(MustSettleFirst),
-                Some(part) if is_corrected || (touches(edit, STATUS) && !is_disputed && !self.is_home) => {
+                Some(part) if is_corrected || (is_touched && !is_disputed && !self.stands_alone(field)) => {
                     part.keep(field, edit);
                 }
                 _ => {}
@@ -172,20 +226,34 @@ impl ShownAccount {
         clear_details(edit, |detail| self.details.iter().any(|it| it == detail));
         Ok(())
     }
+
+    /// Whether a part is left alone by an edit of the other.
+    fn stands_alone(&self, field: &str) -> bool {
+        self.is_home || (field == STATUS && self.is_status_foreign)
+    }
 }
 
-/// The edit that gives a reunited report its earlier status back, as old as that was. Nothing if that was not noted.
-pub fn undoing_reunion(view: &RecordView) -> Option<Edit> {
+/// The edits that give a reunited report its earlier accounts back, as old as those were. Nothing if they were not noted.
+/// The first edit replaces the reunion. There are others only after a dispute, and they replace nothing.
+pub fn undoing_reunion(view: &RecordView) -> Option<(Edit, Vec<Edit>)> {
     let noted = |field| {
         let mut reunions = view.values(STATUS).filter(|status| status.value == "reunited");
         reunions
             .find_map(|status| view.values(field).find(|it| view.are_written_together((STATUS, status), (field, it))))
     };
-    let mut edit = Edit { version: Some(view.version), ..Edit::default() };
-    Part::deserialize(&noted(BEFORE_REUNION)?.value).ok()?.keep(STATUS, &mut edit);
-    edit.set.insert(FOLLOWS.into(), noted(FOLLOWED_BEFORE_REUNION)?.value.clone());
+    let mut accounts = match noted(RIVALS_BEFORE_REUNION) {
+        Some(rivals) => Vec::<Account>::deserialize(&rivals.value).ok()?,
+        None if view.pending.iter().any(|field| field == RIVALS_BEFORE_REUNION) => return None,
+        None => vec![Account {
+            status: Some(Part::deserialize(&noted(BEFORE_REUNION)?.value).ok()?),
+            place: None,
+            follows: Vec::deserialize(&noted(FOLLOWED_BEFORE_REUNION)?.value).ok()?,
+        }],
+    };
+    accounts.sort_by_key(|account| (account.status.is_some(), account.place.is_some()));
+    let mut edit = Edit { version: Some(view.version), ..accounts.pop()?.keeping() };
     clear_details(&mut edit, |detail| view.fields.contains_key(detail));
-    Some(edit)
+    Some((edit, accounts.iter().map(Account::keeping).collect()))
 }
 
 /// One account in a dispute. It lacks a status, or a place, if its writer gave none.
@@ -218,7 +286,28 @@ impl<'a> Side<'a> {
             // A place that none of them wrote is one that they all left as it was.
             sides.iter_mut().for_each(|side| side.place = side.place.or(alone.first().copied()));
         }
-        sides
+        let mut different = Vec::<Self>::new();
+        for side in sides {
+            different.extend(different.iter().all(|other| !other.says_the_same(&side, view)).then_some(side));
+        }
+        different
+    }
+
+    fn says_the_same(&self, other: &Self, view: &RecordView) -> bool {
+        let said = |side: &Self| {
+            let status = side.status.map(|status| (&status.value, date_of(view, status)));
+            (status, side.place.map(|place| (&place.value, &place.camp)))
+        };
+        said(self) == said(other)
+    }
+
+    /// Whether the record's status is news that came with a rival place. A side with no status then contradicts it.
+    pub fn has_a_status_from_a_rival(view: &RecordView) -> bool {
+        let came_with_a_place = |status: &ValueView| {
+            let first = view.stamp(STATUS, status).map(|stamp| stamp.by);
+            first != Some(view.id) && first == status.by && view.values(PLACE).any(|place| place.by == first)
+        };
+        is_disputed(view, PLACE) && view.values(STATUS).any(came_with_a_place)
     }
 
     /// Whether it joins two accounts, for a person to confirm.
@@ -236,11 +325,15 @@ impl<'a> Side<'a> {
         let (rejected, mut alone): (Vec<_>, Vec<_>) = view.values(PLACE).partition(has_a_status);
         let drops_a_place = self.place.is_none() && !rejected.is_empty();
         let drops_the_other = has_a_place_apart(view) && !is_disputed(view, PLACE);
+        let drops_a_status = Self::has_a_status_from_a_rival(view);
         let place = if drops_a_place { alone.pop() } else { self.place };
         for (field, value) in [(STATUS, self.status), (PLACE, place)] {
             match value.and_then(|value| Part::of(view, field, value)) {
                 Some(part) => part.keep(field, &mut edit),
-                None if value.is_some() || drops_the_other || (field == PLACE && drops_a_place) => {
+                None if value.is_some()
+                    || drops_the_other
+                    || if field == PLACE { drops_a_place } else { drops_a_status } =>
+                {
                     edit.unset.push(field.into())
                 }
                 None => {}

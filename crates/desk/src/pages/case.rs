@@ -1,6 +1,6 @@
 //! A person's messages and history, and the page of what other camps have written to this one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::response::Redirect;
 use axum::{Extension, Form};
@@ -47,6 +47,7 @@ pub async fn messages(case: &Case, device: &Device, now: i64) -> Outcome<Markup>
     let any_camp = say!("case.any_camp");
     Ok(html! {
         h2 { (say!("case.messages")) }
+        @if !case.reaches_beyond(reader.camp) { p.notice.warning { (icon("warning")) (say!("case.no_recipient")) } }
         @for notice in &notices {
             article.card.message {
                 @if let Content::Message(text) = &notice.content { (message(text, &notice.from, now)) }
@@ -160,7 +161,11 @@ pub async fn send(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
         written = Some(device.edit(target.record, edit, Vec::new(), key).await?);
     }
     let written = written.expect("there is at least one target");
-    Ok(visit.wrote(&written, id.clone(), say!("sent.message", name = entry.title()), &address(&id)).await)
+    let what = match case.reaches_beyond(device.camp()) {
+        true => say!("sent.message", name = entry.title()),
+        false => say!("sent.message_waits", name = entry.title()),
+    };
+    Ok(visit.wrote(&written, id.clone(), what, &address(&id)).await)
 }
 
 pub async fn mark_read(
@@ -209,11 +214,23 @@ pub async fn inbox(Extension(visit): Visitor) -> Outcome<Markup> {
                         (parts::other_news(entry, &graph, |_| false, now))
                     }
                     @for notice in of_one { section.candidate.message { (content(notice, &graph, now)) (read_button(notice, true)) } }
+                    @if of_one.iter().any(|notice| matches!(notice.content, Content::Message(_))) { (undone(&of_one[0].entry, &graph, now)) }
                 }
             }
         }
     };
     Ok(visit.show(Page::new("messages", say!("case.inbox"), body).live()).await)
+}
+
+/// A message stays with its entry when a link is undone, so its reader is shown whom else it may have been about.
+fn undone(entry: &EntryId, graph: &Graph, now: i64) -> Markup {
+    let Some(person) = graph.person(entry) else { return html! {} };
+    html! {
+        @for other in BTreeMap::from_iter(graph.undone(&person).map(|(_, other)| (&other.id, other))).into_values() {
+            p.notice.warning { (icon("warning")) (say!("case.undone")) }
+            (entry_line(other, "", now))
+        }
+    }
 }
 
 fn content(notice: &Notice, graph: &Graph, now: i64) -> Markup {

@@ -72,7 +72,9 @@ fn naming(side: &Side) -> Vec<(&'static str, String)> {
 }
 
 fn account(id: &EntryId, view: &RecordView, side: &Side, now: i64) -> Markup {
-    let status = side.status.filter(|_| has_rival_statuses(view) || has_a_place_apart(view));
+    let status = side.status;
+    let would_drop_the_status =
+        Side::has_a_status_from_a_rival(view) || (has_a_place_apart(view) && !is_disputed(view, PLACE));
     let date = status
         .and_then(|status| date_of(view, status))
         .map(|date| Seen::parse(&date).map(Seen::day_and_time).map_or(date, |(day, time)| format!("{day} {time}")));
@@ -83,7 +85,7 @@ fn account(id: &EntryId, view: &RecordView, side: &Side, now: i64) -> Markup {
             @if let Some(status) = status {
                 div { @if status.removed { (say!("record.removed")) } @else { (field_value(STATUS, &status.value)) } }
             }
-            @if side.status.is_none() && has_a_place_apart(view) && !is_disputed(view, PLACE) {
+            @if status.is_none() && would_drop_the_status {
                 div { (say!("record.no_status")) }
             }
             @if let Some(date) = date { div { (say!("person.sighted_on", date = date.trim())) } }
@@ -92,7 +94,7 @@ fn account(id: &EntryId, view: &RecordView, side: &Side, now: i64) -> Markup {
             }
         }
         @if side.is_joined(view) { p.aside { (say!("record.both_right")) } }
-        @else if let Some(value) = side.status.or(side.place) { (signature(value, now)) }
+        @else if let Some(value) = side.status.filter(|_| has_rival_statuses(view)).or(side.place).or(status) { (signature(value, now)) }
         button { (say!("record.keep")) }
     };
     form::action(&(address(id) + "/resolve"), contents)

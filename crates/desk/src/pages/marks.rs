@@ -12,13 +12,14 @@ use serde_json::json;
 
 use super::form::{self, Typed, follows_text, hidden, seen_text};
 use super::icons::icon;
+use super::parts::either;
 use super::question::Question;
 use crate::address::{Path, address};
 use crate::device::Device;
-use crate::entry::{Entry, EntryId, FOLLOWS, WITHHELD};
-use crate::fields::setting;
+use crate::entry::{DISPUTED, Entry, EntryId, FOLLOWS, WITHHELD};
+use crate::fields::{distinct, setting};
 use crate::ids::fingerprint;
-use crate::news::{Person, ShownAccount, account_writers, undoing_reunion};
+use crate::news::{Fate, Person, ShownAccount, account_writers, undoing_reunion};
 use crate::people::{self, Graph, verdicts_seen};
 use crate::privacy::{self, Caution};
 use crate::problem::{Outcome, Problem};
@@ -140,18 +141,41 @@ async fn set_mark(device: &Device, entry: &Entry, withheld: bool, seen: Vec<Upda
     device.edit(entry.id.record, edit, seen, fingerprint([key, &entry.id.to_string(), &entry.name])).await
 }
 
+/// Asks before a reunion takes the place of a death, or of accounts that differ.
+fn doubt_of_reunion(person: &Person, entry: &Entry) -> Option<Question> {
+    let text = match person.fate() {
+        Some(Fate::Dead) => say!("question.reunite_dead", name = entry.title()),
+        _ if person.status() == DISPUTED => {
+            let statuses = person.latest().iter().flat_map(|entry| &entry.statuses).map(|it| term("status", it));
+            say!("question.reunite_disputed", name = entry.title(), statuses = either(distinct(statuses)))
+        }
+        _ => return None,
+    };
+    Some(Question { text, answers: vec![("yes", say!("question.reunite_anyway"))], back: address(&entry.id) })
+}
+
 pub async fn reunite(
     Extension(visit): Visitor,
     Path(id): Path<EntryId>,
     Form(typed): Form<Typed>,
-) -> Outcome<Redirect> {
+) -> Outcome<Response> {
     let (view, entry) = Entry::open(&visit.device, &id).await?;
+    if typed.answer().is_empty()
+        && !visit.device.has_written(id.record, typed.key()).await
+        && let Some(person) = Graph::around(&visit.device, vec![entry.clone()], visit.device.now()).await?.person(&id)
+        && let Some(question) = doubt_of_reunion(&person, &entry)
+    {
+        return Ok(visit.ask("find", question, &typed).await);
+    }
     let mut changes = setting("status", "reunited");
     changes.set.extend(typed.follows());
     let edit = Edit { version: Some(view.version), ..typed.with_account(&changes)? };
     let written = visit.device.edit_account(id.record, edit, &changes, typed.seen(), typed.key()).await?;
     visit.desk.cards.request_run(&id.to_string());
-    Ok(visit.wrote(&written, id.clone(), say!("sent.reunited", name = entry.title()), &address(&id)).await)
+    Ok(visit
+        .wrote(&written, id.clone(), say!("sent.reunited", name = entry.title()), &address(&id))
+        .await
+        .into_response())
 }
 
 pub async fn undo_reunion(
@@ -162,7 +186,13 @@ pub async fn undo_reunion(
     let (view, entry) = Entry::open(&visit.device, &id).await?;
     // The form may have been sent twice, or a colleague may have been quicker. The page then shows how things stand.
     let is_as_shown = view.values("status").filter_map(|status| status.by).all(|by| typed.seen().contains(&by));
-    let Some(edit) = undoing_reunion(&view).filter(|_| is_as_shown) else { return Ok(Redirect::to(&address(&id))) };
+    let Some((edit, rivals)) = undoing_reunion(&view).filter(|_| is_as_shown) else {
+        return Ok(Redirect::to(&address(&id)));
+    };
+    // The rivals go first, so that a failure in between never leaves one side of a dispute standing alone.
+    for (at, rival) in rivals.into_iter().enumerate() {
+        visit.device.edit(id.record, rival, Vec::new(), fingerprint([&*typed.key(), &at.to_string()])).await?;
+    }
     let written = visit.device.edit(id.record, edit, typed.seen(), typed.key()).await?;
     visit.desk.cards.request_run(&id.to_string());
     Ok(visit.wrote(&written, id.clone(), say!("sent.reunion_undone", name = entry.title()), &address(&id)).await)

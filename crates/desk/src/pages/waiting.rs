@@ -12,7 +12,7 @@ use super::banner::{ENDED, notice, why_it_ended};
 use super::form::{self, AGE, CONTACT, Input, NAME, SEX, Typed, hidden};
 use super::frame::Page;
 use super::icons::icon;
-use super::marks::{reunite_button, verdict_buttons, verdicts_shown};
+use super::marks::{reunite_button, undo_reunion_button, verdict_buttons, verdicts_shown};
 use super::parts::{self, entry_line, traits, traits_of};
 use super::photos;
 use super::reasons::reasons;
@@ -53,7 +53,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let cautions = cautions(&visit.device, &mut graph, matches.collect()).await?;
     let mut shown = Vec::new();
     for family in &families {
-        shown.push(if family.card.is_open() {
+        shown.push(if family.card.is_listed_as_open() {
             open_card(&visit, family, &graph, &cautions, now).await?
         } else {
             ended_card(family, &graph, &cautions, visit.device.camp(), now)
@@ -121,7 +121,7 @@ impl Family {
     }
 
     fn to_check(&self) -> impl Iterator<Item = &Match> {
-        self.watch.matches.iter().filter(|found| found.needs_attention())
+        self.watch.matches.iter().filter(|found| found.needs_attention(self.card.is_open()))
     }
 
     fn action(&self, verb: &str, contents: Markup) -> Markup {
@@ -220,12 +220,16 @@ async fn open_card(
     });
     let mut matches = Vec::new();
     let listed = Vec::from_iter(family.to_check().take(MATCHES_SHOWN).chain(confirmed.into_iter().take(MATCHES_SHOWN)));
+    // A confirmed match never stands without its later news, unless that is confirmed on this card too.
+    let is_told_elsewhere = |found: &Match, news: &EntryId| {
+        listed.iter().any(|it| it.entry == *news && (it.verdict == Some(true) || found.verdict.is_none()))
+    };
     for found in &listed {
         let view = visit.device.read(found.entry.record).await?;
         let shown = view.zip(graph.shown(&found.entry)).map(|(view, entry)| ShownMatch {
             view,
             entry,
-            other_news: parts::other_news(entry, graph, |id| listed.iter().any(|it| it.entry == *id), now),
+            other_news: parts::other_news(entry, graph, |id| is_told_elsewhere(found, id), now),
             news: news_of(entry, is_contested),
         });
         matches.push(candidate(family, found, shown, cautions.get(&found.entry), now));
@@ -233,6 +237,7 @@ async fn open_card(
     Ok(html! {
         article.card.watch.alert[to_check > 0] {
             (family.heading(roots.iter().find_map(|id| cautions.get(id)), visit.device.camp(), now))
+            @if !card.is_open() { p.notice.warning { (icon("warning")) (say!("waiting.news_after_end", why = why_it_ended(&card.sought))) } }
             @if let Some(person) = &person { (parts::doubts(person)) }
             @if matches.is_empty() && is_a_vehicle(visit) { p { (say!("waiting.ask_at_a_shelter")) } }
             @else if matches.is_empty() { p { (say!("waiting.still_looking")) } }
@@ -241,16 +246,22 @@ async fn open_card(
             // A report's verdicts are undone on its own page.
             @if watch.report.is_some() && rejected > 0 { p.aside { (say!("waiting.rejected", n = rejected)) } }
             div.actions {
-                @if let (Some((view, report)), Some(person), Some(_)) = (report, &person, with(true).next()) {
+                @if let Some((view, _)) = report.as_ref().filter(|_| card.sought.ending.is_some()) {
+                    (undo_reunion_button(view))
+                } @else if let (Some((view, report)), Some(person), Some(_)) = (report, &person, with(true).next()) {
                     (reunite_button(view, report, person))
                 }
                 (family.report_link())
                 @if watch.report.is_none() && rejected > 0 {
                     (family.action("reconsider", html! { button.quiet { (say!("waiting.reconsider", n = rejected)) } }))
                 }
-                (family.action("stop", html! {
-                    button.quiet data-confirm=(say!("waiting.stop_sure", name = card.sought.name)) { (say!("waiting.stop")) }
-                }))
+                @if card.is_open() {
+                    (family.action("stop", html! {
+                        button.quiet data-confirm=(say!("waiting.stop_sure", name = card.sought.name)) { (say!("waiting.stop")) }
+                    }))
+                } @else if card.sought.ending.is_none() {
+                    (family.action("resume", html! { button { (say!("waiting.resume")) } }))
+                }
             }
         }
     })
@@ -276,16 +287,19 @@ fn candidate(family: &Family, found: &Match, shown: Option<ShownMatch>, caution:
     // Reading news of a match that has been judged is no new verdict.
     let is_only_read = found.is_unread && found.verdict.is_some();
     let is_the_report = watch.report.is_some_and(|report| found.entry == report.into());
+    let needs_attention = found.needs_attention(family.card.is_open());
     html! {
-        section.candidate.confirmed[!found.needs_attention()] {
+        section.candidate.confirmed[!needs_attention] {
             p.eyebrow {
                 @if is_the_report { (say!("waiting.news")) }
                 @else if found.verdict == Some(false) { (say!("waiting.ruled_out")) }
                 @else if is_only_read { (say!("waiting.changed")) }
                 @else if found.verdict.is_some() { (say!("waiting.confirmed")) }
                 @else if is_judged && verdict == Some(Verdict::Same) { (say!("waiting.confirmed_elsewhere")) }
+                @else if found.is_linked && verdict.is_none() { (say!("waiting.linked")) }
                 @else { (say!("waiting.possible")) }
             }
+            @if found.verdict == Some(false) { p.notice.warning { (icon("warning")) (say!("waiting.ruled_out_why")) } }
             @if verdict == Some(Verdict::Disputed) {
                 p.notice.warning { (icon("warning")) (say!("record.verdicts_differ_why")) }
             }
@@ -310,7 +324,7 @@ fn candidate(family: &Family, found: &Match, shown: Option<ShownMatch>, caution:
                 }
                 _ => p { a href=(address(&found.entry)) { (say!("waiting.not_shown", name = name)) } },
             }
-            @if found.needs_attention() || watch.report.is_none() {
+            @if needs_attention || watch.report.is_none() {
                 (family.action("decide", html! {
                     (hidden("entry", &found.entry.to_string()))
                     @if let Some(report) = watch.report.filter(|_| !is_only_read) { (hidden("report", &report.to_string())) }

@@ -36,7 +36,8 @@ impl Sought {
     pub fn of_report(view: &RecordView, report: &Entry, me: DeviceId) -> Self {
         let values = || view.fields.values().flatten();
         let mut statuses = view.fields.get("status").into_iter().flatten();
-        let is_marked_here = statuses.any(|status| status.by.is_some_and(|by| by.writer.device == me));
+        let is_marked_here =
+            statuses.any(|status| view.stamp("status", status).is_some_and(|it| it.by.writer.device == me));
         let reunited = (report.status() == "reunited").then_some(Ending::Reunited { is_marked_here });
         Self {
             // Somebody who has expired is named on no page.
@@ -61,8 +62,9 @@ pub struct Card {
     has_row: bool,
     is_stopped: bool,
     is_end_noted: bool,
-    has_news: bool,
-    /// Some of that news is an entry on which staff have yet to decide.
+    has_unread: bool,
+    has_undecided: bool,
+    /// Some undecided match is an entry other than the report.
     has_possible_match: bool,
     has_confirmed: bool,
 }
@@ -72,11 +74,17 @@ impl Card {
         !self.is_stopped && self.sought.ending.is_none()
     }
 
+    /// A search that has ended comes back among the open ones until its news has been read.
+    pub fn is_listed_as_open(&self) -> bool {
+        self.is_open() || (self.has_unread && self.sought.ending != Some(Ending::Expired))
+    }
+
     /// Whether staff have something to read or decide.
     pub fn needs_attention(&self) -> bool {
         match self.sought.ending {
-            _ if self.is_stopped => false,
-            None => self.has_news,
+            _ if self.has_unread && self.is_listed_as_open() => true,
+            None => self.has_undecided && !self.is_stopped,
+            Some(Ending::Expired) if self.is_stopped => false,
             Some(ending) => ending != Ending::Reunited { is_marked_here: true } && !self.is_end_noted,
         }
     }
@@ -128,7 +136,7 @@ impl Cards {
     /// Those that need attention come first, and then the latest.
     pub fn list(&self, are_open: bool, from: usize, most: usize) -> Listed {
         let state = self.state();
-        let mut all: Vec<_> = state.cards.iter().filter(|(_, card)| card.is_open() == are_open).collect();
+        let mut all: Vec<_> = state.cards.iter().filter(|(_, card)| card.is_listed_as_open() == are_open).collect();
         let (total, end) = (all.len(), from.saturating_add(most));
         if end < total {
             all.select_nth_unstable_by_key(end, |&(id, card)| (card.rank(), id));
@@ -141,12 +149,13 @@ impl Cards {
 
     pub fn alerts(&self, are_open: bool) -> Alerts {
         let state = self.state();
-        let alerting = || state.cards.values().filter(|card| card.is_open() == are_open && card.needs_attention());
+        let alerting =
+            || state.cards.values().filter(|card| card.is_listed_as_open() == are_open && card.needs_attention());
         let first = alerting().min_by_key(|card| card.rank());
         Alerts {
             count: alerting().count(),
             first: first.map(|card| card.sought.clone()),
-            first_has_possible_match: first.is_some_and(|card| card.has_possible_match),
+            first_has_possible_match: first.is_some_and(|card| card.is_open() && card.has_possible_match),
         }
     }
 
@@ -205,7 +214,8 @@ impl Cards {
             let card = state.cards.entry(id.into()).or_insert_with(new);
             (card.is_stopped, card.is_end_noted) = (watch.is_stopped, watch.is_end_noted);
             card.has_row = true;
-            card.has_news = watch.matches.iter().any(|found| found.needs_attention());
+            card.has_unread = watch.matches.iter().any(|found| found.is_unread);
+            card.has_undecided = watch.matches.iter().any(|found| found.verdict.is_none());
             let mut undecided = watch.matches.iter().filter(|found| found.verdict.is_none());
             card.has_possible_match = undecided.any(|found| Some(found.entry.record) != watch.report);
             card.has_confirmed = watch.matches.iter().any(|found| found.verdict == Some(true));

@@ -5,11 +5,12 @@
 //! A `Watch` row holds only what this desk alone knows: the matches that it has offered, what staff have read, and the
 //! whole of a search that has no report. A phone or a vehicle has a row for each report that its own form filed.
 //!
-//! `task` follows the device's changes, `schedule` decides which searches those may affect, `search` runs one, and
-//! `cards` holds what the pages list. `sweep` stands in for the first runs of a great many reports.
+//! `task` follows the device's changes, `schedule` decides which searches those may affect, `search` runs one, `known`
+//! decides what is announced, and `cards` holds what the pages list. `sweep` stands in for the first runs of a great many reports.
 
 mod arrivals;
 mod cards;
+mod known;
 mod schedule;
 mod search;
 mod sweep;
@@ -23,7 +24,7 @@ use floodline_names::Person;
 use serde::{Deserialize, Serialize};
 
 pub use self::cards::{Card, Cards, Ending, Sought};
-pub use self::search::news_of;
+pub use self::known::news_of;
 pub use self::task::stand;
 use crate::age::Age;
 use crate::device::Device;
@@ -67,7 +68,10 @@ pub struct Match {
     /// The entry's last `Entry::news`. A row from an earlier release has only the `gist` with which that begins.
     #[serde(default)]
     pub news: Option<String>,
-    /// It had been confirmed, and has since had other news, or has been ruled out on another page.
+    /// It is one of the entries of the person sought, whether or not staff here have confirmed it.
+    #[serde(default)]
+    pub is_linked: bool,
+    /// It differs from what staff were last shown. Only `Match::learn` sets this.
     #[serde(default)]
     pub is_unread: bool,
     #[serde(default)]
@@ -88,11 +92,20 @@ pub enum Sending {
 
 impl Match {
     fn new(entry: EntryId) -> Self {
-        Self { entry, verdict: None, news: None, is_unread: false, record: Sending::NotAsked, probability: None }
+        Self {
+            entry,
+            verdict: None,
+            news: None,
+            is_linked: false,
+            is_unread: false,
+            record: Sending::NotAsked,
+            probability: None,
+        }
     }
 
-    pub fn needs_attention(&self) -> bool {
-        self.verdict.is_none() || self.is_unread
+    /// A search that has ended asks for no verdict on what it had offered.
+    pub fn needs_attention(&self, is_open: bool) -> bool {
+        self.is_unread || (is_open && self.verdict.is_none())
     }
 }
 
@@ -104,6 +117,11 @@ impl Watch {
     /// Whom it is for, if it has no report.
     pub fn person(&self) -> Person {
         crate::matching::person(vec![self.name.clone()], self.ages(), &self.sex, "", "")
+    }
+
+    /// Whether staff have confirmed any entry but the report itself.
+    pub fn has_confirmed(&self) -> bool {
+        self.matches.iter().any(|found| found.verdict == Some(true) && Some(found.entry.record) != self.report)
     }
 
     /// The matches whose turn it is to be sent for.
@@ -239,6 +257,8 @@ mod tests {
         let row = r#"{"name": "Ana", "age": null, "sex": "", "report": "1-00000001-1", "family": "", "since": 5,
             "matches": [{"entry": "1-00000001-2", "verdict": true}], "is_reunited": true}"#;
         let watch: Watch = serde_json::from_str(row).unwrap();
-        assert!(watch.is_end_noted && watch.matches[0].verdict == Some(true) && !watch.matches[0].needs_attention());
+        assert!(
+            watch.is_end_noted && watch.matches[0].verdict == Some(true) && !watch.matches[0].needs_attention(true)
+        );
     }
 }

@@ -6,8 +6,9 @@ use floodline_api::{Reading, RecordView, Scope};
 use floodline_fleet::Role;
 use floodline_names::Person;
 
+use super::known::{Known, WITHDRAWN, news_of};
 use super::schedule::{Interests, Urgency};
-use super::{Cards, Match, Search, Sending, Sought, Watch};
+use super::{Cards, Ending, Match, Search, Sending, Sought, Watch};
 use crate::device::{Depth, Device};
 use crate::entry::{Entry, EntryId, Source, Verdict, is_a_void_stay};
 use crate::matching::{Candidate, candidates};
@@ -27,62 +28,56 @@ pub fn is_searched_for(report: &Entry) -> bool {
     report.is_a_familys_report() && !(report.expired && report.imported.is_some())
 }
 
-/// What stands for the news of an entry that has expired, or has been withdrawn.
-const WITHDRAWN: &str = "withdrawn";
-
-/// Stands for what a card says of a match: its own news, and whether verdicts on its person differ.
-pub fn news_of(entry: &Entry, is_contested: bool) -> String {
-    entry.news() + if is_contested { "?" } else { "." }
-}
-
 /// What a run has found.
 #[derive(Default)]
 struct Findings {
     /// The entries to offer, in order.
     offered: Vec<EntryId>,
-    /// What each entry says now.
-    news: BTreeMap<EntryId, String>,
-    /// What the records say of the matches that had been offered before.
-    verdicts: BTreeMap<EntryId, Verdict>,
-    /// Those matches on which the records have no verdict, though there is a report to hold one.
-    unjudged: BTreeSet<EntryId>,
+    /// Those of them that were linked to the person, and have been ruled out since.
+    undone: BTreeSet<EntryId>,
+    known: BTreeMap<EntryId, Known>,
     /// The undecided matches that have proved to be made up.
     void: BTreeSet<EntryId>,
-    /// For each entry that was found by its name.
-    probabilities: BTreeMap<EntryId, f32>,
     /// Every entry that was linked or had a likely name, whether or not it was offered.
     looked_at: BTreeSet<EntryId>,
 }
 
 impl Findings {
+    fn of(&mut self, entry: &EntryId) -> &mut Known {
+        self.known.entry(entry.clone()).or_default()
+    }
+
+    fn has_read(&self, entry: &EntryId) -> bool {
+        self.known.get(entry).is_some_and(|known| known.news.is_some())
+    }
+
     fn offer(&mut self, entry: &Entry) {
-        self.news.entry(entry.id.clone()).or_insert_with(|| news_of(entry, false));
+        self.of(&entry.id).news.get_or_insert_with(|| news_of(entry, false));
         self.offered.push(entry.id.clone());
     }
 
-    /// Nothing real that has been offered leaves the card, and any change to a confirmed match calls for attention.
-    /// `before` is the row as the run began, so that no verdict which staff have given meanwhile is overruled.
-    fn add_to(&self, watch: &mut Watch, before: &[Match]) {
+    /// Nothing real that has been offered leaves the card. `before` is the row as the run began, so that no verdict
+    /// which staff have given meanwhile is overruled.
+    fn add_to(&self, watch: &mut Watch, before: &[Match], is_reunited: bool) {
+        let is_open = !watch.is_stopped && !is_reunited;
+        let had_confirmed = watch.has_confirmed();
         watch.matches.retain(|found| found.verdict.is_some() || !self.void.contains(&found.entry));
-        let mut known: BTreeSet<_> = watch.matches.iter().map(|found| found.entry.clone()).collect();
-        let arrivals = self.offered.iter().filter(|&entry| known.insert(entry.clone()));
-        watch.matches.splice(0..0, arrivals.cloned().map(Match::new));
+        let mut listed: BTreeSet<_> = watch.matches.iter().map(|found| found.entry.clone()).collect();
+        let arrivals = self.offered.iter().filter(|&entry| listed.insert(entry.clone()));
+        // A link may have been made and undone before either write arrived, and the family may have heard of it.
+        let arrival = |entry: &EntryId| Match { is_linked: self.undone.contains(entry), ..Match::new(entry.clone()) };
+        watch.matches.splice(0..0, arrivals.map(arrival));
         let before: BTreeMap<_, _> = before.iter().map(|found| (&found.entry, found.verdict)).collect();
+        // The ending itself tells of a report that is marked as reunited.
+        let reunion = watch.report.filter(|_| is_reunited).map(EntryId::from);
         for found in watch.matches.iter_mut().filter(|it| before.get(&it.entry).is_none_or(|was| *was == it.verdict)) {
-            match (self.verdicts.get(&found.entry), found.verdict) {
-                (Some(Verdict::Different), None) => found.verdict = Some(false),
-                (Some(Verdict::Different), Some(true)) => (found.verdict, found.is_unread) = (Some(false), true),
-                // One that is confirmed on another page, or is in dispute, needs a look here, where the family is.
-                (Some(Verdict::Same), Some(false)) | (Some(Verdict::Disputed), Some(_)) => found.verdict = None,
-                (None, Some(_)) if self.unjudged.contains(&found.entry) => found.verdict = None,
-                _ => {}
-            }
-            found.probability = found.probability.or(self.probabilities.get(&found.entry).copied());
-            if let Some(news) = self.news.get(&found.entry) {
-                let has_changed = found.news.replace(news.clone()).is_some_and(|earlier| !news.starts_with(&earlier));
-                found.is_unread |= has_changed && found.verdict == Some(true);
+            if let Some(known) = self.known.get(&found.entry).filter(|_| Some(&found.entry) != reunion.as_ref()) {
+                found.learn(known, is_open);
             }
         }
+        // Staff stopped looking because of a match that no longer stands.
+        watch.is_stopped &= watch.has_confirmed() || !had_confirmed;
+        watch.is_end_noted &= is_reunited;
     }
 }
 
@@ -107,7 +102,7 @@ fn imported_history<'a>(report: &'a Entry, graph: &'a Graph, now: i64) -> BTreeS
 }
 
 impl Search<'_> {
-    /// Brings the card and the row up to date. The interests have no names unless the search is open.
+    /// Brings the card and the row up to date. A search that has ended still follows its links, but looks for no names.
     pub(super) async fn run(&self, urgency: Urgency) -> Outcome<Interests> {
         let (device, row) = (self.device, self.change(|_| {}).await?);
         let Some(watch) = row.clone().or_else(|| self.blank()) else {
@@ -131,8 +126,14 @@ impl Search<'_> {
         };
         let is_imported = sought.as_ref().is_some_and(|sought| sought.is_imported);
         let is_open = sought.as_ref().is_some_and(|sought| sought.ending.is_none()) && !watch.is_stopped;
-        let is_missing = !is_open || self.follow_links(&watch, report.as_ref(), &mut findings).await?;
-        match sought.filter(|_| is_missing || row.is_some() || !findings.offered.is_empty()) {
+        let is_followed = sought.as_ref().is_some_and(|sought| sought.ending != Some(Ending::Expired));
+        let is_reunited = is_followed && sought.as_ref().is_some_and(|sought| sought.ending.is_some());
+        let is_missing = !is_followed || self.follow_links(&watch, report.as_ref(), &mut findings).await?;
+        if is_reunited {
+            let is_news = |id: &EntryId| findings.known.get(id).is_some_and(|known| !known.is_outdated);
+            findings.offered.retain(|id| is_news(id) && Some(id) != report.as_ref().map(|report| &report.id));
+        }
+        match sought.filter(|_| is_missing || is_reunited || row.is_some() || !findings.offered.is_empty()) {
             Some(sought) => self.cards.describe(self.id, sought),
             None => self.cards.remove(self.id),
         }
@@ -144,19 +145,15 @@ impl Search<'_> {
         }
         let may_be_void = |it: &&Match| is_open && it.verdict.is_none() && it.entry.guest.is_some();
         for Match { entry, .. } in watch.matches.iter().filter(may_be_void) {
-            if !findings.news.contains_key(entry)
+            if !findings.has_read(entry)
                 && device.read(entry.record).await?.is_some_and(|it| is_a_void_stay(&it, entry))
             {
                 findings.void.insert(entry.clone());
             }
         }
         let entries = std::mem::take(&mut findings.looked_at).into_iter().collect();
-        if is_open && (row.is_some() || !findings.offered.is_empty()) {
-            let update = move |row: &mut Watch| {
-                findings.add_to(row, &watch.matches);
-                row.is_end_noted = false;
-            };
-            self.edit(update).await?;
+        if is_followed && (row.is_some() || !findings.offered.is_empty()) {
+            self.edit(move |row| findings.add_to(row, &watch.matches, is_reunited)).await?;
         }
         Ok(Interests { person, entries, is_imported })
     }
@@ -168,25 +165,45 @@ impl Search<'_> {
         let confirmed = watch.matches.iter().filter(|found| found.verdict == Some(true));
         let confirmed: BTreeSet<_> = confirmed.map(|found| found.entry.clone()).collect();
         graph.look_up(self.device, confirmed.clone()).await?;
-        for found in &watch.matches {
-            let verdict = report.and_then(|report| match graph.get(&found.entry) {
-                Some(entry) => report.verdict_on(entry),
-                // Links that only ever said "Not them" are not followed.
-                None => report.links.get(&found.entry).filter(|link| link.says_different).map(|_| Verdict::Different),
-            });
-            findings.verdicts.extend(verdict.map(|verdict| (found.entry.clone(), verdict)));
-            let is_unjudged = |report: &Entry| {
-                verdict.is_none()
-                    && report.id != found.entry
-                    && !report.links.contains_key(&found.entry)
-                    && report.has_every_verdict
-            };
-            findings.unjudged.extend(report.is_some_and(is_unjudged).then(|| found.entry.clone()));
-            findings.looked_at.insert(found.entry.clone());
-        }
-
         let roots = report.map_or_else(|| confirmed.iter().collect(), |report| vec![&report.id]);
         let people = graph.people(roots.iter().copied());
+        let here = self.device.handle.claims().device;
+        let undone = people.iter().filter(|_| report.is_some()).flat_map(|person| graph.undone(person));
+        let undone = BTreeMap::from_iter(undone.map(|(own, other)| (&other.id, (own, other))));
+        for id in watch.matches.iter().map(|found| &found.entry).chain(undone.keys().copied()) {
+            findings.looked_at.insert(id.clone());
+            let Some(report) = report else { continue };
+            let (known, entry) = (findings.of(id), graph.get(id));
+            let direct = match entry {
+                Some(entry) => report.verdict_on(entry),
+                // Links that only ever said "Not them" are not followed.
+                None => report.links.get(id).filter(|link| link.says_different).map(|_| Verdict::Different),
+            };
+            known.verdict = direct.or(undone.get(id).map(|_| Verdict::Different));
+            known.is_unjudged = known.verdict.is_none()
+                && report.id != *id
+                && !report.links.contains_key(id)
+                && report.has_every_verdict;
+            let links: Vec<_> = match undone.get(id) {
+                Some((own, other)) => own.links_with(other).collect(),
+                None => report.links.get(id).into_iter().collect(),
+            };
+            known.is_ruled_out_here = links.iter().flat_map(|link| &link.seen).all(|by| by.writer.device == here);
+        }
+        for (id, (_, entry)) in undone.iter().filter(|(_, (_, entry))| is_news(entry) && !entry.is_as_imported()) {
+            let known = findings.of(id);
+            if known.verdict == Some(Verdict::Different) && !known.is_ruled_out_here {
+                findings.undone.insert(entry.id.clone());
+                findings.offered.push(entry.id.clone());
+            }
+        }
+        for person in &people {
+            let is_reunited = report.is_some_and(|report| report.status() == "reunited");
+            for entry in &person.entries {
+                let known = findings.of(&entry.id);
+                (known.is_linked, known.is_outdated) = (true, is_reunited && !person.is_latest(&entry.id));
+            }
+        }
         let is_rejected = |entry: &Entry| report.is_some_and(|it| it.verdict_on(entry) == Some(Verdict::Different));
         let history = report.map(|report| imported_history(report, &graph, self.device.now())).unwrap_or_default();
         let is_history = |entry: &Entry| history.contains(&entry.id);
@@ -195,14 +212,13 @@ impl Search<'_> {
         for id in linked.iter().copied().chain(&confirmed) {
             findings.looked_at.insert(id.clone());
             let Some(entry) = graph.shown(id) else {
-                findings.news.extend(graph.get(id).map(|_| (id.clone(), WITHDRAWN.into())));
+                findings.of(id).news = graph.get(id).map(|_| WITHDRAWN.into());
                 continue;
             };
-            findings.news.insert(id.clone(), news_of(entry, is_contested));
+            findings.of(id).news = Some(news_of(entry, is_contested));
             findings.looked_at.extend(entry.links.keys().filter(|other| other.is_a_key()).cloned());
             // Staff have seen what they typed at this desk.
-            let here = Some(self.device.handle.claims().device);
-            let has_moved = entry.moved_on.iter().any(|desk| *desk != here) && !entry.is_as_imported();
+            let has_moved = entry.moved_on.iter().any(|desk| *desk != Some(here)) && !entry.is_as_imported();
             if linked.contains(id) && (is_news(entry) || has_moved) && !is_rejected(entry) && !is_history(entry) {
                 findings.offer(entry);
             }
@@ -228,8 +244,9 @@ impl Search<'_> {
             None => entry.could_be(ages, sex, YEARS_OUT_FOR_A_STRANGER),
         };
         // Links have been followed already. One that has come since then will bring another run.
+        let followed = BTreeSet::from_iter(findings.known.keys().filter(|id| findings.has_read(id)).cloned());
         let is_linked = |entry: &Entry| {
-            findings.news.contains_key(&entry.id)
+            followed.contains(&entry.id)
                 || report.is_some_and(|it| it.id == entry.id || it.verdict_on(entry) == Some(Verdict::Same))
         };
         let (mut fitting, mut other_reports, mut leads) = (Vec::new(), Vec::new(), Vec::new());
@@ -240,7 +257,7 @@ impl Search<'_> {
             if !linkage.is_likely {
                 continue;
             }
-            findings.probabilities.entry(id.clone()).or_insert(linkage.probability);
+            findings.of(&id).probability.get_or_insert(linkage.probability);
             match entry.filter(|it| !it.expired && could_be(it) && !is_linked(it)) {
                 Some(entry) if is_news(&entry) => fitting.push(entry),
                 Some(entry) => other_reports.push(entry),

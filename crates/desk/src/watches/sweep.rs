@@ -84,7 +84,7 @@ impl Sweep {
 
     fn take_report(&mut self, view: &RecordView, graph: &Graph, device: &Device, cards: &Cards) {
         let Some(report) = graph.get(&view.id.into()) else { return };
-        let is_linked = graph.cut_short || graph.possibly(&report.id).into_iter().any(|id| *id != report.id);
+        let is_linked = graph.cut_short || graph.neighbours(&report.id).any(|id| *id != report.id);
         let id = view.id.to_string();
         if is_linked || is_news(report) || !report.moved_on.is_empty() {
             self.unmatched.push(report.person());

@@ -128,7 +128,7 @@ fn undoing_a_reunion_puts_the_person_back_as_they_were() {
         laptop.sees(report, "alive", "Stadium", &[]);
         edited.map(|status| laptop.form(report).send("/edit", &[("status", status)]));
         let before = (laptop.fates(), laptop.values(report, "status"));
-        laptop.record(report).send("/reunite", &[]);
+        laptop.record(report).send("/reunite", &[("answer", "yes")]);
         let page = laptop.record(report);
         (0..2).for_each(|_| _ = page.send("/undo-reunion", &[]));
         assert_eq!((laptop.fates(), laptop.values(report, "status")), before);
@@ -193,4 +193,78 @@ fn a_death_does_not_take_a_date_that_an_api_client_wrote_for_the_living() {
         laptop.edit(sighting, json!({ "set": change, "seen": [sighting] }));
     }
     assert!(!laptop.card(sighting).contains(&day), "{}", laptop.card(sighting));
+}
+
+#[test]
+fn d6_a_place_that_is_kept_brings_back_the_status_that_it_was_written_with() {
+    for (make, status) in [(injured as fn(&Laptop) -> RecordId, "injured"), (Laptop::reports, "missing")] {
+        for change in [("place", "Market"), ("camp", "East")] {
+            let (north, entry) = edited_apart(make, &[change], &[("status", "dead"), ("place", "Morgue")]);
+            assert!(north.record(entry).text().contains("Dead Morgue"), "{}", north.record(entry).text());
+            assert!(!keep(&north, entry, change.1).contains("Dead"));
+            assert_eq!(north.values(entry, "status"), [status]);
+        }
+    }
+}
+
+#[test]
+fn d6_a_place_that_a_client_wrote_alone_is_not_given_its_rivals_status() {
+    let laptop = Laptop::start();
+    let sighting = injured(&laptop);
+    for change in [json!({ "place": "Market" }), json!({ "status": "dead", "place": "Morgue" })] {
+        laptop.edit(sighting, json!({ "set": change, "seen": [sighting] }));
+    }
+    assert!(laptop.record(sighting).text().contains("Dead Morgue"));
+    assert!(!keep(&laptop, sighting, "Market").contains("Dead"));
+}
+
+#[test]
+fn d7_two_desks_that_settle_a_dispute_in_the_same_way_make_no_new_one() {
+    let (mut north, mut south) = Laptop::two_camps();
+    let day = hours_ago(72, "%F");
+    let alive: [Values; 3] = [
+        &[("status", "alive"), ("place", "Market")],
+        &[("status", "alive"), ("place", "Market"), ("camp", "East"), ("seen_day", &day)],
+        &[("place", "Market")],
+    ];
+    let entries = alive.map(|_| injured(&north));
+    south.exchange_with(&north);
+    Laptop::apart(
+        [&mut north, &mut south],
+        |north| entries.iter().zip(alive).for_each(|(it, typed)| _ = north.form(*it).send("/edit", typed)),
+        |south| {
+            entries.iter().for_each(|it| _ = south.form(*it).send("/edit", &[("status", "dead"), ("place", "Morgue")]))
+        },
+    );
+    south.exchange_with(&north);
+    let settle = |laptop: &Laptop| entries.iter().for_each(|it| _ = keep(laptop, *it, "Market"));
+    Laptop::apart([&mut north, &mut south], settle, settle);
+    for entry in entries {
+        assert_eq!(north.values(entry, "status").len(), 2, "both settlements are here");
+        let page = north.record(entry).text();
+        assert!(!page.contains("ccount") && !page.contains(" or ") && !page.contains(" / "), "{page}");
+    }
+}
+
+#[test]
+fn d8_a_reunion_in_a_dispute_is_asked_about_and_undoing_it_brings_the_dispute_back_whole() {
+    for (kept, shown) in [("Market", "Alive Market (North)"), ("Morgue", "Dead Morgue (South)")] {
+        let [alive, dead] = [[("status", "alive"), ("place", "Market")], [("status", "dead"), ("place", "Morgue")]];
+        let (north, report) = edited_apart(Laptop::reports, &alive, &dead);
+        north.record(report).question("/reunite", &[]).send("/reunite", &[("answer", "yes")]);
+        assert_eq!(north.values(report, "status"), ["reunited"]);
+        north.record(report).send("/undo-reunion", &[]);
+        assert_eq!(north.record(report).text().matches("Keep this one").count(), 2);
+        let card = keep(&north, report, kept);
+        assert!(card.contains(shown), "{card}");
+    }
+}
+
+#[test]
+fn d8_a_reunion_with_somebody_who_was_seen_dead_is_asked_about() {
+    let laptop = Laptop::start();
+    let report = laptop.reports();
+    laptop.sees(report, "dead", "Morgue", &[]);
+    assert!(laptop.record(report).question("/reunite", &[]).text().contains("is dead"));
+    assert_eq!(laptop.values(report, "status"), ["missing"]);
 }

@@ -42,6 +42,7 @@ mod valley;
 mod visitors;
 mod visitors_drafts;
 mod waiting;
+mod withdrawn_news;
 mod writing;
 #[path = "../../../sheets/tests/xlsx/mod.rs"]
 mod xlsx;
