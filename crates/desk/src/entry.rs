@@ -389,7 +389,9 @@ impl Entry {
         self.has_trusted_traits = is_trusted(view, "age") && is_trusted(view, "sex") && !is_from_a_birth_date;
         self.fill_in_times(view);
         self.place_is_apart = has_a_place_apart(view);
-        self.place_is_stale |= self.place_is_apart;
+        // In a dispute, the place that goes with "missing" is not where the person is.
+        let has_a_last_seen = self.statuses.len() > 1 && self.places.len() > 1 && self.says("missing");
+        self.place_is_stale |= self.place_is_apart || (self.source == Source::Report && has_a_last_seen);
         self.disputed |= self.place_is_apart;
     }
 

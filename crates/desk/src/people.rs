@@ -278,6 +278,11 @@ impl Graph {
         Some(groups.swap_remove(own))
     }
 
+    /// Whether an entry's person is dead, whatever the entry itself says.
+    pub fn is_dead(&self, id: &EntryId) -> bool {
+        self.person(id).is_some_and(|person| person.is_dead())
+    }
+
     /// The links from a person's entries that have been undone: the person's own entry, and the one that was ruled out.
     pub fn undone<'a>(&'a self, person: &'a Person) -> impl Iterator<Item = (&'a Entry, &'a Entry)> {
         let others = |own: &'a Entry| self.neighbours(&own.id).filter_map(|id| self.shown(id)).map(move |it| (own, it));
@@ -363,6 +368,18 @@ pub async fn keep_check_in(device: &Device, entry: &EntryId) -> Outcome<()> {
         device.edit(entry.record, setting(field, serde_json::json!(check_in)), Vec::new(), key).await?;
     }
     Ok(())
+}
+
+impl Person {
+    /// Whether all of the latest news says so.
+    pub fn is_dead(&self) -> bool {
+        self.status() == "dead"
+    }
+
+    /// Their entries on rosters from which they have not been checked out, the latest first.
+    pub fn stays(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(|entry| entry.source == Source::Guest && !entry.has_left())
+    }
 }
 
 impl Entry {

@@ -43,7 +43,7 @@ pub async fn note(device: &Device, written: &Written, entry: EntryId, what: Stri
     }
 }
 
-/// A form that has made or corrected a report or a sighting.
+/// A form that has saved or corrected a report, a sighting, a check-in or an amount.
 #[derive(Serialize, Deserialize)]
 pub struct Form {
     /// It is the same however the form is changed.

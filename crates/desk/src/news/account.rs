@@ -18,6 +18,8 @@ pub const BEFORE_REUNION: &str = "kept/before-reunion";
 const FOLLOWED_BEFORE_REUNION: &str = "kept/before-reunion/follows";
 /// Written with that if the status was in dispute: every `Account`.
 const RIVALS_BEFORE_REUNION: &str = "kept/before-reunion/rivals";
+/// Written with a status that is no news: the stamp of its first writing.
+const KEPT_STATUS: &str = "kept/status";
 
 /// Whether a field holds a part of an account.
 pub fn is_account_field(field: &str) -> bool {
@@ -108,7 +110,7 @@ pub fn has_rival_statuses(view: &RecordView) -> bool {
 }
 
 /// Whether clients that write one field at a time wrote these two without knowing of each other. A desk writes its
-/// status with `FOLLOWS`, and with the place if that goes with it. An import's place follows its own rules.
+/// status with `FOLLOWS` or `KEPT_STATUS`, and with the place if that goes with it. An import's place follows its own rules.
 fn is_apart(view: &RecordView, status: &ValueView, place: &ValueView) -> bool {
     let follows_it = |note: &ValueView| {
         note.by == place.by && view.stamp(STATUS, status).is_some_and(|it| note.value[0] == it.by.to_string())
@@ -121,7 +123,7 @@ fn is_apart(view: &RecordView, status: &ValueView, place: &ValueView) -> bool {
     };
     view.are_written_apart((STATUS, status), (PLACE, place))
         && !is_given_together()
-        && view.values(FOLLOWS).all(|note| note.by != status.by)
+        && view.values(FOLLOWS).chain(view.values(KEPT_STATUS)).all(|note| note.by != status.by)
         && !view.values(PLACE_FOLLOWS).any(follows_it)
         && !is_as_imported(view, PLACE)
 }
@@ -217,7 +219,7 @@ impl ShownAccount {
         }
         // A status with another date is other news than those who have answered it saw. Its place stays with it.
         if is_redated
-            && edit.set.remove(&format!("{KEPT}{STATUS}")).is_some()
+            && edit.set.remove(KEPT_STATUS).is_some()
             && let Some(camp) = &self.present_camp
             && edit.set.remove(&format!("{KEPT}{PLACE}")).is_some()
         {

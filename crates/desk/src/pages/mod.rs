@@ -28,6 +28,7 @@ mod qr;
 mod question;
 mod reasons;
 mod record;
+mod recount;
 mod resent;
 mod rosters;
 mod sent;
@@ -99,6 +100,8 @@ pub fn routes() -> Router {
         .route("/rosters", get(rosters::all).post(rosters::create))
         .route("/rosters/{roster}", get(rosters::page).post(rosters::check_in))
         .route("/rosters/{roster}/print", get(rosters::print))
+        .route("/rosters/{roster}/edit", get(recount::form).post(recount::save))
+        .route("/supplies/{supply}/edit", get(recount::form).post(recount::save))
         .route("/supplies", get(supplies::page).post(supplies::create))
         .route("/supplies/{supply}", post(supplies::count))
         .route("/exchange", get(exchange::page))

@@ -17,8 +17,10 @@ use crate::problem::Outcome;
 use crate::sent;
 use crate::visit::Visit;
 
-const CORRECTION: &str = "correction";
+pub const CORRECTION: &str = "correction";
 const ANOTHER: &str = "another";
+/// Among a form's fields: what a check-in or an amount has saved, in the words of its own page.
+const SAVED: &str = "saved";
 
 type Fields = BTreeMap<String, Value>;
 
@@ -28,10 +30,52 @@ fn fingerprints(fields: &Fields) -> BTreeMap<String, String> {
 
 /// Remembers what a form has written. `fields` has what was typed.
 pub async fn note(visit: &Visit, typed: &Typed, fields: &Fields, written: &Written) {
+    remember(visit, typed, fingerprints(fields), written).await;
+}
+
+/// The same for a form that has edited a roster or a supply. `earlier` gives `saved` back.
+pub async fn note_saved(visit: &Visit, typed: &Typed, saved: String, written: &Written) {
+    remember(visit, typed, [(SAVED.into(), saved)].into(), written).await;
+}
+
+async fn remember(visit: &Visit, typed: &Typed, fields: BTreeMap<String, String>, written: &Written) {
     if !typed.get("key").is_empty() {
-        let (key, words, fields) = (typed.get("key").into(), typed.fingerprint(), fingerprints(fields));
+        let (key, words) = (typed.get("key").into(), typed.fingerprint());
         let form = sent::Form { key, words, fields, record: written.record, update: written.update };
         sent::note_form(&visit.device, form).await;
+    }
+}
+
+/// The last time that a form was saved.
+pub struct Earlier {
+    pub form: sent::Form,
+    pub saved: String,
+}
+
+impl Earlier {
+    pub fn is_repeated_by(&self, typed: &Typed) -> bool {
+        self.form.words == typed.fingerprint()
+    }
+}
+
+pub async fn earlier(visit: &Visit, typed: &Typed) -> Option<Earlier> {
+    let form = sent::forms_with_key(&visit.device, typed.get("key").into()).await.ok()?.into_iter().next()?;
+    Some(Earlier { saved: form.fields.get(SAVED)?.clone(), form })
+}
+
+/// The retry key for a form that follows `last`. The same words are a new write each time that the form comes back to them.
+pub fn key_after(last: &sent::Form, typed: &Typed) -> String {
+    let mut keyed = typed.clone();
+    keyed.0.insert("corrects".into(), last.update.to_string());
+    keyed.key()
+}
+
+/// Asks whether the form corrects what it saved before.
+pub fn question(text: String, back: String) -> Question {
+    Question {
+        text,
+        answers: vec![(CORRECTION, say!("question.correct_it")), (ANOTHER, say!("question.save_another"))],
+        back,
     }
 }
 
@@ -67,10 +111,9 @@ pub async fn correct(
     if alike.is_none() && compare(&name, typed.get(NAME.field)) == Agreement::Different {
         return Ok(None);
     } else if typed.answer() != CORRECTION {
-        let mut answers = vec![(CORRECTION, say!("question.correct_it"))];
+        let mut question = question(say!("question.resent", name = name), page);
         // The words that made a record have its retry key, so they cannot make another.
-        answers.extend((!is_as_created).then(|| (ANOTHER, say!("question.save_another"))));
-        let question = Question { text: say!("question.resent", name = name), answers, back: page };
+        question.answers.retain(|(answer, _)| *answer != ANOTHER || !is_as_created);
         return Ok(Some(visit.ask(section, question, typed).await));
     }
     let edit = changes(last, fields);
@@ -79,10 +122,7 @@ pub async fn correct(
     }
     // The form showed nothing that anybody else has written since, even at this desk, so that stays beside the changes.
     let seen = BTreeSet::from_iter(earlier.iter().filter(|form| form.record == record).map(|form| form.update));
-    // The same words are a new write each time that the form comes back to them.
-    let mut keyed = typed.clone();
-    keyed.0.insert("corrects".into(), last.update.to_string());
-    let written = visit.device.edit(record, edit, Vec::from_iter(seen), keyed.key()).await?;
+    let written = visit.device.edit(record, edit, Vec::from_iter(seen), key_after(last, typed)).await?;
     note(visit, typed, fields, &written).await;
     Ok(Some(visit.wrote(&written, record.into(), say!("sent.edit", name = name), &page).await.into_response()))
 }

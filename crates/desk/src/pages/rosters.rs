@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::{Extension, Form};
-use floodline_api::{Edit, GUEST, Kind, Place, RecordId, RecordView, WITHHELD, WITHHELD_AS};
+use floodline_api::{Edit, GUEST, Kind, Place, RecordId, RecordView, WITHHELD, WITHHELD_AS, Window};
 use floodline_names::{Agreement, compare, fold};
 use maud::{Markup, html};
 use serde_json::{Map, json};
@@ -15,12 +15,13 @@ use super::frame::Page;
 use super::icons::icon;
 use super::list::{self, List};
 use super::others::Others;
-use super::parts;
 use super::question::Question;
+use super::{parts, resent};
 use crate::address::{Path, address};
 use crate::entry::{Entry, EntryId};
 use crate::exchange::Twins;
 use crate::fields::{distinct, is_disputed, seen, setting, text};
+use crate::news::Fate;
 use crate::people::{Graph, keep_check_in};
 use crate::privacy::{Caution, Screen, cautions};
 use crate::problem::{Outcome, Problem};
@@ -48,15 +49,19 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
     let list = List::read(device, Kind::Roster, list::window(&visit), ROWS).await?;
     let others =
         list.rows.iter().map(|(_, roster)| roster).filter(|roster| at_hand.iter().all(|shown| shown.id != roster.id));
+    let shown = Vec::from_iter(at_hand.iter().chain(others));
+    // Desks that are apart cannot ask before they start a second roster.
+    let is_repeated = |roster| shown.iter().filter(|it| is_same_place(&Place::of(it), &Place::of(roster))).count() > 1;
     let body = html! {
         h1 { (say!("section.rosters")) }
         (list::filter(&query, say!("rosters.filter")))
         (list.head(&query))
         div.tiles.rosters {
-            @for roster in at_hand.iter().chain(others) {
+            @for &roster in &shown {
                 a href={ "/rosters/" (roster.id) } {
                     strong { (parts::places(&Place::all(roster))) }
                     span { (say!("rosters.guests", n = roster.guests())) }
+                    @if is_repeated(roster) { small { (say!("supplies.listed_twice")) } }
                     small { (say!("rosters.updated", when = ago(roster.age.seconds))) }
                 }
             }
@@ -85,13 +90,52 @@ async fn keep_at_hand(visit: &Visit, roster: RecordId) {
     let _ = work.await;
 }
 
+/// Asks before a place is given a second roster, since neither would then list all its guests.
+pub async fn second_roster(
+    visit: &Visit,
+    typed: &Typed,
+    place: &Place,
+    renamed: Option<RecordId>,
+) -> Outcome<Option<Question>> {
+    let (device, mut question) = (&visit.device, None);
+    for (_, roster) in
+        List::read(device, Kind::Roster, Window::new(&place.to_string(), device.camp()), ROWS).await?.rows
+    {
+        if device.has_written(roster.id, typed.key()).await {
+            return Ok(None);
+        } else if Some(roster.id) != renamed && Place::all(&roster).iter().any(|its| is_same_place(its, place)) {
+            question = Some(Question {
+                text: say!(
+                    "rosters.second_roster",
+                    place = place,
+                    guests = say!("rosters.guests", n = roster.guests())
+                ),
+                answers: vec![("yes", say!("rosters.keep_both"))],
+                back: format!("/rosters/{}", roster.id),
+            });
+        }
+    }
+    Ok(question)
+}
+
+fn is_same_place(one: &Place, other: &Place) -> bool {
+    fold(&one.to_string()) == fold(&other.to_string())
+}
+
 pub async fn create(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
     let create = async {
-        let written = visit.device.create(Kind::Roster, None, typed.fields(ROSTER_INPUTS)?, typed.key()).await?;
+        let fields = typed.fields(ROSTER_INPUTS)?;
+        // A device that cannot list its rosters can still start one.
+        if typed.answer().is_empty()
+            && let Ok(Some(question)) = second_roster(&visit, &typed, &typed.place(visit.device.camp()), None).await
+        {
+            return Ok(visit.ask("rosters", question, &typed).await);
+        }
+        let written = visit.device.create(Kind::Roster, None, fields, typed.key()).await?;
         keep_at_hand(&visit, written.record).await;
         let (what, next) =
             (say!("sent.roster", place = typed.place(visit.device.camp())), format!("/rosters/{}", written.record));
-        Ok(visit.wrote(&written, written.record.into(), what, &next).await)
+        Ok(visit.wrote(&written, written.record.into(), what, &next).await.into_response())
     };
     visit.or_again(create.await, Page::new("rosters", say!("rosters.new"), new_roster(&typed))).await
 }
@@ -121,6 +165,7 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
         Some(guest) => open_reports(&visit, guest, &graph, now).await?,
         None => 0,
     };
+    let dead = guests.iter().filter(|guest| graph.is_dead(&guest.id)).count();
     let body = html! {
         div #reported data-live role="status" {
             @if let Some(guest) = newcomer.filter(|_| reports > 0) {
@@ -129,16 +174,19 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
         }
         div.heading {
             h1 { bdi { (place) } }
-            a.button href={ "/rosters/" (id) "/print" } { (icon("print")) (say!("list.print")) }
+            div.actions {
+                a.button href={ "/rosters/" (id) "/edit" } { (icon("edit")) (say!("rosters.rename")) }
+                a.button href={ "/rosters/" (id) "/print" } { (icon("print")) (say!("list.print")) }
+            }
         }
         div.columns.form-first {
             (check_in_form(id, &Typed::default()))
             div #guests data-live {
-                p.lead { (say!("rosters.guests", n = roster.guests())) " · " (say!("rosters.updated", when = ago(roster.age.seconds))) }
+                p.lead { (say!("rosters.guests", n = roster.guests().saturating_sub(dead))) " · " (say!("rosters.updated", when = ago(roster.age.seconds))) }
                 @if roster.pending.iter().any(|field| field.starts_with(GUEST)) {
                     a.notice.warning href=(address(&id.into())) { (say!("record.partial")) }
                 }
-                (parts::not_for_paper(table(&roster, &guests, &cautions, now, true)))
+                (parts::not_for_paper(table(&roster, &guests, &cautions, now, Some(&graph))))
             }
         }
     };
@@ -166,25 +214,43 @@ pub async fn print(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outco
     let now = visit.device.now();
     let (roster, guests) = open(&visit, id, now).await?;
     let present = guests.len();
-    let (shown, _) = Screen::default().public(&visit.device, guests, now).await?;
+    let (mut shown, graph) = Screen::default().public(&visit.device, guests, now).await?;
+    let withheld = present - shown.len();
+    shown.retain(|guest| !graph.is_dead(&guest.id));
     let place = parts::places_text(&Place::all(&roster));
     let absent = roster.pending.iter().filter(|field| field.starts_with(GUEST)).count();
     let body = html! {
         (list::print_heading(&place, now))
-        @if shown.len() < present { p.notice.screen-only { (say!("rosters.print_withholds", n = present - shown.len())) } }
+        @if withheld > 0 { p.notice.screen-only { (say!("rosters.print_withholds", n = withheld)) } }
         @if absent > 0 { p.notice.warning { (say!("rosters.print_lacks", count = absent)) } }
-        (table(&roster, &shown, &BTreeMap::new(), now, false))
+        (table(&roster, &shown, &BTreeMap::new(), now, None))
     };
     Ok(visit.show(Page::new("rosters", place, body)).await)
 }
 
+/// What a guest's other entries say that this roster does not: a death, or a later stay somewhere else.
+fn later_news(guest: &Entry, graph: &Graph) -> Markup {
+    let Some(person) = graph.person(&guest.id) else { return html! {} };
+    let elsewhere = person.stays().next().filter(|stay| stay.place.key() != guest.place.key());
+    html! {
+        @match (person.fate(), elsewhere) {
+            (Some(Fate::Dead), _) => (parts::status("dead")),
+            (Some(Fate::Disputed), _) => (parts::disputed()),
+            (_, Some(stay)) => small { (say!("rosters.also_at", place = stay.place)) },
+            _ => {}
+        }
+    }
+}
+
+/// With a `graph`, it is the staff's table, which has buttons. Without, it is for paper.
 fn table(
     roster: &RecordView,
     guests: &[Entry],
     cautions: &BTreeMap<EntryId, Caution>,
     now: i64,
-    with_actions: bool,
+    graph: Option<&Graph>,
 ) -> Markup {
+    let with_actions = graph.is_some();
     html! {
         @if guests.is_empty() { p.empty { (say!("rosters.nobody")) } } @else {
             table.card {
@@ -198,6 +264,7 @@ fn table(
                         th scope="row" {
                             a href=(address(&guest.id)) { (parts::names(guest)) }
                             " " (parts::caution(cautions.get(&guest.id)))
+                            @if let Some(graph) = graph { " " (later_news(guest, graph)) }
                             @if is_disputed(roster, &name) { " " (parts::disputed()) }
                         }
                         td { (guest.ages.to_text()) }
@@ -235,23 +302,49 @@ async fn second_check_in(visit: &Visit, entry: &EntryId, typed: &Typed) -> Optio
     })
 }
 
+/// The guest whom this form has checked in already, unless staff have gone back to the form for somebody else.
+async fn saved_before(visit: &Visit, roster: RecordId, typed: &Typed) -> Option<(resent::Earlier, Entry)> {
+    let earlier = resent::earlier(visit, typed).await?;
+    let guest =
+        Entry::read(&visit.device, &EntryId::of_field(roster, &earlier.saved), visit.device.now()).await.ok()??;
+    (!guest.has_left() && compare(&guest.name, typed.get("name")) != Agreement::Different).then_some((earlier, guest))
+}
+
 pub async fn check_in(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typed): Form<Typed>) -> Response {
     let check_in = async {
         let guest: Map<_, _> = typed.fields(GUEST_INPUTS)?.into_iter().collect();
-        let field = format!("{GUEST}{}", &typed.fingerprint()[..10]);
-        let entry = EntryId::of_field(id, &field);
-        if typed.answer().is_empty()
-            && let Some(question) = second_check_in(&visit, &entry, &typed).await
-        {
-            return Ok(visit.ask("rosters", question, &typed).await);
+        let mut field = format!("{GUEST}{}", &typed.fingerprint()[..10]);
+        let (mut entry, mut seen, mut key) = (EntryId::of_field(id, &field), Vec::new(), typed.key());
+        match saved_before(&visit, id, &typed).await {
+            Some((earlier, saved)) if earlier.is_repeated_by(&typed) => {
+                return Ok(Redirect::to(&format!("/rosters/{id}?{CHECKED_IN}={}", saved.id)).into_response());
+            }
+            Some((_, saved)) if typed.answer().is_empty() => {
+                let question =
+                    resent::question(say!("question.resent", name = saved.title()), format!("/rosters/{id}"));
+                return Ok(visit.ask("rosters", question, &typed).await);
+            }
+            Some((earlier, saved)) if typed.answer() == resent::CORRECTION => {
+                keep_check_in(&visit.device, &saved.id).await?;
+                (field, seen, key) =
+                    (earlier.saved, vec![earlier.form.update], resent::key_after(&earlier.form, &typed));
+                entry = saved.id;
+            }
+            _ if typed.answer().is_empty() => {
+                if let Some(question) = second_check_in(&visit, &entry, &typed).await {
+                    return Ok(visit.ask("rosters", question, &typed).await);
+                }
+            }
+            _ => {}
         }
         // The mark is in the same write as the guest, so that no device ever has the one without the other.
-        let mut edit = setting(field, guest);
+        let mut edit = setting(&field, guest);
         if typed.withholds() {
             edit.set.insert(entry.mark(WITHHELD), true.into());
             edit.set.insert(entry.mark(WITHHELD_AS), json!([typed.get("name")]));
         }
-        let written = visit.device.edit(id, edit, Vec::new(), typed.key()).await?;
+        let written = visit.device.edit(id, edit, seen, key).await?;
+        resent::note_saved(&visit, &typed, field, &written).await;
         keep_at_hand(&visit, id).await;
         let what = say!("sent.checked_in", name = typed.get("name"));
         let next = format!("/rosters/{id}?{CHECKED_IN}={entry}");

@@ -29,12 +29,20 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                 }))
             }
             @if !names.is_empty() {
-                table.card { tbody { @for name in &names { tr {
-                    th scope="row" { bdi { (name) } }
-                    td.end { (form::action("/staff/remove", html! {
-                        button name="name" value=(name) data-confirm=(say!("staff.remove_sure", name = name)) { (say!("staff.remove")) }
-                    })) }
-                } } } }
+                section.card.sheet {
+                    h2 { (say!("staff.remove_title")) }
+                    (form::action("/staff/remove", html! {
+                        // The first button is the one that Enter presses.
+                        button hidden disabled {}
+                        (own_password(&visit))
+                        table { tbody { @for name in &names { tr {
+                            th scope="row" { bdi { (name) } }
+                            td.end {
+                                button name="name" value=(name) data-confirm=(say!("staff.remove_sure", name = name)) { (say!("staff.remove")) }
+                            }
+                        } } } }
+                    }))
+                }
             }
         }
     };
@@ -76,6 +84,7 @@ pub async fn add(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome
 }
 
 pub async fn remove(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Outcome<Redirect> {
+    check_own_password(&visit, &typed).await?;
     staff::remove(&visit.device, typed.get("name")).await?;
     Ok(Redirect::to("/staff"))
 }

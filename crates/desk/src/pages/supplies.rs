@@ -1,6 +1,6 @@
 //! What each shelter has, and receiving it and handing it out.
 
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use axum::{Extension, Form};
 use floodline_api::{Edit, ITEM, Kind, Place, RecordId, RecordView, SortKey, Window};
 use floodline_names::fold;
@@ -9,17 +9,17 @@ use maud::{Markup, html};
 use super::form::{self, CAMP, Input, PLACE, Shape, Typed, hidden};
 use super::frame::Page;
 use super::list::{self, List};
-use super::parts;
 use super::question::Question;
+use super::{parts, resent};
 use crate::address::{Path, address, escaped};
 use crate::exchange::Twins;
 use crate::fields::{accounts, field, is_disputed};
 use crate::problem::Outcome;
-use crate::stock::{QUANTITY, in_stock, item_key};
+use crate::stock::{QUANTITY, in_stock, item_key, total_key};
 use crate::visit::{Visit, Visitor};
 use crate::words::ago;
 
-const MOST: u32 = 100_000_000;
+pub const MOST: u32 = 100_000_000;
 const AMOUNT: Input = Input::new("amount", Shape::Number(MOST)).required();
 const INPUTS: &[Input] = &[
     PLACE.labelled("shelter").required(),
@@ -41,7 +41,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         (list.foot(&visit, list.rows.is_empty()))
         (new_supply(&Typed::default()))
     };
-    Ok(visit.show(Page::new("supplies", say!("section.supplies"), body)).await)
+    Ok(visit.show(Page::new("supplies", say!("section.supplies"), body).live()).await)
 }
 
 /// One place's rows. It says so if the place has more stock than these.
@@ -51,7 +51,7 @@ fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup 
     let has_later = list.next.as_ref().is_some_and(|(_, next)| next.shares_a_place_with(key));
     let is_filtered = !fold(query.get("q")).split_whitespace().all(|word| fold(&place.to_string()).contains(word));
     // Desks that are apart cannot ask before they add a second count.
-    let item_of = |supply: &RecordView| item_key(&field(supply, ITEM));
+    let item_of = |supply: &RecordView| total_key(&field(supply, ITEM));
     let items = Vec::from_iter(stock.iter().map(|(_, supply)| item_of(supply)).filter(|item| !item.is_empty()));
     let is_repeated = |supply| {
         let item = item_of(supply);
@@ -74,7 +74,7 @@ fn table(list: &List, stock: &[(SortKey, RecordView)], query: &Typed) -> Markup 
 }
 
 /// Every count, with its unit.
-fn stock_text(supply: &RecordView) -> String {
+pub fn stock_text(supply: &RecordView) -> String {
     [QUANTITY, "unit"].map(|field| parts::either(accounts(supply, field))).join(" ").trim().into()
 }
 
@@ -90,10 +90,16 @@ fn row(supply: &RecordView, query: &Typed, is_repeated: bool) -> Markup {
                 @if is_repeated { " " small { (say!("supplies.listed_twice")) } }
                 @if places.len() > 1 { " " small { (parts::places(&places)) } }
             }
-            td.end.quantity.overdrawn[in_stock(supply).is_some_and(|count| count < 0)] {
-                strong { (parts::either(accounts(supply, QUANTITY))) } " " bdi { (parts::either(accounts(supply, "unit"))) }
+            // Only these cells are kept up to date, so that an amount which is being typed stays.
+            td.end.quantity id={ "count-" (supply.id) } data-live {
+                span.overdrawn[in_stock(supply).is_some_and(|count| count < 0)] {
+                    strong { (parts::either(accounts(supply, QUANTITY))) } " " bdi { (parts::either(accounts(supply, "unit"))) }
+                }
             }
-            td.when { (ago(supply.age.seconds)) }
+            td.when id={ "when-" (supply.id) } data-live {
+                (ago(supply.age.seconds))
+                span.screen-only { " · " a href={ "/supplies/" (supply.id) "/edit" } { (say!("supplies.correct")) } }
+            }
             td.screen-only.count { (form::action(&format!("/supplies/{}", supply.id), html! {
                 @for name in ["q", "after"] { (hidden(name, query.get(name))) }
                 (hidden("item", &item))
@@ -118,7 +124,7 @@ fn new_supply(typed: &Typed) -> Markup {
 }
 
 /// The page that lists a place's stock.
-fn address_of(place: &Place) -> String {
+pub fn address_of(place: &Place) -> String {
     format!("/supplies?q={}", escaped(&format!("{} {}", place.name, place.camp)))
 }
 
@@ -160,15 +166,31 @@ pub async fn create(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Resp
     visit.or_again(create.await, Page::new("supplies", say!("supplies.new"), new_supply(&typed))).await
 }
 
+fn described(change: i64, item: &str) -> String {
+    match change {
+        ..0 => say!("sent.handed_out", amount = -change, item = item),
+        _ => say!("sent.received", amount = change, item = item),
+    }
+}
+
 /// An amount, not a new total, so that what others hand out meanwhile still counts.
 pub async fn count(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typed): Form<Typed>) -> Outcome<Response> {
     let (device, item) = (&visit.device, typed.get(ITEM));
     let amount = AMOUNT.read(typed.get("amount"))?.and_then(|amount| amount.as_i64()).unwrap_or_default();
     let next = format!("/supplies?q={}&after={}", escaped(typed.get("q")), escaped(typed.get("after")));
-    let (change, what) = match typed.get("way") {
-        "out" => (-amount, say!("sent.handed_out", amount = amount, item = item)),
-        _ => (amount, say!("sent.received", amount = amount, item = item)),
-    };
+    let change = if typed.get("way") == "out" { -amount } else { amount };
+    let (mut added, mut key) = (change, typed.key());
+    if let Some(earlier) = resent::earlier(&visit, &typed).await.filter(|it| it.form.record == id) {
+        let saved = earlier.saved.parse().unwrap_or_default();
+        if earlier.is_repeated_by(&typed) {
+            return Ok(Redirect::to(&next).into_response());
+        } else if typed.answer().is_empty() {
+            let question = resent::question(say!("supplies.resent", what = described(saved, item)), next);
+            return Ok(visit.ask("supplies", question, &typed).await);
+        }
+        added -= if typed.answer() == resent::CORRECTION { saved } else { 0 };
+        key = resent::key_after(&earlier.form, &typed);
+    }
     if change < 0
         && typed.answer().is_empty()
         && let Ok(Some(supply)) = Twins::read(device, id).await
@@ -179,7 +201,8 @@ pub async fn count(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typ
         let question = Question { text, answers: vec![("yes", say!("supplies.hand_out_anyway"))], back: next };
         return Ok(visit.ask("supplies", question, &typed).await);
     }
-    let edit = Edit { add: [(QUANTITY.into(), change)].into(), ..Edit::default() };
-    let written = device.edit(id, edit, Vec::new(), typed.key()).await?;
-    Ok(visit.wrote(&written, id.into(), what, &next).await.into_response())
+    let edit = Edit { add: [(QUANTITY.into(), added)].into(), ..Edit::default() };
+    let written = device.edit(id, edit, Vec::new(), key).await?;
+    resent::note_saved(&visit, &typed, change.to_string(), &written).await;
+    Ok(visit.wrote(&written, id.into(), described(change, item), &next).await.into_response())
 }

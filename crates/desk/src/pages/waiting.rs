@@ -231,6 +231,8 @@ async fn open_card(
             entry,
             other_news: parts::other_news(entry, graph, |id| is_told_elsewhere(found, id), now),
             news: news_of(entry, is_contested),
+            was_linked: person
+                .is_none_or(|person| report.is_none() || graph.undone(person).any(|(_, it)| it.id == entry.id)),
         });
         matches.push(candidate(family, found, shown, cautions.get(&found.entry), now));
     }
@@ -275,6 +277,8 @@ struct ShownMatch<'a> {
     other_news: Markup,
     /// What staff will have seen of it, once they have decided on it or noted it.
     news: String,
+    /// If it has been ruled out: it had been linked to the person, and was more than a possible match.
+    was_linked: bool,
 }
 
 fn candidate(family: &Family, found: &Match, shown: Option<ShownMatch>, caution: Option<&Caution>, now: i64) -> Markup {
@@ -292,7 +296,9 @@ fn candidate(family: &Family, found: &Match, shown: Option<ShownMatch>, caution:
         section.candidate.confirmed[!needs_attention] {
             p.eyebrow {
                 @if is_the_report { (say!("waiting.news")) }
-                @else if found.verdict == Some(false) { (say!("waiting.ruled_out")) }
+                @else if found.verdict == Some(false) {
+                    @if shown.as_ref().is_none_or(|it| it.was_linked) { (say!("waiting.ruled_out")) } @else { (say!("waiting.ruled_out_elsewhere")) }
+                }
                 @else if is_only_read { (say!("waiting.changed")) }
                 @else if found.verdict.is_some() { (say!("waiting.confirmed")) }
                 @else if is_judged && verdict == Some(Verdict::Same) { (say!("waiting.confirmed_elsewhere")) }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use floodline_api::{ITEM, Kind, Place, RecordId, RecordView};
+use floodline_api::{EntryId, ITEM, Kind, Place, RecordId, RecordView};
 use futures_util::future::try_join_all;
 
 use crate::device::Device;
@@ -37,7 +37,8 @@ impl Stock {
 type Group = Arc<str>;
 
 enum Amount {
-    Guests(i64),
+    /// How many count, and the guests who do not because a twin roster has them.
+    Guests(i64, BTreeSet<EntryId>),
     Stock(Option<Stock>),
 }
 
@@ -69,7 +70,18 @@ impl Holdings {
 
     /// A record that has not been read yet may be one.
     pub fn is_roster(&self, record: RecordId) -> bool {
-        self.counted.get(&record).map_or(self.changed.contains(&record), |it| matches!(it.amount, Amount::Guests(_)))
+        self.counted.get(&record).map_or(self.changed.contains(&record), |it| matches!(it.amount, Amount::Guests(..)))
+    }
+
+    /// Whether this is a roster or a supply, counted or not.
+    pub fn knows(&self, record: RecordId) -> bool {
+        self.has(record) || self.changed.contains(&record)
+    }
+
+    pub fn is_repeated(&self, guest: &EntryId) -> bool {
+        self.counted
+            .get(&guest.record)
+            .is_some_and(|it| matches!(&it.amount, Amount::Guests(_, all) if all.contains(guest)))
     }
 
     pub fn note_change(&mut self, record: RecordId) {
@@ -144,8 +156,10 @@ impl Holdings {
             self.pending.remove(&view.id);
             self.pending.extend(view.pending.iter().any(|field| says_where(field)).then_some(view.id));
             let amount = if view.kind == Some(Kind::Roster) {
-                let repeated = redundant.iter().filter(|it| it.record == view.id && it.guest.is_some()).count();
-                Amount::Guests(view.guests().saturating_sub(repeated) as i64)
+                let repeated = BTreeSet::from_iter(redundant.iter().filter(|it| it.record == view.id).cloned());
+                let present =
+                    repeated.iter().filter_map(EntryId::guest_field).filter(|it| !view.departed.contains_key(it));
+                Amount::Guests(view.guests().saturating_sub(present.count()) as i64, repeated)
             } else {
                 twins.add_amounts(&mut view);
                 let stock = stock_of(&view);
@@ -160,7 +174,7 @@ impl Holdings {
     pub fn guests(&self) -> BTreeMap<Arc<str>, i64> {
         let mut sums = BTreeMap::new();
         for Holding { camp, amount, .. } in self.counted.values() {
-            if let Amount::Guests(guests) = amount {
+            if let Amount::Guests(guests, _) = amount {
                 *sums.entry(camp.clone()).or_default() += guests;
             }
         }

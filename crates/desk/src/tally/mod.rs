@@ -3,6 +3,7 @@
 //! The first request starts a task, which counts every record once and then follows the feed of changes. So a later
 //! request reads only what has changed. See journal/sorted-lists.md.
 
+mod guests_and_dead;
 mod holdings;
 mod reports;
 
@@ -19,7 +20,7 @@ use tokio::time::Instant;
 use self::holdings::Holdings;
 pub use self::holdings::Stock;
 pub use self::reports::Fates;
-use self::reports::Reports;
+use self::reports::{Reports, guests_of};
 use crate::device::Device;
 use crate::problem::Outcome;
 
@@ -131,7 +132,11 @@ struct Sweep {
 
 impl Sweep {
     fn new() -> Self {
-        Self { began: Instant::now(), kinds: vec![Kind::Supply, Kind::Roster, Kind::Person], after: None }
+        Self {
+            began: Instant::now(),
+            kinds: vec![Kind::Supply, Kind::Roster, Kind::Sighting, Kind::Person],
+            after: None,
+        }
     }
 }
 
@@ -198,13 +203,13 @@ impl Counter {
         }
         self.sweep_some(device).await?;
         self.changed.extend(self.reports.take_due(device.now()));
-        let changed = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(CHANGES_A_STEP));
+        let mut changed = Vec::from_iter(std::iter::from_fn(|| self.changed.pop_first()).take(CHANGES_A_STEP));
         // A roster's place is that of all its guests.
         for roster in changed.iter().filter(|it| it.guest.is_none() && self.holdings.is_roster(it.record)) {
             let Some(view) = device.read(roster.record).await? else { continue };
-            let fields = view.fields.keys().chain(view.departed.keys()).chain(&view.pending);
-            self.changed.extend(fields.map(|field| EntryId::of_field(view.id, field)).filter(|it| it.guest.is_some()));
+            self.changed.extend(guests_of(&view));
         }
+        changed.retain(|it| it.guest.is_some() || !self.holdings.knows(it.record));
         self.reports.count_around(device, changed).await?;
         self.holdings.count_some(device, self.sweep.is_none() || self.recount_at.is_some()).await
     }
@@ -215,7 +220,11 @@ impl Counter {
         let listing = device.list(kind, sweep.after).await?;
         match kind {
             Kind::Person => self.reports.count_listed(device, listing.records).await?,
-            _ => self.holdings.count_listed(device, listing.records).await?,
+            Kind::Sighting => self.reports.count_unreported(device, &listing.records).await?,
+            Kind::Roster | Kind::Supply => {
+                self.reports.count_unreported(device, &listing.records).await?;
+                self.holdings.count_listed(device, listing.records).await?;
+            }
         }
         sweep.after = listing.next;
         sweep.kinds.pop_if(|_| listing.next.is_none());
@@ -226,12 +235,14 @@ impl Counter {
     }
 
     fn sums(&self) -> Sums {
-        Sums {
+        let mut sums = Sums {
             fates: self.reports.by_camp(),
             guests: self.holdings.guests(),
             stock: self.holdings.stock(),
             is_incomplete: self.reports.is_incomplete() || self.holdings.is_incomplete(),
             is_counting: self.is_behind(),
-        }
+        };
+        self.reports.corrections.apply(&mut sums, |guest| self.holdings.is_repeated(guest));
+        sums
     }
 }

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{EntryId, RecordId, RecordView};
+use floodline_api::{EntryId, Kind, MAX_LINKS_ASKED, RecordId, RecordView};
 
+use super::guests_and_dead::Corrections;
 use crate::device::Device;
 use crate::entry::{Entry, Source};
 use crate::fields::says_where;
 use crate::news::Fate;
 use crate::people::Graph;
+use crate::presence::PRESENCE_NOTES;
 use crate::problem::Outcome;
 use crate::seen::FUTURE_S;
 
@@ -28,6 +30,7 @@ pub struct Reports {
     unsure: BTreeSet<RecordId>,
     /// The reports of whose person some place is still on its way.
     pending: BTreeSet<RecordId>,
+    pub corrections: Corrections,
 }
 
 impl Reports {
@@ -70,15 +73,44 @@ impl Reports {
         Ok(())
     }
 
-    /// Counts again every report that a change to these entries can affect.
+    /// Counts those of the listed sightings or guests who can need a correction: the dead, and guests who have links.
+    pub async fn count_unreported(&mut self, device: &Device, records: &[RecordView]) -> Outcome<()> {
+        let (mut wanted, mut guests) = (BTreeSet::new(), Vec::new());
+        for view in records {
+            let is_sighting = view.kind == Some(Kind::Sighting);
+            let own = Vec::from_iter(guests_of(view).chain(is_sighting.then(|| view.id.into())));
+            let has_notes = |id: &EntryId| {
+                let is_there = |field: String| view.fields.contains_key(&field) || view.pending.contains(&field);
+                PRESENCE_NOTES.into_iter().any(|note| is_there(id.mark(note)))
+            };
+            let may_be_dead = |id: &&EntryId| {
+                (is_sighting || has_notes(id))
+                    && Entry::new((*id).clone(), view, device.now())
+                        .is_some_and(|it| it.says("dead") || it.may_have_bad_news)
+            };
+            wanted.extend(own.iter().filter(may_be_dead).cloned());
+            guests.extend(own.into_iter().filter(|id| id.guest.is_some()));
+        }
+        for batch in guests.chunks(MAX_LINKS_ASKED) {
+            let links = device.links(batch.to_vec()).await?;
+            wanted.extend(links.pairs.into_iter().map(|(guest, _)| guest));
+            wanted.extend(batch.iter().filter(|_| links.cut_short).cloned());
+        }
+        self.count_starting_at(device, wanted).await
+    }
+
+    /// Counts again every person whom a change to these entries can affect.
     pub async fn count_around(&mut self, device: &Device, changed: Vec<EntryId>) -> Outcome<()> {
         if changed.is_empty() {
             return Ok(());
         }
-        let (now, links) = (device.now(), device.links(changed.clone()).await?);
-        let is_report = |entry: &EntryId| entry.guest.is_none() && self.counted.contains_key(&entry.record);
-        let mut starts = BTreeSet::from_iter(changed.into_iter().filter(|it| links.cut_short || is_report(it)));
-        starts.extend(links.pairs.into_iter().flat_map(|(one, other)| [one, other]));
+        let pairs = device.links(changed.clone()).await?.pairs;
+        self.count_starting_at(device, changed.into_iter().chain(pairs.into_iter().map(|(_, other)| other)).collect())
+            .await
+    }
+
+    async fn count_starting_at(&mut self, device: &Device, starts: BTreeSet<EntryId>) -> Outcome<()> {
+        let now = device.now();
         let (mut graph, mut reached) = (Graph::new(now), BTreeSet::new());
         graph.look_up(device, starts.clone()).await?;
         for start in &starts {
@@ -86,19 +118,30 @@ impl Reports {
                 reached.extend(graph.possibly(start));
             }
         }
-        reached.retain(|entry| is_report(entry));
-        reached.into_iter().for_each(|report| self.count(report.record, &graph, now));
+        for entry in reached {
+            if entry.guest.is_none() && self.counted.contains_key(&entry.record) {
+                self.count(entry.record, &graph, now);
+            }
+            let is_corrected = self.corrections.count(entry, graph.person(entry).as_ref());
+            if is_corrected || graph.neighbours(entry).next().is_some() {
+                self.note_due(&graph.possibly(entry), &graph, now);
+            }
+        }
         Ok(())
     }
 
-    fn count(&mut self, report: RecordId, graph: &Graph, now: i64) {
-        let id = EntryId::from(report);
-        let linked = graph.possibly(&id);
+    fn note_due(&mut self, linked: &BTreeSet<&EntryId>, graph: &Graph, now: i64) {
         for entry in linked.iter().filter_map(|id| graph.get(id)) {
             // A date matters only against another entry's.
             let times = entry.expires.into_iter().chain((linked.len() > 1).then(|| entry.at.saturating_sub(FUTURE_S)));
             self.due.extend(times.filter(|&at| at > now).map(|at| (at, entry.id.clone())));
         }
+    }
+
+    fn count(&mut self, report: RecordId, graph: &Graph, now: i64) {
+        let id = EntryId::from(report);
+        let linked = graph.possibly(&id);
+        self.note_due(&linked, graph, now);
         _ = if graph.cut_short { self.unsure.insert(report) } else { self.unsure.remove(&report) };
         let is_pending = linked.iter().filter_map(|id| graph.get(id)).any(|entry| entry.awaits_place);
         _ = if is_pending { self.pending.insert(report) } else { self.pending.remove(&report) };
@@ -115,12 +158,21 @@ impl Reports {
     }
 }
 
+/// A file gives a person with no status for somebody who was only seen, and whom nobody has reported.
+pub fn is_a_report(entry: &Entry) -> bool {
+    entry.source == Source::Report && !(entry.is_as_imported() && entry.status() == "unknown")
+}
+
+/// Every guest that a roster has or had.
+pub fn guests_of(roster: &RecordView) -> impl Iterator<Item = EntryId> {
+    let fields = roster.fields.keys().chain(roster.departed.keys()).chain(&roster.pending);
+    fields.map(|field| EntryId::of_field(roster.id, field)).filter(|it| it.guest.is_some())
+}
+
 /// The camp and the fate of a report's person, unless an earlier report is theirs too.
 fn latest_news(report: &EntryId, graph: &Graph) -> Option<(String, Fate)> {
     let person = graph.person(report)?;
-    // A file gives a person with no status for somebody who was only seen, and whom nobody has reported.
-    let is_a_report = |it: &&Entry| it.source == Source::Report && !(it.is_as_imported() && it.status() == "unknown");
-    if person.entries.iter().filter(is_a_report).map(|entry| &entry.id).min() != Some(report) {
+    if person.entries.iter().filter(|it| is_a_report(it)).map(|entry| &entry.id).min() != Some(report) {
         return None;
     }
     Some((person.latest()[0].place.key().0, person.fate()?))

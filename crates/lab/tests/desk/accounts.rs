@@ -237,7 +237,7 @@ fn d7_two_desks_that_settle_a_dispute_in_the_same_way_make_no_new_one() {
         },
     );
     south.exchange_with(&north);
-    let settle = |laptop: &Laptop| entries.iter().for_each(|it| _ = keep(laptop, *it, "Market"));
+    let settle = |laptop: &Laptop| entries.iter().for_each(|it| _ = laptop.record(it).send("Market", &[]));
     Laptop::apart([&mut north, &mut south], settle, settle);
     for entry in entries {
         assert_eq!(north.values(entry, "status").len(), 2, "both settlements are here");

@@ -9,6 +9,7 @@ mod backups;
 mod browser;
 mod care;
 mod casework;
+mod counting;
 mod doubtful_cells;
 mod exchange;
 mod imports;

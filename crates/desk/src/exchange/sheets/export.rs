@@ -78,8 +78,8 @@ pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
         let redundant: BTreeSet<_> = stored.iter().filter(|it| twins.is_redundant(it)).map(|it| &it.id).collect();
         let guests =
             page.values().flat_map(|roster| Entry::all_in(roster, now)).filter(|it| !redundant.contains(&it.id));
-        let public: BTreeSet<_> =
-            screen.public(device, guests.collect(), now).await?.0.into_iter().map(|it| it.id).collect();
+        let (public, graph) = screen.public(device, guests.collect(), now).await?;
+        let public: BTreeSet<_> = public.into_iter().map(|it| it.id).filter(|it| !graph.is_dead(it)).collect();
         for guest in stored.iter().filter(|guest| public.contains(&guest.id)) {
             if guest.is_incomplete() {
                 download.lacks(Lack::Details, guest.id.record);

@@ -68,7 +68,17 @@ async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         @if !is_shelter(&visit) { p.notice { (say!("overview.only_at_a_shelter")) } }
         @if unplaced > 0 { p.notice.warning { (say!("overview.unplaced", n = unplaced)) } }
         @for (camp, at) in overview.camps.iter().filter_map(|camp| Some((&camp.name, camp.unconfirmed_position?))) {
-            p.notice.warning { (say!("overview.unconfirmed", camp = camp, position = format!("{:.4}, {:.4}", at.latitude, at.longitude))) }
+            div.notice.warning.partial {
+                span { (say!("overview.unconfirmed", camp = camp, position = format!("{:.4}, {:.4}", at.latitude, at.longitude))) }
+                @if is_shelter(&visit) {
+                    (form::action("/overview/position", html! {
+                        (form::hidden("camp", camp))
+                        (form::hidden("latitude", &at.latitude.to_string()))
+                        (form::hidden("longitude", &at.longitude.to_string()))
+                        button { (say!("overview.confirm_position")) }
+                    }))
+                }
+            }
         }
         (map::of_traffic(&overview))
         @for table in traffic::tables(&overview) { (table.show()) }

@@ -117,6 +117,11 @@ impl Twins {
         Ok(Self::merge(device, vec![view.clone()]).await?.pop().flatten().unwrap_or(view))
     }
 
+    /// The fields to write with a new count of a supply that `merge` gave, so that it replaces its twins' counts too.
+    pub fn notes_for_a_recount(merged: &RecordView) -> Vec<(String, serde_json::Value)> {
+        notes_for_a_count(merged, &BTreeSet::new())
+    }
+
     /// The edit that keeps one of the values that an entry and its twins show in a field. Nothing if no twin has a part in it.
     pub async fn keeping(
         device: &Device,
@@ -127,7 +132,7 @@ impl Twins {
         let merged = Self::merge_one(device, view.clone()).await?;
         let Some(kept) = merged.values(field).find(|value| value.by == keep) else { return Ok(None) };
         let mut edit = setting(field, kept.value.clone());
-        let notes = notes_for_a_count(&merged, &BTreeSet::new());
+        let notes = Self::notes_for_a_recount(&merged);
         if field != QUANTITY || notes.is_empty() {
             return Ok(view.values(field).all(|own| own.by != keep).then_some(edit));
         }

@@ -1,0 +1,120 @@
+//! Renaming a roster, and renaming or recounting a supply.
+
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::{Extension, Form};
+use floodline_api::{Edit, ITEM, Kind, Place, RecordId, RecordView};
+use maud::{Markup, html};
+use serde_json::json;
+
+use super::form::{self, Input, PLACE, Shape, Typed, hidden, seen_text};
+use super::frame::Page;
+use super::icons::icon;
+use super::{dispute, rosters, supplies};
+use crate::address::Path;
+use crate::exchange::Twins;
+use crate::fields::{field, seen};
+use crate::problem::{Outcome, Problem};
+use crate::stock::QUANTITY;
+use crate::visit::{Visit, Visitor};
+
+const SHELTER: Input = PLACE.labelled("shelter").required();
+/// It starts empty, so that a change of name never writes a count that nobody has made.
+const RECOUNT: Input = Input::new(QUANTITY, Shape::Number(supplies::MOST)).labelled("recount");
+const OF_A_SUPPLY: &[Input] =
+    &[RECOUNT, Input::new(ITEM, Shape::Line).required(), Input::new("unit", Shape::Code), SHELTER];
+/// The hidden input that holds the notes for a stock of several copies, as they were when the form was opened.
+const TWINS: &str = "twins";
+
+fn inputs(view: &RecordView) -> &'static [Input] {
+    if view.kind == Some(Kind::Supply) { OF_A_SUPPLY } else { &[SHELTER] }
+}
+
+fn was(input: &Input) -> String {
+    format!("was-{}", input.field)
+}
+
+/// The record as it is stored, and as the lists show it.
+async fn open(visit: &Visit, id: RecordId) -> Outcome<(RecordView, RecordView)> {
+    let is_wanted = |view: &RecordView| matches!(view.kind, Some(Kind::Roster | Kind::Supply));
+    let view = visit.device.read(id).await?.filter(is_wanted).ok_or_else(Problem::not_here)?;
+    Ok((view.clone(), Twins::merge_one(&visit.device, view).await?))
+}
+
+/// The page that lists the record, once it is at `place`.
+fn listed_at(view: &RecordView, place: &Place) -> String {
+    if view.kind == Some(Kind::Supply) { supplies::address_of(place) } else { format!("/rosters/{}", view.id) }
+}
+
+fn page(listed: &RecordView, typed: &Typed, now: i64) -> Page {
+    let is_supply = listed.kind == Some(Kind::Supply);
+    let (section, title) = if is_supply {
+        ("supplies", say!("supplies.correct_title"))
+    } else {
+        ("rosters", say!("rosters.rename_title"))
+    };
+    let inputs = inputs(listed);
+    let body = html! {
+        h1 { (title) }
+        @if is_supply { p.lead { (say!("supplies.now", item = field(listed, ITEM), stock = supplies::stock_text(listed))) } }
+        div.sheet { (dispute::show_all(&listed.id.into(), listed, inputs.iter().map(|input| input.field), now)) }
+        div.card.sheet {
+            (form::post(&format!("/{section}/{}/edit", listed.id), typed, html! {
+                @for name in ["seen", "version", TWINS] { (hidden(name, typed.get(name))) }
+                @for name in inputs.iter().map(was) { (hidden(&name, typed.get(&name))) }
+                (form::inputs(inputs, typed))
+                div.actions {
+                    button.primary { (icon("tick")) (say!("form.save")) }
+                    a.button href=(listed_at(listed, &Place::of(listed))) { (say!("form.cancel")) }
+                }
+            }))
+        }
+    };
+    Page::new(section, title, body)
+}
+
+pub async fn form(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcome<Markup> {
+    let ((view, listed), mut typed) = (open(&visit, id).await?, Typed::default());
+    for input in inputs(&view).iter().filter(|input| input.field != QUANTITY) {
+        typed.0.extend([input.field.into(), was(input)].map(|name| (name, field(&view, input.field))));
+    }
+    let shown = seen(&view, |field| inputs(&view).iter().any(|input| input.field == field));
+    typed.0.insert("seen".into(), seen_text(&shown));
+    typed.0.insert("version".into(), json!(view.version).to_string());
+    typed.0.insert(TWINS.into(), json!(Twins::notes_for_a_recount(&listed)).to_string());
+    Ok(visit.show(page(&listed, &typed, visit.device.now())).await)
+}
+
+/// A recount replaces only the count that the form showed. If an amount has arrived since, both counts are kept.
+pub async fn save(Extension(visit): Visitor, Path(id): Path<RecordId>, Form(typed): Form<Typed>) -> Outcome<Response> {
+    let (view, listed) = open(&visit, id).await?;
+    let save = async {
+        let mut edit = Edit::default();
+        for input in inputs(&view).iter().filter(|it| !it.is_unchanged(typed.get(&was(it)), typed.get(it.field))) {
+            match input.read(typed.get(input.field))? {
+                Some(value) => drop(edit.set.insert(input.field.into(), value)),
+                None => edit.unset.extend((input.field != QUANTITY).then(|| input.field.into())),
+            }
+        }
+        let place = Place { name: typed.get(SHELTER.field).into(), ..Place::of(&view) };
+        if edit == Edit::default() {
+            return Ok(Redirect::to(&listed_at(&view, &place)).into_response());
+        }
+        if view.kind == Some(Kind::Roster)
+            && typed.answer().is_empty()
+            && let Ok(Some(question)) = rosters::second_roster(&visit, &typed, &place, Some(id)).await
+        {
+            return Ok(visit.ask("rosters", question, &typed).await);
+        }
+        if edit.set.contains_key(QUANTITY) {
+            edit.set.extend(serde_json::from_str::<Vec<(String, _)>>(typed.get(TWINS)).unwrap_or_default());
+        }
+        edit.version = serde_json::from_str(typed.get("version")).ok();
+        let written = visit.device.edit(id, edit, typed.seen(), typed.key()).await?;
+        let name = if view.kind == Some(Kind::Supply) { typed.get(ITEM) } else { &place.name };
+        Ok(visit
+            .wrote(&written, id.into(), say!("sent.edit", name = name), &listed_at(&view, &place))
+            .await
+            .into_response())
+    };
+    Ok(visit.or_again(save.await, page(&listed, &typed, visit.device.now())).await)
+}
