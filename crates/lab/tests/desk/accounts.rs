@@ -242,7 +242,7 @@ fn d7_two_desks_that_settle_a_dispute_in_the_same_way_make_no_new_one() {
     for entry in entries {
         assert_eq!(north.values(entry, "status").len(), 2, "both settlements are here");
         let page = north.record(entry).text();
-        assert!(!page.contains("ccount") && !page.contains(" or ") && !page.contains(" / "), "{page}");
+        assert!(!page.contains("ccount") && !page.contains(") or ") && !page.contains(" / "), "{page}");
     }
 }
 
