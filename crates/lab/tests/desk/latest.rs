@@ -134,10 +134,11 @@ fn no_id_decides_which_of_two_confirmed_men_is_the_reports() {
         men.iter().for_each(|man| laptop.record(report).judge(man, true));
         laptop.record(men[0]).judge(men[1], false);
         assert!(laptop.card(report).contains("Verdicts differ"));
-        assert_eq!(laptop.fates(), [1, 0, 0, 0]);
+        // One of the two men is dead, whoever he is.
+        assert_eq!(laptop.fates(), [1, 0, 1, 0]);
         laptop.record(report).judge(men[0], false);
         assert!(!laptop.card(report).contains("Verdicts differ"));
-        assert_eq!(laptop.fates(), if statuses[1] == "dead" { [0, 0, 1, 0] } else { [0, 1, 0, 0] });
+        assert_eq!(laptop.fates(), if statuses[1] == "dead" { [0, 0, 1, 0] } else { [0, 1, 1, 0] });
     }
 }
 
