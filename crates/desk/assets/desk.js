@@ -28,7 +28,19 @@ const isSearch = (form) => form.getAttribute("role") === "search";
 let hasTyped = false;
 addEventListener("input", ({ target: { form } }) => (hasTyped ||= form?.method === "post" && !isSearch(form)));
 
+// Cards keep their places, so that a click cannot land on one that has not been read. One that has gone leaves its space.
+function swapCards(region, fresh) {
+  const cards = (parent) => new Map([...parent.querySelectorAll("[data-card]")].map((card) => [card.dataset.card, card]));
+  const [shown, current] = [cards(region), cards(fresh)];
+  for (const [, card] of [...shown].filter(([id]) => !current.has(id))) {
+    Object.assign(card.style, { boxSizing: "border-box", height: `${card.getBoundingClientRect().height}px` });
+    card.replaceChildren(region.dataset.gone);
+  }
+  [...shown.values()].at(-1).after(...[...current].filter(([id]) => !shown.has(id)).map(([, card]) => card));
+}
+
 function swap(region, fresh) {
+  if (region.querySelector("[data-card]")) return swapCards(region, fresh);
   const controls = () => [...region.querySelectorAll("a, button")];
   // Many buttons share their words and their address, and differ only in what their forms would send.
   const sent = (form) => [...new FormData(form)].filter(([name]) => name !== "key");

@@ -47,12 +47,14 @@ function speak(tags) {
 // Each of the visitor's moves between these raises its `version`, and the shelter goes by the highest that it has seen.
 // `told` is the version that the shelter has answered for. `shelter` is stored before anything is sent, and no other
 // takes the draft. `wrong` names an input that was refused, and `isLate` says that staff had accepted another version.
-// `tried` is the version that was last sent, with or without an answer.
+// `tried` is the version that was last sent, with or without an answer. `camp` is where it was first sent, and so where
+// its place is. `notBefore` is the time at the last shelter that the phone had heard when the draft was dated.
 
 const newDraft = (form) =>
   ({ key: crypto.getRandomValues(new Uint32Array(4)).join("-"), form, state: "writing", version: 0 });
 const moved = (draft, state, changes) => ({ ...draft, state, version: draft.version + 1, ...changes });
 const deleted = (draft) => draft.shelter === undefined ? null : moved(draft, "deleted", { values: null, wrong: null });
+const datedNow = () => ({ writtenAt: Date.now(), notBefore: nearby.time });
 const isTold = (draft) => draft.told === draft.version;
 const isHandedIn = (draft) => draft.state === "done" || (draft.state === "ready" && isTold(draft));
 
@@ -144,7 +146,9 @@ async function findShelter() {
   const response = await request(`${location.pathname}?who`, { method: "HEAD", cache: "no-store" }).catch(() => null);
   if (!response || !response.ok || response.redirected) return false;
   // A shelter that has not been upgraded yet gives no name. It takes drafts, but cannot say what became of them.
-  Object.assign(nearby, { name: response.headers.get("floodline-shelter") || "", heardAt: Date.now() });
+  const [name, camp, time] = ["shelter", "camp", "time"].map((about) => response.headers.get(`floodline-${about}`) || "");
+  Object.assign(nearby, { name, camp: decodeURIComponent(camp), time: time || nearby.time, heardAt: Date.now() });
+  if (time) transact("settings", "readwrite", (settings) => settings.put(time, "time")).catch(() => {});
   return true;
 }
 
@@ -165,11 +169,13 @@ const isDue = (draft) => !isTold(draft) && draft.state !== "done" &&
 
 // Tells the shelter of a draft's latest version, and gives false if it did not take it. A repeat counts once.
 async function send(known) {
-  const sending = (it) => ({ ...it, shelter: it.shelter || nearby.name, tried: it.version, isRepeat: it.tried === it.version });
+  const sending = (it) =>
+    ({ ...it, shelter: it.shelter || nearby.name, camp: it.camp || nearby.camp, tried: it.version, isRepeat: it.tried === it.version });
   const draft = await modify(known, (it) => (isDue(it) ? sending(it) : it));
   if (!draft || !isDue(draft)) return true;
   const { key, version, state, values, writtenAt } = draft;
   const contents = state === "ready" ? { ...values, waited: Math.floor((Date.now() - writtenAt) / 1000) } : { deleted: "yes" };
+  if (nearby.name && state === "ready") Object.assign(contents, { "first-camp": draft.camp, "not-before": draft.notBefore || "" });
   if (nearby.name && (draft.wasLost || draft.isRepeat)) contents.again = "yes";
   if (!nearby.name && (version > 1 || contents.deleted)) contents["first-key"] = key;
   const { receipt, input } = await post(draft.shelter, { ...contents, key, version });
@@ -344,12 +350,15 @@ async function keep(form) {
   let kept = held && await modify(held, (draft) => {
     isOurs = isAsHeld(draft, held);
     if (!isOurs) return draft;
-    // A report is dated by when its words were first finished, which may be days before it is sent.
-    const isFinished = draft.version || haveSameWords(...[draft.values, values].map(({ withheld, ...words }) => words));
-    return isEmpty ? deleted(draft) : { ...draft, values, writtenAt: isFinished ? draft.writtenAt : Date.now() };
+    // A report is dated by when its words were first finished, which may be days before it is sent. After that, only
+    // another place or status is fresh news.
+    const news = ({ withheld, ...words }) => (draft.version ? { place: words.place, status: words.status } : words);
+    const isFresh = !haveSameWords(news(draft.values), news(values));
+    const camp = draft.values.place === values.place ? draft.camp : undefined;
+    return isEmpty ? deleted(draft) : { ...draft, values, camp, ...(isFresh && datedNow()) };
   });
   if (isEmpty) return void inForm.delete(form.id);
-  if (!isOurs) kept = await add({ ...newDraft(form.id), values, writtenAt: Date.now() });
+  if (!isOurs) kept = await add({ ...newDraft(form.id), values, ...datedNow() });
   inForm.set(form.id, kept);
   return kept;
 }
@@ -376,7 +385,8 @@ async function remove(known) {
 async function sendHere(known) {
   const draft = (await drafts()).find(({ key, state }) => key === known.key && state === "ready");
   if (!draft) return;
-  await add(moved(newDraft(draft.form), "ready", { values: draft.values, writtenAt: draft.writtenAt }));
+  const { values, writtenAt, notBefore, camp } = draft;
+  await add(moved(newDraft(draft.form), "ready", { values, writtenAt, notBefore, camp }));
   await modify(draft, deleted);
 }
 
@@ -384,7 +394,10 @@ async function sendHere(known) {
 async function submit(form) {
   const { name, looks = "" } = valuesOf(form);
   if (!/[^\s\p{Cf}]/u.test(name + looks)) return complain(form, "name", "name-or-looks");
+  const tooLong = inputsOf(form).find((input) => [...input.value].length > input.dataset.most);
+  if (tooLong) return complain(form, tooLong.name, "too-long");
   byId("problem").hidden = true;
+  if (await wasSentByAnotherTab(form)) return finish(form);
   const kept = await keep(form);
   let draft = await modify(kept, (it) => moved(it, "ready", { values: kept.values, wrong: null, endedAt: undefined }));
   if (unstored.has(draft.key)) {
@@ -398,6 +411,16 @@ async function submit(form) {
   }
   // Something was typed or ticked while this was under way, which begins a change.
   if (touched.has(form)) return inForm.set(form.id, await modify(draft, (it) => moved(it, "writing", { values: kept.values })));
+  return finish(form);
+}
+
+async function wasSentByAnotherTab(form) {
+  const held = inForm.get(form.id);
+  if (!held || !haveSameWords(held.values, valuesOf(form))) return false;
+  return (await drafts()).some(({ key, state }) => key === held.key && ["ready", "done"].includes(state));
+}
+
+async function finish(form) {
   clear(form);
   form.parentElement.open = false;
   sendNow();
@@ -445,18 +468,20 @@ async function resume() {
 }
 
 async function start() {
-  findShelter();
+  const search = findShelter();
   const preferred = [new URLSearchParams(location.search).get("language"), ...navigator.languages, "en"];
   speak(preferred);
   try {
     speak([await transact("settings", "readonly", (settings) => settings.get("language")), ...preferred]);
+    const lastHeard = await transact("settings", "readonly", (settings) => settings.get("time"));
+    nearby.time ||= lastHeard;
     byId("out-of-range").hidden = false;
   } catch {
     // A browser with no storage can still send while it is in range.
   }
   await act(resume);
-  // Brings the browser's copy of this page up to date for next time, if the shelter is in range.
-  fetch(location.href, { cache: "no-cache" }).then((response) => response.text()).catch(() => {});
+  // Brings the browser's copy of this page up to date for next time. Any other answer than a shelter's would replace it too.
+  search.then(() => nearby.name && fetch(location.href, { cache: "no-cache" }).then((response) => response.text())).catch(() => {});
   keepSending();
 }
 

@@ -67,6 +67,7 @@ late-delete-next = Staff had already accepted it, and others may see it. Go to t
 out-of-range = Away from the shelter you can still write drafts here. Bookmark this page, and do not reload it while you are away. A private tab forgets its drafts when it is closed.
 
 check-this = Please check this answer.
+too-long = This is too long. Please shorten it.
 name-or-looks = Give a name, or say how they can be recognised.
 not-sent = That was not sent. Try again on the shelter’s Wi-Fi, or go to the desk.
 cannot-keep = This browser cannot keep drafts, so leave this page open.

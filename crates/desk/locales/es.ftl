@@ -67,6 +67,7 @@ late-delete-next = El personal ya lo había aceptado y otros pueden verlo. Vaya 
 out-of-range = Lejos del albergue puede seguir escribiendo borradores aquí. Añada esta página a sus marcadores y no la recargue mientras esté lejos. Una pestaña privada pierde sus borradores al cerrarse.
 
 check-this = Revise esta respuesta.
+too-long = Es demasiado largo. Acórtelo.
 name-or-looks = Indique un nombre o cómo se puede reconocer a la persona.
 not-sent = No se ha enviado. Inténtelo de nuevo en el wifi del albergue o vaya al mostrador.
 cannot-keep = Este navegador no puede conservar borradores, así que deje esta página abierta.

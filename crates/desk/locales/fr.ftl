@@ -67,6 +67,7 @@ late-delete-next = Le personnel l’avait déjà accepté, et d’autres peuvent
 out-of-range = Loin du centre, vous pouvez encore écrire des brouillons ici. Ajoutez cette page à vos favoris et ne l’actualisez pas tant que vous êtes loin. Un onglet privé perd ses brouillons à sa fermeture.
 
 check-this = Veuillez vérifier cette réponse.
+too-long = C’est trop long. Veuillez le raccourcir.
 name-or-looks = Donnez un nom, ou dites comment reconnaître la personne.
 not-sent = L’envoi n’a pas eu lieu. Réessayez sur le Wi-Fi du centre, ou allez à l’accueil.
 cannot-keep = Ce navigateur ne peut pas garder de brouillons : laissez cette page ouverte.

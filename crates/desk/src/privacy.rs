@@ -14,17 +14,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::device::{Device, MarkLists};
-use crate::entry::{Entry, EntryId};
+use crate::entry::{Entry, EntryId, Source, TOLD_BY};
 use crate::news::Person;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
+use crate::tray;
 
 /// The kiosk does not answer to initials or to one part of a name, so it cannot be used to browse. Nor does it guess.
 const KIOSK_AGREEMENT: Agreement = Agreement::Likely;
 const KIOSK_PEOPLE: usize = 8;
 /// How many hits are looked into at a time, until there are enough people.
 const KIOSK_BATCH: usize = 32;
+/// A name is looked for in a longer text as a run of at most this many words.
+const MAX_WORDS_OF_A_MENTION: usize = 3;
 
 /// Decides who is withheld. Keep one for the length of an export: it notices marks and entries that arrive meanwhile.
 #[derive(Default)]
@@ -36,6 +39,8 @@ pub struct Screen {
     held_back: BTreeSet<EntryId>,
     /// Each name that a listed entry has had.
     names: Lookalikes<EntryId>,
+    /// The names on the tray's cards that ask for a mark, as a list and for looking up.
+    asked: (Vec<String>, Lookalikes<()>),
     withheld_count: u64,
 }
 
@@ -48,9 +53,16 @@ impl Screen {
     }
 
     async fn refresh(&mut self, device: &Device) -> Outcome<()> {
+        // A card's mark is written before the card leaves the tray, so reading in this order misses neither.
+        let asked = device.rows(|rows| Ok(tray::withheld_names(rows))).await?;
         let source = device.marks().await?.map_err(Problem::may_lack_marks)?;
         if source != self.source {
             *self = Self { withheld_count: self.withheld_count, ..Self::new(source) };
+        }
+        if asked != self.asked.0 {
+            let mut names = Lookalikes::for_marks();
+            asked.iter().for_each(|name| names.add(name, ()));
+            self.asked = (asked, names);
         }
         Ok(())
     }
@@ -63,15 +75,20 @@ impl Screen {
         }
         let listed = all().map(|marked| marked.entry.clone()).collect();
         let held_back = source.held_back.iter().map(|marked| marked.entry.clone()).collect();
-        Self { listed, held_back, names, source, withheld_count: 0 }
+        Self { listed, held_back, names, source, ..Self::default() }
     }
 
     /// Those of the entries that may go on paper or into a file, with the graph that tells whose they are.
     /// Give it a page of entries at a time.
     pub async fn public(&mut self, device: &Device, mut entries: Vec<Entry>, now: i64) -> Outcome<(Vec<Entry>, Graph)> {
         let mut graph = Graph::around(device, entries.clone(), now).await?;
-        let withheld =
+        let mut withheld =
             self.withheld(device, &mut graph, entries.iter().map(|entry| entry.id.clone()).collect()).await?;
+        for entry in &entries {
+            if self.has_a_marked_name_in_its_place(device, &mut graph, entry).await? {
+                withheld.insert(entry.id.clone());
+            }
+        }
         entries.retain(|entry| graph.shown(&entry.id).is_some());
         self.withheld_count += entries.extract_if(.., |entry| withheld.contains(&entry.id)).count() as u64;
         Ok((entries, graph))
@@ -117,6 +134,34 @@ impl Screen {
         Ok(all)
     }
 
+    /// Whether an entry's place tells where a marked person is, as in "Tent 12, with Ana Ruiz". A guest's is the roster's.
+    async fn has_a_marked_name_in_its_place(
+        &mut self,
+        device: &Device,
+        graph: &mut Graph,
+        entry: &Entry,
+    ) -> Outcome<bool> {
+        Ok(entry.source != Source::Guest && self.names_somebody(device, graph, &entry.place.name, 0).await?)
+    }
+
+    /// Whether some neighbouring words of a text are likely to be a marked person's name, and leave `spare` others.
+    async fn names_somebody(&mut self, device: &Device, graph: &mut Graph, text: &str, spare: usize) -> Outcome<bool> {
+        let words = Vec::from_iter(
+            text.split(|it: char| it.is_whitespace() || ",;()/&+،、，".contains(it)).filter(|it| !it.is_empty()),
+        );
+        let mut bearers = BTreeSet::new();
+        let longest = MAX_WORDS_OF_A_MENTION.min(words.len().saturating_sub(spare));
+        for run in (1..=longest).flat_map(|length| words.windows(length)) {
+            let (name, least) = (run.join(" "), if run.len() == 1 { Agreement::Same } else { Agreement::Likely });
+            if self.asked.1.of(&name).iter().any(|&(_, agreement)| agreement >= least) {
+                return Ok(true);
+            }
+            bearers.extend(self.names.of(&name).into_iter().filter(|it| it.1 >= least).map(|it| it.0.clone()));
+        }
+        graph.look_up(device, bearers.clone()).await?;
+        Ok(bearers.iter().flat_map(|id| graph.possibly(id)).any(|id| self.is_marked(graph, id)))
+    }
+
     /// Those of these entries, which are in the graph, that a mark covers.
     async fn withheld(&mut self, device: &Device, graph: &mut Graph, ids: Vec<EntryId>) -> Outcome<BTreeSet<EntryId>> {
         // The marks are read after the entries, so they are at least as new.
@@ -126,12 +171,23 @@ impl Screen {
             alike.entry(entry.id.clone()).or_insert_with(|| self.marks_like(entry));
         }
         graph.look_up(device, alike.values().flatten().cloned().collect()).await?;
+        // These have a name that a card in the tray asks to withhold, or a marked name beside their own.
+        let mut named = BTreeSet::new();
+        for id in alike.keys() {
+            for name in graph.get(id).map(|entry| entry.names.clone()).unwrap_or_default() {
+                if !self.asked.1.of(&name).is_empty() || self.names_somebody(device, graph, &name, 2).await? {
+                    named.insert(id.clone());
+                }
+            }
+        }
         if graph.cut_short {
             return Err(Problem::may_lack_marks(floodline_api::Doubt::NoAnswer));
         }
         let is_covered = |id: &EntryId| {
             let mut alike = alike.get(id).into_iter().flatten();
-            self.is_marked(graph, id) || alike.any(|other| self.shares_protection(graph, id, other))
+            named.contains(id)
+                || self.is_marked(graph, id)
+                || alike.any(|other| self.shares_protection(graph, id, other))
         };
         Ok(ids.iter().filter(|id| graph.possibly(id).into_iter().any(is_covered)).cloned().collect())
     }
@@ -199,6 +255,21 @@ pub struct PublicPerson {
     pub news: PublicNews,
 }
 
+impl PublicPerson {
+    /// Whether the two have one name and age, and were at the same places at about the same times.
+    fn repeats(&self, other: &Self) -> bool {
+        let (PublicNews::Safe { age, places }, PublicNews::Safe { age: theirs, places: others }) =
+            (&self.news, &other.news)
+        else {
+            return false;
+        };
+        let is_same = |((place, seen), (other, at)): (&(Place, Seen), &(Place, Seen))| {
+            place.key() == other.key() && seen.from.abs_diff(at.from) <= tray::SAME_TIME_WITHIN_S
+        };
+        (&self.name, age, places.len()) == (&other.name, theirs, others.len()) && places.iter().zip(others).all(is_same)
+    }
+}
+
 pub enum PublicNews {
     Safe {
         /// The lowest and the highest.
@@ -247,7 +318,19 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<Publ
     let (mut shown, has_more) = (Vec::new(), people.len() > KIOSK_PEOPLE);
     for person in people.into_iter().take(KIOSK_PEOPLE) {
         let around = Around::find(device, &mut graph, &person, &mut namesakes, now).await?;
-        shown.push(PublicPerson { name: person.principal().title(), news: public_news(&person, &around) });
+        let mut news = public_news(&person, &around);
+        for entry in person.latest() {
+            if screen.has_a_marked_name_in_its_place(device, &mut graph, entry).await? {
+                news = PublicNews::AskAtTheDesk;
+            }
+        }
+        // Two shelters that were apart may both have accepted one visitor's draft.
+        let public = PublicPerson { name: person.principal().title(), news };
+        let is_a_double = shown.iter().any(|it| public.repeats(it))
+            && device.read(person.principal().id.record).await?.is_some_and(|it| it.fields.contains_key(TOLD_BY));
+        if !is_a_double {
+            shown.push(public);
+        }
     }
     Ok(PublicResults { people: shown, has_more, coverage: namesakes[name].coverage.clone() })
 }

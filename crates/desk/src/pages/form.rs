@@ -230,7 +230,7 @@ impl Input {
                         }
                     }
                 },
-                Shape::Prose => label.field { (label) textarea name=(field) rows="3" maxlength=(MAX_PROSE) dir="auto" { (value) } },
+                Shape::Prose => label.field { (label) textarea name=(field) rows="3" dir="auto" { (value) } },
                 Shape::Tick => label.field.check {
                     // A box that is not ticked sends nothing, which would look like an input that the form lacked.
                     (hidden(field, ""))
@@ -239,7 +239,7 @@ impl Input {
                 },
                 Shape::Line | Shape::Code | Shape::Brief | Shape::Age => label.field.short[matches!(self.shape, Shape::Code | Shape::Age)] {
                     (label)
-                    input name=(field) value=(value) required[required] maxlength=(MAX_LINE) dir="auto" spellcheck="false";
+                    input name=(field) value=(value) required[required] dir="auto" spellcheck="false";
                 },
                 Shape::Number(_) => label.field.short {
                     (label) input name=(field) value=(value) required[required] inputmode="numeric";

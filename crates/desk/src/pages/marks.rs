@@ -135,7 +135,13 @@ pub fn marked<'a>(graph: &'a Graph, id: &'a EntryId) -> Marked<'a> {
     Marked { own, others }
 }
 
-async fn set_mark(device: &Device, entry: &Entry, withheld: bool, seen: Vec<UpdateId>, key: &str) -> Outcome<Written> {
+pub(super) async fn set_mark(
+    device: &Device,
+    entry: &Entry,
+    withheld: bool,
+    seen: Vec<UpdateId>,
+    key: &str,
+) -> Outcome<Written> {
     let mut edit = setting(entry.id.mark(WITHHELD), withheld);
     edit.set.insert(entry.id.mark(WITHHELD_AS), json!([entry.name.chars().take(MAX_NAME_CHARS).collect::<String>()]));
     device.edit(entry.id.record, edit, seen, fingerprint([key, &entry.id.to_string(), &entry.name])).await

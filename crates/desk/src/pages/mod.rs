@@ -59,6 +59,7 @@ pub fn routes() -> Router {
         .route("/tray/poster", get(poster::page))
         .route("/tray/{ticket}/accept", post(tray::accept))
         .route("/tray/{ticket}/discard", post(tray::discard))
+        .route("/tray/{ticket}/drop", post(tray::drop_card))
         .route("/tray/{ticket}/discard-all", post(tray::discard_all))
         .merge(fleet::routes())
         .route_layer(from_fn(shelters_only));

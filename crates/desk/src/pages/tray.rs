@@ -2,7 +2,8 @@
 
 use axum::Extension;
 use axum::response::Redirect;
-use floodline_api::{Kind, LOOKS, PLACE, RELATIVES, SEEN_AT};
+use floodline_api::{CAMP, Kind, LOOKS, PLACE, Place, RELATIVES, SEEN_AT};
+use floodline_names::{Agreement, compare};
 use maud::{Markup, html};
 use serde_json::Value;
 
@@ -10,12 +11,14 @@ use super::frame::{Page, TRAY};
 use super::icons::icon;
 use super::parts::{self, field_label, field_value};
 use super::visitors::Language;
-use super::{form, person};
+use super::{form, marks, person};
 use crate::address::Path;
+use crate::age::Age;
 use crate::device::Device;
-use crate::entry::{TOLD_BY, WITHHELD, instant};
+use crate::entry::{Entry, TOLD_BY, instant};
 use crate::fields::text;
 use crate::ids::random_text;
+use crate::people::YEARS_OUT_FOR_A_STRANGER;
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
 use crate::tray::{self, Acceptance, Submission, Ticket};
@@ -26,10 +29,8 @@ use crate::words::since;
 const SHOWN: usize = 50;
 /// A phone that has more than this many waiting gets a button that discards them all.
 const MANY: usize = 5;
-/// How many of a name's best hits are compared with a recovered submission.
+/// How many of a name's best hits are compared with a submission.
 const NAMESAKES: u32 = 100;
-/// A phone says only how long a draft has waited, so the date differs a little each time that it is handed in.
-const SAME_TIME_WITHIN_S: u64 = 120;
 /// The order of a card's fields. With its heading, they are all that a visitor can write.
 const FACTS: [&str; 8] = ["age", "sex", PLACE, LOOKS, RELATIVES, "description", "text", "contact"];
 
@@ -48,36 +49,40 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
             a.button href="/tray/poster" { (icon("print")) (say!("tray.poster")) }
         }
         p.lead { (say!("tray.lead")) }
-        div #tray .screen-only data-live {
+        div #tray .screen-only data-live data-gone=(say!("tray.card_gone")) {
             @if is_full { p.notice.warning { (icon("warning")) (say!("tray.full")) } }
             @if tickets.is_empty() { p.empty { (say!("tray.none")) } }
-            @for (ticket, submission) in &oldest { (card(ticket, submission, &tickets, visit.device.now())) }
+            @for (ticket, submission) in &oldest { (card(ticket, submission, &tickets, &visit.device)) }
             @if tickets.len() > SHOWN { p.aside { (say!("device.others", count = tickets.len() - SHOWN)) } }
         }
     };
     Ok(visit.show(Page::new("tray", say!("tray.title"), body).live()).await)
 }
 
-fn card(ticket: &Ticket, submission: &Submission, all: &[Ticket], now: i64) -> Markup {
+fn card(ticket: &Ticket, submission: &Submission, all: &[Ticket], device: &Device) -> Markup {
     let field = |name: &str| submission.fields.get(name).map(text);
     let from_sender: Vec<_> = all.iter().filter(|other| other.has_sender_of(ticket)).collect();
     let action = |ticket: &Ticket, verb: &str, button| form::action(&format!("{TRAY}/{}/{verb}", ticket.0), button);
     let language = Language::of(&submission.language).text("language-name");
+    let question = if submission.is_withheld() { say!("tray.discard_marked_sure") } else { say!("tray.discard_sure") };
     html! {
-        article.card.watch {
+        article.card.watch data-card=(ticket.0) {
             // The script swaps the list only when its text changes, and two cards can have the same words.
             span hidden { (ticket.0) }
             div.who {
                 h2 { bdi { (field("name").unwrap_or_else(|| say!("person.name_unknown"))) } }
                 (parts::status(&field("status").unwrap_or_default()))
-                @if submission.fields.contains_key(WITHHELD) { (parts::withheld()) }
+                @if submission.is_withheld() { (parts::withheld()) }
             }
-            p.aside { (say!("tray.written", when = since(submission.written_at, now), language = language)) }
+            p.aside { (say!("tray.written", when = since(submission.written_at, device.now()), language = language)) }
             @if submission.is_correction { p.notice.warning { (icon("warning")) span { (say!("tray.correction")) } } }
             @if submission.is_recovered { p.notice { (say!("tray.recovered")) } }
             dl.facts {
                 @for name in FACTS.into_iter().chain([TOLD_BY]) {
                     @if let Some(value) = submission.fields.get(name) { dt { (field_label(name)) } dd { (field_value(name, value)) } }
+                }
+                @if let Some(camp) = field(CAMP).filter(|camp| camp != device.camp()) {
+                    dt { (say!("tray.first_camp")) } dd { bdi { (camp) } }
                 }
                 @if let Some((day, time)) = field(SEEN_AT).and_then(|at| Seen::parse(&at)).map(Seen::day_and_time) {
                     dt { (field_label(SEEN_AT)) } dd { (day) " " (time) }
@@ -86,8 +91,13 @@ fn card(ticket: &Ticket, submission: &Submission, all: &[Ticket], now: i64) -> M
             div.actions {
                 (action(ticket, "accept", html! { button.good { (icon("tick")) (say!("tray.accept")) } }))
                 (action(ticket, "discard", html! {
-                    button data-confirm=(say!("tray.discard_sure")) { (icon("cross")) (say!("tray.discard")) }
+                    button data-confirm=(question) { (icon("cross")) (say!("tray.discard")) }
                 }))
+                @if submission.is_withheld() {
+                    (action(ticket, "drop", html! {
+                        button.quiet data-confirm=(say!("tray.drop_sure")) { (say!("tray.drop")) }
+                    }))
+                }
                 @if let Some(last) = from_sender.last().filter(|_| from_sender.len() > MANY) {
                     (action(last, "discard-all", html! {
                         button.quiet data-confirm=(say!("tray.discard_all_sure", count = from_sender.len())) {
@@ -104,17 +114,25 @@ fn card(ticket: &Ticket, submission: &Submission, all: &[Ticket], now: i64) -> M
 async fn is_on_record(device: &Device, submission: &Submission) -> Outcome<bool> {
     let Some(name) = submission.fields.get("name").map(text) else { return Ok(false) };
     let is_same = |ours: &Value, theirs: &Value| match (instant(&text(ours)), instant(&text(theirs))) {
-        (Some(ours), Some(theirs)) => ours.abs_diff(theirs) <= SAME_TIME_WITHIN_S,
+        (Some(ours), Some(theirs)) => ours.abs_diff(theirs) <= tray::SAME_TIME_WITHIN_S,
         _ => ours == theirs,
     };
     for hit in device.search(&name, NAMESAKES, false).await?.hits {
         let Some(record) = device.read(hit.record).await? else { continue };
-        let says = |(field, ours): (&String, &Value)| record.values(field).any(|theirs| is_same(ours, &theirs.value));
+        let says = |(field, ours): (&String, &Value)| {
+            let is_its_camp = field == CAMP && Place::all(&record).iter().any(|place| *ours == place.camp);
+            is_its_camp || record.values(field).any(|theirs| is_same(ours, &theirs.value))
+        };
         if submission.fields.iter().all(says) {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+async fn waiting(device: &Device, ticket: &Ticket) -> Outcome<Option<Submission>> {
+    let ticket = ticket.clone();
+    device.rows(move |rows| Ok(tray::get(rows, &ticket))).await
 }
 
 async fn remove(device: &Device, ticket: Ticket) -> Outcome<()> {
@@ -127,9 +145,9 @@ async fn remove(device: &Device, ticket: Ticket) -> Outcome<()> {
 
 /// The submission leaves the tray only once its record is on disk, so a crash in between loses nothing.
 pub async fn accept(Extension(mut visit): Visitor, Path(ticket): Path<Ticket>) -> Outcome<Redirect> {
-    let sought = ticket.clone();
-    let waiting = visit.device.rows(move |rows| Ok(tray::get(rows, &sought))).await?;
-    let is_double = match waiting.filter(|it| it.is_recovered) {
+    // Another laptop may have accepted the same draft. After a crash here, the write is repeated under its first key.
+    let is_double = match waiting(&visit.device, &ticket).await?.filter(|it| it.is_recovered || it.acceptance.is_none())
+    {
         Some(submission) => is_on_record(&visit.device, &submission).await?,
         None => false,
     };
@@ -158,7 +176,26 @@ pub async fn accept(Extension(mut visit): Visitor, Path(ticket): Path<Ticket>) -
     Ok(visit.wrote(&written, entry, what, &next).await)
 }
 
+/// A card is often discarded as a double. Its "do not disclose" then passes to the cards and the entries that it doubles.
 pub async fn discard(Extension(visit): Visitor, Path(ticket): Path<Ticket>) -> Outcome<Redirect> {
+    let (device, card) = (&visit.device, waiting(&visit.device, &ticket).await?.filter(Submission::is_withheld));
+    if let Some(name) = card.as_ref().and_then(Submission::name) {
+        let sought = name.to_owned();
+        device.rows(move |rows| tray::withhold_cards_of(rows, &sought)).await?;
+        let (hits, key) = (device.matches(name).await?.hits, device.handle.key_prefix().await?.key(&random_text()));
+        let doubles = hits.iter().filter(|hit| compare(name, &hit.name) >= Agreement::Likely);
+        let ages = Age::of(card.iter().filter_map(|card| card.fields.get("age")));
+        for entry in doubles.filter_map(|hit| Entry::of_hit(hit, device.now())) {
+            if !entry.is_withheld() && entry.could_be(ages, "", YEARS_OUT_FOR_A_STRANGER) {
+                marks::set_mark(device, &entry, true, Vec::new(), &key).await?;
+            }
+        }
+    }
+    drop_card(Extension(visit), Path(ticket)).await
+}
+
+/// Discards a card together with any request that it makes.
+pub async fn drop_card(Extension(visit): Visitor, Path(ticket): Path<Ticket>) -> Outcome<Redirect> {
     let removal = visit.device.rows(move |rows| {
         // Staff must not be left to think that they have stopped something which a colleague has accepted.
         tray::discard(rows, &ticket).then(|| Redirect::to(TRAY)).ok_or_else(|| Problem::invalid(say!("tray.gone")))

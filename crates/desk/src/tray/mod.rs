@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use axum::http::StatusCode;
-use floodline_api::Kind;
+use floodline_api::{Kind, WITHHELD};
+use floodline_names::{Agreement, compare};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -31,6 +32,9 @@ const MAX_FROM_ONE_SENDER: usize = 50;
 /// While the tray is less than so many percent full, one address may have so many items waiting. The last places are
 /// thus kept for newcomers, and it takes more addresses to fill the tray than a /24 network has.
 const ALLOWANCES: [(u64, usize); 4] = [(30, MAX_FROM_ONE_SENDER), (60, 6), (80, 2), (100, 1)];
+
+/// A phone says only how long a draft has waited, so the date differs a little each time that it is handed in.
+pub const SAME_TIME_WITHIN_S: u64 = 120;
 
 /// Followed by a `Ticket`: a `Submission`.
 const WAITING: &str = "tray/waiting/";
@@ -54,6 +58,17 @@ pub struct Submission {
     /// It has come back from a backup or a phone after the tray was lost, so staff may have accepted it before.
     #[serde(default)]
     pub is_recovered: bool,
+}
+
+impl Submission {
+    pub fn name(&self) -> Option<&str> {
+        self.fields.get("name")?.as_str()
+    }
+
+    /// Its visitor has asked that the person be kept off public screens.
+    pub fn is_withheld(&self) -> bool {
+        self.fields.contains_key(WITHHELD)
+    }
 }
 
 /// Which version of which draft a request carries.
@@ -148,6 +163,27 @@ pub fn foremost(tickets: &[Ticket], count: usize) -> Vec<&Ticket> {
 
 pub fn get(rows: &Rows, ticket: &Ticket) -> Option<Submission> {
     rows.get(&ticket.row())
+}
+
+/// The names on the cards that ask for "do not disclose". Such a request counts while it waits.
+pub fn withheld_names(rows: &mut Rows) -> Vec<String> {
+    let cards = tickets(rows).into_iter().filter_map(|ticket| get(rows, &ticket));
+    cards.filter(Submission::is_withheld).filter_map(|card| card.name().map(String::from)).collect()
+}
+
+/// Adds "do not disclose" to each waiting card that is likely to be of the person with this name.
+pub fn withhold_cards_of(rows: &mut Rows, name: &str) -> Outcome<()> {
+    for ticket in tickets(rows) {
+        // A card that somebody has begun to accept must go on repeating the same write.
+        let card = get(rows, &ticket).filter(|card| card.acceptance.is_none());
+        let is_theirs =
+            |card: &Submission| card.name().is_some_and(|theirs| compare(name, theirs) >= Agreement::Likely);
+        if let Some(mut card) = card.filter(is_theirs) {
+            card.fields.insert(WITHHELD.into(), true.into());
+            rows.put(&ticket.row(), &card)?;
+        }
+    }
+    Ok(())
 }
 
 /// The fate of each of these versions, given as a draft's id and a number.

@@ -264,3 +264,47 @@ fn a_draft_that_arrives_after_its_changed_version_stays_out_of_the_tray() {
     send(&shelter, &[&draft[..], &[("key", "1")]].concat());
     assert_eq!(in_tray(&shelter), 1, "the earlier version is in the tray too");
 }
+
+#[test]
+fn a_request_not_to_disclose_counts_while_it_waits_and_outlasts_its_card() {
+    let card = |shelter: &Laptop, name, mark| {
+        send(shelter, &[("form", "safe"), ("name", name), ("place", "Gym"), ("age", "34"), ("withheld", mark)])
+    };
+    let is_shown = |shelter: &Laptop, name| shelter.kiosk(name).contains("Gym");
+    let shelter = Laptop::start();
+    for (button, name, is_kept) in [("/discard", "Ana Ruiz", true), ("/drop", "Bo Chen", false)] {
+        card(&shelter, name, "");
+        shelter.page("/tray").send("/accept", &[]);
+        assert!(is_shown(&shelter, name));
+        card(&shelter, name, "yes");
+        assert!(!is_shown(&shelter, name), "the request counts while it waits");
+        shelter.page("/tray").send(button, &[]);
+        assert_eq!((in_tray(&shelter), is_shown(&shelter, name)), (0, !is_kept));
+    }
+
+    card(&shelter, "Dina Haddad", "yes");
+    card(&shelter, "Dina Hadad", "");
+    shelter.page("/tray").send("/discard", &[]);
+    shelter.page("/tray").send("/accept", &[]);
+    assert!(shelter.hits("Dina Hadad") == 1 && !is_shown(&shelter, "Dina Hadad"));
+}
+
+#[test]
+fn a_marked_name_inside_another_persons_name_or_place_is_not_shown() {
+    let shelter = Laptop::start();
+    let log = |name: &str, place: &str, age: u32| {
+        let fields = serde_json::json!({ "name": name, "place": place, "age": age, "status": "alive" });
+        shelter.create(floodline_api::Kind::Sighting, fields)
+    };
+    log("Karim Khan", "Tent 12, with Ana Ruiz", 60);
+    log("Bo Chen (with Ana Ruiz)", "Tent 14", 70);
+    log("Cy Diallo", "Tent 15, with Ana Okafor", 50);
+    assert!(shelter.kiosk("Karim Khan").contains("Tent 12") && shelter.kiosk("Bo Chen").contains("Tent 14"));
+
+    let her = log("Ana Ruiz", "Safe house", 25);
+    shelter.edit(her, serde_json::json!({ "set": { "withheld": true } }));
+    let said = shelter.kiosk("Karim Khan");
+    assert!(said.contains("Ask at the desk") && !said.contains("Ruiz"), "{said}");
+    assert!(!shelter.kiosk("Bo Chen").contains("Ruiz") && !shelter.kiosk("Ana Ruiz").contains("Bo Chen"));
+    assert!(shelter.kiosk("Cy Diallo").contains("Tent 15"));
+}

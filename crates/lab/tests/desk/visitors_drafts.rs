@@ -177,7 +177,7 @@ fn a_mark_that_comes_after_acceptance_is_put_before_staff_and_the_visitor_is_tol
     phone.sees("It waits in this browser");
     reopen(&phone, &shelter);
     phone.sees("Staff had already accepted an earlier version");
-    assert!(shelter.kiosk("Ana Ruiz").contains("Gym"));
+    assert!(shelter.hits("Ana Ruiz") == 1 && !shelter.kiosk("Ana Ruiz").contains("Gym"));
     shelter.page("/tray").article("changed this after an earlier version").send("/accept", &[]);
     assert!(!shelter.kiosk("Ana Ruiz").contains("Gym"));
 }
@@ -341,4 +341,123 @@ fn a_shelter_that_gives_no_name_is_sent_drafts() {
     write(&phone, "I am safe", ANA);
     phone.sees(RECEIVED);
     assert_eq!(in_tray(&shelter), 1);
+}
+
+#[test]
+fn a_draft_that_two_shelters_accept_is_listed_once_at_its_first_camp() {
+    for have_met in [true, false] {
+        let ((mut north, mut south), phone) = (Laptop::two_camps(), Browser::phone());
+        reopen(&phone, &north);
+        write(&phone, "I am safe", ANA);
+        phone.sees(RECEIVED);
+        phone.go("about:blank");
+        north.page("/tray").send("/accept", &[]);
+        if have_met {
+            south.exchange_with(&north);
+        }
+        north.kill();
+        std::mem::swap(&mut south.url, &mut north.url);
+        south.start_again();
+        reopen(&phone, &south);
+        phone.press("Send it here instead");
+        until("the second shelter has it", || in_tray(&south) == 1);
+        assert!(south.page("/tray").text().contains("Written at North"));
+        south.page("/tray").send("/accept", &[]);
+        north.start_again();
+        south.exchange_with(&north);
+        until("the records have crossed", || south.hits("Ana Ruiz") == if have_met { 1 } else { 2 });
+        let said = south.kiosk("Ana Ruiz");
+        assert!(said.matches("Gym").count() == 1 && said.contains("Gym (North)"), "{said}");
+    }
+}
+
+#[test]
+fn a_changed_place_is_fresh_news_and_a_clock_that_is_put_right_makes_no_draft_old() {
+    let (shelter, phone) = open();
+    send_and_lose_the_answer(&phone, &shelter);
+    phone.run("const real = Date.now; Date.now = () => real() + 73 * 3600000");
+    press_change(&phone);
+    phone.fill_within(SAFE, &[("Where are you", "Church")]);
+    phone.press_within(SAFE, "Send");
+    phone.sees("It waits in this browser");
+    let (drafts, now) =
+        (serde_json::from_str::<serde_json::Value>(&stored(&phone)).unwrap(), phone.run("return Date.now()"));
+    assert!(now.as_i64().unwrap() - drafts[0]["writtenAt"].as_i64().unwrap() < 3_600_000);
+
+    let two_days_ago = (drafts[0]["notBefore"].as_str().unwrap().parse::<i64>().unwrap() - 49 * 3600).to_string();
+    let late = [
+        ("form", "safe"),
+        ("name", "Bo Chen"),
+        ("place", "Gym"),
+        ("waited", "900000000"),
+        ("not-before", &two_days_ago),
+    ];
+    send(&shelter, &late);
+    assert!(shelter.page("/tray").article("Bo Chen").text().contains("2 days ago"));
+}
+
+#[test]
+fn another_server_at_the_shelters_address_does_not_replace_the_offline_copy() {
+    use std::io::{BufRead, BufReader, Write};
+    for answer in ["502 Bad Gateway", "200 OK"] {
+        let mut shelter = Laptop::start();
+        let phone = Browser::phone_with_profile(&shelter.scratch.path().join("profile"));
+        reopen(&phone, &shelter);
+        phone.go("about:blank");
+        shelter.kill();
+        let portal = std::net::TcpListener::bind(shelter.url.trim_start_matches("http://")).unwrap();
+        std::thread::spawn(move || {
+            for mut stream in portal.incoming().flatten() {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                write!(stream, "HTTP/1.1 {answer}\r\nConnection: close\r\nContent-Length: 0\r\n\r\n").ok();
+            }
+        });
+        for _ in 0..3 {
+            reopen(&phone, &shelter);
+            phone.run("return findShelter()");
+            phone.go("about:blank");
+        }
+    }
+}
+
+#[test]
+fn a_card_that_a_colleague_accepts_leaves_the_next_one_where_it_was() {
+    let shelter = Laptop::start();
+    for name in ["Ana Ruiz", "Bo Chen"] {
+        send(&shelter, &[("form", "safe"), ("name", name), ("place", "Gym")]);
+    }
+    let desk = shelter.sign_in(Browser::laptop());
+    desk.go(&format!("{}/tray", shelter.url));
+    let offset = || desk.run("return document.querySelectorAll('[data-card]')[1].offsetTop - tray.offsetTop");
+    let before = offset();
+    shelter.page("/tray").send("/accept", &[]);
+    send(&shelter, &[("form", "safe"), ("name", "Cy Diallo"), ("place", "Gym")]);
+    desk.sees("Cy Diallo");
+    desk.lacks("Ana Ruiz");
+    assert_eq!(offset(), before);
+}
+
+#[test]
+fn a_draft_that_another_tab_has_just_sent_is_not_handed_in_twice() {
+    let (shelter, phone) = open();
+    phone.press("I am safe");
+    phone.fill_within(SAFE, ANA);
+    until("the age is stored", || stored(&phone).contains("\"34\""));
+    // The other tab's change to the stored draft comes just before this tab's press.
+    phone.run(
+        "return act(async () => {
+             await modify(inForm.get('safe'), (draft) => moved(draft, 'ready'));
+             await submit(byId('safe'));
+         })",
+    );
+    phone.sees(RECEIVED);
+    assert_eq!((stored(&phone).matches("Ana Ruiz").count(), in_tray(&shelter)), (1, 1));
+}
+
+#[test]
+fn an_answer_that_is_too_long_is_refused_and_not_cut() {
+    let ((shelter, phone), relatives) = (open(), "Bo Chen, ".repeat(20));
+    write(&phone, "I am safe", &[ANA[0], ANA[1], ("Names of relatives", &relatives)]);
+    until("the page objects", || phone.run("return safe.relatives.validationMessage").to_string().contains("too long"));
+    assert_eq!((phone.typed("relatives"), in_tray(&shelter)), (relatives.into(), 0));
 }

@@ -15,7 +15,8 @@ use floodline_api::{CAMP, SOURCE_DATE};
 use serde::Serialize;
 
 pub use self::languages::{LANGUAGES, Language};
-use super::form::Typed;
+use super::form::{MAX_LINE, Typed};
+use crate::address::escaped;
 use crate::ids::fingerprint;
 use crate::problem::Outcome;
 use crate::tray::{self, Contents, Submission, Version};
@@ -42,8 +43,14 @@ const SHELTER: &str = "floodline-shelter";
 const ASK_AFTER: &str = "ask-after";
 /// The script asks after no more than this at once.
 const MAX_ASKED_AFTER: usize = 200;
-/// A draft that seems older than a year was written on a phone whose clock has been set since.
-const MAX_WAIT_S: i64 = 365 * 86_400;
+/// The input that names the camp to which a draft was first sent. The script learns that from `CAMP_HEADER`.
+const FIRST_CAMP: &str = "first-camp";
+const CAMP_HEADER: &str = "floodline-camp";
+/// The input with the time at the last shelter that the phone had heard when it dated a draft, from `TIME_HEADER`.
+const NOT_BEFORE: &str = "not-before";
+const TIME_HEADER: &str = "floodline-time";
+/// A draft that seems older than this was written on a phone whose clock has been set since.
+const MAX_WAIT_S: i64 = 60 * 86_400;
 
 /// All that a visitor is told. A draft that the tray has had before is `Received`, whatever staff did with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -77,8 +84,10 @@ pub async fn show(Extension(visit): Visitor, Query(query): Query<Typed>, asked: 
     let page = page::render(Language::of(query.get("language")), None);
     let version = format!("\"{}\"", fingerprint([&*page.0]));
     let is_current = asked.get(header::IF_NONE_MATCH).is_some_and(|theirs| *theirs == version);
-    let shelter = shelter_name(&visit);
+    let (shelter, camp, time) = (shelter_name(&visit), escaped(visit.device.camp()), visit.device.now().to_string());
     let headers = [
+        (HeaderName::from_static(CAMP_HEADER), camp.as_str()),
+        (HeaderName::from_static(TIME_HEADER), time.as_str()),
         (HeaderName::from_static(SHELTER), shelter.as_str()),
         (header::CONTENT_SECURITY_POLICY, page::POLICY.as_str()),
         (header::CACHE_CONTROL, KEEP_A_COPY),
@@ -125,13 +134,15 @@ async fn fates(visit: &Visit, asked: &str) -> Outcome<Vec<tray::Fate>> {
 }
 
 async fn receive(visit: &Visit, mut typed: Typed) -> Receipt {
-    let [waited, number, again, _] = [WAITED, VERSION, AGAIN, SHELTER].map(|input| typed.0.remove(input));
+    let [waited, not_before, camp, number, again, _] =
+        [WAITED, NOT_BEFORE, FIRST_CAMP, VERSION, AGAIN, SHELTER].map(|input| typed.0.remove(input));
     let Ok(number) = number.map(|number| number.parse::<u32>()).transpose() else {
         return Receipt::Invalid { input: VERSION };
     };
     // A page that numbers no versions does not know the receipt `Late`, and would send nothing after it.
     let (now, knows_late) = (visit.device.now(), number.is_some());
-    let written_at = now - waited.and_then(|seconds| seconds.parse().ok()).unwrap_or(0).clamp(0, MAX_WAIT_S);
+    let written_at = written_at(now, [waited, not_before].map(|seconds| seconds?.parse().ok()));
+    let camp = camp.filter(|camp| (1..=MAX_LINE).contains(&camp.chars().count()) && camp != visit.device.camp());
     let key = [FIRST_KEY, KEY].map(|input| typed.get(input)).into_iter().find(|key| !key.is_empty());
     let draft = key.map(|key| fingerprint([key]));
     // Without the script, the same words from the same phone count once a day.
@@ -139,7 +150,7 @@ async fn receive(visit: &Visit, mut typed: Typed) -> Receipt {
     let (words, number) = (typed.fingerprint(), number.or(typed.get(FIRST_KEY).is_empty().then_some(0)));
     let version = Version { draft: draft.unwrap_or_else(|| words.clone()), number, words };
     let (contents, wrong) =
-        match typed.get(DELETED).is_empty().then(|| read(visit, &typed, written_at, again.is_some())) {
+        match typed.get(DELETED).is_empty().then(|| read(visit, &typed, written_at, camp, again.is_some())) {
             None => (Contents::Withdrawn, None),
             Some(Ok(submission)) => (Contents::Valid(submission), None),
             Some(Err(input)) => (Contents::Invalid, Some(input)),
@@ -153,14 +164,28 @@ async fn receive(visit: &Visit, mut typed: Typed) -> Receipt {
     }
 }
 
-/// The error is the name of the first input that is wrong.
-fn read(visit: &Visit, typed: &Typed, written_at: i64, is_recovered: bool) -> Result<Submission, &'static str> {
+/// A phone whose clock has been set since it dated a draft gives a wait that cannot be true. The draft then gets the
+/// earliest date that it can have, so that it outranks no later news.
+fn written_at(now: i64, [waited, not_before]: [Option<i64>; 2]) -> i64 {
+    match waited.unwrap_or(0) {
+        waited @ 0..=MAX_WAIT_S => now - waited,
+        _ => not_before.unwrap_or(now).clamp(now - MAX_WAIT_S, now),
+    }
+}
+
+/// `other_camp` is where the draft was written, if that is not here. The error is the name of the first input that is wrong.
+fn read(
+    visit: &Visit,
+    typed: &Typed,
+    written_at: i64,
+    other_camp: Option<String>,
+    is_recovered: bool,
+) -> Result<Submission, &'static str> {
     let form = forms::Form::named(typed.get("form")).ok_or("form")?;
     let mut fields = form.read(typed, written_at, visit.device.now())?;
-    if fields.contains_key(SOURCE_DATE) {
-        // A record that has a date of its own does not take its camp from its writer.
-        fields.insert(CAMP.into(), visit.device.camp().into());
-    }
+    // A record that has a date of its own does not take its camp from its writer.
+    let camp = other_camp.or_else(|| fields.contains_key(SOURCE_DATE).then(|| visit.device.camp().into()));
+    fields.extend(camp.map(|camp| (CAMP.into(), camp.into())));
     let (kind, language) = (form.kind, Language::of(typed.get("language")).code.into());
     Ok(Submission {
         kind,

@@ -133,6 +133,7 @@ fn label(message: &str, is_required: bool, language: &Language) -> Markup {
 }
 
 /// The browser checks what it can, since the shelter may not see a draft until its writer has forgotten the details.
+/// The script checks lengths, since `maxlength` cuts what is pasted and says nothing.
 fn show_input(input: &Input, language: &Language, value: &str) -> Markup {
     let Input { field, required, .. } = *input;
     let label = label(input.label, required, language);
@@ -145,14 +146,14 @@ fn show_input(input: &Input, language: &Language, value: &str) -> Markup {
                     (language.say(&format!("choice-{}", if choice.is_empty() { "none" } else { choice })))
                 } }
             },
-            Shape::Prose => label.field { (label) textarea name=(field) rows="3" maxlength=(MAX_PROSE) { (value) } },
+            Shape::Prose => label.field { (label) textarea name=(field) rows="3" data-most=(MAX_PROSE) { (value) } },
             Shape::Age => label.field {
                 (label) input.short name=(field) value=(value) inputmode="numeric" pattern=r"\s*\p{Nd}{1,3}\s*";
             },
             _ => label.field {
                 (label)
                 input name=(field) value=(value) required[required] pattern=[required.then_some(r".*\S.*")]
-                    maxlength=(MAX_LINE) spellcheck="false";
+                    data-most=(MAX_LINE) spellcheck="false";
             },
         }
     }
