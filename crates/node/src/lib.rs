@@ -33,7 +33,7 @@ pub use desk_backup::DeskBackup;
 pub use desk_rows::DeskRows;
 pub use floodline_replica::{
     Annulment, Bookmark, BoxId, Consignment, Enrolled, Freight, Loaded, Readers, Ruled, Source, Undone, Unloaded,
-    WIRE_VERSION,
+    WIRE_VERSION, unload_in_rounds,
 };
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};

@@ -83,6 +83,7 @@ use crate::storage::eviction::Room;
 use crate::storage::log_holes::Holes;
 use crate::storage::log_reset::LogReset;
 use crate::storage::rows::Rows;
+pub use crate::sync::drive_rounds::unload_in_rounds;
 pub use crate::sync::drives::{Bookmark, BoxId, Consignment, Freight, Loaded, Source, Unloaded};
 use crate::sync::handover::Handovers;
 use crate::sync::{Exchanges, MemoryRelay, Partials};

@@ -7,8 +7,8 @@ use anyhow::{Result, ensure};
 use floodline_api::DeviceId;
 use floodline_client::Client;
 use floodline_fleet::{Certificate, Role};
-use floodline_node::{BoxId, Consignment, Freight, Ruled, Source, Unloaded};
-use indicatif::ProgressIterator;
+use floodline_node::{BoxId, Consignment, Freight, Ruled, Source, Unloaded, unload_in_rounds};
+use indicatif::{ProgressBar, ProgressIterator};
 use serde::Serialize;
 
 use super::boxes::{Boxes, Contents, Found, PieceId, desk_id, id_of};
@@ -188,28 +188,17 @@ impl Taking<'_> {
         Ok(())
     }
 
-    /// Goes round the boxes that have early pieces, until a round gains nothing: first for segments, and then for all.
     fn take_freight(&mut self) -> Result<()> {
-        let (mut due, mut after_segments) = (self.boxes.numbers(), false);
-        let (mut latest, mut fewest_left) = (BTreeMap::new(), FewestLeft::default());
-        while !due.is_empty() {
-            let mut has_gained = false;
-            for number in std::mem::take(&mut due).into_iter().progress() {
-                let Some(Contents { freight, desk, filler }) = self.read(number)? else { continue };
-                self.pieces.extend(freight.iter().map(|piece| id_of(piece.bytes())));
-                self.desks.extend(desk.and(filler.as_ref()).map(|filler| (number, desk_id(filler))));
-                let unloaded = self.unload(freight, filler.as_ref(), after_segments)?;
-                self.report.pieces.new += unloaded.new;
-                // A later box may vouch for what a revoked device signed, and may be all that an early piece needs.
-                due.extend((unloaded.early + unloaded.revoked > 0).then_some(number));
-                has_gained |= fewest_left.is_gain(number, &unloaded);
-                latest.insert(number, Unloaded { new: 0, ..unloaded });
-            }
-            if !has_gained && std::mem::replace(&mut after_segments, true) {
-                break;
-            }
-        }
-        latest.into_values().for_each(|unloaded| self.report.pieces += unloaded);
+        let numbers = self.boxes.numbers();
+        let bar = ProgressBar::new(numbers.len() as u64);
+        let pieces = unload_in_rounds(numbers.clone(), |number, after_segments| {
+            bar.set_position(numbers.partition_point(|&it| it < number) as u64);
+            let Some(Contents { freight, desk, filler }) = self.read(number)? else { return Ok(None) };
+            self.pieces.extend(freight.iter().map(|piece| id_of(piece.bytes())));
+            self.desks.extend(desk.and(filler.as_ref()).map(|filler| (number, desk_id(filler))));
+            self.unload(freight, filler.as_ref(), after_segments).map(Some)
+        })?;
+        self.report.pieces += pieces;
         Ok(())
     }
 
@@ -339,32 +328,5 @@ impl Report {
             reasons.push(format!("{pieces} must wait for what came before: take the drive again once that has come"));
         }
         reasons
-    }
-}
-
-/// The fewest pieces of each box that any round has left out. A full device evicts one piece for another, and takes both as
-/// new in every round, so new pieces alone are no progress.
-#[derive(Default)]
-struct FewestLeft(BTreeMap<u32, u64>);
-
-impl FewestLeft {
-    fn is_gain(&mut self, number: u32, unloaded: &Unloaded) -> bool {
-        let (left, fewest) =
-            (unloaded.early + unloaded.revoked + unloaded.no_room, self.0.entry(number).or_insert(u64::MAX));
-        let is_gain = left < *fewest && unloaded.new > 0;
-        *fewest = left.min(*fewest);
-        is_gain
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_round_that_only_swaps_pieces_gains_nothing() {
-        let mut fewest = FewestLeft::default();
-        let gains = [9, 4, 4, 6, 4].map(|early| fewest.is_gain(1, &Unloaded { new: 2, early, ..Unloaded::default() }));
-        assert_eq!(gains, [true, true, false, false, false]);
     }
 }

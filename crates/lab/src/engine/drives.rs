@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use floodline_api::DeviceId;
-use floodline_replica::{Bookmark, BoxId, Consignment, Freight, Replica, Source};
+use floodline_replica::{Bookmark, BoxId, Consignment, Freight, Replica, Source, unload_in_rounds};
 
 use super::Valley;
 use super::station::Due;
@@ -27,15 +27,17 @@ impl Drive {
         }
     }
 
-    /// As `floodline drive take`: it goes round until nothing is early, or a round brings nothing new.
+    /// As `floodline drive take`, with all the freight in one box.
     fn take(&self, replica: &mut Replica) {
         let (freight, last_box) = (self.freight.clone(), BoxId::default());
         let mut consignment = Consignment { freight, source: Source::Trusted, after_segments: false, last_box };
-        while let Some(unloaded) = replica.unload(&consignment) {
-            if unloaded.early == 0 || (unloaded.new == 0 && std::mem::replace(&mut consignment.after_segments, true)) {
-                let is_whole = unloaded.early + unloaded.no_room + unloaded.refused == 0;
-                return replica.finish_unloading(is_whole.then_some(&[last_box]));
-            }
+        let taken = unload_in_rounds(vec![0], |_, after_segments| {
+            consignment.after_segments = after_segments;
+            replica.unload(&consignment).map(Some).ok_or(())
+        });
+        if let Ok(unloaded) = taken {
+            let is_whole = unloaded.early + unloaded.no_room + unloaded.refused == 0;
+            replica.finish_unloading(is_whole.then_some(&[last_box]));
         }
     }
 }

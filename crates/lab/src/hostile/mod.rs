@@ -4,13 +4,14 @@ mod crowded;
 mod hardship;
 mod province;
 mod shrink;
+mod sweep;
 mod world;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use floodline_check::{Clause, Verdict};
-use rayon::prelude::*;
 
 pub use self::hardship::Hardship;
 pub use self::province::Trouble;
@@ -18,6 +19,9 @@ pub use self::shrink::shrink;
 pub use self::world::{Draw, Harm, world};
 use crate::story::Story;
 use crate::{LabError, Simulator};
+
+/// Most worlds take under a second, and the longest some minutes.
+pub const WORLD_TIMEOUT: Duration = Duration::from_secs(900);
 
 /// How a range of worlds fared.
 #[derive(Default)]
@@ -27,24 +31,38 @@ pub struct Trial {
     pub worlds: u64,
     /// The seeds that broke each clause, in order.
     pub failures: BTreeMap<Clause, Vec<u64>>,
+    /// The seeds of the worlds that did not end in time. They are not counted in `worlds`.
+    pub overdue: Vec<u64>,
 }
 
 pub fn verdict_on(story: &str) -> Result<Verdict, LabError> {
     Ok(story.parse::<Story>()?.play(&Simulator)?.verdict)
 }
 
-/// `done` is called after each world.
-pub fn trial(seeds: Range<u64>, draw: Draw, done: impl Fn() + Sync) -> Result<Trial, LabError> {
-    let try_one = |seed| {
-        let verdict =
-            verdict_on(&world(seed, draw)).map_err(|error| LabError::Setup(format!("world {seed}: {error}")))?;
+/// `done` is called after each world. A world that outlasts [`WORLD_TIMEOUT`] is an error.
+pub fn trial(seeds: Range<u64>, draw: Draw, done: impl Fn()) -> Result<Trial, LabError> {
+    let trial = trial_within(WORLD_TIMEOUT, seeds, draw, done)?;
+    match trial.overdue.first() {
+        Some(seed) => Err(LabError::Setup(format!("world {seed} did not end within {WORLD_TIMEOUT:?}"))),
+        None => Ok(trial),
+    }
+}
+
+/// Gives up on each world after `limit`, and goes on with the others.
+pub fn trial_within(limit: Duration, seeds: Range<u64>, draw: Draw, done: impl Fn()) -> Result<Trial, LabError> {
+    let mut trial = Trial::default();
+    let play = move |seed| verdict_on(&world(seed, draw));
+    sweep::sweep(seeds, limit, play, |seed, verdict| {
         done();
-        Ok(Trial { failures: verdict.violated().map(|(clause, _)| (clause, vec![seed])).collect(), worlds: 1, verdict })
-    };
-    seeds.into_par_iter().map(try_one).try_reduce(Trial::default, |mut all, next| {
-        all.verdict.absorb(next.verdict);
-        all.worlds += next.worlds;
-        next.failures.into_iter().for_each(|(clause, seeds)| all.failures.entry(clause).or_default().extend(seeds));
-        Ok(all)
-    })
+        let Some(verdict) = verdict else {
+            trial.overdue.push(seed);
+            return Ok(());
+        };
+        let verdict = verdict.map_err(|error| LabError::Setup(format!("world {seed}: {error}")))?;
+        verdict.violated().for_each(|(clause, _)| trial.failures.entry(clause).or_default().push(seed));
+        trial.verdict.absorb(verdict);
+        trial.worlds += 1;
+        Ok(())
+    })?;
+    Ok(trial)
 }

@@ -30,8 +30,8 @@ impl fmt::Display for Timing {
             Some((measured, limit)) => write!(f, " {:.3}", measured / limit),
             None => write!(f, " {:>5}", "-"),
         })?;
-        match self.measured.p95.zip(self.limit.p95) {
-            Some((measured, limit)) => write!(f, " {:>9.1} h", measured - limit),
+        match self.late.p95 {
+            Some(late) => write!(f, " {late:>9.1} h"),
             None => write!(f, " {:>11}", "-"),
         }
     }

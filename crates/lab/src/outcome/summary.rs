@@ -64,6 +64,9 @@ pub struct Waits {
 pub struct Timing {
     pub measured: Waits,
     pub limit: Waits,
+    /// Each find's own delay, from its limit.
+    #[serde(default)]
+    pub late: Waits,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -162,10 +165,28 @@ impl Outcome {
         // A write takes a moment to be acknowledged, and only then does its rumour start.
         let is_far = |watched: &Watched, at: &Arrival| at.possible - watched.written > Time::seconds(10);
         let far = || self.arrivals(&is_wanted).filter(|(watched, at)| watched.sort == sort && is_far(watched, at));
+        let refused = if sort == Sort::Probe { self.refused_finds(&is_wanted) } else { 0 };
+        let never = || std::iter::repeat_n(None, refused);
         Timing {
-            measured: far().map(|(watched, at)| Some(at.found? - watched.written)).collect(),
+            measured: far().map(|(watched, at)| Some(at.found? - watched.written)).chain(never()).collect(),
             limit: far().map(|(watched, at)| Some(at.possible - watched.written)).collect(),
+            late: far().map(|(_, at)| Some(at.found? - at.possible)).chain(never()).collect(),
         }
+    }
+
+    /// A probe whose write was never acknowledged starts no rumour, and so has no arrivals. Every lookout outside its
+    /// writer's camp has still failed to find it.
+    fn refused_finds(&self, is_wanted: impl Fn(&DeviceSpec) -> bool) -> usize {
+        let writes = self.tallies.iter().flat_map(|tally| tally.writes.values());
+        let written: BTreeSet<usize> = writes.filter_map(|write| write.probe).collect();
+        let lookouts =
+            self.devices.iter().zip(&self.tallies).filter(|(spec, tally)| {
+                is_wanted(spec) && !tally.lost && (is_shelter(spec) || !tally.arrivals.is_empty())
+            });
+        let camps = Vec::from_iter(lookouts.map(|(spec, _)| &spec.camp));
+        let refused =
+            self.watched.iter().enumerate().filter(|(watch, it)| it.sort == Sort::Probe && !written.contains(watch));
+        refused.map(|(_, it)| camps.iter().filter(|&&camp| *camp != self.devices[it.writer].camp).count()).sum()
     }
 
     fn stage_waits(&self, reached: impl Fn(&Write) -> Option<Time>) -> Waits {
@@ -200,5 +221,32 @@ impl Summary {
     /// What crossed contacts and no device counted: beacons, and the counts that died with a device.
     pub(super) fn unclaimed_bytes(&self) -> u64 {
         self.carried_bytes() - self.contact_bytes_by_use.values().sum::<u64>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Simulator, Story};
+
+    #[test]
+    fn lateness_is_each_finds_own_and_a_refused_probe_is_never_found() {
+        let story: Story = "camp east s0\ncamp west s1\nwait 1m".parse().unwrap();
+        let mut outcome = story.begin(&Simulator).unwrap().finish().unwrap();
+        let probe = |_| Watched { sort: Sort::Probe, label: String::new(), written: Time::ZERO, writer: 0 };
+        outcome.watched = (0..2).map(probe).collect();
+        // The probe that could have come first comes last.
+        for (watch, (possible, found)) in [(1, 30), (20, 20)].into_iter().enumerate() {
+            let update = floodline_api::UpdateId { seq: watch as _, ..Default::default() };
+            outcome.tallies[0].writes.insert(update, Write::new(Time::ZERO, Some(watch)));
+            let arrival = Arrival { found: Some(Time::hours(found)), ..Arrival::possible_at(Time::hours(possible)) };
+            outcome.tallies[1].arrivals.insert(watch, arrival);
+        }
+        let timing = outcome.timing(is_shelter, Sort::Probe);
+        assert_eq!((timing.late.p95, timing.measured.never), (Some(29.0), 0));
+
+        outcome.watched.push(probe(2));
+        let timing = outcome.timing(is_shelter, Sort::Probe);
+        assert_eq!((timing.late.p95, timing.measured.never), (None, 1));
     }
 }

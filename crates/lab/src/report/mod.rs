@@ -53,7 +53,7 @@ impl Run {
     }
 
     fn ratio(&self, percentile: fn(&Waits) -> Option<f64>) -> Option<f64> {
-        let Timing { measured, limit } = self.find();
+        let Timing { measured, limit, .. } = self.find();
         Some(percentile(&measured)? / percentile(&limit)?)
     }
 }

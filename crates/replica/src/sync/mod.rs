@@ -6,6 +6,7 @@
 mod blocked;
 mod bodies;
 mod carrying;
+pub(crate) mod drive_rounds;
 pub(crate) mod drives;
 pub(crate) mod false_bundles;
 pub(crate) mod handover;

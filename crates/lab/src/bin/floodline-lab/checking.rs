@@ -1,6 +1,7 @@
 //! The commands that hold the store to its promises: `check`, `hostile` and `story`. Each says whether they held.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use clap::Args;
 use floodline_check::{Clause, History, judge};
@@ -16,6 +17,10 @@ pub struct Hostile {
     /// How many worlds to play.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
+    /// Give up on a world after this many seconds, name its seed, and go on with the others.
+    #[arg(long, value_name = "SECONDS", default_value_t = hostile::WORLD_TIMEOUT.as_secs())]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    timeout: u64,
     #[command(flatten)]
     draw: Draw,
     /// Print the first seed's world as a story, and play nothing.
@@ -47,15 +52,23 @@ pub fn story(file: &Path, host: &dyn Host) -> Result<bool, LabError> {
     Ok(ending.is_happy())
 }
 
-pub fn hostile(Hostile { from, seeds, draw, print, shrink, clause: only }: Hostile) -> Result<bool, LabError> {
+pub fn hostile(Hostile { from, seeds, timeout, draw, print, shrink, clause: only }: Hostile) -> Result<bool, LabError> {
     if print {
         print!("{}", hostile::world(from, draw));
         return Ok(true);
     }
     let bar = ProgressBar::new(seeds);
-    let trial = hostile::trial(from..from.saturating_add(seeds), draw, || bar.inc(1))?;
+    let limit = Duration::from_secs(timeout);
+    let trial = hostile::trial_within(limit, from..from.saturating_add(seeds), draw, || bar.inc(1))?;
     bar.finish_and_clear();
     println!("{}\n{} worlds, from seed {from}", trial.verdict, trial.worlds);
+    if !trial.overdue.is_empty() {
+        println!("These seeds did not end within {timeout} s: {:?}", trial.overdue);
+        let reached = trial.worlds + trial.overdue.len() as u64;
+        if reached < seeds {
+            println!("They took up every thread, so the seeds from {} on were not played", from + reached);
+        }
+    }
     for (clause, seeds) in &trial.failures {
         println!("{clause:?} broke in {} of them, first with seeds {:?}", seeds.len(), &seeds[..seeds.len().min(24)]);
         if let Some(folder) = shrink.as_ref().filter(|_| only.is_none_or(|only| only == *clause)) {
@@ -67,5 +80,5 @@ pub fn hostile(Hostile { from, seeds, draw, print, shrink, clause: only }: Hosti
             println!("  in {} lines: floodline-lab story {}", story.lines().count(), file.display());
         }
     }
-    Ok(trial.failures.is_empty())
+    Ok(trial.failures.is_empty() && trial.overdue.is_empty())
 }
