@@ -53,6 +53,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md)
 - [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md) (partly fixed)
 - [A salvaged segment is not taken back on a disk with less free room than its size](salvaged-segment-needs-room.md)
+- [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
 - [A stream of editions can be used again after two lost disks](stream-is-used-again-after-two-lost-disks.md) (tried)
 - [After damage that erases its history, a device shows a new session less than its past](truncated-shelter-shows-older-than-its-past.md)
@@ -967,3 +968,4 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A message that its recipient wrote again was never announced](written-again-message-is-silent.md)
 - [A year of birth in a column of dates makes a child 121](year-in-a-date-cell-makes-a-child-121.md)
 - [A page of zeros counted as sound](zeroed-page-counts-as-sound.md)
+- [The lab took a drive in for ever, and understated lateness](lab-takes-a-drive-for-ever.md)

@@ -13,10 +13,13 @@ Status: open, tried
 The whole valley has not been run since. With a twentieth of its load and of its radio, 3 records were broken before and 4 are after, with completion too. The pass at hour 124 was nearly full there.
 
 We also built completion for a fleet of one district, with a wait of two days. It mends the second story below, but its asks come too late for this valley.
-It is withdrawn for now. With it, the damage in `loose-write-behind-a-lost-place` broke `Dependencies`, as it does without it on 3 or 4 of that story's seeds 1 to 16. That bug of repairs must be fixed first.
+It was withdrawn for a time, because with it the damage in `loose-write-behind-a-lost-place` broke `Dependencies`, as it does without it on 3 or 4 of that story's seeds 1 to 16.
 
-**Cost.** A vehicle rewrites the manifest of each lasting bundle that it gives to a phone hub. Speed was not measured.
+Completion now runs in every fleet. In one district a shelter asks 48 hours after a record's last edit, and marks those asks as unhurried, so that they go after the asks of people who are waiting.
+A run of the whole valley with it was cut at hour 50 of 240, so it is not known whether that valley now passes.
 
-**Test.** The story `same-edits-fill-a-hub-at-every-pass`. `open/long-edit-never-spreads-in-one-district` is expected to fail. No test plays the whole valley.
+**Cost.** A vehicle rewrites the manifest of each lasting bundle that it gives to a phone hub. A shelter writes a row for each edited record that has a text, and walks its index once. Speed was not measured.
+
+**Test.** The stories `same-edits-fill-a-hub-at-every-pass` and `long-edit-never-spreads-in-one-district`. No test plays the whole valley.
 
 **The full run.** At `091b47fd`, `valley-100 --faults --seed 41` ends with 1 of 12,582 sampled records short of three shelters. At `88d4074` it was 6 of 12,580.

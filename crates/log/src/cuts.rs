@@ -155,10 +155,10 @@ impl Log {
         had
     }
 
-    /// Whether a log with editions has had these updates, and lacks some of their segments. The vector may count those all
-    /// the same, since a cut can admit a later segment of their stream.
+    /// Whether the log has had these updates, and lacks some of their segments. It may have dropped them, or have had only
+    /// editions. The vector may count those all the same, since a cut can admit a later segment of their stream.
     pub fn lacks_segments_of(&self, span: Span) -> bool {
-        !self.cuts.is_empty() && self.known(span.stream) >= span.last && !self.retains(span)
+        self.known(span.stream) >= span.last && !self.retains(span)
     }
 
     /// Whether the log has had the updates at all these positions, from segments or from editions.

@@ -696,9 +696,11 @@ impl Replica {
             Timer::Tidy => self.tidy(),
             Timer::Scoping => {
                 let Self { cx, scoping, districts, gossip, membership, body_store, links, exchanges, .. } = self;
-                let awaited = self.hub.awaited().chain(self.memory_relay.body_ranges());
-                scoping.review(cx, districts, gossip, membership, body_store, awaited);
-                scoping.tell_peers(cx, districts, gossip, membership, links, exchanges);
+                if districts.is_divided() {
+                    let awaited = self.hub.awaited().chain(self.memory_relay.body_ranges());
+                    scoping.review(cx, districts, gossip, membership, body_store, awaited);
+                    scoping.tell_peers(cx, districts, gossip, membership, links, exchanges);
+                }
                 let partial =
                     scoping.records_to_complete(cx, districts, membership, &self.log, body_store, &self.answers);
                 self.fetch_requests.complete(cx, partial);

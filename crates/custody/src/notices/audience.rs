@@ -70,7 +70,7 @@ pub struct Audiences {
     pub details: Trailing<AskDetails>,
 }
 
-/// What a notice of asks says only in a divided fleet.
+/// What a notice of asks says beside its bodies and inquiries.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AskDetails {
     /// In the order of their ids, whether each body is only to complete a shelter's record, so that nobody is waiting for it.
@@ -104,7 +104,7 @@ impl Audiences {
     }
 }
 
-/// A notice's content, followed by its audiences. A fleet of one district has none, and they then take no bytes.
+/// A notice's content, followed by its audiences. A fleet of one district seldom has any, and they then take no bytes.
 pub struct Addressed<'a, T>(pub &'a T, pub Option<Audiences>);
 
 impl<T: Serialize> Serialize for Addressed<'_, T> {

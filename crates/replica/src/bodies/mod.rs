@@ -2,6 +2,7 @@
 
 mod answer_store;
 pub(crate) mod answers;
+pub(crate) mod camp_backlog;
 pub(crate) mod custody_proof;
 mod drive_reports;
 #[cfg(test)]

@@ -1,8 +1,8 @@
-//! Keeping each record whole at three shelters, when its bodies were written in different districts.
+//! Keeping each record whole at three shelters, when its bodies have come to rest at different ones.
 //!
-//! Edits' bodies spread only within their district. So the shelters that hold a record's *first* body, which is its
-//! create's if that is still current, ask for the others. That body is lasting, so there are at least three of them.
-//! A shelter keeps that duty until the record is whole.
+//! Edits' bodies spread only within their district, and only where passes and disks have room to spare. So the shelters that
+//! hold a record's *first* body, which is its create's if that is still current, ask for the others. That body is lasting,
+//! so there are at least three of them. A shelter keeps that duty until the record is whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,6 +23,8 @@ const TURNS: &[u8] = b"turns of completion";
 const SURVEY: &[u8] = b"survey for completion";
 /// Bodies from one district arrive unasked, though a heavy bundle first rests for up to three days.
 const SPREADS_WITHIN: Millis = Millis::hours(5 * 24);
+/// In a fleet of one district no ask crosses a border, so one that overtakes a resting bundle costs little.
+const SPREADS_IN_ONE_DISTRICT_WITHIN: Millis = Millis::hours(48);
 /// Each review reads the records that have changed, so a busy record is read only this often.
 const REVIEW_EVERY: Millis = Millis::hours(1);
 /// The most records that are asked for at once. It bounds the notice that every carrier on the way must take.
@@ -57,6 +59,7 @@ pub(super) struct Sources<'a> {
     pub log: &'a IndexedLog,
     pub body_store: &'a BodyStore,
     pub answers: &'a Answers,
+    /// `None` in a fleet of one district.
     pub home: Option<DistrictId>,
     /// The district in which a body was placed.
     pub origin: &'a dyn Fn(UpdateId) -> Option<DistrictId>,
@@ -181,6 +184,7 @@ fn assess(disk: &dyn Disk, held: Sources, record: RecordId) -> Option<(Millis, U
         return Some((Millis(0), first));
     }
     let last_edit: Millis = disk.load(Table::State, &key(record))?;
+    let wait = if home.is_some() { SPREADS_WITHIN } else { SPREADS_IN_ONE_DISTRICT_WITHIN };
     // A first body from this district may be on its way here, behind its summary.
-    (body_store.has_body(disk, first) || origin(first) == home).then_some((last_edit + SPREADS_WITHIN, first))
+    (body_store.has_body(disk, first) || origin(first) == home).then_some((last_edit + wait, first))
 }

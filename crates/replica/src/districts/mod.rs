@@ -1,4 +1,4 @@
-//! The district map, and this device's place in it. In a fleet of one district, nothing here sends or stores anything.
+//! The district map, and this device's place in it. In a fleet of one district, only `completion` sends or stores anything.
 
 mod affiliation;
 mod asking;
@@ -182,7 +182,7 @@ impl Districts {
     }
 
     pub fn review_scoping_soon(&self, cx: &mut Context) {
-        if self.is_divided() {
+        if self.is_divided() || self.me.role == Role::Shelter {
             cx.timers.set(Timer::Scoping, cx.now);
         }
     }

@@ -87,7 +87,7 @@ pub(crate) struct Scoping {
 impl Scoping {
     pub fn open(disk: &dyn Disk, membership: &Membership) -> Self {
         if !membership.is_divided() {
-            return Self::default();
+            return Self { completion: Completion::open(disk), ..Self::default() };
         }
         Self {
             routes: disk.load(Table::State, ROUTES).unwrap_or_default(),
@@ -101,7 +101,12 @@ impl Scoping {
 
     /// Where a notice of this device's goes. A district that is short of shelters needs the whole fleet's help.
     pub fn audiences(&self, districts: &Districts, topic: Topic, now: Millis) -> Option<Audiences> {
+        let details = || Trailing((!self.ask_details.is_empty()).then(|| self.ask_details.clone()));
         let home = match districts.own() {
+            // One district needs audiences only to say which asks are unhurried.
+            _ if !districts.is_divided() && topic == Topic::Asks && !self.ask_details.is_empty() => {
+                return Some(Audiences { details: details(), ..Audience::Fleet.into() });
+            }
             _ if !districts.is_divided() => return None,
             _ if districts.is_short => Some(Audience::Fleet),
             own => own.map(Audience::District),
@@ -114,7 +119,7 @@ impl Scoping {
                 Some(Audiences {
                     general: general.unwrap_or(Audience::Neighbours),
                     bodies: self.asking.bodies(),
-                    details: Trailing((!self.ask_details.is_empty()).then(|| self.ask_details.clone())),
+                    details: details(),
                 })
             }
             _ => None,
@@ -143,14 +148,13 @@ impl Scoping {
         membership: &Membership,
         requests: &FetchRequests,
     ) {
+        let asks = &requests.asks();
+        self.ask_details.unhurried = asks.bodies.iter().map(|&body| requests.is_unhurried(body)).collect();
         if districts.is_divided() {
-            let asks = &requests.asks();
-            let unhurried = asks.bodies.iter().map(|&body| requests.is_unhurried(body)).collect();
-            let receipts = self.receipt_requests.asks(cx.elapsed(), |body_range| {
+            self.ask_details.receipts = self.receipt_requests.asks(cx.elapsed(), |body_range| {
                 let placed_in = membership.first_district(body_range.span.stream.0.device);
                 placed_in.map_or(Audience::Fleet, |district| self.audience_to(districts, district))
             });
-            self.ask_details = AskDetails { unhurried, receipts };
             let carriers = districts.border_carriers_if_needed(cx.now);
             let mut asking = std::mem::take(&mut self.asking);
             asking.review(cx, asks, |body| {
@@ -202,7 +206,7 @@ impl Scoping {
                 self.origins.note(&mut *cx.disk, membership, update.id, origin);
             }
         }
-        if districts.is_divided() && districts.me.role == Role::Shelter {
+        if districts.me.role == Role::Shelter {
             updates.iter().for_each(|update| self.completion.note(cx, log, update));
         }
     }
@@ -216,11 +220,7 @@ impl Scoping {
                 && Millis::hours(age.into()) < exports::ADRIFT_AFTER
                 && membership.first_district(body_range.span.stream.0.device) == districts.own()
         };
-        if districts.is_divided()
-            && districts.me.role == Role::Shelter
-            && body_range.lane != Lane::Remains
-            && !is_usual()
-        {
+        if districts.me.role == Role::Shelter && body_range.lane != Lane::Remains && !is_usual() {
             let mut records = Vec::new();
             log.visit(&*cx.disk, body_range.span, |_, update| {
                 records.extend((update.body.is_some() && Lane::of(update) == body_range.lane).then(|| update.record()));

@@ -15,13 +15,11 @@ use crate::districts::Districts;
 use crate::gossip::state::{GossipState, Topic};
 use crate::hub::{Hub, signer};
 use crate::link::fault::Fault;
-use crate::link::message::{Awaited, Bond, Evidence, Offer, ToMember};
+use crate::link::message::{Awaited, Bond, Evidence, ToMember};
 use crate::link::{LOCAL, Links};
 use crate::log::Entry;
 use crate::log::indexed::IndexedLog;
-use crate::member::STUCK_AFTER;
 use crate::membership::Membership;
-use crate::storage::eviction::Use;
 use crate::sync::Exchanges;
 use crate::sync::placed::{Doubts, Verdict};
 use crate::timers::Timer;
@@ -347,22 +345,6 @@ impl Hub {
 }
 
 impl Replica {
-    /// Whether a handheld hub can do without a bundle: three members have it, and one will take it to a vehicle itself.
-    /// This is how a camp that fills up spreads what it holds.
-    /// That member may never hear a vehicle, so a hub with room to spare takes a bundle that has been left too long.
-    /// While no vehicle comes it does not, since a further copy could not be let go before the bundle had left the camp.
-    pub(crate) fn leaves_to_members(&self, body_range: BodyRange, offer: Offer) -> bool {
-        let is_overdue = || {
-            self.entrusted.has_recent_news(&self.cx)
-                && Millis::hours(offer.age.into()) >= STUCK_AFTER
-                && !self.gossip.holders_of(&self.membership, body_range).has_firm()
-        };
-        self.me.role == Role::Handheld
-            && !(is_overdue() && self.fits(Use::Spare, offer.bytes.into()))
-            && self.hub.members_holding(&self.membership, body_range).count() >= COPIES
-            && !self.hub.members_holding(&self.membership, body_range).all(|holder| self.hub.is_steady_keeper(holder))
-    }
-
     /// Everything that speaks of a stream: this device's own hold, its keepers' receipts, and the gossip state.
     fn pledges(&self, stream: Stream) -> impl Iterator<Item = (DeviceId, &Holdings)> {
         let receipts = self.hub.ledger.receipts.get(&stream).into_iter().flatten();
@@ -576,6 +558,7 @@ mod tests {
     use super::*;
     use crate::gossip::state::Notice;
     use crate::link::message::Message;
+    use crate::member::STUCK_AFTER;
     use crate::storage::eviction::Room;
     use crate::testbed::{Testbed, noise, released};
 

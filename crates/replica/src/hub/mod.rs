@@ -179,7 +179,7 @@ impl Hub {
         self.keepers.contains(&id)
     }
 
-    fn is_steady_keeper(&self, device: DeviceId) -> bool {
+    pub fn is_steady_keeper(&self, device: DeviceId) -> bool {
         self.keepers.iter().map(|id| &self.members[id]).any(|keeper| keeper.device == device && !keeper.is_full())
     }
 

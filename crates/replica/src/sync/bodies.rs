@@ -15,6 +15,7 @@ use super::turns::LOOK_AGAIN;
 use super::unasked::Unasked;
 use super::{Exchange, Exchanges, MemoryRelay};
 use crate::bodies::answers::relay_share;
+use crate::bodies::camp_backlog::{HEADROOM, Terms, camp_backlog};
 use crate::bodies::custody_proof::{self, sender};
 use crate::bodies::parts::first_part;
 use crate::bodies::push::{Phase, PushLink, parts};
@@ -86,6 +87,8 @@ pub(super) struct Loading {
     has_put_off: bool,
     /// A load was declined only because other peers had more urgent ones.
     is_deferred: bool,
+    /// A bundle was declined only because no visitor was here to take it on.
+    has_backlog: bool,
     /// The loads that were declined only because another peer was sending them.
     left_to_others: BTreeSet<Load>,
     /// When those that were put off were last invited again.
@@ -285,6 +288,13 @@ impl Exchanges {
     /// What a peer declined long ago, it may want now.
     pub(crate) fn offer_afresh(&mut self) {
         self.values_mut().for_each(|exchange| exchange.loading.start_afresh());
+    }
+
+    /// Has members offer again the bundles that were left to them.
+    fn invite_backlogs(&mut self) {
+        for Exchange { loading, .. } in self.values_mut() {
+            loading.has_put_off |= std::mem::take(&mut loading.has_backlog);
+        }
     }
 
     /// The loads that are on their way here.
@@ -491,8 +501,9 @@ impl Replica {
             let holders = (&self.gossip, &self.membership, &self.body_store);
             let in_memory =
                 is_on_route && self.memory_relay.wants(&*self.cx.disk, holders, || self.budget(), offer, promised);
-            let is_spread =
-                in_camp && matches!(offer.load, Load::Bundle(body_range) if self.leaves_to_members(body_range, offer));
+            if in_camp && self.leaves_to_members(id, offer, promised) {
+                continue;
+            }
             if let Load::Bundle(body_range) = offer.load
                 && self.membership.has_few_shelters()
                 && let holders = self.gossip.holders_of(&self.membership, body_range)
@@ -510,7 +521,10 @@ impl Replica {
                         self.log.floor().has(body_range.span) && holders.relieve(self.me.role) && holders.is_spread();
                     // A bundle can outlast its segment here, and cannot go on to another district without it.
                     let has_a_use = !self.body_store.held().covers(body_range) || !holders.is_spread();
-                    (!has_let_go && !self.is_full() && has_a_use).then_some(body_range.span)
+                    // In one district, vehicles carry such a bundle in transit. A phone cannot, and may be its only way out.
+                    let is_due =
+                        !self.log.cuts().is_empty() || (self.me.role == Role::Handheld && !holders.is_spread());
+                    (is_due && !has_let_go && !self.is_full() && has_a_use).then_some(body_range.span)
                 }
                 _ => None,
             };
@@ -519,7 +533,7 @@ impl Replica {
             let brings_custody_proof =
                 offer.copies > 0 && offer.urgency.is_answer() && self.bodies().lacks_custody_proof(offer.load);
             let relays = relays || in_memory || (brings_custody_proof && self.fits(Use::Notice, 0));
-            if is_spread || !(relays || segment.is_some() || self.lacks(offer.load)) {
+            if !(relays || segment.is_some() || self.lacks(offer.load)) {
                 continue;
             }
             if must_defer && offer.urgency > Urgency::Completion {
@@ -584,6 +598,10 @@ impl Replica {
         });
         let parts = Vec::from_iter(parts.take(MAX_PARTS - self.exchanges[&id].loading.parts_requested.1));
         parts.iter().for_each(|&rest| self.send(id, SyncMessage::WantPart(rest, most_bytes)));
+        // The visitor's receipts have come by now, so this hub can make room for what only it can hand over.
+        if !early && self.exchanges[&id].loading.awaits_offer() && camp_backlog!(self).is_a_visit(id) {
+            self.exchanges.invite_backlogs();
+        }
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             exchange.loading.parts_requested.1 += parts.len();
             exchange.loading.expected.extend(expected);
@@ -593,6 +611,25 @@ impl Replica {
             self.send(id, SyncMessage::WantSegments(Vec::from_iter(segments)));
         }
         self.send(id, SyncMessage::Want(wanted));
+    }
+
+    /// Whether this hub declines a member's offer, because the camp has enough copies. If it must take the bundle all the
+    /// same, it first makes room for that and for the bytes that are `promised` to other loads.
+    fn leaves_to_members(&mut self, id: LinkId, offer: Offer, promised: u64) -> bool {
+        let (Load::Bundle(body_range), bytes) = (offer.load, u64::from(offer.bytes)) else { return false };
+        match camp_backlog!(self).terms(body_range, offer.age) {
+            Terms::Usual => false,
+            Terms::LeftToMembers => true,
+            Terms::AtTheNextVisit => {
+                self.exchanges.entry(id).and_modify(|it| it.loading.has_backlog = true);
+                true
+            }
+            Terms::IfRoomToSpare => !self.fits(Use::Spare, bytes),
+            Terms::OnlyWayOut => {
+                self.body_store.held().covers(body_range)
+                    || !self.make_room_for(Use::Carry, bytes + promised + self.budget().share(HEADROOM))
+            }
+        }
     }
 
     /// The peer that was sending a load may have left, stalled or withdrawn it, and this one offers nothing twice.

@@ -1,4 +1,3 @@
-# fails: "expect s0 whole r0"
 # The passes between east and west stay full of new reports, so a long edit never spreads. The shelters must ask for it.
 camp west s0 h0
 camp west2 s1

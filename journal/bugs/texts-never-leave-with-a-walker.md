@@ -1,0 +1,30 @@
+# Texts never left a camp that only a walker serves
+
+Status: open, partly fixed
+
+**How it showed.** In `gorge --porters --updates-per-day 100000 --write-hours 60 --hours 264 --seed 1`, 2,036 of 40,933 texts had not left their camp eight days after the last write.
+The passes had room: the walker's 11 visits could each move 32 to 89 MB. With a quarter of the load, of the records and of the phones' disks, 401 of 10,276 stayed.
+
+**Cause.** There were two, both at the hub.
+
+1. When a hub and its keepers fill up, they step aside and keep their bundles. The new hub declines a bundle that three members hold, since members take those to vehicles themselves. But members never link to a walker.
+   The hub's exception for bundles that had waited 12 hours needed news from a vehicle, and 40% of the disk free.
+2. The hub had dropped those bundles' segments, once three shelters had the summaries. It could then neither verify nor pledge the bundles. Only a log with editions asked for a segment along with its bundle.
+
+**Fix.** `bodies/camp_backlog.rs` has the one rule. During a visit from another camp's phone, the hub has its members offer their overdue bundles again, and makes room for as many as leave it short of full.
+Where vehicles come, it does the same for bundles that are 48 hours old. A phone in any fleet takes a segment again with a bundle that is not yet at three shelters.
+
+| At a quarter of the size | Texts that never left | Writes never custodied |
+| --- | --- | --- |
+| Before | 401 | 2,657 |
+| With the first fix | 188 | 1,095 |
+| With both | 0, and `check` passes | 0 |
+
+The slowest text then took 89.5 hours to leave. The first version had members offer again at every visit, even when the hub would decline the same bundles. `what_a_handheld_keeps_about_the_fleet_levels_off` failed with it,
+whether or not the hub took any backlog, so members are now invited only for bundles that were waiting for a visit. The table was measured before that change. The full size, and seed 3, have not been run since the fix.
+
+**What is left.** A hub needs 28% of its disk free, and up to 10% more for its log's share. In a camp whose every phone is full of its own writes and of second copies, no hub has that, and the texts stay.
+Members could link to a walker as they do to a vehicle, or the hub could pass bundles through memory. Neither has been tried.
+
+**Test.** The stories `walker-takes-what-full-members-hold` and `walker-joins-a-camp-whose-members-are-full` show the first cause. No story shows the second, or the rule for 48 hours.
+`open/full-hub-passes-nothing-to-a-walker` is expected to fail.
