@@ -1,6 +1,6 @@
 //! Reading back the updates that a log has gained since some vector.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_context::rows::{decode, number_in};
 use floodline_context::version::{HighWaterMarks, Position, VersionVector};
@@ -14,9 +14,19 @@ use crate::Lane;
 const MAX_LISTED_ITEMS: usize = 256;
 const MAX_LISTED_UPDATES: usize = 20_000;
 
-/// The records that a segment has updates to, as sorted fingerprints. A vehicle is asked about a few records by one
-/// cache after another, and opening every segment takes it seconds.
-pub(super) struct Touched(Box<[u32]>);
+/// The records that a segment creates and edits, as sorted fingerprints. A hub or a vehicle is asked about a few records
+/// by one cache after another, and opening every segment takes it seconds.
+pub(super) struct Touched {
+    created: Box<[u32]>,
+    edited: Box<[u32]>,
+}
+
+/// The updates to some records, but for those that the reader has already.
+#[derive(Clone, Copy)]
+struct Sought<'a> {
+    records: &'a BTreeSet<RecordId>,
+    had: &'a HighWaterMarks,
+}
 
 /// Two records that share one cost a wasted read, no more.
 fn fingerprint(RecordId { writer, seq }: RecordId) -> u32 {
@@ -25,20 +35,30 @@ fn fingerprint(RecordId { writer, seq }: RecordId) -> u32 {
 
 impl Touched {
     fn by(segment: &Segment) -> Self {
-        let records: BTreeSet<_> = segment.updates.iter().map(|update| fingerprint(update.record())).collect();
-        Self(records.into_iter().collect())
+        let records = |is_create| {
+            let updates = segment.updates.iter().filter(|update| update.is_create() == is_create);
+            BTreeSet::from_iter(updates.map(|update| fingerprint(update.record()))).into_iter().collect()
+        };
+        Self { created: records(true), edited: records(false) }
     }
 
-    fn may_have(&self, record: RecordId) -> bool {
-        self.0.binary_search(&fingerprint(record)).is_ok()
+    /// A record has the id of its create. So a phone's own creates, which are most of what it asks about, open nothing.
+    fn may_have(&self, Sought { records, had }: Sought) -> bool {
+        let is_among = |listed: &[u32], record| listed.binary_search(&fingerprint(record)).is_ok();
+        records.iter().any(|&it| is_among(&self.edited, it) || (is_among(&self.created, it) && !had.has(it)))
     }
 }
 
 /// The first items that have a device's writes beyond `known`.
 fn items_with_writes(disk: &dyn Disk, device: DeviceId, known: &HighWaterMarks, most: usize) -> Vec<Offset> {
+    items_with(disk, |heads| !known.covers(&heads.of(device)), most)
+}
+
+/// The first items whose writers' last updates are wanted.
+fn items_with(disk: &dyn Disk, is_wanted: impl Fn(&HighWaterMarks) -> bool, most: usize) -> Vec<Offset> {
     let mut offsets = Vec::new();
     disk.scan(Table::Items, &[], &mut |key, row| {
-        let has_more = decode::<ItemRow>(row).is_some_and(|item_row| !known.covers(&item_row.heads.of(device)));
+        let has_more = decode::<ItemRow>(row).is_some_and(|item_row| is_wanted(&item_row.heads));
         offsets.extend(has_more.then(|| number_in(key)));
         offsets.len() < most
     });
@@ -60,7 +80,20 @@ impl Log {
         records: &BTreeSet<RecordId>,
         wanted: impl Fn(&Update) -> bool,
     ) -> Option<Vec<Update>> {
-        self.read_since(disk, cut, Some(records), |update| records.contains(&update.record()) && wanted(update))
+        self.missed(disk, cut, records, &HighWaterMarks::default(), wanted)
+    }
+
+    /// As `since_to`, without the updates that a cache has `had` from other positions.
+    pub fn missed(
+        &self,
+        disk: &dyn Disk,
+        cut: &VersionVector,
+        records: &BTreeSet<RecordId>,
+        had: &HighWaterMarks,
+        wanted: impl Fn(&Update) -> bool,
+    ) -> Option<Vec<Update>> {
+        let wanted = |update: &Update| records.contains(&update.record()) && !had.has(update.id) && wanted(update);
+        self.read_since(disk, cut, Some(Sought { records, had }), wanted)
     }
 
     /// The records of a device's next writes beyond `known`, from a few segments, and how far through its writes those go.
@@ -125,13 +158,22 @@ impl Log {
         writes: &BTreeSet<UpdateId>,
         wanted: impl Fn(&Update) -> bool,
     ) -> Vec<(UpdateId, Lane, Position)> {
-        let mut earlier = std::collections::BTreeMap::new();
+        let mut firsts = BTreeMap::new();
         for id in writes.iter().filter(|&&id| self.heads().has(id)) {
-            let known = earlier.entry(id.writer.device).or_insert_with(|| self.heads().of(id.writer.device));
-            known.lower(id.writer, id.seq.saturating_sub(1));
+            firsts.entry(id.writer).or_insert(*id);
         }
-        let is_wanted = |update: &Update| writes.contains(&update.id) && wanted(update);
-        earlier.iter().flat_map(|(&device, known)| self.positions_of_writes(disk, device, known, is_wanted)).collect()
+        let mut positions = Vec::new();
+        let has_any = |heads: &HighWaterMarks| firsts.values().any(|&first| heads.has(first));
+        // Each segment is opened once, however many of the writers it has.
+        for offset in if firsts.is_empty() { Vec::new() } else { items_with(disk, has_any, usize::MAX) } {
+            let Some(segment) = self.contents(disk, offset) else { continue };
+            let found =
+                segment.camp_positions().zip(&segment.updates).filter(|(_, it)| writes.contains(&it.id) && wanted(it));
+            positions.extend(found.map(|(position, update)| (update.id, Lane::of(update), position)));
+        }
+        self.close_segment();
+        positions.sort_by_key(|(id, ..)| id.writer.device);
+        positions
     }
 
     /// The updates that the log has had, and may no longer be able to read back.
@@ -139,8 +181,8 @@ impl Log {
         &self.floor.writers.heads
     }
 
-    fn may_touch(&self, offset: Offset, records: &BTreeSet<RecordId>) -> bool {
-        self.touched.borrow().get(&offset).is_none_or(|touched| records.iter().any(|&record| touched.may_have(record)))
+    fn may_touch(&self, offset: Offset, sought: Sought) -> bool {
+        self.touched.borrow().get(&offset).is_none_or(|touched| touched.may_have(sought))
     }
 
     /// The camp positions that the editions in `vector` cover, counting only those from this offset on.
@@ -158,12 +200,12 @@ impl Log {
         &self,
         disk: &dyn Disk,
         cut: &VersionVector,
-        records: Option<&BTreeSet<RecordId>>,
+        sought: Option<Sought>,
         wanted: impl Fn(&Update) -> bool,
     ) -> Option<Vec<Update>> {
         let outside = |stream, n| n > cut.get(stream);
         let unread = self.items_from(0).filter(|&(offset, item)| {
-            outside(item.span.stream, item.span.last) && records.is_none_or(|records| self.may_touch(offset, records))
+            outside(item.span.stream, item.span.last) && sought.is_none_or(|sought| self.may_touch(offset, sought))
         });
         let (mut found, mut first_seen_outside) = (Vec::new(), BTreeSet::new());
         let unread: Vec<_> = unread.map(|(offset, _)| offset).collect();
@@ -173,7 +215,7 @@ impl Log {
             let Some(segment) = self.contents(disk, offset) else { continue };
             let item = &self.items[&offset];
             // A handheld has no memory to spare, and a short log.
-            if records.is_some() && item.sealed && self.handheld.is_none() {
+            if sought.is_some() && item.sealed && self.handheld.is_none() {
                 self.touched.borrow_mut().entry(offset).or_insert_with(|| Touched::by(&segment));
             }
             let overlap = if self.cuts.is_empty() { Overlap::default() } else { Overlap::at(disk, offset) };
@@ -259,7 +301,8 @@ mod tests {
             log.seal(&mut disk, position);
         }
         assert_eq!([1, 2, 3, 4].map(|seq| count(&mut log, &disk, seq)), [2, 1, 1, 0]);
-        let opened = (0..4).filter(|&offset| log.may_touch(offset, &[record(1)].into()));
+        let (records, had) = (&[record(1)].into(), &HighWaterMarks::default());
+        let opened = (0..4).filter(|&offset| log.may_touch(offset, Sought { records, had }));
         assert_eq!(opened.collect::<Vec<_>>(), [0, 2]);
     }
 

@@ -205,14 +205,7 @@ impl Hub {
                 writes.remove(id);
             }
         }
-        let mut positions = Vec::new();
-        for device in writes.iter().map(|id| id.writer.device).collect::<BTreeSet<_>>() {
-            let mut known = log.heads().of(device);
-            writes.iter().for_each(|id| known.lower(id.writer, id.seq.saturating_sub(1)));
-            let found = log.positions_of_writes(disk, device, &known, |it| writes.contains(&it.id));
-            positions.extend(found.into_iter().map(|(id, _, position)| (position, id)));
-        }
-        positions
+        log.positions_of(disk, &writes, |_| true).into_iter().map(|(id, _, position)| (position, id)).collect()
     }
 
     /// A writer remembers one position for a write, and its third holder may have it only at another.

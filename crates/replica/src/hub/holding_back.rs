@@ -16,6 +16,15 @@ use crate::version::{Position, VersionVector};
 pub(super) const BUSY_BYTES: u64 = 512;
 
 impl Hub {
+    /// Whether so many positions wait for the keepers that no more of a backlog should be placed yet. Otherwise the hub
+    /// would fill its own members' queues, and drop them for it.
+    pub(super) fn is_ahead_of_keepers(&self) -> bool {
+        self.holding_back.iter().filter_map(|id| self.members.get(id)).any(|member| {
+            member.held_back.len() >= super::MAX_HELD_BACK / 8
+                && matches!(member.held_back.back(), Some((_, ToMember::Taken(..))))
+        })
+    }
+
     /// Takes the messages that rest only on what is now on enough disks.
     pub(super) fn take_releasable(
         &mut self,
@@ -65,8 +74,7 @@ impl Hub {
                 }
                 released.push((*id, message));
             }
-            kept.append(&mut member.held_back);
-            member.held_back = kept;
+            kept.into_iter().rev().for_each(|message| member.held_back.push_front(message));
             !member.held_back.is_empty()
         });
         released

@@ -21,6 +21,9 @@ use crate::timers::Timer;
 use crate::version::Position;
 use crate::{LinkId, Millis, Replica};
 
+/// A hub that has stopped placing a backlog, so that its keepers can catch up, looks again after this long.
+const CATCH_UP_WITHIN: Millis = Millis(50);
+
 /// Whether the log has all that a write depends on. No lapse of time makes up for that.
 pub(super) fn has_past_of(log: &IndexedLog, id: UpdateId, wait: &Wait) -> bool {
     let (Wait { needs, seen, after, is_first, replaces, .. }, heads) = (wait, log.heads());
@@ -144,10 +147,13 @@ impl Replica {
             if self.placed_from_waiting >= self.budget().movable_bytes() {
                 return self.cx.timers.set(Timer::Review, self.cx.now + Millis(1));
             }
-            let ready = self.waiting.unplaced().find(|&(id, wait)| {
+            if self.hub.is_ahead_of_keepers() {
+                return self.cx.timers.set(Timer::Review, self.cx.now + CATCH_UP_WITHIN);
+            }
+            let ready = self.waiting.first_ready(&self.log, |id, wait| {
                 !(defers_carried && self.waiting.is_carried(id)) && can_place(&self.duty, &self.log, id, wait)
             });
-            let Some(handed) = ready.and_then(|(id, _)| self.waiting.load(&*self.cx.disk, id)) else { return };
+            let Some(handed) = ready.and_then(|id| self.waiting.load(&*self.cx.disk, id)) else { return };
             self.placed_from_waiting += handed.write.bytes();
             self.place(None, handed);
         }
@@ -191,9 +197,21 @@ impl Replica {
     }
 
     fn place(&mut self, from: Option<LinkId>, handed: Handed) {
+        let (id, lane) = (handed.write.update.id, Lane::of(&handed.write.update));
+        // Every writer hands its backlog in again when the hub changes. A write that this hub holds whole keeps its position.
+        let is_sound = |position: &Position| {
+            self.log.retains((*position).into())
+                && self.body_store.held().covers(BodyRange { lane, span: (*position).into() })
+                && !self.membership.forked.contains(&position.stream)
+        };
+        let is_repeat = self.log.heads().has(id) && !self.log_holes.has_any();
+        if let Some(position) = is_repeat.then(|| BodyStore::place_of(&*self.cx.disk, id)).flatten().filter(is_sound) {
+            self.waiting.remove_duplicate(&mut *self.cx.disk, id);
+            return self.report_placed(from, id, lane, position);
+        }
         let entry = self.next_entry(handed);
         self.append(&entry).expect("a write that can be placed is next in its writer's order");
-        self.report_placed(from, entry.write.update.id, Lane::of(&entry.write.update), entry.position);
+        self.report_placed(from, id, lane, entry.position);
     }
 
     /// Tells the writer, if it is here, and whoever handed the write in.

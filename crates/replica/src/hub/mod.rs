@@ -1,6 +1,8 @@
 //! A hub's work for its camp: placing writes, appointing keepers, relaying receipts, and answering questions.
 
 pub(crate) mod asking_writers;
+#[cfg(test)]
+mod backlog_tests;
 mod copying;
 mod entrusted;
 mod evidence;

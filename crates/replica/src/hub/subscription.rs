@@ -87,7 +87,7 @@ pub(crate) fn missed(
     match log.peer_meets(&subscribe.vector, floor) {
         false => None,
         true if wanted.is_empty() => Some(Vec::new()),
-        true => log.since_to(disk, &subscribe.vector, &wanted, |update| !has.has(update.id)),
+        true => log.missed(disk, &subscribe.vector, &wanted, has, |_| true),
     }
 }
 
@@ -104,7 +104,7 @@ pub(crate) fn missed_by_leases(
     let leases: BTreeSet<_> = leases.iter().copied().collect();
     let records = Some(&leases | compared).filter(|records| !records.is_empty())?;
     let matters = |it: &Update| leases.contains(&it.record()) || it.changes.iter().any(|change| change.is_amount());
-    let since = || log.since_to(disk, vector, &records, |update| !own.has(update.id) && matters(update));
+    let since = || log.missed(disk, vector, &records, own, matters);
     let room = MAX_MISSED_BYTES.checked_sub(encode(log.heads()).len())?;
     let updates = log.peer_meets(vector, floor).then(since).flatten().filter(|updates| encode(updates).len() <= room);
     Some(Missed { heads: log.heads().clone(), updates })

@@ -1,6 +1,7 @@
 //! Writes that cannot be placed yet, and who else holds them meanwhile.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
@@ -157,6 +158,20 @@ impl Waiting {
     /// The writes that are to be placed as soon as their past is here.
     pub(super) fn unplaced(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {
         self.unplaced_or_deferred().filter(|(_, wait)| wait.deferred_until.is_none())
+    }
+
+    /// The first of [`Self::unplaced`] that `is_ready`. A write is never ready before the log has its writer's earlier
+    /// ones, so a backlog costs one look for each writer.
+    pub(super) fn first_ready(&self, log: &Log, is_ready: impl Fn(UpdateId, &Wait) -> bool) -> Option<UpdateId> {
+        let mut writes = self.writes.range(..);
+        while let Some((&id, wait)) = writes.next() {
+            if wait.position.is_none() && wait.deferred_until.is_none() && is_ready(id, wait) {
+                return Some(id);
+            } else if !log.heads().has(id) {
+                writes = self.writes.range((Bound::Excluded(UpdateId { seq: u32::MAX, ..id }), Bound::Unbounded));
+            }
+        }
+        None
     }
 
     fn unplaced_or_deferred(&self) -> impl Iterator<Item = (UpdateId, &Wait)> {

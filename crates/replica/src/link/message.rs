@@ -160,6 +160,8 @@ pub(crate) enum SyncMessage {
         answers: Option<[u8; 8]>,
         /// The sender's last few contacts all ended before their summaries did.
         overdue: bool,
+        /// The sender asks to be offered every bundle that it lacks, even those that are lasting without it.
+        wants_everything: bool,
     },
     /// I have use again for notices that I had declined or forgotten. These are the ones that I have.
     Recall(Versions),
@@ -247,8 +249,6 @@ pub(crate) enum SyncMessage {
     WantWhole(Span),
     /// Send me the receipts for these bundles, whichever district they are from. I have these versions of them.
     Unsettled(Vec<BodyRange>, Versions),
-    /// Offer me every bundle that I lack, even those that are lasting without me.
-    WantEverything,
     /// This bundle comes next, though you have not asked for it. You have just been sent its summaries.
     Unasked(Offer),
     /// The receiver's log once had these positions, and no longer does. It goes ahead of any segment.

@@ -442,12 +442,17 @@ impl Replica {
         let omitted = follow.as_mut().and_then(|follow| self.log.abridge(follow.vector.as_mut()?, self.cx.wall));
         let answers = self.list_answers(id);
         let overdue = self.exchanges[&id].overdue;
-        if self.holds_everything && bond != Bond::Thin {
-            self.send(id, SyncMessage::WantEverything);
-        }
+        let wants_everything = self.holds_everything && bond != Bond::Thin;
         self.send(
             id,
-            SyncMessage::Join { follow, omitted, versions: (!same_gossip).then_some(versions), answers, overdue },
+            SyncMessage::Join {
+                follow,
+                omitted,
+                versions: (!same_gossip).then_some(versions),
+                answers,
+                overdue,
+                wants_everything,
+            },
         );
         self.districts.review_scoping_soon(&mut self.cx);
         if bond == Bond::Aside {
@@ -535,7 +540,9 @@ impl Replica {
         let shows_progress = matches!(message, SyncMessage::Have(_) | SyncMessage::Drained);
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         match message {
-            SyncMessage::Join { mut follow, omitted, versions, answers, overdue } => {
+            SyncMessage::Join { mut follow, omitted, versions, answers, overdue, wants_everything } => {
+                exchange.wants_everything =
+                    wants_everything && self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
                 exchange.is_peer_overdue = overdue;
                 if let Some((vector, omitted)) = follow.as_mut().and_then(|follow| follow.vector.as_mut()).zip(omitted)
                 {
@@ -550,10 +557,6 @@ impl Replica {
                     Some(follow) => self.start_feeding(id, follow)?,
                     None => {}
                 }
-            }
-            // It comes before the peer joins, and so before any bundle has been weighed for it.
-            SyncMessage::WantEverything => {
-                exchange.wants_everything = self.links.peer(id).is_some_and(|peer| peer.role == Role::Shelter);
             }
             SyncMessage::Recall(versions) => {
                 exchange.their_notices = Some(versions);
