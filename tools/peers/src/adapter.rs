@@ -85,7 +85,13 @@ impl Adapter {
         let id = id_of(self.device, self.writes);
         self.store.write(&Update { name: name_of(id), ..update })?;
         self.stale = true;
-        Ok(Reply::Written(Written { record: record.unwrap_or(id), update: id, replaced: Vec::new(), spared: Default::default(), retried: false }))
+        Ok(Reply::Written(Written {
+            record: record.unwrap_or(id),
+            update: id,
+            replaced: Vec::new(),
+            spared: Default::default(),
+            retried: false,
+        }))
     }
 
     fn desk(&mut self) -> Result<&Desk> {
