@@ -5,6 +5,10 @@
 pub enum Fault {
     #[error("it speaks wire version {0}, which this device does not: upgrade the older of the two")]
     Version(u8),
+    #[error(
+        "something other than Floodline answered, such as a sign-in page or a desk: check the address and the port"
+    )]
+    OtherProtocol,
     #[error("it is not of this fleet, or its bytes were damaged or replayed")]
     Stranger,
     #[error("it has been revoked")]

@@ -20,7 +20,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 
 impl Visit {
     async fn identify(&mut self, method: &Method, headers: &HeaderMap) -> Outcome<()> {
-        let bearer = text(headers, header::AUTHORIZATION).strip_prefix("Bearer ");
+        let bearer = floodline_node::bearer_token(text(headers, header::AUTHORIZATION));
         if bearer.is_some_and(|token| self.desk.handle.is_token(token)) {
             self.staff = Some(say!("staff.command_line"));
             return Ok(());

@@ -38,7 +38,7 @@ pub use floodline_replica::{
 pub use floodline_store::Syncing;
 pub use folder::{Addresses, Folder, FolderError};
 pub use handle::{Event, Handle, Unavailable};
-pub use http::openapi;
+pub use http::{bearer_token, openapi};
 pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join, rejoin};
 pub use known_devices::{DeviceFilter, KnownDevice};
 pub use node::{Node, Setup, StartError};

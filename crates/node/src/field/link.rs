@@ -10,21 +10,26 @@ use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Notify, broadcast, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use super::lookahead::{CHUNK, Lookahead};
-use super::{Reporter, Serial, pace, patience};
+use super::{Reachability, Reporter, Serial, pace, patience};
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(4);
 /// The head start that each of a device's routes has over the next.
 const NEXT_ROUTE_AFTER: Duration = Duration::from_millis(250);
+/// With its headers, a segment of this size fits the smallest packet that IPv6 and the usual tunnels must carry.
+#[cfg(unix)]
+const FAR_SEGMENT_BYTES: u32 = 1200;
 
 pub enum End {
     Accepted(TcpStream),
     Dial(Vec<SocketAddr>),
+    /// A dial to an entry of `peers`, over a path that may carry small packets and lose large ones.
+    Listed(Vec<SocketAddr>, Reachability),
     Thin(DuplexStream),
 }
 
@@ -79,19 +84,28 @@ async fn carry(
     reporter: &Reporter,
 ) -> io::Result<()> {
     let (written, spoken, arrived) = (Notify::new(), Notify::new(), Notify::new());
-    let stream = match end {
-        End::Accepted(stream) => stream,
-        End::Dial(routes) => timeout(CONNECT_WITHIN, connect(routes)).await??,
+    let (stream, listed) = match end {
+        End::Accepted(stream) => (stream, None),
+        End::Dial(routes) => (timeout(CONNECT_WITHIN, connect(routes, false)).await??, None),
+        End::Listed(routes, reachability) => {
+            (timeout(CONNECT_WITHIN, connect(routes.clone(), true)).await??, Some((routes, reachability)))
+        }
         End::Thin(stream) => return carry_thin(stream, chunks, serial, reporter).await,
     };
     stream.set_nodelay(true)?;
     limit_unsent(&stream, CHUNK)?;
-    tokio::select! {
+    let outcome = tokio::select! {
         ended = read(&stream, &spoken, &arrived, serial, reporter) => ended,
         ended = write(&stream, chunks, [&written, &spoken], serial, reporter) => ended,
         Err(error) = patience::watch(&stream, &written, &arrived, silenced) => Err(error),
         never = pace::keep_sending(&stream) => match never {},
+    };
+    if let Some((routes, reachability)) = listed
+        && outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut)
+    {
+        reachability.note_stall(&routes, tokio::time::Instant::now());
     }
+    outcome
 }
 
 /// The kernel sizes the buffer for the bytes in flight. A fixed one would cap the rate at its size in each round trip.
@@ -135,12 +149,24 @@ async fn carry_thin(
     }
 }
 
-async fn connect(routes: Vec<SocketAddr>) -> io::Result<TcpStream> {
+/// A tunnel on the way to a far peer may drop large packets and say nothing. Both ends keep to the size that is set here.
+async fn connect_to(route: SocketAddr, is_far: bool) -> io::Result<TcpStream> {
+    let socket = if route.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    #[cfg(unix)]
+    if is_far && !route.ip().to_canonical().is_loopback() {
+        SockRef::from(&socket).set_tcp_mss(FAR_SEGMENT_BYTES)?;
+    }
+    #[cfg(not(unix))]
+    let _ = is_far;
+    socket.connect(route).await
+}
+
+async fn connect(routes: Vec<SocketAddr>, is_far: bool) -> io::Result<TcpStream> {
     let mut attempts = JoinSet::new();
     for (place, route) in (0..).zip(routes) {
         attempts.spawn(async move {
             sleep(NEXT_ROUTE_AFTER * place).await;
-            TcpStream::connect(route).await
+            connect_to(route, is_far).await
         });
     }
     let mut outcome = Err(io::ErrorKind::NotFound.into());

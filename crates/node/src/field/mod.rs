@@ -307,6 +307,9 @@ impl Surroundings for Field {
                 let _ = self.dialled.send(address);
                 let routes = self.in_range.borrow().get(&address).map(|peer| peer.routes.clone());
                 match routes {
+                    Some(routes) if self.reachability.lists_any(&routes) => {
+                        self.open(link, link::End::Listed(routes, self.reachability.clone()));
+                    }
                     Some(routes) => self.open(link, link::End::Dial(routes)),
                     None => self.stillborn.push(link),
                 }

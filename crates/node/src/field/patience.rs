@@ -45,12 +45,12 @@ impl Patience {
 
 /// Limits how long sent bytes may stay unacknowledged. `None` leaves that to the system, which waits many minutes.
 #[cfg(any(target_os = "linux", target_os = "android"))]
-fn set_limit(stream: &TcpStream, limit: Option<Duration>) -> io::Result<()> {
+pub(super) fn set_limit(stream: &TcpStream, limit: Option<Duration>) -> io::Result<()> {
     SockRef::from(stream).set_tcp_user_timeout(limit)
 }
 
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
-fn set_limit(_: &TcpStream, _: Option<Duration>) -> io::Result<()> {
+pub(super) fn set_limit(_: &TcpStream, _: Option<Duration>) -> io::Result<()> {
     Ok(())
 }
 

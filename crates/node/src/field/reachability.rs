@@ -16,6 +16,9 @@ use crate::Config;
 const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// A fixed peer does not drive off, and on a slow link its beacon can queue behind a minute's worth of data.
 pub const FIXED_SILENCE: Duration = Duration::from_secs(90);
+/// One link that stalls may be a fade. Another within this long is reported, for this long.
+const STALLS_WITHIN: Duration = Duration::from_secs(90);
+const STALLS: &str = "links to it open, and then what is sent is not acknowledged: something on the way loses packets";
 
 /// One entry of `peers`.
 struct FixedPeer {
@@ -25,6 +28,8 @@ struct FixedPeer {
     answer_due: Instant,
     /// Why it could not be asked, the last time that this was tried.
     error: Option<(LinkFailure, String)>,
+    /// When a link to it last ended with bytes unacknowledged, and whether the one before had too.
+    stall: Option<(Instant, bool)>,
 }
 
 #[derive(Default)]
@@ -46,7 +51,12 @@ impl Reachability {
     }
 
     pub(super) fn watch(&self, config: &Config, now: Instant) {
-        let unheard = || FixedPeer { addresses: BTreeSet::new(), answer_due: now + FIRST_ANSWER_WITHIN, error: None };
+        let unheard = || FixedPeer {
+            addresses: BTreeSet::new(),
+            answer_due: now + FIRST_ANSWER_WITHIN,
+            error: None,
+            stall: None,
+        };
         *self.state() = State {
             peers: config.peers.iter().map(|peer| (peer.clone(), unheard())).collect(),
             thin_links: config.thin_links.iter().map(|it| (it.name(), (now + FIRST_ANSWER_WITHIN, None))).collect(),
@@ -57,6 +67,13 @@ impl Reachability {
     /// Whether `peers` has any of these addresses.
     pub(super) fn lists_any(&self, routes: &[SocketAddr]) -> bool {
         self.state().peers.values().any(|peer| routes.iter().any(|route| peer.addresses.contains(route)))
+    }
+
+    /// A link to one of these addresses was made, and has then timed out.
+    pub(super) fn note_stall(&self, routes: &[SocketAddr], now: Instant) {
+        for peer in self.state().peers.values_mut().filter(|peer| routes.iter().any(|it| peer.addresses.contains(it))) {
+            peer.stall = Some((now, peer.stall.is_some_and(|(last, _)| now < last + STALLS_WITHIN)));
+        }
     }
 
     pub(super) fn note_thin_link_up(&self, name: &str) {
@@ -110,7 +127,10 @@ impl Reachability {
         let silent = state.peers.iter().filter_map(|(name, peer)| {
             let (cause, detail) = match &peer.error {
                 Some((cause, error)) => (*cause, Some(error.clone())),
-                None if now < peer.answer_due => return None,
+                None if now < peer.answer_due => {
+                    peer.stall.filter(|&(last, is_repeat)| is_repeat && now < last + STALLS_WITHIN)?;
+                    (LinkFailure::Dropped, Some(STALLS.into()))
+                }
                 // The look-up has not returned yet.
                 None if peer.addresses.is_empty() => (LinkFailure::UnknownHost, None),
                 None => (LinkFailure::NoAnswer, None),
@@ -144,6 +164,13 @@ mod tests {
         assert!(reachability.note_heard(address, start));
         assert_eq!(causes(FIRST_ANSWER_WITHIN), []);
         assert_eq!(causes(FIXED_SILENCE), [LinkFailure::NoAnswer]);
+
+        reachability.note_stall(&[address], start);
+        assert_eq!(causes(Duration::ZERO), []);
+        reachability.note_stall(&[address], start);
+        assert_eq!(causes(Duration::ZERO), [LinkFailure::Dropped]);
+        reachability.note_heard(address, start + STALLS_WITHIN);
+        assert_eq!(causes(STALLS_WITHIN), []);
 
         reachability.note_asked(name, Err((LinkFailure::NoRoute, &io::ErrorKind::NetworkUnreachable.into())));
         assert_eq!(causes(Duration::ZERO), [LinkFailure::NoRoute]);

@@ -98,6 +98,8 @@ async fn serve(mut stream: TcpStream, peer: SocketAddr, router: Router, is_busy:
     let mut http = http1::Builder::new();
     let deadline = (!peer.ip().to_canonical().is_loopback()).then_some(HEADERS_WITHIN);
     http.timer(TokioTimer::new()).header_read_timeout(deadline).max_buf_size(MAX_BUFFER_BYTES);
+    // A request that has come whole is carried out and answered, though its client has stopped sending or has gone.
+    http.half_close(true);
     let _ = http.serve_connection(TokioIo::new(&mut stream), service).await;
     // Closing a socket that has unread input resets it, which discards whatever is left of the last reply.
     let _ = stream.shutdown().await;
@@ -107,6 +109,22 @@ async fn serve(mut stream: TcpStream, peer: SocketAddr, router: Router, is_busy:
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_client_that_closes_its_sending_side_gets_its_answer() {
+        use tokio::io::AsyncReadExt;
+
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        client.write_all(b"POST / HTTP/1.1\r\nContent-Length: 0\r\n\r\n").await.unwrap();
+        client.shutdown().await.unwrap();
+        let (stream, peer) = listener.accept().await.unwrap();
+        let slow = || async { tokio::time::sleep(Duration::from_millis(50)).await };
+        tokio::spawn(serve(stream, peer, Router::new().fallback(slow), Arc::default()));
+        let mut answer = String::new();
+        client.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.starts_with("HTTP/1.1 200"), "{answer:?}");
+    }
 
     #[tokio::test]
     async fn a_connection_is_busy_until_its_download_has_ended() {

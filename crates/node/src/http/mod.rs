@@ -46,9 +46,20 @@ pub fn serve(config: &Config, handle: Handle, pages: Router) -> Result<SocketAdd
     Ok(address)
 }
 
+/// The token in the value of an `Authorization` header.
+///
+/// ```
+/// assert_eq!(floodline_node::bearer_token("bearer  abc"), Some("abc"));
+/// assert_eq!(floodline_node::bearer_token("Basic abc"), None);
+/// ```
+pub fn bearer_token(authorization: &str) -> Option<&str> {
+    let (scheme, token) = authorization.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim_start())
+}
+
 async fn require_token(State(handle): State<Handle>, request: Request, next: Next) -> Response {
     let header = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    if header.and_then(|value| value.strip_prefix("Bearer ")).is_some_and(|token| handle.is_token(token)) {
+    if header.and_then(bearer_token).is_some_and(|token| handle.is_token(token)) {
         return next.run(request).await;
     }
     let advice = "send `Authorization: Bearer TOKEN`, with the token in the file `token` in the device's data folder";

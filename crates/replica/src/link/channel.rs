@@ -96,7 +96,11 @@ impl Channel {
         if !self.version_seen
             && let Some(&version) = bytes.split_off_first()
         {
-            if version != WIRE_VERSION {
+            // A web server, like most others, begins with text.
+            const { assert!(WIRE_VERSION < b' ', "versions from here on need another way to tell them from text") };
+            if version >= b' ' {
+                return Err(Fault::OtherProtocol);
+            } else if version != WIRE_VERSION {
                 return Err(Fault::Version(version));
             }
             (self.version_seen, self.uncharged) = (true, 1);
@@ -251,5 +255,22 @@ impl RngCore for Randomness {
 
     fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Error> {
         self.0.try_fill_bytes(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::Shelter;
+
+    use crate::testbed::Testbed;
+
+    #[test]
+    fn a_web_page_is_not_taken_for_another_release() {
+        let mut bed = Testbed::new(&[Shelter]);
+        for (first_bytes, advice) in [(&b"HTTP/1.1 302 Found"[..], "check the address"), (&[1], "upgrade the older")] {
+            let link = bed.devices[0].accept();
+            let outcome = bed.devices[0].links.get_mut(&link).unwrap().channel.receive(first_bytes);
+            assert!(outcome.is_err_and(|fault| fault.to_string().contains(advice)));
+        }
     }
 }

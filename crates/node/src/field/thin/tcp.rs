@@ -13,8 +13,8 @@ use tokio::time::timeout;
 use super::ThinNetworks;
 use super::meter::Meter;
 use crate::config::LEAST_BITS_PER_S;
-use crate::field::Reporter;
 use crate::field::announcer::look_up;
+use crate::field::{Reporter, patience};
 
 /// The first byte of the connection. An ordinary link begins with the wire version.
 pub const GREETING: u8 = 0xe2;
@@ -40,7 +40,7 @@ pub(super) async fn dial(
     let addresses = look_up(peer.into()).await?;
     addresses.iter().for_each(|&address| networks.note_listed(address));
     meter.count(PACKET_BYTES);
-    let mut socket = TcpStream::connect(&addresses[..]).await?;
+    let mut socket = timeout(ANSWER_WITHIN, TcpStream::connect(&addresses[..])).await??;
     meter.count(CONNECTION_BYTES);
     let class = meter.class();
     let (rate, budget) = (class.bits_per_s.to_be_bytes(), class.bytes_per_day.unwrap_or(0).to_be_bytes());
@@ -84,6 +84,8 @@ pub(in crate::field) async fn accept(
 
 fn keep_alive(socket: &TcpStream) -> io::Result<()> {
     let keepalive = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AGAIN).with_retries(PROBES);
+    // No probe is sent while bytes are unacknowledged, as they stay once a router has forgotten the connection.
+    patience::set_limit(socket, Some(PROBE_AFTER + PROBE_AGAIN * (PROBES - 1)))?;
     SockRef::from(socket).set_tcp_keepalive(&keepalive)
 }
 
@@ -153,6 +155,15 @@ mod tests {
         let payload = sent.len() + received.len();
         let billed = payload + payload / super::super::QUEUE_BYTES * PACKET_BYTES;
         assert!(billed.abs_diff(BUDGET) < BUDGET / 100, "{billed} bytes crossed in a day");
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn unacknowledged_bytes_end_a_link_within_ten_minutes() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        keep_alive(&socket).unwrap();
+        assert!(SockRef::from(&socket).tcp_user_timeout().unwrap().is_some_and(|limit| limit.as_secs() <= 600));
     }
 
     #[tokio::test(start_paused = true)]
