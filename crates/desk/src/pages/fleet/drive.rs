@@ -17,7 +17,9 @@ pub const ADDRESS: &str = "/drive";
 
 pub async fn page(Extension(visit): Visitor) -> Markup {
     let (latest, plugged_in) = (visit.desk.transfer.get(&visit.device).await, visit.desk.host.drives.plugged_in());
-    let backup = last_backup(&visit.device).await.filter(|_| !latest.as_ref().is_some_and(Transfer::is_backup));
+    // A finished fill says that its drive can be unplugged, so it is not shown beside a transfer that is under way.
+    let hides_backup = latest.as_ref().is_some_and(|it| it.is_backup() || it.report.is_none());
+    let backup = last_backup(&visit.device).await.filter(|_| !hides_backup);
     let last_used = latest.as_ref().map(|transfer| &transfer.drive);
     let is_still_there = |folder: &&PathBuf| plugged_in.iter().any(|drive| folder.starts_with(drive));
     let likeliest = last_used.filter(is_still_there).or(plugged_in.last()).or(last_used);
