@@ -52,18 +52,18 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md) (tried)
 - [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md)
 - [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md) (partly fixed)
-- [A salvaged segment is not taken back on a disk with less free room than its size](salvaged-segment-needs-room.md)
+- [A salvaged segment is not taken back on a disk with less free room than its size](salvaged-segment-needs-room.md) (tried)
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
 - [A stream of editions can be used again after two lost disks](stream-is-used-again-after-two-lost-disks.md) (tried)
-- [After damage that erases its history, a device shows a new session less than its past](truncated-shelter-shows-older-than-its-past.md)
+- [After damage that erases its history, a device shows a new session less than its past](truncated-shelter-shows-older-than-its-past.md) (tried)
 - [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md)
 - [An upgrade turns command-line edits that were made in turn into disputes](upgrade-disputes-ordered-edits.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
 - [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md)
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
 - [A wiped phone's receipt still counts](wiped-phones-receipt-still-counts.md)
-- [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md)
+- [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md) (tried)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (tried)
 
 ## Shown not to be bugs

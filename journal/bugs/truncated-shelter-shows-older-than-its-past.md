@@ -1,6 +1,6 @@
 # After damage that erases its history, a device shows a new session less than its past
 
-Status: open
+Status: open, tried
 
 **How it showed.** In the simulator, the story `loose-write-behind-a-lost-place` broke the Dependencies clause with seeds 2, 3 and 6 of the first 16, and so did the plain hostile worlds 895 and 1177.
 In 1177 it is the repaired phone's next write that lacks the dependency. Seed 15 of the story failed for another reason: the checker ignores a `carry-on` at the end of a run.
@@ -8,9 +8,11 @@ In 1177 it is the repaired phone's next write that lacks the dependency. Seed 15
 **Cause.** The truncation takes nearly the whole disk: 88 to 608 bytes of rows were left in the three runs that were traced. No row then says what the device had shown. It refuses an old token, but serves a new session from what its neighbours have.
 This is [the past that no peer in range remembers](past-that-no-peer-in-range-remembers.md), and `docs/promises.md` treats it as a lost disk. The checker asks more: it holds every repaired device to all that it had shown, whatever the damage has spared.
 
-**Why it is open.** The device cannot tell whether it had shown more than its neighbours have. It could wait for `floodline carry-on` after every such repair, but would then refuse reads when nothing is lost, which the Running clause forbids. That was not tried.
+**Why it is open.** The device cannot tell whether it had shown more than its neighbours have. It could wait for `floodline carry-on` after every such repair, but would then refuse reads when nothing is lost, which the Running clause forbids.
 
 **A related gap, from reading only.** `Evidence::gather` takes a disk with no trace of another device to have shown only its own writes, even if the damage took those traces. Such a device does not wait for one neighbour's whole log.
+
+**Attempts.** [Two attempts](../attempts/order-after-heavy-damage.md), waiting for `carry-on` and closing that gap, left both stories failing.
 
 **Test.** The open stories `truncated-shelter-shows-older-than-its-past` and `truncated-phone-writes-without-its-past`, which is cut down from world 1177, are expected to fail.
 So is `known_bug_a_device_keeps_its_order_in_worlds_where_damage_erases_its_past`, which has worlds 895 and 1228. The sweep of 2,000 worlds waives `Dependencies` in those two.
