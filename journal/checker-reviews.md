@@ -707,3 +707,10 @@ The first three rows break the rule for fault tests: a test failed, the system w
 | Folders and a drive of format 13 must open whole | Stricter | Stricter. The two tests are new |
 | The desk and import fixes (`def5e861`, `622573da`, `8dc55263`, `5d0d8aff`, `83e5c1b6`) | As strict: these commits changed no existing test or helper | As strict. They add seven tests that must pass, and the expected failure `known_bug_a_guest_who_is_listed_after_a_sighting_is_in_the_shelter` |
 | The helpers `phone` and `write_alone` in `recovery.rs` are shared with a new test (`35c75cc8`) | As strict | As strict. Only their visibility changed |
+
+## Two changes that await a review
+
+- `WORLDS_WITH_AN_ERASED_PAST` has only 895. World 1228 must now keep every promise.
+- `a_camp_whose_laptop_is_lost_in_its_busiest_hour_is_still_heard_from` demands that every probe which was written is found. Its old count of "never" meant just that, and now includes refused probes.
+
+A model-made review of the other changes since `c3f2551` is in `attempts/room-clock-and-imports.patch`, with the mends of the tests that it found weaker. Those mends are not applied yet.

@@ -175,10 +175,10 @@ fn a_custodied_write_survives_any_two_losses_at_any_moment() {
 }
 
 /// In these worlds, damage takes every trace of an update that a device had shown.
-const WORLDS_WITH_AN_ERASED_PAST: [u64; 2] = [895, 1228];
+const WORLDS_WITH_AN_ERASED_PAST: [u64; 1] = [895];
 
 #[test]
-#[should_panic(expected = "[(Dependencies, [895]), (Dependencies, [1228])]")]
+#[should_panic(expected = "[(Dependencies, [895])]")]
 fn known_bug_a_device_keeps_its_order_in_worlds_where_damage_erases_its_past() {
     let failures = |seed| hostile::trial(seed..seed + 1, Draw::default(), || ()).unwrap().failures;
     assert_eq!(Vec::from_iter(WORLDS_WITH_AN_ERASED_PAST.into_iter().flat_map(failures)), []);

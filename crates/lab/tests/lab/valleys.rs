@@ -161,7 +161,9 @@ fn a_camp_whose_laptop_is_lost_in_its_busiest_hour_is_still_heard_from() {
     let (fault, writes) = scenario.strike_busiest_laptop(FaultKind::Lose, Time::ZERO).unwrap();
     assert!(writes > 0 && fault.t < scenario.heading.writes_end);
     let (summary, _) = play("sim", &scenario, &[]);
-    assert_eq!(summary.find[&Sort::Probe].measured.never, 0, "{summary}");
+    // A probe that the lost laptop was to write counts as never found. It has no limit, and every other probe is found.
+    let find = &summary.find[&Sort::Probe];
+    assert!(find.limit.count > 0 && find.measured.count - find.measured.never == find.limit.count, "{summary}");
 }
 
 #[test]
