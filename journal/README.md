@@ -81,6 +81,7 @@ Entries use the words and the file names of their time. The code now says *segme
 - [The lab: one engine, with a clock for each camp](the-lab.md)
 - [Thin links](thin-links.md)
 - [Three disks in two minutes](three-disks-in-two-minutes.md)
+- [One estimate of the time](time-estimate.md)
 - [Copies in transit](transit.md)
 - [Writing from a stranger's phone](visitors.md)
 - [What a device waits for after a repair or a wipe](waiting-after-a-repair.md)

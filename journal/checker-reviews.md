@@ -708,9 +708,45 @@ The first three rows break the rule for fault tests: a test failed, the system w
 | The desk and import fixes (`def5e861`, `622573da`, `8dc55263`, `5d0d8aff`, `83e5c1b6`) | As strict: these commits changed no existing test or helper | As strict. They add seven tests that must pass, and the expected failure `known_bug_a_guest_who_is_listed_after_a_sighting_is_in_the_shelter` |
 | The helpers `phone` and `write_alone` in `recovery.rs` are shared with a new test (`35c75cc8`) | As strict | As strict. Only their visibility changed |
 
-## Two changes that await a review
+## A twenty-second review: the changes since `c3f2551`
 
+This review is model-made. A model that wrote none of these changes reviewed them, up to `c8099902`, by reading only. It built nothing and ran no test.
+Tests that only moved are not listed. `tools/promise-check`, and the code that draws the hostile worlds, are unchanged.
+
+### Weaker, at least in part
+
+| change | verdict | to make it good |
+| --- | --- | --- |
+| `second_copies_of_text_leave_room_for_summaries_and_for_own_writes` has gone, and `second_copies_leave_only_room_for_shorter_ones_and_for_own_writes` took its place | **WEAKER.** The new limits follow an intended change, and short texts must now fit. But nothing is asserted of `hub_can_spare_room`, whose rule changed in the same commit. The room demanded for summaries falls from 2 to 4% of the disk to 50 summaries of 200 bytes. The own write that must fit falls from 22, 12 and 4% to 18, 8 and 2%, though it is now tried after the summaries too | Assert `hub_can_spare_room` on both sides of its limit. Demand the exact free room after each of the three fills |
+| `a_round_that_only_swaps_pieces_gains_nothing` drives the whole loop | Stricter about the totals and the end of the loop. **WEAKER about its own subject:** it lost the round in which the count falls back from 6 to 4. A loop that compares with the last round, and not the best, now passes, and could swap pieces for ever | Use the counts 9, 4, 6, 4, and expect 4 early pieces |
+| `a_row_that_is_left_out_still_protects_its_person` clears the first import, but not the one that asks for the mark | **WEAKER.** Unread text, such as "popped out", now hides a person too, so the last assertion can hold though no mark was written. Only the plan's remark still tells the two apart. The unchanged `a_refusal_in_person_finders_csv_marks_its_person` may have the same gap | Call `clear_imports` before each assertion that the kiosk hides somebody |
+| `a_column_that_may_refuse_disclosure_or_tell_of_a_death_is_used_or_asked_about` accepts "(Dead)" as well as "checked out" | It follows the plan's new wording, and is stricter for the harmless columns. **Slightly WEAKER for the others:** a plan that called a discharged, injured or unconsenting guest dead would pass | Give each column its own expected outcome |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The judge's ledger does not count a value as replaced in a field where the write says that it `spared` it | AS STRICT. A spared value must then be shown, and `check_replaced` still breaks `Concurrent` if the client had just read it. The judge trusts `spared` no further than it trusted `replaced`. No test of the judge and no planted bug covers either outcome |
+| The helper `outlives_an_edit_of_both`, with `an_edit_of_two_fields_leaves_a_text_that_has_not_arrived` and `an_edit_leaves_an_unread_text_though_it_replaces_the_status_that_came_with_it` | STRICTER. Both devices must show the whole text, the reply must name what was spared, and the expected failure must pass, with `seen` and without. The second status that it used to demand came from replacing an update in all fields or none. It no longer looks at `pending` before the text arrives |
+| `no_id_decides_which_of_two_confirmed_men_is_the_reports` | AS STRICT. The totals are still exact, in both orders. The old ones were wrong to leave out a dead man who belongs to no report |
+| `undoing_a_reunion_puts_the_person_back_as_they_were` answers the new question | AS STRICT. Its assertions are the same. New tests demand the question, and others still reunite a living person with no answer |
+| `a_mark_that_comes_after_acceptance_is_put_before_staff_and_the_visitor_is_told` | STRICTER. The place must be hidden before staff act, where the old test demanded the leak. Its last assertion now holds even if the second acceptance does nothing |
+| The fixture `segments` in `crates/log/src/deltas/tests.rs` signs and seals its own entries | AS STRICT. It has the same three segments of one wide record and 200 small ones, and the real sealing code. Its values are now hexadecimal. No assertion changed, and the tests that need a replica keep one |
+| `uses_are_refused_in_order_as_the_disk_fills` | STRICTER. It keeps the old order, and adds one of nine uses on a busy phone |
+| `long-edit-never-spreads-in-one-district` must pass | STRICTER. Its steps are the same |
+| A sweep of hostile worlds gives up on a world after 900 seconds | STRICTER. Such a world fails the test or the command, and every verdict still counts |
+| The simulator takes a drive in with the program's own loop | AS STRICT. It now runs the code that ships |
+| `check_upgrade` demands format 15, and `a_later_format_is_refused_and_left_as_it_is` uses 16 | AS STRICT. They are still the current format and the first unknown one |
+| `the_drive_page_waits_for_a_button_and_shows_a_doubtful_fill_as_a_warning_even_after_a_restart`, `the_shortcut_finds_exactly_what_comparing_every_pair_does`, `a_fixed_peer_is_reported_only_while_it_is_silent_or_cannot_be_asked` and `texts_that_were_refused_get_second_copies_once_a_full_neighbour_has_some_room` gained cases | STRICTER |
+| `an_injury_outlasts_an_edited_export_and_reaches_another_fleet`, `a_sheet_of_people_makes_one_report_or_sighting_of_each_row`, `a_withdrawn_person_stays_hidden_in_whichever_order_the_files_come`, `a_notes_later_news_is_not_answered_by_what_answered_its_first_version`, `news_that_is_written_on_an_older_disk_reaches_an_importer` and `known_bug_a_search_costs_no_more_for_a_wide_roster` call `clear_imports` | AS STRICT about their subjects, with the same assertions. They no longer show that such an import reaches the kiosk with no step by staff, which is the intended change |
+| `a_revoked_devices_amount_is_flagged_though_another_cancels_it_after_a_stocktake`, `a_clock_that_is_two_days_fast_does_not_outrank_later_news` and `a_guest_who_is_listed_after_a_sighting_is_in_the_shelter` must pass | STRICTER. They have the steps and assertions of their expected failures |
+| Tests and helpers that follow new signatures, and the paths of the planted bugs | AS STRICT. `released` permits every copy that it is given, so the same copies are dropped |
+
+### What followed the twenty-second review
+
+The author of the integration made these changes, and nobody else has reviewed them yet.
+
+- All four weaker tests were mended as the review proposed.
 - `WORLDS_WITH_AN_ERASED_PAST` has only 895. World 1228 must now keep every promise.
 - `a_camp_whose_laptop_is_lost_in_its_busiest_hour_is_still_heard_from` demands that every probe which was written is found. Its old count of "never" meant just that, and now includes refused probes.
-
-A model-made review of the other changes since `c3f2551` is in `attempts/room-clock-and-imports.patch`, with the mends of the tests that it found weaker. Those mends are not applied yet.
+- `a_status_that_is_put_back_still_follows_the_news_that_it_corrected` answers the new question about a reunion.

@@ -1,11 +1,10 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-891 are fixed and 60 are open. A fix has been tried for 26 of the open ones, which are marked "tried" or "partly fixed".
+918 are fixed and 59 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
-- [A guest who is listed as here gives way to a sighting from before the list](a-listed-guest-gives-way-to-an-older-sighting.md)
 - [A phone whose own records have outgrown its disk cannot read its edit of another](blind-edit-exception-is-wider.md) (tried)
 - [Beyond fixed bounds, a past or a record can no longer be named exactly](bounds-on-exact-pasts.md) (tried)
 - [A burst of text that does not compress is late to three disks on a slow radio](burst-outruns-a-slow-radio.md)
@@ -14,10 +13,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The check of 44 real devices counted a text that had died with its writer](chaos-counts-a-text-that-died.md) (traced, and not a fault of the program in that run)
 - [Two copies of the key can still disagree on a camp's number](copies-of-the-key-can-disagree-on-a-camp.md)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
-- [A delivery lifts the flag from a revoked phone's amount](delivery-lifts-the-flag-from-a-revoked-amount.md)
 - [False bundles fill a carrier's room for transit](false-bundles-fill-a-carrier.md) (partly fixed)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
-- [Clocks that are over 14 hours apart misorder news](far-clocks-misorder-news.md)
 - [A fetch can bring a subject that is larger than its stated limit](fetch-passes-its-stated-limit.md)
 - [The fleet's password and root key cannot be changed](fleet-password-cannot-be-changed.md)
 - [A record from another district is proved by its writers only in part](foreign-record-is-proved-only-in-part.md)
@@ -30,10 +27,12 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [With one or two shelters, a full truck stops carrying though phones have room](full-truck-stops-though-phones-have-room.md) (partly fixed)
 - [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md) (tried)
 - [A modified hub can give its camp's phones false answers](hub-lies-to-its-camp.md)
+- [A keeper that has pledged much of its disk refuses its own writes](keeper-has-no-room-for-its-own.md)
 - [A write is called lasting without a shelter that nobody has heard of](lasting-before-a-late-shelter-is-heard-of.md) (partly fixed)
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
 - [Marks hide strangers with like names](marks-hide-strangers-with-like-names.md)
+- [News stops at a full phone on a border](news-stops-at-a-full-phone-on-a-border.md) (tried)
 - [A device answers nothing while it tries again at a repair that had no room](no-answers-during-a-repair-try.md)
 - [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md)
 - [A kiosk on an older copy of its disk shows people who were marked since](older-disk-vouches-for-its-marks.md)
@@ -53,9 +52,9 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md)
 - [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md) (partly fixed)
 - [A salvaged segment is not taken back on a disk with less free room than its size](salvaged-segment-needs-room.md) (tried)
-- [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
 - [A stream of editions can be used again after two lost disks](stream-is-used-again-after-two-lost-disks.md) (tried)
+- [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
 - [After damage that erases its history, a device shows a new session less than its past](truncated-shelter-shows-older-than-its-past.md) (tried)
 - [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md)
 - [An upgrade turns command-line edits that were made in turn into disputes](upgrade-disputes-ordered-edits.md)
@@ -75,15 +74,19 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A corrected alias was still a lead](a-corrected-alias-was-still-a-lead.md)
 - [A death is dated at `left` or `seen`, though its row has a later date of death](a-date-of-death-is-ignored.md)
 - [A doubt dropped the warning of a mark](a-doubt-dropped-the-warning-of-a-mark.md)
+- [A visitor's draft lost its camp or its date, and could be accepted twice](a-draft-lost-its-camp-and-its-date.md)
 - [A guessed age uncovered her other name](a-guessed-age-uncovered-her-other-name.md)
 - [A list of people with a column "Deceased" is doubled or disputed after an upgrade](a-list-with-deaths-is-doubled-after-an-upgrade.md)
+- [A guest who is listed as here gives way to a sighting from before the list](a-listed-guest-gives-way-to-an-older-sighting.md)
 - [A long guest escaped age and sex](a-long-guest-escaped-age-and-sex.md)
 - [A mark waited in the batch](a-mark-waited-in-the-batch.md)
+- [The kiosk printed a marked name that was inside another person's name or place](a-marked-name-inside-another-entry.md)
 - [A phone forgot a report with many fields](a-phone-forgot-a-report-with-many-fields.md)
 - [A rename before a link escaped the mark](a-rename-before-a-link-escaped-the-mark.md)
 - [A laptop's sleep counted as no time](a-sleep-counts-as-no-time.md)
 - [A guest's stay was taken for one moment](a-stay-is-taken-for-one-moment.md)
 - [A truck indexed no names](a-truck-indexed-no-names.md)
+- [A visitor's "do not disclose" had no effect until its card was accepted](a-visitors-request-waited-with-its-card.md)
 - [Leaving a change unfinished sends the report without its mark](abandoned-change-sends-an-unmarked-report.md)
 - [A sheet that gains a column while it changes a plain note leaves the old note](added-column-strands-a-note.md)
 - [An adult's age hid a child's date of birth](adult-age-hides-a-childs-birth.md)
@@ -97,6 +100,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A sheet's injury is dated at the guest's arrival](an-injury-is-dated-at-arrival.md)
 - [An upgrade kept the old indexes](an-upgrade-kept-the-old-indexes.md)
 - [An upgraded phone lacks a departed guest](an-upgraded-phone-lacks-a-departed-guest.md)
+- [The Android app gave the program settings that it reads differently](android-settings-mean-something-else.md)
 - [A thief's annulled rulings made an honest backup refuse to restore](annulled-rulings-block-a-drive.md)
 - [After an interrupted take, any other drive opened the kiosk](another-drive-ends-an-interrupted-take.md)
 - [A sighting did not answer a report whose status had been edited](answer-misses-an-edited-report.md)
@@ -183,6 +187,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Two copies of the fleet's key gave two camps one number](copies-of-the-key-give-two-camps-one-number.md)
 - [A lost copy was not made again for 8 hours, though empty trucks called](copy-is-not-made-again-for-8-hours.md)
 - [An age that was filled in or corrected in a sheet doubled its guest](corrected-age-doubles-a-guest.md)
+- [A check-in or a hand-out that was corrected and sent again was saved twice](corrected-form-was-saved-twice.md)
 - [A file doubled its guests when its columns were chosen again](corrected-import-doubles-the-guests.md)
 - [The kiosk gave a corrected place of disappearance as where somebody was](corrected-last-seen-goes-on-the-kiosk.md)
 - [Respelling a place made a found person missing again at the importer](corrected-place-makes-the-found-missing.md)
@@ -223,6 +228,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A death that was logged without knowing of a reunion was shown as a death](death-beats-an-unseen-reunion.md)
 - [A death took an old sighting's date](death-keeps-the-old-date.md)
 - [A guest whom a sheet called deceased was exported as alive](deceased-guest-is-alive.md)
+- [A delivery lifts the flag from a revoked phone's amount](delivery-lifts-the-flag-from-a-revoked-amount.md)
 - [A search from a report ignored its description](description-is-not-searched-for.md)
 - [A desk on an old disk showed older news to a browser that had been closed, and to waiting families](desk-on-an-old-disk-shows-older-news.md)
 - [Adding a detail to a place moved a child between camps](detail-of-a-place-moves-a-child.md)
@@ -289,6 +295,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A family's fetch waits behind the shelters' own asks](family-fetch-waits-behind-completion.md)
 - [A family name like the given name was cut](family-name-like-the-given-is-cut.md)
 - [A far cell was blamed on size](far-cell-is-blamed-on-size.md)
+- [Clocks that are over 14 hours apart misordered news](far-clocks-misorder-news.md)
 - [Far names pushed out a local report](far-names-pushed-out-a-local-report.md)
 - [Another district's roster travels at many times its size, and stalls the laptop](far-roster-outgrows-a-pass.md)
 - [A route that falls far behind a camp of phones gets no more news through it](far-route-falls-behind-a-camp-of-phones.md)
@@ -329,6 +336,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A nearly full phone waits for an edit that it never showed](full-phone-is-parked-by-an-unshown-edit.md)
 - [A full phone kept the only copy of a lasting write, and never offered it again](full-phone-never-offers-a-lasting-write-again.md)
 - [A full phone beside its laptop showed an old count as whole](full-phone-stale-count.md)
+- [A full phone takes and evicts the same bundles for ever](full-phone-takes-what-it-evicts.md)
 - [A damaged device on a full drive could not be told to carry on](full-repaired-device-cannot-carry-on.md)
 - [After a repair, a full shelter could not read its own records](full-shelter-hides-own-records.md)
 - [A full truck finds no third holder for a write with no long text](full-truck-keeps-writes-with-no-body.md)
@@ -355,6 +363,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A mark that was held back protected nobody](held-back-mark-protects-nobody.md)
 - [Fetching old slices for a far route held up the devices that did it](helping-a-far-route-holds-up-the-helper.md)
 - [A hidden row was imported with no remark](hidden-row-is-imported-unsaid.md)
+- [A shelter with `hold_everything` locked out a phone that had a log](hold-everything-locked-out-a-phone.md)
 - [A write lacks its lasting copies after a shelter is declared lost](hostile-world-730069.md)
 - [A large record stays at two shelters after two losses](hostile-world-7320121.md)
 - [A household's members became notes](household-members-become-notes.md)
@@ -371,6 +380,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - ["Import as shown" checks one plan and carries out another](import-plans-a-second-time.md)
 - [One long row took all of a device's memory](import-takes-all-memory.md)
 - [An imported report stayed missing although she was on a roster](imported-report-is-not-answered-by-a-stay.md)
+- [An import assumed "alive and public" unless one column said otherwise](imports-assumed-alive-and-public.md)
 - [An import can erase notes that its file never had](imports-erase-later-notes.md)
 - [One interrupted `fill` made a drive look damaged for good](interrupted-fill-spoils-the-drive.md)
 - [An interrupted import leaves departed and dead guests checked in](interrupted-import-leaves-the-dead-in-shelter.md)
@@ -387,6 +397,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [The kiosk showed a stranger in place of the person sought](kiosk-hides-one-of-two-people.md)
 - [The kiosk left people out without saying so](kiosk-stops-short-silently.md)
 - [A rejected household was imported](kobo-rejected-household-is-imported.md)
+- [The lab took a drive in for ever, and understated lateness](lab-takes-a-drive-for-ever.md)
 - [A wiped laptop said "catching up" for good](laptop-catching-up-for-good.md)
 - [A large camp that was cut off for four days left writes unmarked](large-cut-off-camp-stays-unmarked.md)
 - [One large record makes a phone read-only](large-record-makes-a-phone-read-only.md)
@@ -400,6 +411,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A later camp of phones stayed a bare number](late-camp-has-no-name.md)
 - [Deleting a report that staff have accepted seems to work](late-deletion-seems-to-work.md)
 - [A late request puts an earlier version of a draft in the tray](late-draft-joins-its-changed-version.md)
+- [Late news that freed thousands of writes collapsed a camp](late-news-collapsed-a-camp.md)
 - [Taking a later backup removed the alert for an undecided match](later-backup-takes-the-alert.md)
 - [A camp that was added later was missing from status and from searches](later-camp-never-listed.md)
 - [A truck's later pages had better hits](later-pages-have-better-hits.md)
@@ -412,6 +424,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A linked sighting that was not on the device was passed over in silence](linked-news-that-is-not-here.md)
 - [Linking two parents' reports did not tell the other camp](linked-reports-alert-nobody.md)
 - [A phone listed a link, and later said that there was none](links-go-backward.md)
+- [A link looked up while nothing crossed it](links-looked-up-while-nothing-crossed.md)
 - [A list doubled when it was saved as a workbook](list-saved-as-a-workbook-doubles.md)
 - [A list with no headings lost its first person](list-with-no-headings-loses-a-person.md)
 - [A listed peer was dialled only if a hub heard its beacon](listed-peer-is-not-dialled.md)
@@ -452,6 +465,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [One camp's receipt silenced a message in another](message-read-elsewhere-is-never-shown.md)
 - [The list of the missing was wrong in both directions](missing-list-is-wrong.md)
 - [A stock that is moved beside the same item is taken for its twin](moved-stock-is-taken-for-a-twin.md)
+- [Names had no normal form](names-had-no-normal-form.md)
 - [An import leaves out the namesake of a guest who has left](namesake-of-a-departed-guest-is-left-out.md)
 - [Namesakes exposed a protected person](namesakes-expose-the-withheld.md)
 - [A narrowed search denied a sighting](narrowed-search-denies-a-sighting.md)
@@ -490,6 +504,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [An older sheet checked a guest out](older-sheet-checks-out.md)
 - [An older copy of a store did not get its standing searches back](older-store-skips-the-desk.md)
 - [The loss of a root page emptied a shelter](one-block-empties-a-shelter.md)
+- [A member that dialled a former repeater stops sending after 128 KB](one-end-waits-for-acknowledgements.md)
 - [One failed read of the log lost every write in it](one-failed-read-of-the-log.md)
 - [One failed read made a handheld rebuild a sound store](one-failed-read-rebuilds-the-store.md)
 - [One failed `stat` deleted a sound store](one-failed-stat.md)
@@ -557,6 +572,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [On a phone, `search --limit` stopped short of its limit](phone-search-stops-short-of-its-limit.md)
 - [A phone that died during a laptop's sleep was last heard "just now"](phone-that-went-in-a-sleep-was-just-heard.md)
 - [The only phone with room stayed behind a repeater that had hung](phone-with-room-is-behind-a-hung-repeater.md)
+- [A place was written without its status, and equal accounts were disputed](place-was-written-without-its-status.md)
 - ["N/A" became a middle name](placeholder-becomes-a-middle-name.md)
 - ["n/a" became a shelter and a camp](placeholder-is-a-shelter-and-a-camp.md)
 - [Plain departures were refused](plain-departures-are-refused.md)
@@ -826,6 +842,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A text that came by drive was not sent to the waiting family](text-by-drive-is-not-pushed.md)
 - [A count that was text left the totals](text-count-leaves-the-totals.md)
 - [A report's text stays on three phones after its shelter and its truck are lost](text-stays-on-former-keepers.md)
+- [The browser replaced the offline page, moved a card, and cut a pasted text](the-browser-changed-what-was-on-the-page.md)
 - [A thief's box was trusted if it came before the revocation](thiefs-box-before-the-revocation.md)
 - [A thief's box was still trusted on a drive that had the thief's revocation](thiefs-box-is-still-trusted.md)
 - [A thief's positions outlasted the revocation, and went into ferry plans](thiefs-positions-steer-the-ferry.md)
@@ -844,11 +861,13 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A write stays saved when its third holder has only its first place](third-holder-has-only-the-first-place.md)
 - [Thousands of strangers hide a likely match](thousands-of-strangers-hide-a-likely-match.md)
 - [A vehicle that heard two others linked to only one](three-trucks-in-a-line-never-link.md)
+- [A small hub refuses or drops a short text that it sent for](tight-hub-refuses-a-fetched-text.md)
 - [A timer showed a write without what it depended on](timer-shows-write-without-its-past.md)
 - [A title in the middle of a list becomes a person, and an item is passed over as a total](titles-and-totals-are-guessed.md)
 - [A lost block was not mended after a kill tore the parity](torn-parity.md)
 - [The totals added up different items](totals-add-up-different-items.md)
 - [The totals counted imported people whom nobody had reported](totals-count-imported-sightings.md)
+- [The totals counted reports and roster rows, and not people](totals-counted-records-and-not-people.md)
 - [The totals cut a number short on a phone](totals-cut-a-number-on-a-phone.md)
 - [The totals split "box" and "boxes"](totals-split-box-and-boxes.md)
 - [A carrier drops copies in transit before they are custodied](transit-drops-what-is-not-custodied.md)
@@ -955,6 +974,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After a lost disk, a phone's stocktake had a hand-out taken off again](wiped-phones-recount-is-wrong.md)
 - [A very small phone that is wiped, and leaves its camp at once, goes on catching up](wiped-small-phone-walks-off.md)
 - [A truck that had lost its disk was not given a report's text again](wiped-truck-is-not-given-a-text-again.md)
+- [A family's camp was not told that news had been withdrawn](withdrawn-news-was-not-announced.md)
 - [A workbook's number was read a thousandfold](workbook-number-is-read-a-thousandfold.md)
 - [A workbook's password was not named](workbook-password-is-not-named.md)
 - [After heavy damage, a new session's write does not depend on what the device had shown](write-after-a-repair-forgets-what-was-shown.md)
@@ -966,6 +986,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Writing a stranded write again swallowed hand-outs, and made old news the latest](written-again-changes-its-meaning.md)
 - [An amount that was written again counted twice when the original turned up](written-again-counts-twice.md)
 - [A message that its recipient wrote again was never announced](written-again-message-is-silent.md)
+- [A clock that was years wrong exposed children and expired people](wrong-clock-exposes-people.md)
 - [A year of birth in a column of dates makes a child 121](year-in-a-date-cell-makes-a-child-121.md)
 - [A page of zeros counted as sound](zeroed-page-counts-as-sound.md)
-- [The lab took a drive in for ever, and understated lateness](lab-takes-a-drive-for-ever.md)

@@ -1,11 +1,11 @@
-# Clocks that are over 14 hours apart misorder news
+# Clocks that are over 14 hours apart misordered news
 
-Status: open
+Status: fixed
 
-**How it showed.** It is a documented limit. A laptop that is two days fast logs "Alive", another then logs "Injured", and the first is given as the latest news. Both are listed, and a death is never outranked in this way.
+**How it showed.** A laptop that was two days fast logged "Alive", another then logged "Injured", and the first was given as the latest news. A phone that was two days slow hid its own "Injured" in the same way.
 
-**Cause.** The desk believes two devices' clocks when their times differ by more than 14 hours.
+**Cause.** The desk believed two devices' clocks whenever their times differed by more than 14 hours. The two records are the same as those of true clocks, so no reader could tell.
 
-**Why it is open.** The two records are the same as those of true clocks, with the sightings two days apart. A reader could only doubt every such pair, so that last week's place would stay beside today's. We did not try that. A fix needs devices to measure each other's clocks when they meet.
+**Fix.** Devices measure each other's clocks when they link, and one whose clock is disputed announces which of its writes are in doubt. [The design](../time-estimate.md) has the options, and [the manual](../../docs/clocks.md#limits) has what it still misses.
 
-**Test.** `known_bug_a_clock_that_is_two_days_fast_does_not_outrank_later_news` in `crates/lab/tests/desk/backdated.rs`.
+**Test.** `a_clock_that_is_two_days_fast_does_not_outrank_later_news` in `crates/lab/tests/desk/backdated.rs`, and `a_camp_that_has_never_met_a_slow_clock_does_not_let_it_hide_an_injury` in `crates/lab/tests/desk/clocks.rs`.

@@ -17,9 +17,18 @@ A writer remembers who has its second copy, and that device is asked first. The 
 
 The first four changes took the camp from about 50 rounds of writes on three pledged disks to about 62, and the story still failed. It passes with the fifth.
 
+**A burst got no copies with a third of every disk free.** On phones of 64 MB, a hub wrote 10 MB and then 20 short sightings, and was lost two minutes later. None of the 20 survived. We had blamed the reserve for own writes, but there were two other causes.
+
+1. A burst of over 4 MB is left to the log, and each of its writes waited 30 seconds for a log that no neighbour had room to follow. The window holds one long text, so about four were copied in two minutes. A writer now stops waiting once its hub has found too few holders, until a write gets its copies again. A laptop goes on waiting. When it did not, its import filled every phone with second copies, and `sightings_survive_when_the_import_has_filled_every_phone` lost all nine sightings. A phone's own import may still do that.
+2. Long texts used up the room, and left none for short ones. A second copy of a text now leaves room for 64 more of its size, up to 2% of the disk. That replaces the fixed 4% for summaries, and the cap on their share.
+
+`status` counts the writes that no other disk has (`only_here`). The reply to a write cannot say so, since it is given before any neighbour is asked.
+
+We also cut the reserve that second copies leave on a quiet phone from 22% to 16%. The story `full-keeper-lacks-one-slice` then broke `OwnRoom`: a phone of 863 KB refused a write after 43 KB of its own. `wiped-laptops-writes-stay-saved` failed too. Both pass at 22%, which we kept. A smaller reserve needs a smaller promise than a sixteenth of the disk.
+
 **What is still so.** That story is at the edge of what four such phones can hold: it passes with two of five other seeds. Each earlier text is in three holds and also, uncompressed, in its writer's outbox. Neither copy may go before custody.
 Making only two pledged copies would need a camp with one keeper, on which the rule for what a phone may be shown depends. It would put off the end by about a third, and a finite camp must still fill.
 
 **Cost.** A phone whose own writes have taken over a fifth of its disk can refuse further ones 4% of its disk sooner. The room that it keeps for second copies of summaries falls from 4% to 2%. A fresh write in a full camp crosses the radio up to twice more. The protocol has two more messages.
 
-**Test.** The story `full-camp-makes-no-second-copy`, and `custody/copies/full_camp_tests.rs`. The story `fourth-copies-leave-no-room-for-a-second` is expected to fail.
+**Test.** The stories `full-camp-makes-no-second-copy` and `burst-in-a-full-camp-gets-second-copies`, and `custody/copies/full_camp_tests.rs`. The story `fourth-copies-leave-no-room-for-a-second` is expected to fail.

@@ -8,7 +8,7 @@ Status: open, partly fixed
 
 **Attempts.** Using them for camps with no other position [let a thief steer ferries](thiefs-positions-steer-the-ferry.md), and was withdrawn.
 
-**Fix.** They still spread, and the overview gives each as `unconfirmed_position` until another shelter sets one. The desk and `floodline overview` show the figures, and ask staff to set them again. `revoke` says so too.
+**Fix.** They still spread, and the overview gives each as `unconfirmed_position` until another shelter sets one. The desk and `floodline overview` show the figures, and ask staff to set them again. At a shelter, one button on the overview does that. `revoke` says so too.
 
 **Cost and limits.** Maps and plans leave such a position out until then.
 

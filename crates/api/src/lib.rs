@@ -12,6 +12,7 @@ mod reply;
 mod request;
 pub mod schema;
 mod status;
+mod time;
 
 pub use accounts::*;
 pub use description::*;
@@ -27,3 +28,4 @@ pub use places::*;
 pub use reply::*;
 pub use request::*;
 pub use status::*;
+pub use time::*;

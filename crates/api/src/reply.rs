@@ -17,6 +17,7 @@ pub struct Response {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "a request has one reply, so few are ever held")]
 pub enum Reply {
     Written(Written),
     Reading(Reading),
@@ -174,6 +175,11 @@ pub struct RecordView {
     pub camp: Option<String>,
     pub version: VersionView,
     pub age: Age,
+    /// The updates that were stamped while their device's clock was disputed, each with the seconds by which its time
+    /// may be out, either way.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub clock_doubts: BTreeMap<UpdateId, u64>,
     /// Seconds since the latest news from the camp of the version's writer, if there has been any.
     pub news_age_s: Option<u64>,
     /// The device that this news came from. It may have left that camp.
@@ -216,6 +222,11 @@ impl RecordView {
     /// The first value of a field.
     pub fn value(&self, field: &str) -> Option<&Value> {
         self.fields.get(field)?.first().map(|first| &first.value)
+    }
+
+    /// By how many seconds the time of one of its updates may be out, beyond the usual difference between clocks.
+    pub fn clock_doubt_s(&self, update: UpdateId) -> i64 {
+        self.clock_doubts.get(&update).map_or(0, |&seconds| seconds.try_into().unwrap_or(i64::MAX))
     }
 
     /// Whether an update is the record's create, or stands in for it.

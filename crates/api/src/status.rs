@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::schema::Id;
-use crate::{CampNews, HeldBack, RecordId};
+use crate::{CampNews, HeldBack, RecordId, TimeEstimate};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -16,6 +16,8 @@ pub struct Status {
     pub camp: Option<String>,
     /// `hub`, `keeper`, `member`, `carrier`, `searching` for a hub, or `read_only` while its disk is full.
     pub duty: String,
+    #[serde(default)]
+    pub time: TimeEstimate,
     pub catching_up: bool,
     /// It is catching up because a repair or a restore has left it with less than it may have shown. It does not show those records
     /// to any session until it has met its camp or a vehicle, or is told to carry on.
@@ -55,6 +57,10 @@ pub struct Status {
     /// out of these counts: the new write is counted instead, on the device that made it.
     pub uncustodied: u64,
     pub oldest_uncustodied_s: Option<u64>,
+    /// Those of them that no other disk has whole, because no neighbour is in range or has room. They would be lost
+    /// with this device.
+    #[serde(default)]
+    pub only_here: u64,
     /// This device's writes that are not yet lasting.
     pub not_lasting: u64,
     /// Those of them that follow a write lost to disk damage.
@@ -83,7 +89,7 @@ pub struct Status {
     /// does not carry it.
     #[serde(skip)]
     pub camps_without_a_shelter: Vec<String>,
-    /// It grows with each ruling and each camp's name that arrives, since those change how records read. It too is only
+    /// It grows with each ruling, camp's name and doubt about a clock that arrives, since those change how records read. It too is only
     /// for the desk.
     #[serde(skip)]
     pub membership_revision: u64,

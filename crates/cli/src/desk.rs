@@ -13,11 +13,16 @@ use crate::Global;
 use crate::connection::Connection;
 use crate::import::Import;
 use crate::output::{despite_early_reader, print};
+use crate::unread::{self, Clear};
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Import rosters, supplies or people from CSV or .xlsx, or people from PFIF. Importing a file twice adds nothing
     Import(Box<Import>),
+    /// List the imported text that was not understood, and that keeps people off the kiosk until it is cleared
+    Unread,
+    /// Say that you have read such text, and that it is no reason to keep anybody from the public
+    Clear(Clear),
     /// Export people as PFIF 1.4, or rosters or supplies as CSV with HXL hashtags
     Export {
         subject: Subject,
@@ -48,6 +53,8 @@ impl Command {
         let open = || Connection::open(global);
         match self {
             Self::Import(import) => import.run(open()?, global.output()),
+            Self::Unread => unread::list(open()?, global.output()),
+            Self::Clear(clear) => clear.run(open()?, global.output()),
             Self::Export { subject, file } => export(open()?, subject, file.as_deref()),
             Self::Staff { name } => {
                 let client = open()?.client;
@@ -92,10 +99,13 @@ fn export(mut connection: Connection, subject: Subject, path: Option<&Path>) -> 
     let outcome = connection.client.download(&format!("/exchange/exported{ticket}"));
     let outcome =
         outcome.map_err(|error| anyhow!("cannot tell whether the export is whole ({error}): export again"))?;
-    let Exported { lacks, session, withheld } = serde_json::from_reader(io::BufReader::new(outcome))?;
+    let Exported { lacks, session, withheld, waiting } = serde_json::from_reader(io::BufReader::new(outcome))?;
     connection.adopt(session);
     if withheld > 0 {
         eprintln!("Left out because of \"do not disclose\": {withheld}. The file is not a head count.");
+    }
+    if waiting > 0 {
+        eprintln!("Left out until somebody clears imported text about them: {waiting}. See `floodline unread`.");
     }
     ensure!(lacks.is_empty(), "{}", lacks.join("\n"));
     Ok(())

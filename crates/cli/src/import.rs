@@ -19,6 +19,8 @@ use crate::output::Output;
 /// How often the device is asked how far it has got.
 const POLL_EVERY: Duration = Duration::from_millis(300);
 
+const UNREAD_LISTED: usize = 20;
+
 #[derive(Args)]
 pub struct Import {
     subject: Subject,
@@ -59,6 +61,16 @@ pub struct Import {
     /// person's is missing, alive, injured, dead or reunited. A row that may be a title or a total is data or skip
     #[arg(long, value_name = "CELL=MEANING", value_parser = meaning, allow_hyphen_values = true)]
     means: Vec<(String, String)>,
+    /// You have read the file, and no text in it that the import does not understand tells of a death or asks for secrecy.
+    /// Without this, people with such text are not shown to the public
+    #[arg(long)]
+    clear: bool,
+    /// The same, for the text under this heading
+    #[arg(long, value_name = "HEADING")]
+    clear_column: Vec<String>,
+    /// The same, for the row on this line
+    #[arg(long, value_name = "LINE")]
+    clear_line: Vec<u64>,
     /// Write nothing unless the plan is still the one for which a dry run printed this code
     #[arg(long, value_name = "CODE")]
     shown: Option<String>,
@@ -80,6 +92,9 @@ impl Import {
         query.extend_pairs([("dry_run", self.dry_run.to_string()), ("replace", self.replace.to_string())]);
         query.extend_pairs(self.column.iter().map(|(what, heading)| (format!("column.{what}"), heading)));
         query.extend_pairs(self.means.iter().map(|(cell, meaning)| (format!("means.{cell}"), meaning)));
+        query.extend_pairs(self.clear.then_some(("clear", "true")));
+        query.extend_pairs(self.clear_column.iter().map(|heading| (format!("clear.column.{heading}"), "true")));
+        query.extend_pairs(self.clear_line.iter().map(|line| (format!("clear.line.{line}"), "true")));
         let answers = [
             ("shown", &self.shown),
             ("sheet", &self.sheet),
@@ -186,6 +201,15 @@ fn outcome(progress: &Progress) -> String {
         text += &format!(
             "{} of the changes stand as disputes: settle them at the desk, or repeat with --replace\n",
             progress.disputed
+        );
+    }
+    if progress.waiting > 0 {
+        let listed = progress.unread.iter().take(UNREAD_LISTED);
+        text.extend(listed.map(|it| format!("not understood on {}", crate::unread::line(it))));
+        text += &format!(
+            "{} of the file's people must wait until somebody has read that text, and the kiosk says \"Ask at the desk\" \
+             for them. Repeat with --clear, --clear-column or --clear-line, or see `floodline unread`\n",
+            progress.waiting
         );
     }
     text + &counts(progress)

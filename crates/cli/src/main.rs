@@ -20,6 +20,7 @@ mod serve;
 mod showing;
 mod status;
 mod stranded;
+mod unread;
 mod verify;
 mod volunteers;
 mod writing;

@@ -13,7 +13,8 @@ const MAX_NEIGHBOURS_SHOWN: usize = 12;
 
 pub fn run(device: &mut Connection, output: Output) -> Result<()> {
     let Reply::Status(status) = device.ask(Request::Status)? else { return unexpected() };
-    let sections = [identity, shared_numbers, forks, writes, fetches, neighbours, failed_links, contacts, news, disk];
+    let sections =
+        [identity, time, shared_numbers, forks, writes, fetches, neighbours, failed_links, contacts, news, disk];
     output.show(&status, || {
         sections
             .map(|section| section(&status))
@@ -64,6 +65,24 @@ fn identity(status: &Status) -> String {
     format!("{name} (device {device}), a {role}{camp}. {duty}{behind}{lost}{}\n", cut_off.unwrap_or_default())
 }
 
+fn time(status: &Status) -> String {
+    let time = status.time;
+    let utc = |seconds| jiff::Timestamp::from_second(seconds).unwrap_or_default().strftime("%F %R UTC");
+    let [clock, best, earliest, latest] = [time.clock, time.best, time.earliest, time.latest].map(utc);
+    if time.is_in_doubt() {
+        format!(
+            "The TIME IS IN DOUBT: this device's clock says {clock}, and its peers and its own past allow {earliest} to \
+             {latest}. Whoever may be a child, or may have expired, is kept from the public. Check this clock and those in range.\n"
+        )
+    } else if time.best != time.clock {
+        format!(
+            "Its CLOCK IS WRONG: it says {clock}, and its peers say {best}. The desk goes by theirs. Set the clock.\n"
+        )
+    } else {
+        String::new()
+    }
+}
+
 fn fetches(status: &Status) -> String {
     let line = |record| {
         format!("no device has answered the fetch of {record}: its text may be lost. Fetch it again to go on asking\n")
@@ -97,6 +116,10 @@ fn writes(status: &Status) -> String {
         ["not yet lasting".into(), status.not_lasting.to_string()],
         ["refused for lack of room".into(), refused],
     ];
+    if status.only_here > 0 {
+        let advice = format!("{}: no neighbour has taken a copy, so keep this device safe", status.only_here);
+        rows.push(["ONLY ON THIS DISK".into(), advice]);
+    }
     if status.stranded > 0 {
         rows.push(["STRANDED by disk damage".into(), format!("{}: see `floodline stranded`", status.stranded)]);
     }

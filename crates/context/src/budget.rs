@@ -1,8 +1,9 @@
 //! How a device's disk is shared out. These are pure sums: nothing here reads a row, or drops one.
 //!
-//! Everything that takes room is a [`Use`], and each must leave some of the disk free. As the disk fills they are refused
-//! in order: spare copies, then pledged copies, then summaries, and last of all the device's own writes. Free room is
-//! counted as the store counts it, with its overhead.
+//! Everything that takes room is a [`Use`], and each must leave some of the disk free. The variants are the one order of
+//! claims on a disk: as it fills, they are refused from first to last. Until the device's own writes have taken
+//! the room that is promised to them, summaries and second copies leave that too. Free room is counted as the store
+//! counts it, with its overhead.
 
 use floodline_disk::{Disk, Table};
 use serde::{Deserialize, Serialize};
@@ -16,9 +17,11 @@ pub enum Use {
     /// The third copy of a write that has just been made. It has a little room that no backlog of bodies can take.
     FreshCopy,
     Summaries,
-    /// The only other copy of a neighbour's text. It may have the room for own writes, as far as those have had theirs.
-    SecondCopy,
     Notice,
+    /// The only other copy of a neighbour's text. See [`Budget::left_by_second_copy`].
+    SecondCopy,
+    /// The same for its summary alone, so that a family still finds the name.
+    SecondSummary,
     /// What segments leave out. It has a small share of its own.
     Pasts,
     OwnWrite,
@@ -33,7 +36,8 @@ impl Use {
             Self::Spare => 40,
             Self::Carry => 24,
             Self::FreshCopy | Self::Summaries => 22,
-            Self::SecondCopy | Self::Notice => 8,
+            Self::Notice => 8,
+            Self::SecondCopy | Self::SecondSummary => 6,
             Self::Pasts | Self::OwnWrite => 3,
             Self::Refresh => 1,
         }
@@ -74,10 +78,11 @@ const LEAST_NOTICES: u64 = 2;
 /// The percentage that even own writes leave for copies in transit, and the most that those may take of what is unused.
 /// The first is enough for the largest bundle on a disk of 8 MB.
 const TRANSIT: (u64, u64) = (3, 25);
-/// The most that second copies of others' summaries may take, once they need the room that is kept for own writes.
-const SUMMARY_COPIES: u64 = 4;
-/// The least that they leave free. It is less than text leaves, so that a family still finds the name.
-const SUMMARY_COPIES_LEAVE: u64 = 6;
+/// The most that the summaries of unpledged copies may take before no further third copy is kept.
+const THIRD_SUMMARIES: u64 = 2;
+/// A second copy of a text leaves room for this many of its size, up to this percentage, so that long texts cannot
+/// use up the room for short ones and for summaries.
+const TEXT_MARGIN: (u64, u64) = (64, 2);
 /// With less than this percentage free, a hub takes a second copy of text only if no member can, since the camp
 /// depends on its room for the names that vehicles bring. See journal/full-camps.md.
 const HUB_TEXT_LEAVES: u64 = 20;
@@ -197,9 +202,18 @@ impl Budget {
         self.left_by_others(percent).max(self.share(percent) + self.set_aside().min(self.share(MOST_WITHHELD)))
     }
 
-    /// The part of the room for own writes that they have yet to take.
+    /// The part of the room for own writes that they have yet to take. A device promises them a sixteenth of its
+    /// capacity, and a write with many fields takes over twice its size in the outbox and the cache together.
     fn due_to_own_writes(&self) -> u64 {
         self.share(Use::Summaries.leaves()).saturating_sub(self.outbox)
+    }
+
+    /// What a second copy of that size must leave free. On a phone of 64 MB that has written nothing, that is 24% for a
+    /// text of 30 KB, and just over 22% for one of 3 KB. On a busy phone it is 8% and just over 6%.
+    fn left_by_second_copy(&self, what: Use, bytes: u64) -> u64 {
+        let margin = bytes.saturating_mul(TEXT_MARGIN.0).min(self.share(TEXT_MARGIN.1));
+        let floor = self.left_by_others(what.leaves()).max(self.due_to_own_writes());
+        floor + if what == Use::SecondCopy { margin } else { 0 }
     }
 
     pub fn fits(&self, what: Use, bytes: u64) -> bool {
@@ -216,10 +230,7 @@ impl Budget {
                 (self.free, last_of_the_room.max(self.share(what.leaves()).saturating_sub(self.outbox + self.cache)))
             }
             Use::Summaries => (self.free, self.left_by_others(Use::Notice.leaves()).max(self.due_to_own_writes())),
-            Use::SecondCopy => {
-                let for_firmer_claims = self.due_to_own_writes() + self.share(SUMMARY_COPIES);
-                (self.free, self.left_by_others(what.leaves()).max(for_firmer_claims))
-            }
+            Use::SecondCopy | Use::SecondSummary => (self.free, self.left_by_second_copy(what, bytes)),
             Use::Notice if least(self.notices, LEAST_NOTICES) => (self.free, last_of_the_room),
             Use::Notice | Use::Pasts => (self.free, self.left_by_others(what.leaves())),
         };
@@ -233,32 +244,20 @@ impl Budget {
         self.free + self.parity < kept.saturating_add(bytes)
     }
 
-    /// Whether a second copy may be kept beside those that have `used` so much. Text never costs a summary its room.
-    pub fn has_room_for_second_copy(&self, used: CopySize, copy: CopySize) -> bool {
-        let has_share = used.summary + copy.summary <= self.share(SUMMARY_COPIES) || self.spares_own_room(copy);
-        let left_by_summary = self.left_by_others(SUMMARY_COPIES_LEAVE).max(self.due_to_own_writes());
-        has_share
-            && match copy.text {
-                0 => self.free >= left_by_summary + self.owed + copy.summary,
-                text => self.fits(Use::SecondCopy, copy.summary + text),
-            }
+    pub fn has_room_for_second_copy(&self, copy: CopySize) -> bool {
+        self.fits(if copy.text == 0 { Use::SecondSummary } else { Use::SecondCopy }, copy.summary + copy.text)
     }
 
-    /// The same for a third copy. It leaves second copies the room for own writes, and half of the summaries' share.
+    /// Whether an unpledged third copy may be kept beside the copies that have `used` so much. It may have the log's
+    /// share, since what the log would put there is on other disks.
     pub fn has_room_for_third_copy(&self, used: CopySize, copy: CopySize) -> bool {
-        used.summary + copy.summary <= self.share(SUMMARY_COPIES) / 2
-            && self.spares_own_room(copy)
-            && self.has_room_for_second_copy(used, copy)
-    }
-
-    /// Such a copy may have the log's share, since what the log would put there is on other disks.
-    fn spares_own_room(&self, copy: CopySize) -> bool {
-        self.without_log_share().fits(Use::Carry, copy.summary + copy.text)
+        used.summary + copy.summary <= self.share(THIRD_SUMMARIES)
+            && self.without_log_share().fits(Use::Carry, copy.summary + copy.text)
     }
 
     /// Whether a hub should keep the text of a second copy without first asking its members.
     pub fn hub_can_spare_room(&self) -> bool {
-        self.free >= self.share(HUB_TEXT_LEAVES)
+        self.free >= self.share(HUB_TEXT_LEAVES).max(self.due_to_own_writes() + self.share(LEAST_SEGMENTS))
     }
 
     pub fn is_nearly_empty(&self) -> bool {
@@ -268,6 +267,11 @@ impl Budget {
     /// Whether there is room for what is only nice to have.
     pub fn has_room_to_spare(&self) -> bool {
         self.free >= self.share(LOW) + self.promised
+    }
+
+    /// Whether everything that is safe elsewhere should be let go.
+    pub fn is_low(&self) -> bool {
+        !self.has_room_to_spare() || self.shortfall(0) > 0
     }
 
     /// Whether taking `bytes` more would leave the device short of full.
@@ -331,10 +335,15 @@ mod tests {
 
     #[test]
     fn uses_are_refused_in_order_as_the_disk_fills() {
-        let order = [Use::Spare, Use::Carry, Use::Summaries, Use::Notice, Use::OwnWrite, Use::Refresh];
+        use Use::*;
+        let order = [Spare, Carry, FreshCopy, Summaries, Notice, SecondCopy, SecondSummary, OwnWrite, Refresh];
         for percent in 0..=100 {
-            let fitting = order.map(|what| with_free(percent).fits(what, 1000));
+            let busy = Budget { outbox: 22 * PERCENT, ..with_free(percent) };
+            let fitting = order.map(|what| busy.fits(what, 1000));
             assert!(fitting.is_sorted(), "with {percent}% free: {fitting:?}");
+            let quiet =
+                [Spare, Carry, Summaries, Notice, OwnWrite, Refresh].map(|it| with_free(percent).fits(it, 1000));
+            assert!(quiet.is_sorted(), "with {percent}% free: {quiet:?}");
         }
     }
 
@@ -403,19 +412,30 @@ mod tests {
         assert_eq!(Budget { free: almost.free + 1, ..full }.room(Room::Full), Room::Tight);
     }
 
+    /// Keeps second copies with that much text until one is refused. Returns how many there were.
+    fn fill(budget: &mut Budget, text: u64) -> u64 {
+        let (copy, before) = (CopySize { summary: 200, text }, budget.free);
+        while budget.has_room_for_second_copy(copy) {
+            budget.free -= copy.summary + copy.text;
+        }
+        (before - budget.free) / (copy.summary + copy.text)
+    }
+
     #[test]
-    fn second_copies_of_text_leave_room_for_summaries_and_for_own_writes() {
-        for (written, left) in [(0, 26), (10, 16), (30, 8)] {
+    fn second_copies_leave_only_room_for_shorter_ones_and_for_own_writes() {
+        for (written, left_by_long_texts) in [(0, 24), (10, 14), (30, 8)] {
             let mut budget = Budget { outbox: written * PERCENT, ..with_free(FULL_BELOW) };
-            let (copy, mut used) = (CopySize { summary: 0, text: PERCENT }, CopySize::default());
-            while budget.has_room_for_second_copy(used, copy) {
-                (budget.free, used.text) = (budget.free - copy.text, used.text + copy.text);
-            }
-            assert_eq!(budget.free, left * PERCENT);
-            assert_eq!(budget.hub_can_spare_room(), written == 0);
-            let summary = if written < 30 { 4 * PERCENT } else { 2 * PERCENT };
-            assert!(budget.has_room_for_second_copy(used, CopySize { summary, text: 0 }));
-            assert!(budget.fits(Use::OwnWrite, (22_u64.saturating_sub(written)).max(4) * PERCENT));
+            fill(&mut budget, 30_000);
+            assert_eq!(budget.free / PERCENT, left_by_long_texts);
+            let floor = (left_by_long_texts - TEXT_MARGIN.1) * PERCENT;
+            assert!(fill(&mut budget, 1000) >= 50);
+            assert!((0..1200).contains(&(budget.free - floor - 1200 * TEXT_MARGIN.0)));
+            assert!(fill(&mut budget, 0) >= 50);
+            assert!((0..200).contains(&(budget.free - floor)));
+            let hubs_floor = (26 - written.min(6)) * PERCENT;
+            let can_spare = |free| Budget { free, ..budget }.hub_can_spare_room();
+            assert_eq!([hubs_floor - 1, hubs_floor].map(can_spare), [false, true]);
+            assert!(budget.fits(Use::OwnWrite, 18_u64.saturating_sub(written).max(2) * PERCENT));
         }
     }
 }

@@ -9,6 +9,7 @@ pub mod fault;
 pub mod port;
 pub mod release;
 pub mod rows;
+pub mod time;
 pub mod timers;
 pub mod trailing;
 pub mod version;

@@ -74,10 +74,14 @@ pub fn is_light(BodyRange { lane, span }: BodyRange, bytes: u32) -> bool {
     lane == Lane::Edits && u64::from(bytes) <= LIGHT_BYTES + LIGHT_BYTES_A_POSITION * positions
 }
 
+/// Whether a bundle of that size is meant for every shelter.
+pub fn spreads(body_range: BodyRange, bytes: u32) -> bool {
+    body_range.lane == Lane::Remains || is_light(body_range, bytes)
+}
+
 impl Manifest {
-    /// Whether the bundle is meant for every shelter.
     pub fn spreads(&self, body_range: BodyRange) -> bool {
-        body_range.lane == Lane::Remains || is_light(body_range, self.bytes)
+        spreads(body_range, self.bytes)
     }
 
     /// Of a bundle that was written in this camp at time zero, and has not moved. Tests start from it.

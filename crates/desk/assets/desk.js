@@ -150,6 +150,12 @@ addEventListener("visibilitychange", followLock);
 
 async function importFile(form, button) {
   const [file] = form.elements.file.files;
+  // A browser refuses to send a file that has been saved again since it was chosen.
+  if (!(await file.slice(0, 1).arrayBuffer().catch(() => false))) {
+    form.elements.file.value = "";
+    document.getElementById("outcome").replaceChildren();
+    return showProblem(form.dataset.changed);
+  }
   const bar = form.querySelector("progress");
   const outcome = document.getElementById("outcome");
   // The plan's choices belong to the form, so they are read before the plan is taken off the page.

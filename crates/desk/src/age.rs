@@ -48,6 +48,16 @@ impl Age {
         Self::parse(&format!("{}-{}", years(last).max(0), years(first)))
     }
 
+    /// As `born`, widened down to the age at the `earliest` that the time may really be.
+    pub fn born_while_in_doubt(date: &str, earliest: i64, now: i64) -> Self {
+        match Self::born(date, now) {
+            Self::Years(lowest, highest) => {
+                Self::Years(Self::born(date, earliest).lowest().unwrap_or(0).min(lowest), highest)
+            }
+            other => other,
+        }
+    }
+
     fn parse(written: &str) -> Self {
         match floodline_names::parse_age(written) {
             Some((lowest, highest)) => Self::Years(lowest, highest),

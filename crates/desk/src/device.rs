@@ -112,7 +112,7 @@ impl Device {
         Reader { camp: self.camp(), device: self.handle.claims().device }
     }
 
-    /// Seconds since 1970.
+    /// The device's best estimate of the time, in seconds since 1970. What the public may see goes by `Handle::time`.
     pub fn now(&self) -> i64 {
         self.handle.now().0
     }

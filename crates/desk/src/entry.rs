@@ -20,9 +20,10 @@ use crate::imported::{
     AS_FILED, BORN, FOREIGN_REST, FOREIGN_SEEN, Imported, as_last_imported, has_copied_expiry, imports_of,
     is_from_a_superseded_import, was_created_from_pfif,
 };
-use crate::news::{BEFORE_REUNION, Clock, Timing, guests_timing, has_a_place_apart, has_rival_statuses};
+use crate::news::{BEFORE_REUNION, Clock, Timing, guests_timing, has_a_place_apart, has_rival_statuses, last_listed};
 use crate::presence::{PRESENCE_NOTES, mentions_a_death, noted_statuses};
 use crate::seen::{CLOCKS_AGREE_WITHIN_S, Seen};
+use crate::unread::{Unread, Wait};
 
 /// The field that says that a record came from the public: `self` for "I am safe", and otherwise `visitor`.
 pub const TOLD_BY: &str = "told_by";
@@ -102,6 +103,8 @@ pub struct Entry {
     /// The lowest, where there is a range or a disagreement, so that a child is never taken for an adult.
     pub age: Option<u32>,
     pub ages: Age,
+    /// The date of birth, if it gives an age.
+    born: Option<String>,
     /// The age as it was written, unless it is disputed.
     pub written_age: String,
     pub appearance: Appearance,
@@ -118,7 +121,11 @@ pub struct Entry {
     pub timings: Vec<Timing>,
     /// When a guest was checked out. `at` stays the time of the check-in, since a roster is often tidied long after.
     pub left: Option<Stamp>,
-    /// That time is from a sheet, and may be long before the check-out was written.
+    /// The seconds by which the clock that stamped the check-out, or `may_have_left`, may have been out.
+    pub left_doubt_s: i64,
+    /// When the latest dated row of a sheet listed a guest who is still on the roster.
+    pub last_listed: Option<i64>,
+    /// The time of `left` is from a sheet, and may be long before the check-out was written.
     pub is_left_backdated: bool,
     /// A guest was checked out while somebody else changed their details, and nobody has said which is right.
     pub may_have_left: Option<Stamp>,
@@ -126,6 +133,8 @@ pub struct Entry {
     pub has_lost_age: bool,
     /// A guest's status from a sheet is not in this view of the roster, or mentions a death.
     pub may_have_bad_news: bool,
+    /// The imported text about it that nobody has cleared.
+    pub wait: Wait,
     /// How other entries refer to this one's present status, in what they `follow`.
     pub label: String,
     /// It says only that a family has no news yet: a report as it was filed, here or in another system.
@@ -238,19 +247,23 @@ impl Entry {
             awaits_place: view.pending.iter().any(|field| says_where(field)),
             age: None,
             ages: Age::Unknown,
+            born: None,
             written_age: undisputed(view.values("age").map(|age| text(&age.value))),
             appearance: if guest.is_none() { Appearance::of(view) } else { Appearance::default() },
             is_unaccompanied: is_unaccompanied(view),
             sex: String::new(),
-            at: now.saturating_sub_unsigned(view.age.seconds),
+            at: view.age.at.min(now),
             seen: None,
             foreign_seen: None,
             timings: Vec::new(),
             left: guest.as_ref().and_then(|guest| view.departed.get(guest).copied()),
+            left_doubt_s: 0,
+            last_listed: None,
             is_left_backdated: false,
             may_have_left: None,
             has_lost_age: false,
             may_have_bad_news: false,
+            wait: Unread::all_of(view, &id).iter().map(Unread::wait).max().unwrap_or_default(),
             label: id.to_string(),
             is_as_filed: false,
             about: view.about.filter(|_| guest.is_none()),
@@ -293,6 +306,8 @@ impl Entry {
         }
         let removals = view.fields.get(guest).into_iter().flatten().filter(|value| value.removed);
         self.may_have_left = removals.filter_map(|it| Some(Stamp { at: it.at, by: it.by? })).min_by_key(|it| it.at);
+        self.left_doubt_s = self.left.or(self.may_have_left).map_or(0, |left| view.clock_doubt_s(left.by));
+        self.last_listed = last_listed(view, &self.id, None).filter(|_| is_here).map(|row| row.from);
         self.at = check_in(view, &self.id).map_or(self.at, |it| it.at);
         self.timings.extend(guests_timing(view, &self.id, self.left.map(|left| (left, self.is_left_backdated))));
         let noted = noted_statuses(view, &self.id);
@@ -369,16 +384,16 @@ impl Entry {
             true => Age::Unclear,
             false => Age::of(view.values("age").map(|value| &value.value)),
         };
-        let mut is_from_a_birth_date = false;
+        let (mut is_from_a_birth_date, mut born) = (false, view.value(BORN).map(text));
         if self.ages == Age::Unknown {
             // An earlier release kept a date of birth only among the fields that it had no use for.
-            let born = view.value(BORN).or_else(|| view.value(FOREIGN_REST)?.get("date_of_birth"));
-            self.ages = Age::born(&born.map(text).unwrap_or_default(), now);
+            born = born.or_else(|| view.value(FOREIGN_REST)?.get("date_of_birth").map(text));
+            self.ages = Age::born(born.as_deref().unwrap_or_default(), now);
             is_from_a_birth_date = born.is_some();
         }
+        self.born = born.filter(|date| Age::born(date, now).lowest().is_some());
         // An adult's age beside a child's date of birth must not put a child on the kiosk.
-        let born = Age::born(&view.value(BORN).map(text).unwrap_or_default(), now);
-        if born.lowest().is_some() && born.suggests_a_child() && !self.ages.suggests_a_child() {
+        if self.may_be_a_child(now) && !self.ages.suggests_a_child() {
             self.ages = Age::Unclear;
         }
         self.sex = undisputed(texts("sex").map(sex));
@@ -436,7 +451,11 @@ impl Entry {
             _ if stamps("status").any(|status| status.by == place.by) => false,
             Some(followed) => self.labels().all(|label| followed.value[0] != *label),
             None if place.by.writer.device == by.writer.device => place.by.seq < by.seq,
-            None => place.by == view.id || place.at <= at.saturating_add(clock_error),
+            None if place.by == view.id => true,
+            None => {
+                let doubt = view.clock_doubt_s(by).saturating_add(view.clock_doubt_s(place.by));
+                place.at <= at.saturating_add(clock_error).saturating_add(doubt)
+            }
         };
         self.place_is_stale =
             self.source == Source::Report && self.status() != "missing" && stamps("place").any(is_stale);
@@ -557,6 +576,26 @@ impl Entry {
         let mut written = self.links_with(other).filter(|link| !link.seen.is_empty()).peekable();
         let is_trusted = written.peek().is_some() && written.all(|link| !link.is_untrusted);
         self.verdict_on(other).filter(|_| is_trusted)
+    }
+
+    /// The age as it was written, if that has a unit, as "18 months" does.
+    pub fn age_in_words(&self) -> Option<&str> {
+        Some(&*self.written_age).filter(|age| self.age.is_some() && age.contains(char::is_alphabetic))
+    }
+
+    /// The age for a table's cell or an input.
+    pub fn age_text(&self) -> String {
+        self.age_in_words().map_or_else(|| self.ages.to_text(), String::from)
+    }
+
+    /// Whether its person may be a child, if it may be as early as this.
+    pub fn may_be_a_child(&self, earliest: i64) -> bool {
+        self.ages.suggests_a_child() || self.born.iter().any(|date| Age::born(date, earliest).suggests_a_child())
+    }
+
+    /// Whether it may have expired since the time for which it was read, if it may be as late as this.
+    pub fn may_expire_by(&self, latest: i64) -> bool {
+        self.expires.is_some_and(|expiry| expiry <= latest)
     }
 
     /// Whether nothing that is known of age or sex rules this person out.

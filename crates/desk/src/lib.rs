@@ -39,6 +39,7 @@ mod state;
 mod stock;
 mod tally;
 mod tray;
+mod unread;
 mod visit;
 mod watches;
 
@@ -56,6 +57,7 @@ pub use presence::noted_statuses;
 pub use privacy::Caution;
 pub use seen::Seen;
 pub use state::Admission;
+pub use unread::{Cleared, Clearing, Unread, Waiting};
 pub use words::{BadWording, ENGLISH, translate};
 
 use crate::state::Desk;

@@ -64,6 +64,9 @@ impl Graph {
             let ids: Vec<_> = std::mem::take(&mut next).into_iter().collect();
             self.read(device, ids.iter().collect()).await?;
             let mut found: BTreeMap<_, _> = ids.iter().map(|id| (id.clone(), self.own_links(id))).collect();
+            for (id, twin) in self.link_twin_guests(device, &ids).await? {
+                found.entry(id).or_default().insert(twin);
+            }
             let mut batches: Vec<_> = ids.chunks(MAX_LINKS_ASKED).collect();
             while let Some(batch) = batches.pop() {
                 let links = device.links(batch.to_vec()).await?;
@@ -87,6 +90,19 @@ impl Graph {
             }
             self.neighbours.extend(found);
         }
+    }
+
+    /// Pairs each of these guests with the others that were made from the same row, whatever has become of them since.
+    /// Those that are both listed are one person, as if one had been logged in answer to the other.
+    async fn link_twin_guests(&mut self, device: &Device, ids: &[EntryId]) -> Outcome<Vec<(EntryId, EntryId)>> {
+        let mut pairs = Vec::new();
+        for (id, twin, are_both_listed) in Twins::of_guests(device, ids).await? {
+            if let Some(Some(entry)) = self.entries.get_mut(&id).filter(|_| are_both_listed) {
+                entry.links.entry(twin.clone()).or_default().is_answer = true;
+            }
+            pairs.push((id, twin));
+        }
+        Ok(pairs)
     }
 
     fn own_links(&self, id: &EntryId) -> BTreeSet<EntryId> {
@@ -148,6 +164,11 @@ impl Graph {
             .filter_map(|id| self.get(id))
             .filter(is_its_person)
             .max_by_key(|it| it.imported.as_ref().map(|it| it.version.time()))
+    }
+
+    /// The time for which its entries were read.
+    pub fn now(&self) -> i64 {
+        self.now
     }
 
     fn has_expired(&self, entry: &Entry) -> bool {

@@ -18,8 +18,9 @@ use crate::entry::{Entry, EntryId, Source, TOLD_BY};
 use crate::news::Person;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::problem::{Outcome, Problem};
-use crate::seen::Seen;
+use crate::seen::{FUTURE_S, Seen};
 use crate::tray;
+use crate::unread::Wait;
 
 /// The kiosk does not answer to initials or to one part of a name, so it cannot be used to browse. Nor does it guess.
 const KIOSK_AGREEMENT: Agreement = Agreement::Likely;
@@ -42,6 +43,10 @@ pub struct Screen {
     /// The names on the tray's cards that ask for a mark, as a list and for looking up.
     asked: (Vec<String>, Lookalikes<()>),
     withheld_count: u64,
+    /// The gravest unread text with which somebody may still be let out, because it goes out with them.
+    passes_on: Wait,
+    /// Those of the last page that were left out only because of unread text.
+    waiting: BTreeSet<EntryId>,
 }
 
 impl Screen {
@@ -52,12 +57,21 @@ impl Screen {
         Ok(screen)
     }
 
+    /// For a file that gives such text word for word.
+    pub fn passing_on(self, passes_on: Wait) -> Self {
+        Self { passes_on, ..self }
+    }
+
+    pub fn is_waiting(&self, id: &EntryId) -> bool {
+        self.waiting.contains(id)
+    }
+
     async fn refresh(&mut self, device: &Device) -> Outcome<()> {
         // A card's mark is written before the card leaves the tray, so reading in this order misses neither.
         let asked = device.rows(|rows| Ok(tray::withheld_names(rows))).await?;
         let source = device.marks().await?.map_err(Problem::may_lack_marks)?;
         if source != self.source {
-            *self = Self { withheld_count: self.withheld_count, ..Self::new(source) };
+            *self = Self { withheld_count: self.withheld_count, passes_on: self.passes_on, ..Self::new(source) };
         }
         if asked != self.asked.0 {
             let mut names = Lookalikes::for_marks();
@@ -89,8 +103,12 @@ impl Screen {
                 withheld.insert(entry.id.clone());
             }
         }
-        entries.retain(|entry| graph.shown(&entry.id).is_some());
+        entries.retain(|entry| graph.shown(&entry.id).is_some() && !may_have_expired(device, &graph, &entry.id));
         self.withheld_count += entries.extract_if(.., |entry| withheld.contains(&entry.id)).count() as u64;
+        let waits = |entry: &mut Entry| {
+            graph.possibly(&entry.id).into_iter().filter_map(|id| graph.shown(id)).any(|it| it.wait > self.passes_on)
+        };
+        self.waiting = entries.extract_if(.., waits).map(|entry| entry.id).collect();
         Ok((entries, graph))
     }
 
@@ -212,6 +230,13 @@ impl Screen {
     }
 }
 
+/// Whether some entry of this one's person has expired by the latest time that it may be. Staff still see such a person.
+fn may_have_expired(device: &Device, graph: &Graph, id: &EntryId) -> bool {
+    let time = device.handle.time();
+    let mut own = graph.possibly(id).into_iter().filter_map(|id| graph.get(id));
+    time.latest > graph.now().saturating_add(FUTURE_S) && own.any(|entry| entry.may_expire_by(time.latest))
+}
+
 /// Why staff must not tell a searcher of an entry.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -309,7 +334,7 @@ pub async fn kiosk_search(device: &Device, name: &str, now: i64) -> Outcome<Publ
         let ids: Vec<_> = batch.iter().map(|entry| entry.id.clone()).collect();
         graph.add(device, batch.to_vec()).await?;
         let withheld = screen.withheld(device, &mut graph, ids.clone()).await?;
-        public.extend(ids.into_iter().filter(|id| !withheld.contains(id)));
+        public.extend(ids.into_iter().filter(|id| !withheld.contains(id) && !may_have_expired(device, &graph, id)));
         people = graph.people(&public);
         if people.len() > KIOSK_PEOPLE {
             break;
@@ -419,9 +444,12 @@ impl Around {
         let others = ids.iter().filter(|id| !is_ruled_out(graph, own, id)).flat_map(|id| graph.possibly(id));
         let has_lost_age = linked.iter().filter_map(|id| graph.get(id)).any(|entry| entry.has_lost_age);
         let all: Vec<_> = others.chain(linked).filter_map(|id| graph.get(id)).collect();
+        let earliest = device.handle.time().earliest;
         Ok(Self {
-            has_a_death: all.iter().any(|entry| entry.says("dead") || entry.may_have_bad_news),
-            has_a_child: has_lost_age || all.iter().any(|entry| entry.ages.suggests_a_child()),
+            has_a_death: all.iter().any(|entry| entry.says("dead") || entry.may_have_bad_news)
+                // Text that nobody has read may tell of one.
+                || all.iter().any(|entry| entry.wait > Wait::Nothing && !entry.expired),
+            has_a_child: has_lost_age || all.iter().any(|entry| entry.may_be_a_child(earliest)),
             is_complete,
             lacks_their_news: !graph.absent(person).is_empty(),
         })

@@ -1,5 +1,6 @@
 //! When a person was seen, where that is not when the sighting was typed in.
 
+pub use floodline_api::CLOCKS_AGREE_WITHIN_S;
 use floodline_api::{RecordView, SEEN_AT, STATUS, ValueView};
 use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
@@ -7,8 +8,6 @@ use jiff::{Timestamp, ZonedDateTime};
 
 use crate::fields::text;
 
-/// Two devices' clocks are trusted to be less than this far apart. A wrong time zone is the usual mistake.
-pub const CLOCKS_AGREE_WITHIN_S: i64 = 14 * 3600;
 /// A time further than this in the future comes from a wrong clock.
 pub const FUTURE_S: i64 = 600;
 
@@ -45,10 +44,11 @@ impl Seen {
         let read = |value: &ValueView| {
             let given = view.stamp(SEEN_AT, value)?;
             let text = Some(text(&value.value)).filter(|text| !text.trim().is_empty())?;
-            let seen = Self::parse(&text).filter(|seen| seen.from <= given.at.saturating_add(CLOCKS_AGREE_WITHIN_S));
+            let written = given.at.saturating_add(view.clock_doubt_s(given.by));
+            let seen = Self::parse(&text).filter(|seen| seen.from <= written.saturating_add(CLOCKS_AGREE_WITHIN_S));
             Some(match seen {
-                Some(Self { from, until }) => Self { from, until: until.min(given.at).max(from) },
-                None => Self { from: i64::MIN, until: given.at },
+                Some(Self { from, until }) => Self { from, until: until.min(written).max(from) },
+                None => Self { from: i64::MIN, until: written },
             })
         };
         let doubtful =
@@ -104,7 +104,8 @@ impl Seen {
     }
 }
 
-fn local(seconds: i64) -> ZonedDateTime {
+/// A time in seconds since 1970, in this computer's time zone.
+pub fn local(seconds: i64) -> ZonedDateTime {
     Timestamp::from_second(seconds).unwrap_or_default().to_zoned_datetime(TimeZone::system())
 }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use floodline_context::Checks;
 use floodline_context::fault::Fault;
+use floodline_context::time::ClockDoubts;
 use floodline_context::version::Stream;
 use floodline_fleet::{
     CampId, Certificate, Claims, DistrictId, Enrolment, Fleet, PublicKey, Role, Signature, SignedMap, are_alike,
@@ -43,6 +44,8 @@ pub struct Membership {
     pub superseded_maps: BTreeMap<DeviceId, Arc<SignedMap>>,
     /// The level of border carriers' calls that each publisher has announced.
     pub border_levels: BTreeMap<DeviceId, u8>,
+    /// What devices have announced of their own clocks.
+    clock_doubts: BTreeMap<DeviceId, ClockDoubts>,
     /// The streams that are proved to have two histories.
     pub forked: BTreeSet<Stream>,
     /// The camps of the devices in `fleet`.
@@ -63,7 +66,7 @@ pub struct Membership {
     /// Every device, by a fingerprint of its name's letters. It is empty until the first volunteer joins.
     by_name: BTreeSet<([u8; 8], DeviceId)>,
     pub verdicts: Verdicts,
-    /// How many rulings and camps' names it has been given.
+    /// How many rulings, camps' names and doubts about clocks it has been given.
     pub revision: u64,
     /// The shelters that are not lost.
     shelters: Vec<DeviceId>,
@@ -83,6 +86,7 @@ impl Membership {
             camps: enrolment.fleet.camp_numbers(),
             positional_camps: enrolment.fleet.later_camps_numbered_by_position(),
             border_levels: BTreeMap::new(),
+            clock_doubts: BTreeMap::new(),
             forked: BTreeSet::new(),
             announced_camps: BTreeMap::new(),
             camp_aliases: BTreeMap::new(),
@@ -103,6 +107,15 @@ impl Membership {
 
     pub fn get(&self, device: DeviceId) -> Option<&Claims> {
         self.fleet.members.get(&device).or_else(|| self.later.get(&device)).map(|certificate| &certificate.claims)
+    }
+
+    pub fn clock_doubts(&self, device: DeviceId) -> Option<&ClockDoubts> {
+        self.clock_doubts.get(&device)
+    }
+
+    pub fn doubt_clock_of(&mut self, device: DeviceId, doubts: ClockDoubts) {
+        self.clock_doubts.insert(device, doubts);
+        self.revision += 1;
     }
 
     /// Whether every member has known of this device from the start.

@@ -1,8 +1,6 @@
 //! The thread that owns the replica.
 
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
 use floodline_api::{Request, Session};
@@ -34,7 +32,7 @@ pub struct Device {
     pub options: Options,
     pub surroundings: Box<dyn Surroundings>,
     pub bell: Bell,
-    pub clock_ahead: Arc<AtomicI64>,
+    pub time: crate::time::SharedTime,
     pub errands: mpsc::Receiver<Errand>,
     pub events: broadcast::Sender<Event>,
     pub changes: broadcast::Sender<Changes>,
@@ -336,7 +334,7 @@ impl Device {
         if self.errands.is_empty() || !self.surroundings.gives_way() {
             self.surroundings.deliver(replica);
         }
-        self.clock_ahead.store(self.surroundings.clock_ahead(), Ordering::Relaxed);
+        self.time.set(replica.time(), self.surroundings.clock_ahead());
         // Whoever sends an errand rings afterwards, so any that come later get a turn of their own.
         let (mut waiting, mut calls_due) =
             (self.carried_over.len() + self.errands.len(), self.surroundings.calls_due());

@@ -1,19 +1,18 @@
 //! How code in the same process asks things of a running device.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use floodline_api::{Reply, Request, Response, Session, Stage, UpdateId};
+use floodline_api::{Reply, Request, Response, Session, Stage, TimeEstimate, UpdateId};
 use floodline_disk::DiskError;
 use floodline_fleet::{Claims, Enrolment, Fleet};
-use floodline_record::Timestamp;
 use floodline_replica::{Replica, SearchAhead};
 use tokio::sync::{Semaphore, broadcast, mpsc, oneshot};
 
 use crate::field::Reachability;
 use crate::joining::{Code, Invitation, InviteError, OpenInvitation, Reception};
 use crate::last_heard::LastHeard;
+use crate::time::SharedTime;
 use crate::{Bell, DeskRows};
 
 /// Why a device could give no answer at all. A write that gets this may or may not have been made: retry it with
@@ -55,7 +54,7 @@ pub struct Handle {
     pub(crate) events: broadcast::Sender<Event>,
     pub(crate) changes: broadcast::Sender<crate::Changes>,
     pub(crate) bell: Bell,
-    pub(crate) clock_ahead: Arc<AtomicI64>,
+    pub(crate) time: SharedTime,
     pub(crate) enrolment: Arc<Enrolment>,
     pub(crate) token: Arc<str>,
     pub(crate) reception: Arc<Reception>,
@@ -148,9 +147,14 @@ impl Handle {
         self.reception.end(code)
     }
 
-    /// What the clock that stamps this device's writes says.
-    pub fn now(&self) -> Timestamp {
-        Timestamp(crate::wall_clock().0 + self.clock_ahead.load(Ordering::Relaxed))
+    /// The device's best estimate of the time.
+    pub fn now(&self) -> floodline_record::Timestamp {
+        floodline_record::Timestamp(self.time().best)
+    }
+
+    /// What time it is, and how far that is in doubt. A clock that has just been set is noticed at the next request.
+    pub fn time(&self) -> TimeEstimate {
+        self.time.now()
     }
 
     /// Who this device is.

@@ -25,6 +25,7 @@ mod node;
 mod recovery;
 pub mod stamped;
 mod surroundings;
+mod time;
 mod unsaved;
 
 pub use changes::{Change, Changes};

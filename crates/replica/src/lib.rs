@@ -36,6 +36,7 @@ mod views;
 use std::collections::BTreeSet;
 
 use floodline_api::{Request, Session};
+use floodline_context::time::{CLOCK, Timekeeper};
 use floodline_context::{self as context, port, timers, version, waits, workers};
 use floodline_disk::{Disk, DiskError, Table};
 use floodline_fleet::{Claims, Enrolment};
@@ -97,7 +98,6 @@ pub use floodline_membership::rulings::{Annulment, Ruled};
 
 /// The row with the scores, and the steady clock when they were saved.
 const SCORES: &[u8] = b"scores";
-const CLOCK: &[u8] = b"clock";
 /// A device that is awake anyway saves its running time this often, and early in a run whenever the run's length has
 /// doubled. A restart forgets the rest.
 const SAVE_CLOCK_EVERY: Millis = Millis::minutes(15);
@@ -136,6 +136,7 @@ pub struct Replica {
     started: Millis,
     host_started: Millis,
     clock_saved: Millis,
+    time: Timekeeper,
 
     // What it knows and holds.
     membership: Membership,
@@ -255,6 +256,7 @@ impl Replica {
             started,
             host_started: now.steady,
             clock_saved: started,
+            time: Timekeeper::open(&*disk, me.role, membership.fleet.founded, started, now.wall),
             outbox: Outbox::open(&*disk, included),
             gossip: GossipState::open(&*disk, &mut membership),
             districts: Districts::open(&*disk, &me, membership.map.clone(), started + SAVE_CLOCK_EVERY),
@@ -417,7 +419,7 @@ impl Replica {
 
     fn save_clock(&mut self) {
         self.clock_saved = self.cx.now;
-        self.cx.disk.save(Table::State, CLOCK, &self.cx.now);
+        self.time.save(&mut *self.cx.disk);
         self.cx.downtime.save(&mut *self.cx.disk, self.cx.now, self.cx.wall);
     }
 
@@ -426,6 +428,12 @@ impl Replica {
         self.cx.wall = now.wall;
         self.log.set_wall(now.wall);
         self.cx.now = self.cx.now.max(self.started + (now.steady - self.host_started));
+        self.time.tick(self.cx.now, now.wall);
+    }
+
+    /// What time it is, as of the last `tick`.
+    pub fn time(&self) -> floodline_api::TimeEstimate {
+        self.time.estimate()
     }
 
     /// When a timer is next due, on the steady clock. Valid after `poll`.
@@ -530,6 +538,10 @@ impl Replica {
                 let level = self.editions.border_level();
                 if level != self.membership.border_levels.get(&self.me.device).copied().unwrap_or(0) {
                     self.publish(gossip::state::Topic::BorderCalls, &level);
+                }
+                let latest_seq = self.outbox.write_cursor.written.highest(self.me.device);
+                if let Some(doubts) = self.time.revise(self.membership.clock_doubts(self.me.device), latest_seq) {
+                    self.publish(gossip::state::Topic::Clock, &doubts);
                 }
             }
             self.advance_exchanges();

@@ -29,10 +29,12 @@ pub struct Sheet {
     sifted: Sifted,
     top: Vec<(u64, String)>,
     now: ZonedDateTime,
+    earliest_now: Option<i64>,
     counts_from_1904: bool,
     /// The person's answers, and those that the file itself gives.
     answers: Answers,
     unread_sheets: Vec<String>,
+    has_comments: bool,
     is_literal: bool,
 }
 
@@ -108,12 +110,18 @@ fn read_workbook(
     if names.len() > 1 {
         sheet.layout.questions = vec![Question::Sheet { names }];
     }
+    sheet.has_comments = workbook.has_comments();
     filled.retain(|other| *other != name);
     (sheet.answers.sheet, sheet.unread_sheets) = (Some(name), [filled, hidden].concat());
     Ok(sheet)
 }
 
 impl Sheet {
+    /// Says that the time is in doubt, and may be as early as this many seconds since 1970.
+    pub fn with_earliest_now(self, seconds: i64) -> Self {
+        Self { earliest_now: Some(seconds), ..self }
+    }
+
     fn new(
         mut table: Table,
         columns: &'static [Column],
@@ -138,7 +146,7 @@ impl Sheet {
                 Some(flaw) if flaw != Flaw::NotUtf8 || is_assumed => {
                     return Err(Unreadable::Headings { line: row.line, flaw });
                 }
-                _ if !header.has(at) => sifted.pass_over(row.line, Remark::NotData(row.quotation())),
+                _ if !header.has(at) => sifted.pass_over_title(row),
                 _ if header.is_in_doubt(&table.rows, columns, answers) => {
                     layout.questions.insert(0, Question::Headings { line, text: row.quotation() });
                 }
@@ -157,6 +165,7 @@ impl Sheet {
         assert_eq!(sifted.rows.len() + sifted.not_data.len(), rows, "every row is handed over or has a remark");
         let (answers, now) = (Answers { headings: Some(line), ..answers.clone() }, now.clone());
         let mut sheet = Self {
+            earliest_now: None,
             columns,
             layout,
             sifted,
@@ -165,6 +174,7 @@ impl Sheet {
             counts_from_1904,
             answers,
             unread_sheets: Vec::new(),
+            has_comments: false,
             is_literal: false,
         };
         sheet.settle_conventions(has_commas);
@@ -251,9 +261,11 @@ impl Sheet {
             sifted: Sifted { rows: self.sifted.rows.iter().map(literal).collect(), ..Sifted::default() },
             top: Vec::new(),
             now: self.now.clone(),
+            earliest_now: self.earliest_now,
             counts_from_1904: false,
             answers: self.answers.clone(),
             unread_sheets: Vec::new(),
+            has_comments: false,
             is_literal: true,
         }
     }
@@ -306,9 +318,24 @@ impl Sheet {
         &self.sifted.skipped
     }
 
+    /// The whole text of each title, total and footnote, and of any second table's headings.
+    pub fn titles(&self) -> &[String] {
+        &self.sifted.titles
+    }
+
+    /// Whether some cell of its workbook has a comment. Comments are not read.
+    pub fn has_comments(&self) -> bool {
+        self.has_comments
+    }
+
     /// A workbook's other sheets that are not empty.
     pub fn unread_sheets(&self) -> &[String] {
         &self.unread_sheets
+    }
+
+    /// Whether the caller asked for this column.
+    pub fn wants(&self, column: &str) -> bool {
+        self.columns.iter().any(|it| it.name == column)
     }
 
     pub fn has(&self, column: &str) -> bool {
@@ -357,6 +384,11 @@ pub struct Row<'a> {
 impl<'a> Row<'a> {
     pub fn line(self) -> u64 {
         self.raw.line
+    }
+
+    /// What [`Sheet::with_earliest_now`] was given.
+    pub fn earliest_now(self) -> Option<i64> {
+        self.sheet.earliest_now
     }
 
     /// Whether it is a row of [`Sheet::literal`].

@@ -32,11 +32,18 @@ pub struct Sifted {
     /// Each of these lines has a remark.
     pub not_data: Vec<u64>,
     pub remarks: Vec<(u64, Remark)>,
+    /// The whole text of those of `not_data` that are neither this table's headings nor a repeat of a row.
+    pub titles: Vec<String>,
     /// Those of `not_data` that the person has said to skip, each with its `cell_in_doubt`.
     pub skipped: Vec<(u64, String)>,
 }
 
 impl Sifted {
+    pub fn pass_over_title(&mut self, row: &RawRow) {
+        self.titles.push(row.text());
+        self.pass_over(row.line, Remark::NotData(row.quotation()));
+    }
+
     pub fn pass_over(&mut self, line: u64, why: Remark) {
         self.not_data.push(line);
         self.remarks.push((line, why));
@@ -121,7 +128,11 @@ pub fn sift(
         let total = sieve.total(&row);
         let is_not_data = is_a_title || (row.flaw.is_none() && (total == Total::Yes || sieve.is_not_data(&row)));
         if repeats_headings.is_some() || (is_not_data && sieve.answer(&row) != Some(true)) {
-            sieve.sifted.pass_over(row.line, Remark::NotData(row.quotation()));
+            if repeats_headings == Some(true) || is_hashtag_row(&row, columns) {
+                sieve.sifted.pass_over(row.line, Remark::NotData(row.quotation()));
+            } else {
+                sieve.sifted.pass_over_title(&row);
+            }
             continue;
         }
         let mut row = sieve.classified(sieve.without_ditto_marks(row));
@@ -301,7 +312,7 @@ impl Sieve<'_> {
             match row.flaw.filter(|flaw| flaw.is_a_doubt()).and_then(|_| self.answer(&row)) {
                 Some(false) => {
                     self.sifted.skipped.extend(cell_in_doubt(&row).map(|cell| (row.line, cell.into())));
-                    self.sifted.pass_over(row.line, Remark::NotData(row.quotation()));
+                    self.sifted.pass_over_title(&row);
                 }
                 answer => {
                     row.flaw = row.flaw.filter(|_| answer.is_none());

@@ -71,9 +71,14 @@ impl RawRow {
         self.kinds = kinds.into_iter().enumerate().filter(|(_, kind)| *kind != Kind::Text).collect();
     }
 
+    /// All of its cells on one line.
+    pub fn text(&self) -> String {
+        one_line(&self.filled().map(|(_, cell)| cell).collect::<Vec<_>>().join(", "))
+    }
+
     /// Enough of the row for a person to know it by.
     pub fn quotation(&self) -> String {
-        let text = one_line(&self.filled().map(|(_, cell)| cell).collect::<Vec<_>>().join(", "));
+        let text = self.text();
         text.char_indices().nth(MAX_QUOTED_CHARS).map_or(text.clone(), |(end, _)| format!("{}…", &text[..end]))
     }
 

@@ -75,6 +75,7 @@ fn view(id: UpdateId, create: &Update) -> RecordView {
         }]
     };
     RecordView {
+        clock_doubts: Default::default(),
         camp: None,
         id,
         kind: create.kind,

@@ -13,6 +13,7 @@ use std::sync::{Arc, OnceLock};
 use floodline_context::Checks;
 use floodline_context::fault::Fault;
 use floodline_context::rows::{Rows, decode, encode, fingerprint};
+use floodline_context::time::ClockDoubts;
 use floodline_context::version::{Position, Span, Stream};
 use floodline_disk::{Disk, Table};
 use floodline_fleet::{Certificate, DistrictId, PublicKey, Role, SecretKey, Signature, SignedMap, edition_alias};
@@ -70,12 +71,14 @@ pub enum Topic {
     Attestations,
     /// Proof that this stream's hub has signed two histories of it.
     Fork(Stream),
+    /// Which of its author's writes were stamped while its clock was disputed.
+    Clock,
 }
 
 impl Topic {
     /// Whether every device needs it, and ahead of everything else.
     pub fn is_about_the_membership(self) -> bool {
-        self < Self::Asks || matches!(self, Self::CampName | Self::Map | Self::BorderCalls)
+        self < Self::Asks || matches!(self, Self::CampName | Self::Map | Self::BorderCalls | Self::Clock)
     }
 
     /// Whether repairs and restores must keep it. Its author works the others out afresh.
@@ -143,6 +146,7 @@ pub enum Content {
     Doubts(Vec<Span>),
     Attestations(Vec<Attestation>),
     Fork(Box<ForkProof>),
+    Clock(ClockDoubts),
 }
 
 impl Notice {
@@ -214,6 +218,7 @@ impl Notice {
             Topic::Retracted(_) => Content::Retracted,
             Topic::BorderCalls => Content::BorderCalls(decode(&self.content)?),
             Topic::Fork(_) => Content::Fork(decode(&self.content)?),
+            Topic::Clock => Content::Clock(decode(&self.content)?),
             Topic::Doubts => Content::Doubts(decode(&self.content)?),
             Topic::Attestations => Content::Attestations(decode(&self.content)?),
             Topic::CampName => Content::CampName(decode(&self.content)?),
@@ -256,7 +261,7 @@ impl Notice {
                 }
                 (Topic::Ruling(_) | Topic::Positions | Topic::BorderCalls, role) => role == Role::Shelter,
                 (Topic::Attestations, role) => role != Role::Handheld,
-                (Topic::CampName | Topic::Retracted(_) | Topic::Doubts, _) => true,
+                (Topic::CampName | Topic::Retracted(_) | Topic::Doubts | Topic::Clock, _) => true,
                 (Topic::Fork(stream), _) => {
                     let proof = decode::<ForkProof>(&self.content).ok_or(Fault::Garbled)?;
                     proof.verify(membership)?;
@@ -433,6 +438,10 @@ impl GossipState {
             }
             (Content::BorderCalls(level), _) => {
                 membership.border_levels.insert(author, level);
+                false
+            }
+            (Content::Clock(doubts), _) => {
+                membership.doubt_clock_of(author, doubts);
                 false
             }
             // Two sites may turn out to be one.

@@ -26,6 +26,9 @@ pub struct Exported {
     /// How many people or guests were left out because of "do not disclose". The file does not say.
     #[serde(default)]
     pub withheld: u64,
+    /// How many more were left out because nobody has cleared some imported text about them.
+    #[serde(default)]
+    pub waiting: u64,
     pub session: Option<Session>,
 }
 
@@ -57,11 +60,12 @@ pub(super) struct Download {
     lacking: BTreeMap<Lack, (u64, BTreeSet<RecordId>)>,
     lacks: Vec<String>,
     withheld: u64,
+    pub waiting: u64,
 }
 
 impl Download {
     fn new(pieces: mpsc::Sender<Outcome<String>>) -> Self {
-        Self { pieces, beginning: String::new(), lacking: BTreeMap::new(), lacks: Vec::new(), withheld: 0 }
+        Self { pieces, beginning: String::new(), lacking: BTreeMap::new(), lacks: Vec::new(), withheld: 0, waiting: 0 }
     }
 
     pub fn begin_with(&mut self, text: String) {
@@ -125,7 +129,12 @@ pub(crate) async fn export(exports: Arc<Exports>, device: Device, subject: Subje
         let mut exports = exports.all();
         exports.push_front((
             ticket,
-            Exported { lacks: download.lacks, withheld: download.withheld, session: device.session().clone() },
+            Exported {
+                lacks: download.lacks,
+                waiting: download.waiting,
+                withheld: download.withheld,
+                session: device.session().clone(),
+            },
         ));
         exports.truncate(MAX_REMEMBERED);
     });

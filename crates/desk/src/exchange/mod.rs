@@ -10,8 +10,10 @@ mod pfif_in;
 mod pfif_out;
 mod pfif_schema;
 mod sheets;
+mod understanding;
 mod upload;
 
+use std::collections::BTreeMap;
 use std::io::{self, BufReader};
 use std::sync::{Arc, MutexGuard, PoisonError};
 
@@ -30,6 +32,7 @@ pub(crate) use self::sheets::{IMPORTED, Options, Twins};
 pub use self::sheets::{Layout, UnclearCell, status_called};
 use crate::device::Device;
 use crate::problem::{Outcome, Problem};
+use crate::unread::{Clearing, Unread, Waiting};
 
 /// Beyond this many, bad rows are counted but not listed. The same goes for remarks.
 const MAX_BAD_ROWS: usize = 1000;
@@ -37,7 +40,9 @@ const MAX_BAD_ROWS: usize = 1000;
 const MAX_ADDITIONS_LISTED: usize = 20;
 /// How many writes an import hands to the device at once, so that they share a commit. It is half of what the
 /// device takes in one turn, which leaves room for its other clients.
-const BATCH: usize = 128;
+pub(crate) const BATCH: usize = 128;
+/// The length of the code by which staff clear what an import has not understood.
+const CODE_DIGITS: usize = 8;
 /// How far reading may run ahead of writing.
 const ROWS_AHEAD: usize = BATCH;
 
@@ -72,6 +77,11 @@ pub struct Progress {
     pub remarks: Vec<BadRow>,
     /// The first few of the rows that are `added`, as they have been understood.
     pub additions: Vec<BadRow>,
+    /// How many of the file's people the public is not shown, because of text that nobody has cleared.
+    pub waiting: u64,
+    /// The first of their rows, and how many rows wait for each column.
+    pub unread: Vec<Waiting>,
+    pub unread_columns: BTreeMap<String, u64>,
     /// Stands for what becomes of every row of a sheet, and for what is said of each.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub plan: String,
@@ -120,6 +130,7 @@ struct Import {
     device: Device,
     dry_run: bool,
     now: i64,
+    clearing: Clearing,
 }
 
 impl Import {
@@ -134,6 +145,21 @@ impl Import {
     fn list_addition(&self, line: u64, reason: String) {
         let additions = &mut self.progress().additions;
         additions.extend((additions.len() < MAX_ADDITIONS_LISTED).then_some(BadRow { line, reason }));
+    }
+
+    /// Reports a row that waits. A PFIF person may have several, and counts once.
+    fn list_waiting(&self, name: &str, unread: Unread, is_another_person: bool) {
+        let mut progress = self.progress();
+        progress.waiting += u64::from(is_another_person);
+        for column in unread.texts.keys() {
+            let has_room = progress.unread_columns.len() < MAX_BAD_ROWS || progress.unread_columns.contains_key(column);
+            if has_room {
+                *progress.unread_columns.entry(column.clone()).or_default() += 1;
+            }
+        }
+        if progress.unread.len() < MAX_BAD_ROWS {
+            progress.unread.push(Waiting { entry: None, name: name.into(), unread });
+        }
     }
 
     /// A row that is at fault is noted, and the import goes on. Any other problem stops it.
@@ -170,7 +196,7 @@ impl Import {
             is_xml = is_xml.or_else(|| chunk.iter().find(|byte| byte.is_ascii_graphic()).map(|&first| first == b'<'));
             if subject == Subject::People && is_xml == Some(true) {
                 let whole = stream::iter([Ok(file.into())]).chain(chunks);
-                return pfif_in::import(self, self.parse_pfif(whole)).await;
+                return pfif_in::import(self, self.parse_pfif(whole), &crate::ids::random_text()[..CODE_DIGITS]).await;
             }
         }
         sheets::import(self, subject, file.into(), options).await
@@ -245,11 +271,12 @@ pub(crate) async fn import(
         progress if progress.running => return Err(Problem::new(StatusCode::CONFLICT, say!("exchange.one_at_a_time"))),
         mut progress => *progress = Progress { running: true, dry_run, ..Progress::default() },
     }
-    let import = Import { latest, device, dry_run, now };
+    let import = Import { latest, device, dry_run, now, clearing: options.clearing.clone() };
     let outcome = import.read(subject, options, body).await;
     let mut progress = import.progress();
     progress.stopped = outcome.err().map(|problem| problem.advice);
     progress.bad_rows.sort_by_key(|row| row.line);
+    progress.unread.sort_by_key(|row| row.unread.line);
     progress.remarks.sort_by_key(|row| row.line);
     Ok(Progress { running: false, session: import.device.session().clone(), ..progress.clone() })
 }

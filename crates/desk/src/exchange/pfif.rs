@@ -152,6 +152,8 @@ pub struct Element {
     /// It is being exported only to withdraw a person, and has nothing but an id and dates.
     pub is_placeholder: bool,
     pub fields: BTreeMap<String, String>,
+    /// What its file says of it outside PFIF's fields. It is not imported, but somebody must read it.
+    pub unknown: BTreeMap<String, String>,
     pub extra: Extra,
     /// Roughly what it takes in memory, if it was parsed.
     pub bytes: usize,
@@ -179,6 +181,15 @@ impl Element {
     pub fn known_as(&self, name: &str) -> Option<&'static str> {
         let name = RENAMED.iter().find(|old| old.0 == name).map_or(name, |old| old.1);
         self.known().find(|known| *known == name)
+    }
+
+    fn append_unknown(&mut self, name: &str, text: &str) {
+        if self.unknown.len() < MAX_UNKNOWN_FIELDS || self.unknown.contains_key(name) {
+            let known = self.unknown.entry(name.into()).or_default();
+            let text = &text[..text.floor_char_boundary(MAX_TAG_BYTES.saturating_sub(known.len()))];
+            *known += text;
+            self.bytes += text.len();
+        }
     }
 
     fn append(&mut self, field: &str, text: Option<&str>) {
@@ -252,6 +263,8 @@ pub fn parse(file: &mut dyn BufRead, emit: &mut dyn FnMut(Parsed<Element>) -> bo
     // The field that is being read, with the depth of its tag. Markup inside it is passed over, and its text is kept.
     let (mut open, mut field) = (Open::default(), None::<(&str, usize)>);
     let (mut buffer, mut is_pfif, mut depth, mut unknown) = (Vec::new(), false, 0, BTreeSet::new());
+    // The innermost tag that is none of PFIF's, while it is open.
+    let mut stranger = None::<String>;
     loop {
         buffer.clear();
         reader.get_mut().unparsed = 0;
@@ -263,6 +276,13 @@ pub fn parse(file: &mut dyn BufRead, emit: &mut dyn FnMut(Parsed<Element>) -> bo
         let text = match &event {
             Event::Empty(tag) => {
                 is_pfif |= tag.local_name().as_ref() == "pfif";
+                let name = tag.local_name();
+                if let Some(element) = open.elements.last_mut().filter(|_| field.is_none())
+                    && element.known_as(name.as_ref()).is_none()
+                    && name.as_ref() != "note"
+                {
+                    element.append_unknown(name.as_ref(), "");
+                }
                 continue;
             }
             Event::Start(tag) => {
@@ -280,6 +300,8 @@ pub fn parse(file: &mut dyn BufRead, emit: &mut dyn FnMut(Parsed<Element>) -> bo
                     open.elements.push(Element { line, is_note: name == "note", ..Element::default() });
                 } else if let Some(element) = open.elements.last_mut().filter(|_| field.is_none()) {
                     field = element.known().find(|known| *known == name).map(|known| (known, depth));
+                    stranger = field.is_none().then(|| name.into());
+                    stranger.iter().for_each(|name| element.append_unknown(name, ""));
                     if element.fields.contains_key(name) {
                         element.append(name, Some("\n"));
                     } else if field.is_none() && unknown.len() < MAX_UNKNOWN_FIELDS && unknown.insert(name.to_owned()) {
@@ -291,7 +313,7 @@ pub fn parse(file: &mut dyn BufRead, emit: &mut dyn FnMut(Parsed<Element>) -> bo
             Event::End(tag) => {
                 let is_element = field.is_none() && matches!(tag.local_name().as_ref(), "person" | "note");
                 field = field.filter(|&(_, its_depth)| its_depth < depth);
-                depth = depth.saturating_sub(1);
+                (depth, stranger) = (depth.saturating_sub(1), None);
                 if is_element && !open.close().into_iter().all(|element| emit(Parsed::Row(element))) {
                     return Ok(());
                 }
@@ -317,6 +339,8 @@ pub fn parse(file: &mut dyn BufRead, emit: &mut dyn FnMut(Parsed<Element>) -> bo
         };
         if let (Some(element), Some((field, _))) = (open.elements.last_mut(), field) {
             element.append(field, text.as_deref());
+        } else if let Some((element, text)) = open.elements.last_mut().zip(text.filter(|it| !it.trim().is_empty())) {
+            element.append_unknown(stranger.as_deref().unwrap_or("text"), &text);
         }
     }
 }

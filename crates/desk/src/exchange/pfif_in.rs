@@ -14,6 +14,7 @@ use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, digest};
 use super::pfif::{Element, FOREIGN_ID, SEXES, fleet_mark, our_status, source_of, their_status};
+use super::understanding::unread_in;
 use super::{BATCH, Fate, Import};
 use crate::entry::{EXPIRES, SAME, SOURCE_DATE, has_expired, instant, rfc_3339};
 use crate::fields::{field, is_disputed, seen, text, values_here};
@@ -23,10 +24,14 @@ use crate::imported::{
     LATEST_DATE, NEWS, REVISED, Version, import_key, imports_of, is_as_imported,
 };
 use crate::problem::{Outcome, Problem};
+use crate::unread::Unread;
 
 /// How much may wait, in notes on a person who comes later in the file.
 const MAX_EARLY_BYTES: usize = 16 << 20;
 const MAX_ALIASES: usize = 8;
+
+/// On a note of which some version has told of a death, so that importing that version again undoes no correction.
+const HAS_TOLD_OF_A_DEATH: &str = "pfif/death";
 
 const PLACE: usize = 3;
 const STATUS: usize = 4;
@@ -58,6 +63,9 @@ struct Incoming<'a> {
 
 struct People<'a> {
     import: &'a Import,
+    /// The import's code, and the keys of its people who wait for staff.
+    code: &'a str,
+    waiting: BTreeSet<u128>,
     /// In a dry run: the keys of what would have been written, and whether it has expired.
     unwritten: BTreeMap<u128, bool>,
     /// The people whom this file has added.
@@ -75,9 +83,11 @@ struct Planned {
     writes: Vec<Request>,
 }
 
-pub async fn import(import: &Import, mut elements: Receiver<Outcome<Element>>) -> Outcome<()> {
+pub async fn import(import: &Import, mut elements: Receiver<Outcome<Element>>, code: &str) -> Outcome<()> {
     let mut people = People {
         import,
+        code,
+        waiting: BTreeSet::new(),
         unwritten: BTreeMap::new(),
         added: BTreeSet::new(),
         batch: Vec::new(),
@@ -158,6 +168,7 @@ impl<'a> Incoming<'a> {
             fields.insert(AS_FILED.into(), true.into());
         }
         fields.extend([(FOREIGN_REST.into(), Value::from_iter(rest)), (DIGESTS.into(), digests.to_value())]);
+        fields.extend((get(&fields, "status") == "dead").then(|| (HAS_TOLD_OF_A_DEATH.into(), true.into())));
         let has_expired = instant(&get(&fields, EXPIRES)).is_some_and(|expiry| expiry <= now);
         Ok(Self { element, id, key, fields, digests, version, has_expired })
     }
@@ -185,6 +196,20 @@ impl<'a> Incoming<'a> {
         self.version.compare(stored).is_lt()
             && self.version.editions(stored).is_some_and(|(ours, theirs)| ours.updates > theirs.updates)
             && base.as_ref().is_some_and(|base| *base != self.digests_over(Some(base)))
+    }
+
+    fn is_a_death(&self) -> bool {
+        self.fields.contains_key(HAS_TOLD_OF_A_DEATH) && !self.has_expired
+    }
+
+    /// What a version that seems earlier than a record's still adds to it. A date can dispute a death, and cannot drop it.
+    /// Only a desk's own exports are known to be in order.
+    fn death_beside(&self, view: &RecordView) -> Fields {
+        let is_superseded =
+            self.version.revised.zip(Version::of(view).revised).is_some() && !self.may_be_later_than(view);
+        let is_known = has(view, HAS_TOLD_OF_A_DEATH) || view.values("status").any(|it| it.value == "dead");
+        let death = [("status".into(), "dead".into()), (HAS_TOLD_OF_A_DEATH.into(), true.into())];
+        if self.is_a_death() && !is_known && !is_superseded { death.into() } else { Fields::new() }
     }
 
     /// The edit that brings a record to this version, and whether that changes what it says. Nothing if the record
@@ -362,7 +387,8 @@ impl People<'_> {
         put(&mut fields, "description", person.get("description"));
         put(&mut fields, EXPIRES, &date(person, "expiry_date")?);
         let used = ["full_name", "description", "expiry_date", if sex.is_some() { "sex" } else { "" }];
-        let mut incoming = Incoming::new(person, fields, &used, self.import.now)?;
+        let mut incoming =
+            Incoming::new(person, fields, &used, self.import.now.min(self.import.device.handle.time().earliest))?;
         put(&mut incoming.fields, "status", if person.extra.is_only_seen { "unknown" } else { "missing" });
         put(&mut incoming.fields, BORN, person.get("date_of_birth"));
         // What staff have logged about this person then belongs to the other.
@@ -481,12 +507,24 @@ impl People<'_> {
         {
             return Ok((self.leave_alone(&incoming, first), Vec::new()));
         }
-        if views.iter().all(|view| incoming.may_be_later_than(view)) {
+        if views.iter().all(|view| incoming.may_be_later_than(view)) && !incoming.is_a_death() {
             return Err(Problem::invalid(say!("exchange.may_be_older")));
         }
         let (mut fate, mut writes) = (if incoming.has_expired { Fate::Expired } else { Fate::AlreadyHere }, Vec::new());
         for view in &views {
-            let Some((edit, differs)) = incoming.update(view, subject) else { continue };
+            let marks = self.marks_for_unread(&incoming, Some(view), subject, view.id == first.id);
+            let Some((mut edit, differs)) = incoming.update(view, subject) else {
+                let death = incoming.death_beside(view);
+                if !death.is_empty() {
+                    fate = Fate::Disputed;
+                    self.import
+                        .remark(incoming.element.line, say!("exchange.earlier_death", name = field(view, "name")));
+                }
+                let set: Fields = marks.into_iter().chain(death).collect();
+                writes.extend((!set.is_empty()).then(|| edit_of(view, Edit { set, ..Edit::default() }, Vec::new())));
+                continue;
+            };
+            edit.set.extend(marks);
             if differs {
                 fate = Fate::Changed;
             }
@@ -509,6 +547,28 @@ impl People<'_> {
         Ok((fate, writes))
     }
 
+    /// The marks for what an element says that is not understood. If it `is_reported`, the import lists what waits.
+    fn marks_for_unread(
+        &mut self,
+        incoming: &Incoming,
+        view: Option<&RecordView>,
+        subject: &Subject,
+        is_reported: bool,
+    ) -> Fields {
+        let Incoming { element, fields, has_expired, .. } = incoming;
+        let unread = match has_expired {
+            true => Unread::default(),
+            false => unread_in(element, &get(fields, "text"), self.code),
+        };
+        let (marks, waiting) = unread.marks(&RecordId::default().into(), view, &self.import.clearing);
+        if let Some(unread) = waiting.filter(|_| is_reported) {
+            let person = element.get("person_record_id");
+            let name = fields.get("name").or(subject.inherited.get("name")).map_or(person.into(), text);
+            self.import.list_waiting(&name, unread, self.waiting.insert(number(&import_key(false, person))));
+        }
+        marks
+    }
+
     /// A file never changes a record that it was exported from. It may only be older, but it may have been edited.
     fn leave_alone(&self, incoming: &Incoming, own: &RecordView) -> Fate {
         let compared =
@@ -527,10 +587,13 @@ impl People<'_> {
     }
 
     fn add(&mut self, incoming: Incoming<'_>, subject: &Subject, is_ours: bool) -> Outcome<(Fate, Vec<Request>)> {
-        let Incoming { element, id, key, mut fields, has_expired, .. } = incoming;
-        if subject.has_expired && !element.extra.is_retracted {
+        if subject.has_expired && !incoming.element.extra.is_retracted {
             return Ok((Fate::Expired, Vec::new()));
         }
+        let is_named = incoming.fields.contains_key("name") || incoming.element.extra.revised.is_some();
+        let marks = self.marks_for_unread(&incoming, None, subject, incoming.element.is_note || is_named);
+        let Incoming { element, id, key, mut fields, has_expired, .. } = incoming;
+        fields.extend(marks);
         // A retracted note is stored as it is, and hidden, so that an older file cannot bring back what it said.
         if has_expired && !element.is_note {
             // Only enough is kept to stop an older file from bringing the person back.

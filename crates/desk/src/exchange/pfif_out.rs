@@ -17,7 +17,7 @@ use super::pfif::{
 };
 use crate::age::Age;
 use crate::device::Device;
-use crate::entry::{CHECKED_OUT, DISPUTED, EXPIRES, Entry, OR, Source, instant, rfc_3339};
+use crate::entry::{CHECKED_OUT, DISPUTED, EXPIRES, Entry, OR, Source, TOLD_BY, instant, rfc_3339};
 use crate::fields::{field, text};
 use crate::ids::fingerprint;
 use crate::imported::{Edition, FOREIGN_PERSON, FOREIGN_REST, Version, imports_of, is_as_imported};
@@ -25,13 +25,14 @@ use crate::news::Person;
 use crate::people::Graph;
 use crate::privacy::Screen;
 use crate::problem::{Outcome, Problem};
+use crate::unread::Wait;
 use crate::words::term;
 
 /// A placeholder's expiry, which is in the past by any clock. The second before it is for those who have been merged.
 const LONG_AGO: i64 = 1;
 
 pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
-    let (now, mut screen, mut gaps) = (device.now(), Screen::open(device).await?, Vec::new());
+    let (now, mut screen, mut gaps) = (device.now(), Screen::open(device).await?.passing_on(Wait::Prose), Vec::new());
     // Links can change while this runs, so it keeps track of what it has written, and of whom it has counted.
     let (mut written, mut withheld, mut withdrawn) = (BTreeSet::<RecordId>::new(), BTreeSet::new(), BTreeSet::new());
     download.begin_with(HEAD.into());
@@ -51,6 +52,10 @@ pub async fn export(device: &Device, download: &mut Download) -> Outcome<()> {
                     let dossier = Dossier::gather(device, &mut graph, &mut screen, &page, person, now).await?;
                     elements = dossier.elements(&written, download);
                     written.extend(dossier.person.entries.iter().map(|entry| entry.id.record));
+                } else if screen.is_waiting(&entry.id) {
+                    // Nobody has said yet that they should be withdrawn, so they get no placeholder.
+                    download.waiting += u64::from(!withheld.contains(&entry.id));
+                    withheld.extend(person.into_iter().flat_map(|it| it.entries).map(|entry| entry.id));
                 } else {
                     if let Some(person) = person.filter(|_| !withheld.contains(&entry.id)) {
                         withheld.extend(person.entries.into_iter().map(|entry| entry.id));
@@ -293,7 +298,10 @@ impl Dossier {
             element
                 .fields
                 .retain(|field, _| !["author_name", "author_phone", "author_email"].contains(&field.as_str()));
-            element.set("author_name", all(view, "contact").join("; "));
+            // A visitor was told that only staff would see their contact.
+            if !view.fields.contains_key(TOLD_BY) && !view.pending.iter().any(|it| it == TOLD_BY) {
+                element.set("author_name", all(view, "contact").join("; "));
+            }
         }
     }
 

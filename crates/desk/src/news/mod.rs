@@ -11,7 +11,7 @@ pub use self::account::{
     BEFORE_REUNION, ShownAccount, Side, account_writers, date_of, has_a_place_apart, has_rival_statuses,
     is_account_field, undoing_reunion,
 };
-pub use self::guests::guests_timing;
+pub use self::guests::{guests_timing, last_listed};
 pub use self::timing::{Clock, Timing};
 use crate::entry::{DISPUTED, EVERY_STATUS, Entry, EntryId, Source};
 use crate::seen::FUTURE_S;
@@ -48,7 +48,13 @@ impl Person {
         entries.sort_by_key(|(at, entry)| {
             let is_latest = latest.contains(at);
             let is_misdated = entry.at > now.saturating_add(FUTURE_S);
-            (!is_latest, is_latest && entry.says("dead"), is_misdated, Reverse(entry.at), entry.id.clone())
+            (
+                !is_latest,
+                is_latest && entry.says("dead"),
+                is_misdated,
+                Reverse(entry.last_listed.unwrap_or(entry.at).max(entry.at)),
+                entry.id.clone(),
+            )
         });
         let entries = entries.into_iter().map(|(_, entry)| entry).collect();
         Self { entries, latest: latest.len(), is_contested: false }

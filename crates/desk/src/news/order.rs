@@ -131,7 +131,15 @@ fn is_dated_later(one: Account, other: Account, was_shown: bool, now: i64) -> bo
         (Clock::Writer(a), Clock::Writer(b)) if a.writer.device == b.writer.device => Some((a, b)),
         _ => None,
     };
-    let (from, until) = (ours.span().from, theirs.span().until);
+    // Two stamps of one device that have the same doubt are out by the same amount.
+    let span = if on_one_device.is_some() && ours.doubt_s == theirs.doubt_s && ours.is_stated() == theirs.is_stated() {
+        Timing::span
+    } else {
+        Timing::widest_span
+    };
+    // A later listing says where somebody now is, but a register may be too stale to know of bad news.
+    let listed = one.entry.last_listed.filter(|_| one.entry.status() == "sheltered" && other.entry.status() == "alive");
+    let (from, until) = (span(ours).from.max(listed.unwrap_or(i64::MIN)), span(theirs).until);
     // The order in which sightings were typed in says nothing of the order in which they were made.
     let are_undated = ours.seen.is_none() && theirs.seen.is_none();
     if let Some((a, b)) = on_one_device {
@@ -180,10 +188,14 @@ fn ends(guest: &Entry, other: &Entry) -> bool {
     };
     let is_an_answer = other.links.get(&guest.id).is_some_and(|link| link.is_answer);
     let is_before_it = |timing: &Timing| match timing.clock {
-        _ if timing.seen.is_some() || guest.is_left_backdated => timing.span().until <= left.at,
+        _ if timing.seen.is_some() || guest.is_left_backdated => timing.widest_span().until <= left.at,
         _ if timing.follows.contains(&left.by.to_string()) => false,
         Clock::Writer(by) if by.writer == left.by.writer => by.seq < left.by.seq,
-        _ => timing.written <= left.at || is_an_answer || timing.follows.contains(&guest.label),
+        _ => {
+            timing.written.saturating_add(timing.doubt_s) <= left.at.saturating_sub(guest.left_doubt_s)
+                || is_an_answer
+                || timing.follows.contains(&guest.label)
+        }
     };
     let is_there = guest.left.is_some()
         && other.source == Source::Sighting

@@ -24,6 +24,8 @@ pub struct Timing {
     /// When the status was written, by `clock`.
     pub written: i64,
     pub clock: Clock,
+    /// That clock was disputed, and may have been out by this many seconds either way.
+    pub doubt_s: i64,
     /// When the person was seen, if the writer has said.
     pub seen: Option<Seen>,
     /// That is only when a visitor typed it, by the clock of the laptop that took it in.
@@ -38,7 +40,16 @@ pub struct Timing {
 
 impl Timing {
     pub fn new(label: String, written: i64, clock: Clock) -> Self {
-        Self { written, clock, seen: None, is_seen_by_a_clock: false, backdated: None, label, follows: Vec::new() }
+        Self {
+            written,
+            clock,
+            doubt_s: 0,
+            seen: None,
+            is_seen_by_a_clock: false,
+            backdated: None,
+            label,
+            follows: Vec::new(),
+        }
     }
 
     /// `status` is missing for a record that has none. The stamp is then that of its create.
@@ -53,6 +64,7 @@ impl Timing {
         let seen = status.and_then(|status| Seen::of(view, status));
         Self {
             seen,
+            doubt_s: if clock == Clock::Foreign { 0 } else { view.clock_doubt_s(by) },
             // A visitor can give a day, but no time.
             is_seen_by_a_clock: by == view.id
                 && view.fields.contains_key(TOLD_BY)
@@ -65,6 +77,13 @@ impl Timing {
     /// The first and the last second at which the status may have been true.
     pub fn span(&self) -> Seen {
         self.seen.or(self.backdated).unwrap_or(Seen { from: self.written, until: self.written })
+    }
+
+    /// The `span`, widened by the doubt about the clock that gave it. Another device's times are compared with this.
+    pub fn widest_span(&self) -> Seen {
+        let (span, doubt_s) =
+            (self.span(), if self.is_stated() || self.backdated.is_some() { 0 } else { self.doubt_s });
+        Seen { from: span.from.saturating_sub(doubt_s), until: span.until.saturating_add(doubt_s) }
     }
 
     /// Whether its time was given by a person or a file, and so rests on no device's clock.

@@ -97,7 +97,7 @@ fn words_of(appearance: &Appearance) -> String {
 fn described(entry: &Entry) -> BTreeMap<String, String> {
     let values = [
         (AMONG, if entry.source == Source::Report { "sightings" } else { "reports" }.into()),
-        (AGE, entry.age.map(|_| entry.ages.to_text()).unwrap_or_default()),
+        (AGE, entry.age.map(|_| entry.age_text()).unwrap_or_default()),
         (SEX, entry.sex.clone()),
         (WORDS, words_of(&entry.appearance)),
         (RELATIVES, entry.appearance.relatives.clone()),

@@ -14,7 +14,7 @@ use super::form::{
 use super::frame::Page;
 use super::icons::icon;
 use super::question::{Question, contradictions};
-use super::{dispute, parts, rosters};
+use super::{dispute, marks, parts, rosters};
 use crate::address::{Path, address};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, FOLLOWS, PLACE_FOLLOWS, Source};
@@ -253,7 +253,13 @@ pub async fn save(Extension(visit): Visitor, Path(id): Path<EntryId>, Form(typed
         if edit == Edit::default() {
             return Ok(Redirect::to(&address(&id)).into_response());
         }
+        let is_a_reunion = edit.set.get(STATUS.field).is_some_and(|status| status == "reunited");
+        let reunited = match is_a_reunion && !visit.device.has_written(id.record, typed.key()).await {
+            true => Graph::around(&visit.device, vec![entry.clone()], visit.device.now()).await?.person(&id),
+            false => None,
+        };
         let questions = [
+            reunited.and_then(|person| marks::doubt_of_reunion(&person, &entry)),
             doubt_of_person(&entry, &typed),
             doubt_of_date(&entry, &typed, &edit),
             doubt_of_camp(&entry, &typed, &edit, visit.device.camp()),

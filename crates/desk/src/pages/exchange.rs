@@ -13,10 +13,12 @@ use serde_json::{Map, Value};
 
 use super::frame::Page;
 use super::icons::icon;
+use super::unread::{self, CLEAR_COLUMN, CLEAR_LINE};
 use crate::address::Path;
 use crate::exchange::{self, BadRow, Exported, Layout, Options, Progress, Subject, UnclearCell};
 use crate::ids::fingerprint;
 use crate::problem::{Outcome, Problem};
+use crate::unread::Clearing;
 use crate::visit::{Visit, Visitor};
 use crate::words::term;
 
@@ -34,7 +36,7 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
                 section.card.sheet {
                     h2 { (say!("exchange.import")) }
                     noscript { p.notice.warning { (say!("exchange.no_script")) } }
-                    form #import {
+                    form #import data-changed=(say!("exchange.choose_again")) {
                         fieldset.field.choices {
                             legend { span.label { (say!("exchange.holds")) } }
                             @for subject in SUBJECTS {
@@ -49,6 +51,7 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
                         progress hidden aria-label=(say!("exchange.progress")) {}
                     }
                 }
+                p { a href=(unread::ADDRESS) { (say!("unread.title")) } }
                 div #outcome role="status" {}
             }
             section.card.sheet {
@@ -57,9 +60,10 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
                     a.button href={ "/exchange/" (subject) } download { (icon("download")) (term("subject", subject)) }
                 } }
                 div #exported data-live {
-                    @let Exported { lacks, withheld, .. } = visit.desk.exports.get(&ticket(&visit)).unwrap_or_default();
+                    @let Exported { lacks, withheld, waiting, .. } = visit.desk.exports.get(&ticket(&visit)).unwrap_or_default();
                     @for lack in lacks { p.notice.warning { (lack) } }
                     @if withheld > 0 { p.notice { (say!("exchange.withheld", n = withheld)) } }
+                    @if waiting > 0 { p.notice.warning { (say!("unread.not_exported", n = waiting)) } }
                 }
                 p.aside { (say!("exchange.export_care")) }
             }
@@ -69,8 +73,8 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
 }
 
 pub async fn progress(Extension(visit): Visitor) -> Json<Progress> {
-    let (bad_rows, remarks, additions, layout) = Default::default();
-    Json(Progress { bad_rows, remarks, additions, layout, ..visit.desk.import.progress().clone() })
+    let (bad_rows, remarks, additions, layout, unread) = Default::default();
+    Json(Progress { bad_rows, remarks, additions, layout, unread, ..visit.desk.import.progress().clone() })
 }
 
 pub async fn import(
@@ -90,6 +94,12 @@ pub async fn import(
 /// Each option is a parameter of the query, a column's is `column.NAME`, and a cell's is `means.CELL`. Others are passed over.
 fn options(query: BTreeMap<String, String>) -> Outcome<Options> {
     let (mut options, mut columns, mut means) = (Map::new(), Map::new(), Map::new());
+    let ticked = |prefix| query.iter().filter(|it| it.1 == "true").filter_map(move |it| it.0.strip_prefix(prefix));
+    let clearing = Clearing {
+        all: query.get("clear").is_some_and(|it| it == "true"),
+        columns: ticked(CLEAR_COLUMN).map(String::from).collect(),
+        lines: ticked(CLEAR_LINE).filter_map(|line| line.parse().ok()).collect(),
+    };
     for (name, value) in query.into_iter().filter(|(_, value)| value != UNANSWERED) {
         match name.strip_prefix("column.") {
             Some(column) => columns.insert(column.into(), value.into()),
@@ -99,6 +109,7 @@ fn options(query: BTreeMap<String, String>) -> Outcome<Options> {
             None => options.insert(name, value.into()),
         };
     }
+    options.insert("clearing".into(), serde_json::json!(clearing));
     options.insert("means".into(), means.into());
     options.insert("columns".into(), columns.into());
     serde_json::from_value(options.into()).map_err(|error| Problem::invalid(say!("problem.refused", reason = error)))
@@ -135,6 +146,7 @@ fn outcome(progress: &Progress, subject: Subject, options: &Options) -> Markup {
             (lines(say!("exchange.remark"), &progress.remarks))
             (lines(say!("exchange.first_additions"), &progress.additions))
         }
+        (unread::in_report(progress, &options.clearing))
         @if let Some(layout) = &progress.layout {
             section.card.sheet {
                 (unclear_cells(&layout.unclear))

@@ -141,7 +141,7 @@ pub fn filter_by(query: &Typed, label: String, method: &str) -> Markup {
 
 /// The heading of a list that is meant for paper.
 pub fn print_heading(title: &str, now: i64) -> Markup {
-    let date = jiff::Timestamp::from_second(now).unwrap_or_default().strftime("%Y-%m-%d %H:%M");
+    let date = crate::seen::local(now).strftime("%F %R");
     html! {
         div.heading {
             h1 { bdi { (title) } }

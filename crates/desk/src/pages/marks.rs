@@ -148,7 +148,7 @@ pub(super) async fn set_mark(
 }
 
 /// Asks before a reunion takes the place of a death, or of accounts that differ.
-fn doubt_of_reunion(person: &Person, entry: &Entry) -> Option<Question> {
+pub fn doubt_of_reunion(person: &Person, entry: &Entry) -> Option<Question> {
     let text = match person.fate() {
         Some(Fate::Dead) => say!("question.reunite_dead", name = entry.title()),
         _ if person.status() == DISPUTED => {
@@ -157,7 +157,7 @@ fn doubt_of_reunion(person: &Person, entry: &Entry) -> Option<Question> {
         }
         _ => return None,
     };
-    Some(Question { text, answers: vec![("yes", say!("question.reunite_anyway"))], back: address(&entry.id) })
+    Some(Question { text, answers: vec![("met", say!("question.reunite_anyway"))], back: address(&entry.id) })
 }
 
 pub async fn reunite(

@@ -93,9 +93,11 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
 pub async fn print(Extension(visit): Visitor) -> Outcome<Markup> {
     let now = visit.device.now();
     let Missing { list, reports, doubted, .. } = read(&visit, now).await?;
+    let listed = reports.len();
     let (shown, _) = Screen::default().public(&visit.device, reports, now).await?;
     let body = html! {
         (list::print_heading(&say!("missing.title"), now))
+        @if shown.len() < listed { p.notice.screen-only { (say!("unread.not_printed", n = listed - shown.len())) } }
         (list.head(&visit.query()))
         (table(&shown, &doubted, &BTreeMap::new(), now))
         (list.foot(&visit, shown.is_empty()))
@@ -118,7 +120,7 @@ fn table(reports: &[Entry], doubted: &BTreeSet<EntryId>, cautions: &BTreeMap<Ent
                             " " (parts::caution(cautions.get(&report.id)))
                             @if report.disputed || doubted.contains(&report.id) { " " (parts::disputed()) }
                         }
-                        td { (report.ages.to_text()) }
+                        td { (report.age_text()) }
                         td.wide { (term("sex", &report.sex)) }
                         td.place { (parts::places(&report.places)) }
                         td.wide { (since(report.at, now)) }

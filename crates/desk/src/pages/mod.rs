@@ -37,6 +37,7 @@ mod staff;
 mod status;
 pub mod supplies;
 mod tray;
+mod unread;
 mod visitors;
 mod waiting;
 
@@ -109,6 +110,9 @@ pub fn routes() -> Router {
         .route("/exchange/progress", get(exchange::progress))
         .route("/exchange/exported", get(exchange::exported))
         .route("/exchange/{subject}", get(exchange::export).post(exchange::import))
+        .route(unread::ADDRESS, get(unread::page).post(unread::submit))
+        .route("/unread/imports", get(unread::list))
+        .route("/unread/imports/{import}", post(unread::clear))
         .route("/sent", get(sent::page))
         .route("/status", get(status::page))
         .route("/status/new-session", post(status::new_session))

@@ -147,8 +147,7 @@ fn years(age: Age) -> String {
 
 /// An entry's age, which may be a range, or in months.
 fn age_of(entry: &Entry) -> String {
-    let is_in_words = entry.age.is_some() && entry.written_age.contains(char::is_alphabetic);
-    if is_in_words { entry.written_age.clone() } else { years(entry.ages) }
+    entry.age_in_words().map_or_else(|| years(entry.ages), String::from)
 }
 
 pub fn traits_of(entry: &Entry) -> String {

@@ -28,6 +28,7 @@ use crate::photo::{self, PHOTO};
 use crate::privacy::Caution;
 use crate::problem::{Outcome, Problem};
 use crate::seen::Seen;
+use crate::unread::{CLEARED, UNREAD, Unread};
 use crate::visit::{Visit, Visitor};
 use crate::words::ago;
 
@@ -88,6 +89,9 @@ async fn about_a_person(
             (parts::caution(others.cautions.get(&entry.id).filter(|it| **it != Caution::Marked)))
         }
         @if !is_latest { p.notice { (say!("record.later_news")) } }
+        @for unread in Unread::all_of(view, &entry.id) {
+            p.notice.warning { span { (say!("unread.on_record")) " " bdi { (unread.to_text()) } " " a href=(super::unread::ADDRESS) { (say!("unread.open")) } } }
+        }
         (parts::links_lacking(graph.cut_short))
         (parts::absent(graph, &others.person))
         @if marks.is_some() || !marked.others.is_empty() {
@@ -146,7 +150,7 @@ fn is_shown(id: &EntryId, field: &str) -> bool {
             ![WITHHELD, WITHHELD_AS, SOURCE_DATE, FOLLOWS, PLACE_FOLLOWS].contains(&field)
                 && !field.starts_with(IMPORTED)
                 && !is_case_field(field)
-                && ![SAME, RESTORED, KEPT, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
+                && ![SAME, RESTORED, KEPT, UNREAD, CLEARED, "of/", "pfif/"].iter().any(|mark| field.starts_with(mark))
         }
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use axum::response::{IntoResponse, Redirect, Response};
-use floodline_api::{Edit, WITHHELD, Written};
+use floodline_api::{Edit, ITEM, Kind, PLACE, WITHHELD, Written};
 use floodline_names::{Agreement, compare};
 use serde_json::Value;
 
@@ -15,6 +15,7 @@ use crate::fields::field;
 use crate::ids::fingerprint;
 use crate::problem::Outcome;
 use crate::sent;
+use crate::stock::QUANTITY;
 use crate::visit::Visit;
 
 pub const CORRECTION: &str = "correction";
@@ -107,8 +108,15 @@ pub async fn correct(
         return Ok((!is_as_created).then(|| Redirect::to(&page).into_response()));
     }
     let Ok(Some(view)) = visit.device.read(record).await else { return Ok(None) };
-    let name = field(&view, NAME.field);
-    if alike.is_none() && compare(&name, typed.get(NAME.field)) == Agreement::Different {
+    let naming = match view.kind {
+        Some(Kind::Roster) => PLACE,
+        Some(Kind::Supply) => ITEM,
+        _ => NAME.field,
+    };
+    let name = field(&view, naming);
+    // A corrected count would take the place of the amounts that have been added since.
+    let has_amounts = view.values(QUANTITY).any(|count| count.counted.is_some());
+    if has_amounts || (alike.is_none() && compare(&name, typed.get(naming)) == Agreement::Different) {
         return Ok(None);
     } else if typed.answer() != CORRECTION {
         let mut question = question(say!("question.resent", name = name), page);

@@ -125,13 +125,17 @@ fn is_same_place(one: &Place, other: &Place) -> bool {
 pub async fn create(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
     let create = async {
         let fields = typed.fields(ROSTER_INPUTS)?;
+        if let Some(response) = resent::correct(&visit, "rosters", &typed, &fields).await? {
+            return Ok(response);
+        }
         // A device that cannot list its rosters can still start one.
         if typed.answer().is_empty()
             && let Ok(Some(question)) = second_roster(&visit, &typed, &typed.place(visit.device.camp()), None).await
         {
             return Ok(visit.ask("rosters", question, &typed).await);
         }
-        let written = visit.device.create(Kind::Roster, None, fields, typed.key()).await?;
+        let written = visit.device.create(Kind::Roster, None, fields.clone(), typed.key()).await?;
+        resent::note(&visit, &typed, &fields, &written).await;
         keep_at_hand(&visit, written.record).await;
         let (what, next) =
             (say!("sent.roster", place = typed.place(visit.device.camp())), format!("/rosters/{}", written.record));
@@ -267,7 +271,7 @@ fn table(
                             @if let Some(graph) = graph { " " (later_news(guest, graph)) }
                             @if is_disputed(roster, &name) { " " (parts::disputed()) }
                         }
-                        td { (guest.ages.to_text()) }
+                        td { (guest.age_text()) }
                         td.wide { (term("sex", &guest.sex)) }
                         td { bdi { (parts::either(distinct(roster.values(&name).map(|guest| text(&guest.value["bed"]))))) } }
                         @if with_actions {

@@ -2,7 +2,7 @@
 
 use axum::Extension;
 use axum::response::Redirect;
-use floodline_api::{Doubt, FailedLink, LinkFailure, Neighbour, Status};
+use floodline_api::{Doubt, FailedLink, LinkFailure, Neighbour, Status, TimeEstimate};
 use maud::{Markup, html};
 
 use super::coverage::camps;
@@ -10,6 +10,7 @@ use super::form;
 use super::frame::Page;
 use super::icons::icon;
 use crate::problem::Outcome;
+use crate::seen::local;
 use crate::visit::Visitor;
 use crate::words::{ago, bytes, doubt, duration, term};
 
@@ -30,6 +31,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         div #status data-live {
             p.lead { bdi { (status.name) } " · " (term("role", &status.role)) " · " (term("duty", &status.duty)) }
             @if status.catching_up || status.rolled_back { (held_up(&say!("device.catching_up"), way_on)) }
+            (time(status.time))
             @if status.declared_lost { p.notice.warning { (icon("warning")) (say!("device.declared_lost")) } }
             @if status.turned_away_by.is_some() { p.notice.danger { (icon("warning")) (say!("device.turned_away")) } }
             @if status.has_shown_lost { (held_up(&say!("device.has_shown_lost"), "/status/carry-on")) }
@@ -45,6 +47,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
                     dt { (say!("device.uncustodied")) }
                     dd { (status.uncustodied) @if let Some(age) = status.oldest_uncustodied_s { " " small { (say!("device.oldest", when = ago(age))) } } }
                 }
+                div.attention[status.only_here > 0] { dt { (say!("device.only_here")) } dd { (status.only_here) } }
                 div { dt { (say!("device.not_lasting")) } dd { (status.not_lasting) } }
                 div.attention[status.refused_writes > 0] { dt { (say!("device.refused_writes")) } dd { (status.refused_writes) } }
                 div.attention[status.refused_carries > 0] { dt { (say!("device.refused_carries")) } dd { (status.refused_carries) } }
@@ -69,6 +72,16 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         }
     };
     Ok(visit.show(Page::new("status", say!("section.status"), body).live()).await)
+}
+
+fn time(time: TimeEstimate) -> Markup {
+    let day = |at| local(at).date().to_string();
+    let [clock, best, earliest, latest] = [time.clock, time.best, time.earliest, time.latest].map(day);
+    let warning = match time.is_in_doubt() {
+        true => Some(say!("device.time_in_doubt", clock = clock, earliest = earliest, latest = latest)),
+        false => (time.best != time.clock).then(|| say!("device.wrong_clock", clock = clock, best = best)),
+    };
+    html! { @if let Some(warning) = warning { p.notice.warning { (icon("warning")) (warning) } } }
 }
 
 fn held_up(why: &str, way_on: &str) -> Markup {

@@ -153,13 +153,17 @@ async fn second_count(visit: &Visit, typed: &Typed, place: &Place) -> Outcome<Op
 pub async fn create(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Response {
     let create = async {
         let (fields, place) = (typed.fields(INPUTS)?, typed.place(visit.device.camp()));
+        if let Some(response) = resent::correct(&visit, "supplies", &typed, &fields).await? {
+            return Ok(response);
+        }
         // A device that cannot list its stock can still save a new item.
         if typed.answer().is_empty()
             && let Ok(Some(question)) = second_count(&visit, &typed, &place).await
         {
             return Ok(visit.ask("supplies", question, &typed).await);
         }
-        let written = visit.device.create(Kind::Supply, None, fields, typed.key()).await?;
+        let written = visit.device.create(Kind::Supply, None, fields.clone(), typed.key()).await?;
+        resent::note(&visit, &typed, &fields, &written).await;
         let what = say!("sent.received", amount = typed.get(QUANTITY), item = typed.get(ITEM));
         Ok(visit.wrote(&written, written.record.into(), what, &address_of(&place)).await.into_response())
     };

@@ -305,7 +305,7 @@ fn candidate(family: &Family, found: &Match, shown: Option<ShownMatch>, caution:
                 @else if found.is_linked && verdict.is_none() { (say!("waiting.linked")) }
                 @else { (say!("waiting.possible")) }
             }
-            @if found.verdict == Some(false) { p.notice.warning { (icon("warning")) (say!("waiting.ruled_out_why")) } }
+            @if found.verdict == Some(false) { p { strong { (say!("waiting.ruled_out_why")) } } }
             @if verdict == Some(Verdict::Disputed) {
                 p.notice.warning { (icon("warning")) (say!("record.verdicts_differ_why")) }
             }

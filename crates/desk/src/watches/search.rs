@@ -168,11 +168,16 @@ impl Search<'_> {
         let roots = report.map_or_else(|| confirmed.iter().collect(), |report| vec![&report.id]);
         let people = graph.people(roots.iter().copied());
         let here = self.device.handle.claims().device;
-        let undone = people.iter().filter(|_| report.is_some()).flat_map(|person| graph.undone(person));
+        let undone = people.iter().flat_map(|person| graph.undone(person));
         let undone = BTreeMap::from_iter(undone.map(|(own, other)| (&other.id, (own, other))));
         for id in watch.matches.iter().map(|found| &found.entry).chain(undone.keys().copied()) {
             findings.looked_at.insert(id.clone());
-            let Some(report) = report else { continue };
+            let Some(report) = report else {
+                // With no report, the verdicts are this desk's own. Two that are now known to be two people need another look.
+                findings.of(id).verdict =
+                    (confirmed.contains(id) && undone.contains_key(id)).then_some(Verdict::Disputed);
+                continue;
+            };
             let (known, entry) = (findings.of(id), graph.get(id));
             let direct = match entry {
                 Some(entry) => report.verdict_on(entry),

@@ -266,5 +266,6 @@ fn d8_a_reunion_with_somebody_who_was_seen_dead_is_asked_about() {
     let report = laptop.reports();
     laptop.sees(report, "dead", "Morgue", &[]);
     assert!(laptop.record(report).question("/reunite", &[]).text().contains("is dead"));
+    assert!(laptop.form(report).question("/edit", &[("status", "reunited")]).text().contains("is dead"));
     assert_eq!(laptop.values(report, "status"), ["missing"]);
 }

@@ -69,16 +69,23 @@ fn a_row_that_may_be_a_title_or_a_total_is_asked_about() {
 fn a_column_that_may_refuse_disclosure_or_tell_of_a_death_is_used_or_asked_about() {
     let laptop = Laptop::start();
     let file = |headings, cells| format!("albergue,nombre,edad,{headings}\nSafe house,Ana Ruiz,40,{cells}\n");
+    let has_gone = |plan: &serde_json::Value| {
+        ["checked out", "(Dead)"].iter().any(|it| plan["additions"].to_string().contains(it))
+    };
     let columns = "Consentimiento=no|Consentement=non|Consented=no|Confidencial=sí|No divulgar=sí|Ne pas divulguer=oui|\
         Non-disclosure=yes|Do not release=yes|الموافقة=لا|Deceased=yes|Date of death=2026-03-14|Fallecido=sí|Outcome=Died|\
         Issue=Décédée|Health status=Injured|Outcome=Discharged|Date de sortie=2026-03-14|status,Condition=here,Deceased";
     for (headings, cells) in columns.split('|').map(|it| it.split_once('=').unwrap()) {
         let plan = give(&laptop, "rosters?dry_run=true", file(headings, cells));
-        assert!(plan["stopped"].is_string() || plan["additions"].to_string().contains("checked out"), "{headings}");
+        let is_a_death = ["Deceased", "death", "Fallecido", "Died", "Décédée"]
+            .iter()
+            .any(|it| format!("{headings}{cells}").contains(it));
+        let outcome = if is_a_death { "(Dead)" } else { "checked out" };
+        assert!(plan["stopped"].is_string() || plan["additions"].to_string().contains(outcome), "{headings}");
     }
     for (headings, cells) in [("Deceased", "no"), ("Father", "Deceased"), ("Hand", "Left"), ("Pregnant", "yes")] {
         let plan = give(&laptop, "rosters?dry_run=true", file(headings, cells));
-        assert!(plan["added"] == 1 && !plan["additions"].to_string().contains("checked out"), "{plan}");
+        assert!(plan["added"] == 1 && !has_gone(&plan), "{plan}");
     }
     import_as_shown(&laptop, "rosters", file("status,Condition", "here,Deceased").as_bytes(), &[("column.died", "5")]);
     assert!(found(&laptop, "Ana Ruiz").contains("Dead") && !laptop.kiosk("Ana Ruiz").contains("Safe house"));
@@ -100,6 +107,7 @@ fn a_refusal_in_person_finders_csv_marks_its_person() {
         .create(Kind::Sighting, json!({ "name": "Helen Brandt", "age": 34, "status": "alive", "place": "Safe house" }));
     let file = "person_record_id,full_name,age,do not disclose\nx.org/1,Helen Brandt,34,yes\n";
     assert_eq!(import(&laptop, "people", file).1, [2]);
+    laptop.clear_imports();
     assert!(!laptop.kiosk("Helen Brandt").contains("Safe house"));
 }
 

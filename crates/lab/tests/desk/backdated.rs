@@ -97,8 +97,7 @@ fn a_laptops_clock_does_not_put_a_visitors_sighting_after_a_death() {
 }
 
 #[test]
-#[should_panic(expected = "a clock has chosen")]
-fn known_bug_a_clock_that_is_two_days_fast_does_not_outrank_later_news() {
+fn a_clock_that_is_two_days_fast_does_not_outrank_later_news() {
     let (mut north, mut south) = Laptop::two_camps();
     north.set_clock_ahead(48 * 3600);
     let (earlier, later) = (north.sees("", "alive", "Market", &[]), south.sees("", "injured", "Hospital", &[]));
@@ -146,8 +145,17 @@ fn a_new_guests_injury_is_as_of_its_row_or_else_of_its_import() {
 }
 
 #[test]
-#[should_panic(expected = "years old Alive")]
-fn known_bug_a_guest_who_is_listed_after_a_sighting_is_in_the_shelter() {
+fn a_listing_after_a_death_is_shown_beside_it() {
+    let laptop = Laptop::start();
+    let report = laptop.reports();
+    laptop.sees(report, "dead", "Morgue", &[("seen_day", &days_ago(3))]);
+    import_row(&laptop, "Gym", "arrived,updated", format!("{},{}", days_ago(6), days_ago(1)));
+    confirm_guests(&laptop, report);
+    assert_eq!(laptop.fates(), [0, 0, 0, 1], "{}", laptop.card(report));
+}
+
+#[test]
+fn a_guest_who_is_listed_after_a_sighting_is_in_the_shelter() {
     let laptop = Laptop::start();
     let report = laptop.reports();
     laptop.sees(report, "alive", "Market", &[("seen_day", &days_ago(3))]);

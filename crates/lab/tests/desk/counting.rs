@@ -200,3 +200,19 @@ fn d28_removing_an_account_takes_the_removers_password() {
         assert_eq!(laptop.page("/staff").text().contains("Omar"), !is_removed);
     }
 }
+
+#[test]
+fn d24_a_new_roster_or_item_that_is_corrected_and_sent_again_is_one() {
+    let laptop = Laptop::start();
+    let (page, form) = (laptop.page("/rosters"), "action=\"/rosters\"");
+    let roster = page.send(form, &[("place", "Scool hall")]);
+    assert_eq!(page.question(form, &[("place", "School hall")]).send(form, &[("answer", "correction")]), roster);
+    assert_eq!(laptop.values(roster.parse().unwrap(), "place"), ["School hall"]);
+
+    let (page, form) = (laptop.page("/supplies"), "action=\"/supplies\"");
+    let typed = |quantity| [("place", "Gym"), ("item", "Rice"), ("quantity", quantity)];
+    page.send(form, &typed("10"));
+    let rice = page.question(form, &typed("100")).send(form, &[("answer", "correction")]);
+    assert_eq!(laptop.values(rice.parse().unwrap(), "quantity"), [100]);
+    assert_eq!(laptop.page("/supplies").text().matches("Rice").count(), 1);
+}

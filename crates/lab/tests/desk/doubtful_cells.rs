@@ -57,6 +57,7 @@ fn an_injury_outlasts_an_edited_export_and_reaches_another_fleet() {
     assert!(far.kiosk("Jill Brown").contains("Jill Brown Ask at the desk"));
     for (edit, is_shown) in [("status: injured; insulin", false), ("frail, status: injured", false), ("well", true)] {
         import(&laptop, "rosters", &laptop.says(&["export", "rosters"]).replace("status: injured", edit));
+        laptop.clear_imports();
         assert_eq!(laptop.kiosk("Jill Brown").contains("Gym"), is_shown, "{edit}");
     }
 }
@@ -87,10 +88,12 @@ fn a_row_that_is_left_out_still_protects_its_person() {
         ("people", "Omar Said", "#REF!,3,safe"),
     ] {
         import(&laptop, subject, &format!("place,name,age,bed,status\nGym,{name},40,3,safe\n"));
+        laptop.clear_imports();
         let file = format!("place,name,age,bed,status,do not disclose\nGym,{name},{cells},yes\n");
         let plan = give(&laptop, &format!("{subject}?dry_run=true"), &file);
         assert!(plan["remarks"].to_string().contains("is marked") && laptop.kiosk(name).contains("Gym"), "{plan}");
         assert_eq!(import(&laptop, subject, &file).1, [2]);
+        laptop.clear_imports();
         assert!(!laptop.kiosk(name).contains("Gym"), "{name}");
     }
 }

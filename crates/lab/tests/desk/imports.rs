@@ -333,9 +333,11 @@ fn a_sheet_of_people_makes_one_report_or_sighting_of_each_row() {
     assert!(missing.contains("Ana Ruiz") && missing.contains("Tom Vega") && !missing.contains("Bo Chen"), "{missing}");
     assert!(laptop.kiosk("Bo Chen").contains("Stadium") && !laptop.kiosk("Rosa Quintero").contains("Safe house"));
 
+    laptop.clear_imports();
     let (exported, there) = (laptop.says(&["export", "people"]), Laptop::start());
     assert_eq!(counts(&laptop, "people", &exported).as_array().unwrap()[..2], [0, 0]);
     counts(&there, "people", &exported);
+    there.clear_imports();
     assert!(exported.contains("Mill road") && exported.contains("Tent 4"), "{exported}");
     assert!(there.kiosk("Bo Chen").contains("Stadium") && there.page("/missing").text().contains("Ana Ruiz"));
 }

@@ -160,6 +160,7 @@ impl Laptop {
         if self.clock_ahead != 0 {
             command.env("LD_PRELOAD", self.library("wrong_clock"));
         }
+        command.envs(std::fs::read_to_string(self.scratch.path().join("time-zone")).map(|zone| ("TZ", zone)));
         self.process = Some(command.spawn().unwrap());
         until("the laptop serves", || {
             let api = Folder::open(self.folder()).unwrap().addresses().and_then(|addresses| addresses.api);
@@ -171,6 +172,12 @@ impl Laptop {
     /// Starts the laptop again, with its clock this many seconds fast.
     pub fn set_clock_ahead(&mut self, seconds: i64) {
         self.clock_ahead = seconds;
+        self.start_again();
+    }
+
+    /// Starts the laptop again, in this time zone. The fleet's other devices follow at their next start.
+    pub fn set_time_zone(&mut self, zone: &str) {
+        self.file("time-zone", zone);
         self.start_again();
     }
 
@@ -266,6 +273,14 @@ impl Laptop {
         let output = self.run(arguments);
         assert!(output.status.success(), "{output:?}");
         String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Clears all the imported text that waits, as staff do once they have read it.
+    pub fn clear_imports(&self) {
+        let waiting: Vec<Value> = serde_json::from_reader(self.download("/unread/imports")).unwrap();
+        for code in std::collections::BTreeSet::from_iter(waiting.iter().map(|it| it["import"].as_str().unwrap())) {
+            self.says(&["clear", code]);
+        }
     }
 
     pub fn client(&self) -> Client {

@@ -142,8 +142,10 @@ fn a_withdrawn_person_stays_hidden_in_whichever_order_the_files_come() {
     load(&laptop, &old("q", "Helen Brandt"));
     load(&laptop, &[withdrawal("q", 5)]);
     load(&laptop, &[adult("q", 1, "Helen Brandt"), note("further", "q", 3, "believed_alive", "Refuge")]);
+    laptop.clear_imports();
     assert!(["Ana Ruiz", "Helen Brandt"].iter().all(|name| !laptop.kiosk(name).contains("Refuge")));
     load(&laptop, &[adult("q", 6, "Helen Brandt")]);
+    laptop.clear_imports();
     assert!(laptop.kiosk("Helen Brandt").contains("Refuge"));
 }
 
@@ -377,6 +379,7 @@ fn a_notes_later_news_is_not_answered_by_what_answered_its_first_version() {
     there.sighting_of(first(&there, "person"), AT_THE_HOSPITAL);
     here.edit(report, json!({ "set": { "description": "Red coat" } }));
     load_file(&there, &export(&here));
+    there.clear_imports();
     assert!(!there.lists_as_missing("Ana Ruiz") && there.kiosk("Ana Ruiz").contains("Alive Hospital"));
 
     next_second();
@@ -525,9 +528,11 @@ fn news_that_is_written_on_an_older_disk_reaches_an_importer() {
     here.says(&["--new-session", "search", "Ana"]);
     next_second();
     load_file(&there, &export(&here));
+    there.clear_imports();
     assert!(there.kiosk("Ana Ruiz").contains("Stadium"));
     here.edit(report, json!({ "set": { "status": "alive", "place": "Hospital" } }));
     load_file(&there, &export(&here));
+    there.clear_imports();
     assert!(there.kiosk("Ana Ruiz").contains("Hospital"));
 }
 

@@ -94,6 +94,7 @@ fn known_bug_a_search_costs_no_more_for_a_wide_roster() {
         let rows = format!("Hall {columns},Bo Chen,30{cells}\n").repeat(500).replacen("Bo Chen", name, 1);
         import(&laptop, "rosters", &format!("place,name,age{headings}\n{rows}"));
     }
+    laptop.clear_imports();
     // The quickest of many is little affected by a busy machine.
     let mut quickest = [std::time::Duration::MAX; 2];
     for at in [0, 1].repeat(15) {

@@ -348,7 +348,8 @@ fn a_status_that_is_put_back_still_follows_the_news_that_it_corrected() {
     until("the phone has the report", || !phone.values(report, "name").is_empty());
     let death = phone.create_about(report, seen("Ana Ruiz", 34, "dead", "Weir"));
     until("the sighting has arrived", || !laptop.values(death, "place").is_empty());
-    laptop.page(&format!("/records/{report}/edit")).send("/edit", &[("status", "reunited")]);
+    let question = laptop.page(&format!("/records/{report}/edit")).question("/edit", &[("status", "reunited")]);
+    question.send("/edit", &[("answer", "met")]);
     until("the phone has the correction", || phone.values(report, "status") == ["reunited"]);
     let is_in_doubt = || laptop.page("/?q=Ana Ruiz").text().contains("not known which");
     assert!(!is_in_doubt());

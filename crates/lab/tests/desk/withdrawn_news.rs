@@ -121,3 +121,18 @@ fn d5_a_message_that_no_camp_gets_is_not_called_sent() {
     north.record(report).judge(sighting, true);
     assert!(!north.record(report).text().contains("No other camp gets this message"));
 }
+
+#[test]
+fn a_search_with_no_report_is_told_that_its_confirmed_matches_are_two_people() {
+    let laptop = Laptop::start();
+    let first = laptop.sees("", "alive", "Clinic", &[]);
+    let second = laptop.sees(first, "dead", "Morgue", &[]);
+    laptop.page("/waiting?name=").send("action=\"/waiting\"", &[("name", NAME)]);
+    for entry in [first, second] {
+        let form = format!("name=\"entry\" value=\"{entry}\"");
+        laptop.comes_to_say("/waiting", &form);
+        laptop.page("/waiting").send(&form, &[("same", "yes")]);
+    }
+    laptop.record(first).judge(second, false);
+    laptop.comes_to_say("/news", NAME);
+}

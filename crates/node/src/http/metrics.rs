@@ -57,6 +57,7 @@ fn render(status: &Status) -> String {
     out.family("disk_bytes", "Bytes on disk.", disk);
     out.single("uncustodied_writes", "This device's writes that are only saved.", status.uncustodied);
     out.single("oldest_uncustodied_seconds", "The age of the oldest.", status.oldest_uncustodied_s.unwrap_or(0));
+    out.single("only_here_writes", "This device's writes that no neighbour has taken a copy of.", status.only_here);
     out.single("not_lasting_writes", "This device's writes that are not yet lasting.", status.not_lasting);
     out.single("stranded_writes", "Those that follow a write lost to disk damage.", status.stranded);
     out.single("lost_writes", "This device's writes that disk damage has taken, at least.", status.lost_writes);

@@ -12,6 +12,7 @@ use super::custody_proof::{self, CustodyProof};
 use super::report::Report;
 use super::sent_body::SentBody;
 use super::{BodyReader, BodyStore, FetchRequests};
+use crate::Millis;
 use crate::context::Context;
 use crate::custody::release::{Grounds, Release, permit};
 use crate::inventory::SharedKey;
@@ -21,8 +22,8 @@ use crate::membership::Membership;
 use crate::storage::rows::{Rows, decode, encode};
 use crate::waits::Elapsed;
 
-/// The bodies that this device sent for may take this part of the disk, for as long as they outlast news.
-const GRANTED_SHARE: u64 = 32;
+/// The bodies that this device sent for may take this part of the disk.
+pub(super) const GRANTED_SHARE: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Shelf {
@@ -271,8 +272,10 @@ impl Answers {
     }
 
     /// The latest of the bodies that this device sent for. Whoever asked may not have been back to read them.
-    pub fn granted_lately(&self, cx: &Context, fetch_requests: &FetchRequests) -> BTreeSet<Load> {
-        let lately = fetch_requests.granted.iter().rev().filter(|&&(_, when)| cx.now - when < OUTLASTS_NEWS_FOR);
+    /// Only if the room `is_needed` are those left out that have already outlasted news.
+    pub fn granted_lately(&self, cx: &Context, fetch_requests: &FetchRequests, is_needed: bool) -> BTreeSet<Load> {
+        let is_kept = |&&(_, when): &&(UpdateId, Millis)| !is_needed || cx.now - when < OUTLASTS_NEWS_FOR;
+        let lately = fetch_requests.granted.iter().rev().filter(is_kept);
         let mut room = cx.disk.capacity() / GRANTED_SHARE;
         let fits = |load: &Load| {
             let left = self.kept.get(load).and_then(|kept| room.checked_sub(kept.bytes.into()));

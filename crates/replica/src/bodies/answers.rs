@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodline_fleet::Role;
 use floodline_record::{Body, DeviceId, UpdateId};
 
+use super::answer_store::GRANTED_SHARE;
 use super::answer_store::{Passage, Shelf};
 use super::custody_proof::CustodyProof;
 use super::relay_share::{RELAYED_SHARE, RelayShare};
@@ -80,7 +81,7 @@ impl BodyReader<'_> {
 /// How a replica's relayed answers stand, with those that are `coming`.
 macro_rules! relay_share {
     ($replica:expr, $coming:expr) => {{
-        let granted = $replica.answers.granted_lately(&$replica.cx, &$replica.fetch_requests);
+        let granted = $replica.answers.granted_lately(&$replica.cx, &$replica.fetch_requests, true);
         let is_kept = |load| granted.contains(&load) || matches!(load, Load::Body(id) if $replica.pushes.needs(id));
         let (held, now) = ($replica.bodies(), $replica.cx.elapsed());
         $crate::bodies::RelayShare::new(held, &$replica.gossip, &$replica.me, now, is_kept, $coming)
@@ -187,6 +188,11 @@ impl Replica {
             return self.make_room_for_offer(offer, promised).then_some(Shelf::Disk);
         }
         let is_own = askers(&self.gossip, offer.load).any(|asker| asker == me);
+        // A text that somebody here is waiting for ranks with news. The room that is set aside for the log may never be used.
+        let is_modest = bytes + promised <= self.cx.disk.capacity() / GRANTED_SHARE;
+        if is_own && is_modest && self.make_room_for(Use::Summaries, bytes + promised) {
+            return Some(Shelf::Disk);
+        }
         let (coming, reserve) = share.as_ref().map_or((0, 0), |share| (share.coming(), share.reserve_for(offer)));
         loop {
             let unused = self.budget().share(RELAYED_SHARE).saturating_sub(self.answers.relayed_bytes());
@@ -329,7 +335,7 @@ impl Replica {
     /// them, unless room is `low` or they were only passing through.
     pub(crate) fn drop_answers(&mut self, low: bool) {
         let expired = BTreeSet::from_iter(self.pushes.expire(&mut self.cx, low));
-        let granted = self.answers.granted_lately(&self.cx, &self.fetch_requests);
+        let granted = self.answers.granted_lately(&self.cx, &self.fetch_requests, !self.fits(Use::SecondCopy, 0));
         let is_awaited = |load: &Load| {
             granted.contains(load)
                 || askers(&self.gossip, *load)

@@ -316,7 +316,8 @@ impl FetchRequests {
         self.unhurried = unhurried.keys().copied().collect();
         bodies.append(&mut unhurried);
         let Self { bodies: wished, granted, .. } = self;
-        granted.retain(|&(id, when)| now - when < OUTLASTS_NEWS_FOR && held.answers.has_body(id));
+        granted.retain(|&(id, _)| held.answers.has_body(id));
+        granted.drain(..granted.len().saturating_sub(MAX_BODIES));
         let come = wished.keys().filter(|&&id| !bodies.contains_key(&id) && held.answers.has_body(id));
         granted.extend(come.map(|&id| (id, now)));
         *wished = bodies;

@@ -4,6 +4,7 @@ use floodline_api::is_explicit_false;
 use floodline_fleet::Role;
 use floodline_record::{DeviceId, Field, Record, RecordId, Slot, UpdateId, Value, is_device_note};
 
+use super::device_notes::may_have_missed;
 use crate::membership::Membership;
 
 /// A stolen shelter has no more say than a handheld.
@@ -58,9 +59,18 @@ pub(super) fn bears_on_revoked(membership: &Membership, id: RecordId, record: &R
     // A device's note can outlast the value that it describes, and then nothing reads it.
     let fields = record.fields.iter().filter(|(name, _)| !is_device_note(name));
     let values = fields.flat_map(|(_, field)| &field.values).map(|value| value.by);
+    let revoked_edits =
+        || record.last_edits().into_iter().flatten().filter(|&&by| is_by_revoked(membership, record, by));
+    let has_amounts_after = |name: &str, value: &Value| {
+        let is_a_stocktake = matches!(&value.slot, Slot::Short(json) if json.as_integer().is_some());
+        record.has_amounts_after(id, name, value)
+            || (is_a_stocktake
+                && record.has_amounts_in(name)
+                && revoked_edits().any(|&edit| may_have_missed(id, record, name, value, edit)))
+    };
     let is_counting = |name: &str, field: &Field| match field.values.as_slice() {
         [] => record.has_amounts_in(name),
-        values => values.iter().any(|value| record.has_amounts_after(id, name, value)),
+        values => values.iter().any(|value| has_amounts_after(name, value)),
     };
     let editors = record.editors.iter().chain(&record.valueless).flatten().copied();
     let has_amounts =

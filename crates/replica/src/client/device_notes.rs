@@ -1,14 +1,34 @@
 //! What a device adds to a client's edit, so that readers can tell what the merge would otherwise forget.
 //!
 //! A note is a field of the same update, so it travels with the value that it describes and is replaced with it. No
-//! client sees it as a field: a view gives it as the value's `after` or `since`. Most edits need none.
+//! client sees it as a field: a view gives it as the value's `after` or `since`, or it decides whether a count
+//! is flagged as a revoked device's. Most edits need none.
 
-use floodline_api::{ACCOUNT, EntryId, GUEST, Kind, RESTORED, SINCE, Stamp};
+use floodline_api::{ACCOUNT, EntryId, GUEST, Kind, RESTORED, RecordId, SINCE, Stamp};
 pub(crate) use floodline_index::notes::annotate;
 use floodline_index::notes::{note_on, noted};
 use floodline_names::{Agreement, compare};
-use floodline_record::{Action, Body, Draft, Record, Slot, Update, UpdateId, Value};
+use floodline_record::{Action, Body, Draft, Record, Slot, Update, UpdateId, Value, Version};
 use serde_json::json;
+
+/// A stocktake names the last edits of at most so many other writers, so that it stays short.
+const MAX_EDITS_NAMED: usize = 16;
+
+/// Stands for an edit in a stocktake's note.
+fn short_name(edit: UpdateId) -> u32 {
+    Version::default().with(edit).digest
+}
+
+/// Whether the stocktake that wrote this value may have been made without `edit`, which is its writer's last.
+/// The sum that a stocktake absorbs cannot tell, since later amounts may cancel out.
+pub(super) fn may_have_missed(id: RecordId, record: &Record, field: &str, value: &Value, edit: UpdateId) -> bool {
+    match noted::<serde_json::Value>(id, record, field, value.by) {
+        Some(serde_json::Value::Array(named)) => !named.contains(&short_name(edit).into()),
+        // It had too many editors to name, and only the sums are left to go by.
+        Some(_) => false,
+        None => true,
+    }
+}
 
 fn standing<'a>(record: &'a Record, field: &str) -> impl Iterator<Item = &'a Value> + use<'a> {
     record.fields.get(field).into_iter().flat_map(|it| &it.values).filter(|value| value.slot != Slot::Removed)
@@ -37,8 +57,22 @@ impl<'a> Sight<'a> {
             set.filter(|it| ACCOUNT.contains(&&*it.field)).filter_map(|it| Some((&*it.field, json!(after.as_ref()?))));
         let guests =
             update.names().filter_map(|(field, name)| Some((field, json!(self.check_in(update, field, &name)?))));
-        let notes = Vec::from_iter(accounts.chain(guests).map(|(field, note)| (note_on(update.record(), field), note)));
+        let recounted = update.changes.iter().filter(|it| {
+            matches!(&it.action, Action::Set(json) if json.as_integer().is_some())
+                && self.copy.has_amounts_in(&it.field)
+        });
+        let stocktakes = recounted.filter_map(|it| Some((&*it.field, self.others_edits(update)?)));
+        let notes = Vec::from_iter(
+            accounts.chain(guests).chain(stocktakes).map(|(field, note)| (note_on(update.record(), field), note)),
+        );
         update.add_device_notes(notes, body);
+    }
+
+    /// The last edit of each other device's writers, whose amounts a stocktake absorbs. Nothing if there are none.
+    fn others_edits(&self, update: &Update) -> Option<serde_json::Value> {
+        let others = self.copy.last_edits()?.iter().filter(|edit| edit.writer.device != update.id.writer.device);
+        let names = Vec::from_iter(others.map(|&edit| short_name(edit)));
+        (!names.is_empty()).then(|| if names.len() <= MAX_EDITS_NAMED { json!(names) } else { json!(true) })
     }
 
     /// Of the edits behind the parts of a person's account that this one leaves alone, those that its writer knew of.

@@ -104,6 +104,7 @@ impl Replica {
             role: self.me.role.name().into(),
             camp: self.me.camp.map(|camp| self.membership.camp_name(camp)),
             duty: duty.into(),
+            time: self.time.estimate(),
             catching_up: catching_up || self.withholding().is_rolled_back(),
             rolled_back: self.withholding().withholds_any() || self.past.is_behind(self.log.vector()),
             shared_numbers: self
@@ -124,6 +125,7 @@ impl Replica {
             disk,
             uncustodied: short_of(Standing::Custodied).count() as u64,
             oldest_uncustodied_s: short_of(Standing::Custodied).map(|&(at, _)| view::age_of(self.cx.wall, at)).max(),
+            only_here: self.outbox.backlog.count_lone(),
             not_lasting: short_of(Standing::Lasting).count() as u64,
             stranded: self.stranded().numbers().difference(rewritten).count() as u64,
             held_back: self

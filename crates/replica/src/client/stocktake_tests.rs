@@ -177,7 +177,25 @@ fn a_revoked_devices_amount_is_flagged_though_another_cancels_it() {
 }
 
 #[test]
-#[should_panic(expected = "a delivery has lifted the flag")]
-fn known_bug_a_revoked_devices_amount_is_flagged_though_another_cancels_it_after_a_stocktake() {
+fn a_revoked_devices_amount_is_flagged_though_another_cancels_it_after_a_stocktake() {
     check_flag_after_amounts_that_cancel(true);
+}
+
+#[test]
+fn a_stocktake_clears_only_those_of_a_revoked_devices_amounts_that_it_had() {
+    for hands_out_again in [false, true] {
+        let mut bed = Testbed::new(&[Shelter, Handheld]);
+        let rice = bed.create(DESK, json!({"quantity": 100}));
+        add(&mut bed, PHONE, rice, -10);
+        bed.meet(PHONE, DESK);
+        bed.edit(DESK, rice, json!({"set": {"quantity": 85}}));
+        if hands_out_again {
+            add(&mut bed, PHONE, rice, -50);
+            bed.meet(PHONE, DESK);
+            add(&mut bed, DESK, rice, 50);
+        }
+        bed.ask(DESK, Request::Revoke(bed.devices[PHONE].me.device));
+        let view = bed.read(DESK, rice).unwrap();
+        assert_eq!((view.revoked, view.fields.len()), (hands_out_again, 1));
+    }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_api::{Age, EntryId, GUEST, RecordView, ValueView, VersionView, WITHHELD};
+use floodline_context::time::FOUNDING_SLACK_S;
 use floodline_record::{Body, Field, Record, RecordId, Slot, Timestamp, UpdateId, is_device_note, is_note};
 
 use super::authority::{bears_on_revoked, created_again, is_in_force};
@@ -14,9 +15,6 @@ use crate::member::{Cache, LocalView, Outdated};
 use crate::membership::Membership;
 use crate::membership::undoing::{credit_first_writer, first_stamp};
 use crate::version::Stream;
-
-/// The coordinator's computer may have been in the wrong time zone when it founded the fleet.
-const FOUNDING_SLACK_S: i64 = 26 * 3600;
 
 /// A value that has been written again is shown once, however many stand-ins it has, and even if the original is here.
 fn without_twins(record: &Record, values: Vec<ValueView>) -> Vec<ValueView> {
@@ -118,6 +116,10 @@ impl<'a> Presenter<'a> {
         let clock_suspect =
             is_in_the_future(written, self.wall) || record.earliest.0 < not_before.0.saturating_sub(CLOCK_SLACK_S);
         let (news_age_s, news_from) = latest.near(self.membership, by.writer.device).unzip();
+        let stamps = fields.values().flatten().flat_map(|it| [it.by, it.stands_for, it.since.map(|since| since.by)]);
+        let stamps = stamps.flatten().chain(departed.values().map(|left| left.by)).chain([id]);
+        let doubt = |by: UpdateId| Some((by, self.membership.clock_doubts(by.writer.device)?.of_write(by.seq)?));
+        let clock_doubts = stamps.filter_map(doubt).collect();
         RecordView {
             id,
             kind: record.origin.map(|origin| origin.kind),
@@ -125,6 +127,7 @@ impl<'a> Presenter<'a> {
             camp: self.membership.camp_of(id.writer.device).map(|camp| self.membership.camp_name(camp)),
             version: VersionView { updates: record.version.updates, digest: record.version.digest },
             age: Age { seconds: age_of(self.wall, written), at: written.0, clock_suspect },
+            clock_doubts,
             news_age_s,
             news_from,
             copy_of,

@@ -187,6 +187,10 @@ impl Replica {
                 self.publish_above(version, topic, &old.with_those_of(self.me.device, &self.gossip))
             }
             Content::BorderCalls(_) => self.publish_above(version, topic, &self.editions.border_level()),
+            Content::Clock(old) => {
+                let all = self.membership.clock_doubts(self.me.device).map_or(old.clone(), |own| own.with(&old));
+                self.publish_above(version, topic, &all)
+            }
             Content::Map | Content::Retracted => {}
             Content::Found => self.publish_above(version, topic, &()),
             Content::Annulment(annulment) => self.publish_above(version, topic, &annulment),

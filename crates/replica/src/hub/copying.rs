@@ -73,6 +73,8 @@ impl Replica {
                 let is_custodied = self.outbox.get(id).is_none_or(|own| own.standing() > Standing::Saved);
                 let is_copied = is_custodied || holders.len() >= COPIES;
                 self.outbox.backlog.note_answer(id, is_copied);
+                // A laptop's import would fill every phone with second copies, and leave no room for a sighting's third.
+                self.outbox.backlog.is_log_failing = !is_copied && self.me.role != floodline_fleet::Role::Shelter;
                 if let Some(number) = self.outbox.get(id).map(|own| own.number) {
                     self.outbox.backlog.note_whether_lone(number, holders.len() == 1);
                 }

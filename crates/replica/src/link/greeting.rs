@@ -114,12 +114,13 @@ impl Replica {
             reach: if bond == Bond::Camp && !dialled { Reach::default() } else { self.scores.reach(self.cx.now) },
             holds_data: !self.log.vector().is_empty() || !self.waiting.is_empty() || !self.orphans.is_empty(),
             room: self.room,
+            clock: self.time.reading(),
             free_mb: free_mb.try_into().unwrap_or(u32::MAX),
         };
         self.send(id, Message::Hello(hello));
         self.send(id, Message::Release(floodline_context::release::own_number()));
-        if dialled && self.links.get(&id).is_some_and(|link| link.tunnel.is_some()) {
-            // The peer cannot see the repeater, and must acknowledge what comes through it.
+        if self.links.get(&id).is_some_and(|link| link.is_relayed()) {
+            // The peer may know of no repeater, and must acknowledge what this end sends all the same.
             self.send(id, Message::Received(0));
         }
         // A member may become the hub, and have to ask before it has met a vehicle.
@@ -186,10 +187,10 @@ impl Replica {
     pub(super) fn greet(
         &mut self,
         id: LinkId,
-        Hello { bond, reach, holds_data, room, free_mb }: Hello,
+        Hello { bond, reach, holds_data, room, clock, free_mb }: Hello,
     ) -> Result<(), Fault> {
         let link = self.links.get(&id).filter(|link| !link.greeted).ok_or(Fault::OutOfTurn)?;
-        let ((_, role), dialled) = (link.certified.ok_or(Fault::OutOfTurn)?, link.address.is_some());
+        let ((device, role), dialled) = (link.certified.ok_or(Fault::OutOfTurn)?, link.address.is_some());
         let is_thin = link.pacer.is_some();
         let is_agreed = if is_thin {
             matches!(bond, Bond::Thin | Bond::Handover) && role == Role::Shelter && self.me.role == Role::Shelter
@@ -207,6 +208,7 @@ impl Replica {
             self.end_exchange(id);
         }
         refusal::note_accepted(&mut *self.cx.disk, &self.links, id);
+        self.time.measure(device, role, clock);
         if !dialled {
             self.say_hello(id, bond);
         }

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use floodline_api::{EntryId, HeldBack, Links, List, Marks, Scope, Search};
+use floodline_context::time::ClockReading;
 use floodline_fleet::{Certificate, Signature};
 use floodline_record::{Body, DeviceId, Digest, Record, RecordId, Timestamp, Update, UpdateId, deflate, inflate};
 use serde::{Deserialize, Serialize};
@@ -141,6 +142,7 @@ pub(crate) struct Hello {
     /// It has a log, or others' writes.
     pub holds_data: bool,
     pub room: Room,
+    pub clock: ClockReading,
     /// The megabytes that are free on its disk. Only a hub reads it, so it is zero unless the bond is `Camp`.
     /// Zero takes no bytes, so this must be the last field.
     #[serde(skip_serializing_if = "is_zero", deserialize_with = "unless_ended")]

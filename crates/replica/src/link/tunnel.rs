@@ -217,12 +217,10 @@ impl Links {
     }
 
     pub(super) fn take_acknowledgement(&mut self, id: LinkId, received: u64) {
-        // A hub that was dialled directly learns in this way that there is a repeater at the other end.
-        if let Some(link) = self.get_mut(&id).filter(|link| link.is_far()) {
-            link.window.get_or_insert_default();
-        }
-        if let Some(Link { window: Some(window), sent, .. }) = self.get_mut(&id) {
-            window.by_peer = received.clamp(window.by_peer, *sent);
+        if let Some(link) = self.get_mut(&id) {
+            // A peer that acknowledges also waits for acknowledgements, even if this end knows of no repeater.
+            let window = link.window.get_or_insert_default();
+            window.by_peer = received.clamp(window.by_peer, link.sent);
             self.sendable.insert(id);
         }
     }

@@ -1,12 +1,14 @@
 //! Making room: what a device lets go of, and when. [`Budget`] says what fits.
 
+use floodline_custody::body_store::{Manifest, spreads};
 use floodline_disk::Table;
 use floodline_fleet::{Claims, Role};
 
 use crate::camp::election;
 use crate::custody::backing::Backing;
 use crate::custody::copies::Copying;
-use crate::custody::release::{Grounds, permit};
+use crate::custody::holdings::BodyRange;
+use crate::custody::release::{Grounds, Release, permit};
 use crate::custody::{COPIES, Holders, is_bar_lowered, volumes};
 use crate::link::message::{Load, Offer, ToHub, Urgency};
 use crate::storage::budget::Budget;
@@ -34,6 +36,40 @@ pub(crate) struct Eviction {
     load: u64,
     /// What was free afterwards.
     free: u64,
+}
+
+/// The one rule for which bundles a device does not keep, given each one's size. Eviction and admission both ask it,
+/// since a device that accepted what it evicts would be sent the same bundles for ever.
+///
+/// Unless room is `low`, a keeper holds on to its camp's bodies while it has their summaries, so that the camp can read
+/// them, and a vehicle holds on to those that it spreads.
+fn spare_bundles(device: &Replica, low: bool) -> impl FnMut(BodyRange, u32) -> Option<Release<BodyRange>> {
+    let Replica { membership, gossip, log, keeper, .. } = device;
+    let role = device.me.role;
+    let keeps_all = role == Role::Shelter || (!low && device.room == Room::Ample && is_bar_lowered(membership));
+    let must_be_spread = !low || role.is_vehicle();
+    let enough = if must_be_spread { Backing::Spread } else { Backing::Firm };
+    let (mut census, mut backing) = (None, gossip.backing(membership));
+    move |body_range, bytes| {
+        let is_useful = || match role.is_vehicle() {
+            true => spreads(body_range, bytes),
+            false => *keeper && !log.floor().has(body_range.span),
+        };
+        if keeps_all || (!low && is_useful()) || backing(body_range) < enough {
+            return None;
+        }
+        let census = census.get_or_insert_with(|| gossip.census());
+        let holders = Holders::sufficient(membership, census.holders(body_range));
+        permit(body_range, Grounds::Pledged(role, &holders)).filter(|_| holders.is_spread() || !must_be_spread)
+    }
+}
+
+/// Whether the device would evict this load as soon as it had stored it.
+pub(crate) fn would_evict(device: &Replica, offer: Offer) -> bool {
+    let Load::Bundle(body_range) = offer.load else { return false };
+    // A phone that has room may pass a bundle on before it next makes room.
+    let may_pass_on = device.me.role == Role::Handheld && !device.is_full();
+    !may_pass_on && spare_bundles(device, device.budget().is_low())(body_range, offer.bytes).is_some()
 }
 
 impl Replica {
@@ -155,7 +191,7 @@ impl Replica {
     }
 
     pub(crate) fn make_room(&mut self) {
-        self.evict(!self.has_room_to_spare() || self.budget().shortfall(0) > 0, 0);
+        self.evict(self.budget().is_low(), 0);
         self.set_room(self.budget().room(self.room));
         if self.is_full() {
             self.restore_own_writes();
@@ -183,9 +219,7 @@ impl Replica {
     fn evict(&mut self, low: bool, load: u64) {
         self.drop_answers(low);
         if self.me.role != Role::Shelter {
-            if low || self.room != Room::Ample || !is_bar_lowered(&self.membership) {
-                self.evict_bundles(low);
-            }
+            self.evict_bundles(low);
             for (table, most, least) in SHARES {
                 let (used, budget) = (self.cx.disk.bytes(table), self.budget());
                 let budget = if table == Table::Segments { budget.without_log_share() } else { budget };
@@ -246,28 +280,40 @@ impl Replica {
         true
     }
 
-    /// A keeper holds on to its camp's bodies while it has room and their summaries, so that the camp can read them.
-    /// A vehicle holds on to those that it spreads.
     fn evict_bundles(&mut self, low: bool) {
-        let role = self.me.role;
-        let (mut census, mut backing) = (self.gossip.census(), self.gossip.backing(&self.membership));
-        let must_be_spread = !low || role.is_vehicle();
-        let enough = if must_be_spread { Backing::Spread } else { Backing::Firm };
-        let mut releases = Vec::new();
-        for (&body_range, manifest) in &self.body_store.bundles {
-            let is_useful = || match role.is_vehicle() {
-                true => manifest.spreads(body_range),
-                false => self.keeper && !self.log.floor().has(body_range.span),
-            };
-            let must_stay = manifest.is_passing_through(self.cx.now) && !self.is_full();
-            if !must_stay && (low || !is_useful()) && backing(body_range) >= enough {
-                let holders = Holders::sufficient(&self.membership, census.holders(body_range));
-                if holders.is_spread() || !must_be_spread {
-                    releases.extend(permit(body_range, Grounds::Pledged(role, &holders)));
-                }
-            }
-        }
-        drop(backing);
+        let (mut spare, is_full) = (spare_bundles(self, low), self.is_full());
+        let must_stay = |manifest: &Manifest| manifest.is_passing_through(self.cx.now) && !is_full;
+        let bundles = self.body_store.bundles.iter().filter(|(_, manifest)| !must_stay(manifest));
+        let releases = Vec::from_iter(bundles.filter_map(|(&body_range, manifest)| spare(body_range, manifest.bytes)));
+        drop(spare);
         self.body_store.evict(&mut *self.cx.disk, &self.log, &releases);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodline_fleet::Role::{Shelter, Truck};
+    use serde_json::json;
+
+    use super::*;
+    use crate::link::message::SyncMessage;
+    use crate::testbed::{Testbed, noise};
+
+    #[test]
+    fn a_device_declines_a_bundle_that_it_would_evict() {
+        let mut bed = Testbed::new(&[Truck, Shelter, Shelter, Shelter]);
+        bed.gather();
+        bed.wait(Millis::minutes(2));
+        bed.create(1, json!({"name": "Ana Ruiz", "text": noise(1, 3000)}));
+        bed.wait(Millis::minutes(10));
+        let (&body_range, _) = bed.devices[1].body_store.bundles.iter().find(|(_, it)| it.bytes > 2000).unwrap();
+        let truck = &mut bed.devices[0];
+        truck.make_room();
+        assert!(truck.log.retains(body_range.span) && !truck.body_store.held().covers(body_range));
+        let (link, offer) =
+            (*truck.exchanges.keys().next().unwrap(), Offer::new(Urgency::Delivery, Load::Bundle(body_range), 3000));
+        truck.dispatch(link, SyncMessage::Offer { offers: vec![offer], early: false }.into()).unwrap();
+        truck.poll().unwrap();
+        assert!(!truck.exchanges.expects_bundle_in(body_range.span));
     }
 }

@@ -29,7 +29,7 @@ use crate::link::fault::Fault;
 use crate::link::message::{Bond, Load, Message, Offer, Prefix, SyncMessage, Urgency};
 use crate::log::{Log, Offset};
 use crate::membership::Membership;
-use crate::storage::eviction::Use;
+use crate::storage::eviction::{Use, would_evict};
 use crate::storage::rows::{encode, fingerprint};
 use crate::timers::Timer;
 use crate::version::Span;
@@ -533,7 +533,8 @@ impl Replica {
             let brings_custody_proof =
                 offer.copies > 0 && offer.urgency.is_answer() && self.bodies().lacks_custody_proof(offer.load);
             let relays = relays || in_memory || (brings_custody_proof && self.fits(Use::Notice, 0));
-            if !(relays || segment.is_some() || self.lacks(offer.load)) {
+            let is_of_use = || (segment.is_some() || self.lacks(offer.load)) && !would_evict(self, offer);
+            if !(relays || is_of_use()) {
                 continue;
             }
             if must_defer && offer.urgency > Urgency::Completion {

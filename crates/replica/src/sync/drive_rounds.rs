@@ -45,12 +45,12 @@ mod tests {
 
     #[test]
     fn a_round_that_only_swaps_pieces_gains_nothing() {
-        let (mut early, mut rounds) = ([9, 4, 4, 6].into_iter(), Vec::new());
+        let (mut early, mut rounds) = ([9, 4, 6, 4].into_iter(), Vec::new());
         let total = unload_in_rounds(vec![1], |_, after_segments| {
             rounds.push(after_segments);
             early.next().map(|early| Some(Unloaded { new: 2, early, ..Unloaded::default() })).ok_or("too many rounds")
         });
-        assert_eq!(total, Ok(Unloaded { new: 8, early: 6, ..Unloaded::default() }));
+        assert_eq!(total, Ok(Unloaded { new: 8, early: 4, ..Unloaded::default() }));
         assert_eq!(rounds, [false, false, false, true]);
     }
 }

@@ -35,6 +35,10 @@ impl<'a> Workbook<'a> {
         Ok(Self { xlsx: Xlsx::new(Cursor::new(file)).map_err(unreadable)?, survey, room: MAX_FILE_BYTES })
     }
 
+    pub fn has_comments(&self) -> bool {
+        self.survey.has_comments
+    }
+
     /// The sheets that a person sees, and the hidden ones that have cells. Charts are in neither.
     pub fn sheet_names(&self) -> [Vec<String>; 2] {
         let sheets = self.xlsx.sheets_metadata().iter().filter(|sheet| sheet.typ == SheetType::WorkSheet);

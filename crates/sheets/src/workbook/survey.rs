@@ -41,6 +41,7 @@ pub struct Survey {
     struck_strings: BTreeSet<usize>,
     /// A program that cannot calculate writes 0 for every formula, and asks the spreadsheet to do it.
     asks_to_be_calculated: bool,
+    pub has_comments: bool,
     overhead: usize,
 }
 
@@ -85,6 +86,7 @@ impl Survey {
             if let Some(format) = container::format_with_part(&name) {
                 return Err(Unreadable::OtherFormat(format));
             }
+            survey.has_comments |= name.contains("comment") && name.ends_with(".xml");
             parts.push((name, at));
         }
         parts.sort_by_key(|(name, _)| !name.ends_with("sharedstrings.xml"));

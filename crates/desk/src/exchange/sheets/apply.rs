@@ -52,12 +52,15 @@ pub async fn apply(import: &Import, mut plan: impl Iterator<Item = Decision>, is
         }
         // The rows that were written are counted even if an earlier one stops the import.
         let mut stop = Ok(());
-        for (at, Decision { line, fate, remark, .. }) in batch.into_iter().enumerate() {
+        for (at, Decision { line, fate, remark, waits, .. }) in batch.into_iter().enumerate() {
             let fate = failures.remove(&at).map_or(fate.map_err(Problem::invalid), Err);
             match (&fate, remark) {
                 (Ok(Fate::Added), Some(what)) => import.list_addition(line, what),
                 (Ok(_), Some(remark)) => import.remark(line, remark),
                 _ => {}
+            }
+            if let Some((name, unread)) = waits.filter(|_| fate.is_ok()) {
+                import.list_waiting(&name, unread, true);
             }
             left_out.extend(fate.is_err().then_some(line));
             stop = stop.and(import.tally(line, fate));

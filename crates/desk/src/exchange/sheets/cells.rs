@@ -134,3 +134,26 @@ impl fmt::Display for Version {
         write!(f, "{}-{}-{}", self.digests, self.updates.unwrap_or_default(), self.fleet)
     }
 }
+
+/// What this fleet's own export had in a row. That has been read here before, or has a mark that says it has not.
+pub struct Exported(Digests);
+
+impl Exported {
+    pub fn of(row: floodline_sheets::Row, fleet: &str) -> Option<Self> {
+        let version = Version::parse(row.wanted().find(|(column, _)| *column == "version")?.1)?;
+        (version.fleet == fleet).then_some(Self(version.digests))
+    }
+
+    pub fn is_a_version(cell: &str) -> bool {
+        Version::parse(cell).is_some()
+    }
+
+    pub fn had(&self, column: &str, text: &str) -> bool {
+        let cells = GUEST_PARTS.into_iter().chain([(Id, "id"), (Place, "place"), (Notes, "notes")]);
+        // An export writes these, and an import does not store them.
+        ["disputed", "unread"].contains(&column)
+            || cells
+                .filter(|it| it.1 == column)
+                .any(|(cell, _)| self.0[cell] == digest(&floodline_sheets::one_line(text)))
+    }
+}

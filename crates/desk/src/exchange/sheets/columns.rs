@@ -34,6 +34,7 @@ const UPDATED: Column = Column {
     ..Column::new("updated", Optional)
 };
 const DISPUTED: Column = Column { hashtags: &["#status+disputed"], ..Column::new("disputed", Optional) };
+const UNREAD: Column = Column { hashtags: &["#description+unread"], ..Column::new("unread", Optional) };
 const VERSION: Column = Column { hashtags: &["#meta+version"], ..Column::new("version", Optional) };
 
 const NAME: Column = Column {
@@ -270,6 +271,7 @@ pub const GUESTS: &[Column] = &[
     UPDATED,
     DISPUTED,
     VERSION,
+    UNREAD,
 ];
 
 pub const SUPPLIES: &[Column] = &[
@@ -345,3 +347,8 @@ pub const PEOPLE: &[Column] = &[
 /// Person Finder's CSV has PFIF's fields as its headings. The first two show that a file is one, and the rest are read by name.
 pub const PERSON_FINDER: &[Column] =
     &[Column::new("person_record_id", Required), Column::new("note_record_id", Optional), WITHHOLD, CONSENT];
+
+/// Whether a text has a known word for a death or for secrecy.
+pub fn is_alarming(text: &str) -> bool {
+    stay::may_tell_of_a_death(text) || crate::exchange::understanding::has_a_stem(text, DISCLOSURE_STEMS)
+}

@@ -15,10 +15,11 @@ use crate::exchange::download::{Download, Lack};
 use crate::exchange::pfif::fleet_mark;
 use crate::privacy::Screen;
 use crate::problem::{Outcome, Problem};
+use crate::unread::{Unread, Wait};
 
 /// Programs may go by position, so new columns go last.
-const GUEST_COLUMNS: [&str; 11] =
-    ["place", "name", "age", "sex", "bed", "id", "notes", "disputed", "version", "camp", "updated"];
+const GUEST_COLUMNS: [&str; 12] =
+    ["place", "name", "age", "sex", "bed", "id", "notes", "disputed", "version", "camp", "updated", "unread"];
 const SUPPLY_COLUMNS: [&str; 10] =
     ["place", "item", "quantity", "unit", "updated", "id", "notes", "disputed", "version", "camp"];
 
@@ -44,6 +45,10 @@ pub(super) fn row(stored: &Stored, fleet: &str) -> String {
         "id" => stored.id.to_string(),
         "camp" => stored.place.camp.clone(),
         "updated" => rfc_3339(stored.changed_at),
+        "unread" => {
+            let text = |it: &Unread| if it.texts.is_empty() { say!("unread.on_its_way") } else { it.to_text() };
+            Vec::from_iter(Unread::all_of(stored.view, &stored.id).iter().map(text)).join("; ")
+        }
         "disputed" => stored.other_accounts(),
         "version" => {
             Version { digests: stored.digests.clone(), updates: Some(stored.view.version.updates), fleet: fleet.into() }
@@ -69,7 +74,7 @@ async fn twins(device: &Device, kind: Kind) -> Outcome<Twins> {
 
 pub async fn rosters(device: &Device, download: &mut Download) -> Outcome<()> {
     let (now, fleet, twins) = (device.now(), fleet_mark(device), twins(device, Kind::Roster).await?);
-    let (mut screen, mut rosters) = (Screen::open(device).await?, device.every(Kind::Roster));
+    let (mut screen, mut rosters) = (Screen::open(device).await?.passing_on(Wait::Text), device.every(Kind::Roster));
     download.begin_with(header(Kind::Roster));
     while let Some(mut page) = rosters.next_page(|_| true).await? {
         page.values_mut().for_each(|roster| twins.add_notes(roster, now));

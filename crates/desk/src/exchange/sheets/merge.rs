@@ -157,6 +157,15 @@ impl Merge<'_> {
         self.stored.marks.iter().any(has_cell) || (matches!(cell, Name | Age) && was_made_from(self.stored, self.row))
     }
 
+    /// Whether the row tells of a death that no import has brought before. Dates can dispute that, and cannot drop it.
+    fn brings_a_death(&self) -> bool {
+        self.row.is_dead && !self.was_imported(Notes)
+    }
+
+    fn is_presence(&self, field: &str) -> bool {
+        PRESENCE_NOTES.iter().any(|note| self.stored.id.mark(note) == field)
+    }
+
     /// Whether the entry's marks say all that this row's would.
     fn is_noted(&self) -> bool {
         let cells = [Id, Name, Age, Sex, Bed, Notes, Unit, Quantity];
@@ -199,7 +208,9 @@ impl Merge<'_> {
         if is_known && (gone.is_empty() || (field != "quantity" && gone.iter().all(is_new_value))) {
             return;
         }
-        if gone.is_empty() && stay.iter().any(|value| self.order(value) == Order::Earlier) {
+        let is_the_death = self.brings_a_death()
+            && (self.is_presence(field) || self.stored.id.guest_field().as_deref() == Some(field));
+        if gone.is_empty() && stay.iter().any(|value| self.order(value) == Order::Earlier) && !is_the_death {
             return self.merged.passed_over.push(what);
         }
         if !stay.iter().all(is_new_value) {
@@ -270,9 +281,12 @@ impl Merge<'_> {
         };
         let is_new =
             !self.stored.view.fields.contains_key(&mark) || self.stored.values(field).all(|it| is_half_done(self, it));
-        if self.stored.guest().is_some() && (self.replace || is_new) {
+        if self.stored.guest().is_some() && (self.replace || is_new || self.brings_a_death()) {
             let dates = || self.stored.marks.iter().filter_map(|mark| Some(mark.as_of?.first));
-            if !self.replace && self.row.as_of.is_some_and(|as_of| dates().any(|listed| listed > as_of.last)) {
+            if !self.replace
+                && !self.brings_a_death()
+                && self.row.as_of.is_some_and(|as_of| dates().any(|listed| listed > as_of.last))
+            {
                 return self.merged.passed_over.push(say!("exchange.checks_out"));
             }
             let arrived = self.stored.values(&self.stored.id.mark(SINCE)).filter_map(|it| it.value.as_i64());
@@ -334,7 +348,7 @@ impl Merge<'_> {
         for field in named.chain(spoken_for).collect::<BTreeSet<_>>() {
             let new = row.notes.iter().find(|(own, _)| stored.id.mark(own) == field).map(|(_, note)| note.as_str());
             let old = stored.values(&field).next().map(|value| cell_text(&value.value));
-            let is_presence = PRESENCE_NOTES.iter().any(|note| stored.id.mark(note) == field);
+            let is_presence = self.is_presence(&field);
             let is_unchanged = match (&old, new) {
                 // However an export's notes were edited, an injury stands while they still mention it.
                 (Some(old), None) if is_presence && Presence::read(noted_cell(old)) == Some(Presence::Injured) => {
@@ -355,7 +369,11 @@ impl Merge<'_> {
                 // The cell that checks a guest out takes the place of the one that checked them in.
                 let is_the_check_out =
                     merge.replaces.iter().any(|by| Some(*by) == value.by) && row.left_by.is_some() && is_presence;
-                is_later || is_the_check_out || merge.has_shown(&[Notes], &field, value)
+                // Only a person takes a death back.
+                let is_a_death =
+                    is_presence && Presence::read(noted_cell(&cell_text(&value.value))) == Some(Presence::Dead);
+                ((is_later || is_the_check_out) && (!is_a_death || row.is_dead))
+                    || merge.has_shown(&[Notes], &field, value)
             });
         }
     }

@@ -10,12 +10,12 @@ mod cells;
 mod columns;
 mod doubts;
 pub mod export;
+mod left_out;
 mod matching;
 mod merge;
 mod packed;
 mod people;
 mod plan;
-mod refusals;
 mod rows;
 mod stay;
 mod stored;
@@ -29,24 +29,31 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use floodline_api::{Kind, RecordId};
-use floodline_sheets::{Answers, Column, Heading, Question, Sheet, Usage, comparable};
+use floodline_sheets::{Answers, Column, DateOrder, Flaw, Heading, Question, Sex, Sheet, Usage, comparable};
 use serde::{Deserialize, Serialize};
 
 use self::cells::Cell;
+pub(super) use self::cells::Exported;
+pub(super) use self::columns::is_alarming;
 pub use self::doubts::UnclearCell;
 use self::packed::Plan;
 pub use self::people::status_called;
 use self::rows::Rows;
+pub(super) use self::rows::is_yes_or_no;
 use self::stored::Mark;
 pub use self::stored::{IMPORTED, date_of_row};
 pub use self::twins::Twins;
-use super::{Import, Progress, ROWS_AHEAD, Subject, pfif, pfif_in};
+use super::understanding::Reader;
+use super::{CODE_DIGITS, Import, Progress, ROWS_AHEAD, Subject, pfif, pfif_in};
 use crate::device::Device;
 use crate::fields::field;
 use crate::problem::{Outcome, Problem};
+use crate::unread::Clearing;
 
 /// A large file is planned a few places at a time, with about this many rows, since their records take 5 KB a row.
 const ROWS_A_PLAN: usize = 5000;
+/// Each takes another reading of the file.
+const MAX_FURTHER_TABLES: usize = 8;
 /// A column of age groups must not crowd the other remarks out of the report.
 const MAX_AGES_REMARKED_ON: usize = 20;
 
@@ -64,6 +71,7 @@ pub struct Options {
     pub status: Option<String>,
     /// The `plan` of the check that the person has seen. Nothing is written unless the file still has that plan.
     pub shown: Option<String>,
+    pub clearing: Clearing,
 }
 
 /// Who a row is, if it has a guest's name and too little else in common with them to be sure.
@@ -109,24 +117,33 @@ struct Context {
 pub(super) async fn import(import: &Import, subject: Subject, file: Bytes, options: Options) -> Outcome<()> {
     let answers = Answers { means: doubts::answers(&options.answers.means, subject)?, ..options.answers.clone() };
     let (now, shown) = (import.now, options.shown.clone().filter(|_| !import.dry_run));
-    let read = tokio::task::spawn_blocking(move || (blake3::hash(&file), read(&file, subject, &answers, now)));
-    let (file, read) = read.await.expect("reading a sheet does not panic");
+    let read = tokio::task::spawn_blocking(move || {
+        let first = read(&file, subject, &answers, now);
+        let further = first.iter().filter(|_| subject != Subject::Supplies);
+        let further = Vec::from_iter(further.flat_map(|(first, _)| further_tables(&file, first, now)));
+        (blake3::hash(&file), first, further)
+    });
+    let (file, read, further) = read.await.expect("reading a sheet does not panic");
     let ((sheet, columns), mut plan) = (read?, Plan::default());
+    let sheet = sheet.with_earliest_now(import.device.handle.time().earliest);
     describe(import, &sheet, columns)?;
     let Answers { dates, decimal, m_is, means, .. } = sheet.answers();
     plan.depends_on(format!("{file} {:?} {dates:?} {decimal:?} {m_is:?} {means:?}", sheet.positions()));
+    let code = &file.to_hex()[..CODE_DIGITS];
+    let reader = Reader::new(&sheet, code, &pfif::fleet_mark(&import.device));
     if is_person_finders(columns) {
-        return import_person_finders(import, sheet, plan, shown).await;
+        return import_person_finders(import, sheet, reader, plan, shown).await;
     }
     describe_rows(import, &sheet, subject);
-    let refusals = if subject == Subject::Supplies { Vec::new() } else { refusals::read(&sheet, now) };
+    let mut facts = if subject == Subject::Supplies { Vec::new() } else { left_out::read(&sheet, &reader, import) };
+    facts.extend(further.iter().flat_map(|table| left_out::read(table, &reader, import)));
     match subject {
-        Subject::People => plan_people(import, sheet, options, &mut plan).await?,
-        Subject::Rosters => plan_entries(import, sheet, Kind::Roster, options, &mut plan).await?,
-        Subject::Supplies => plan_entries(import, sheet, Kind::Supply, options, &mut plan).await?,
+        Subject::People => plan_people(import, sheet, &reader, options, &mut plan).await?,
+        Subject::Rosters => plan_entries(import, sheet, &reader, Kind::Roster, options, &mut plan).await?,
+        Subject::Supplies => plan_entries(import, sheet, &reader, Kind::Supply, options, &mut plan).await?,
     };
     if import.dry_run || shown.is_some() {
-        let marks = refusals::honour(import, &refusals, &plan.lines_left_out().collect(), true).await?;
+        let marks = left_out::honour(import, &facts, &plan.lines_left_out().collect(), true).await?;
         plan.depends_on(format!("{marks:?}"));
         import.progress().plan = plan.digest();
     }
@@ -134,25 +151,33 @@ pub(super) async fn import(import: &Import, subject: Subject, file: Bytes, optio
     let has_changed = shown.is_some_and(|shown| shown != plan.digest());
     let is_dry = import.dry_run || has_changed;
     import.progress().dry_run = is_dry;
-    let left_out = apply::apply(import, plan.into_decisions(), is_dry).await?;
-    let marks = refusals::honour(import, &refusals, &left_out.into_iter().collect(), is_dry).await?;
-    marks.remarks.into_iter().for_each(|(line, remark)| import.remark(line, remark));
+    let lines = apply::apply(import, plan.into_decisions(), is_dry).await?;
+    left_out::honour(import, &facts, &lines.into_iter().collect(), is_dry).await?.report(import);
     let progress = import.progress().clone();
     assert_eq!(progress.rows_done(), progress.rows, "every row is counted once");
     if has_changed { Err(Problem::invalid(say!("exchange.plan_has_changed"))) } else { Ok(()) }
 }
 
 /// PFIF's importer streams, and so has no plan to keep. A dry run of it shows whether it would still do what was `shown`.
-async fn import_person_finders(import: &Import, sheet: Sheet, mut plan: Plan, shown: Option<String>) -> Outcome<()> {
-    let sheet = Arc::new(sheet);
+async fn import_person_finders(
+    import: &Import,
+    sheet: Sheet,
+    reader: Reader,
+    mut plan: Plan,
+    shown: Option<String>,
+) -> Outcome<()> {
+    let sheet = Arc::new((sheet, reader));
     let mut digest = |check: &Import| {
-        let Progress { added, changed, already_here, expired, bad, bad_rows, remarks, .. } = check.progress().clone();
-        plan.depends_on(format!("{added} {changed} {already_here} {expired} {bad} {bad_rows:?} {remarks:?}"));
+        let Progress { added, changed, already_here, expired, bad, bad_rows, remarks, unread, .. } =
+            check.progress().clone();
+        plan.depends_on(format!(
+            "{added} {changed} {already_here} {expired} {bad} {bad_rows:?} {remarks:?} {unread:?}"
+        ));
         check.progress().plan = plan.digest();
     };
     if let Some(shown) = shown {
-        let check =
-            Import { latest: Default::default(), device: import.device.clone(), dry_run: true, now: import.now };
+        let (device, clearing) = (import.device.clone(), import.clearing.clone());
+        let check = Import { latest: Default::default(), device, dry_run: true, now: import.now, clearing };
         *check.progress() = Progress { dry_run: true, ..import.progress().clone() };
         as_pfif(&check, sheet.clone()).await?;
         digest(&check);
@@ -172,7 +197,7 @@ fn is_person_finders(columns: &[Column]) -> bool {
     columns[0].name == columns::PERSON_FINDER[0].name
 }
 
-async fn plan_people(import: &Import, sheet: Sheet, options: Options, plan: &mut Plan) -> Outcome<()> {
+async fn plan_people(import: &Import, sheet: Sheet, reader: &Reader, options: Options, plan: &mut Plan) -> Outcome<()> {
     if !sheet.has("seen") && options.status.as_deref() != Some("missing") {
         import.remark(1, say!("exchange.undated_sightings"));
     }
@@ -180,21 +205,34 @@ async fn plan_people(import: &Import, sheet: Sheet, options: Options, plan: &mut
         import.remark(row.line(), say!("exchange.row_numbers", heading = row.heading("id").unwrap_or_default()));
     }
     let literal = sheet.literal();
-    let (mut rows, mut claimed) = (people::plan(&sheet, &literal, &options, import.now).peekable(), BTreeSet::new());
+    let (mut rows, mut claimed) =
+        (people::plan(&sheet, &literal, reader, &options, import.now).peekable(), BTreeSet::new());
     while rows.peek().is_some() {
         let part = rows.by_ref().take(people::ROWS_A_CHECK).collect();
-        let part = people::check(&import.device, part, &mut claimed, options.replace).await?;
+        let part = people::check(&import.device, part, &mut claimed, &options).await?;
         part.into_iter().for_each(|decision| plan.push(decision));
     }
     Ok(())
 }
 
 /// For guests or supplies.
-async fn plan_entries(import: &Import, sheet: Sheet, kind: Kind, options: Options, plan: &mut Plan) -> Outcome<()> {
+async fn plan_entries(
+    import: &Import,
+    sheet: Sheet,
+    reader: &Reader,
+    kind: Kind,
+    options: Options,
+    plan: &mut Plan,
+) -> Outcome<()> {
     let now = import.now;
     let (camp, fleet) = (import.device.camp().into(), pfif::fleet_mark(&import.device));
     let mut context = Context { kind, options, camp, fleet, now };
-    let rows = rows::read(&sheet, kind, &context.fleet, now);
+    let mut rows = rows::read(&sheet, kind, &context.fleet, now);
+    for from in sheet.rows().filter(|_| kind == Kind::Roster) {
+        if let Ok(at) = rows.good.binary_search_by_key(&from.line(), |row| row.line) {
+            rows.good[at].unread = reader.unread(from);
+        }
+    }
     drop(sheet);
     if let Some(row) = rows.good.iter().find(|row| row.version.is_none() && !row.texts[Cell::Id].is_empty()) {
         import.remark(row.line, say!("exchange.ids_are_not_kept"));
@@ -237,6 +275,28 @@ fn read(file: &[u8], subject: Subject, answers: &Answers, now: i64) -> Outcome<(
         },
     };
     sheet.map_err(|cause| Problem::invalid(wording::unreadable(cause)))
+}
+
+/// The tables under a sheet's first, as lists of people. Their rows are left out, so they are read only for their facts.
+fn further_tables(file: &[u8], first: &Sheet, now: i64) -> Vec<Sheet> {
+    let start =
+        |row: floodline_sheets::Row| if let Some(Flaw::OtherTable { line }) = row.flaw() { Some(line) } else { None };
+    let starts: BTreeSet<_> =
+        if first.questions().is_empty() { first.rows().filter_map(start).collect() } else { [].into() };
+    let table = |line| {
+        let mut answers = Answers { headings: Some(line), columns: BTreeMap::new(), ..first.answers().clone() };
+        let (sheet, _) = read(file, Subject::People, &answers, now).ok()?;
+        // Nobody is asked about such a table, so whatever is in doubt is not understood.
+        for question in sheet.questions() {
+            if let Question::Column { column, .. } = question {
+                answers.columns.insert(column.clone(), String::new());
+            }
+        }
+        (answers.dates, answers.m_is) = (Some(DateOrder::DayFirst), answers.m_is.or(Some(Sex::Other)));
+        let (sheet, columns) = read(file, Subject::People, &answers, now).ok()?;
+        (sheet.questions().is_empty() && !is_person_finders(columns)).then_some(sheet)
+    };
+    starts.into_iter().take(MAX_FURTHER_TABLES).filter_map(table).collect()
 }
 
 /// Reports how the sheet was read. It fails if there are questions.
@@ -286,17 +346,23 @@ fn describe_rows(import: &Import, sheet: &Sheet, subject: Subject) {
     }
 }
 
-async fn as_pfif(import: &Import, sheet: Arc<Sheet>) -> Outcome<()> {
-    let (refusals, lines) = (refusals::read_person_finders(&sheet), sheet.rows().map(|row| row.line()).collect());
+async fn as_pfif(import: &Import, file: Arc<(Sheet, Reader)>) -> Outcome<()> {
+    let (sheet, code) = (&file.0, file.1.import.clone());
+    let (facts, lines) = (left_out::read_person_finders(sheet), sheet.rows().map(|row| row.line()).collect());
     let (sender, elements) = tokio::sync::mpsc::channel(ROWS_AHEAD);
     let sending = tokio::task::spawn_blocking(move || {
-        sheet.rows().flat_map(people::elements).map_while(|it| sender.blocking_send(Ok(it)).ok()).count()
+        let (sheet, reader) = &*file;
+        let around = || reader.around().map(|(label, text)| (label.into(), text.into()));
+        let elements = sheet.rows().flat_map(people::elements).map(|mut element| {
+            element.unknown.extend(around().filter(|_| element.flaw.is_none()).collect::<Vec<_>>());
+            element
+        });
+        elements.map_while(|it| sender.blocking_send(Ok(it)).ok()).count()
     });
-    pfif_in::import(import, elements).await?;
+    pfif_in::import(import, elements, &code).await?;
     let (sent, done) = (sending.await.expect("reading rows does not panic"), import.progress().rows_done());
     assert_eq!(done, sent as u64, "every person and every note is counted once");
-    let marks = refusals::honour(import, &refusals, &lines, import.dry_run).await?;
-    marks.remarks.into_iter().for_each(|(line, remark)| import.remark(line, remark));
+    left_out::honour(import, &facts, &lines, import.dry_run).await?.report(import);
     Ok(())
 }
 

@@ -17,10 +17,12 @@ use crate::device::Device;
 use crate::entry::rfc_3339;
 use crate::exchange::Fate;
 use crate::exchange::pfif::{Element, our_status};
+use crate::exchange::understanding::Reader;
 use crate::fields::{field, seen, text, values_here};
 use crate::ids::fingerprint;
 use crate::presence::Presence;
 use crate::problem::{Outcome, Problem};
+use crate::unread::Unread;
 
 /// The desk's statuses, and what sheets call them. "Found" does not say whether somebody is alive, so it is not here.
 pub const STATUSES: [(&str, &[&str]); 5] = [
@@ -53,6 +55,8 @@ pub struct Planned {
     /// Its `IMPORT_KEY`, the one that it has if its id is taken the other way, and the one that release 0.2.0 gave it.
     keys: Vec<EntryId>,
     id: String,
+    name: String,
+    unread: Unread,
 }
 
 /// Stands for some of a row's fields, with `line` applied to each line of them.
@@ -83,6 +87,7 @@ fn identity(row: Row, fields: &Fields, tag: &str) -> String {
 pub fn plan<'a>(
     sheet: &'a Sheet,
     literal: &'a Sheet,
+    reader: &'a Reader,
     options: &'a Options,
     now: i64,
 ) -> impl Iterator<Item = Planned> + 'a {
@@ -97,6 +102,8 @@ pub fn plan<'a>(
                     decision: Decision::left_out(row.line(), reason),
                     keys: Vec::new(),
                     id: String::new(),
+                    name: String::new(),
+                    unread: Unread::default(),
                 };
             }
         };
@@ -116,13 +123,25 @@ pub fn plan<'a>(
         fields.extend(rows::is_withheld(row).then(|| (ASKED_TO_WITHHOLD.into(), true.into())));
         date_by_death(row, &mut fields, now);
         let kind = if fields["status"] == "missing" { Kind::Person } else { Kind::Sighting };
-        let write = Some(Write::Create(kind, fields));
+        let what = [what].into_iter().chain(details(&fields)).collect::<Vec<_>>().join("; ");
+        let (name, write) = (text(&fields["name"]), Some(Write::Create(kind, fields)));
         Planned {
-            decision: Decision { line: row.line(), fate: Ok(Fate::Added), remark: Some(what), write },
+            decision: Decision { line: row.line(), fate: Ok(Fate::Added), remark: Some(what), write, waits: None },
+            name,
+            unread: reader.unread(row),
             keys: keys.iter().map(|key| EntryId::imported_as(key)).collect(),
             id: id.into(),
         }
     })
+}
+
+/// What a new record will hold besides its name, age, sex, status and place, for the plan to show.
+fn details(fields: &Fields) -> impl Iterator<Item = String> {
+    let shown = [CAMP, SEEN_AT, "contact", "description", "text"].into_iter();
+    let texts =
+        shown.filter_map(|field| Some((field, one_line(&text(fields.get(field)?))))).filter(|it| !it.1.is_empty());
+    let mark = fields.contains_key(WITHHELD).then(|| say!("record.withheld"));
+    mark.into_iter().chain(texts.map(|(field, text)| format!("{}: {text}", crate::words::term("field", field))))
 }
 
 /// Whether a text has the same lines as an earlier one, as a spreadsheet would write them back.
@@ -165,7 +184,13 @@ fn plan_again(decision: Decision, view: &RecordView, replace: bool) -> Decision 
     }
     let edit = Edit { set, seen: Some(replaced), version: Some(view.version), ..Edit::default() };
     let write = (!edit.set.is_empty()).then_some(Write::Edit(view.id, edit));
-    Decision { line: decision.line, fate: Ok(fate), remark: write.is_some().then(|| remarks.join(" ")), write }
+    Decision {
+        line: decision.line,
+        fate: Ok(fate),
+        remark: write.is_some().then(|| remarks.join(" ")),
+        write,
+        waits: None,
+    }
 }
 
 fn is_unnamed(row: Row) -> bool {
@@ -310,7 +335,7 @@ pub async fn check(
     device: &Device,
     rows: Vec<Planned>,
     claimed: &mut BTreeSet<RecordId>,
-    replace: bool,
+    options: &Options,
 ) -> Outcome<Vec<Decision>> {
     let keys: BTreeSet<_> = rows.iter().flat_map(|row| row.keys.clone()).collect();
     let links = device.links(keys.into_iter().collect()).await?;
@@ -318,19 +343,29 @@ pub async fn check(
         return Err(Problem::no_answer());
     }
     let (imported, mut checked): (BTreeMap<_, _>, _) = (links.pairs.into_iter().rev().collect(), Vec::new());
-    for Planned { decision, keys, id } in rows {
+    for Planned { decision, keys, id, name, unread } in rows {
         let mut records = keys.iter().filter_map(|key| imported.get(key)).map(|entry| entry.record);
         let view = match records.find(|record| !claimed.contains(record)) {
             Some(record) => Some(device.read(record).await?.ok_or_else(Problem::no_answer)?),
             None => None,
         };
-        checked.push(match view.filter(|view| imported.contains_key(&keys[0]) || !has_other_tag(view, &id)) {
+        let view = view.filter(|view| imported.contains_key(&keys[0]) || !has_other_tag(view, &id));
+        let mut decision = match &view {
             Some(view) => {
                 claimed.insert(view.id);
-                plan_again(decision, &view, replace)
+                plan_again(decision, view, options.replace)
             }
             None => decision,
-        });
+        };
+        let (marks, waits) = unread.marks(&RecordId::default().into(), view.as_ref(), &options.clearing);
+        match (&mut decision.write, view) {
+            (Some(Write::Create(_, set) | Write::Edit(_, Edit { set, .. })), _) => set.extend(marks),
+            (write, Some(view)) if !marks.is_empty() => {
+                *write = Some(Write::Edit(view.id, Edit { set: marks, ..Edit::default() }));
+            }
+            _ => {}
+        }
+        checked.push(Decision { waits: waits.map(|unread| (name, unread)), ..decision });
     }
     Ok(checked)
 }
@@ -353,6 +388,9 @@ pub fn elements(row: Row) -> Vec<Element> {
         let mut element = Element { line: row.line(), is_note, flaw: flaw.clone(), ..Element::default() };
         for (heading, cell) in row.others() {
             pfif_field(heading, is_note).into_iter().for_each(|field| element.set(field, cell));
+            if pfif_field(heading, false).or(pfif_field(heading, true)).is_none() {
+                element.unknown.insert(heading.into(), cell.into());
+            }
         }
         element.set("person_record_id", row.text("person_record_id"));
         element.set("note_record_id", if is_note { row.text("note_record_id") } else { "" });

@@ -17,6 +17,7 @@ use super::twins::{Origins, PILE};
 use super::{Context, Namesakes, wording};
 use crate::entry::{LEFT_BY, SINCE, has_expired};
 use crate::exchange::Fate;
+use crate::unread::Unread;
 
 pub type Fields = BTreeMap<String, Value>;
 
@@ -28,6 +29,8 @@ pub struct Decision {
     /// What is added, or what else the person should know.
     pub remark: Option<String>,
     pub write: Option<Write>,
+    /// The name of its person, and the text that will keep them from the public.
+    pub waits: Option<(String, Unread)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,7 +59,7 @@ pub enum Roster {
 
 impl Decision {
     pub fn left_out(line: u64, reason: String) -> Self {
-        Self { line, fate: Err(reason), remark: None, write: None }
+        Self { line, fate: Err(reason), remark: None, write: None, waits: None }
     }
 }
 
@@ -74,7 +77,8 @@ pub fn plan<'a>(
     let old_rows: BTreeSet<_> =
         old_marks().flat_map(|it| [it.key.unwrap_or_default().to_owned(), it.digests.to_string()]).collect();
     for row in &mut rows.good {
-        let Some(literal) = row.literal.take() else { continue };
+        let Some(mut literal) = row.literal.take() else { continue };
+        literal.unread = row.unread.clone();
         if old_rows.contains(&literal.key) {
             rows.file = literal.key.split('.').next().unwrap_or_default().into();
             *row = *literal;
@@ -163,6 +167,7 @@ impl Planner<'_> {
             |(cell, name): (Cell, &str)| (!row.texts[cell].is_empty()).then(|| (name.into(), value_of(row, cell)));
         let marks = row.notes.iter().map(|(field, note)| (field.clone(), note.clone().into())).chain([Mark::of(row)]);
         let place = &self.spellings.entry(row.place_key()).or_insert_with(|| row.texts[Cell::Place].clone()).clone();
+        let (unread, waits) = row.unread.marks(&RecordId::default().into(), None, &self.context.options.clearing);
         let write = if self.context.kind == Kind::Supply {
             let own = [(Cell::Name, "item"), (Cell::Quantity, "quantity"), (Cell::Unit, "unit")]
                 .into_iter()
@@ -176,7 +181,7 @@ impl Planner<'_> {
         } else {
             let new = || Roster::New { place: place.clone(), camp: row.camp.clone() };
             let roster = self.rosters.entry((comparable(&row.camp), comparable(place))).or_insert_with(new).clone();
-            let marks = marks.chain(withholding(row).into_iter().filter(|_| row.is_withheld));
+            let marks = marks.chain(unread).chain(withholding(row).into_iter().filter(|_| row.is_withheld));
             // A guest who is on an old list had arrived by its date, and is not today's news.
             let arrived =
                 row.arrived.clone().and_then(Result::ok).or(row.there_until().filter(|&at| at <= self.context.now));
@@ -191,12 +196,15 @@ impl Planner<'_> {
         };
         let place = Place { name: place.clone(), camp: row.camp.clone() };
         let mut remark = say!("exchange.adds", what = wording::summary(&row.texts), place = place);
-        remark.extend(row.left_by.map(|_| format!(" ({})", say!("exchange.checks_out"))));
+        remark.extend(row.left_by.filter(|_| !row.is_dead).map(|_| format!(" ({})", say!("exchange.checks_out"))));
+        remark.extend(row.is_dead.then(|| format!(" ({})", crate::words::term("status", "dead"))));
         remark.extend(row.is_withheld.then(|| format!(" ({})", say!("record.withheld"))));
         if let (Some(Err(cell)), None) = (&row.arrived, row.as_of) {
             remark += &format!(" ({})", say!("exchange.check_in_is_unused", date = cell));
         }
-        Decision { line: row.line, fate: Ok(Fate::Added), remark: Some(remark), write: Some(write) }
+        remark.extend(row.notes.iter().map(|(_, note)| format!("; {note}")));
+        let waits = waits.map(|unread| (row.texts[Cell::Name].clone(), unread));
+        Decision { line: row.line, fate: Ok(Fate::Added), remark: Some(remark), write: Some(write), waits }
     }
 
     fn free_field(&mut self, roster: &Roster, row: &Row) -> String {
@@ -241,7 +249,13 @@ impl Planner<'_> {
         // An edit that names values needs it to fill in a field that was cleared.
         let names_values = edit.seen.as_ref().is_some_and(|seen| !seen.is_empty());
         edit.version = (stored.id.guest.is_none() || names_values).then_some(stored.view.version);
-        let write = (!edit.set.is_empty() && is_sure).then_some(Write::Edit(stored.id.record, edit));
-        Decision { line: row.line, fate: Ok(fate), remark, write }
+        if !is_sure {
+            (edit.set, edit.unset) = Default::default();
+        }
+        let (unread, waits) = row.unread.marks(&stored.id, Some(stored.view), &self.context.options.clearing);
+        edit.set.extend(unread);
+        edit.set.extend(Unread::no_longer_left_out(row.source, &stored.id, stored.view).filter(|_| is_sure));
+        let write = (!edit.set.is_empty()).then_some(Write::Edit(stored.id.record, edit));
+        Decision { line: row.line, fate: Ok(fate), remark, write, waits: waits.map(|unread| (name.clone(), unread)) }
     }
 }

@@ -14,6 +14,7 @@ use crate::age;
 use crate::entry::NOTES;
 use crate::ids::fingerprint;
 use crate::presence::{PRESENCE_NOTES, Presence};
+use crate::unread::Unread;
 
 /// Lists of what a cell may say, with bars between the texts.
 pub const YES: &str = "yes|y|true|1|x|si|sí|oui";
@@ -72,6 +73,9 @@ pub struct Row {
     pub left_by: Option<i64>,
     /// The row asks for the mark "do not disclose".
     pub is_withheld: bool,
+    /// The row says that its guest has died.
+    pub is_dead: bool,
+    pub unread: Unread,
 }
 
 #[derive(Debug, Default)]
@@ -244,10 +248,14 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         let arrived = arrival(from, now);
         row.arrived = Some(text(ARRIVED.name)).filter(|cell| !cell.is_empty()).map(|cell| arrived.ok_or(cell));
         let stay = stay::read(from, arrived, now).map_err(|doubt| doubt.reason(from))?;
-        (row.left_by, restated) = (stay.left_by, stay.restated);
+        (row.left_by, row.is_dead, restated) = (stay.left_by, stay.is_dead, stay.restated);
         row.is_withheld = is_withheld(from);
         let unread_sex = sex(from).is_empty().then_some("sex");
         ALWAYS_NOTED.into_iter().chain(unread_sex).for_each(&mut keep_as_note);
+    }
+    let is_own_export = row.version.as_ref().is_some_and(|version| version.fleet == fleet);
+    if kind == Kind::Roster && !is_own_export {
+        keep_as_note("unread");
     }
     match &row.version {
         // Another system's sheet may have columns of its own with these headings.
@@ -259,8 +267,8 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         }
     }
     let spare = spare_cells(from, &row.texts[Age]).filter(|(column, _)| {
-        let is_kept =
-            [ARRIVED.name, DIED.name, "sex", "version", "disputed"].contains(column) || ALWAYS_NOTED.contains(column);
+        let is_kept = [ARRIVED.name, DIED.name, "sex", "version", "disputed", "unread"].contains(column)
+            || ALWAYS_NOTED.contains(column);
         !is_kept && !is_among(DETAILS, column)
     });
     noted.extend(spare.map(|(column, cell)| (column, one_line(cell))));
@@ -270,8 +278,7 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         noted.push((column, presence.in_short().into()));
     }
     row.unread_notes = from.unreadable().map(note_field).collect();
-    let cells = from.cells().map(|(_, cell)| cell).collect::<Vec<_>>().join("\t");
-    row.source = [digest(&cells), digest(&(cells + "\t"))];
+    row.source = source(from);
     row.notes.extend(Some((NOTES.into(), text("notes"))).filter(|(_, note)| !note.is_empty()));
     for (heading, cell) in noted.into_iter().filter(|(_, cell)| !cell.is_empty()) {
         let (field, note) = (note_field(heading), format!("{heading}: {cell}"));
@@ -295,6 +302,7 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
     let kept = details.into_iter().chain([&row.camp, &row.disputed]).chain(row.notes.iter().map(|(_, note)| note));
     accounting::check(from, kept.map(String::as_str), |column| match column {
         "quantity" => !row.texts[Quantity].is_empty(),
+        "unread" => is_own_export,
         "sex" => !row.texts[Sex].is_empty(),
         // `restore` may have put back what the export had.
         "version" | "place" | "unit" | "age" | "bed" | "notes" => row.version.is_some(),
@@ -313,6 +321,12 @@ fn read_row(from: floodline_sheets::Row, kind: Kind, fleet: &str, now: i64) -> R
         row.digests[Age] = digest(&born.day.to_string());
     }
     Ok(row)
+}
+
+/// Stands for a row's cells, whatever their columns are taken for.
+pub fn source(row: floodline_sheets::Row) -> [u32; 2] {
+    let cells = row.cells().map(|(_, cell)| cell).collect::<Vec<_>>().join("\t");
+    [digest(&cells), digest(&(cells + "\t"))]
 }
 
 /// A name that may be spread over several columns. A part that the column `name` has already is not repeated.
@@ -371,11 +385,12 @@ pub fn plain(row: floodline_sheets::Row, column: &str) -> String {
 /// An age as the desk stores it, from years, or else months, or else a date of birth.
 pub fn age(row: floodline_sheets::Row, now: i64) -> String {
     let plain = |column| plain(row, column);
+    let age_if_born = |date: &str| age::Age::born_while_in_doubt(date, row.earliest_now().unwrap_or(now), now);
     // A birthday with no year gives no age.
     let has_year = plain("born").matches(char::is_numeric).count() > 2;
     let born = row.date("born").filter(|_| has_year).map(|born| match born.day.year() {
         ..FIRST_YEAR_OF_BIRTH if !row.is_literal() => age::Age::Unclear,
-        _ => age::Age::born(&born.day.to_string(), now),
+        _ => age_if_born(&born.day.to_string()),
     });
     match (plain("age"), plain("age in months")) {
         (years, months) if matches!(&*years, "" | "0") && months.ends_with(char::is_numeric) => {
@@ -383,7 +398,7 @@ pub fn age(row: floodline_sheets::Row, now: i64) -> String {
         }
         (number, _) if !number.is_empty() && !plain("age unit").is_empty() => format!("{number} {}", plain("age unit")),
         (years, months) if years.is_empty() && !months.is_empty() => months,
-        (years, _) if years.is_empty() => born.unwrap_or_else(|| age::Age::born(&plain("born"), now)).to_text(),
+        (years, _) if years.is_empty() => born.unwrap_or_else(|| age_if_born(&plain("born"))).to_text(),
         (years, _) if row.is_literal() => years,
         (years, _) => younger_if_a_child(&years, born.map(|age| age.to_text().into())),
     }

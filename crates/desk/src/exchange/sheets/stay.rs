@@ -45,6 +45,7 @@ pub const MEANINGS: [(&str, Presence); 4] =
 pub struct Stay {
     /// The latest time at which the guest can have left, if they have. It is `i64::MIN` if the row gives no date.
     pub left_by: Option<i64>,
+    pub is_dead: bool,
     /// The columns whose notes must say this in place of the cell, which the desk would not read so.
     pub restated: Vec<(&'static str, Presence)>,
 }
@@ -155,7 +156,7 @@ pub fn read(row: Row, arrived: Option<i64>, now: i64) -> Result<Stay, Doubt> {
     };
     let mut restated: Vec<_> = sayings.iter().rev().filter_map(restatement).collect();
     restated.dedup_by_key(|(column, _)| *column);
-    Ok(Stay { left_by, restated })
+    Ok(Stay { left_by, is_dead: says(Presence::Dead), restated })
 }
 
 /// Where the first word for a death is among a cell's words.
@@ -168,7 +169,7 @@ fn death_in(cell: &str) -> Option<usize> {
     DEATH_STEMS.iter().filter_map(find).min()
 }
 
-fn may_tell_of_a_death(cell: &str) -> bool {
+pub fn may_tell_of_a_death(cell: &str) -> bool {
     death_in(cell).is_some()
 }
 

@@ -102,6 +102,8 @@ pub(crate) struct Backlog {
     last_bulk: Option<Millis>,
     /// When the device joined its present hub.
     joined: Millis,
+    /// The hub found too few holders for the last write, so the next has nothing to gain by waiting for the log.
+    pub is_log_failing: bool,
 }
 
 impl Backlog {
@@ -152,6 +154,7 @@ impl Backlog {
             Some(age) if write.was_deferred => (age.min(now - self.joined), true),
             Some(age) => (age, true),
             // The hub steps in only if the log stops making progress.
+            None if self.is_log_failing => (FRESH_FOR, false),
             None if write.is_bulk || is_large => (Millis(0), false),
             None => (now - self.joined, false),
         };
@@ -238,8 +241,15 @@ impl Backlog {
         }
     }
 
+    /// How many writes the hub has found no second disk for.
+    pub fn count_lone(&self) -> u64 {
+        let queues = [&self.urgent, &self.background];
+        let retried = queues.into_iter().flat_map(|queue| queue.waiting.values().chain(queue.requested.values()));
+        self.deferred.values().chain(retried).filter(|write| write.was_deferred && write.is_lone).count() as u64
+    }
+
     pub fn change_hub(&mut self, now: Millis) {
-        self.joined = now;
+        (self.joined, self.is_log_failing) = (now, false);
         self.urgent.withdraw_requests();
         self.background.withdraw_requests();
         self.retry(now);
@@ -320,6 +330,17 @@ mod tests {
             backlog.retry(FRESH_FOR);
         }
         assert_eq!(refused, [0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn bulk_stops_waiting_for_a_log_that_has_failed_it() {
+        let mut backlog = with_writes(300, 30_000, Millis(0));
+        for (is_copied, waited) in [(false, Millis(0)), (true, FRESH_FOR), (true, Millis(0))] {
+            let (id, due) = backlog.request_next(BURST_GAP).unwrap();
+            assert_eq!(due.waited, waited);
+            backlog.note_answer(id, is_copied);
+            backlog.is_log_failing = !is_copied;
+        }
     }
 
     #[test]

@@ -35,6 +35,11 @@ fn second_holders(bed: &Testbed, id: UpdateId) -> usize {
     bed.devices.iter().filter(|it| it.second_copies.is_whole(&*it.cx.disk, id)).count()
 }
 
+fn only_here(bed: &mut Testbed, writer: usize) -> u64 {
+    let Reply::Status(status) = bed.ask(writer, Request::Status) else { panic!("not a status") };
+    status.only_here
+}
+
 #[test]
 fn a_new_write_gets_a_third_copy_until_the_room_is_needed_for_second_ones() {
     for (percent_free, copies) in [(29, 2), (22, 1)] {
@@ -61,10 +66,12 @@ fn texts_that_were_refused_get_second_copies_once_a_full_neighbour_has_some_room
         bed.shrink_disk(1 - writer, CAPACITY, 7);
         let ids = [(); 3].map(|()| write(&mut bed, writer));
         assert_eq!(ids.map(|id| second_holders(&bed, id)), [0; 3]);
+        assert_eq!(only_here(&mut bed, writer), 3);
         bed.shrink_disk(1 - writer, CAPACITY, 18);
         bed.devices[1 - writer].make_room();
         bed.wait(Millis::minutes(2));
         assert_eq!(ids.map(|id| second_holders(&bed, id)), [1; 3]);
+        assert_eq!(only_here(&mut bed, writer), 0);
     }
 }
 

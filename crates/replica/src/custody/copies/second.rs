@@ -191,7 +191,7 @@ impl SecondCopies {
 
     /// Keeps a verified write, with its text if it comes with that. Returns whether there was room.
     pub fn keep(&mut self, disk: &mut dyn Disk, budget: Budget, handed: &Handed) -> bool {
-        let is_kept = self.keep_if(disk, handed, |used, size| budget.has_room_for_second_copy(used, size));
+        let is_kept = self.keep_if(disk, handed, |_, size| budget.has_room_for_second_copy(size));
         let refused = self.refused.into_iter().chain((!is_kept).then(|| Row::of(handed).size()));
         self.refused = refused.min_by_key(|size| (size.text == 0, size.summary + size.text));
         is_kept
@@ -199,7 +199,7 @@ impl SecondCopies {
 
     /// Whether a copy that was refused would fit now. The device may still be full, so nothing else tells its hub.
     pub fn take_regained_room(&mut self, budget: Budget) -> bool {
-        self.refused.take_if(|size| budget.has_room_for_second_copy(self.total, *size)).is_some()
+        self.refused.take_if(|size| budget.has_room_for_second_copy(*size)).is_some()
     }
 
     /// The same, in the room that a copy of its rank may have.

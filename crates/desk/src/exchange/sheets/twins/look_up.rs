@@ -36,7 +36,10 @@ async fn imported_under_the_same_keys(device: &Device, views: &[&RecordView]) ->
     let has_a_key = |view: &&&RecordView| {
         matches!(view.kind, Some(Kind::Roster | Kind::Supply)) && view.fields.contains_key(IMPORT_KEY)
     };
-    let ids: BTreeSet<EntryId> = views.iter().filter(has_a_key).map(|view| view.id.into()).collect();
+    under_the_same_keys(device, views.iter().filter(has_a_key).map(|view| view.id.into()).collect()).await
+}
+
+async fn under_the_same_keys(device: &Device, ids: BTreeSet<EntryId>) -> Outcome<BTreeSet<RecordId>> {
     let mut records = BTreeSet::new();
     for batch in Vec::from_iter(ids).chunks(MAX_LINKS_ASKED) {
         let pairs = device.links(batch.to_vec()).await?.pairs;
@@ -81,6 +84,25 @@ impl Twins {
         }
         let rest = views.into_iter().filter(|view| !whole.contains_key(&view.id));
         Ok(Self::among(rest.chain(whole.values()), device.now()))
+    }
+
+    /// Each guest among these entries, with each of their twins, and whether neither is redundant.
+    pub async fn of_guests(device: &Device, ids: &[EntryId]) -> Outcome<Vec<(EntryId, EntryId, bool)>> {
+        let guests = BTreeSet::from_iter(ids.iter().filter(|id| id.guest.is_some() && !id.is_a_key()));
+        let mut rosters = Vec::new();
+        for roster in under_the_same_keys(device, guests.iter().map(|id| id.record.into()).collect()).await? {
+            rosters.extend(device.read(roster).await?.filter(|view| view.kind == Some(Kind::Roster)));
+        }
+        let (twins, redundant) = Self::among(rosters.iter(), device.now());
+        let mut pairs = BTreeSet::new();
+        for group in twins.groups.values() {
+            let all = || group.others.iter().chain([&group.kept.id]);
+            for id in all().filter(|id| guests.contains(id)) {
+                pairs.extend(all().filter(|twin| twin.record != id.record).map(|twin| (id, twin)));
+            }
+        }
+        let is_listed = |id| !redundant.contains(id);
+        Ok(pairs.into_iter().map(|(id, twin)| (id.clone(), twin.clone(), is_listed(id) && is_listed(twin))).collect())
     }
 
     /// Reads a record for what its entries say, allowing for their twins. It is not for making an edit from.

@@ -8,6 +8,9 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,7 +43,7 @@ final class Program {
         if (shelterAddress.isEmpty()) {
             run("", "join", "--name=" + name, "--", code);
         } else {
-            run("", "join", "--name=" + name, "--at=" + shelterAddress, "--", code);
+            run("", "join", "--name=" + name, "--at=" + resolve(shelterAddress), "--", code);
         }
     }
 
@@ -58,8 +61,32 @@ final class Program {
         builder.environment().put("FLOODLINE_DATA", dataFolder().getPath());
         builder.environment().put("HOME", home.getPath());
         builder.environment().put("TMPDIR", temporaryFolder.getPath());
-        builder.environment().put("TZ", TimeZone.getDefault().getID());
+        builder.environment().put("TZ", tzValue(TimeZone.getDefault()));
         return builder.start();
+    }
+
+    /**
+     * Replaces the host name in `HOST:PORT` with its address. The program cannot look names up, because its C library
+     * reads /etc/resolv.conf, which Android lacks. Text of any other form is left for the program to read or refuse.
+     */
+    static String resolve(String hostAndPort) throws UnknownHostException {
+        String[] parts = hostAndPort.split(":", -1);
+        if (parts.length != 2 || parts[0].isEmpty()) {
+            return hostAndPort;
+        }
+        InetAddress address = InetAddress.getByName(parts[0]);
+        String host = address.getHostAddress();
+        return (address instanceof Inet6Address ? "[" + host + "]" : host) + ":" + parts[1];
+    }
+
+    /** Java counts a fixed offset eastwards, and `TZ` westwards: `GMT+05:30` becomes `<+0530>-05:30`. */
+    static String tzValue(TimeZone zone) {
+        String id = zone.getID();
+        if (!id.matches("GMT[+-]\\d\\d:\\d\\d")) {
+            return id;
+        }
+        String offset = id.substring("GMT".length());
+        return "<" + offset.replace(":", "") + ">" + (offset.startsWith("+") ? "-" : "+") + offset.substring(1);
     }
 
     static BufferedReader outputOf(Process process) {

@@ -1,0 +1,51 @@
+# fails: "expect s3 finds Kofi Mensah"
+# A full 64 MB phone is the hub of the only camp where two districts meet. It never counts as stalled, so it goes for
+# weeks without fetching for the border truck.
+camp mill s0
+camp weir s1
+camp kiln s2
+camp jetty h0
+camp cove s3
+camp dune s4
+camp reef s5
+camp ford s6
+alone t0 t1 t2
+district inland mill weir kiln ford jetty t0
+district isles cove dune reef t1
+border t2
+capacity 64MB h0
+route t0 kiln mill weir jetty
+route t1 cove dune reef
+route t2 jetty cove
+wait 1m
+create s6 first sighting name=Lena_Voss
+wait 1m
+pass t0 ford
+pass t0 jetty
+repeat 1620
+create h0 own$ sighting name=Omar_Haddad text=~30000
+end
+repeat 10
+round
+wait 6h
+end
+repeat 30
+create s0 early$ sighting name=Ana_Ruiz detail*450=~40
+wait 7h
+round
+end
+repeat 140
+create s0 burst$ sighting name=~14 detail*450=~40
+end
+wait 7h
+route t0 kiln mill weir ford jetty
+repeat 3
+round
+wait 7h
+end
+create s0 last sighting name=Kofi_Mensah
+repeat 28
+wait 12h
+round
+end
+expect s3 finds Kofi Mensah
