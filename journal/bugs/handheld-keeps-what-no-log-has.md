@@ -1,6 +1,6 @@
 # A handheld that has shown an update which no log has differs from the shelters
 
-Status: open, tried
+Status: a limit of the model
 
 **How it showed.** Hostile worlds 90084093 and 93023010 broke `Identical`. In each, the only log with the update is on a revoked device. The second, which takes one loss, [is fixed](revoked-laptops-edit-stays-on-a-full-phone.md).
 In the first, a full phone lets go of a slice that a laptop, a truck and a drone hold, and all three are then lost, wiped or revoked.

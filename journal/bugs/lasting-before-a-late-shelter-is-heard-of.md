@@ -1,6 +1,6 @@
 # A write is called lasting without a shelter that nobody has heard of
 
-Status: open, partly fixed
+Status: a limit of the model
 
 **How it showed.** The hostile world of districts with seed 5000031 has three founding shelters and a late one. One founder is declared lost before the late shelter has met anybody.
 Writes are then called lasting at two shelters (`Lasting`), and their writers let go of them (`Pledged`). They are still custodied, and go on to the late shelter once it is heard of.

@@ -1,6 +1,6 @@
 # A kiosk on an older copy of its disk shows people who were marked since
 
-Status: open
+Status: a limit of the model
 
 **How it showed.** It is a documented limit. A data folder is put back to an earlier copy, and the kiosk gives the place of somebody who was marked after the copy was made.
 

@@ -1,6 +1,6 @@
 # A device that has lost its disk goes back if no peer in range remembers what it showed
 
-Status: open
+Status: a limit of the model
 
 **How it showed.** A review of the promises found it. A laptop shows an edit, and is wiped, or loses every row that named the edit. It then meets a peer that has neither the edit nor the laptop's receipt for it, and shows a new session the older version.
 

@@ -1,6 +1,6 @@
 # After damage that erases its history, a device shows a new session less than its past
 
-Status: open, tried
+Status: a limit of the model
 
 **How it showed.** In the simulator, the story `loose-write-behind-a-lost-place` broke the Dependencies clause with seeds 2, 3 and 6 of the first 16, and so did the plain hostile worlds 895 and 1177.
 In 1177 it is the repaired phone's next write that lacks the dependency. Seed 15 of the story failed for another reason: the checker ignores a `carry-on` at the end of a run.
@@ -8,9 +8,9 @@ In 1177 it is the repaired phone's next write that lacks the dependency. Seed 15
 **Cause.** The truncation takes nearly the whole disk: 88 to 608 bytes of rows were left in the three runs that were traced. No row then says what the device had shown. It refuses an old token, but serves a new session from what its neighbours have.
 This is [the past that no peer in range remembers](past-that-no-peer-in-range-remembers.md), and `docs/promises.md` treats it as a lost disk. The checker asks more: it holds every repaired device to all that it had shown, whatever the damage has spared.
 
-**Why it is open.** The device cannot tell whether it had shown more than its neighbours have. It could wait for `floodline carry-on` after every such repair, but would then refuse reads when nothing is lost, which the Running clause forbids.
+**Why it stays.** Take a second run in which the lost updates were never made or shown. The truncation leaves the same rows, and the neighbours say the same. The device could wait for `floodline carry-on` after every such repair, but would then refuse reads when nothing is lost, which the Running clause forbids. A second copy of what it had shown only moves the limit, since a cut can be at any length.
 
-**A related gap, from reading only.** `Evidence::gather` takes a disk with no trace of another device to have shown only its own writes, even if the damage took those traces. Such a device does not wait for one neighbour's whole log.
+**A related gap, now fixed.** `Evidence::gather` took a disk with no trace of another device to have shown only its own writes, even if the damage had taken those traces. Such a device showed its own records at once, without others' edits. A lack of traces now counts only if the state or the notices are whole, and otherwise the device waits for a neighbour's whole log. A device that has never met another and loses part of both tables therefore needs `carry-on`. The test is `a_laptop_whose_damage_took_every_trace_of_other_devices_waits_for_a_neighbour`.
 
 **Attempts.** [Two attempts](../attempts/order-after-heavy-damage.md), waiting for `carry-on` and closing that gap, left both stories failing.
 

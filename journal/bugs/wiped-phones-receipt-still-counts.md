@@ -1,6 +1,6 @@
 # A wiped phone's receipt still counts
 
-Status: open
+Status: a limit of the model
 
 **How it shows.** A review of the journal found it. A phone pledges a write and is wiped, out of everybody's range. The write is later marked on the strength of that receipt, when two disks have it.
 

@@ -67,7 +67,7 @@ impl Replica {
 
     pub(crate) fn stranded(&self) -> StrandedWrites<'_> {
         let Self { cx, membership, stand_ins, waiting, .. } = self;
-        StrandedWrites { local: self.local(), wall: cx.wall, membership, stand_ins, waiting }
+        StrandedWrites { local: self.local(), wall: cx.wall, membership, stand_ins, waiting, orphans: &self.orphans }
     }
 
     pub(crate) fn withholding(&self) -> Withholding<'_> {

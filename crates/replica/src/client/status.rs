@@ -127,7 +127,7 @@ impl Replica {
             oldest_uncustodied_s: short_of(Standing::Custodied).map(|&(at, _)| view::age_of(self.cx.wall, at)).max(),
             only_here: self.outbox.backlog.count_lone(),
             not_lasting: short_of(Standing::Lasting).count() as u64,
-            stranded: self.stranded().numbers().difference(rewritten).count() as u64,
+            stranded: self.stranded().count(rewritten),
             held_back: self
                 .outbox
                 .held_back

@@ -11,25 +11,42 @@ use floodline_record::{
     original_in,
 };
 
+use super::Seen;
 use super::authority::is_trusted_shelter;
 use super::retries::Retries;
 use super::rewritten::stand_in_within;
 use super::values;
 use crate::hub::{StandIns, Waiting};
-use crate::log::{Handed, Write};
+use crate::log::{Handed, Offset, Write};
 use crate::member::{LocalView, Outbox};
 use crate::membership::Membership;
+use crate::repair::Orphans;
 
 /// A megabyte, if each is as large as a write may be.
 const PAGE: usize = 16;
+/// In a list, the orphans' writes are numbered from here, after the outbox's. A JSON number holds it exactly.
+const FIRST_UNSIGNED: u64 = 1 << 48;
+
+/// A write that is stranded or held back, with what its writer had seen.
+struct Unshown {
+    update: Update,
+    body: Option<Body>,
+    seen: Seen,
+}
+
+impl From<Handed> for Unshown {
+    fn from(Handed { write: Write { update, body, .. }, seen, .. }: Handed) -> Self {
+        Self { update, body, seen }
+    }
+}
 
 fn retry_key(original: UpdateId) -> String {
     format!("stranded {original}")
 }
 
 /// Refuses a stocktake that would give a wrong count if it were written again in `current`.
-fn check_stocktake(outbox: &Outbox, original: &Handed, current: &Record) -> Result<(), BadWrite> {
-    let (update, written) = (&original.write.update, &outbox.write_cursor.written);
+fn check_stocktake(outbox: &Outbox, original: &Unshown, current: &Record) -> Result<(), BadWrite> {
+    let (update, written) = (&original.update, &outbox.write_cursor.written);
     // A write does not name its device's earlier ones. After a repair, numbers alone do not tell which those are.
     let is_own_and_earlier = |id: UpdateId| {
         id.writer.device == update.id.writer.device
@@ -45,7 +62,8 @@ fn check_stocktake(outbox: &Outbox, original: &Handed, current: &Record) -> Resu
     current.check_amounts_absorbed_by(update, |id| seen.updates.has(id) || is_own_and_earlier(id), may_have_had)
 }
 
-/// The writes here that follow something lost: the device's own, and at a shelter those that it holds back.
+/// The writes here that follow something lost: the device's own, those that are stuck in its orphans, and at a shelter
+/// those that it holds back.
 #[derive(Clone, Copy)]
 pub(crate) struct StrandedWrites<'a> {
     pub local: LocalView<'a>,
@@ -53,6 +71,7 @@ pub(crate) struct StrandedWrites<'a> {
     pub membership: &'a Membership,
     pub stand_ins: &'a StandIns,
     pub waiting: &'a Waiting,
+    pub orphans: &'a Orphans,
 }
 
 impl StrandedWrites<'_> {
@@ -60,6 +79,24 @@ impl StrandedWrites<'_> {
     pub fn numbers(&self) -> BTreeSet<u64> {
         let left_over = self.local.outbox.written_off().filter(|&(id, _)| self.stand_in_for(id).is_none());
         left_over.map(|(_, number)| number).chain(self.local.outbox.stranded(self.local.heads())).collect()
+    }
+
+    /// The writes that this device has only in an orphan that no log can take, each with its number in a list.
+    fn unsigned(&self) -> impl Iterator<Item = (u64, (UpdateId, Offset))> {
+        let LocalView { log, outbox, .. } = self.local;
+        let is_elsewhere = move |id| log.heads().has(id) || outbox.get(id).is_some() || self.waiting.has_unplaced(id);
+        (FIRST_UNSIGNED..).zip(self.orphans.unsigned()).filter(move |&(_, (id, _))| !is_elsewhere(id))
+    }
+
+    fn load_unsigned(&self, (id, offset): (UpdateId, Offset)) -> Option<Unshown> {
+        let (update, body, seen) = self.orphans.load_unsigned(self.local.disk, id, offset)?;
+        Some(Unshown { update, body, seen })
+    }
+
+    /// How many stranded writes wait for a person. The outbox's writes that are `rewritten` do not.
+    pub fn count(&self, rewritten: &BTreeSet<u64>) -> u64 {
+        let unsigned = self.unsigned().filter(|&(_, (id, _))| self.stand_in_for(id).is_none());
+        (self.numbers().difference(rewritten).count() + unsigned.count()) as u64
     }
 
     pub fn list_held_back(&self, from: u64) -> Result<Stranded, Refusal> {
@@ -142,7 +179,7 @@ impl StrandedWrites<'_> {
         let originals: Vec<_> = named.into_iter().filter_map(|id| self.load_stranded_or_held_back(id)).collect();
         let mut current = Cow::Borrowed(current);
         for original in &originals {
-            let update = &original.write.update;
+            let update = &original.update;
             if self.local.outbox.with_amounts_restored.contains(&update.record()) {
                 // Every amount that it absorbed counts here, so any other is one that its writer had not seen.
                 for change in update.changes.iter().filter(|change| !change.is_amount()) {
@@ -158,7 +195,7 @@ impl StrandedWrites<'_> {
             draft.add.extend(current.counts_restarted_by(update).map(|field| (field.into(), 0)));
         }
         let (mut update, body) = draft.into_update(id, self.wall, target, &current)?;
-        originals.iter().for_each(|original| update.absorb_as(&original.write.update));
+        originals.iter().for_each(|original| update.absorb_as(&original.update));
         Ok((update, body))
     }
 
@@ -172,8 +209,8 @@ impl StrandedWrites<'_> {
         let is_stranded = |id| self.local.outbox.get(id).is_some_and(|own| stranded.contains(&own.number));
         for id in self.local.outbox.salvaged_to(record).filter(|&id| is_stranded(id) && self.stand_in_for(id).is_none())
         {
-            let Some(original) = self.local.outbox.handed(self.local.disk, id) else { continue };
-            let (update, current) = (&original.write.update, self.local.own_copy(record).unwrap_or_default());
+            let Some(original) = self.local.outbox.handed(self.local.disk, id).map(Unshown::from) else { continue };
+            let (update, current) = (&original.update, self.local.own_copy(record).unwrap_or_default());
             let amounts = Original::of(update).amounts.into_iter().map(|(field, _)| field.into_string());
             let mut fields = amounts.chain(update.amounts_written_again().map(|(field, _)| field));
             if let Some(field) = fields.find(|field| draft.recounted().any(|recounted| recounted == field))
@@ -196,11 +233,11 @@ impl StrandedWrites<'_> {
     }
 
     fn stranded_or_held_back(&self, id: UpdateId) -> Option<StrandedWrite> {
-        self.load_stranded_or_held_back(id).map(|handed| self.describe(handed.write))
+        self.load_stranded_or_held_back(id).map(|it| self.describe_parts(it.update, it.body))
     }
 
-    fn load_stranded_or_held_back(&self, id: UpdateId) -> Option<Handed> {
-        match self.local.outbox.get(id).filter(|own| self.numbers().contains(&own.number)) {
+    fn load_stranded_or_held_back(&self, id: UpdateId) -> Option<Unshown> {
+        let signed = match self.local.outbox.get(id).filter(|own| self.numbers().contains(&own.number)) {
             Some(own) => Outbox::row(self.local.disk, own.number),
             // Only a shelter rules on what it holds back.
             None if self.local.has_cache() => None,
@@ -209,7 +246,8 @@ impl StrandedWrites<'_> {
                 .held_back_writes(self.local.log)
                 .find(|&held| held == id)
                 .and_then(|_| self.waiting.load(self.local.disk, id)),
-        }
+        };
+        signed.map(Unshown::from).or_else(|| self.load_unsigned(self.unsigned().find(|(_, it)| it.0 == id)?.1))
     }
 
     /// A copy may have a key of its own, and may name a stand-in wherever the original named a write that has one.
@@ -222,7 +260,11 @@ impl StrandedWrites<'_> {
             && *edit == Edit { seen: edit.seen.clone(), key: edit.key.clone(), ..original.again }
     }
 
-    pub fn describe(&self, Write { mut update, body, .. }: Write) -> StrandedWrite {
+    pub fn describe(&self, write: Write) -> StrandedWrite {
+        self.describe_parts(write.update, write.body)
+    }
+
+    fn describe_parts(&self, mut update: Update, body: Option<Body>) -> StrandedWrite {
         let markers = update.markers();
         // Taken alone, it has no earlier amounts to absorb.
         update.changes.iter_mut().for_each(|change| change.absorbed = 0);
@@ -250,9 +292,15 @@ impl StrandedWrites<'_> {
     }
 
     pub fn list(&self, from: u64) -> Stranded {
-        let mut numbers = self.numbers().split_off(&from).into_iter();
-        let rows = numbers.by_ref().take(PAGE).filter_map(|number| Outbox::row(self.local.disk, number));
-        Stranded { writes: rows.map(|handed| self.describe(handed.write)).collect(), next: numbers.next() }
+        let own = self.numbers().into_iter().map(|number| (number, None));
+        let all = own.chain(self.unsigned().map(|(number, write)| (number, Some(write))));
+        let mut rest = all.skip_while(|&(number, _)| number < from);
+        let page = rest.by_ref().take(PAGE).filter_map(|(number, unsigned)| match unsigned {
+            Some(write) => self.load_unsigned(write),
+            None => Outbox::row(self.local.disk, number).map(Unshown::from),
+        });
+        let writes = page.map(|it| self.describe_parts(it.update, it.body)).collect();
+        Stranded { writes, next: rest.next().map(|(number, _)| number) }
     }
 }
 

@@ -3,6 +3,8 @@
 pub(crate) mod asking_writers;
 #[cfg(test)]
 mod backlog_tests;
+#[cfg(test)]
+mod copied_tests;
 mod copying;
 mod entrusted;
 mod evidence;
@@ -242,6 +244,11 @@ impl Replica {
         // A device that has started again may be heard from before its old link is known to be dead.
         let stale = self.hub.neighbours().find(|(_, member)| member.device == device).map(|(id, _)| id);
         stale.into_iter().for_each(|id| self.hang_up(id));
+        if !self.links.contains_key(&id) {
+            // It came through the old link, as it can if one folder runs on two devices. Nothing would ever dismiss a
+            // member that has no link, and as a keeper it would hold back every other member's answers.
+            return;
+        }
         self.hub.members.insert(id, Member { holds_data, room, free_mb, walker, ..Member::new(device, role) });
         self.send(id, ToMember::Remember(self.log.heads().of(device)));
         if walker {

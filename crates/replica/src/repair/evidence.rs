@@ -26,7 +26,9 @@ pub(super) struct Evidence {
 impl Evidence {
     /// The disk must still have all its intact rows.
     pub fn gather(disk: &dyn Disk, me: &Claims, damage: &Damage, damaged: &BTreeSet<Table>) -> Self {
-        if !has_trace_of_others(disk, me.device) {
+        // Any contact leaves a trace in both of these tables, so a lack of traces counts only if one of them is whole.
+        let would_have_trace = [Table::State, Table::Notices].iter().any(|table| !damaged.contains(table));
+        if would_have_trace && !has_trace_of_others(disk, me.device) {
             // It has shown only its own writes, and its outbox has all of those that are left.
             return Self { past: Seen::default(), is_complete: true, last_changes: None };
         }

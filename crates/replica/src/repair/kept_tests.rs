@@ -245,8 +245,7 @@ fn a_lone_phone_that_has_lost_a_disk_stops_catching_up_after_days_switched_off()
 }
 
 #[test]
-#[should_panic(expected = "it is not taken back")]
-fn known_bug_a_salvaged_segment_is_taken_back_with_less_free_room_than_its_size() {
+fn a_salvaged_segment_is_taken_back_with_less_free_room_than_its_size() {
     let mut bed = Testbed::new(&[Shelter, Truck]);
     let records =
         Vec::from_iter((0..400).map(|seed| bed.create(LAPTOP, json!({"name": crate::testbed::noise(seed, 60)}))));

@@ -23,6 +23,7 @@ pub(crate) mod scrub;
 pub(crate) mod spare_certificates;
 pub(crate) mod spent;
 mod unshared;
+mod unsigned;
 mod wait;
 pub(crate) mod withholding;
 
@@ -37,6 +38,7 @@ use serde::de::DeserializeOwned;
 use self::evidence::Evidence;
 pub(crate) use self::recent::RecentChanges;
 pub(crate) use self::unshared::AloneSince;
+use self::unsigned::Unsigned;
 pub(crate) use self::wait::{Awaited, RepairWait, View, awaits_lost_positions, name_lost_offsets};
 use crate::bodies::{BodyStore, Bundle, Provenance};
 use crate::client::History;
@@ -48,14 +50,14 @@ use crate::gossip::state::{GossipState, Notice};
 use crate::link::LOCAL;
 use crate::link::fault::Fault;
 use crate::log::write_proofs::Pasts;
-use crate::log::{Entry, Handed, Offset, Sealed, Segment, write_proofs};
+use crate::log::{Entry, Handed, Log, Offset, Sealed, Segment, write_proofs};
 use crate::member::{Cache, Outbox, Pinning, Recovery, Spares};
 use crate::membership::Membership;
 use crate::repair::lost_writes::LostWrites;
 use crate::storage::eviction::Use;
 use crate::storage::rows::{Rows, decode, encode, number_in};
 use crate::timers::Timer;
-use crate::version::{Span, Stream, VersionVector};
+use crate::version::{HighWaterMarks, Span, Stream, VersionVector};
 use crate::{Checks, Millis, Replica};
 
 const ORPHAN_SEGMENT: &[u8] = b"stray slice ";
@@ -244,6 +246,24 @@ fn seal_loose(disk: &mut dyn Disk) {
     disk.clear(Table::Loose, &[]);
 }
 
+/// Whether a phone or a vehicle with no room to spare can take an orphan back. The segment's new row takes the place of its
+/// old one in the same commit, and such a device's index and cache have budgets of their own. So the disk grows by the
+/// log's row for the segment, which may take up to half of the last hundredth that every other use leaves free.
+fn fits_in_reserve(disk: &dyn Disk, log: &Log, segment: &Segment) -> bool {
+    /// The row's key, its fixed fields and the store's overhead.
+    const ROW_BYTES: usize = 256;
+    /// An update's id and its position.
+    const NAME_BYTES: usize = 20;
+    // The row has each writer's last update, and may name each edit and each update that the log has had before.
+    let (mut heads, mut named) = (HighWaterMarks::default(), 0);
+    for update in &segment.updates {
+        named += usize::from(!update.is_create() || heads.has(update.id) || log.writers().may_have(update.id));
+        heads.add(update.id);
+    }
+    let growth = ROW_BYTES + encode(&(heads, &segment.needs, &segment.cut)).len() + named * NAME_BYTES;
+    disk.room() >= disk.capacity() / 200 + growth as u64
+}
+
 /// Rows that are on the disk, but not yet in the log or the hold.
 #[derive(Default)]
 pub(crate) struct Orphans {
@@ -251,6 +271,7 @@ pub(crate) struct Orphans {
     bundles: BTreeSet<BodyRange>,
     /// Bodies that have been looked for in those, in vain.
     pub lacked: BTreeSet<UpdateId>,
+    unsigned: Unsigned,
 }
 
 impl Orphans {
@@ -380,11 +401,12 @@ impl Replica {
     pub(crate) fn reclaim_orphans(&mut self) {
         let mut bytes = 0;
         for offset in self.orphans.segments.keys().copied().collect::<Vec<_>>() {
-            bytes += if bytes < BATCH_BYTES { self.reclaim_segment(offset).unwrap_or(0) } else { 0 };
+            bytes += if bytes < BATCH_BYTES { self.reclaim_segment(offset, bytes).unwrap_or(0) } else { 0 };
         }
         if bytes == 0 && !self.has_cache() {
             self.repair_wait.note_log_rebuilt(&mut self.cx, &self.log, &self.past);
         }
+        self.orphans.find_unsigned(&*self.cx.disk, &self.pasts, self.log_reset.is_long_blocked(&self.cx));
         let orphans = self.orphans.bundles.clone();
         for &body_range in &orphans {
             bytes += if bytes < BATCH_BYTES { self.reclaim_bundle(body_range).unwrap_or(0) } else { 0 };
@@ -457,8 +479,8 @@ impl Replica {
             && self.gossip.is_safe_elsewhere(&self.membership, span, self.me.role)
     }
 
-    /// Returns its size, if it is an orphan no longer.
-    fn reclaim_segment(&mut self, offset: Offset) -> Option<usize> {
+    /// Returns its size, if it is an orphan no longer. So many bytes have `moved` in this commit already.
+    fn reclaim_segment(&mut self, offset: Offset, moved: usize) -> Option<usize> {
         let (span, needs) = self.orphans.segments.get(&offset)?;
         let (span, key) = (*span, offset.to_be_bytes());
         let (is_skipped, is_needed) = (self.log.vector().has(span), !self.log.retains(span) && !self.has_passed(span));
@@ -470,8 +492,11 @@ impl Replica {
             // No peer could take a segment whose certificates are lost, nor anything that this log placed after it.
             let segment =
                 Segment::reopen(&bytes).filter(|it| self.is_read_only || it.has_known_signers(&self.membership));
-            // It is on the disk already, and takes more room only while it moves.
-            let segment = segment.filter(|_| self.make_room_for(Use::Refresh, bytes.len() as u64))?;
+            let segment = segment.filter(|segment| {
+                let can_move = (moved + bytes.len()) as u64 <= self.budget().movable_bytes();
+                self.make_room_for(Use::Refresh, bytes.len() as u64)
+                    || (can_move && self.has_cache() && fits_in_reserve(&*self.cx.disk, &self.log, segment))
+            })?;
             if is_skipped {
                 self.log.put_back(&mut *self.cx.disk, &segment, &bytes);
             } else {
