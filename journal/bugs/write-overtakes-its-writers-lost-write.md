@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** If a write that was made with a peer in range is lost before any peer has it, the device's later writes are held back until `floodline carry-on`, which writes them again. `status` says that the device is catching up after a repair. The device cannot tell that history from the one above.
 
-**Test.** In `crates/replica/src/repair/limit_tests.rs`, `a_repaired_laptops_write_depends_on_its_own_lost_write_that_had_not_settled` was an expected failure, and `a_write_after_a_lost_one_that_reached_no_other_disk_waits_for_a_person_unless_that_one_was_made_alone` plays the cost. A story cannot aim its damage at one row, so neither is a story.
+**Test.** In `crates/replica/src/repair/limit_tests.rs`, `a_repaired_laptops_write_depends_on_its_own_lost_write_that_had_not_settled` was an expected failure, and `a_write_after_a_lost_one_that_reached_no_other_disk_waits_for_a_person_unless_that_one_was_made_alone` plays the cost. A story cannot aim its damage at one row, so neither is a story. The story `truncated-phone-writes-without-its-past` now passes.
