@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-918 are fixed and 59 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
+919 are fixed and 59 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -302,7 +302,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A route that falls behind a camp of full phones gets no more news through it](far-route-falls-behind-full-phones.md)
 - [A fast clock made a silent camp's news look fresh](fast-clock-freshens-a-silent-camp.md)
 - [A fast clock showed the dead as alive](fast-clock-outranks-a-death.md)
-- [Cause.** Exports were ordered by when they were made, and by the time of the person's last change, which was capped at the exporter's present time. Both fell when the clock was put right. We first concluded that no fix could tell this from a shelter that had gone back to a backup. That overlooked the records, which still have the wrong time.](fast-export-from-before-the-upgrade.md)
+- [**Cause.** Exports were ordered by when they were made, and by the time of the person's last change, which was capped at the exporter's present time. Both fell when the clock was put right. We first concluded that no fix could tell this from a shelter that had gone back to a backup. That overlooked the records, which still have the wrong time.](fast-export-from-before-the-upgrade.md)
 - [A sheet's row for a father replaced his child of the same name and bed](father-replaces-his-child.md)
 - [Faulty hashtags were checked in](faulty-hashtags-are-a-guest.md)
 - [A fetch was lost if its phone restarted and had another hub](fetch-is-lost-at-a-restart.md)
@@ -411,6 +411,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A later camp of phones stayed a bare number](late-camp-has-no-name.md)
 - [Deleting a report that staff have accepted seems to work](late-deletion-seems-to-work.md)
 - [A late request puts an earlier version of a draft in the tray](late-draft-joins-its-changed-version.md)
+- [A repaired phone said "catching up" for as long as its records trickled in](late-listings-prolong-catching-up.md)
 - [Late news that freed thousands of writes collapsed a camp](late-news-collapsed-a-camp.md)
 - [Taking a later backup removed the alert for an undecided match](later-backup-takes-the-alert.md)
 - [A camp that was added later was missing from status and from searches](later-camp-never-listed.md)
@@ -676,7 +677,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A guest who had come back was not checked in](returned-guest-is-not-checked-in.md)
 - [Taking back "reunited" put a found woman on the missing list](reunited-cannot-be-undone.md)
 - [A different write with a used key was answered as a success](reused-key-drops-a-write.md)
-- [Fix.** An import no longer copies the expiry. A note is hidden, when it is read, if the person whom its file put it under has expired. The copies that earlier releases wrote are ignored.](revived-person-loses-her-notes.md)
+- [**Fix.** An import no longer copies the expiry. A note is hidden, when it is read, if the person whom its file put it under has expired. The copies that earlier releases wrote are ignored.](revived-person-loses-her-notes.md)
 - [A stolen shelter could end the fleet for good](revocation-cannot-be-undone.md)
 - [A revocation at a restored laptop was voided by an old annulment](revoke-after-a-restore-is-void.md)
 - [After 32 repeats, a revocation made no new ruling](revoke-after-many-repeats-does-nothing.md)

@@ -135,7 +135,8 @@ impl Replica {
             // As to a record that a lost disk wrote or may have shown, the device may still be behind its clients.
             let has_edits = || self.local().own_copy(id).is_some_and(|copy| copy.version.updates > 0);
             let awaits_copy = self.history.awaits_copy(&*self.cx.disk, &self.cache, id, self.cx.now);
-            return match awaits_copy && (self.recovery.awaits(id) || has_edits()) {
+            let is_being_taken_back = self.recovery.awaits(id) && self.recovery.is_under_way(self.cx.now);
+            return match awaits_copy && (is_being_taken_back || has_edits()) {
                 true => Err(Refusal::CatchingUp),
                 false => {
                     Ok(Reading::UnavailableHere { own_edits: self.own_edits(id), own_writes: self.own_writes(id) })

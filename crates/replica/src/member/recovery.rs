@@ -61,6 +61,16 @@ pub(crate) struct Recovery {
     postponed: BTreeMap<RecordId, u64>,
 }
 
+/// When a record was found to be one of the device's own.
+#[derive(Clone, Copy, PartialEq)]
+enum Named {
+    /// A hub listed the record, a client asked for it, or there is room for it now.
+    InTime,
+    /// A shelter named the record for a hub whose log has skipped it. A small hub learns of a few such records at each
+    /// pass, for days, so they share the wait that began when the hub reported its gap.
+    Late,
+}
+
 fn key(id: RecordId) -> Vec<u8> {
     [INCOMPLETE, &id.to_key()].concat()
 }
@@ -157,11 +167,11 @@ impl Recovery {
         disk.save(Table::State, &key(id), &(true, Trailing(deadline)));
     }
 
-    /// A hub has listed this record, or there may be room for it now. Returns whether that is news. A record that does
-    /// not fit is tried again without end, and must not begin a new wait each time.
-    fn begin_taking_back(&mut self, disk: &mut dyn Disk, id: RecordId, now: Millis) -> bool {
+    /// A hub has listed this record, or there may be room for it now. Returns whether a new wait begins. A record that
+    /// does not fit is tried again without end, and must not begin a new wait each time.
+    fn begin_taking_back(&mut self, disk: &mut dyn Disk, id: RecordId, named: Named, now: Millis) -> bool {
         let deadline = self.incomplete.get(&id).copied().flatten();
-        let is_new = deadline.is_none() && !self.postponed.contains_key(&id);
+        let is_new = named == Named::InTime && deadline.is_none() && !self.postponed.contains_key(&id);
         self.end_postponement(disk, id);
         self.insert(disk, id, deadline.or(Some(now + WAIT_FOR)));
         if is_new || self.deadline.is_none() {
@@ -246,13 +256,14 @@ impl Replica {
     pub(super) fn take_written(&mut self, page: WrittenPage) {
         let is_supplement = page.is_supplement();
         let WrittenPage { mut records, through, mut has_gap } = page;
+        let named = if is_supplement { Named::Late } else { Named::InTime };
         let mut room = 0_u64;
         records.sort_by_key(|&(id, _)| std::cmp::Reverse(id.seq));
         for (id, bytes) in records {
             let needed = room.saturating_add(room_to_take_back(&self.cache, id, bytes));
             if !self.has_cache() || self.make_room_for(Use::OwnWrite, needed) {
                 room = needed;
-                self.take_back_record(id);
+                self.take_back_record(id, named);
             } else if self.can_postpone(id) {
                 self.recovery.postpone(&mut *self.cx.disk, id, bytes);
             } else {
@@ -268,6 +279,9 @@ impl Replica {
             return;
         }
         let (mut through, before) = (through.of(self.me.device), self.recovery.accounted_for(&self.outbox));
+        if has_gap && self.recovery.incomplete.is_empty() {
+            self.recovery.wait_until(&mut *self.cx.disk, self.cx.now + WAIT_FOR);
+        }
         let is_exact = !has_gap && self.recovery.listed == self.recovery.passed;
         if before.covers(&through) {
             // This hub has no more, so the rest must wait for another.
@@ -298,7 +312,7 @@ impl Replica {
             let needed = room.saturating_add(room_to_take_back(&self.cache, id, bytes));
             if self.fits(Use::Notice, needed) {
                 room = needed;
-                self.take_back_record(id);
+                self.take_back_record(id, Named::InTime);
             }
         }
         if room > 0 {
@@ -306,8 +320,8 @@ impl Replica {
         }
     }
 
-    fn take_back_record(&mut self, id: RecordId) {
-        let is_new = self.recovery.begin_taking_back(&mut *self.cx.disk, id, self.cx.now);
+    fn take_back_record(&mut self, id: RecordId, named: Named) {
+        let is_new = self.recovery.begin_taking_back(&mut *self.cx.disk, id, named, self.cx.now);
         if self.cache.pinning(id).is_some() {
             self.cache.keep_lease(&mut self.cx, &mut self.links, id);
         } else if self.has_cache() {
@@ -328,7 +342,7 @@ impl Replica {
         let is_unlisted = !is_remembered && !self.recovery.listed.has(id);
         let is_forgotten = self.has_cache() && self.cache.cut.heads.has(id) && is_unlisted;
         if is_forgotten && !self.cache.owns(id) && self.has_room_to_spare() {
-            self.take_back_record(id);
+            self.take_back_record(id, Named::InTime);
             self.cx.timers.set(Timer::Recover, self.cx.now + Millis(1));
         }
     }
@@ -461,20 +475,31 @@ mod tests {
     #[test]
     fn a_record_that_is_listed_later_does_not_prolong_the_wait_for_an_earlier_one() {
         let (mut disk, mut recovery) = (MemoryDisk::new(1 << 20), Recovery::default());
-        recovery.begin_taking_back(&mut disk, record(1), Millis(0));
-        [1, 2].into_iter().for_each(|seq| _ = recovery.begin_taking_back(&mut disk, record(seq), Millis::hours(20)));
+        recovery.begin_taking_back(&mut disk, record(1), Named::InTime, Millis(0));
+        [1, 2]
+            .into_iter()
+            .for_each(|seq| _ = recovery.begin_taking_back(&mut disk, record(seq), Named::InTime, Millis::hours(20)));
         let recovery = Recovery::open(&disk);
         assert!(recovery.is_under_way(WAIT_FOR) && recovery.awaits(record(1)));
         assert_eq!([1, 2].map(|seq| recovery.is_worth_waiting_for(record(seq), WAIT_FOR)), [false, true]);
     }
 
     #[test]
+    fn records_that_shelters_name_one_by_one_share_the_first_wait() {
+        let (mut disk, mut recovery) = (MemoryDisk::new(1 << 20), Recovery::default());
+        recovery.begin_taking_back(&mut disk, record(1), Named::InTime, Millis(0));
+        assert!(!recovery.begin_taking_back(&mut disk, record(2), Named::Late, Millis::hours(20)));
+        assert!(recovery.is_under_way(Millis::hours(20)) && !recovery.is_under_way(WAIT_FOR));
+        assert!(recovery.awaits(record(2)));
+    }
+
+    #[test]
     fn a_record_that_never_fits_does_not_keep_the_device_catching_up() {
         let (mut disk, mut recovery) = (MemoryDisk::new(1 << 20), Recovery::default());
-        assert!(recovery.begin_taking_back(&mut disk, record(1), Millis(0)));
+        assert!(recovery.begin_taking_back(&mut disk, record(1), Named::InTime, Millis(0)));
         recovery.remove(&mut disk, record(1));
         recovery.postpone(&mut disk, record(1), 10_000);
-        assert!(!recovery.begin_taking_back(&mut disk, record(1), Millis::hours(20)));
+        assert!(!recovery.begin_taking_back(&mut disk, record(1), Named::InTime, Millis::hours(20)));
         assert!(recovery.is_under_way(Millis::hours(20)) && !recovery.is_under_way(WAIT_FOR));
     }
 }
