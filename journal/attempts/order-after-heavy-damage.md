@@ -1,7 +1,7 @@
 # Five attempts at the bugs that heavy damage leaves
 
-[The patch](order-after-heavy-damage.patch) applies to commit `12e8f139`. Each attempt is behind a name in the environment variable `TRY`, so that one build compares them. `own-writes` and `traces` have since been kept, and `in-place` with a real bound.
-Each was run against the 100 tests under `repair::` in `floodline-replica`, one of which the patch adds.
+Each attempt was behind a name in the environment variable `TRY`, so that one build compared them. `traces` has since been kept, and `in-place` with a real bound. [The patch](order-after-heavy-damage.patch) now has only `own-writes`, finished.
+Each was run against the 100 tests under `repair::` in `floodline-replica`, one of them new.
 
 | `TRY` | bug | rule | result |
 | --- | --- | --- | --- |
@@ -12,3 +12,13 @@ Each was run against the 100 tests under `repair::` in `floodline-replica`, one 
 | `in-place` | [A salvaged segment needs room](../bugs/salvaged-segment-needs-room.md) | A phone or vehicle moves the segment if it has an eighth of its size free | The bug's test passes, and no other test changes. Asking the budget for no bytes at all did not help, since the disk is already inside its reserve |
 
 With `own-writes`, `traces` and `in-place` together, 230 hostile worlds (`--harm two-losses`, seeds from 7000000) kept every promise. Of the 50 other stories that damage a disk, 49 were played without error and one ran out of time on a busy machine.
+
+## What `own-writes` costs
+
+With the patch, the bug's test and the story `truncated-phone-writes-without-its-past` pass, and the 51 other stories that damage a disk end as before.
+The patch's second test plays the cost. A laptop loses an edit that it made with a peer in range, and that the peer never got. No other shelter shows its later writes until somebody runs `floodline carry-on`.
+
+Hostile world 895 breaks `Arrives`, `Identical`, `WholeAtThree` and `Running` with the patch, and keeps every promise without it. A shelter there edits a record just before its only phone leaves and its disk is truncated. We take that edit to be what its later writes wait for, but did not trace it.
+The checker leaves a repaired device's own writes out of the past that it remembers (`Repairs`), so it demands that those later writes arrive. Keeping the rule therefore needs a checker that demands their order and allows that wait, and a review of that change.
+
+The next thing to try is narrower: depend on a lost write only if a peer is known to have had it. `receipts` tried that, and why it failed is still not known.

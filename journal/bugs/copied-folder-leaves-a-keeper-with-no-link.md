@@ -9,4 +9,4 @@ That member could be appointed a keeper. No closing link would dismiss it, and t
 
 **Fix.** `admit_member` admits nobody if the new link has gone with the old. The two copies still displace each other now and then, and nothing warns of the copy. The writes of both reach the laptop.
 
-**Test.** `two_devices_with_one_folder_hold_up_no_other_phone_and_lose_no_write` in `crates/replica/src/hub/copied_tests.rs`. Before the fix, the third phone could not read with 31 of 60 seeds of that camp.
+**Test.** `two_devices_with_one_folder_hold_up_no_other_phone_and_lose_no_write` in `crates/replica/src/hub/copied_tests.rs`. Before the fix, the third phone could not read with 31 of 60 seeds of that camp. After it, the third phone read in all of 16 runs on real processes.

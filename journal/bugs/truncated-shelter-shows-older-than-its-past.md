@@ -14,6 +14,6 @@ This is [the past that no peer in range remembers](past-that-no-peer-in-range-re
 
 **Attempts.** [Two attempts](../attempts/order-after-heavy-damage.md), waiting for `carry-on` and closing that gap, left both stories failing.
 
-**Test.** The story `truncated-phone-writes-without-its-past`, which is cut down from world 1177, passes with that fix and [the one for a device's own lost writes](write-overtakes-its-writers-lost-write.md). Of seeds 1 to 8, two failed before them and none after.
-The open story `truncated-shelter-shows-older-than-its-past` is expected to fail. So is `known_bug_a_device_keeps_its_order_in_worlds_where_damage_erases_its_past`, which has world 895. The sweep of 2,000 worlds waives `Dependencies` in that one.
+**Test.** The open stories `truncated-shelter-shows-older-than-its-past` and `truncated-phone-writes-without-its-past`, which is cut down from world 1177, are expected to fail. The second passes with [the rule for a device's own lost writes](write-overtakes-its-writers-lost-write.md), which was not kept.
+World 895 passes since the gap was closed, and the sweep of 2,000 worlds no longer waives a clause in it.
 Later changes made 1177 pass and 1228 fail. World 1228 shrinks to a truncated shelter and a wiped phone, and has not been traced further. Changes of timing have since made it pass, with no fix, and the sweep no longer excuses it.

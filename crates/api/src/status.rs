@@ -63,7 +63,7 @@ pub struct Status {
     pub only_here: u64,
     /// This device's writes that are not yet lasting.
     pub not_lasting: u64,
-    /// Those of them that follow a write lost to disk damage.
+    /// Those of them that follow a write lost to disk damage, and other devices' writes that damage has left on this disk alone.
     pub stranded: u64,
     /// At least this many of this device's writes were lost to disk damage, and no other device has brought them back.
     #[serde(default)]

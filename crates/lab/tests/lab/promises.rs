@@ -174,21 +174,16 @@ fn a_custodied_write_survives_any_two_losses_at_any_moment() {
     });
 }
 
-/// In these worlds, damage takes every trace of an update that a device had shown.
-const WORLDS_WITH_AN_ERASED_PAST: [u64; 1] = [895];
-
+/// In this world, a truncation takes every trace of the devices that a shelter had heard from.
 #[test]
-#[should_panic(expected = "[(Dependencies, [895])]")]
-fn known_bug_a_device_keeps_its_order_in_worlds_where_damage_erases_its_past() {
-    let failures = |seed| hostile::trial(seed..seed + 1, Draw::default(), || ()).unwrap().failures;
-    assert_eq!(Vec::from_iter(WORLDS_WITH_AN_ERASED_PAST.into_iter().flat_map(failures)), []);
+fn a_device_keeps_its_order_in_a_world_where_damage_erases_its_past() {
+    let trial = hostile::trial(895..896, Draw::default(), || ()).unwrap();
+    assert!(trial.failures.is_empty(), "{}", trial.verdict);
 }
 
 #[test]
 fn hostile_worlds_keep_every_promise() {
-    let mut trial = hostile::trial(0..2000, Draw::default(), || ()).unwrap();
-    // The expected failure above has that one clause of those worlds.
-    trial.failures.retain(|&clause, seeds| clause != Clause::Dependencies || *seeds != WORLDS_WITH_AN_ERASED_PAST);
+    let trial = hostile::trial(0..2000, Draw::default(), || ()).unwrap();
     assert!(trial.failures.is_empty(), "{}\nseeds: {:?}", trial.verdict, trial.failures);
     for &clause in Clause::ALL {
         assert!(trial.verdict.cases(clause) > 0, "no world put {clause:?} to the test");

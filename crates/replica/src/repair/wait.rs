@@ -184,17 +184,12 @@ impl RepairWait {
         self.remembered.positions.covers(positions)
     }
 
-    /// What a new write must depend on, since the view no longer implies it. That is all of the awaited past, the device's
-    /// own lost writes included. It leaves out the writes that never left this disk, for which the write would wait in
-    /// vain, and the device's own positions that no other disk is known to have, whose writes may be given new ones.
+    /// What a new write must depend on, since the view no longer implies it. That is all of the awaited past but what may
+    /// have been on this disk alone, for which the write would wait in vain.
     pub(super) fn past_for_a_write(&self, disk: &dyn Disk, others: Others, view: View) -> Seen {
-        let Some(Awaited { past, alone_since, .. }) = self.awaited.as_ref().filter(|_| self.is_behind(view)) else {
-            return Seen::default();
-        };
+        let Some(past) = self.past().filter(|_| self.is_behind(view)) else { return Seen::default() };
         let mut updates = past.updates.clone();
-        if let Some(alone_since) = alone_since {
-            alone_since.leave_out_unshared(&mut updates, others.me);
-        }
+        updates.retain(|writer, _| writer.device != others.me);
         updates.merge(&Settled::lasts(disk));
         let mut owed = Seen { base: self.remembered.on_other_disks(&past.base, others), updates };
         owed.base.merge(&self.remembered.positions);

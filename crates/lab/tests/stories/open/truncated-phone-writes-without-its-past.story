@@ -1,4 +1,5 @@
-# A truncation erases what a phone had shown. Its next write must still depend on that, through its own lost writes.
+# fails: Broken (Dependencies)
+# A truncation erases what a phone had shown, so its next write does not depend on that.
 camp c0 s0
 camp c0 h0
 camp c0 h1
