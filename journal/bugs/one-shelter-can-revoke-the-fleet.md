@@ -1,6 +1,6 @@
 # A stolen shelter can revoke every device
 
-Status: open
+Status: not a bug, but [a limit of the model](../../docs/threat-model.md#limits-of-the-model)
 
 **How it showed.** It is a stated limit. The fleet is then shut down until the coordinator runs `floodline reinstate` with the root key.
 
@@ -11,4 +11,4 @@ The shelter's key signs the same bytes in both, so the truck must do the same in
 A limit on how many devices one shelter may revoke has the same fault after a flood has taken a camp. A second signature would be a new step for staff, and a fleet of two shelters has nobody to give it.
 Voiding a revoked shelter's rulings would let a thief bring stolen phones back, by revoking the shelter that had revoked them.
 
-**Test.** `known_bug_one_shelter_cannot_revoke_every_device` in `crates/replica/src/membership/theft_tests.rs` is expected to fail.
+**Test.** `limit_one_shelter_cannot_revoke_every_device` in `crates/replica/src/membership/theft_tests.rs` is expected to fail.

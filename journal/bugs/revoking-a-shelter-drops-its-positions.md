@@ -1,15 +1,22 @@
-# Revoking a shelter took the camps that it had located off the map
+# Revoking a shelter took its camps off the map, and published the people whom it had made expire
 
-Status: open, partly fixed
+Status: fixed
 
 **How it showed.** An independent test of the operator's tools set a camp's position at one shelter, and revoked that shelter. The position vanished from another shelter's overview.
+A record that the shelter had made expire came back on the kiosk and in exports. If the shelter had corrected another's position, the wrong one came back with no remark.
 
-**Cause.** A revoked shelter's positions were ignored, since a thief may have set them.
+**Cause.** Whatever a revoked shelter had said was ignored, since a thief may have said it. No device can tell the two apart, so ignoring it is as often wrong as believing it.
 
-**Attempts.** Using them for camps with no other position [let a thief steer ferries](thiefs-positions-steer-the-ferry.md), and was withdrawn.
+**Attempts.** Using its positions for camps with no other [let a thief steer ferries](thiefs-positions-steer-the-ferry.md), and was withdrawn. Listing them for staff to set again left the map empty.
 
-**Fix.** They still spread, and the overview gives each as `unconfirmed_position` until another shelter sets one. The desk and `floodline overview` show the figures, and ask staff to set them again. At a shelter, one button on the overview does that. `revoke` says so too.
+**Fix.** Positions and expiries now follow the rule for a revoked device's other values: staff see them flagged, nothing acts on them unseen, and `revoke --undo-since` supplies the time of the theft.
 
-**Cost and limits.** Maps and plans leave such a position out until then.
+- The map draws such a position with the label "unconfirmed", and the overview lists it even where it replaced another. Plans ignore it.
+- A position's revision is now the time at which it was set, so its stored form is unchanged. `--undo-since` sets again those from before the theft.
+- Such an expiry keeps its person from the kiosk, paper and exports, as one does while the clock is in doubt. Staff still see the record, so a thief cannot hide a report from them.
 
-**Test.** `a_revoked_shelters_position_stays_until_there_is_another` in `crates/replica/src/encounters/tests.rs`. As an expected failure it looked in `position`, which `a_position_that_a_thief_may_have_set_is_not_given_as_sound` requires to be empty. It now looks in the new field, also at a shelter that hears of the revocation first.
+**Cost and limits.** A person whom a thief has made expire stays hidden from the public until the undo, as one whom a thief has marked does. As with edits, the time is by the stolen device's clock,
+and `always` covers one that was set back. A position that an earlier release set counts as older than any theft but `always`.
+
+**Test.** `a_revoked_shelters_positions_stay_on_the_map_and_those_from_before_the_theft_stay_in_use` and `a_revoked_shelters_expiry_keeps_a_person_from_the_public_until_it_is_undone` in `crates/lab/tests/desk`,
+and `a_revoked_shelters_correction_is_shown_beside_the_position_that_it_replaced` in `crates/replica/src/encounters/tests.rs`.

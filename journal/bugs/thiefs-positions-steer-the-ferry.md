@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** That attempt was withdrawn. A missing position is plain to see, whereas a false one misleads a ferry.
 
-**Cost and limits.** The earlier bug is open again.
+**Cost and limits.** That opened the earlier bug again, until it was fixed in another way.
 
 **Test.** `a_position_that_a_thief_may_have_set_is_not_given_as_sound` in `crates/replica/src/encounters/tests.rs`.

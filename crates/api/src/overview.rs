@@ -62,8 +62,8 @@ pub struct CampOverview {
     pub name: String,
     pub district: Option<String>,
     pub position: Option<Coordinates>,
-    /// Where a shelter that has since been revoked put the camp, until another shelter sets a position. A thief may have
-    /// set it, so plans ignore it.
+    /// Where a shelter that has since been revoked put the camp, until another shelter sets a later position. A thief
+    /// may have set it, so plans ignore it.
     #[serde(default)]
     pub unconfirmed_position: Option<Coordinates>,
     /// The devices that are enrolled there, and have not been declared lost.

@@ -159,9 +159,8 @@ fn catch_up(from: PathBuf, key: &KeyFile, output: Output) -> Result<()> {
     let later: Fleet = stamped::read(&path, "fleet")?;
     ensure!(later.root == authority.fleet.root, "{} is of another fleet than this key", path.display());
     let learnt = authority.catch_up(&later) as u64;
-    let known = authority.fleet.map.as_ref().map_or(0, |map| map.version);
     match Folder::read_map(path.parent().unwrap_or(&path)) {
-        Ok(map) if map.is_issued_by(&later.root) && map.version > known => authority.fleet.map = Some(map.into()),
+        Ok(map) if map.is_issued_by(&later.root) => authority.learn_map(map.into()),
         Err(error) if !error.is_missing() => return Err(error.into()),
         _ => {}
     }

@@ -144,8 +144,9 @@ impl Roll<'_> {
         if revoke && self.known(device).any(|it| it.role == Role::Shelter) {
             notes +=
                 "\nAny volunteers of its that turn up later are cut off too, and `floodline devices` will list them.";
-            notes += "\nPeople from PFIF files whom it withdrew stay hidden, unless --undo-since covers that. Positions that \
-                      it gave camps must be set again: `floodline overview` lists them.";
+            notes += "\nPeople whose records it made expire stay hidden from the public, unless --undo-since covers that. \
+                      Ferry plans ignore the positions that it gave camps, but for those from before --undo-since: \
+                      `floodline overview` lists them.";
         }
         ensure!(
             revoke || undo_since.is_none() || self.known(device).all(|it| !it.revoked),
@@ -220,6 +221,9 @@ impl Roll<'_> {
                 }
                 Err(error) => return Err(error),
             }
+        }
+        for position in &undone.positions {
+            self.connection.ask(Request::Locate(position.clone()))?;
         }
         Ok(undone)
     }

@@ -11,7 +11,7 @@ pub mod release;
 pub mod rows;
 pub mod time;
 pub mod timers;
-pub mod trailing;
+pub use floodline_record::trailing;
 pub mod version;
 pub mod waits;
 pub mod workers;

@@ -144,6 +144,8 @@ pub struct Entry {
     pub lacks_create: bool,
     pub disputed: bool,
     pub expired: bool,
+    /// It would have expired, but for a revocation. Either staff or a thief set the date, so only staff are shown it.
+    pub has_revoked_expiry: bool,
     /// The next time at which it may expire.
     pub expires: Option<i64>,
     /// Some of it was written on a device that has been revoked.
@@ -220,6 +222,7 @@ impl Entry {
     /// An expired entry is never shown, but its mark of "do not disclose" still protects its person.
     pub fn even_if_expired(id: EntryId, view: &RecordView, now: i64) -> Option<Self> {
         let expires = view.values(EXPIRES).filter_map(|date| instant(&text(&date.value))).filter(|&at| at > now).min();
+        let has_revoked_expiry = is_past_expiry(view, now, true);
         let (expired, view) = (has_expired(view, now), &*as_last_imported(view));
         let source = match view.kind {
             _ if id.guest.is_some() => Source::Guest,
@@ -269,6 +272,7 @@ impl Entry {
             about: view.about.filter(|_| guest.is_none()),
             disputed: is_disputed(view, "place") || Place::all(view).len() > 1,
             expired,
+            has_revoked_expiry: has_revoked_expiry && !expired,
             expires,
             revoked: own_values.into_iter().any(|value| value.revoked),
             mark: view.withheld.get(&mark).cloned().or_else(|| view.pending.contains(&mark).then(Vec::new)),
@@ -658,13 +662,19 @@ pub fn rfc_3339(seconds: i64) -> String {
 }
 
 /// Only a shelter, or the device that made a record, can give it an expiry. Otherwise any handheld could hide every report.
-/// Revoking a shelter voids its expiries for the same reason, except on people who came from another system. That system
-/// may have withdrawn them, so they stay hidden unless the shelter's edits are undone.
+/// For the same reason, staff see a record again once the device that made it expire is revoked, unless it came from another
+/// system, which may have withdrawn it. The public sees neither kind until that device's edits are undone.
 pub fn has_expired(view: &RecordView, now: i64) -> bool {
+    is_past_expiry(view, now, false)
+}
+
+fn is_past_expiry(view: &RecordView, now: i64, believes_the_revoked: bool) -> bool {
     let counts = |date: &&ValueView| {
-        let is_creators = |by: UpdateId| by == view.id || (by.writer.device == view.id.writer.device && !date.revoked);
+        let is_creators = |by: UpdateId| {
+            by == view.id || (by.writer.device == view.id.writer.device && (believes_the_revoked || !date.revoked))
+        };
         date.by_shelter
-            || (date.by_revoked_shelter && was_created_from_pfif(view))
+            || (date.by_revoked_shelter && (believes_the_revoked || was_created_from_pfif(view)))
             || date.stands_for.or(first_writer(view, EXPIRES, date)).is_some_and(is_creators)
     };
     let has_passed = |date: &ValueView| instant(&text(&date.value)).is_some_and(|at| at <= now);

@@ -230,11 +230,13 @@ impl Screen {
     }
 }
 
-/// Whether some entry of this one's person has expired by the latest time that it may be. Staff still see such a person.
+/// Whether some entry of this one's person has expired by the latest time that it may be, or on a revoked device's word.
+/// Staff still see such a person.
 fn may_have_expired(device: &Device, graph: &Graph, id: &EntryId) -> bool {
     let time = device.handle.time();
     let mut own = graph.possibly(id).into_iter().filter_map(|id| graph.get(id));
-    time.latest > graph.now().saturating_add(FUTURE_S) && own.any(|entry| entry.may_expire_by(time.latest))
+    let may_be_later = time.latest > graph.now().saturating_add(FUTURE_S);
+    own.any(|entry| entry.has_revoked_expiry || (may_be_later && entry.may_expire_by(time.latest)))
 }
 
 /// Why staff must not tell a searcher of an entry.

@@ -43,9 +43,9 @@ impl std::str::FromStr for Role {
 #[error("a role is handheld, shelter, truck or drone")]
 pub struct UnknownRole;
 
-/// An index into the fleet's list of camps.
+/// A founding camp's index in the fleet's list of camps. A later camp's number is drawn from its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct CampId(pub u16);
+pub struct CampId(pub u32);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claims {

@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use floodline_record::DeviceId;
+use floodline_record::trailing::Trailing;
 use serde::{Deserialize, Serialize};
 
-use crate::{CampId, Claims, PublicKey, Role, SecretKey, Signature};
+use crate::{CampId, Claims, Lineage, PublicKey, Role, SecretKey, Signature};
 
 const PURPOSE: &str = "district map";
 /// One active publisher and two standbys, so that a district is still heard after any two losses.
@@ -94,7 +95,7 @@ pub struct MappedCamp {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DistrictMap {
-    /// A map with a higher version replaces one with a lower.
+    /// Of two changes to one camp or vehicle, that of the map with the higher version stands.
     pub version: u64,
     pub districts: Vec<District>,
     pub camps: BTreeMap<CampId, MappedCamp>,
@@ -180,19 +181,21 @@ impl DistrictMap {
 pub struct SignedMap {
     pub map: DistrictMap,
     pub signature: Signature,
+    pub lineage: Trailing<Lineage>,
 }
 
-fn bytes(map: &DistrictMap) -> Vec<u8> {
-    postcard::to_stdvec(map).expect("a map always encodes")
+fn bytes(map: &DistrictMap, lineage: &Trailing<Lineage>) -> Vec<u8> {
+    postcard::to_stdvec(&(map, lineage)).expect("a map always encodes")
 }
 
 impl SignedMap {
-    pub(crate) fn sign(map: DistrictMap, root: &SecretKey) -> Self {
-        Self { signature: root.sign(PURPOSE, &bytes(&map)), map }
+    pub(crate) fn sign(map: DistrictMap, lineage: Option<Lineage>, root: &SecretKey) -> Self {
+        let lineage = Trailing(lineage);
+        Self { signature: root.sign(PURPOSE, &bytes(&map, &lineage)), map, lineage }
     }
 
     pub fn is_issued_by(&self, root: &PublicKey) -> bool {
-        root.verifies(PURPOSE, &bytes(&self.map), &self.signature)
+        root.verifies(PURPOSE, &bytes(&self.map, &self.lineage), &self.signature)
     }
 }
 

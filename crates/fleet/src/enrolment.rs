@@ -9,16 +9,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::delegation::{SHARES, SPLIT};
 use crate::{
-    CampId, Certificate, Claims, Delegation, DelegationError, DistrictMap, Members, PublicKey, Role, SecretKey,
-    Signature, SignedMap, witness_tag,
+    CampId, Certificate, Claims, Delegation, DelegationError, DistrictMap, Lineage, Members, PublicKey, Role,
+    SecretKey, Signature, SignedMap, witness_tag,
 };
 
 /// The numbers of devices that are enrolled after the founders. Volunteers have the numbers above these.
 const LATER_NUMBERS: Range<u32> = 1 << 20..1 << 31;
 /// How many numbers a later device passes over because their witness tags are taken. A huge fleet may have no tag free.
 const DRAWS_FOR_A_TAG: usize = 64;
-/// The least number of a camp that is added after the founders' camps.
-const FIRST_LATER_CAMP: u16 = 1 << 12;
+/// The numbers of camps that are added after the founders' camps.
+const LATER_CAMPS: Range<u32> = 1 << 16..u32::MAX;
+/// Those that earlier releases drew for them.
+const SHORT_CAMPS: Range<u32> = 1 << 12..(1 << 16) - 1;
 /// Marks a share that is free. No device has this number.
 const NOBODY: DeviceId = DeviceId(0);
 
@@ -58,44 +60,63 @@ impl Fleet {
 
     /// Whether this is the number of a camp that was added after the founders, and was numbered by its position.
     pub fn is_later_position(&self, camp: CampId) -> bool {
-        camp.0 < FIRST_LATER_CAMP && !self.is_founding_camp(camp)
+        camp.0 < SHORT_CAMPS.start && !self.is_founding_camp(camp)
+    }
+
+    /// Whether this is the number of a camp that an earlier release added after the founders.
+    pub fn is_added_by_earlier_release(&self, camp: CampId) -> bool {
+        camp.0 < LATER_CAMPS.start && !self.is_founding_camp(camp)
     }
 
     /// Those camps, as far as this list has devices in them, with their names.
-    pub fn later_camps_numbered_by_position(&self) -> BTreeMap<CampId, String> {
+    pub fn camps_added_by_earlier_releases(&self) -> BTreeMap<CampId, String> {
         let later = self.members.values().filter(|it| it.claims.device.0 > self.founders);
         let camps: BTreeSet<_> = later.filter_map(|it| it.claims.camp).collect();
-        let positional = camps.into_iter().filter(|&camp| self.is_later_position(camp));
-        positional.filter_map(|camp| Some((camp, self.camp_name(camp)?.clone()))).collect()
+        let added = camps.into_iter().filter(|&camp| self.is_added_by_earlier_release(camp));
+        added.filter_map(|camp| Some((camp, self.camp_name(camp)?.clone()))).collect()
     }
 
     pub fn camp_name(&self, camp: CampId) -> Option<&String> {
-        let drawn = || drawn_camp_numbers(&self.camps).find(|&(number, _)| number == camp).map(|(_, name)| name);
-        self.camps.get(usize::from(camp.0)).or_else(drawn)
+        let draws = if LATER_CAMPS.contains(&camp.0) { long_draws } else { short_draws };
+        let drawn = || drawn_camp_numbers(&self.camps, draws).find(|&(number, _)| number == camp).map(|(_, name)| name);
+        self.camps.get(camp.0 as usize).or_else(drawn)
     }
 }
 
 /// The number of a camp that is added after the first enrolment. It is drawn from the name, so that every copy of the
-/// fleet's key gives the same one, whichever other camps it knows of.
+/// fleet's key gives the same one, whichever other camps it knows of. Two names draw one number once in four billion times.
 pub fn later_camp_number(name: &str) -> CampId {
-    later_camp_numbers(name)[0]
+    long_draws(name)[0]
 }
 
-/// That number, and then the others that the name falls back on if it is taken.
-pub fn later_camp_numbers(name: &str) -> [CampId; 8] {
-    let hash = blake3::derive_key("floodline 1 camp number", name.to_lowercase().as_bytes());
+/// Whether this release or an earlier one may have drawn that number from the name.
+pub fn is_drawn_from(camp: CampId, name: &str) -> bool {
+    long_draws(name).contains(&camp) || short_draws(name).contains(&camp)
+}
+
+/// A name's number, and then the others that it falls back on if that is taken.
+type Draws = [CampId; 8];
+
+fn draws(context: &str, name: &str, among: Range<u32>) -> Draws {
+    let hash = blake3::derive_key(context, name.to_lowercase().as_bytes());
     let (draws, _) = hash.as_chunks();
-    std::array::from_fn(|at| {
-        CampId(FIRST_LATER_CAMP + (u32::from_le_bytes(draws[at]) % u32::from(u16::MAX - FIRST_LATER_CAMP)) as u16)
-    })
+    std::array::from_fn(|at| CampId(among.start + u32::from_le_bytes(draws[at]) % (among.end - among.start)))
+}
+
+fn long_draws(name: &str) -> Draws {
+    draws("floodline 2 camp number", name, LATER_CAMPS)
+}
+
+fn short_draws(name: &str) -> Draws {
+    draws("floodline 1 camp number", name, SHORT_CAMPS)
 }
 
 /// Gives each name the first of its numbers that no earlier name in the list has. Founding camps take part, though they
 /// use their positions, so that the result depends on nothing but the list.
-fn drawn_camp_numbers(camps: &[String]) -> impl Iterator<Item = (CampId, &String)> {
+fn drawn_camp_numbers(camps: &[String], draws: fn(&str) -> Draws) -> impl Iterator<Item = (CampId, &String)> {
     let mut taken = BTreeSet::new();
     camps.iter().map(move |name| {
-        let draws = later_camp_numbers(name);
+        let draws = draws(name);
         (draws.into_iter().find(|&draw| taken.insert(draw)).unwrap_or(draws[0]), name)
     })
 }
@@ -158,7 +179,20 @@ impl Authority {
     /// Signs a map, with its version raised above the last one's if need be. Devices enrolled from now on start with it.
     pub fn issue_map(&mut self, mut map: DistrictMap) -> Arc<SignedMap> {
         map.version = map.version.max(self.fleet.map.as_ref().map_or(0, |last| last.version) + 1);
-        self.fleet.map.insert(Arc::new(SignedMap::sign(map, &self.secret))).clone()
+        let lineage = self.fleet.map.as_ref().map(|last| Lineage::of(&map, last));
+        self.fleet.map.insert(Arc::new(SignedMap::sign(map, lineage, &self.secret))).clone()
+    }
+
+    /// Takes in the changes in a map that another copy of this key has issued.
+    pub fn learn_map(&mut self, other: Arc<SignedMap>) {
+        let own = self.fleet.map.take().unwrap_or_else(|| other.clone());
+        let (earlier, later) = if own.version < other.version { (own, other) } else { (other, own) };
+        self.fleet.map = Some(if earlier.has_news_for(&later) {
+            let (map, lineage) = later.merged_with([&*earlier]);
+            Arc::new(SignedMap::sign(DistrictMap { version: map.version + 1, ..map }, Some(lineage), &self.secret))
+        } else {
+            later
+        });
     }
 
     /// Issues a map, and gives it to devices that have just been enrolled together.
@@ -201,11 +235,15 @@ impl Authority {
         let before = self.fleet.members.len();
         // Drawn numbers depend on the order of the list, so those camps stay in the order in which they were added.
         let (mut by_position, mut drawn) = (BTreeMap::new(), Vec::new());
-        for fleet in [later, &self.fleet] {
-            let (numbers, names) = (fleet.camp_numbers(), (0..).map(CampId).zip(&fleet.camps));
-            by_position.extend(names.filter(|(position, _)| numbers.contains(position)));
-            for (_, name) in drawn_camp_numbers(&fleet.camps).filter(|(number, _)| numbers.contains(number)) {
-                drawn.extend((!drawn.contains(&name)).then_some(name));
+        let fleets = [later, &self.fleet].map(|fleet| (fleet.camp_numbers(), &fleet.camps));
+        for (numbers, camps) in &fleets {
+            by_position.extend((0..).map(CampId).zip(*camps).filter(|(position, _)| numbers.contains(position)));
+        }
+        for draws in [short_draws, long_draws] {
+            for (numbers, camps) in &fleets {
+                for (_, name) in drawn_camp_numbers(camps, draws).filter(|(number, _)| numbers.contains(number)) {
+                    drawn.extend((!drawn.contains(&name)).then_some(name));
+                }
             }
         }
         self.fleet.camps = by_position.into_values().chain(drawn).cloned().collect();
@@ -267,14 +305,15 @@ impl Authority {
             camps.push(name);
             camps.len() - 1
         });
-        // Earlier releases numbered later camps by their positions too.
-        let position = CampId(index as u16);
-        let is_in_use = || self.fleet.members.values().any(|member| member.claims.camp == Some(position));
-        if self.fleet.founders == 0 || is_in_use() {
-            position
-        } else {
-            drawn_camp_numbers(&self.fleet.camps).nth(index).expect("the camp is in the list").0
+        // A camp that an earlier release added keeps its position, or its short number.
+        let position = CampId(index as u32);
+        if self.fleet.founders == 0 {
+            return position;
         }
+        let [short, long] = [short_draws, long_draws]
+            .map(|draws| drawn_camp_numbers(camps, draws).nth(index).expect("the camp is in the list").0);
+        let is_in_use = |&camp: &CampId| self.fleet.members.values().any(|member| member.claims.camp == Some(camp));
+        [position, short].into_iter().find(is_in_use).unwrap_or(long)
     }
 }
 
@@ -294,22 +333,49 @@ mod tests {
         assert_eq!(BTreeSet::from_iter(authority.fleet.members.keys().copied().map(witness_tag)).len(), 1000);
     }
 
-    #[test]
-    #[should_panic(expected = "two camps have one number")]
-    fn known_bug_two_copies_of_the_key_give_two_new_camps_different_numbers() {
+    fn laptop(camp: &str) -> Applicant {
+        let seed = *blake3::hash(camp.as_bytes()).as_bytes();
+        Applicant { name: camp.into(), role: Role::Shelter, camp: Some(camp.into()), seed }
+    }
+
+    fn founded() -> Authority {
+        let mut key = Authority::found("valley", Timestamp(0), [255; 32]);
+        key.enrol([laptop("Weir")]);
+        key
+    }
+
+    fn add(key: &mut Authority, camp: &str) -> CampId {
+        key.enrol([laptop(camp)])[0].certificate.claims.camp.unwrap()
+    }
+
+    fn names_with_one_short_number() -> [String; 2] {
         let mut names = BTreeMap::new();
-        let clash = |name: String| Some([names.insert(later_camp_number(&name), name.clone())?, name]);
-        let [one, other] = (0..u16::MAX).map(|n| format!("Ford {n}")).find_map(clash).unwrap().map(|camp| {
-            let laptop = |camp: &str| Applicant {
-                name: camp.into(),
-                role: Role::Shelter,
-                camp: Some(camp.into()),
-                seed: [camp.len() as u8; 32],
-            };
-            let mut copy = Authority::found("valley", Timestamp(0), [255; 32]);
-            copy.enrol([laptop("Weir")]);
-            copy.enrol([laptop(&camp)])[0].certificate.claims.camp
-        });
+        let clash = |name: String| Some([names.insert(short_draws(&name)[0], name.clone())?, name]);
+        (0..u16::MAX).map(|n| format!("Ford {n}")).find_map(clash).unwrap()
+    }
+
+    #[test]
+    fn two_copies_of_the_key_give_two_new_camps_different_numbers() {
+        let [one, other] = names_with_one_short_number().map(|camp| add(&mut founded(), &camp));
         assert_ne!(one, other, "two camps have one number");
+        let numbers = BTreeSet::from_iter((0..5000).map(|n| later_camp_number(&format!("Ford {n}"))));
+        assert_eq!(numbers.len(), 5000);
+    }
+
+    #[test]
+    fn a_camp_with_a_short_number_keeps_it_in_a_key_that_has_added_others() {
+        let ([old, new], mut earlier, mut stale) = (names_with_one_short_number(), founded(), founded());
+        let short = short_draws(&old)[0];
+        let mut claims = earlier.enrol([laptop(&old)]).remove(0).certificate.claims;
+        claims.camp = Some(short);
+        earlier.fleet.members.insert(Certificate::issue(claims, &earlier.secret, None));
+
+        let long = add(&mut stale, &new);
+        earlier.catch_up(&stale.fleet);
+        stale.catch_up(&earlier.fleet);
+        for mut key in [earlier, stale] {
+            assert_eq!([add(&mut key, &old), add(&mut key, &new)], [short, long]);
+            assert_eq!([short, long].map(|camp| key.fleet.camp_name(camp)), [Some(&old), Some(&new)]);
+        }
     }
 }

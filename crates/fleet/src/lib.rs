@@ -5,6 +5,7 @@ mod delegation;
 mod districts;
 mod enrolment;
 mod keys;
+mod lineage;
 mod members;
 
 pub use certificate::{CampId, Certificate, Claims, Role, UnknownRole, are_alike, is_good_name, letters};
@@ -13,6 +14,7 @@ pub use districts::{
     District, DistrictId, DistrictMap, MappedCamp, PUBLISHERS, Position, SignedMap, TooManyDistricts, WITNESS_BITS,
     edition_alias, witness_tag,
 };
-pub use enrolment::{Applicant, Authority, Enrolment, Fleet, later_camp_number, later_camp_numbers};
+pub use enrolment::{Applicant, Authority, Enrolment, Fleet, is_drawn_from, later_camp_number};
 pub use keys::{PublicKey, SecretKey, Signature};
+pub use lineage::Lineage;
 pub use members::Members;

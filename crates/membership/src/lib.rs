@@ -11,8 +11,8 @@ use floodline_context::fault::Fault;
 use floodline_context::time::ClockDoubts;
 use floodline_context::version::Stream;
 use floodline_fleet::{
-    CampId, Certificate, Claims, DistrictId, Enrolment, Fleet, PublicKey, Role, Signature, SignedMap, are_alike,
-    edition_alias, is_good_name, later_camp_number, later_camp_numbers, letters,
+    CampId, Certificate, Claims, DistrictId, DistrictMap, Enrolment, Fleet, PublicKey, Role, Signature, SignedMap,
+    are_alike, edition_alias, is_drawn_from, is_good_name, later_camp_number, letters,
 };
 use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
@@ -38,9 +38,10 @@ impl Site {
 pub struct Membership {
     pub fleet: Arc<Fleet>,
     pub checks: Checks,
-    /// The latest district map on the gossip state.
-    pub map: Option<Arc<SignedMap>>,
-    /// Earlier maps that certify a publisher which their successors left out, by the numbers in their pins.
+    /// The district map that is in force. It merges the latest one with the superseded ones.
+    pub map: Option<Arc<DistrictMap>>,
+    pub latest_map: Option<Arc<SignedMap>>,
+    /// Earlier maps with a change or a publisher that their successors left out, by the numbers in their pins.
     pub superseded_maps: BTreeMap<DeviceId, Arc<SignedMap>>,
     /// The level of border carriers' calls that each publisher has announced.
     pub border_levels: BTreeMap<DeviceId, u8>,
@@ -50,12 +51,12 @@ pub struct Membership {
     pub forked: BTreeSet<Stream>,
     /// The camps of the devices in `fleet`.
     camps: BTreeSet<CampId>,
-    /// The names of the camps that were added later and numbered by position, as release `0d8df1a` did. A copy of the
-    /// fleet's key that has not heard of such a camp gives it a second number, which is drawn from the name.
-    positional_camps: BTreeMap<CampId, String>,
-    /// The names that other later camps have announced. Each agrees with its camp's number.
-    announced_camps: BTreeMap<CampId, String>,
-    /// From the second number of each of the `positional_camps` to its first.
+    /// The name that each device of a later camp has announced for it.
+    announced_camps: BTreeMap<DeviceId, String>,
+    /// The names of later camps, from those and from `fleet`.
+    camp_names: BTreeMap<CampId, String>,
+    /// From a camp's later numbers to its first. A copy of the fleet's key that has not heard of a camp which an earlier
+    /// release added gives it a second number.
     camp_aliases: BTreeMap<CampId, CampId>,
     /// Devices enrolled after this one.
     later: BTreeMap<DeviceId, Certificate>,
@@ -82,9 +83,10 @@ impl Membership {
             fleet: enrolment.fleet.clone(),
             checks,
             map: None,
+            latest_map: None,
             superseded_maps: BTreeMap::new(),
             camps: enrolment.fleet.camp_numbers(),
-            positional_camps: enrolment.fleet.later_camps_numbered_by_position(),
+            camp_names: BTreeMap::new(),
             border_levels: BTreeMap::new(),
             clock_doubts: BTreeMap::new(),
             forked: BTreeSet::new(),
@@ -207,29 +209,41 @@ impl Membership {
     /// unless it has heard another do so. Any one that was chosen might never be switched on.
     pub fn camp_name_to_announce(&self, me: &Claims) -> Option<String> {
         let camp = me.camp.filter(|&camp| !self.fleet.is_founding_camp(camp))?;
-        let is_needed = me.role == Role::Shelter
-            || !(self.announced_camps.contains_key(&camp) || self.fleet.is_later_position(camp));
-        self.fleet.camp_name(camp).filter(|_| is_needed).cloned()
+        let is_announced = || self.announced_camps.keys().any(|&author| self.word_on_camp(author) == Some(camp));
+        self.fleet.camp_name(camp).filter(|_| me.role == Role::Shelter || !is_announced()).cloned()
     }
 
     /// A device has announced the name of its camp. Returns whether two sites may have become one.
     pub fn name_camp_of(&mut self, author: DeviceId, name: String) -> bool {
-        let Some(&Claims { camp: Some(camp), role, .. }) = self.get(author).filter(|_| is_good_name(&name)) else {
+        let Some(camp) = self.camp_of(author).filter(|_| is_good_name(&name)) else { return false };
+        if !is_drawn_from(camp, &name) && !self.fleet.is_later_position(camp) {
             return false;
-        };
+        }
         self.revision += 1;
-        if later_camp_numbers(&name).contains(&camp) {
-            self.announced_camps.entry(camp).or_insert(name);
-            return false;
+        self.announced_camps.insert(author, name);
+        let aliases = self.camp_aliases.clone();
+        self.count_sites();
+        self.camp_aliases != aliases
+    }
+
+    /// The camp for which this device's announcement counts. Nothing proves the name of a camp that is numbered by
+    /// position, so a revoked device's word is not taken for one.
+    fn word_on_camp(&self, author: DeviceId) -> Option<CampId> {
+        self.camp_of(author).filter(|&camp| !(self.is_revoked(author) && self.fleet.is_later_position(camp)))
+    }
+
+    /// Camps with one name are one camp. The coordinator's list goes ahead of a shelter's word, and that of any other.
+    fn name_camps(&mut self) {
+        let mut words = Vec::from_iter(&self.announced_camps);
+        words.sort_by_key(|&(&author, _)| (self.get(author).map(|it| it.role == Role::Shelter), Reverse(author)));
+        let words = words.into_iter().filter_map(|(&author, name)| Some((self.word_on_camp(author)?, name.clone())));
+        let names: BTreeMap<_, _> = words.chain(self.fleet.camps_added_by_earlier_releases()).collect();
+        self.camp_aliases.clear();
+        for (&camp, name) in names.iter().filter(|&(&camp, _)| self.fleet.is_added_by_earlier_release(camp)) {
+            let first = *self.camp_aliases.entry(later_camp_number(name)).or_insert(camp);
+            self.camp_aliases.extend((first != camp).then_some((camp, first)));
         }
-        // Nothing proves the name of a camp that is numbered by position, so only a shelter's word is taken for it.
-        let is_news =
-            role == Role::Shelter && self.fleet.is_later_position(camp) && !self.positional_camps.contains_key(&camp);
-        if is_news {
-            self.positional_camps.insert(camp, name);
-            self.count_sites();
-        }
-        is_news
+        self.camp_names = names;
     }
 
     fn first_number(&self, camp: CampId) -> CampId {
@@ -242,7 +256,7 @@ impl Membership {
     }
 
     fn count_sites(&mut self) {
-        self.camp_aliases = self.positional_camps.iter().map(|(&camp, name)| (later_camp_number(name), camp)).collect();
+        self.name_camps();
         let everyone = self.certificates().map(|certificate| &certificate.claims);
         let (shelters, others): (Vec<_>, Vec<_>) =
             everyone.filter(|device| !self.is_lost(device.device)).partition(|device| device.role == Role::Shelter);
@@ -285,7 +299,15 @@ impl Membership {
 
     /// Every map on whose word an edition is valid, the latest first.
     pub fn maps(&self) -> impl Iterator<Item = &Arc<SignedMap>> {
-        self.map.iter().chain(self.superseded_maps.values())
+        self.latest_map.iter().chain(self.superseded_maps.values())
+    }
+
+    /// Works out the map that is in force, after a change to those.
+    pub fn merge_maps(&mut self) {
+        let Some(latest) = &self.latest_map else { return };
+        let signatures = floodline_context::rows::encode(&Vec::from_iter(self.maps().map(|map| map.signature)));
+        let merge = || Arc::new(latest.merged_with(self.superseded_maps.values().map(|map| &**map)).0);
+        self.map = Some(self.checks.while_in_use(&[b"merged map", &signatures], merge));
     }
 
     /// The hub of a camp's stream, or the publisher of a stream of editions.
@@ -369,8 +391,7 @@ impl Membership {
     }
 
     fn known_name(&self, camp: CampId) -> Option<&String> {
-        let name = self.positional_camps.get(&self.first_number(camp)).or_else(|| self.fleet.camp_name(camp));
-        name.or_else(|| self.announced_camps.get(&camp))
+        self.camp_names.get(&self.first_number(camp)).or_else(|| self.fleet.camp_name(camp))
     }
 
     pub fn camp_name(&self, camp: CampId) -> String {

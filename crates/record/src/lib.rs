@@ -22,6 +22,7 @@ mod rival;
 mod shape;
 mod spared;
 mod template;
+pub mod trailing;
 mod twins;
 mod update;
 

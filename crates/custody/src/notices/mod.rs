@@ -160,10 +160,11 @@ impl Notice {
     pub fn of_map(map: &SignedMap) -> Self {
         let [high, low, ..] = fingerprint(&map.signature);
         let version = map.version << 16 | u64::from(u16::from_be_bytes([high, low]));
-        Self { pin: MAP, version, content: encode(&map.map), signature: map.signature, holdings: OnceLock::new() }
+        let content = encode(&(&map.map, &map.lineage));
+        Self { pin: MAP, version, content, signature: map.signature, holdings: OnceLock::new() }
     }
 
-    /// An earlier map that still certifies some publisher. Its pin has a number that no device has.
+    /// An earlier map that has something which a later one lacks. Its pin has a number that no device has.
     fn of_superseded_map(map: &SignedMap) -> Self {
         let [a, b, c, d, ..] = fingerprint(&map.signature);
         Self { pin: (Topic::Map, edition_alias(DeviceId(u32::from_be_bytes([a, b, c, d])))), ..Self::of_map(map) }
@@ -172,7 +173,8 @@ impl Notice {
     /// The map in this notice, if the fleet's key signed it.
     fn verified_map(&self, membership: &Membership) -> Result<Arc<SignedMap>, Fault> {
         membership.checks.once(&[b"map", &encode(self)], || {
-            let map = SignedMap { map: decode(&self.content).ok_or(Fault::Garbled)?, signature: self.signature };
+            let (map, lineage) = decode(&self.content).ok_or(Fault::Garbled)?;
+            let map = SignedMap { map, signature: self.signature, lineage };
             if [Self::of_map(&map), Self::of_superseded_map(&map)].contains(self)
                 && map.is_issued_by(&membership.fleet.root)
             {
@@ -318,20 +320,33 @@ impl GossipState {
             if notice.version > gossip.version(MAP) {
                 gossip.notices.insert(MAP, notice);
                 gossip.adopt_map(membership, map);
+            } else if membership
+                .latest_map
+                .as_ref()
+                .is_some_and(|it| it.signature != map.signature && map.has_news_for(it))
+            {
+                gossip.keep_superseded_map(membership, map);
+                membership.merge_maps();
             }
         }
         gossip.read_audiences(membership);
         gossip
     }
 
-    /// A map from an old copy of the fleet's key may leave out a publisher. The last map is then kept and passed on too,
-    /// since that publisher's editions, and all that depends on them, could otherwise never be taken.
+    /// A map from an old copy of the fleet's key may leave out a change, or a publisher whose editions must stay valid.
+    /// The last map is then kept and passed on too.
     fn adopt_map(&mut self, membership: &mut Membership, map: Arc<SignedMap>) {
-        if let Some(last) = membership.map.replace(map.clone()).filter(|last| !map.certifies_all_of(last)) {
-            let notice = Notice::of_superseded_map(&last);
-            membership.superseded_maps.insert(notice.pin.1, last);
-            self.notices.insert(notice.pin, Arc::new(notice));
+        let last = membership.latest_map.replace(map.clone());
+        if let Some(last) = last.filter(|last| last.has_news_for(&map) || !map.certifies_all_of(last)) {
+            self.keep_superseded_map(membership, last);
         }
+        membership.merge_maps();
+    }
+
+    fn keep_superseded_map(&mut self, membership: &mut Membership, map: Arc<SignedMap>) {
+        let notice = Notice::of_superseded_map(&map);
+        membership.superseded_maps.insert(notice.pin.1, map);
+        self.notices.insert(notice.pin, Arc::new(notice));
     }
 
     fn read_audiences(&mut self, membership: &Membership) {
@@ -449,7 +464,10 @@ impl GossipState {
             (Content::Map, _) => {
                 match self.notices[&(topic, author)].verified_map(membership) {
                     Ok(map) if (topic, author) == MAP => self.adopt_map(membership, map),
-                    map => membership.superseded_maps.extend(map.map(|map| (author, map))),
+                    map => {
+                        membership.superseded_maps.extend(map.map(|map| (author, map)));
+                        membership.merge_maps();
+                    }
                 }
                 self.read_audiences(membership);
                 false

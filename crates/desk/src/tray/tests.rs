@@ -191,7 +191,7 @@ fn a_tray_from_before_versions_keeps_its_items_and_its_memory() {
 
 #[test]
 #[should_panic(expected = "the visitor is shut out")]
-fn known_bug_a_stranger_with_any_number_of_addresses_leaves_a_place_for_a_visitor() {
+fn limit_a_stranger_with_any_number_of_addresses_leaves_a_place_for_a_visitor() {
     with_rows(1 << 30, |rows| {
         (0..MAX_WAITING).for_each(|address| _ = send(rows, address, address));
         assert!(send(rows, MAX_WAITING, MAX_WAITING), "the visitor is shut out");

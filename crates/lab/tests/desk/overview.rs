@@ -153,3 +153,22 @@ fn totals_follow_a_revocation_at_once() {
     let page = north.page("/overview/totals").text();
     assert!(page.contains("North 2 0 0 0 "), "{page}");
 }
+
+#[test]
+fn a_revoked_shelters_positions_stay_on_the_map_and_those_from_before_the_theft_stay_in_use() {
+    let (mut north, south) = Laptop::two_camps();
+    south.says(&["locate", "South", "9.5", "76.25"]);
+    north.exchange_with(&south);
+    let camp = || {
+        let overview: serde_json::Value = serde_json::from_str(&north.says(&["overview", "--json"])).unwrap();
+        ["position", "unconfirmed_position"].map(|field| overview["camps"][1][field]["latitude"].as_f64())
+    };
+    north.says(&["revoke", "south", "--yes", "--undo-since", "3h"]);
+    assert_eq!(camp(), [None, Some(9.5)]);
+    assert!(north.page("/overview").text().contains("South · unconfirmed"));
+    let set_by = jiff::Timestamp::now().as_second();
+    until("a second has passed", || jiff::Timestamp::now().as_second() > set_by);
+    let theft = jiff::Timestamp::from_second(set_by + 1).unwrap().to_string();
+    north.says(&["revoke", "south", "--yes", "--undo-since", &theft]);
+    assert_eq!(camp(), [Some(9.5), None]);
+}

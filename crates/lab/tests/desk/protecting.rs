@@ -85,7 +85,7 @@ fn staff_are_told_when_the_device_cannot_tell_whom_a_mark_covers() {
 
 #[test]
 #[should_panic(expected = "an unmarked stranger is hidden")]
-fn known_bug_a_mark_hides_no_stranger_with_a_like_name() {
+fn limit_a_mark_hides_no_stranger_with_a_like_name() {
     let laptop = Laptop::start();
     marked(&laptop, "Lucia Ferreira", 30);
     assert_eq!(leaks(&laptop, "Luzia Ferreira", 38), [true; 4], "an unmarked stranger is hidden");
@@ -189,6 +189,26 @@ fn the_kiosk_gives_no_place_that_a_revoked_device_wrote() {
     assert!(laptop.kiosk("Grace Achebe").contains("Old quarry"));
     laptop.says(&["revoke", &sighting.writer.device.to_string(), "--yes"]);
     assert!(laptop.kiosk("Grace Achebe").contains("Grace Achebe Ask at the desk"));
+}
+
+#[test]
+fn a_revoked_shelters_expiry_keeps_a_person_from_the_public_until_it_is_undone() {
+    let (mut north, south) = Laptop::two_camps();
+    let report = south.report(&[("name", "Ana Ruiz"), ("age", "40"), ("place", "Ford")]);
+    south.sighting_of(report, &[("name", "Ana Ruiz"), ("age", "40"), ("place", "Ferry hall")]);
+    south.edit(report, json!({ "set": { "expires": "2001-01-01T00:00:00Z" } }));
+    north.exchange_with(&south);
+    let is_public = || {
+        let exported = north.says(&["export", "people"]).contains("Ana Ruiz");
+        assert_eq!(north.kiosk("Ana Ruiz").contains("Ask at the desk"), exported);
+        exported
+    };
+    assert!(!is_public());
+    north.says(&["revoke", "south", "--yes"]);
+    assert!(north.page("/?q=Ana Ruiz").text().contains("Ford"), "a thief can hide a report from staff");
+    assert!(!is_public(), "the revocation has published her again");
+    north.says(&["revoke", "south", "--yes", "--undo-since", "always"]);
+    assert!(is_public());
 }
 
 #[test]

@@ -330,11 +330,11 @@ impl Replica {
                 let news =
                     news::News::new(&self.membership, self.cx.wall, &view::heard(&self.log, &self.cache)).by_camp();
                 let Self { membership, districts, gossip, log, .. } = &*self;
-                let sources = Sources { membership, districts, gossip, log, news };
+                let sources = Sources { membership, districts, gossip, log, news, wall: self.cx.wall };
                 Ok(Reply::Overview(self.encounters.overview(self.cx.now, &sources)))
             }
             Request::Locate(locate) => {
-                Positions::after(&locate, &self.me, &self.gossip, &self.membership).map(|positions| {
+                Positions::after(&locate, &self.me, self.cx.wall, &self.gossip, &self.membership).map(|positions| {
                     self.publish(Topic::Positions, &positions);
                     Reply::Done
                 })

@@ -147,7 +147,7 @@ mod tests {
         let map = authority().issue_map(DistrictMap { districts, camps, ..DistrictMap::default() });
 
         let (mut membership, written) = (Membership::new(&enrolment, Default::default()), BTreeMap::new());
-        membership.map = Some(map);
+        membership.map = Some(map.map.clone().into());
         let listed = News::new(&membership, NOW, &written).by_camp_or_district(None);
         assert_eq!(Vec::from_iter(listed.into_iter().map(|it| it.camp)), ["Hills (district)"]);
     }

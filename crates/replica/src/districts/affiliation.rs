@@ -143,7 +143,11 @@ mod tests {
     fn drive(mapped: Option<Affiliation>, camps: &[u16]) -> Vec<Option<u8>> {
         let mut vehicle = Learner::new(mapped);
         let visit = |(&camp, turn): (&u16, u64)| {
-            vehicle.vehicle_visits(Site::Camp(CampId(camp)), DistrictId(camp as u8 / 10), Millis::hours(10 * turn));
+            vehicle.vehicle_visits(
+                Site::Camp(CampId(camp.into())),
+                DistrictId(camp as u8 / 10),
+                Millis::hours(10 * turn),
+            );
             vehicle.affiliation().district().map(|it| it.0)
         };
         camps.iter().zip(0..).map(visit).collect()

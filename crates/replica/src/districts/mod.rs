@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use floodline_custody::notices::audience;
 use floodline_disk::{Disk, Table};
-use floodline_fleet::{CampId, Claims, DistrictId, Role, SignedMap};
+use floodline_fleet::{CampId, Claims, DistrictId, DistrictMap, Role};
 use floodline_record::DeviceId;
 
 pub(crate) use self::affiliation::Affiliation;
@@ -42,7 +42,7 @@ const LEARNER: &[u8] = b"district";
 
 pub(crate) struct Districts {
     me: Claims,
-    map: Option<Arc<SignedMap>>,
+    map: Option<Arc<DistrictMap>>,
     learner: Learner,
     /// As of the last review, a district that it serves cannot make writes lasting by itself.
     is_short: bool,
@@ -63,7 +63,7 @@ impl Districts {
     }
 
     /// A fleet of one district may have a map too, for its camps' positions.
-    pub fn map(&self) -> Option<&Arc<SignedMap>> {
+    pub fn map(&self) -> Option<&Arc<DistrictMap>> {
         self.map.as_ref()
     }
 
@@ -76,7 +76,7 @@ impl Districts {
 
 impl Districts {
     /// The last run cannot have gone on beyond `stopped_by`.
-    pub fn open(disk: &dyn Disk, me: &Claims, map: Option<Arc<SignedMap>>, stopped_by: Millis) -> Self {
+    pub fn open(disk: &dyn Disk, me: &Claims, map: Option<Arc<DistrictMap>>, stopped_by: Millis) -> Self {
         let mut districts = Self { me: me.clone(), map, learner: Learner::default(), is_short: false };
         if districts.is_divided() {
             districts.learner = disk.load(Table::State, LEARNER).unwrap_or_default();
@@ -86,7 +86,7 @@ impl Districts {
     }
 
     /// Takes a later map, which has been verified.
-    pub fn adopt(&mut self, cx: &mut Context, map: Option<Arc<SignedMap>>) {
+    pub fn adopt(&mut self, cx: &mut Context, map: Option<Arc<DistrictMap>>) {
         self.map = map;
         if self.is_divided() {
             self.start_from_map(cx.now);
@@ -113,7 +113,7 @@ impl Districts {
         }
     }
 
-    fn divided_map(&self) -> Option<&SignedMap> {
+    fn divided_map(&self) -> Option<&DistrictMap> {
         self.map.as_deref().filter(|map| map.is_divided())
     }
 

@@ -40,7 +40,7 @@ fn tour(bed: &mut Testbed, truck: usize, stops: &[usize]) {
 
 /// A new map, which moves a shelter's camp.
 fn redrawn(bed: &Testbed, shelter: usize, district: u8) -> Arc<SignedMap> {
-    let mut map = bed.devices[shelter].districts.map.as_ref().unwrap().map.clone();
+    let mut map = Arc::unwrap_or_clone(bed.devices[shelter].districts.map.clone().unwrap());
     map.version += 1;
     map.camps.get_mut(&bed.devices[shelter].districts.me.camp.unwrap()).unwrap().district = DistrictId(district);
     map.appoint_publishers(bed.devices.iter().map(|device| &device.districts.me));

@@ -7,7 +7,7 @@ use floodline_api::{
     SilentDevice, VehicleOverview,
 };
 use floodline_fleet::{CampId, DistrictId, Role};
-use floodline_record::DeviceId;
+use floodline_record::{DeviceId, Timestamp};
 
 use super::Encounters;
 use super::positions::Positions;
@@ -28,6 +28,7 @@ pub(crate) struct Sources<'a> {
     pub gossip: &'a GossipState,
     pub log: &'a Log,
     pub news: Vec<CampNews>,
+    pub wall: Timestamp,
 }
 
 fn age_s(at: Minutes, now: Minutes) -> u64 {
@@ -53,7 +54,7 @@ impl Encounters {
         let &Sources { membership, districts, gossip, log, .. } = sources;
         let (positions, reports) = (Positions::of_all(gossip, membership), self.state.reports.by_camp());
         let news: BTreeMap<_, _> = sources.news.iter().map(|news| (&news.camp, news.age_s)).collect();
-        let unconfirmed = Positions::unconfirmed(gossip, membership);
+        let unconfirmed = Positions::unconfirmed(gossip, membership, sources.wall);
         let coordinates = |position: floodline_fleet::Position| {
             let (latitude, longitude) = position.degrees();
             Coordinates { latitude, longitude }
@@ -64,7 +65,7 @@ impl Encounters {
             CampOverview {
                 district: district_name(districts, district),
                 position: position.map(coordinates),
-                unconfirmed_position: unconfirmed.get(camp).filter(|_| positions.get(camp).is_none()).map(coordinates),
+                unconfirmed_position: unconfirmed.get(camp).map(coordinates),
                 news_age_s: news.get(&name).copied().flatten(),
                 not_lasting: (self.me.role == Role::Shelter && district == districts.own()).then_some(0),
                 report: reports.get(&camp).map(|&(hub, at, state)| hub_report(hub, age_s(at, now), state, membership)),

@@ -238,7 +238,7 @@ mod tests {
     const TRUCK: DeviceId = DeviceId(1);
     const START: Minutes = 100_000;
 
-    fn drive(truck: &mut Reports, passes: impl IntoIterator<Item = (u16, Minutes)>) {
+    fn drive(truck: &mut Reports, passes: impl IntoIterator<Item = (u32, Minutes)>) {
         for (camp, minute) in passes {
             truck.record(TRUCK, Content::Trail(vec![Pass { camp: CampId(camp), at: START + minute }]));
         }
@@ -252,7 +252,7 @@ mod tests {
         encode(&news).len()
     }
 
-    fn trail(reports: &Reports) -> Vec<(u16, Minutes)> {
+    fn trail(reports: &Reports) -> Vec<(u32, Minutes)> {
         let Some(Content::Trail(passes)) = reports.get(TRUCK) else { return Vec::new() };
         passes.iter().map(|pass| (pass.camp.0, pass.at - START)).collect()
     }

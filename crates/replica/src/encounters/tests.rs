@@ -180,3 +180,22 @@ fn a_position_that_a_thief_may_have_set_is_not_given_as_sound() {
     bed.ask(0, Request::Locate(Locate { camp: "camp-2".into(), position }));
     assert_eq!(overview(&mut bed, 0).camps[2].position, Some(position));
 }
+
+#[test]
+fn a_revoked_shelters_correction_is_shown_beside_the_position_that_it_replaced() {
+    let mut bed = valley();
+    let at = |latitude| Coordinates { latitude, longitude: -3.5 };
+    let locate = |latitude| Request::Locate(Locate { camp: "camp-2".into(), position: at(latitude) });
+    let shown = |bed: &mut Testbed| {
+        let camp = overview(bed, 0).camps.remove(2);
+        (camp.position, camp.unconfirmed_position)
+    };
+    bed.ask(0, locate(10.0));
+    drive(&mut bed, 3, &[0, 1]);
+    bed.ask(1, locate(11.0));
+    drive(&mut bed, 3, &[1, 0]);
+    bed.ask(0, Request::Revoke(bed.devices[1].me.device));
+    assert_eq!(shown(&mut bed), (Some(at(10.0)), Some(at(11.0))));
+    bed.ask(0, locate(10.0));
+    assert_eq!(shown(&mut bed), (Some(at(10.0)), None));
+}

@@ -258,8 +258,10 @@ impl Replica {
             // The device that it was waiting for may have been declared lost.
             self.review_past();
         }
-        if pin == MAP {
+        if pin.0 == Topic::Map {
             self.districts.adopt(&mut self.cx, self.membership.map.clone());
+        }
+        if pin == MAP {
             for superseded in Vec::from_iter(self.gossip.on(Topic::Map).filter(|it| it.pin != MAP).cloned()) {
                 self.pin(superseded, Content::Map);
             }

@@ -33,14 +33,26 @@ fn a_later_camp_is_named_by_whichever_of_its_phones_is_switched_on() {
     }
 }
 
-#[test]
-#[should_panic(expected = "one camp is listed twice")]
-fn known_bug_a_camp_of_phones_that_a_stale_key_has_numbered_again_is_listed_once() {
+/// A shelter, a phone whose camp an earlier release numbered, and one that a stale key has enrolled in the same camp.
+fn numbered_twice() -> Vec<Enrolment> {
     let ((mut earlier, desk), (mut stale, _)) = (founded(), founded());
     // Release `0d8df1a` numbered later camps by position, as is still done for the founders.
     let founders = std::mem::take(&mut earlier.fleet.founders);
     let mut first = earlier.enrol([applicant(Role::Handheld, "Marsh", 1)]).remove(0);
     Arc::make_mut(&mut first.fleet).founders = founders;
-    let second = stale.enrol([applicant(Role::Handheld, "Marsh", 2)]).remove(0);
-    assert_eq!(camps_listed(vec![desk, first, second]).len(), 2, "one camp is listed twice");
+    vec![desk, first, stale.enrol([applicant(Role::Handheld, "Marsh", 2)]).remove(0)]
+}
+
+#[test]
+fn a_camp_of_phones_that_a_stale_key_has_numbered_again_is_listed_once() {
+    assert_eq!(camps_listed(numbered_twice()), ["North", "Marsh"], "one camp is listed twice");
+}
+
+#[test]
+fn a_revoked_phones_word_joins_no_two_camps() {
+    let mut bed = Testbed::of(numbered_twice());
+    [1, 2].into_iter().for_each(|phone| bed.meet(phone, 0));
+    let phone = bed.devices[1].me.device;
+    bed.devices[0].declare(phone, true).unwrap();
+    assert_eq!(bed.devices[0].membership.camps().len(), 3);
 }

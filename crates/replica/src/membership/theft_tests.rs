@@ -43,7 +43,7 @@ fn known_bug_a_hub_cannot_make_up_a_record_for_its_members() {
 
 #[test]
 #[should_panic(expected = "one shelter has shut out the fleet")]
-fn known_bug_one_shelter_cannot_revoke_every_device() {
+fn limit_one_shelter_cannot_revoke_every_device() {
     let mut bed = Testbed::new(&[Shelter, Shelter, Shelter, Truck]);
     let others = [1, 2].map(|shelter| bed.devices[shelter].me.device);
     others.into_iter().for_each(|shelter| _ = bed.devices[0].declare(shelter, true));

@@ -115,10 +115,15 @@ fn camp(camp: &CampOverview, (x, y): Point, most_not_lasting: u64) -> Markup {
     }
 }
 
+/// A position that only a revoked shelter has given is drawn too, and labelled as such.
+pub fn drawn_at(camp: &CampOverview) -> Option<Coordinates> {
+    camp.position.or(camp.unconfirmed_position)
+}
+
 pub fn of_traffic(overview: &Overview) -> Markup {
     let is_drawn = |camp: &&CampOverview| overview.camps.len() <= MAX_CAMPS || camp.district == overview.district;
     let camps = || overview.camps.iter().filter(is_drawn);
-    let Some(map) = Projection::new(camps().map(|camp| (&camp.name, camp.position))) else { return html! {} };
+    let Some(map) = Projection::new(camps().map(|camp| (&camp.name, drawn_at(camp)))) else { return html! {} };
     let at = |camp: &str| map.points.get(camp).copied();
     let legs = legs(overview);
     let busiest = legs.values().map(|&(trips, _)| trips).max().unwrap_or(1);
@@ -130,6 +135,7 @@ pub fn of_traffic(overview: &Overview) -> Markup {
         }
     }
     let label = |camp: &CampOverview| match camp.news_age_s {
+        _ if camp.position.is_none() => say!("overview.label_unconfirmed", camp = camp.name),
         Some(age) => say!("overview.label", camp = camp.name, hours = age / 3600),
         None => camp.name.clone(),
     };

@@ -63,7 +63,7 @@ fn framed(visit: &Visit, body: Markup) -> Page {
 
 async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
     let overview = visit.device.overview().await?;
-    let unplaced = overview.camps.iter().filter(|camp| camp.position.is_none()).count();
+    let unplaced = overview.camps.iter().filter(|camp| map::drawn_at(camp).is_none()).count();
     let body = html! {
         @if !is_shelter(&visit) { p.notice { (say!("overview.only_at_a_shelter")) } }
         @if unplaced > 0 { p.notice.warning { (say!("overview.unplaced", n = unplaced)) } }

@@ -25,6 +25,7 @@ use self::lost_texts::Turn;
 use crate::bodies::BodyReader;
 use crate::client::authority::{is_by_revoked, is_by_revoked_shelter, is_by_shelter, is_in_force};
 use crate::custody::holdings::{BodyRange, Lane};
+use crate::encounters::positions::Positions;
 use crate::log::Offset;
 use crate::member::LocalView;
 use crate::membership::Membership;
@@ -70,6 +71,9 @@ pub struct Undone {
     pub by_hand: Vec<(RecordId, String)>,
     /// Counts that the device added to, or took from. Only a new count can put those right.
     pub counts: Vec<(RecordId, String)>,
+    /// The positions that a revoked shelter gave camps before the theft. Each is to be set again.
+    #[serde(default)]
+    pub positions: Vec<floodline_api::Locate>,
 }
 
 /// One field of a record that has a suspect edit.
@@ -265,7 +269,11 @@ impl Undoer<'_> {
     pub fn step(&self, search: &mut Undoing) -> bool {
         let Some((pass, from)) = search.passes.iter().enumerate().find_map(|(pass, at)| Some((pass, (*at)?))) else {
             for _ in 0..STEP {
-                let Some((id, history)) = search.histories.pop_first() else { return false };
+                let Some((id, history)) = search.histories.pop_first() else {
+                    search.undone.positions =
+                        Positions::before_theft(search.device, search.since, self.lost_texts.gossip, self.membership);
+                    return false;
+                };
                 self.plan_undoing(id, &history, search);
             }
             return true;

@@ -211,7 +211,7 @@ fn among_few_shelters_a_bundle_stays_until_three_other_devices_have_it() {
 /// No shelter would take a false bundle, so no receipt ever speaks of one.
 #[test]
 #[should_panic(expected = "false bundles keep their room")]
-fn known_bug_bundles_that_no_peer_ever_accepts_make_way_for_others() {
+fn limit_bundles_that_no_peer_ever_accepts_make_way_for_others() {
     let mut carrier = Carrier::among(3);
     for false_bundle in [1, 2].map(body_range) {
         assert!(carrier.offer_bundle(false_bundle, 0.5));

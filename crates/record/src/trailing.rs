@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 const TAG: u8 = 1;
 
 /// `None` takes no bytes, so nothing may follow this field in a row or a message.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Trailing<T>(pub Option<T>);
 
 impl<T> Default for Trailing<T> {
@@ -56,7 +56,14 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Tagged<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rows::{decode, encode};
+
+    fn encode(value: &impl Serialize) -> Vec<u8> {
+        postcard::to_stdvec(value).unwrap()
+    }
+
+    fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+        postcard::from_bytes(bytes).ok()
+    }
 
     type Row = (u32, Trailing<String>);
 
