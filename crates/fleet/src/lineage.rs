@@ -207,14 +207,14 @@ mod tests {
     fn each_copys_changes_stand_and_the_later_of_two_to_one_camp_wins() {
         let [mut one, mut other] = two_copies();
         let earlier = place(&mut one, 20, &[(0, "Coast"), (1, "Delta")]);
-        let later = place(&mut other, 30, &[(0, "Isles"), (3, "coast")]);
+        let later = place(&mut other, 30, &[(0, "Isles"), (3, "delta")]);
         let (merged, _) = later.merged_with([&*earlier]);
-        assert_eq!(districts(&merged), ["Isles", "Delta", "Coast", "Coast"]);
+        assert_eq!(districts(&merged), ["Isles", "delta", "Coast", "delta"]);
         assert_eq!(earlier.merged_with([&*later]).0, merged);
 
         // The first copy goes on, and has still not heard of the other's map.
         let last = place(&mut one, 40, &[(2, "Hills")]);
-        assert_eq!(districts(&last.merged_with([&*later, &*earlier]).0), ["Isles", "Delta", "Hills", "Coast"]);
+        assert_eq!(districts(&last.merged_with([&*later, &*earlier]).0), ["Isles", "delta", "Hills", "delta"]);
     }
 
     #[test]
