@@ -195,7 +195,7 @@ fn the_kiosk_gives_no_place_that_a_revoked_device_wrote() {
 fn a_revoked_shelters_expiry_keeps_a_person_from_the_public_until_it_is_undone() {
     let (mut north, south) = Laptop::two_camps();
     let report = south.report(&[("name", "Ana Ruiz"), ("age", "40"), ("place", "Ford")]);
-    south.sighting_of(report, &[("name", "Ana Ruiz"), ("age", "40"), ("place", "Ferry hall")]);
+    south.sighting_of(report, &[("name", "Ana Ruiz"), ("age", "40"), ("status", "alive"), ("place", "Ferry hall")]);
     south.edit(report, json!({ "set": { "expires": "2001-01-01T00:00:00Z" } }));
     north.exchange_with(&south);
     let is_public = || {
