@@ -14,7 +14,7 @@ We found the causes by printing every device's tables, vector, transit and unset
 | A truck gave a full phone's write a new position at each pass, and the phone never heard that any was lasting | The truck reports the position that it has | `a_truck_does_not_give_a_write_a_new_position_at_every_pass` |
 | No receipt releases an edition in transit, and a skipped segment was dropped before any shelter had it | The vector releases no segment. Editions were never pinned, [which was a bug](bugs/edition-in-transit-dropped-without-custody.md) | `an_edition_and_a_segment_in_transit_are_each_pinned_until_they_have_custody` |
 
-**Why memory.** No receipt speaks of a copy in transit, so nobody counts on it, and a restart costs only another trip. Only a device of a divided fleet with under 32 MB of disk does this, with at most 2 MB.
+**Why memory.** No receipt speaks of a copy in transit, so nobody counts on it, and a restart costs only another trip. Only a device with under 32 MB of disk does this, with at most 2 MB. In a fleet of one district, it carries only segments so.
 We did not build the alternative, which carries one load in fragments over several trips. Each carrier on the way would have to track offsets for peers that it has never met.
 A phone that restarts on every trip still cannot carry a load that is larger than its room.
 

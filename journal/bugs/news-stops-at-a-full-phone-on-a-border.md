@@ -1,11 +1,23 @@
-# News stops at a full phone on a border
+# News stopped at a full phone where two routes meet
 
-Status: open, tried
+Status: fixed
 
-**How it shows.** Two districts meet only at a camp with no laptop. Its hub, a phone, fills and refuses segments, and news then crosses slowly or not at all.
+**How it showed.** Two districts met only at a camp with no laptop. Its hub, a phone, filled and refused segments. In one simulated province, three districts lacked about half the sightings two weeks later.
 
-**Causes.** The hub fetches segments for a carrier that cannot take them. Only a small disk counts as stalled. Each edition that is passed over restarts the wait for the next. A truck takes the same bundles at every pass.
+**The rule.** A device on a route that cannot keep up carries in transit what each of its other peers can take next, whatever its size, and whether or not the fleet is divided.
 
-**Attempt.** [A patch](../attempts/full-hub-relays.md) addresses all four. It compiles, and has never been run.
+| cause | fix | story |
+| --- | --- | --- |
+| The hub credited a border carrier with its district's own streams, and so filled the carrier's share with segments that it could never take | A need has the peer's true vector, and says whether it comes from across a border | `relay-fills-with-home-segments` |
+| Only vehicles, walkers and disks under 32 MB counted as stalled | Any full device on a route does | `large-full-hub-hardly-relays` |
+| Each segment that was passed over restarted the day's wait for the next | `Backlog` times the wait from the first refusal until the hub has caught up | `full-hub-reads-one-edition-a-day` |
+| A truck took the same delivered bundles at every short pass, ahead of the receipts that would have freed the hub | It declines them, and sends those receipts instead | `truck-takes-the-same-bundles-again` |
+| The hub asked for others' segments only once it had had all its own news, which short passes never allowed | After a day behind, it asks first. It reads what it relays, and relays what it passes over, so a segment need cross the radio only once | The same |
+| In one district, nothing was carried in memory, so a segment of 64 KB never crossed a phone with 52 KB for transit | Any small disk carries segments in memory, and lends idle room to one of the largest size | `segment-outgrows-the-only-hub-between-routes` |
+| A request names four needs, and four that no source could serve could shut out the rest | Equal needs are merged, and the others draw lots | The unit test `needs_that_no_source_can_serve_do_not_shut_out_the_rest` |
 
-**Tests.** The stories `relay-fills-with-home-segments`, `full-hub-reads-one-edition-a-day` and `large-full-hub-hardly-relays` are expected to fail. The truck that takes the same bundles has no test yet.
+**Wrong guesses.** We expected receipts alone to mend the truck's story. They freed the hub of bundles, but a trace showed each later pass going wholly on the hub's own backlog, so that it never asked to relay.
+We also took the bug for one of districts, until the first story failed with its districts removed. The last row comes from reading the code, and no run has shown it. The other fixes were not each tried alone.
+
+**Cost.** A busy hub passes over segments sooner, and so has holes sooner. While it is over a day behind, its own camp's news waits for up to one allowance of others' segments in each pass.
+In the truck's story, the hub also hands the same 380 writes to the border truck at every pass, since its log has holes. That wastes about 630 KB a pass, and is not mended.

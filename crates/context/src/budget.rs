@@ -6,6 +6,7 @@
 //! counts it, with its overhead.
 
 use floodline_disk::{Disk, Table};
+use floodline_record::MAX_WRITE_BYTES;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +79,8 @@ const LEAST_NOTICES: u64 = 2;
 /// The percentage that even own writes leave for copies in transit, and the most that those may take of what is unused.
 /// The first is enough for the largest bundle on a disk of 8 MB.
 const TRANSIT: (u64, u64) = (3, 25);
+/// A segment is split above 64 KB, unless it is a single update.
+pub const LARGEST_SEGMENT_BYTES: u64 = (64 << 10) + MAX_WRITE_BYTES as u64;
 /// The most that the summaries of unpledged copies may take before no further third copy is kept.
 const THIRD_SUMMARIES: u64 = 2;
 /// A second copy of a text leaves room for this many of its size, up to this percentage, so that long texts cannot
@@ -167,7 +170,9 @@ impl Budget {
         let spares = self.share(if self.is_handheld { FULL_BELOW } else { Use::Notice.leaves() });
         let beyond = |kept: u64| (self.free + self.pinned).saturating_sub(kept + self.promised + self.owed);
         let least = self.share(TRANSIT.0).min(beyond(self.share(Use::Refresh.leaves())));
-        let total = beyond(spares).clamp(least, self.share(TRANSIT.1));
+        // A segment cannot be cut, and one that is only in memory is lost at a restart.
+        let one_segment = LARGEST_SEGMENT_BYTES.min(beyond(self.share(Use::Notice.leaves())));
+        let total = beyond(spares).max(one_segment).clamp(least, self.share(TRANSIT.1));
         TransitRoom { total, pinned: beyond(self.share(Use::Summaries.leaves() - TRANSIT.0)).clamp(least, total) }
     }
 
@@ -386,6 +391,14 @@ mod tests {
             assert!(!is_taken || after.for_transit().pinned >= 200_000);
             assert!(budget.for_transit().total <= budget.free);
         }
+    }
+
+    #[test]
+    fn a_small_full_phone_has_idle_room_for_the_largest_segment() {
+        let phone = Budget { capacity: 1_000_000, free: 200_000, ..Budget::default() }.on_a_handheld();
+        assert_eq!(phone.room(Room::Tight), Room::Full);
+        assert_eq!(phone.for_transit(), TransitRoom { total: LARGEST_SEGMENT_BYTES, pinned: 30_000 });
+        assert_eq!(Budget { free: 90_000, ..phone }.for_transit().total, 30_000);
     }
 
     #[test]

@@ -170,6 +170,7 @@ pub struct Replica {
     last_seal: Millis,
     /// Since the log last gained a segment.
     last_segment: Wait,
+    backlog: storage::log_holes::Backlog,
     last_tidy: Wait,
 
     // Its own writes and reads.
@@ -285,6 +286,7 @@ impl Replica {
             last_eviction: None,
             last_seal: started,
             last_segment: Wait::open(&*disk, "segments"),
+            backlog: storage::log_holes::Backlog::open(&*disk),
             last_tidy: Wait::open(&*disk, "tidying"),
             unplaced_since: Wait::open(&*disk, "positions"),
             placed_since: Waits::open(&*disk, "own segments"),
@@ -513,7 +515,7 @@ impl Replica {
 
     /// Acts on the inputs so far, syncs the disk, and only then says what to do. After an error, drop the replica.
     pub fn poll(&mut self) -> Result<Vec<Action>, DiskError> {
-        self.transit.allow_in_memory(sync::memory_allowance(&*self.cx.disk, &self.membership));
+        self.transit.allow_in_memory(sync::segment_allowance(&*self.cx.disk));
         let mut rung = 0;
         loop {
             while let Some(message) = self.links.loopback.pop_front() {

@@ -113,6 +113,11 @@ impl Editions {
         self.arrivals.older_than(age, now)
     }
 
+    /// A segment before this offset that no edition covers goes to any district.
+    pub fn overdue_before(&self, now: Millis) -> Offset {
+        self.arrivals.older_than(OVERDUE_AFTER, now)
+    }
+
     /// The log's last item came from a drive. If it is another district's, it is passed on as a border carrier would: only
     /// while no edition covers it. One drive would otherwise flood this district with the other's whole history.
     pub fn note_unloaded(&mut self, disk: &mut dyn Disk, Surroundings { log, membership, districts }: Surroundings) {
@@ -171,7 +176,7 @@ impl Editions {
         } else if peer.bond == Bond::Far && (own.is_none() || own == peer.district) {
             self.arrivals.older_than(BRING_ALONG_AFTER, now)
         } else {
-            self.arrivals.older_than(OVERDUE_AFTER, now)
+            self.overdue_before(now)
         };
         // One or two phones on their own cannot make three copies, so any vehicle must take what they have written.
         let is_patrol = around.membership.get(self.me).is_some_and(|me| me.role == Role::Handheld)

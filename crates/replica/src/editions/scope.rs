@@ -103,6 +103,12 @@ impl Scope {
         self.stays.last().is_some_and(|&(_, own)| own.is_none() || own != self.peer)
     }
 
+    /// Whether the peer is left to learn of this district's news from its editions.
+    pub fn keeps_news_home(&self) -> bool {
+        let has_a_home = self.stays.last().is_some_and(|&(_, own)| own.is_some());
+        self.is_foreign() && has_a_home && self.uncovered_before < Offset::MAX
+    }
+
     pub fn sharing_own_if(self, shares_own: bool) -> Self {
         Self { shares_own, ..self }
     }

@@ -11,6 +11,7 @@ use floodline_record::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use crate::Millis;
+use crate::context::Context;
 use crate::custody::COPIES;
 use crate::custody::holdings::{BodyRange, Holdings};
 use crate::custody::sheltered::Sheltered;
@@ -21,9 +22,10 @@ use crate::membership::Membership;
 use crate::storage::eviction::Room;
 use crate::storage::rows::Rows;
 use crate::version::{HighWaterMarks, Span, VersionVector};
+use crate::waits::{self, Elapsed, Wait};
 
 pub(crate) const KEY: &[u8] = b"hollow";
-/// A full hub that has had no segment for this long stops waiting for room. News that frees it takes about a day to come.
+/// A full hub that has been behind for this long stops waiting for room. News that frees it takes about a day to come.
 const PASS_OVER_AFTER: Millis = Millis::hours(24);
 
 #[derive(Serialize, Deserialize)]
@@ -102,6 +104,59 @@ impl Holes {
             disk.save(Table::State, KEY, log_holes);
         }
         true
+    }
+}
+
+/// How long a device has been behind for want of room: from the first segment that it could not keep until it has caught up.
+/// Progress does not restart this wait, since a hub that gains one segment a day may still fall weeks behind.
+pub(crate) struct Backlog(Option<Behind>);
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Behind {
+    since: Elapsed,
+    /// The peer whose segment it last had no room for, unless that was on a drive.
+    source: Option<DeviceId>,
+}
+
+impl Backlog {
+    const NAME: &str = "room for segments";
+
+    pub fn open(disk: &dyn Disk) -> Self {
+        Self(waits::load(disk, Self::NAME))
+    }
+
+    fn age(&self, cx: &Context) -> Millis {
+        self.0.map_or(Millis(0), |behind| cx.elapsed() - behind.since)
+    }
+
+    /// How long the device has been behind, or has had no segment at all, whichever is longer.
+    pub fn waited(&self, cx: &Context, last_segment: &Wait) -> Millis {
+        self.age(cx).max(last_segment.waited(cx))
+    }
+
+    pub fn is_long(&self, cx: &Context) -> bool {
+        self.age(cx) >= PASS_OVER_AFTER
+    }
+
+    pub fn note_no_room(&mut self, cx: &mut Context, source: Option<DeviceId>) {
+        self.set(cx, Some(Behind { since: self.0.map_or(cx.elapsed(), |behind| behind.since), source }));
+    }
+
+    /// The log has all that `peer` brought. That proves little of any other peer, which may simply have had no news.
+    pub fn note_caught_up(&mut self, cx: &mut Context, peer: Option<DeviceId>, room: Room) {
+        self.set(cx, self.0.filter(|behind| behind.source != peer));
+        self.note_room(cx, room);
+    }
+
+    /// Ample room ends the wait too, since the source may never come back.
+    pub fn note_room(&mut self, cx: &mut Context, room: Room) {
+        self.set(cx, self.0.filter(|_| room != Room::Ample));
+    }
+
+    fn set(&mut self, cx: &mut Context, behind: Option<Behind>) {
+        if std::mem::replace(&mut self.0, behind) != behind {
+            waits::store(cx, Self::NAME, behind.as_ref());
+        }
     }
 }
 

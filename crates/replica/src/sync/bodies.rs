@@ -485,6 +485,9 @@ impl Replica {
 
         let their_offer = self.exchanges.get_mut(&id).and_then(|exchange| exchange.loading.their_offer.take());
         let Some((offers, early)) = their_offer else { return };
+        let carrying = self.exchanges.get_mut(&id).zip(self.links.peer(id)).filter(|_| self.me.role.is_vehicle());
+        let known = (&self.gossip, &self.membership, &self.districts);
+        let delivered = carrying.map(|(it, peer)| it.owed_receipts.answer(known, peer, &offers)).unwrap_or_default();
         let (mut wanted, mut expected, mut segments) = (Vec::new(), Vec::new(), BTreeSet::new());
         let takes_segments = self.exchanges[&id].following.is_some();
         let is_on_route = self.exchanges[&id].is_on_route;
@@ -497,7 +500,7 @@ impl Replica {
             self.me.role != Role::Shelter && offers.iter().any(|it| is_answer(it) && self.lacks(it.load));
         let on_their_way = self.exchanges.values().flat_map(|exchange| exchange.loading.expected.values().copied());
         let mut share = relays_answers.then(|| relay_share!(self, on_their_way));
-        for (index, offer) in offers.iter().copied().enumerate() {
+        for (index, offer) in offers.iter().copied().enumerate().filter(|(_, it)| !delivered.contains(&it.load)) {
             let holders = (&self.gossip, &self.membership, &self.body_store);
             let in_memory =
                 is_on_route && self.memory_relay.wants(&*self.cx.disk, holders, || self.budget(), offer, promised);

@@ -495,7 +495,8 @@ impl Replica {
             source.allows(Use::Summaries),
             floodline_index::bytes_to_take(&segment, bytes, self.log.index().is_complete()),
         ) {
-            let waited = self.last_segment.waited(&self.cx);
+            self.backlog.note_no_room(&mut self.cx, None);
+            let waited = self.backlog.waited(&self.cx, &self.last_segment);
             if source != Source::Own
                 && self.duty.is_sequencing()
                 && log_holes::may_pass_over(self.me.role, &self.membership, &self.gossip, waited, span)
@@ -515,6 +516,7 @@ impl Replica {
         let around = Surroundings { log: &self.log, membership: &self.membership, districts: &self.districts };
         self.editions.note_unloaded(&mut *self.cx.disk, around);
         self.last_segment.restart(&mut self.cx);
+        self.backlog.note_room(&mut self.cx, self.room);
         self.log_grew(growth);
         Ok(Outcome::New)
     }

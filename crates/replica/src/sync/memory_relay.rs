@@ -32,9 +32,14 @@ const SMALL_DISK_BYTES: u64 = 32 << 20;
 /// often goes after all others.
 const MAX_SENDS: u8 = 4;
 
-/// How many bytes a device may carry in memory. In one district, shelters and trucks make up for a small device.
+/// How many bytes of segments a device may carry in memory. A small disk may never have room for the largest.
+pub(crate) fn segment_allowance(disk: &dyn Disk) -> u64 {
+    if disk.capacity() < SMALL_DISK_BYTES { MEMORY_BYTES } else { 0 }
+}
+
+/// The same for bundles and for answers. In one district, those find another way round a small device.
 pub(crate) fn memory_allowance(disk: &dyn Disk, membership: &Membership) -> u64 {
-    if membership.is_divided() && disk.capacity() < SMALL_DISK_BYTES { MEMORY_BYTES } else { 0 }
+    if membership.is_divided() { segment_allowance(disk) } else { 0 }
 }
 
 struct Carried {

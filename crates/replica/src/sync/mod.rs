@@ -18,6 +18,7 @@ pub(crate) mod placed;
 mod rate;
 mod ration;
 mod sealed_writes;
+mod stale_offers;
 mod summaries;
 mod table;
 pub(crate) mod transit;
@@ -32,11 +33,12 @@ use floodline_record::UpdateId;
 
 use self::blocked::Unblocking;
 use self::bodies::Loading;
-pub(crate) use self::memory_relay::{MemoryRelay, memory_allowance};
+pub(crate) use self::memory_relay::{MemoryRelay, memory_allowance, segment_allowance};
 pub(crate) use self::pieces::Partials;
 use self::pieces::{Incoming, Outgoing};
 use self::ration::Ration;
 pub(crate) use self::sealed_writes::SealedWrites;
+use self::stale_offers::OwedReceipts;
 use self::summaries::{Feeding, Following};
 pub(crate) use self::table::Exchanges;
 use crate::bodies::{BodyStore, is_due_somewhere};
@@ -52,7 +54,7 @@ use crate::log::write_proofs::{Need, Pasts};
 use crate::log::{Base, Handed, Log, Opening, Segment};
 use crate::member::{Outbox, STUCK_AFTER};
 use crate::storage::eviction::Use;
-use crate::sync::transit::{Elsewhere, Relaying, Transit};
+use crate::sync::transit::{Elsewhere, Relaying, Standing, Transit};
 use crate::thin::neighbours;
 use crate::timers::Timer;
 use crate::version::{Position, Span, Stream, VersionVector};
@@ -143,6 +145,7 @@ pub(crate) struct Exchange {
     pub notices_due: BTreeSet<NoticeKey>,
     /// Receipts that the peer has asked for, though they are not meant for its district.
     proofs_wanted: BTreeSet<NoticeKey>,
+    owed_receipts: OwedReceipts,
     drained: bool,
     pub peer_drained: bool,
     /// The peer has sent all that it can, but the log has yet to gain some of that, as from a thin link's batch.
@@ -204,8 +207,8 @@ impl Exchange {
         self.paused.is_some()
     }
 
-    /// The positions that the peer has, or has no need of because they are another district's.
-    fn needless(&self, log: &Log) -> VersionVector {
+    /// How far the peer has got. It has no need of the positions that are another district's.
+    fn standing(&self, log: &Log) -> Standing {
         let (mut positions, cuts) = (self.confirmed.clone(), log.cuts());
         for (stream, n) in log.vector().beyond(&self.confirmed).iter() {
             let stays_home = !cuts.is_of_editions(stream) && self.confirmed.get(stream) >= cuts.common().get(stream);
@@ -213,7 +216,7 @@ impl Exchange {
                 positions.raise(stream, n);
             }
         }
-        positions
+        Standing { needless: positions, abroad: self.scope.keeps_news_home().then(|| self.confirmed.clone()) }
     }
 
     /// The positions for which a peer of this role counts as a holder. In a divided fleet, a small device's vector also has
@@ -311,6 +314,11 @@ impl Exchanges {
             .map(|it| Message::from(it).packed())
     }
 
+    fn next_relayed(&mut self, disk: &dyn Disk, log: &Log, transit: &Transit, id: LinkId) -> Option<Message> {
+        let (span, bytes, offset) = self.get_mut(&id)?.relaying.as_mut()?.next(disk, log, transit)?;
+        self.start_load(id, Load::Relayed(span), bytes, offset)
+    }
+
     fn say_summaries_sent(&mut self, id: LinkId) -> Option<Message> {
         let exchange = self.get_mut(&id).filter(|exchange| exchange.knows_what_peer_has())?;
         exchange.ration.finish_sending().then(|| SyncMessage::SummariesSent.into())
@@ -390,6 +398,7 @@ impl Replica {
             their_notices: None,
             notices_due: BTreeSet::new(),
             proofs_wanted: BTreeSet::new(),
+            owed_receipts: OwedReceipts::default(),
             drained: false,
             peer_drained: false,
             is_catching_up: false,
@@ -487,7 +496,7 @@ impl Replica {
             // A contact that ended early may not have shown what the peer has, or what it wants for others.
             if exchange.feeding.is_some() || !exchange.confirmed.is_empty() {
                 let others = exchange.relaying.take().into_iter().flat_map(Relaying::into_needs).collect();
-                self.transit.needs.note_contact(peer, exchange.needless(&self.log), others, &self.log, self.cx.now);
+                self.transit.needs.note_contact(peer, exchange.standing(&self.log), others, &self.log, self.cx.now);
                 self.transit.note_log(&mut *self.cx.disk, peer.0, &exchange.logged_by(peer.1, &self.membership));
             }
             let elsewhere =
@@ -506,6 +515,7 @@ impl Replica {
             self.placed_since.keep_only(&mut self.cx, self.outbox.awaited().iter().map(|write| write.position));
             if exchange.peer_drained && exchange.paused.is_none() {
                 self.lost_spans.note_contact(&mut *self.cx.disk);
+                self.backlog.note_caught_up(&mut self.cx, peer.map(|(device, _)| device), self.room);
             }
             let is_firm = self.links.peer(id).is_some_and(|peer| peer.role >= Role::Truck);
             if exchange.peer_drained && is_firm && !exchange.scope.is_foreign() {
@@ -538,6 +548,9 @@ impl Replica {
             self.seal_all();
         }
         let shows_progress = matches!(message, SyncMessage::Have(_) | SyncMessage::Drained);
+        // This device's own news comes before what it fetches for others, unless it has long been unable to catch up.
+        let is_time_to_ask = matches!(message, SyncMessage::Drained)
+            || (matches!(message, SyncMessage::Join { .. }) && self.backlog.is_long(&self.cx));
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         match message {
             SyncMessage::Join { mut follow, omitted, versions, answers, overdue, wants_everything } => {
@@ -599,28 +612,10 @@ impl Replica {
                 exchange.ration.finish_receiving(&mut self.cx);
                 exchange.peer_drained = true;
                 exchange.loading.look_again();
-                // This device's own news has come first.
                 let is_on_route = exchange.is_on_route;
-                // A full phone that walks is not made a keeper, and a very small hub may be unable even to pass over news.
-                let may_block = exchange.is_with_a_walker() || memory_allowance(&*self.cx.disk, &self.membership) > 0;
-                if is_on_route && may_block && self.is_full() {
+                // Any device on a route may be its only link. A full one may not even follow, and so refuses nothing.
+                if is_on_route && self.is_full() {
                     self.transit.needs.note_stall(self.cx.now);
-                }
-                let source = self.links.peer(id).filter(|_| is_on_route).map(|peer| peer.device);
-                // The receipts that have just come may make room for more.
-                let elsewhere = Elsewhere::new(
-                    self.me.device,
-                    &self.membership,
-                    &self.gossip,
-                    self.log_holes.sound_vector(&self.log),
-                );
-                self.transit.review_custody(&elsewhere);
-                let request =
-                    source.and_then(|it| self.transit.request(it, &self.log, self.budget().for_transit().total));
-                if let Some(mut request) = request {
-                    request.partial = self.partials.segments(Load::Relayed);
-                    self.exchanges.entry(id).and_modify(|exchange| exchange.has_asked_to_relay = true);
-                    self.send(id, SyncMessage::Relay(request));
                 }
                 let unshown = self.log.heads().of(self.me.device).beyond(self.local().heads());
                 if !self.outbox.write_cursor.written.covers(&unshown) {
@@ -701,7 +696,8 @@ impl Replica {
                 exchange.waiting_due.retain(|write| !exchange.kept_by_peer.contains(write));
             }
             SyncMessage::Relay(request) => {
-                exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone())?)
+                let overdue_before = self.editions.overdue_before(self.cx.now);
+                exchange.relaying = Some(Relaying::new(request, exchange.confirmed.clone(), overdue_before)?)
             }
             SyncMessage::StopRelaying => exchange.relaying.iter_mut().for_each(Relaying::stop),
             SyncMessage::Pasts(span, row, need) => self.take_pasts(id, span, &row, need)?,
@@ -819,12 +815,25 @@ impl Replica {
             }
             SyncMessage::Withdrawn(load) => exchange.loading.stop_expecting(load),
         }
+        if let Some(source) = self.links.peer(id).map(|peer| peer.device).filter(|_| is_time_to_ask)
+            && self.exchanges.get(&id).is_some_and(|exchange| exchange.is_on_route)
+        {
+            // The receipts that have just come may make room for more.
+            let logged = self.log_holes.sound_vector(&self.log);
+            self.transit.review_custody(&Elsewhere::new(self.me.device, &self.membership, &self.gossip, logged));
+            let allowance = self.budget().for_transit().total;
+            if let Some(mut request) = self.transit.request(source, &self.log, allowance, self.cx.now) {
+                request.partial = self.partials.segments(Load::Relayed);
+                self.exchanges.entry(id).and_modify(|exchange| exchange.has_asked_to_relay = true);
+                self.send(id, SyncMessage::Relay(request));
+            }
+        }
         if let Some(exchange) = self.exchanges.get(&id).filter(|it| shows_progress && it.is_on_route && it.peer_drained)
             && let Some(peer) = self.links.peer(id).map(|peer| (peer.device, peer.role))
             && self.me.role != Role::Shelter
             && exchange.feeding.is_some()
         {
-            self.transit.save_need(&mut self.cx, peer, &exchange.needless(&self.log), &self.log);
+            self.transit.save_need(&mut self.cx, peer, exchange.standing(&self.log), &self.log);
             self.transit.note_log(&mut *self.cx.disk, peer.0, &exchange.logged_by(peer.1, &self.membership));
         }
         Ok(())
@@ -935,6 +944,11 @@ impl Replica {
         if !exchange.overtakers.is_empty() {
             return self.exchanges.next_overtaker(id);
         }
+        let Exchange { owed_receipts, their_notices, .. } = self.exchanges.get_mut(&id)?;
+        if let Some(receipt) = their_notices.as_mut().and_then(|theirs| owed_receipts.next(&self.gossip, theirs)) {
+            return Some(receipt);
+        }
+        let exchange = &self.exchanges[&id];
         if exchange.ration.is_in_force() {
             let (link, is_overdue) = (self.links.get(&id)?, exchange.overdue);
             // A body that has long been at no shelter is worth more than news.
@@ -974,11 +988,7 @@ impl Replica {
         let backlog = backlog
             .or_else(|| self.exchanges.say_drained(id))
             .or_else(|| self.exchanges.next_pasts(&*self.cx.disk, id));
-        let backlog = backlog.or_else(|| {
-            let relaying = self.exchanges.get_mut(&id)?.relaying.as_mut()?;
-            let (span, bytes, offset) = relaying.next(&*self.cx.disk, &self.log, &self.transit)?;
-            self.exchanges.start_load(id, Load::Relayed(span), bytes, offset)
-        });
+        let backlog = backlog.or_else(|| self.exchanges.next_relayed(&*self.cx.disk, &self.log, &self.transit, id));
         let wanted = backlog.or_else(|| self.next_leftover(id)).or_else(|| self.next_load(id));
         wanted.or_else(|| self.exchanges.announce_unasked(id))
     }

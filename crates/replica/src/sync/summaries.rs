@@ -18,7 +18,7 @@ use crate::log::{Base, Deltas, Entry, Offset, Segment, forks, header_for, write_
 use crate::storage::eviction::Use;
 use crate::storage::rows::encode;
 use crate::storage::{log_holes, log_reset};
-use crate::sync::transit::Transit;
+use crate::sync::transit::{Elsewhere, Transit};
 use crate::sync::{Exchange, Exchanges};
 use crate::thin::{Batch, neighbours};
 use crate::timers::Timer;
@@ -333,7 +333,7 @@ impl Replica {
         if let Some(exchange) = self.exchanges.get_mut(&id) {
             (exchange.following, exchange.paused) = (None, Some(bytes));
         }
-        if self.me.role.is_vehicle() || self.exchanges.get(&id).is_some_and(Exchange::is_with_a_walker) {
+        if self.me.role.is_vehicle() || self.exchanges.get(&id).is_some_and(|it| it.is_on_route) {
             self.transit.needs.note_stall(self.cx.now);
         }
         self.send(id, SyncMessage::Unfollow);
@@ -461,6 +461,12 @@ impl Replica {
     }
 
     pub(super) fn next_summaries(&mut self, id: LinkId) -> Option<Message> {
+        // A peer that asks this early cannot keep up with the log, and others are waiting behind it.
+        if self.exchanges.get(&id).is_some_and(|exchange| !exchange.drained)
+            && let Some(relayed) = self.exchanges.next_relayed(&*self.cx.disk, &self.log, &self.transit, id)
+        {
+            return Some(relayed);
+        }
         let Some(offset) = self.exchanges.next_item(&self.log, id) else {
             let exchange = self.exchanges.get_mut(&id)?;
             let batched = exchange.next_in_batch(&self.log, &self.batch);
@@ -579,15 +585,26 @@ impl Replica {
         }
         // What follows a hole cannot be pledged, so it is not worth the last of the room.
         let is_useless = self.log_holes.has_any() && self.is_full();
-        let is_firmer = self.links.peer(id).is_some_and(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
-        let waited = self.last_segment.waited(&self.cx);
-        let passing = is_firmer
+        let firmer = self.links.peer(id).filter(|peer| peer.bond == Bond::Far && peer.role > Role::Handheld);
+        let firmer = firmer.map(|peer| peer.device).filter(|_| self.me.role == Role::Handheld);
+        let waited = self.backlog.waited(&self.cx, &self.last_segment);
+        let passing = firmer.is_some()
             && log_holes::may_pass_over(self.me.role, &self.membership, &self.gossip, waited, segment.span)
             && (is_useless || !self.make_room_for(Use::Summaries, on_disk));
         if passing && log_holes::cache_would_miss(&self.log, &self.cache.cut.vector, segment.span) {
             return Ok(false);
         }
-        if !self.wants_item(id, segment.span, &segment.needs, (!passing).then_some(on_disk), false)? {
+        let is_wanted = self.wants_item(id, segment.span, &segment.needs, (!passing).then_some(on_disk), false)?;
+        if let Some(source) = firmer.filter(|_| passing || self.exchanges[&id].is_paused()) {
+            self.backlog.note_no_room(&mut self.cx, Some(source));
+            // What has crossed the radio once need not be fetched again for the peers that wait for it.
+            if self.transit.awaits(segment, source, &self.log) {
+                let (room, logged) = (self.budget().for_transit(), self.log_holes.sound_vector(&self.log));
+                let elsewhere = Elsewhere::new(self.me.device, &self.membership, &self.gossip, logged);
+                self.transit.put_segment(&mut self.cx, (segment.span, bytes), source, &elsewhere, room);
+            }
+        }
+        if !is_wanted {
             return Ok(false);
         }
         forks::check_continuity(&mut self.cx, &self.log, &self.membership, bytes);

@@ -25,10 +25,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use floodline_disk::{Disk, Table};
 use floodline_fleet::Role;
-use floodline_record::{DeviceId, MAX_WRITE_BYTES, UpdateId};
+use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::needs::{Needs, Relaying, Request};
+use self::needs::Need;
+pub(crate) use self::needs::{Needs, Relaying, Request, Standing};
 pub(crate) use self::retention::{Elsewhere, Retention};
 use self::retention::{Origin, PeerLogs};
 use self::writes::Whereabouts;
@@ -39,9 +40,9 @@ use crate::custody::holdings::BodyRange;
 use crate::custody::release::{Grounds, Release, permit};
 use crate::inventory::SharedKey;
 use crate::link::message::Load;
-use crate::log::{Log, Sealed};
+use crate::log::{Log, Sealed, Segment};
 use crate::membership::Membership;
-use crate::storage::budget::TransitRoom;
+use crate::storage::budget::{LARGEST_SEGMENT_BYTES, TransitRoom};
 use crate::storage::rows::{Rows, decode};
 use crate::sync::false_bundles::Disproof;
 use crate::version::{Span, VersionVector};
@@ -54,8 +55,6 @@ const KEEP_FOR: Millis = Millis::hours(7 * 24);
 const MAX_SENDS: u8 = 4;
 /// If its camp's receipts for a surplus bundle have not come in this long, the carrier pledges it after all.
 const RECEIPTS_COME_WITHIN: Millis = Millis::hours(24);
-/// A segment is split above 64 KB, unless it is a single update.
-const LARGEST_SEGMENT_BYTES: u64 = (64 << 10) + MAX_WRITE_BYTES as u64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Key {
@@ -319,18 +318,29 @@ impl Transit {
             .map_while(|(key, row)| if let Key::Segment(span) = key { Some((*span, &row.needs)) } else { None })
     }
 
-    /// The segments in transit that a peer which `has` those positions could be given, in order. `has` rises to all that it
-    /// could be given, from the log too.
-    fn deliverable(&self, has: &mut VersionVector, log: &Log) -> Vec<(Span, u64)> {
-        let logged = log.items_from(0).filter(|(_, item)| item.sealed).map(|(_, item)| (item.span, &item.needs));
-        let spans = follow(has, logged.chain(self.segments())).into_iter();
+    /// The segments in transit that could be given for a need, in order. The need rises to all that could be given for it,
+    /// from the log too.
+    fn deliverable(&self, need: &mut Need, log: &Log) -> Vec<(Span, u64)> {
+        let logged = log.items_from(0).filter(|(_, item)| item.sealed && need.is_served_by(log, item.span));
+        let logged = Vec::from_iter(logged.map(|(_, item)| (item.span, &item.needs)));
+        let spans = follow(&mut need.has, logged.into_iter().chain(self.segments())).into_iter();
         spans.filter_map(|span| Some((span, self.rows.get(&Key::Segment(span))?.bytes))).collect()
+    }
+
+    /// Whether a segment from `source` is the next that some other peer is waiting for.
+    pub fn awaits(&self, segment: &Segment, source: DeviceId, log: &Log) -> bool {
+        let may_take = |need: &Need| !segment.cut.is_empty() || need.is_served_by(log, segment.span);
+        self.needs.active().filter(|&(peer, need)| peer != source && may_take(need)).any(|(_, need)| {
+            let mut need = need.clone();
+            self.deliverable(&mut need, log);
+            !need.has.has(segment.span) && need.has.admits(segment.span, &segment.needs)
+        })
     }
 
     /// What to ask of `source` for the peers that this device's log cannot serve. Each is sure of an equal part of the
     /// room, so that one which stays away does not starve the others. A request for no bytes still tells the source of
     /// the need.
-    pub fn request(&self, source: DeviceId, log: &Log, allowance: u64) -> Option<Request> {
+    pub fn request(&self, source: DeviceId, log: &Log, allowance: u64, now: Millis) -> Option<Request> {
         let room = self.room_for_segments(allowance);
         let is_kept = |row: &&Row| (row.is_due && row.in_memory.is_none()) || row.retention == Retention::Pinned;
         let kept: u64 =
@@ -339,7 +349,7 @@ impl Transit {
         let free = room.saturating_sub(kept);
         let wants = self.needs.active().filter(|&(peer, _)| peer != source).map(|(_, need)| {
             let mut need = need.clone();
-            let used: u64 = self.deliverable(&mut need.has, log).iter().map(|&(_, bytes)| bytes).sum();
+            let used: u64 = self.deliverable(&mut need, log).iter().map(|&(_, bytes)| bytes).sum();
             (used, need)
         });
         let mut wants: Vec<_> = wants.collect();
@@ -347,7 +357,7 @@ impl Transit {
         // However many peers there are, each may have one segment.
         let first = |used| if used == 0 { room.min(LARGEST_SEGMENT_BYTES).max(self.memory_allowance / 2) } else { 0 };
         let wants = wants.into_iter().map(|(used, need)| (need, free.max(part.saturating_sub(used)).max(first(used))));
-        Request::new(wants, log.floor())
+        Request::new(wants, log.floor(), now)
     }
 
     /// `bytes` must have been verified as the segment of that span. Returns whether there was room.
@@ -483,8 +493,8 @@ impl Transit {
     }
 
     /// Saves what a peer needs during a contact, since a vehicle may be switched off before the link closes.
-    pub fn save_need(&mut self, cx: &mut Context, peer: (DeviceId, Role), has: &VersionVector, log: &Log) {
-        if let Some(needs) = self.needs.if_cut_off(peer, has.clone(), log, cx.now) {
+    pub fn save_need(&mut self, cx: &mut Context, peer: (DeviceId, Role), standing: Standing, log: &Log) {
+        if let Some(needs) = self.needs.if_cut_off(peer, standing, log, cx.now) {
             cx.disk.save(Table::Answers, &Key::Needs.bytes(), &needs);
         }
     }
@@ -528,7 +538,7 @@ impl Transit {
         if self.rows.is_empty() {
             return;
         }
-        let due = self.needs.active().flat_map(|(_, need)| self.deliverable(&mut need.has.clone(), log));
+        let due = self.needs.active().flat_map(|(_, need)| self.deliverable(&mut need.clone(), log));
         let due: BTreeSet<_> = due.map(|(span, _)| span).collect();
         for (key, row) in &mut self.rows {
             row.is_due = matches!(key, Key::Segment(span) if due.contains(span));
@@ -558,7 +568,7 @@ impl Transit {
             let mut ranks: BTreeMap<_, _> = self.segments().map(|(span, _)| (span, u64::MAX)).collect();
             for (_, need) in self.needs.active() {
                 let mut before = 0;
-                for (span, bytes) in self.deliverable(&mut need.has.clone(), log) {
+                for (span, bytes) in self.deliverable(&mut need.clone(), log) {
                     ranks.entry(span).and_modify(|rank| *rank = before.min(*rank));
                     before += bytes;
                 }

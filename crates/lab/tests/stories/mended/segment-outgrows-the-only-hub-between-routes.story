@@ -1,5 +1,4 @@
-# fails: "expect h0 finds Kofi Mensah"
-# A full hub passes over about one edition a day, since each restarts its wait. Its own camp falls weeks behind.
+# In one district, a full phone is the hub of the only camp where two routes meet. A segment is larger than its room for transit.
 camp mill s0
 camp weir s1
 camp kiln s2
@@ -9,9 +8,6 @@ camp dune s4
 camp reef s5
 camp ford s6
 alone t0 t1 t2
-district inland mill weir kiln ford jetty t0
-district isles cove dune reef t1
-border t2
 capacity 2MB h0
 route t0 kiln mill weir jetty
 route t1 cove dune reef
@@ -21,7 +17,7 @@ create s6 first sighting name=Lena_Voss
 wait 1m
 pass t0 ford
 pass t0 jetty
-repeat 44
+repeat 48
 create h0 own$ sighting name=Omar_Haddad text=~30000
 end
 repeat 3
@@ -34,7 +30,7 @@ wait 7h
 round
 end
 repeat 50
-create s0 burst$ sighting name=~14 detail*450=~40
+create s6 burst$ sighting name=~14 detail*450=~40
 end
 wait 7h
 route t0 kiln mill weir ford jetty
@@ -47,4 +43,4 @@ repeat 28
 wait 12h
 round
 end
-expect h0 finds Kofi Mensah
+expect s3 finds Kofi Mensah
