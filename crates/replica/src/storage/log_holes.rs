@@ -114,7 +114,7 @@ pub(crate) struct Backlog(Option<Behind>);
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Behind {
     since: Elapsed,
-    /// The peer whose segment it last had no room for, unless that was on a drive.
+    /// The peer whose segment it first had no room for, unless that was on a drive.
     source: Option<DeviceId>,
 }
 
@@ -139,7 +139,7 @@ impl Backlog {
     }
 
     pub fn note_no_room(&mut self, cx: &mut Context, source: Option<DeviceId>) {
-        self.set(cx, Some(Behind { since: self.0.map_or(cx.elapsed(), |behind| behind.since), source }));
+        self.set(cx, self.0.or(Some(Behind { since: cx.elapsed(), source })));
     }
 
     /// The log has all that `peer` brought. That proves little of any other peer, which may simply have had no news.
