@@ -125,17 +125,9 @@ impl Backlog {
         Self(waits::load(disk, Self::NAME))
     }
 
-    fn age(&self, cx: &Context) -> Millis {
-        self.0.map_or(Millis(0), |behind| cx.elapsed() - behind.since)
-    }
-
     /// How long the device has been behind, or has had no segment at all, whichever is longer.
     pub fn waited(&self, cx: &Context, last_segment: &Wait) -> Millis {
-        self.age(cx).max(last_segment.waited(cx))
-    }
-
-    pub fn is_long(&self, cx: &Context) -> bool {
-        self.age(cx) >= PASS_OVER_AFTER
+        self.0.map_or(Millis(0), |behind| cx.elapsed() - behind.since).max(last_segment.waited(cx))
     }
 
     pub fn note_no_room(&mut self, cx: &mut Context, source: Option<DeviceId>) {

@@ -548,9 +548,8 @@ impl Replica {
             self.seal_all();
         }
         let shows_progress = matches!(message, SyncMessage::Have(_) | SyncMessage::Drained);
-        // This device's own news comes before what it fetches for others, unless it has long been unable to catch up.
-        let is_time_to_ask = matches!(message, SyncMessage::Drained)
-            || (matches!(message, SyncMessage::Join { .. }) && self.backlog.is_long(&self.cx));
+        // This device's own news comes before what it fetches for others.
+        let is_time_to_ask = matches!(message, SyncMessage::Drained);
         let exchange = self.exchanges.get_mut(&id).ok_or(Fault::OutOfTurn)?;
         match message {
             SyncMessage::Join { mut follow, omitted, versions, answers, overdue, wants_everything } => {

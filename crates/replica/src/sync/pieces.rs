@@ -163,11 +163,11 @@ impl Replica {
             }
             Load::Relayed(span) => {
                 let is_asked_for = self.exchanges[&id].has_asked_to_relay;
-                let segment = match Segment::verify(&incoming.bytes, &self.membership) {
+                match Segment::verify(&incoming.bytes, &self.membership) {
                     Ok(segment) if segment.span != span || !is_asked_for => return Err(Fault::OutOfTurn),
-                    Ok(segment) => segment,
+                    Ok(_) => {}
                     Err(fault) => return self.ask_again_if_blameless(id, &incoming, fault),
-                };
+                }
                 let (source, room) = (self.links.peer(id).ok_or(Fault::OutOfTurn)?.device, self.budget().for_transit());
                 let elsewhere = Elsewhere::new(
                     self.me.device,
@@ -182,13 +182,7 @@ impl Replica {
                     self.tally.refused_carries += 1;
                     self.send(id, SyncMessage::StopRelaying);
                 }
-                // It has come ahead of this device's own news, of which it may be a part.
-                let exchange = &self.exchanges[&id];
-                let is_carried = !exchange.has_refused_to_relay;
-                let is_news = !exchange.peer_drained
-                    && !self.log.vector().has(span)
-                    && (!exchange.scope.is_foreign() || !segment.cut.is_empty());
-                (is_news && self.take_segment(id, &segment, &incoming.bytes)?) || is_carried
+                !self.exchanges[&id].has_refused_to_relay
             }
             load => match self.take_load(id, load, &incoming.bytes) {
                 Err(fault) => return self.ask_again_if_blameless(id, &incoming, fault),

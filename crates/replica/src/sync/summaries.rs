@@ -461,12 +461,6 @@ impl Replica {
     }
 
     pub(super) fn next_summaries(&mut self, id: LinkId) -> Option<Message> {
-        // A peer that asks this early cannot keep up with the log, and others are waiting behind it.
-        if self.exchanges.get(&id).is_some_and(|exchange| !exchange.drained)
-            && let Some(relayed) = self.exchanges.next_relayed(&*self.cx.disk, &self.log, &self.transit, id)
-        {
-            return Some(relayed);
-        }
         let Some(offset) = self.exchanges.next_item(&self.log, id) else {
             let exchange = self.exchanges.get_mut(&id)?;
             let batched = exchange.next_in_batch(&self.log, &self.batch);
