@@ -29,6 +29,15 @@ We also cut the reserve that second copies leave on a quiet phone from 22% to 16
 **What is still so.** That story is at the edge of what four such phones can hold: it passes with two of five other seeds. Each earlier text is in three holds and also, uncompressed, in its writer's outbox. Neither copy may go before custody.
 Making only two pledged copies would need a camp with one keeper, on which the rule for what a phone may be shown depends. It would put off the end by about a third, and a finite camp must still fill.
 
+Compressing the outbox would free about 75 KB on each of the three busy phones. To bound that gain, we gave each phone that much more disk instead. It moves the edge and does not remove it, so we did not change the stored format for it.
+
+| rounds | disk | seeds of 1 to 3 in which the text survives | in which the name does |
+| --- | --- | --- | --- |
+| 70 or 80 | 1 MB | 3 | 3 |
+| 90 | 1 MB | 1 | 2 |
+| 90 | 1.09 MB | 3 | 3 |
+| 110 | 1.09 MB | 0 | 0 |
+
 **Cost.** A phone whose own writes have taken over a fifth of its disk can refuse further ones 4% of its disk sooner. The room that it keeps for second copies of summaries falls from 4% to 2%. A fresh write in a full camp crosses the radio up to twice more. The protocol has two more messages.
 
 **Test.** The stories `full-camp-makes-no-second-copy` and `burst-in-a-full-camp-gets-second-copies`, and `custody/copies/full_camp_tests.rs`. The story `fourth-copies-leave-no-room-for-a-second` is expected to fail.

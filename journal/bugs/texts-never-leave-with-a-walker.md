@@ -26,5 +26,8 @@ whether or not the hub took any backlog, so members are now invited only for bun
 **What is left.** A hub needs 28% of its disk free, and up to 10% more for its log's share. In a camp whose every phone is full of its own writes and of second copies, no hub has that, and the texts stay.
 Members could link to a walker as they do to a vehicle, or the hub could pass bundles through memory. Neither has been tried.
 
+A trace of the open story shows a further cause. From its third visit the walker is itself full, though it has no bundle, and it hands the hub about 227 KB at every visit, apparently the same waiting writes.
+The camp's log stays at 347 positions of 500 writes. So passing bundles through the hub would not be enough: the members' unplaced writes must reach the walker too, which favours letting members link to it.
+
 **Test.** The stories `walker-takes-what-full-members-hold` and `walker-joins-a-camp-whose-members-are-full` show the first cause. No story shows the second, or the rule for 48 hours.
 `open/full-hub-passes-nothing-to-a-walker` is expected to fail.
