@@ -20,6 +20,6 @@ We also considered reading every bearer of the query's other words. That grows w
 | 63,000 | 10.6 ms, missed | 14.7 ms, found | 13.7 ms, found |
 | 500,000 | 25 ms, missed | 63 ms, found | 39 ms, found |
 
-Words of other writings are still chosen by their nearest consonants, since weighing a transliteration costs 0.2 microseconds. The recall on the public sets of names was not measured again.
+The second shortlist later came to cover every writing, since a loose transliteration was missed in the same way. The same test of sounds picks those words, so none has to be weighed. The recall on the public sets of names was not measured again.
 
-**Tests.** `a_name_that_agrees_is_found_however_many_words_are_nearer` and `a_name_that_agrees_is_found_behind_strangers_who_share_its_other_word` in `crates/names/tests/finding.rs`.
+**Tests.** `a_name_that_agrees_is_found_however_many_words_are_nearer`, `a_loose_transliteration_is_found_however_many_words_are_nearer` and `a_name_that_agrees_is_found_behind_strangers_who_share_its_other_word` in `crates/names/tests/finding.rs`.

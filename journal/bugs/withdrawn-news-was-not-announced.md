@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Each run gathers a `Known` for every entry of the case, including those whose links were undone, and `Match::learn` compares it with the row. A search that has ended still follows its links.
 
-**Cost and limits.** A reunited report costs one walk of its links at each start. A link that was undone before the upgrade, on an entry that the card never had, is announced once. Camps that have only a sighting of the person are still told by notices, of verdicts and messages, and not of a changed status.
+**Cost and limits.** A reunited report costs one walk of its links at each start. A link that was undone before the upgrade, on an entry that the card never had, is announced once. Camps that have only a sighting of the person are [told by notices](camp-with-only-a-sighting-is-not-told.md).
 
 **Test.** `crates/lab/tests/desk/withdrawn_news.rs`, and the table of changes in `crates/desk/src/watches/known.rs`.

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::cases::history;
 use crate::cases::notices::Reader;
+use crate::exchange::Keyless;
 use crate::problem::{Outcome, Problem};
 use crate::rows::Rows;
 
@@ -58,6 +59,7 @@ pub struct Device {
     /// What this visitor has been shown, so that a device on an old disk knows not to show less.
     session: Arc<Mutex<Option<Session>>>,
     known_marks: KnownMarks,
+    pub keyless: Arc<Keyless>,
     /// The member of staff whom the history of a person names for these writes.
     pub author: Option<String>,
 }
@@ -74,7 +76,7 @@ macro_rules! ask {
 
 impl Device {
     pub(crate) fn new(handle: Handle) -> Self {
-        Self { handle, session: Arc::default(), known_marks: Arc::default(), author: None }
+        Self { handle, session: Arc::default(), known_marks: Arc::default(), keyless: Arc::default(), author: None }
     }
 
     /// The same device, for somebody who has been shown nothing yet.

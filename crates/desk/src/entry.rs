@@ -567,8 +567,22 @@ impl Entry {
             (true, true) => Some(Verdict::Disputed),
             (false, true) => Some(Verdict::Different),
             (true, false) => Some(Verdict::Same),
-            (false, false) => (any(|link| link.is_answer) || self.is_twin_of(other)).then_some(Verdict::Same),
+            (false, false) => (any(|link| link.is_answer) || self.is_twin_of(other) || self.shares_a_key_with(other))
+                .then_some(Verdict::Same),
         }
+    }
+
+    /// Whether two desks that were apart made these from one visitor's draft.
+    pub fn shares_a_key_with(&self, other: &Self) -> bool {
+        let is_shared = |(id, link): (&EntryId, &Link)| {
+            id.is_a_key() && link.is_answer && other.links.get(id).is_some_and(|theirs| theirs.is_answer)
+        };
+        self.id != other.id && self.imported.is_none() && other.imported.is_none() && self.links.iter().any(is_shared)
+    }
+
+    /// Whether nobody has changed its status or its place.
+    pub fn is_as_first_written(&self) -> bool {
+        self.has_first_status() && self.moved_on.is_empty()
     }
 
     /// The verdict, if shelters alone gave it. No other can take protection away from anybody.

@@ -249,6 +249,9 @@ impl Entry {
                 .as_ref()
                 .map(|it| (it.version.time(), it.is_corrected, it.is_edited, Reverse(entry.id.record)))
         };
+        if self.shares_a_key_with(other) {
+            return other.is_as_first_written() && (self.id < other.id || !self.is_as_first_written());
+        }
         other.is_as_imported() && (other.is_copy_of(self) || (self.is_twin_of(other) && rank(self) > rank(other)))
     }
 

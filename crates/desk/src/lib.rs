@@ -40,6 +40,7 @@ mod stock;
 mod tally;
 mod tray;
 mod unread;
+mod unscreened;
 mod visit;
 mod watches;
 

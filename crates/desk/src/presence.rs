@@ -15,12 +15,13 @@ pub const PRESENCE_NOTES: [&str; 2] = ["notes/status", "notes/left"];
 /// Lists of phrases, with bars between them.
 const HERE: &str = "here|still here|present|in|checked in|active|staying|sheltered|registered|arrived|transferred in|moved in|\
     new|ok|safe|well|alive|resident|evacuee|displaced|idp|refugee|presente|activo|présent";
-const GONE: &str = "checked out|returned home|went home|discharged home|transferred out|moved out|moved away|moved on|\
+const GONE: &str = "checked out|returned home|returned to home|discharged to home|left for home|departed for home|\
+    went home|discharged home|transferred out|moved out|moved away|moved on|\
     left|departed|discharged|transferred|moved";
 const DEAD: &str = "deceased|dead|died|fallecido|fallecida";
 /// What may follow one of `GONE` or `DEAD`, besides a date and a time.
 const CIRCUMSTANCES: &str = "with family|with relatives|to family|to relatives|to hospital ward|to hospital|for hospital|\
-    in hospital|to another shelter|to another camp|to home|for home|shelter|camp|recovered|early|today|yesterday|\
+    in hospital|to another shelter|to another camp|shelter|camp|recovered|early|today|yesterday|\
     last night|this morning|taken to morgue|taken to mortuary|on|at|am|pm";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,6 +152,8 @@ mod tests {
                 None,
                 "Transferred today from South|Discharged yesterday from hospital|Left home|Left at market|Moved to bed 4",
             ),
+            (Some(Gone), "Discharged to home|Left for home on 5/1/27"),
+            (None, "Moved to home|Transferred to the home"),
         ] {
             cells.split('|').for_each(|cell| assert_eq!(Presence::read(cell), meaning, "{cell}"));
         }

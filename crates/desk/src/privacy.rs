@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::age::Age;
 use crate::device::{Device, MarkLists};
 use crate::entry::{Entry, EntryId, Source, TOLD_BY};
+use crate::exchange::Twins;
 use crate::news::Person;
 use crate::people::{Graph, YEARS_OUT_FOR_A_STRANGER};
 use crate::problem::{Outcome, Problem};
@@ -40,6 +41,8 @@ pub struct Screen {
     held_back: BTreeSet<EntryId>,
     /// Each name that a listed entry has had.
     names: Lookalikes<EntryId>,
+    /// Those of `names` that belong to a listed guest's twins, or to entries that are linked to one.
+    twins_names: BTreeSet<(String, EntryId)>,
     /// The names on the tray's cards that ask for a mark, as a list and for looking up.
     asked: (Vec<String>, Lookalikes<()>),
     withheld_count: u64,
@@ -77,6 +80,25 @@ impl Screen {
             let mut names = Lookalikes::for_marks();
             asked.iter().for_each(|name| names.add(name, ()));
             self.asked = (asked, names);
+        }
+        self.add_twins(device).await
+    }
+
+    /// The device's lists follow the links in records. No record links twin guests, and either may have been renamed.
+    async fn add_twins(&mut self, device: &Device) -> Outcome<()> {
+        let pairs = Twins::of_guests(device, &Vec::from_iter(self.listed.iter().cloned())).await?;
+        let twins = BTreeSet::from_iter(pairs.into_iter().map(|(_, twin, _)| twin));
+        let mut graph = Graph::new(device.now());
+        graph.look_up(device, twins.clone()).await?;
+        if graph.cut_short {
+            return Err(Problem::may_lack_marks(floodline_api::Doubt::NoAnswer));
+        }
+        for entry in twins.iter().flat_map(|twin| graph.possibly(twin)).filter_map(|id| graph.get(id)) {
+            for name in entry.names.iter().filter(|_| !self.listed.contains(&entry.id)) {
+                if self.twins_names.insert((name.clone(), entry.id.clone())) {
+                    self.names.add(name, entry.id.clone());
+                }
+            }
         }
         Ok(())
     }

@@ -16,11 +16,14 @@ use crate::device::Device;
 use crate::entry::Entry;
 use crate::ids::fingerprint;
 use crate::problem::Outcome;
+use crate::unscreened::{self, EARLIER};
 
 pub const UNREAD: &str = "unread/";
 pub const CLEARED: &str = "cleared/";
 /// Begins the digest of text that is all [`Wait::Prose`].
 const PROSE: &str = "prose-";
+/// Begins the digest of a row that was left out.
+const ROW: &str = "row-";
 const LEFT_OUT: &str = "row left out";
 /// A mark quotes at most this much of one text, and of all of a row's, so that a row of any size still fits in one write.
 const MAX_QUOTED_BYTES: (usize, usize) = (1000, 4000);
@@ -104,19 +107,31 @@ impl Unread {
         }
     }
 
+    /// What an earlier release imported for an entry. It has no line, so a number that stands for the entry takes that place.
+    pub fn earlier(id: &EntryId, wait: Wait, texts: Vec<(&str, String)>) -> Self {
+        let line = u64::from_str_radix(&fingerprint([&*id.to_string()])[..12], 16).expect("a fingerprint is hex");
+        let unread = Self::new(EARLIER, line, texts.iter().map(|(field, text)| (*field, &**text)));
+        let unread = Self { digest: EARLIER.into(), ..unread };
+        if wait == Wait::Prose { unread.into_prose() } else { unread }
+    }
+
     /// A whole row that an import has left out. `source` stands for its cells.
     pub fn left_out(import: &str, line: u64, source: [u32; 2], text: &str) -> Self {
         Self { digest: Self::left_out_as(source), ..Self::new(import, line, [(LEFT_OUT, text)]) }
     }
 
     fn left_out_as([first, second]: [u32; 2]) -> String {
-        format!("row-{first:08x}{second:08x}")
+        format!("{ROW}{first:08x}{second:08x}")
     }
 
     /// The mark that ends an entry's wait for a row that was left out, now that the same row is imported for it.
     pub fn no_longer_left_out(source: [u32; 2], id: &EntryId, view: &RecordView) -> Option<(String, Value)> {
         let waiting = Self::all_of(view, id).into_iter().find(|it| it.digest == Self::left_out_as(source))?;
         Some((waiting.cleared(id, None), true.into()))
+    }
+
+    pub fn is_left_out(&self) -> bool {
+        self.digest.starts_with(ROW)
     }
 
     pub fn into_prose(self) -> Self {
@@ -158,7 +173,7 @@ impl Unread {
 
     /// An entry's marks that have not been cleared, each with the texts that have not.
     pub fn all_of(view: &RecordView, id: &EntryId) -> Vec<Self> {
-        let prefix = id.mark(UNREAD);
+        let (own, prefix) = (id.mark(""), id.mark(UNREAD));
         let fields = view.fields.range(prefix.clone()..).map(|it| it.0).take_while(|it| it.starts_with(&prefix));
         let waiting = |field: &String| {
             let mut unread = Self { digest: field.strip_prefix(&prefix)?.into(), ..Self::default() };
@@ -173,7 +188,15 @@ impl Unread {
             (unread.import, unread.line, unread.texts) = (import, line, texts);
             (!unread.texts.is_empty()).then_some(unread)
         };
-        fields.chain(&view.pending).filter_map(waiting).collect()
+        // An entry that has had any of these marks has been screened since, unless the mark is for a row that was left out.
+        let is_screened = || {
+            let marks = view.fields.range(own.clone()..).map_while(|(field, _)| field.strip_prefix(&own));
+            let marks = marks.chain(view.pending.iter().filter_map(|field| field.strip_prefix(&own)));
+            let mut digests = marks.filter_map(|mark| mark.strip_prefix(UNREAD).or(mark.strip_prefix(CLEARED)));
+            digests.any(|digest| !digest.starts_with(ROW))
+        };
+        let earlier = unscreened::text_of(view, id).filter(|_| !is_screened());
+        fields.chain(&view.pending).filter_map(waiting).chain(earlier).collect()
     }
 
     pub fn wait(&self) -> Wait {
@@ -191,9 +214,12 @@ async fn each(device: &Device, mut visit: impl FnMut(&RecordView, Entry, Unread)
     for kind in [Kind::Roster, Kind::Person, Kind::Sighting] {
         let mut all = device.every(kind);
         while let Some(page) = all.next_page(|field| field.contains(UNREAD)).await? {
-            for view in page.values() {
+            for view in page.into_values() {
+                let unscreened = view.fields.keys().filter_map(|field| unscreened::entry_marked_by(&view, field));
+                let unscreened = BTreeSet::from_iter(unscreened);
+                let view = &device.filled_in(view, |_| !unscreened.is_empty()).await?;
                 let marks = view.fields.keys().chain(&view.pending).filter(|field| field.contains(UNREAD));
-                for id in BTreeSet::from_iter(marks.map(|field| EntryId::owning(view.id, field))) {
+                for id in BTreeSet::from_iter(marks.map(|field| EntryId::owning(view.id, field)).chain(unscreened)) {
                     for unread in Unread::all_of(view, &id) {
                         let entry = Entry::new(id.clone(), view, device.now());
                         entry.into_iter().for_each(|entry| visit(view, entry, unread.clone()));

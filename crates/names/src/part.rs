@@ -43,6 +43,33 @@ pub(crate) struct Part {
     known: Option<&'static Known>,
 }
 
+/// All that a comparison by sound needs of a word.
+#[derive(Clone, Copy)]
+struct Heard<'a> {
+    sounds: &'a [u8],
+    script: Script,
+    writing: Writing,
+}
+
+impl Heard<'_> {
+    fn fit(self, other: Self) -> Option<Fit> {
+        let (plain, foreign) = if self.script <= other.script { (self, other) } else { (other, self) };
+        let script = if plain.script == foreign.script { Script::Alphabet } else { foreign.script };
+        let length = match script {
+            Script::Alphabet => (plain.sounds.len() + foreign.sounds.len()).div_ceil(2),
+            _ => plain.sounds.len().min(foreign.sounds.len()),
+        };
+        let allowed = |tenths: u32| tenths * length as u32 / 10;
+        let loose = if script == Script::Alphabet { LOOSE } else { LOOSE_ACROSS_SCRIPTS };
+        let to = |sounds: &[u8]| distance(plain.sounds, sounds, script, allowed(loose));
+        // The normal form has one letter for the Arabic endings of Ali and of Huda.
+        let may_end_in_a = script == Script::Unvowelled && foreign.writing == Writing::Arabic;
+        let ending_in_a = foreign.sounds.strip_suffix(b"i").filter(|_| may_end_in_a).and_then(to);
+        let distance = to(foreign.sounds).into_iter().chain(ending_in_a).min()?;
+        Some(if distance <= allowed(CLOSE) { Fit::Close } else { Fit::Loose })
+    }
+}
+
 /// A quick test of two words' consonant families, which most pairs of unrelated words fail.
 fn are_near(one: u8, other: u8) -> bool {
     (one ^ other).count_ones() <= 2
@@ -149,13 +176,12 @@ impl Part {
             && !self.is_listed_as(other)
     }
 
-    /// Whether a word of this script, with these sounds and consonant families, may fit this by more than a list or a
-    /// slip. It is much quicker than making that word's `Part`, and passes every word that does.
-    pub fn may_sound_like(&self, sounds: &[u8], families: u8) -> bool {
-        let limit = LOOSE * (self.sounds.len() + sounds.len()).div_ceil(2) as u32 / 10;
+    /// Whether a word with these sounds and consonant families may fit this by more than a list or a slip. It is much
+    /// quicker than making that word's `Part`, and passes every word that does.
+    pub fn may_sound_like(&self, sounds: &[u8], families: u8, script: Script, writing: Writing) -> bool {
         let begin_alike = self.sounds.first_chunk::<SHORTEST_BEGINNING>().is_some_and(|it| sounds.starts_with(it));
         begin_alike
-            || (are_near(self.families, families) && distance(&self.sounds, sounds, Script::Alphabet, limit).is_some())
+            || (are_near(self.families, families) && self.heard().fit(Heard { sounds, script, writing }).is_some())
     }
 
     /// Joining gives many more pairs the chance to agree, so they must agree closely, and in their consonants.
@@ -169,21 +195,12 @@ impl Part {
         (fit == Fit::Close && consonants(self).abs_diff(consonants(other)) <= 1).then_some(fit)
     }
 
+    fn heard(&self) -> Heard<'_> {
+        Heard { sounds: &self.sounds, script: self.script, writing: self.writing }
+    }
+
     fn fit_by_sound(&self, other: &Self) -> Option<Fit> {
-        let (plain, foreign) = if self.script <= other.script { (self, other) } else { (other, self) };
-        let script = if plain.script == foreign.script { Script::Alphabet } else { foreign.script };
-        let length = match script {
-            Script::Alphabet => (plain.sounds.len() + foreign.sounds.len()).div_ceil(2),
-            _ => plain.sounds.len().min(foreign.sounds.len()),
-        };
-        let allowed = |tenths: u32| tenths * length as u32 / 10;
-        let loose = if script == Script::Alphabet { LOOSE } else { LOOSE_ACROSS_SCRIPTS };
-        let to = |sounds: &[u8]| distance(&plain.sounds, sounds, script, allowed(loose));
-        // The normal form has one letter for the Arabic endings of Ali and of Huda.
-        let may_end_in_a = script == Script::Unvowelled && foreign.writing == Writing::Arabic;
-        let ending_in_a = foreign.sounds.strip_suffix(b"i").filter(|_| may_end_in_a).and_then(to);
-        let distance = to(&foreign.sounds).into_iter().chain(ending_in_a).min()?;
-        Some(if distance <= allowed(CLOSE) { Fit::Close } else { Fit::Loose })
+        self.heard().fit(other.heard())
     }
 
     /// Slips of the pen or the keyboard, which need not sound alike.

@@ -59,8 +59,11 @@ fn script_of(word: &[u8]) -> Script {
 
 fn tagged_words(text: &[u8]) -> impl Iterator<Item = (&[u8], Writing)> {
     let words = text.split_inclusive(|byte| !byte.is_ascii_alphanumeric()).filter_map(<[u8]>::split_last);
-    let writing = |tag| Writing::ALL.into_iter().find(|it| it.tag() == tag).unwrap_or_default();
-    words.filter(|(_, word)| !word.is_empty()).map(move |(&tag, word)| (word, writing(tag)))
+    words.filter(|(_, word)| !word.is_empty()).map(move |(&tag, word)| (word, tagged(tag)))
+}
+
+fn tagged(tag: u8) -> Writing {
+    Writing::ALL.into_iter().find(|it| it.tag() == tag).unwrap_or_default()
 }
 
 #[derive(Default)]
@@ -162,18 +165,18 @@ impl Vocabulary {
         agreeing.take(limit).map(term).chain(others.map(term)).map(|term| (term, RELATED)).collect()
     }
 
-    /// Every word of the same writing that agrees with this one, however it begins: Esteban for Steven. It goes through
-    /// all the words, which takes milliseconds.
+    /// Every word that agrees with this one, however it begins and in whichever writing: Esteban for Steven. It goes
+    /// through all the words, which takes milliseconds.
     pub fn sounding_like(&self, word: &[u8], writing: Writing) -> Vec<(Term, f32)> {
         let (ours, mut start) = (as_part(word, writing), 0);
         let heard = self.heard.iter().enumerate().filter(|&(at, &(length, families))| {
             let sounds = &self.heard_text[start..][..length.into()];
             start += sounds.len();
-            ours.may_sound_like(sounds, families) && self.text[self.ends[at] as usize] == writing.tag()
+            ours.may_sound_like(sounds, families, script_of(self.word(at)), self.writing(at))
         });
-        let others = heard.map(|(at, _)| self.word(at));
-        let agreeing = others.filter(|other| ours.fit(&as_part(other, writing)) > Some(Fit::Initial));
-        agreeing.map(|other| (term(other), RELATED)).collect()
+        let agreeing =
+            heard.filter(|&(at, _)| ours.fit(&as_part(self.word(at), self.writing(at))) > Some(Fit::Initial));
+        agreeing.map(|(at, _)| (term(self.word(at)), RELATED)).collect()
     }
 
     /// The positions of at most `most` words in other writings, the nearest outlines first.
@@ -234,6 +237,10 @@ impl Vocabulary {
             count += usize::from(may_pass);
         }
         passing[..count].iter().map(|&at| at as usize).filter(passes).collect()
+    }
+
+    fn writing(&self, at: usize) -> Writing {
+        tagged(self.text[self.ends[at] as usize])
     }
 
     fn word(&self, at: usize) -> &[u8] {

@@ -184,3 +184,24 @@ fn every_way_of_writing_a_name_finds_every_other() {
         }
     }
 }
+
+#[test]
+fn a_loose_transliteration_is_found_however_many_words_are_nearer() {
+    // The query, a name that agrees with it, and the consonants of the query's first word as an outline keeps them.
+    for (query, name, [first, second, third]) in [
+        ("Стивен Окафор", "Esteban Okafor", ["z", "d", "m"]),
+        ("جمال اوكافور", "Gamal Okafor", ["x", "n", "r"]),
+        ("يوسف اوكافور", "Joseph Okafor", ["x", "", "b"]),
+    ] {
+        assert!(compare(query, name) >= Agreement::Possible, "{query}");
+        let (mut index, disk) = crowd(0);
+        index.add(mention(0, name));
+        (1..1500).for_each(|seq| index.add(mention(seq, "Wanjiru Okafor")));
+        let syllable = |n: usize| format!("{}{}", ["w", "h", "y", "v"][n % 4], ["a", "o", "u"][n / 4 % 3]);
+        for n in 0..20_000 {
+            let [a, b, c, d] = [n, n / 12, n / 144, n / 1728].map(syllable);
+            index.add(mention(2000 + n as u32, &format!("{a}{first}{b}{second}{c}{third}{d} Wanjiru")));
+        }
+        assert!(records(&index, &disk, query, 30).contains(&0), "{query}");
+    }
+}

@@ -18,6 +18,10 @@ const TOTAL_WORDS: &str =
     "total totals subtotal totales totaux totale summe gesamt jumlah итого всего المجموع 合计 合計";
 /// Words that go with one of those, and name no guest or item.
 const WORDS_BESIDE_A_TOTAL: &str = "sum grand sub sous general geral all of number items stock guests people";
+/// A title may consist of these words. Those that are also common names, such as Ward, Hall and North, are not here.
+const TITLE_WORDS: &str = "and of the list names guests residents evacuees people persons men women children adults \
+    families family boys girls elderly staff volunteers new arrivals others section group block floor room tent zone \
+    ground first second third upper lower continued";
 /// Bounds the work for a file in which every item's name has the word "total".
 const MAX_ROWS_SUMMED: usize = 500;
 /// More rows than this under the last blank line are taken for more of the table.
@@ -327,6 +331,7 @@ impl Sieve<'_> {
     /// of several such cells, may be in sections. Elsewhere, one that has rows under it is doubted if all the rest
     /// are much fuller. So is any lone name with a digit in it among fuller rows, such as "Page 1 of 2".
     fn doubt_section_titles(&mut self) {
+        self.doubt_names_that_read_as_titles();
         let filled: Vec<_> = self.sifted.rows.iter().map(|row| row.filled().count()).collect();
         let lone: Vec<_> = (0..filled.len()).filter(|&at| filled[at] == 1).collect();
         let heads_a_row = |at: &usize| filled.get(at + 1) > Some(&1);
@@ -337,6 +342,31 @@ impl Sieve<'_> {
             if is_in_sections || has_a_digit || (stands_out && heads_a_row(&at)) {
                 self.sifted.rows[at].flaw.get_or_insert(Flaw::MayBeATitle);
             }
+        }
+    }
+
+    /// In a list of one or two columns, a title has the shape of any other row. So a lone name is doubted if it is one of a
+    /// few in capitals, or if it has only the words of a title.
+    fn doubt_names_that_read_as_titles(&mut self) {
+        let is_in_capitals =
+            |name: &str| name.matches(char::is_uppercase).count() > 2 && !name.contains(char::is_lowercase);
+        let names = || self.sifted.rows.iter().filter_map(|row| self.names(row).next()).map(|(_, name)| name);
+        let capitals_stand_out = names().filter(|name| is_in_capitals(name)).count() * 3
+            <= names().filter(|name| name.contains(char::is_lowercase)).count();
+        let is_listed = |word: &String| TITLE_WORDS.split_whitespace().any(|it| it == word);
+        let reads_as_a_title = |row: &RawRow| {
+            row.filled().count() == 1
+                && self.names(row).any(|(_, name)| {
+                    let words = words(name);
+                    (capitals_stand_out && is_in_capitals(name))
+                        || (words.first().is_some_and(is_listed)
+                            && words.iter().all(|it| is_listed(it) || it.len() == 1))
+                })
+        };
+        // The last row heads nothing.
+        let rows = 0..self.sifted.rows.len().saturating_sub(1);
+        for at in Vec::from_iter(rows.filter(|&at| reads_as_a_title(&self.sifted.rows[at]))) {
+            self.sifted.rows[at].flaw.get_or_insert(Flaw::MayBeATitle);
         }
     }
 

@@ -10,6 +10,7 @@ mod enrolment;
 mod full_drives;
 mod keys;
 mod links;
+mod photos;
 #[path = "../../../lab/tests/desk/ports.rs"]
 mod ports;
 mod records;

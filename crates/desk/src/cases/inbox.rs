@@ -13,8 +13,8 @@ use floodline_node::{Change, Changes};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::Case;
 use super::notices::{Notice, concerns};
+use super::{Case, status};
 use crate::device::Device;
 use crate::fields::says_where;
 use crate::people::Graph;
@@ -51,9 +51,10 @@ impl Inbox {
         let (people, mut notices) = (graph.people(&entries), Vec::new());
         for person in &people {
             let case = Case::read(device, person).await?;
-            notices.extend(case.messages(device.camp()).into_iter().chain(case.verdicts(graph)));
+            let written = case.messages(device.camp()).into_iter().chain(case.verdicts(graph));
+            notices.extend(written.filter(|notice| notice.is_unread_at(&device.reader())));
+            notices.extend(case.changed_status(person, &device.reader()));
         }
-        notices.retain(|notice| notice.is_unread_at(&device.reader()));
         let mut unread = self.unread();
         let reviewed = people.iter().flat_map(|person| &person.entries).map(|entry| &entry.id).chain(&entries);
         reviewed.for_each(|entry| _ = unread.remove(entry));
@@ -64,10 +65,13 @@ impl Inbox {
 
 /// Those of a record's entries that have a notice, or are linked to an entry that may have one.
 fn entries_in_cases(view: &RecordView) -> impl Iterator<Item = EntryId> {
-    // A file brings thousands of notes at once, each in the same camp as its person.
-    let is_only_imported = view.version.updates == 1 && view.fields.contains_key(IMPORT_KEY);
+    // A file brings thousands of notes at once, each in the same camp as its person. Only a death is passed on.
+    let is_only_imported = view.version.updates == 1
+        && view.fields.contains_key(IMPORT_KEY)
+        && view.values("status").all(|it| it.value != "dead");
     let marked = view.fields.keys().filter_map(|field| owner_if_concerned(view.id, field));
-    marked.chain(view.about.map(|_| view.id.into())).filter(move |_| !is_only_imported)
+    let is_in_a_case = view.about.is_some() || status::is_changed_elsewhere(view);
+    marked.chain(is_in_a_case.then(|| view.id.into())).filter(move |_| !is_only_imported)
 }
 
 fn owner_if_concerned(record: RecordId, field: &str) -> Option<EntryId> {
@@ -81,6 +85,9 @@ fn note_change(change: &Change, is_shelter: bool, changed: &mut BTreeSet<EntryId
     // What a phone reads takes the place of the records that its owner has read, and its next write depends on it.
     if is_shelter {
         changed.extend(change.about().map(|_| record.into()));
+        let edited = change.fields().filter(|_| change.created().is_none());
+        let edited = edited.map(|field| (EntryId::owning(record, field), field));
+        changed.extend(edited.filter(|(entry, field)| status::concerns(entry, field)).map(|(entry, _)| entry));
         unread.extend((change.created().is_none() && change.fields().any(says_where)).then_some(record));
     }
 }
@@ -133,8 +140,12 @@ impl Collector {
             self.must_read_all = true;
             return false;
         };
-        for change in changes.iter().filter(|it| it.created().is_none() || it.fields().all(|field| field != IMPORT_KEY))
-        {
+        let is_only_imported = |change: &&Change| {
+            change.created().is_some()
+                && change.fields().any(|field| field == IMPORT_KEY)
+                && change.value("status").is_none_or(|status| status != "dead")
+        };
+        for change in changes.iter().filter(|change| !is_only_imported(change)) {
             note_change(change, self.device.is_shelter(), &mut self.changed, &mut self.unread);
         }
         !self.changed.is_empty() || !self.unread.is_empty()

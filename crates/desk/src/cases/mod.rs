@@ -6,6 +6,7 @@
 pub mod history;
 mod inbox;
 pub mod notices;
+pub mod status;
 
 use floodline_api::{EntryId, RecordView, ValueView};
 

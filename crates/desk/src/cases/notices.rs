@@ -18,10 +18,12 @@ pub enum Content {
     Message(String),
     /// A verdict on the notice's entry and this other one. The two records say how it stands now.
     Verdict(EntryId),
+    /// The status that the entry's person has now, which the reader's camp does not know of.
+    Status(String),
 }
 
 /// Who wrote something, and when.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Signature {
     pub by: UpdateId,
     pub at: i64,

@@ -5,6 +5,7 @@ use serde_json::Value;
 
 use crate::fields::text;
 use crate::ids::fingerprint;
+use crate::unscreened::SCREENED;
 
 /// A cell this short stands for itself. Any other has a longer digest.
 const MAX_PLAIN_BYTES: usize = 8;
@@ -29,7 +30,7 @@ impl<const N: usize> Digests<N> {
 
     /// A list, because a summary has room for a longer list than text.
     pub fn to_value(&self) -> Value {
-        vec![format!("v{}", self.0.join("."))].into()
+        vec![format!("v{}", self.0.join(".")), SCREENED.into()].into()
     }
 
     fn parse(text: &str) -> Option<Self> {

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use axum::http::StatusCode;
 use floodline_api::{ALIAS, Create, Edit, EntryId, IMPORT_KEY, Kind, RecordId, RecordView, Request, ValueView};
 use floodline_fleet::Role;
 use floodline_names::{Agreement, compare};
@@ -14,6 +15,7 @@ use tokio::sync::mpsc::Receiver;
 
 use super::digests::{Digests, digest};
 use super::pfif::{Element, FOREIGN_ID, SEXES, fleet_mark, our_status, source_of, their_status};
+use super::sheets::left_out::{self, Facts, source_of_element};
 use super::understanding::unread_in;
 use super::{BATCH, Fate, Import};
 use crate::entry::{EXPIRES, SAME, SOURCE_DATE, has_expired, instant, rfc_3339};
@@ -28,6 +30,8 @@ use crate::unread::Unread;
 
 /// How much may wait, in notes on a person who comes later in the file.
 const MAX_EARLY_BYTES: usize = 16 << 20;
+/// Beyond this many, a person who is left out is known to their notes only by their id.
+const MAX_LEFT_OUT_PEOPLE: usize = 100_000;
 const MAX_ALIASES: usize = 8;
 
 /// On a note of which some version has told of a death, so that importing that version again undoes no correction.
@@ -48,6 +52,8 @@ struct Subject {
     records: Vec<RecordId>,
     inherited: Fields,
     has_expired: bool,
+    /// Their records and stand-ins that wait for an element that was left out.
+    waiting: Vec<RecordView>,
 }
 
 /// One version of a person or a note, as a record would hold it.
@@ -73,11 +79,14 @@ struct People<'a> {
     batch: Vec<Planned>,
     /// The keys of the elements at hand that have never been imported, and that have not had their turn yet.
     unknown: BTreeSet<String>,
+    /// The people who were left out, by their keys, and the facts of the elements that have been left out of this batch.
+    left_out: BTreeMap<u128, Facts>,
+    facts: Vec<Facts>,
 }
 
 /// What an element needs written, and what that makes of it.
 struct Planned {
-    line: u64,
+    element: Element,
     key: String,
     fate: Fate,
     writes: Vec<Request>,
@@ -92,6 +101,8 @@ pub async fn import(import: &Import, mut elements: Receiver<Outcome<Element>>, c
         added: BTreeSet::new(),
         batch: Vec::new(),
         unknown: BTreeSet::new(),
+        left_out: BTreeMap::new(),
+        facts: Vec::new(),
     };
     let (mut early, mut early_bytes, mut unreadable, mut arrived) = (Vec::new(), 0, None, Vec::new());
     while elements.recv_many(&mut arrived, BATCH).await > 0 {
@@ -321,8 +332,8 @@ impl People<'_> {
         element.respell();
         let key = key_of(&element);
         // It may depend on something in the batch.
-        if self.batch.len() >= BATCH || element.extra.merged_into.is_some() || self.batch.iter().any(|it| it.key == key)
-        {
+        let is_full = self.batch.len() + self.facts.len() >= BATCH;
+        if is_full || element.extra.merged_into.is_some() || self.batch.iter().any(|it| it.key == key) {
             self.flush().await?;
         }
         let planned = match subject {
@@ -331,10 +342,26 @@ impl People<'_> {
             Some(Err(problem)) => Err(problem),
         };
         match planned {
-            Ok((fate, writes)) => self.batch.push(Planned { line: element.line, key, fate, writes }),
-            Err(problem) => self.import.tally(element.line, Err(problem))?,
+            Ok((fate, writes)) => self.batch.push(Planned { element, key, fate, writes }),
+            Err(problem) => self.tally(&element, Err(problem))?,
         }
         Ok(())
+    }
+
+    /// Counts an element. If it is left out, the next `flush` stores any death or unread text that it has.
+    fn tally(&mut self, element: &Element, outcome: Outcome<Fate>) -> Outcome<()> {
+        if outcome.as_ref().is_err_and(|problem| problem.status == StatusCode::UNPROCESSABLE_ENTITY) {
+            let person = number(&import_key(false, element.get("person_record_id")));
+            let who = match element.is_note {
+                true => self.left_out.get(&person).cloned().unwrap_or_default(),
+                false => Facts::pfif_person(element),
+            };
+            if !element.is_note && self.left_out.len() < MAX_LEFT_OUT_PEOPLE {
+                self.left_out.insert(person, who.clone());
+            }
+            self.facts.extend(Facts::of_element(element, who, self.code, self.import));
+        }
+        self.import.tally(element.line, outcome)
     }
 
     /// Writes the batch, unless this is a dry run, and counts each element once it is saved.
@@ -342,7 +369,7 @@ impl People<'_> {
         let (Import { device, dry_run, .. }, batch) = (self.import, std::mem::take(&mut self.batch));
         let writes = batch.iter().flat_map(|planned| planned.writes.clone()).filter(|_| !dry_run).collect();
         let (mut outcomes, mut made, mut stop) = (device.write_all(writes).await.into_iter(), Vec::new(), Ok(()));
-        for Planned { line, key, fate, writes } in batch {
+        for Planned { element, key, fate, writes } in batch {
             let mut outcome = Ok(fate);
             for (write, written) in writes.iter().zip(outcomes.by_ref()) {
                 match (write, written) {
@@ -353,11 +380,14 @@ impl People<'_> {
                     (_, written) => outcome = outcome.and(written.map(|_| fate)),
                 }
             }
-            stop = stop.and(self.import.tally(line, outcome));
+            stop = stop.and(self.tally(&element, outcome));
         }
         if device.handle.claims().role != Role::Shelter && !made.is_empty() {
             device.rows(move |rows| made.iter().try_for_each(|(row, record)| rows.put(row, record))).await?;
         }
+        let facts = std::mem::take(&mut self.facts);
+        let lines = facts.iter().map(|it| it.line).collect();
+        left_out::honour(self.import, &facts, &lines, *dry_run).await?.report(self.import);
         stop
     }
 
@@ -436,18 +466,30 @@ impl People<'_> {
             let other = own.unwrap_or_else(|| EntryId::imported_as(&import_key(false, linked)));
             incoming.fields.insert(format!("{SAME}{other}"), true.into());
         }
-        self.write(incoming, &subject).await
+        let (fate, mut writes) = self.write(incoming, &subject).await?;
+        for view in &subject.waiting {
+            let set = Fields::from_iter(Unread::no_longer_left_out(source_of_element(note), &view.id.into(), view));
+            writes.extend((!set.is_empty()).then(|| edit_of(view, Edit { set, ..Edit::default() }, Vec::new())));
+        }
+        Ok((fate, writes))
     }
 
     /// A note's person, if they are known. They are as stored, which may be later than in the file.
     async fn subject_of(&self, note: &Element) -> Outcome<Option<Subject>> {
         let id = note.get("person_record_id");
-        let (views, unwritten) = (self.records_of(id).await?, self.unwritten.get(&number(&import_key(false, id))));
+        let key = import_key(false, id);
+        let (views, others) = match self.own_record(id).await? {
+            Some(own) => (vec![own], Vec::new()),
+            None => self.under_key(&key).await?,
+        };
+        let waits = |view: &&RecordView| Unread::all_of(view, &view.id.into()).iter().any(Unread::is_left_out);
+        let waiting = views.iter().chain(&others).filter(waits).cloned().collect();
+        let unwritten = self.unwritten.get(&number(&key));
         let latest = views.iter().max_by_key(|view| Version::of(view).time());
         let inherited = INHERITED.iter().filter_map(|&name| Some((name.into(), latest?.value(name)?.clone())));
         let has_expired = unwritten.copied().or(latest.map(|view| has_expired(view, self.import.now)));
         let records = views.iter().map(|view| view.id).collect();
-        Ok(has_expired.map(|has_expired| Subject { records, inherited: inherited.collect(), has_expired }))
+        Ok(has_expired.map(|has_expired| Subject { records, inherited: inherited.collect(), has_expired, waiting }))
     }
 
     async fn records_of(&self, person: &str) -> Outcome<Vec<RecordView>> {
@@ -467,6 +509,11 @@ impl People<'_> {
 
     /// The records that have been imported under a key, anywhere. A phone's index may lack those that it made itself.
     async fn imported(&self, key: &str) -> Outcome<Vec<RecordView>> {
+        Ok(self.under_key(key).await?.0)
+    }
+
+    /// Those records, and the others that only refer to the key.
+    async fn under_key(&self, key: &str) -> Outcome<(Vec<RecordView>, Vec<RecordView>)> {
         let (device, row) = (&self.import.device, format!("imported/{key}"));
         let links = device.links(vec![EntryId::imported_as(key)]).await?;
         if links.cut_short {
@@ -484,8 +531,7 @@ impl People<'_> {
         if let Some(record) = made_here.filter(|record| !indexed.contains(record)) {
             views.extend(device.read(record).await?);
         }
-        views.retain(|view| field(view, IMPORT_KEY) == key);
-        Ok(views)
+        Ok(views.into_iter().partition(|view| field(view, IMPORT_KEY) == key))
     }
 
     async fn write(&mut self, incoming: Incoming<'_>, subject: &Subject) -> Outcome<(Fate, Vec<Request>)> {
@@ -560,7 +606,9 @@ impl People<'_> {
             true => Unread::default(),
             false => unread_in(element, &get(fields, "text"), self.code),
         };
-        let (marks, waiting) = unread.marks(&RecordId::default().into(), view, &self.import.clearing);
+        let id = RecordId::default().into();
+        let (mut marks, waiting) = unread.marks(&id, view, &self.import.clearing);
+        marks.extend(view.and_then(|view| Unread::no_longer_left_out(source_of_element(element), &id, view)));
         if let Some(unread) = waiting.filter(|_| is_reported) {
             let person = element.get("person_record_id");
             let name = fields.get("name").or(subject.inherited.get("name")).map_or(person.into(), text);

@@ -9,7 +9,7 @@ use floodline_names::fold;
 use floodline_sheets::{Flaw, Row, Sheet, Usage, ascii_digits, comparable, is_part_of_a_date};
 
 use super::pfif::{Element, SEXES};
-use super::sheets::{Exported, is_alarming, is_yes_or_no, status_called};
+use super::sheets::{Exported, MAX_SHORT_NOTE_CHARS, is_alarming, is_yes_or_no, status_called};
 use crate::age::Age;
 use crate::presence::Presence;
 use crate::unread::Unread;
@@ -98,6 +98,24 @@ fn is_good_news(text: &str) -> bool {
 
 fn is_an_age(text: &str) -> bool {
     Age::of([text.into()].iter()) != Age::Unclear || !text.contains(char::is_alphabetic)
+}
+
+/// For a stored name, bed or note. A note from a sheet has a line for each cell, after its heading.
+pub fn is_understood_as_stored(field: &str, text: &str) -> bool {
+    let is_plain = |line: &str| match line.split_once(": ") {
+        Some((heading, cell)) if is_a_number(cell) => {
+            let is_a_date_or_a_phone = cell.matches(char::is_numeric).count() >= 5;
+            let is_a_count = PLAIN_NUMBERS.split('|').chain(["id"]).any(|it| it == comparable(heading));
+            (is_a_date_or_a_phone || is_a_count) && !is_alarming(heading)
+        }
+        _ => is_good_news(line),
+    };
+    match field {
+        "name" => is_a_name(text),
+        "bed" => is_a_code(text),
+        // A search lacks long values, and must come to the same answer.
+        _ => text.chars().count() <= MAX_SHORT_NOTE_CHARS && text.lines().all(is_plain),
+    }
 }
 
 /// Finds the unread text of each of a sheet's rows.

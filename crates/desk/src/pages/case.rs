@@ -13,9 +13,9 @@ use super::frame::Page;
 use super::icons::icon;
 use super::parts::{self, entry_line, field_label};
 use crate::address::{Path, address};
-use crate::cases::Case;
 use crate::cases::history::{self, Event};
 use crate::cases::notices::{Content, MESSAGE, Notice, Signature, camps_of, is_same_camp};
+use crate::cases::{Case, status};
 use crate::device::Device;
 use crate::entry::{Entry, EntryId, Source, Verdict};
 use crate::fields::setting;
@@ -119,7 +119,10 @@ fn read_button(notice: &Notice, is_in_the_inbox: bool) -> Markup {
     form::action(
         &(address(&notice.entry) + "/read"),
         html! {
-            (hidden("notice", &notice.from.by.to_string()))
+            @match &notice.content {
+                Content::Status(status) => (hidden("status", status)),
+                _ => (hidden("notice", &notice.from.by.to_string())),
+            }
             @if is_in_the_inbox { (hidden("inbox", "yes")) }
             div.actions { button.primary { (icon("tick")) (say!("case.mark_read")) } }
         },
@@ -173,7 +176,10 @@ pub async fn mark_read(
     Path(id): Path<EntryId>,
     Form(typed): Form<Typed>,
 ) -> Outcome<Redirect> {
-    let edit = Notice::marking_as_read(&id, typed.get("notice").parse()?, visit.device.camp());
+    let edit = match typed.get("status") {
+        "" => Notice::marking_as_read(&id, typed.get("notice").parse()?, visit.device.camp()),
+        read => status::marking_as_read(&id, read, &typed.key()),
+    };
     visit.device.edit(id.record, edit, Vec::new(), typed.key()).await?;
     visit.desk.inbox.review(&visit.device, &mut Graph::new(visit.device.now()), [id.clone()].into()).await?;
     Ok(Redirect::to(&if typed.get("inbox").is_empty() { address(&id) } else { "/messages".into() }))
@@ -236,6 +242,7 @@ fn undone(entry: &EntryId, graph: &Graph, now: i64) -> Markup {
 fn content(notice: &Notice, graph: &Graph, now: i64) -> Markup {
     match &notice.content {
         Content::Message(text) => message(text, &notice.from, now),
+        Content::Status(status) => html! { p.words { (say!("case.status_changed")) " " (parts::status(status)) } },
         Content::Verdict(id) => {
             let other = graph.shown(id);
             let verdict = graph.get(&notice.entry).and_then(|entry| match graph.get(id) {

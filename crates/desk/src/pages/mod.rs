@@ -40,6 +40,7 @@ mod tray;
 mod unread;
 mod visitors;
 mod waiting;
+mod whereabouts;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;

@@ -99,7 +99,7 @@ fn new_fields(typed: &Typed, inputs: &[Input]) -> Outcome<BTreeMap<String, Value
 }
 
 pub async fn report_form(Extension(visit): Visitor) -> Markup {
-    visit.show(report_page(&visit.query())).await
+    visit.show(report_page(&visit.with_camp(visit.query()).await)).await
 }
 
 /// Writes a report, and starts its standing search.
@@ -143,7 +143,7 @@ async fn subject(visit: &Visit, typed: &Typed) -> Outcome<Option<Person>> {
 
 /// A sighting that is logged from somebody's page is later than all that the page showed, unless it is given a date.
 pub async fn sighting_form(Extension(visit): Visitor) -> Outcome<Markup> {
-    let mut query = visit.query();
+    let mut query = visit.with_camp(visit.query()).await;
     let subject = subject(&visit, &query).await?;
     query.0.extend(subject.iter().map(|person| (FOLLOWS.into(), form::follows_text(person))));
     Ok(visit.show(sighting_page(&query, subject.as_ref())).await)

@@ -1,10 +1,12 @@
 //! Who is staying where.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::{Extension, Form};
-use floodline_api::{Edit, GUEST, Kind, Place, RecordId, RecordView, WITHHELD, WITHHELD_AS, Window};
+use floodline_api::{
+    Edit, GUEST, IMPORT_KEY, Kind, MAX_LINKS_ASKED, Place, RecordId, RecordView, WITHHELD, WITHHELD_AS, Window,
+};
 use floodline_names::{Agreement, compare, fold};
 use maud::{Markup, html};
 use serde_json::{Map, json};
@@ -18,6 +20,7 @@ use super::others::Others;
 use super::question::Question;
 use super::{parts, resent};
 use crate::address::{Path, address};
+use crate::device::Device;
 use crate::entry::{Entry, EntryId};
 use crate::exchange::Twins;
 use crate::fields::{distinct, is_disputed, seen, setting, text};
@@ -37,6 +40,50 @@ const MAX_AT_HAND: usize = 6;
 /// In a roster's address: the guest who has just been checked in.
 const CHECKED_IN: &str = "checked-in";
 
+/// The records of one roster. There are several if shelters that were apart each imported it, and each then added guests.
+struct Roster(Vec<RecordView>);
+
+impl Roster {
+    fn place(&self) -> Place {
+        Place::of(&self.0[0])
+    }
+
+    fn has_a_twin_in(&self, view: &RecordView) -> bool {
+        let key = self.0[0].value(IMPORT_KEY);
+        key.is_some() && key == view.value(IMPORT_KEY) && is_same_place(&self.place(), &Place::of(view))
+    }
+
+    /// Everybody who has not been checked out, even if their details have not arrived.
+    fn guests(&self) -> impl Iterator<Item = EntryId> {
+        self.0.iter().flat_map(|view| {
+            let fields = view.fields.keys().chain(&view.pending).filter(|field| field.starts_with(GUEST));
+            BTreeSet::from_iter(fields.map(|field| EntryId::of_field(view.id, field)))
+        })
+    }
+
+    fn record_of(&self, guest: &Entry) -> &RecordView {
+        self.0.iter().find(|view| view.id == guest.id.record).expect("a guest is read from one of the records")
+    }
+
+    fn age_s(&self) -> u64 {
+        self.0.iter().map(|view| view.age.seconds).min().unwrap_or_default()
+    }
+
+    fn guests_on_their_way(&self) -> usize {
+        self.0.iter().flat_map(|view| &view.pending).filter(|field| field.starts_with(GUEST)).count()
+    }
+}
+
+/// A guest who dies stays on the roster until staff check them out. Only a linked entry can tell of that death.
+async fn dead_guests(device: &Device, rosters: &[Roster]) -> Outcome<BTreeSet<EntryId>> {
+    let (mut linked, mut graph) = (BTreeSet::new(), Graph::new(device.now()));
+    for batch in Vec::from_iter(rosters.iter().flat_map(Roster::guests)).chunks(MAX_LINKS_ASKED) {
+        linked.extend(device.links(batch.to_vec()).await?.pairs.into_iter().map(|(guest, _)| guest));
+    }
+    graph.look_up(device, linked.clone()).await?;
+    Ok(linked.into_iter().filter(|guest| graph.is_dead(guest)).collect())
+}
+
 pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
     let (query, device) = (visit.query(), &visit.device);
     let mut at_hand = Vec::new();
@@ -49,25 +96,34 @@ pub async fn all(Extension(visit): Visitor) -> Outcome<Markup> {
     let list = List::read(device, Kind::Roster, list::window(&visit), ROWS).await?;
     let others =
         list.rows.iter().map(|(_, roster)| roster).filter(|roster| at_hand.iter().all(|shown| shown.id != roster.id));
-    let shown = Vec::from_iter(at_hand.iter().chain(others));
+    let mut shown = Vec::<Roster>::new();
+    for view in at_hand.iter().chain(others) {
+        match shown.iter_mut().find(|roster| roster.has_a_twin_in(view)) {
+            Some(roster) => roster.0.push(view.clone()),
+            None => shown.push(Roster(vec![view.clone()])),
+        }
+    }
+    // A device that cannot follow links can still list its rosters.
+    let dead = dead_guests(device, &shown).await.unwrap_or_default();
     // Desks that are apart cannot ask before they start a second roster.
-    let is_repeated = |roster| shown.iter().filter(|it| is_same_place(&Place::of(it), &Place::of(roster))).count() > 1;
+    let is_repeated =
+        |roster: &Roster| shown.iter().filter(|it| is_same_place(&it.place(), &roster.place())).count() > 1;
     let body = html! {
         h1 { (say!("section.rosters")) }
         (list::filter(&query, say!("rosters.filter")))
         (list.head(&query))
         div.tiles.rosters {
-            @for &roster in &shown {
-                a href={ "/rosters/" (roster.id) } {
-                    strong { (parts::places(&Place::all(roster))) }
-                    span { (say!("rosters.guests", n = roster.guests())) }
+            @for roster in &shown {
+                a href={ "/rosters/" (roster.0[0].id) } {
+                    strong { (parts::places(&Place::all(&roster.0[0]))) }
+                    span { (say!("rosters.guests", n = roster.guests().filter(|guest| !dead.contains(guest)).count())) }
                     @if is_repeated(roster) { small { (say!("supplies.listed_twice")) } }
-                    small { (say!("rosters.updated", when = ago(roster.age.seconds))) }
+                    small { (say!("rosters.updated", when = ago(roster.age_s()))) }
                 }
             }
         }
         (list.foot(&visit, list.rows.is_empty()))
-        (new_roster(&Typed::default()))
+        (new_roster(&visit.with_camp(Typed::default()).await))
     };
     Ok(visit.show(Page::new("rosters", say!("section.rosters"), body)).await)
 }
@@ -144,15 +200,24 @@ pub async fn create(Extension(visit): Visitor, Form(typed): Form<Typed>) -> Resp
     visit.or_again(create.await, Page::new("rosters", say!("rosters.new"), new_roster(&typed))).await
 }
 
-async fn open(visit: &Visit, roster: RecordId, now: i64) -> Outcome<(RecordView, Vec<Entry>)> {
+async fn open(visit: &Visit, roster: RecordId, now: i64) -> Outcome<(Roster, Vec<Entry>)> {
     let roster = visit
         .device
         .read(roster)
         .await?
         .filter(|view| view.kind == Some(Kind::Roster))
         .ok_or_else(Problem::not_here)?;
-    let roster = Twins::merge_one(&visit.device, roster).await?;
-    let mut guests = Entry::all_in(&roster, now);
+    let mut roster = Roster(vec![roster]);
+    if roster.0[0].fields.contains_key(IMPORT_KEY) {
+        for (_, twin) in visit.device.links(vec![roster.0[0].id.into()]).await?.pairs {
+            let twin = visit.device.read(twin.record).await?.filter(|view| roster.has_a_twin_in(view));
+            roster.0.extend(twin.filter(|view| view.kind == Some(Kind::Roster)));
+        }
+    }
+    let merged = Vec::from_iter(Twins::merge(&visit.device, roster.0.clone()).await?.into_iter().flatten());
+    // If every guest is listed on a twin that has been renamed, this record is shown as it is.
+    let roster = if merged.is_empty() { Roster(vec![roster.0.swap_remove(0)]) } else { Roster(merged) };
+    let mut guests = Vec::from_iter(roster.0.iter().flat_map(|view| Entry::all_in(view, now)));
     guests.sort_by_cached_key(|guest| fold(&guest.name));
     Ok((roster, guests))
 }
@@ -162,7 +227,7 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
     let (roster, guests) = open(&visit, id, now).await?;
     let mut graph = Graph::around(&visit.device, guests.clone(), now).await?;
     let cautions = cautions(&visit.device, &mut graph, guests.iter().map(|guest| guest.id.clone()).collect()).await?;
-    let place = parts::places_text(&Place::all(&roster));
+    let place = parts::places_text(&Place::all(&roster.0[0]));
     let newcomer = visit.query().get(CHECKED_IN).parse::<EntryId>().ok();
     let newcomer = guests.iter().find(|guest| Some(&guest.id) == newcomer.as_ref());
     let reports = match newcomer {
@@ -186,8 +251,8 @@ pub async fn page(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outcom
         div.columns.form-first {
             (check_in_form(id, &Typed::default()))
             div #guests data-live {
-                p.lead { (say!("rosters.guests", n = roster.guests().saturating_sub(dead))) " · " (say!("rosters.updated", when = ago(roster.age.seconds))) }
-                @if roster.pending.iter().any(|field| field.starts_with(GUEST)) {
+                p.lead { (say!("rosters.guests", n = roster.guests().count().saturating_sub(dead))) " · " (say!("rosters.updated", when = ago(roster.age_s()))) }
+                @if roster.guests_on_their_way() > 0 {
                     a.notice.warning href=(address(&id.into())) { (say!("record.partial")) }
                 }
                 (parts::not_for_paper(table(&roster, &guests, &cautions, now, Some(&graph))))
@@ -221,8 +286,8 @@ pub async fn print(Extension(visit): Visitor, Path(id): Path<RecordId>) -> Outco
     let (mut shown, graph) = Screen::default().public(&visit.device, guests, now).await?;
     let withheld = present - shown.len();
     shown.retain(|guest| !graph.is_dead(&guest.id));
-    let place = parts::places_text(&Place::all(&roster));
-    let absent = roster.pending.iter().filter(|field| field.starts_with(GUEST)).count();
+    let place = parts::places_text(&Place::all(&roster.0[0]));
+    let absent = roster.guests_on_their_way();
     let body = html! {
         (list::print_heading(&place, now))
         @if withheld > 0 { p.notice.screen-only { (say!("rosters.print_withholds", n = withheld)) } }
@@ -248,7 +313,7 @@ fn later_news(guest: &Entry, graph: &Graph) -> Markup {
 
 /// With a `graph`, it is the staff's table, which has buttons. Without, it is for paper.
 fn table(
-    roster: &RecordView,
+    roster: &Roster,
     guests: &[Entry],
     cautions: &BTreeMap<EntryId, Caution>,
     now: i64,
@@ -263,7 +328,7 @@ fn table(
                     @if with_actions { td.screen-only {} } @else { th.wide { (say!("list.updated")) } }
                 } }
                 tbody { @for guest in guests {
-                    @let name = guest.id.guest_field().unwrap_or_default();
+                    @let (name, roster) = (guest.id.guest_field().unwrap_or_default(), roster.record_of(guest));
                     tr {
                         th scope="row" {
                             a href=(address(&guest.id)) { (parts::names(guest)) }

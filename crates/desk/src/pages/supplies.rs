@@ -39,7 +39,7 @@ pub async fn page(Extension(visit): Visitor) -> Outcome<Markup> {
         (list.head(&query))
         @for stock in list.rows.chunk_by(|a, b| Place::of(&a.1).key() == Place::of(&b.1).key()) { (table(&list, stock, &query)) }
         (list.foot(&visit, list.rows.is_empty()))
-        (new_supply(&Typed::default()))
+        (new_supply(&visit.with_camp(Typed::default()).await))
     };
     Ok(visit.show(Page::new("supplies", say!("section.supplies"), body).live()).await)
 }

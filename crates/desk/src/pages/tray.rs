@@ -112,13 +112,19 @@ fn card(ticket: &Ticket, submission: &Submission, all: &[Ticket], device: &Devic
 
 /// Whether a record says all that the submission does, so that accepting it would only make a double.
 async fn is_on_record(device: &Device, submission: &Submission) -> Outcome<bool> {
-    let Some(name) = submission.fields.get("name").map(text) else { return Ok(false) };
+    let mut records = Vec::new();
+    if let Some(key) = submission.key() {
+        records.extend(device.links(vec![key]).await?.pairs.into_iter().map(|(_, entry)| entry.record));
+    }
+    if let Some(name) = submission.name() {
+        records.extend(device.search(name, NAMESAKES, false).await?.hits.into_iter().map(|hit| hit.record));
+    }
     let is_same = |ours: &Value, theirs: &Value| match (instant(&text(ours)), instant(&text(theirs))) {
         (Some(ours), Some(theirs)) => ours.abs_diff(theirs) <= tray::SAME_TIME_WITHIN_S,
         _ => ours == theirs,
     };
-    for hit in device.search(&name, NAMESAKES, false).await?.hits {
-        let Some(record) = device.read(hit.record).await? else { continue };
+    for record in records {
+        let Some(record) = device.read(record).await? else { continue };
         let says = |(field, ours): (&String, &Value)| {
             let is_its_camp = field == CAMP && Place::all(&record).iter().any(|place| *ours == place.camp);
             is_its_camp || record.values(field).any(|theirs| is_same(ours, &theirs.value))

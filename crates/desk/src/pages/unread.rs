@@ -12,6 +12,7 @@ use crate::address::{Path, address};
 use crate::exchange::Progress;
 use crate::problem::Outcome;
 use crate::unread::{self, Cleared, Clearing, Waiting};
+use crate::unscreened::EARLIER;
 use crate::visit::Visitor;
 
 pub const ADDRESS: &str = "/unread";
@@ -57,7 +58,7 @@ fn rows(all: &[Waiting], control: impl Fn(&Waiting) -> Markup) -> Markup {
             table.unread {
                 thead { tr { th { (say!("exchange.line")) } th { (say!("unread.text")) } td {} } }
                 tbody { @for it in all.iter().take(MAX_ROWS_SHOWN) { tr {
-                    th scope="row" { (it.unread.line) }
+                    th scope="row" { @if it.unread.import != EARLIER { (it.unread.line) } }
                     td {
                         @match &it.entry {
                             Some(entry) => a href=(address(entry)) { bdi { (it.name) } },
@@ -96,7 +97,7 @@ fn import(waiting: &[Waiting]) -> Markup {
     waiting.iter().flat_map(|it| it.unread.texts.keys()).for_each(|column| *columns.entry(column).or_default() += 1);
     html! {
         section.card.sheet {
-            h2 { (say!("unread.import", code = code)) }
+            h2 { @if code == EARLIER { (say!("unread.earlier")) } @else { (say!("unread.import", code = code)) } }
             p.notice.warning { (say!("unread.waiting", n = people)) }
             (rows(waiting, |it| button("line", &it.unread.line.to_string(), say!("unread.clear_row"))))
             div.actions {

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use axum::http::StatusCode;
-use floodline_api::{Kind, WITHHELD};
+use floodline_api::{CAMP, EntryId, Kind, SAME, SEEN_AT, WITHHELD};
 use floodline_names::{Agreement, compare};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -63,6 +63,15 @@ pub struct Submission {
 impl Submission {
     pub fn name(&self) -> Option<&str> {
         self.fields.get("name")?.as_str()
+    }
+
+    /// Every record that is made from these words of this draft is linked to this key, at whichever desk. The date and the
+    /// camp depend on when and where the draft is handed in, and a desk may add the mark.
+    pub fn key(&self) -> Option<EntryId> {
+        let said = self.fields.iter().filter(|(field, _)| ![SEEN_AT, CAMP, WITHHELD].contains(&field.as_str()));
+        let said = said.filter(|(field, _)| !field.starts_with(SAME));
+        let said: String = said.map(|(field, value)| format!("{field}={value}")).collect();
+        Some(EntryId::imported_as(&fingerprint(["draft", self.first_key.as_ref()?, &said])))
     }
 
     /// Its visitor has asked that the person be kept off public screens.
@@ -284,6 +293,7 @@ pub fn begin_accepting(
     let is_current = tickets(rows).contains(ticket);
     let Some(mut submission) = get(rows, ticket).filter(|_| is_current) else { return Ok(None) };
     if submission.acceptance.is_none() {
+        submission.fields.extend(submission.key().map(|key| (format!("{SAME}{key}"), true.into())));
         let (draft, version) = ticket.version(rows);
         let latest = ledger::get(rows, &draft).unwrap_or(Latest { version, ..Latest::default() });
         ledger::put(rows, &draft, &Latest { accepted: Some(latest.words.clone()), ..latest })?;

@@ -216,3 +216,13 @@ fn d24_a_new_roster_or_item_that_is_corrected_and_sent_again_is_one() {
     assert_eq!(laptop.values(rice.parse().unwrap(), "quantity"), [100]);
     assert_eq!(laptop.page("/supplies").text().matches("Rice").count(), 1);
 }
+
+#[test]
+fn a_rosters_tile_does_not_count_a_guest_who_has_died() {
+    let laptop = Laptop::start();
+    let (roster, guest) = guest_at(&laptop, "Gym");
+    laptop.edit(roster, json!({ "set": { "guest/2": { "name": "Ana Ruiz" }, "guest/3": { "name": "Li Wei" } } }));
+    assert!(laptop.page("/rosters").text().contains("3 guests"));
+    laptop.sees(guest, "dead", "Morgue", &[]);
+    assert!(laptop.page("/rosters").text().contains("2 guests"));
+}

@@ -132,6 +132,23 @@ fn a_lone_title_is_no_person_and_a_bed_with_a_slash_is_no_error() {
 }
 
 #[test]
+fn a_lone_title_in_a_narrow_list_is_asked_about() {
+    let laptop = Laptop::start();
+    for (list, lines) in [
+        ("name\nNORTH BANK\nAna Ruiz\nBo Lind\nLi Wei\nOld mill ward:\nJill Brown\n", [2, 6]),
+        (
+            "name,age\nOmar Said,50\nIvo Marku,\nWomen and children,\nHana Sato,31\nGround floor,\nKofi Mensah,40\n",
+            [4, 6],
+        ),
+    ] {
+        let report = give(&laptop, "people?status=missing", list);
+        let bad = Vec::from_iter(report["bad_rows"].as_array().unwrap().iter().map(|row| row["line"].clone()));
+        assert!(bad == lines && report["added"] == 4, "{report}");
+    }
+    assert_eq!(give(&laptop, "people?status=missing", "name\nOLGA PETROVA\nCHEN WEI\nAMY HALL\n")["added"], 3);
+}
+
+#[test]
 fn narrowing_finds_a_departed_guest_behind_hundreds_of_namesakes() {
     let laptop = Laptop::start();
     import(&laptop, "rosters", "place,name,age,left\nOld mill,Maria Garcia,81,yes\n");

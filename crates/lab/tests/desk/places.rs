@@ -40,3 +40,12 @@ fn a_place_that_is_typed_with_a_new_status_is_in_this_camp_though_a_respelling_i
         assert!(page.contains(place), "{page}");
     }
 }
+
+#[test]
+fn a_handheld_that_is_set_up_in_another_camp_gives_that_camp_for_its_places() {
+    let (laptop, visitor) = Laptop::with_neighbour("visitor", &["--role", "handheld", "--camp", "South"]);
+    for form in ["/report", "/sighting", "/rosters", "/supplies"] {
+        visitor.comes_to_say(form, "name=\"camp\" value=\"North\"");
+        assert!(laptop.page(form).source.contains("name=\"camp\" value=\"\""));
+    }
+}

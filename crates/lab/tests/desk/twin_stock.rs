@@ -159,10 +159,10 @@ fn renamed_twins_from_an_earlier_release_are_exported_and_counted_once() {
 }
 
 #[test]
-#[should_panic(expected = "the other copy is listed")]
-fn known_bug_a_page_that_has_only_one_of_two_renamed_twins_from_an_earlier_release_leaves_it_out() {
-    let list = renamed_twins_with_no_key().page("/supplies?q=Rcie").text();
-    assert!(!list.contains("Rcie 100"), "the other copy is listed");
+fn a_page_that_has_only_one_of_two_renamed_twins_from_an_earlier_release_leaves_it_out() {
+    let laptop = renamed_twins_with_no_key();
+    crate::until("the other copy is not listed", || !laptop.page("/supplies?q=Rcie").text().contains("Rcie 100"));
+    assert!(laptop.page("/supplies?q=Rice").text().contains("Rice 100"));
 }
 
 #[test]

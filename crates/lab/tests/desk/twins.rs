@@ -37,10 +37,29 @@ fn a_guests_twin_does_not_outlive_a_correction_or_a_check_out() {
     north.edit(*second, json!({ "set": { "guest/9": { "name": "Olga Petrova", "age": 61 } } }));
     assert!(north.kiosk("Miriam Vogel").contains("Gym") && !north.kiosk("Helen Brandt").contains("Gym"));
     assert!(!north.page("/?q=Kofi Mensah").text().contains("In a shelter"));
-    let pages = [first, second].map(|roster| north.page(&format!("/rosters/{roster}/print")).text()).concat();
-    let counts = ["Kofi Mensah", "Helen Brandt", "Miriam Vogel", "Omar Said", "Olga Petrova"]
-        .map(|it| pages.matches(it).count());
-    assert_eq!(counts, [0, 0, 1, 1, 1], "{pages}");
+    for page in [first, second].map(|roster| north.page(&format!("/rosters/{roster}/print")).text()) {
+        let counts = ["Kofi Mensah", "Helen Brandt", "Miriam Vogel", "Omar Said", "Olga Petrova"]
+            .map(|it| page.matches(it).count());
+        assert_eq!(counts, [0, 0, 1, 1, 1], "{page}");
+    }
+}
+
+#[test]
+fn a_roster_that_two_shelters_imported_is_one_though_each_has_added_a_guest() {
+    let (mut north, south) = Laptop::two_camps();
+    let mut pages = Vec::new();
+    for (laptop, name) in [(&north, "Olga Petrova"), (&south, "Ivo Marku")] {
+        import(laptop, "rosters", GUESTS);
+        pages.push(format!("/rosters/{}", records(laptop, "roster")[0].0));
+        laptop.page(pages.last().unwrap()).send("Check in", &[("name", name), ("age", "61")]);
+    }
+    north.exchange_with(&south);
+    let tiles = north.page("/rosters").text();
+    assert!(tiles.matches("Gym").count() == 1 && tiles.contains("5 guests"), "{tiles}");
+    north.page(&pages[0]).send("Ivo Marku", &[]);
+    for page in pages.iter().map(|page| north.page(page).text()) {
+        assert!(page.contains("4 guests") && page.contains("Olga Petrova"), "{page}");
+    }
 }
 
 #[test]

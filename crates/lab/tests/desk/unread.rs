@@ -200,3 +200,95 @@ fn a_visitors_contact_is_not_exported() {
     let people = laptop.says(&["export", "people"]);
     assert!(people.contains("Ana Ruiz") && !people.contains("Tent 4"), "{people}");
 }
+
+#[test]
+fn a_death_outlasts_a_pfif_element_that_is_left_out() {
+    let laptop = Laptop::start();
+    let (dead, bad_date) = ("<status>believed_dead</status>", "<source_date>soon</source_date>");
+    let alive = |name| finder(name, "", "<status>believed_alive</status>");
+    let second_note = |file: String| file.replace("<note_record_id>example.org/", "<note_record_id>example.org/2.");
+
+    // The note is at fault, and its person is here.
+    give(&laptop, "people", alive("Ana Ruiz"));
+    assert!(is_placed(&laptop, "Ana Ruiz"));
+    let flawed = second_note(finder("Ana Ruiz", "", &format!("{dead}{bad_date}")));
+    let report = give(&laptop, "people?clear=true", &flawed);
+    assert!(report["bad"] == 1 && report["waiting"] == 1 && !is_placed(&laptop, "Ana Ruiz"), "{report}");
+
+    // The person is at fault, and is then entered under their name alone.
+    assert_eq!(give(&laptop, "people", finder("Chen Wei", bad_date, dead))["bad"], 2);
+    give(&laptop, "rosters", "place,name,age\nFerry hall,Chen Wei,40\n");
+    assert!(!is_placed(&laptop, "Chen Wei"));
+
+    // The note comes ahead of its person, and so has no name.
+    let whole = second_note(finder("Hana Sato", "", dead));
+    let orphan = format!("<pfif>{}", whole.split_once("</person>").unwrap().1);
+    assert_eq!([(); 2].map(|()| give(&laptop, "people", &orphan)["bad"].clone()), [1, 1]);
+    give(&laptop, "people", alive("Hana Sato"));
+    assert!(!is_placed(&laptop, "Hana Sato"));
+
+    assert_eq!(waiting(&laptop).len(), 3);
+    for mended in [flawed.replace(bad_date, ""), finder("Chen Wei", "", dead), orphan] {
+        assert_eq!(give(&laptop, "people", mended)["bad"], 0);
+    }
+    assert_eq!(waiting(&laptop), [Value::Null; 0]);
+}
+
+#[test]
+fn a_mark_on_one_twin_covers_the_name_that_the_other_has_been_given() {
+    let (mut north, south) = Laptop::two_camps();
+    let list = |cell| format!("camp,place,name,age,do not disclose\nNorth,Gym,Chen Wei,27,{cell}\n");
+    _ = [&north, &south].map(|laptop| give(laptop, "rosters", list("")));
+    let field = format!("guest/{}", id_of(&north, "Chen Wei").split('.').nth(1).unwrap());
+    north.edit(records(&north, "roster")[0].0, json!({ "set": { field: { "name": "Mei Okafor", "age": 27 } } }));
+    give(&north, "people", "name,age,status,place\nMei Okafor,27,alive,Ferry hall\n");
+    assert!(is_placed(&north, "Mei Okafor"));
+    give(&south, "rosters", list("yes"));
+    north.exchange_with(&south);
+    assert!(!is_placed(&north, "Mei Okafor") && !north.says(&["export", "people"]).contains("Okafor"));
+}
+
+/// Writes another laptop's imported records as an earlier release made them, with no sign of any screening.
+fn copy_as_an_earlier_release(from: &Laptop, to: &Laptop) {
+    use floodline_api::Kind;
+    for (kind, name) in [(Kind::Roster, "roster"), (Kind::Sighting, "sighting")] {
+        for (id, _) in records(from, name) {
+            let whole: Value = serde_json::from_str(&from.says(&["read", &id.to_string(), "--json"])).unwrap();
+            let fields = whole["fields"].as_object().unwrap().iter().filter(|it| !it.0.contains("unread/"));
+            let as_before = |value: &Value| match value.as_array().and_then(|list| list.split_last()) {
+                Some((last, rest)) if last == "s" => json!(rest),
+                _ if value == "s" => json!(true),
+                _ => value.clone(),
+            };
+            to.create(kind, fields.map(|(field, values)| (field.clone(), as_before(&values[0]["value"]))).collect());
+        }
+    }
+}
+
+#[test]
+fn text_that_an_earlier_release_imported_waits_too() {
+    let (importer, laptop) = (Laptop::start(), Laptop::start());
+    let long = UNKNOWN_WORD.repeat(40);
+    let guests = format!(
+        "place,name,age,notes,born,Phone\nFerry hall,Ana Ruiz,40,{UNKNOWN_WORD},,\nFerry hall,Chen Wei,50,{long},,\n\
+         Ferry hall,Kofi Mensah,,,1960-05-05,0712\n"
+    );
+    give(&importer, "rosters", guests);
+    let people = format!("name,age,status,place,notes\nOlga Petrova,70,alive,Ferry hall,{UNKNOWN_WORD}\n");
+    give(&importer, "people", people);
+    let note = format!("<status>believed_alive</status><text>{UNKNOWN_WORD}</text>");
+    give(&importer, "people", finder("Hana Sato", "", &note));
+    copy_as_an_earlier_release(&importer, &laptop);
+    assert!(
+        placed(&laptop) == [false, false, true, false] && !is_placed(&laptop, "Hana Sato"),
+        "{:?}",
+        placed(&laptop)
+    );
+
+    let all = waiting(&laptop);
+    let line = all.iter().find(|it| it["name"] == "Ana Ruiz").unwrap()["line"].to_string();
+    assert!(laptop.says(&["clear", "earlier", "--line", &line]).contains("1 cleared, 3 still waiting"), "{all:?}");
+    assert_eq!(placed(&laptop), [true, false, true, false]);
+    laptop.says(&["clear", "earlier"]);
+    assert!(placed(&laptop) == [true; 4] && is_placed(&laptop, "Hana Sato") && waiting(&laptop).is_empty());
+}

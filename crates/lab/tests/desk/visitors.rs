@@ -308,3 +308,33 @@ fn a_marked_name_inside_another_persons_name_or_place_is_not_shown() {
     assert!(!shelter.kiosk("Bo Chen").contains("Ruiz") && !shelter.kiosk("Ana Ruiz").contains("Bo Chen"));
     assert!(shelter.kiosk("Cy Diallo").contains("Tent 15"));
 }
+
+#[test]
+fn a_draft_that_two_desks_accept_before_they_meet_is_one_person() {
+    let (mut north, south) = Laptop::two_camps();
+    for laptop in [&north, &south] {
+        send(laptop, &[("form", "missing"), ("key", "k1"), ("name", "Ana Ruiz"), ("age", "40"), ("contact", "Tent 4")]);
+        laptop.page("/tray").send("/accept", &[]);
+    }
+    north.exchange_with(&south);
+    assert_eq!(records(&north, "person").len(), 2);
+    assert_eq!(north.page("/missing").source.matches("href=\"/records/").count(), 1);
+    assert_eq!(north.kiosk("Ana Ruiz").matches("Reported missing").count(), 1, "{}", north.kiosk("Ana Ruiz"));
+    assert_eq!(north.fates()[0], 1);
+}
+
+#[test]
+fn a_draft_with_no_name_that_is_accepted_twice_makes_one_record() {
+    let (mut north, south) = Laptop::two_camps();
+    let accepts = |laptop: &Laptop, key| {
+        send(
+            laptop,
+            &[("form", "sighting"), ("key", key), ("looks", "Red coat"), ("status", "alive"), ("place", "Weir")],
+        );
+        laptop.page("/tray").send("/accept", &[]);
+        records(laptop, "sighting").iter().filter(|it| it["fields"]["told_by"].is_array()).count()
+    };
+    assert_eq!(accepts(&south, "k1"), 1);
+    north.exchange_with(&south);
+    assert_eq!([accepts(&north, "k1"), accepts(&north, "k2")], [1, 2]);
+}

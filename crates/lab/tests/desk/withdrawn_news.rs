@@ -136,3 +136,28 @@ fn a_search_with_no_report_is_told_that_its_confirmed_matches_are_two_people() {
     laptop.record(first).judge(second, false);
     laptop.comes_to_say("/news", NAME);
 }
+
+#[test]
+fn a_camp_that_has_only_a_sighting_is_told_of_each_change_of_status() {
+    const CHANGED: &str = "Their status has changed";
+    let reads = |south: &Laptop, status: &str| {
+        south.comes_to_say("/messages", &format!("name=\"status\" value=\"{status}\""));
+        south.page("/messages").send("name=\"status\"", &[]);
+        assert!(!south.page("/messages").text().contains(CHANGED));
+    };
+    let (mut north, mut south) = Laptop::two_camps();
+    let (report, sighting) = confirmed(&mut north, &south);
+    south.comes_to_say("/messages", "Their family is looking");
+    assert!(!south.page("/messages").text().contains(CHANGED));
+
+    let body = north.sees(report, "dead", "Morgue", &[]);
+    south.comes_to_say("/messages", CHANGED);
+    south.start_again();
+    north.exchange_with(&south);
+    reads(&south, "dead");
+    north.record(report).judge(body, false);
+    reads(&south, "alive");
+    north.form(sighting).send("/edit", &[("status", "injured")]);
+    reads(&south, "injured");
+    assert!(!north.page("/messages").text().contains(CHANGED));
+}

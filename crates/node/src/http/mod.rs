@@ -5,6 +5,7 @@ mod description;
 mod freight;
 mod keys;
 mod metrics;
+mod photos;
 mod reply;
 mod request;
 mod roll;

@@ -78,7 +78,8 @@ impl FromRequestParts<Handle> for Client {
 }
 
 impl Client {
-    pub async fn reply(mut self, request: Request) -> Result<(Reply, Session), Problem> {
+    pub async fn reply(mut self, mut request: Request) -> Result<(Reply, Session), Problem> {
+        super::photos::remove_metadata(&mut request)?;
         let response = self.handle.call(request, self.session.take(), self.call.take()).await?;
         match response.result {
             Ok(reply) => Ok((reply, response.session)),

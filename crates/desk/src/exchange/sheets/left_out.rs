@@ -2,32 +2,37 @@
 //! was not understood keeps them from being called alive.
 //!
 //! These go on the entries that have the row's name. If there are none, a request or a death gets a sighting of its own,
-//! with no status and no place, which covers whoever is entered under that name later.
+//! with no status and no place, which covers whoever is entered under that name later. A PFIF element also reaches its person
+//! by their id, so it needs no name.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use floodline_api::{Create, Edit, EntryId, Kind, RecordId, Request, WITHHELD, WITHHELD_AS};
+use floodline_api::{Create, Edit, EntryId, Kind, RecordId, RecordView, Request, SAME, WITHHELD, WITHHELD_AS};
 use floodline_names::{Agreement, compare};
 use floodline_sheets::{Flaw, Row, Sheet, comparable, one_line};
 use serde_json::{Value, json};
 
+use super::cells::digest;
 use super::people::{ASKED_TO_WITHHOLD, elements};
 use super::plan::Fields;
 use super::{people, rows, stay};
 use crate::age::Age;
 use crate::entry::Entry;
 use crate::exchange::Import;
-use crate::exchange::pfif::Element;
-use crate::exchange::understanding::Reader;
+use crate::exchange::pfif::{Element, our_status, source_of};
+use crate::exchange::understanding::{Reader, unread_in};
 use crate::fields::seen;
+use crate::imported::import_key;
 use crate::people::YEARS_OUT_FOR_A_STRANGER;
 use crate::problem::Outcome;
 use crate::unread::{Clearing, Unread};
 
 /// What a row says that must outlast it, and of whom, as far as the row can be read.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Facts {
-    line: u64,
+    pub line: u64,
+    /// For a PFIF element: the key of its person's id, or their record if the id is one of this fleet's.
+    person: Vec<EntryId>,
     name: String,
     age: String,
     sex: &'static str,
@@ -56,6 +61,55 @@ impl Facts {
         Self { line: row.line(), name, age: rows::age(row, now), sex: rows::sex(row), ..Self::default() }
     }
 
+    /// Who a PFIF person is.
+    pub fn pfif_person(person: &Element) -> Self {
+        let name = match person.get("full_name").lines().next() {
+            Some(name) => name.into(),
+            None => one_line(&format!("{} {}", person.get("given_name"), person.get("family_name"))),
+        };
+        let sex =
+            [("female", "f"), ("male", "m")].into_iter().find(|it| it.0 == person.get("sex")).unwrap_or_default().1;
+        Self { line: person.line, name, age: person.get("age").into(), sex, ..Self::default() }
+    }
+
+    /// The facts of a PFIF person or note, if it has any. `who` is its person, as far as the file has described them.
+    pub fn of_element(element: &Element, who: Self, code: &str, import: &Import) -> Option<Self> {
+        let (id, status) = (element.get("person_record_id"), element.get("status"));
+        let is_dead = our_status(&status.to_lowercase()) == "dead" || stay::may_tell_of_a_death(status);
+        let unread = unread_in(element, element.get("text"), code);
+        let waits = unread.marks(&RecordId::default().into(), None, &import.clearing).1.is_some();
+        let text = one_line(&format!("{status} {}", unread.to_text()));
+        let key = (!id.is_empty()).then(|| EntryId::imported_as(&import_key(false, id)));
+        ((is_dead || waits) && !element.extra.is_retracted).then(|| Self {
+            line: element.line,
+            person: key.into_iter().chain(source_of(id)).collect(),
+            is_dead,
+            unread: Unread::left_out(code, element.line, source_of_element(element), &text),
+            ..who
+        })
+    }
+
+    /// The entries that these facts are about, with their records.
+    async fn entries(&self, import: &Import) -> Outcome<Vec<(Entry, RecordView)>> {
+        let (Import { device, now, .. }, mut entries) = (import, BTreeMap::new());
+        let hits = if self.name.is_empty() { Vec::new() } else { device.matches(&self.name).await?.hits };
+        for hit in hits.into_iter().filter(|hit| compare(&self.name, &hit.name) == Agreement::Same) {
+            let entry =
+                Entry::of_hit(&hit, *now).filter(|it| it.could_be(self.ages(), self.sex, YEARS_OUT_FOR_A_STRANGER));
+            entries.extend(entry.zip(hit.summary).map(|it| (it.0.id.clone(), it)));
+        }
+        let (keys, own): (Vec<_>, Vec<_>) = self.person.iter().cloned().partition(EntryId::is_a_key);
+        let imported = if keys.is_empty() { BTreeSet::new() } else { device.links(keys).await?.pairs };
+        for id in imported.into_iter().map(|pair| pair.1).chain(own) {
+            let Some(view) = device.read(id.record).await? else { continue };
+            // Another person's note may name this one as a duplicate.
+            let entry =
+                Entry::new(id.clone(), &view, *now).filter(|it| it.about.is_none() || self.person.contains(&id));
+            entries.extend(entry.map(|entry| (id, (entry, view))));
+        }
+        Ok(entries.into_values().filter(|(entry, _)| !entry.expired).collect())
+    }
+
     fn mark(&self) -> [(&'static str, Value); 3] {
         [(WITHHELD, json!(true)), (ASKED_TO_WITHHOLD, json!(true)), (WITHHELD_AS, json!([self.name]))]
     }
@@ -65,8 +119,16 @@ impl Facts {
             [("name", &*self.name), ("age", &self.age), ("sex", self.sex), ("text", &say!("exchange.stand_in"))];
         let texts = texts.map(|(field, text)| (field, Value::from(text))).into_iter().filter(|it| it.1 != "");
         let fields = texts.chain(self.mark().into_iter().filter(|_| self.withholds)).map(|it| (it.0.into(), it.1));
-        Request::Create(Create { kind: Kind::Sighting, about: None, fields: fields.chain(marks).collect(), key: None })
+        let links = self.person.iter().map(|person| (format!("{SAME}{person}"), true.into()));
+        let fields = fields.chain(marks).chain(links).collect();
+        Request::Create(Create { kind: Kind::Sighting, about: None, fields, key: None })
     }
+}
+
+/// Stands for what a PFIF element says, whatever its dates are and whether or not it has an id.
+pub fn source_of_element(element: &Element) -> [u32; 2] {
+    let said = ["status", "text", "description"].map(|field| element.get(field)).join("\t");
+    [digest(element.get("person_record_id")), digest(&said)]
 }
 
 fn is_in_this_table(row: &Row) -> bool {
@@ -108,15 +170,7 @@ pub fn read(sheet: &Sheet, reader: &Reader, import: &Import) -> Vec<Facts> {
 
 /// The same for Person Finder's CSV, in which every row that asks for "do not disclose" is left out.
 pub fn read_person_finders(sheet: &Sheet) -> Vec<Facts> {
-    let facts = |person: Element| {
-        let name = match person.get("full_name").lines().next() {
-            Some(name) => name.into(),
-            None => one_line(&format!("{} {}", person.get("given_name"), person.get("family_name"))),
-        };
-        let sex =
-            [("female", "f"), ("male", "m")].into_iter().find(|it| it.0 == person.get("sex")).unwrap_or_default().1;
-        Facts { line: person.line, name, age: person.get("age").into(), sex, withholds: true, ..Facts::default() }
-    };
+    let facts = |person: Element| Facts { withholds: true, ..Facts::pfif_person(&person) };
     let asking = sheet.rows().filter(is_in_this_table).filter(|&row| rows::is_withheld(row));
     asking.filter_map(|row| elements(row).into_iter().next()).map(facts).collect()
 }
@@ -126,35 +180,31 @@ pub fn read_person_finders(sheet: &Sheet) -> Vec<Facts> {
 pub async fn honour(import: &Import, all: &[Facts], left_out: &BTreeSet<u64>, is_dry: bool) -> Outcome<Honoured> {
     let (mut honoured, uncleared) = (Honoured::default(), Clearing::default());
     for facts in all.iter().filter(|it| left_out.contains(&it.line)) {
-        let Facts { line, name, sex, withholds, unread, namesakes, .. } = facts;
-        let hits = if name.is_empty() { Vec::new() } else { import.device.matches(name).await?.hits };
+        let Facts { line, name, person, withholds, unread, namesakes, .. } = facts;
         let mut is_here = namesakes.iter().any(|line| !left_out.contains(line));
         let (mut is_protected, mut writes, mut waits) = (is_here, Vec::new(), None);
-        for hit in hits.iter().filter(|hit| compare(name, &hit.name) == Agreement::Same) {
-            let entry = Entry::of_hit(hit, import.now);
-            let entry = entry.filter(|it| !it.expired && it.could_be(facts.ages(), sex, YEARS_OUT_FOR_A_STRANGER));
-            let Some((entry, view)) = entry.zip(hit.summary.as_ref()) else { continue };
+        for (entry, view) in &facts.entries(import).await? {
             let is_new =
                 *withholds && !entry.is_withheld() && !view.fields.contains_key(&entry.id.mark(ASKED_TO_WITHHOLD));
             (is_here, is_protected) = (true, is_protected || is_new || entry.is_withheld());
             let (mut set, waiting) = unread.marks(&entry.id, Some(view), &uncleared);
-            waits = waits.or(waiting);
+            waits = waits.or(waiting.map(|unread| (entry.title(), unread)));
             set.extend(facts.mark().into_iter().filter(|_| is_new).map(|(mark, value)| (entry.id.mark(mark), value)));
             if !set.is_empty() {
                 let seen = Some(seen(view, |field| is_new && field.starts_with(&entry.id.mark(WITHHELD))));
-                writes.push(Request::Edit(hit.record, Edit { set, seen, ..Edit::default() }));
-                honoured.marked.insert(entry.id);
+                writes.push(Request::Edit(view.id, Edit { set, seen, ..Edit::default() }));
+                honoured.marked.insert(entry.id.clone());
             }
         }
-        if !is_here && !name.is_empty() && (*withholds || facts.is_dead) {
+        if !is_here && !(name.is_empty() && person.is_empty()) && (*withholds || facts.is_dead) {
             let (marks, waiting) = unread.marks(&RecordId::default().into(), None, &uncleared);
-            (is_protected, waits) = (true, waiting);
+            (is_protected, waits) = (true, waiting.map(|unread| (name.clone(), unread)));
             writes.push(facts.stand_in(marks));
         }
         if !is_dry {
             import.device.write_all(writes).await.into_iter().collect::<Outcome<Vec<_>>>()?;
         }
-        honoured.waiting.extend(waits.map(|unread| (name.clone(), unread)));
+        honoured.waiting.extend(waits);
         let remark = match is_protected {
             true => say!("exchange.withheld_anyway", name = name),
             false => say!("exchange.not_withheld"),

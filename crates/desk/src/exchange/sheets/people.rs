@@ -23,6 +23,7 @@ use crate::ids::fingerprint;
 use crate::presence::Presence;
 use crate::problem::{Outcome, Problem};
 use crate::unread::Unread;
+use crate::unscreened::SCREENED;
 
 /// The desk's statuses, and what sheets call them. "Found" does not say whether somebody is alive, so it is not here.
 pub const STATUSES: [(&str, &[&str]); 5] = [
@@ -119,7 +120,7 @@ pub fn plan<'a>(
         };
         let keys: Vec<_> = identities.zip(&mut alike).map(key).collect();
         let mark = format!("{IMPORTED}/{}", &digest(&fields, &DETAILS, str::to_owned)[..8]);
-        fields.extend([(IMPORT_KEY.into(), keys[0].clone().into()), (mark, true.into())]);
+        fields.extend([(IMPORT_KEY.into(), keys[0].clone().into()), (mark, SCREENED.into())]);
         fields.extend(rows::is_withheld(row).then(|| (ASKED_TO_WITHHOLD.into(), true.into())));
         date_by_death(row, &mut fields, now);
         let kind = if fields["status"] == "missing" { Kind::Person } else { Kind::Sighting };

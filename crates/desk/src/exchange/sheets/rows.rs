@@ -34,7 +34,7 @@ const FIRST_YEAR_OF_BIRTH: i16 = 1906;
 /// Leaves room in a field's name for the guest's id.
 const MAX_HEADING_BYTES: usize = 60;
 /// A longer text is not in its record's summary, which is all that a search has.
-const MAX_SHORT_NOTE_CHARS: usize = 40;
+pub const MAX_SHORT_NOTE_CHARS: usize = 40;
 
 /// When a row was true, by its cell under `updated`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,6 +10,7 @@ use super::cells::{Cell, Cells, Digests, GUEST_PARTS, digest};
 use super::rows::{AsOf, Row};
 use crate::entry::{CHECKED_OUT, Entry, LEFT_BY, NOTES, SAME, WITHHELD};
 use crate::fields::{field, text, values_here};
+use crate::unscreened::SCREENED;
 use crate::words::term;
 
 /// Begins the name of each mark that an import leaves on a guest or a supply.
@@ -36,7 +37,7 @@ impl<'a> Mark<'a> {
     pub fn of(row: &Row) -> (String, Value) {
         let (as_of, updates) = (row.as_of, row.version.as_ref().and_then(|version| version.updates));
         let (first, last) = (as_of.map(|it| it.first), as_of.map(|it| it.last));
-        let value = json!([row.digests.to_string(), first, last, updates, row.source[0], row.source[1]]);
+        let value = json!([row.digests.to_string(), first, last, updates, row.source[0], row.source[1], SCREENED]);
         (format!("{IMPORTED}/{}", row.key), value)
     }
 

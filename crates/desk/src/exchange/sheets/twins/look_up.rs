@@ -7,7 +7,7 @@ use floodline_api::{
 };
 use futures_util::future::try_join_all;
 
-use super::{Twins, notes_for_a_count, sharing_a_key};
+use super::{Twins, keyless, notes_for_a_count, sharing_a_key};
 use crate::device::Device;
 use crate::exchange::IMPORTED;
 use crate::fields::setting;
@@ -72,6 +72,7 @@ impl Twins {
             }
         }
         let mut unread = imported_under_the_same_keys(device, &views).await?;
+        unread.extend(keyless::twins_of(device, &views).await);
         // A hit has only one of its roster's guests, and a list has no long values.
         let shared = sharing_a_key(views.iter().copied().chain(whole.values()));
         unread.extend(shared.into_keys());

@@ -10,6 +10,7 @@
 //! A page or a search may have only one of two twins, so those ask [`Twins::around`], which looks up the rest.
 
 mod copies;
+mod keyless;
 mod look_up;
 mod origin;
 mod stock;
@@ -21,6 +22,7 @@ use floodline_api::{EntryId, IMPORT_KEY, ITEM, Kind, Place, RecordId, RecordView
 use floodline_sheets::comparable;
 
 use self::copies::Twin;
+pub use self::keyless::Keyless;
 use self::origin::written_key;
 pub(super) use self::origin::{Origins, PILE};
 use self::stock::Stocks;
