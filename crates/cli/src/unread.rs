@@ -25,7 +25,7 @@ impl Clear {
     pub fn run(self, connection: Connection, output: Output) -> Result<()> {
         let Self { import, column, line } = self;
         ensure!(
-            import.chars().all(|it| it.is_ascii_hexdigit()),
+            import.chars().all(|it| it.is_ascii_hexdigit()) || import == floodline_desk::EARLIER,
             "{import} is no import's code: see `floodline unread`"
         );
         let all = column.is_empty() && line.is_empty();

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::{EXPIRES, Entry, SOURCE_DATE, first_writer, instant};
 use crate::fields::field;
+use crate::tray::SAME_TIME_WITHIN_S;
 
 /// The `source_date` of a person's latest version. That of the first stays as the time of "missing".
 pub const LATEST_DATE: &str = "pfif/date";
@@ -250,7 +251,11 @@ impl Entry {
                 .map(|it| (it.version.time(), it.is_corrected, it.is_edited, Reverse(entry.id.record)))
         };
         if self.shares_a_key_with(other) {
-            return other.is_as_first_written() && (self.id < other.id || !self.is_as_first_written());
+            // A visitor may have corrected only the day of a sighting.
+            let is_of_one_time = other.is_as_filed || self.at.abs_diff(other.at) <= SAME_TIME_WITHIN_S;
+            return is_of_one_time
+                && other.is_as_first_written()
+                && (self.id < other.id || !self.is_as_first_written());
         }
         other.is_as_imported() && (other.is_copy_of(self) || (self.is_twin_of(other) && rank(self) > rank(other)))
     }

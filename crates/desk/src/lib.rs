@@ -59,6 +59,7 @@ pub use privacy::Caution;
 pub use seen::Seen;
 pub use state::Admission;
 pub use unread::{Cleared, Clearing, Unread, Waiting};
+pub use unscreened::EARLIER;
 pub use words::{BadWording, ENGLISH, translate};
 
 use crate::state::Desk;

@@ -40,7 +40,7 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
                         fieldset.field.choices {
                             legend { span.label { (say!("exchange.holds")) } }
                             @for subject in SUBJECTS {
-                                label { input type="radio" name="subject" value=(subject) required; (term("subject", subject)) }
+                                label { input type="radio" name="subject" value=(subject) required; (term("import_subject", subject)) }
                             }
                         }
                         label.field { span.label { (say!("exchange.file")) } input type="file" name="file" required; }
@@ -50,8 +50,8 @@ pub async fn page(Extension(visit): Visitor) -> Markup {
                         }
                         progress hidden aria-label=(say!("exchange.progress")) {}
                     }
+                    p.way-out { a href=(unread::ADDRESS) { (say!("unread.title")) } }
                 }
-                p { a href=(unread::ADDRESS) { (say!("unread.title")) } }
                 div #outcome role="status" {}
             }
             section.card.sheet {

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use axum::http::StatusCode;
-use floodline_api::{CAMP, EntryId, Kind, SAME, SEEN_AT, WITHHELD};
+use floodline_api::{CAMP, EntryId, Kind, SAME, SEEN_AT, SOURCE_DATE, WITHHELD};
 use floodline_names::{Agreement, compare};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -68,7 +68,8 @@ impl Submission {
     /// Every record that is made from these words of this draft is linked to this key, at whichever desk. The date and the
     /// camp depend on when and where the draft is handed in, and a desk may add the mark.
     pub fn key(&self) -> Option<EntryId> {
-        let said = self.fields.iter().filter(|(field, _)| ![SEEN_AT, CAMP, WITHHELD].contains(&field.as_str()));
+        let said =
+            self.fields.iter().filter(|(field, _)| ![SEEN_AT, SOURCE_DATE, CAMP, WITHHELD].contains(&field.as_str()));
         let said = said.filter(|(field, _)| !field.starts_with(SAME));
         let said: String = said.map(|(field, value)| format!("{field}={value}")).collect();
         Some(EntryId::imported_as(&fingerprint(["draft", self.first_key.as_ref()?, &said])))

@@ -23,7 +23,7 @@ fn a_pfif_file_is_checked_imported_once_and_hidden_when_it_expires() {
     let desk = laptop.sign_in(Browser::laptop());
     let upload = |text: &str, button: &str| {
         desk.go(&format!("{}/exchange", laptop.url));
-        desk.press("People (PFIF)");
+        desk.press("People");
         desk.fill(&[("File", &laptop.file("people.xml", text))]);
         desk.press(button);
     };
