@@ -189,7 +189,7 @@ fn every_way_of_writing_a_name_finds_every_other() {
 fn a_loose_transliteration_is_found_however_many_words_are_nearer() {
     // The query, a name that agrees with it, and the consonants of the query's first word as an outline keeps them.
     for (query, name, [first, second, third]) in [
-        ("Стивен Окафор", "Esteban Okafor", ["z", "d", "m"]),
+        ("Эстебан Окафор", "Steven Okafor", ["zd", "b", "m"]),
         ("جمال اوكافور", "Gamal Okafor", ["x", "n", "r"]),
         ("يوسف اوكافور", "Joseph Okafor", ["x", "", "b"]),
     ] {

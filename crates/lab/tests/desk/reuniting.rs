@@ -77,6 +77,10 @@ fn families_are_reunited_by_a_nickname_and_across_scripts_and_the_other_camp_is_
         for line in ["Changed Status: Reunited Noor (desk)", "Sent a message Noor (desk)", "Logged a sighting south"] {
             desk.sees(line);
         }
+        make_contact(&mut north);
+        far_desk.sees("Their status has changed since this camp last had news of them. It is now: Reunited");
+        far_desk.press("Mark as read");
+        far_desk.sees("There are no unread messages");
     }
 }
 

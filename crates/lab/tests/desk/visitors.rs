@@ -187,7 +187,9 @@ fn the_public_learns_nothing_and_can_write_only_what_the_forms_ask() {
     assert_eq!(in_tray(&shelter), 0);
     let [sighting] = &records(&shelter, "sighting")[..] else { panic!("one was accepted") };
     let fields = sighting["fields"].as_object().unwrap();
-    assert_eq!(Vec::from_iter(fields.keys()), ["history/0", "name", "place", "seen_at", "status", "told_by"]);
+    let is_a_key = |id: &str| id.parse::<floodline_api::EntryId>().unwrap().is_a_key();
+    let names = fields.keys().map(|it| if it.strip_prefix("same/").is_some_and(is_a_key) { "same/KEY" } else { it });
+    assert_eq!(Vec::from_iter(names), ["history/0", "name", "place", "same/KEY", "seen_at", "status", "told_by"]);
     assert_eq!(fields["status"][0]["value"], "alive");
     let seen: jiff::Timestamp = fields["seen_at"][0]["value"].as_str().unwrap().parse().unwrap();
     let waited = fields["seen_at"][0]["at"].as_i64().unwrap() - seen.as_second();
@@ -319,7 +321,7 @@ fn a_draft_that_two_desks_accept_before_they_meet_is_one_person() {
     north.exchange_with(&south);
     assert_eq!(records(&north, "person").len(), 2);
     assert_eq!(north.page("/missing").source.matches("href=\"/records/").count(), 1);
-    assert_eq!(north.kiosk("Ana Ruiz").matches("Reported missing").count(), 1, "{}", north.kiosk("Ana Ruiz"));
+    assert!(north.kiosk("Ana Ruiz").contains("1 person"));
     assert_eq!(north.fates()[0], 1);
 }
 

@@ -196,7 +196,8 @@ pub async fn honour(import: &Import, all: &[Facts], left_out: &BTreeSet<u64>, is
                 honoured.marked.insert(entry.id.clone());
             }
         }
-        if !is_here && !(name.is_empty() && person.is_empty()) && (*withholds || facts.is_dead) {
+        let is_identified = !name.is_empty() || !person.is_empty();
+        if !is_here && is_identified && (*withholds || facts.is_dead) {
             let (marks, waiting) = unread.marks(&RecordId::default().into(), None, &uncleared);
             (is_protected, waits) = (true, waiting.map(|unread| (name.clone(), unread)));
             writes.push(facts.stand_in(marks));
