@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-919 are fixed and 59 are open. A fix has been tried for 30 of the open ones, which are marked "tried" or "partly fixed".
+934 are fixed and 49 are open. A fix has been tried for 26 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -11,9 +11,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Phones and vehicles drop fetched texts and logged editions without receipts](cached-copies-go-without-receipts.md)
 - [A change to a draft that 0.2.0 accepted is not called late](change-after-an-old-acceptance-is-not-late.md)
 - [The check of 44 real devices counted a text that had died with its writer](chaos-counts-a-text-that-died.md) (traced, and not a fault of the program in that run)
-- [Two copies of the key can still disagree on a camp's number](copies-of-the-key-can-disagree-on-a-camp.md)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
-- [False bundles fill a carrier's room for transit](false-bundles-fill-a-carrier.md) (partly fixed)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
 - [A fetch can bring a subject that is larger than its stated limit](fetch-passes-its-stated-limit.md)
 - [The fleet's password and root key cannot be changed](fleet-password-cannot-be-changed.md)
@@ -25,45 +23,47 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A repaired device on a full drive cannot catch up with its camp](full-repaired-device-cannot-catch-up.md) (tried)
 - [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md) (tried)
 - [With one or two shelters, a full truck stops carrying though phones have room](full-truck-stops-though-phones-have-room.md) (partly fixed)
-- [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md) (tried)
 - [A modified hub can give its camp's phones false answers](hub-lies-to-its-camp.md)
 - [A keeper that has pledged much of its disk refuses its own writes](keeper-has-no-room-for-its-own.md)
-- [A write is called lasting without a shelter that nobody has heard of](lasting-before-a-late-shelter-is-heard-of.md) (partly fixed)
 - [A lone phone cannot read a record that it edits long after showing it](lone-phone-has-let-go-of-what-it-edits.md) (tried)
 - [A sighting's mark waits for a subject that its writer never showed](mark-waits-for-a-subject-that-was-never-shown.md)
 - [Marks hide strangers with like names](marks-hide-strangers-with-like-names.md)
-- [News stops at a full phone on a border](news-stops-at-a-full-phone-on-a-border.md) (tried)
+- [A device that joins at one camp and is set up at another labels its places with the first](moved-handheld-labels-places-with-its-first-camp.md) (partly fixed)
+- [News stopped at a full phone where two routes meet](news-stops-at-a-full-phone-on-a-border.md) (partly fixed)
 - [A device answers nothing while it tries again at a repair that had no room](no-answers-during-a-repair-try.md)
 - [No ruling undoes what a publisher and its witness have forged](no-ruling-undoes-a-forged-edition.md)
-- [A kiosk on an older copy of its disk shows people who were marked since](older-disk-vouches-for-its-marks.md)
 - [One record that needs advice holds up all of a phone's others](one-record-that-needs-advice-holds-up-a-phone.md)
 - [A stolen shelter can revoke every device](one-shelter-can-revoke-the-fleet.md)
 - [A stranger with twenty addresses fills the tray](one-stranger-fills-the-tray.md) (tried)
 - [A lone phone shows its own sighting without the record that it is about](own-sighting-without-its-subject.md) (tried)
-- [A device that has lost its disk goes back if no peer in range remembers what it showed](past-that-no-peer-in-range-remembers.md)
 - [Phones had not left a hung hub after 45 seconds](phones-stay-with-a-hung-hub.md) (not reproduced)
 - [A posted phone's write is placed and published again](posted-phones-write-is-placed-twice.md)
 - [A stolen publisher alone can hide an edition](publisher-alone-hides-an-edition.md) (partly fixed)
 - [A record took over 99 hours to be whole at three shelters](record-is-days-late-to-three-shelters.md) (not reproduced)
 - [A relay keeps a forger's text](relay-keeps-a-false-text.md) (partly fixed)
-- [Renaming a row that two shelters imported under an earlier release lists it twice](renaming-parts-twins-from-an-earlier-release.md) (partly fixed)
 - [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md) (tried)
 - [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md) (tried)
-- [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md)
-- [Revoking a shelter took the camps that it had located off the map](revoking-a-shelter-drops-its-positions.md) (partly fixed)
-- [A salvaged segment is not taken back on a disk with less free room than its size](salvaged-segment-needs-room.md) (tried)
+- [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md) (partly fixed)
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
 - [A stream of editions can be used again after two lost disks](stream-is-used-again-after-two-lost-disks.md) (tried)
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
-- [After damage that erases its history, a device shows a new session less than its past](truncated-shelter-shows-older-than-its-past.md) (tried)
+- [Where roads miss the publishers, many texts stay in their camp](texts-stay-put-in-an-untidy-province.md)
+- [A title in a list of one or two columns becomes a person](title-in-a-narrow-list.md) (partly fixed)
 - [An edit that a phone never showed can make a record that it just read unavailable](unshown-edit-ends-a-recent-lease.md)
-- [An upgrade turns command-line edits that were made in turn into disputes](upgrade-disputes-ordered-edits.md)
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
-- [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md)
+- [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md) (partly fixed)
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
+- [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (partly fixed)
+
+## Limits of the model
+
+- [A handheld that has shown an update which no log has differs from the shelters](handheld-keeps-what-no-log-has.md)
+- [A write is called lasting without a shelter that nobody has heard of](lasting-before-a-late-shelter-is-heard-of.md)
+- [A kiosk on an older copy of its disk shows people who were marked since](older-disk-vouches-for-its-marks.md)
+- [A device that has lost its disk goes back if no peer in range remembers what it showed](past-that-no-peer-in-range-remembers.md)
+- [After damage that erases its history, a device shows a new session less than its past](truncated-shelter-shows-older-than-its-past.md)
+- [An upgrade turns command-line edits that were made in turn into disputes](upgrade-disputes-ordered-edits.md)
 - [A wiped phone's receipt still counts](wiped-phones-receipt-still-counts.md)
-- [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md) (tried)
-- [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (tried)
 
 ## Shown not to be bugs
 
@@ -114,6 +114,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Any handheld could bury a held-back write](any-write-poses-as-a-ruling.md)
 - [An API client's edit lost a guest's check-in time](api-edit-loses-a-check-in-time.md)
 - [A status and a place that API clients wrote apart were shown as one account](api-edits-mix-accounts.md)
+- [A photo that came by the API kept the camera's position](api-photo-keeps-its-position.md)
 - [A date of arrival disputed itself](arrival-date-disputes-itself.md)
 - [After a repair, `fill` left out the writes behind the gap](backup-after-repair-leaves-out-strays.md)
 - [After a restore, nobody watched for the waiting families](backup-lacks-standing-searches.md)
@@ -138,6 +139,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A family in a camp with no laptop was never told of a guest who had left](camp-is-not-told-of-a-departed-guest.md)
 - [A camp's first laptop, or a group of its phones, takes the camp's name with it](camp-is-taken-to-be-with-its-first-laptop.md)
 - [With two shelters, a camp's phones shared a truck's pass with their laptop](camp-of-two-shelters-shares-a-pass.md)
+- [A camp that had only a sighting was not told of a death](camp-with-only-a-sighting-is-not-told.md)
 - [A stolen device could not be revoked until it had been met](cannot-revoke-unmet-device.md)
 - [A power cut after `enrol` lost the device's capacity](capacity-lost-with-the-power.md)
 - [A device whose capacity was below what it held failed every request](capacity-lowered.md)
@@ -184,6 +186,8 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [At a repaired device, the command line could neither carry on nor edit](commands-refused-at-a-repaired-device.md)
 - [A conditional number format made 22 months into 22 years](conditional-format-ages-an-infant.md)
 - [A wrong clock at `fleet create` made right clocks suspect](coordinators-time-zone.md)
+- [One phone's folder on two devices stopped the camp's other phones from reading](copied-folder-leaves-a-keeper-with-no-link.md)
+- [Two copies of the key could disagree on a camp's number](copies-of-the-key-can-disagree-on-a-camp.md)
 - [Two copies of the fleet's key gave two camps one number](copies-of-the-key-give-two-camps-one-number.md)
 - [A lost copy was not made again for 8 hours, though empty trucks called](copy-is-not-made-again-for-8-hours.md)
 - [An age that was filled in or corrected in a sheet doubled its guest](corrected-age-doubles-a-guest.md)
@@ -244,6 +248,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Dividing a fleet strands an answer that is on the road](division-strands-a-fetch.md)
 - [A double click accepts two reports](double-click-accepts-two-reports.md)
 - [The Drive page shows a doubtful fill as a success](doubtful-fill-is-shown-as-finished.md)
+- [A visitor's draft that was accepted twice made two people](draft-accepted-twice-is-two-people.md)
 - [A phone gave a drive's old writes new positions at every visit](drive-has-a-write-placed-at-every-visit.md)
 - [A drive left out the copies that a device only carried](drive-leaves-out-carried-copies.md)
 - [A drive leaves out the reports in the tray](drive-leaves-out-the-tray.md)
@@ -252,6 +257,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [One odd file on a drive used all memory, or all of the drive](drive-odd-files.md)
 - [A drone in a small fleet fills for good](drone-fills-for-good.md)
 - [A small drone that keeps meeting a lagging truck brings its camp no news](drone-that-helps-a-truck-starves-its-camp.md)
+- [Text that an earlier release imported was not screened](earlier-imports-are-not-screened.md)
 - [Another fleet's earlier roster export undid a later one](earlier-roster-export-undoes-a-later-one.md)
 - [The edit form rewrote a place that had a line break](edit-form-rewrites-an-untouched-place.md)
 - [A shelter asks only once for the rest of a record](edit-is-never-asked-for-again.md)
@@ -289,6 +295,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A failed fill erased the desk's note of the last backup](failed-fill-hides-the-last-backup.md)
 - [The desk's feed missed a write whose sync had failed](failed-sync-hides-a-change-from-the-desk.md)
 - [A power cut took the writes acknowledged after a failed sync](failed-sync-then-power-cut.md)
+- [False bundles fill a carrier's room for transit](false-bundles-fill-a-carrier.md)
 - [A false marker made replicas differ on one version of a record](false-marker-makes-replicas-differ.md)
 - [A modified program could make replicas differ by replacing a value that it never saw](false-replaces-makes-replicas-differ.md)
 - [A sighting about a record that never arrives cannot be read without a laptop](false-subject-hides-a-sighting.md)
@@ -419,6 +426,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Two copies of the fleet's key gave two later shelters the same range of volunteers' numbers](later-shelters-share-a-range.md)
 - [A later sighting raised no alert, though a search found it](later-sighting-raises-no-alert.md)
 - [After a take that left out a stolen laptop's writes, the kiosk gave a protected person's place](left-out-mark-opens-the-kiosk.md)
+- [A PFIF note that was left out dropped its death](left-out-pfif-element-drops-its-death.md)
 - [A row that was left out dropped its "do not disclose"](left-out-row-drops-its-mark.md)
 - [Lifting a namesake's mark lifted the protected person's](lifting-one-mark-frees-another-person.md)
 - [*Same person* silently left out a sighting that had been ruled out](link-leaves-out-a-ruled-out-sighting.md)
@@ -456,6 +464,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A valley that had had many runs of hubs stopped marking writes](many-streams-stop-the-marks.md)
 - [A workbook with many styles stopped a shelter](many-styles-stop-the-shelter.md)
 - [A mark made a second report](mark-makes-a-second-report.md)
+- [A mark on one twin guest did not cover the other's corrected name](mark-misses-a-twins-new-name.md)
 - [A mark on a guest who had left protected nobody, and invented a sighting](mark-on-a-departed-guest-covers-nobody.md)
 - [A mark took a minute to reach a shelter that was in range](mark-waits-a-minute-in-range.md)
 - [A standing search never sent for its matches beyond the first ten](matches-beyond-ten-are-never-fetched.md)
@@ -603,6 +612,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After a repair, `take` brought back a removed account](removed-staff-return-after-a-repair.md)
 - [`take` passed over boxes that a copy had renamed](renamed-boxes-are-not-taken.md)
 - [Renaming a stock or a place shows its twin](renamed-stock-shows-its-twin.md)
+- [Renaming a row that two shelters imported under an earlier release lists it twice](renaming-parts-twins-from-an-earlier-release.md)
 - [Renumbering doubled names with no space](renumbered-list-doubles-spaceless-names.md)
 - [A repair as root locked the service out](repair-as-root-locks-the-service-out.md)
 - [A repair deleted intact last copies, and reported no loss](repair-deletes-carried-copies.md)
@@ -694,6 +704,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A full phone showed a laptop's edit that no shelter could ever get](revoked-laptops-edit-stays-on-a-full-phone.md)
 - [A revoked phone's sighting had no flag on cards or in exports](revoked-sighting-is-unflagged.md)
 - [Revoking a laptop silenced phones that were never revoked](revoking-a-laptop-silences-other-phones.md)
+- [Revoking a shelter took its camps off the map, and published the people whom it had made expire](revoking-a-shelter-drops-its-positions.md)
 - [A phone that is under half full takes no third copy](room-set-aside-takes-no-third-copy.md)
 - [Another fleet's newest roster export was refused after a restore](roster-export-after-a-restore-is-refused.md)
 - [An earlier roster export can undo a later one after a restore or a fast clock](roster-exports-in-the-wrong-order.md)
@@ -714,6 +725,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [In rare cases a record could not tell what a stand-in rests on](rulings-rest-on-sums-and-latest-runs.md)
 - [An old copy of the fleet's key gave two phones one number](safe-copy-of-key-splits-valley.md)
 - [The form does not say that a visitor with no age is given no place](safe-visitor-with-no-age-is-not-placed.md)
+- [A salvaged segment is not taken back on a disk with less free room than its size](salvaged-segment-needs-room.md)
 - [The same sheet, imported again, settled a dispute over its count](same-sheet-again-resets-a-disputed-count.md)
 - [A sampled history counts updates where it should name them](sample-miscounts-a-past.md)
 - [`search` said "on a roster" of a guest whose check-out was in dispute](search-command-hides-a-check-out.md)
@@ -796,6 +808,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A stale edit through the API can undo a check-out](stale-edit-undoes-a-check-out.md)
 - [A stale edit that names no version can fill in a field that was cleared since](stale-edit-with-no-version.md)
 - [An old copy of the fleet's key can give one camp a second number](stale-key-gives-one-camp-two-numbers.md)
+- [A stale key's map undid later changes of district](stale-keys-map-undoes-later-changes.md)
 - [A verdict from an older page erased a colleague's](stale-verdict-replaces-a-colleagues.md)
 - [A staler phone that carries on second brings back a corrected death](staler-phone-revives-a-corrected-death.md)
 - [Sign-ins that were never finished took unbounded memory](stalled-sign-ins-eat-memory.md)
@@ -880,6 +893,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After a ruling, a phone and the shelters put different values first](twin-changes-the-first-value.md)
 - [A guest's twin escaped the mark](twin-guest-escapes-the-mark.md)
 - [A guest's twin outlived a check-out](twin-guest-outlives-a-check-out.md)
+- [Two shelters that imported one roster, and each added a guest, had two rosters](twin-rosters-are-two-lists.md)
 - [A stock that both twins count as 70 is listed as 90](twin-stocktakes-add-hand-outs-back.md)
 - [A relative, a verdict or a long note brought back a twin](twins-are-merged-in-some-places-only.md)
 - [A second shelter's import brought back a rejected death](twins-bring-back-a-rejected-death.md)
@@ -981,6 +995,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After heavy damage, a new session's write does not depend on what the device had shown](write-after-a-repair-forgets-what-was-shown.md)
 - [A repaired phone's writes are held back for an update that is gone, even after it carries on](write-after-a-repair-waits-for-what-is-gone.md)
 - [A phone lost its copy of its own text when the write reached the hub by a vehicle](write-overtakes-its-watch.md)
+- [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md)
 - [A phone's earlier write stayed on one disk though it had company](write-stays-on-one-disk-in-company.md)
 - [A write could travel without its writer's certificate](write-travels-without-its-certificate.md)
 - [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)
