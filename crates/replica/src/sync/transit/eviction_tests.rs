@@ -193,7 +193,7 @@ fn a_segment_that_is_needed_takes_the_disk_from_delivered_ones_and_outlasts_a_re
     (1..=4).for_each(|n| assert!(carrier.offer_segment(body_range(n).span)));
     let (peer, has) = ((DeviceId(99), Role::Shelter), VersionVector::from_iter([(body_range(4).span.stream, 4)]));
     carrier.transit.needs.note_stall(Millis(0));
-    carrier.transit.needs.note_contact(peer, has, Vec::new(), &log, Millis(0));
+    carrier.transit.needs.note_contact(peer, has.into(), Vec::new(), &log, Millis(0));
 
     assert!(carrier.offer_segment(body_range(5).span));
     carrier.transit.trim(&mut *carrier.cx.disk, &log, ROOM.total);
@@ -211,7 +211,7 @@ fn among_few_shelters_a_bundle_stays_until_three_other_devices_have_it() {
 /// No shelter would take a false bundle, so no receipt ever speaks of one.
 #[test]
 #[should_panic(expected = "false bundles keep their room")]
-fn known_bug_bundles_that_no_peer_ever_accepts_make_way_for_others() {
+fn limit_bundles_that_no_peer_ever_accepts_make_way_for_others() {
     let mut carrier = Carrier::among(3);
     for false_bundle in [1, 2].map(body_range) {
         assert!(carrier.offer_bundle(false_bundle, 0.5));
