@@ -10,7 +10,7 @@ This is [the past that no peer in range remembers](past-that-no-peer-in-range-re
 
 **Why it stays.** Take a second run in which the lost updates were never made or shown. The truncation leaves the same rows, and the neighbours say the same. The device could wait for `floodline carry-on` after every such repair, but would then refuse reads when nothing is lost, which the Running clause forbids. A second copy of what it had shown only moves the limit, since a cut can be at any length.
 
-**A related gap, now fixed.** `Evidence::gather` took a disk with no trace of another device to have shown only its own writes, even if the damage had taken those traces. Such a device showed its own records at once, without others' edits. A lack of traces now counts only if the state or the notices are whole, and otherwise the device waits for a neighbour's whole log. A device that has never met another and loses part of both tables therefore needs `carry-on`. The test is `a_laptop_whose_damage_took_every_trace_of_other_devices_waits_for_a_neighbour`.
+**A related gap, now fixed.** `Evidence::gather` took a disk with no trace of another device to have shown only its own writes, even if the damage had taken those traces. Such a device showed its own records at once, without others' edits. A lack of traces now counts only if the state or the notices are whole, and otherwise the device waits for a neighbour's whole log. A device that has never met another and loses part of both tables therefore needs `carry-on`. If the store's tally of its tables is lost too, a table that still has rows is taken as whole, since a lone laptop would otherwise withhold records that are all intact. The gap remains if such damage spares some rows of those tables and takes every trace. The test is `a_laptop_whose_damage_took_every_trace_of_other_devices_waits_for_a_neighbour`.
 
 **Attempts.** [Two attempts](../attempts/order-after-heavy-damage.md), waiting for `carry-on` and closing that gap, left both stories failing.
 

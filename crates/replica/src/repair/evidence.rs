@@ -27,7 +27,11 @@ impl Evidence {
     /// The disk must still have all its intact rows.
     pub fn gather(disk: &dyn Disk, me: &Claims, damage: &Damage, damaged: &BTreeSet<Table>) -> Self {
         // Any contact leaves a trace in both of these tables, so a lack of traces counts only if one of them is whole.
-        let would_have_trace = [Table::State, Table::Notices].iter().any(|table| !damaged.contains(table));
+        // If the damage took the tables' sizes, nothing can prove that, and one that still has rows must do. Otherwise a
+        // laptop that has never met another device would withhold its intact records until a person told it to carry on.
+        let would_have_trace = [Table::State, Table::Notices]
+            .iter()
+            .any(|table| !damaged.contains(table) || (damage.bytes_before.is_empty() && disk.bytes(*table) > 0));
         if would_have_trace && !has_trace_of_others(disk, me.device) {
             // It has shown only its own writes, and its outbox has all of those that are left.
             return Self { past: Seen::default(), is_complete: true, last_changes: None };
