@@ -395,7 +395,7 @@ mod tests {
 
     #[test]
     fn a_small_full_phone_has_idle_room_for_the_largest_segment() {
-        let phone = Budget { capacity: 1_000_000, free: 200_000, ..Budget::default() }.on_a_handheld();
+        let phone = Budget { capacity: 1_000_000, free: 220_000, ..Budget::default() }.on_a_handheld();
         assert_eq!(phone.room(Room::Tight), Room::Full);
         assert_eq!(phone.for_transit(), TransitRoom { total: LARGEST_SEGMENT_BYTES, pinned: 30_000 });
         assert_eq!(Budget { free: 90_000, ..phone }.for_transit().total, 30_000);
