@@ -1,11 +1,14 @@
-# A shelter on a full drive hands nothing to a peer that it cannot dial
+# A shelter on a full drive hands nothing to a laptop behind NAT that is not a hub
 
-Status: open
+Status: open, partly fixed
 
 **How it showed.** A laptop behind NAT listed a shelter as its peer. Once the shelter's drive was full, a sighting stayed there until room was freed, and the laptop's status named no failed link. It was found by an independent test of the operator's tools.
 
-**Cause.** A device whose disk takes no writes hands over only on links that it has dialled, and on thin links. It refuses every other.
+**Cause.** A device whose disk took no writes sent no beacon, and handed over only on links that it had dialled, and on thin links.
 
-**Fix.** None has been tried. It could answer a shelter's dial with a handover, as it does on a thin link.
+**Fix.** Such a shelter now sends a beacon that says so. Elections and ordinary dials ignore that beacon, and a hub that lists the shelter as a peer dials it for a handover.
+A laptop behind NAT that is not its camp's hub still gets nothing this way.
 
-**Test.** `known_bug_a_full_shelter_hands_its_writes_to_a_shelter_that_it_cannot_dial` in `crates/replica/src/sync/handover.rs` is expected to fail.
+**Cost.** A beacon has one more byte. The listing hub repeats the handover about once a minute, which sends only the labels of what it already has.
+
+**Test.** `a_full_shelter_hands_its_writes_to_a_shelter_that_it_cannot_dial` in `crates/replica/src/sync/handover.rs`. It has not been tried on real processes.

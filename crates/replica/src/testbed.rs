@@ -31,6 +31,8 @@ pub(crate) struct Testbed {
     thin: Vec<Contact>,
     /// Devices that are heard but take no connection, as behind NAT.
     pub unreachable: Vec<usize>,
+    /// Devices whose settings list all the others as peers.
+    pub listing: Vec<usize>,
 }
 
 /// The two ends of a link, each with its device's index.
@@ -88,6 +90,7 @@ impl Testbed {
             gathered: None,
             thin: Vec::new(),
             unreachable: Vec::new(),
+            listing: Vec::new(),
         };
         bed.wait(Millis::minutes(1));
         bed
@@ -147,9 +150,9 @@ impl Testbed {
     fn spread_beacons(&mut self) {
         for (device, own) in self.devices.iter_mut().zip(0..).filter(|_| self.gathered.is_some()) {
             let others = self.beacons.iter().filter(|(address, _)| address.0 != own);
-            device.hear(
-                others.map(|(&address, beacon)| Heard { address, beacon: beacon.clone(), is_listed: false }).collect(),
-            );
+            let is_listed = self.listing.contains(&(own as usize));
+            device
+                .hear(others.map(|(&address, beacon)| Heard { address, beacon: beacon.clone(), is_listed }).collect());
         }
     }
 

@@ -24,6 +24,8 @@ pub(crate) struct Beacon {
     pub shuns: Option<DeviceId>,
     /// A hub whose camp is too small to put a write on three disks.
     pub short_handed: bool,
+    /// Its disk takes no writes, so it is no hub. It waits to hand its data to a peer that it cannot dial.
+    pub is_read_only: bool,
     /// The other hubs that it has a link to, or is about to have. Their members need not repeat them for it.
     /// A vehicle also lists the vehicles that it has dialled.
     pub linked: Vec<DeviceId>,
@@ -70,6 +72,22 @@ impl Beacon {
             return Err(Unreadable::OtherVersion(device, version));
         }
         decode(&plain).ok_or(Unreadable::Noise)
+    }
+
+    /// The beacon of a device whose disk takes no writes.
+    pub fn of_a_giver(me: &Claims) -> Self {
+        Self {
+            device: me.device,
+            role: me.role,
+            camp: me.camp,
+            fit: false,
+            attended: false,
+            shuns: None,
+            short_handed: false,
+            is_read_only: true,
+            linked: Vec::new(),
+            hops: 0,
+        }
     }
 
     /// Whether it says of its device what the certificate does.

@@ -174,10 +174,16 @@ impl Hearing {
         }
     }
 
-    /// All but the revoked.
+    /// The listed peers whose disks take no writes. They may be unable to dial this device, as when it is behind NAT.
+    pub(crate) fn listed_givers(&self, membership: &Membership) -> impl Iterator<Item = (Address, &Neighbour)> {
+        let listed = self.listed.iter().filter_map(|&address| Some((address, self.neighbours.get(&address)?)));
+        listed.filter(|(_, heard)| heard.beacon.is_read_only && !membership.is_revoked(heard.beacon.device))
+    }
+
+    /// All but the revoked, and those whose disks take no writes.
     pub(crate) fn audible(&self, membership: &Membership) -> impl Iterator<Item = (Address, &Neighbour)> {
         let heard = self.neighbours.iter().map(|(&address, neighbour)| (address, neighbour));
-        heard.filter(|(_, heard)| !membership.is_revoked(heard.beacon.device))
+        heard.filter(|(_, heard)| !heard.beacon.is_read_only && !membership.is_revoked(heard.beacon.device))
     }
 
     /// The beacon of a revoked device, if any is heard, and if possible of one that has members.

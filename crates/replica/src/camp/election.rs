@@ -80,7 +80,7 @@ impl Duty {
 
     pub(crate) fn welcomes(&self, is_read_only: bool, bond: Bond, role: Role) -> bool {
         match bond {
-            _ if is_read_only => false,
+            _ if is_read_only => bond == Bond::Handover,
             Bond::Camp => *self == Duty::Hub && !role.is_vehicle(),
             Bond::Thin => true,
             Bond::Far | Bond::Handover => self.is_sequencing(),
@@ -107,7 +107,8 @@ impl Replica {
         let attended = if role.is_vehicle() { self.links.values().any(is_centre) } else { self.hub.has_members() };
         let shuns = self.hearing.revoked_in_range(&self.membership).map(|hub| hub.device);
         let short_handed = !role.is_vehicle() && self.hub.is_short_handed(self.cx.now, &self.links);
-        Beacon { device, role, camp, fit, attended, shuns, short_handed, linked: self.linked_hubs(), hops: 0 }
+        let (is_read_only, linked) = (false, self.linked_hubs());
+        Beacon { device, role, camp, fit, attended, shuns, short_handed, is_read_only, linked, hops: 0 }
     }
 
     fn linked_hubs(&self) -> Vec<DeviceId> {
@@ -157,6 +158,10 @@ impl Replica {
         self.try_a_better_hub();
         self.far_dials().into_iter().for_each(|dial| self.dial(dial));
         self.aside_dials().into_iter().for_each(|dial| self.dial(dial));
+        let givers = self.hearing.listed_givers(&self.membership).filter(|_| self.duty.is_sequencing());
+        let givers = givers.filter(|&(address, _)| !self.links.is_dialling(address));
+        let dials = givers.map(|(address, heard)| Dial { address, bond: Bond::Handover, at: heard.next_try });
+        Vec::from_iter(dials).into_iter().for_each(|dial| self.dial(dial));
         let hears_a_vehicle = self.hearing.audible(&self.membership).any(|(_, heard)| heard.beacon.role.is_vehicle());
         let is_silenced = self.join_queue.calls_for_silence(self.cx.now, hears_a_vehicle);
         let beacon = match self.duty {

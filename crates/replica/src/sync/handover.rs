@@ -16,6 +16,8 @@
 //! A shelter that a repair has set back sends its own vector before it hangs up. The receiver answers with some of the
 //! segments beyond that and an empty offer, so that the shelter can tell which of its records it may show.
 //!
+//! A shelter also says in a beacon that it waits, and a hub that lists it as a peer dials it. That hub may be behind NAT.
+//!
 //! A thin link carries a handover too, whichever end dialled it. It then stays open, for news of the membership.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,6 +27,7 @@ use floodline_fleet::Role;
 use floodline_record::{DeviceId, UpdateId};
 use serde::{Deserialize, Serialize};
 
+use crate::camp::beacon::Beacon;
 use crate::custody::Standing;
 use crate::custody::copies::Copying;
 use crate::inventory::{Label, Possession};
@@ -38,7 +41,7 @@ use crate::sync::handover_queue::{Queued, queue_for, take_news};
 use crate::sync::placed;
 use crate::timers::Timer;
 use crate::version::{Position, VersionVector};
-use crate::{LinkId, Millis, Replica};
+use crate::{Action, LinkId, Millis, Replica};
 
 /// Bounds what a peer can make this device look up at once.
 const MAX_OFFERED: usize = 256;
@@ -76,6 +79,10 @@ fn first_offer(queue: &VecDeque<Queued>) -> Vec<Label> {
 impl Replica {
     /// Keeps one link open to each hub and vehicle in range that is due a handover.
     pub(crate) fn review_handovers(&mut self) {
+        if self.me.role == Role::Shelter && self.hearing.announced.is_none() {
+            let beacon = self.hearing.announced.insert(Beacon::of_a_giver(&self.me));
+            self.cx.actions.push(Action::Beacon(Some(beacon.seal(&self.membership.fleet))));
+        }
         // The host watches over a thin link, which may be silent for hours.
         let ordinary = self.links.iter().filter(|(_, link)| link.pacer.is_none());
         let silent = ordinary.filter(|(_, link)| self.cx.now - link.last_heard >= GIVE_UP_AFTER);
@@ -328,20 +335,21 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the link was dropped")]
-    fn known_bug_a_full_shelter_hands_its_writes_to_a_shelter_that_it_cannot_dial() {
+    fn a_full_shelter_hands_its_writes_to_a_shelter_that_it_cannot_dial() {
         let mut bed = Testbed::new(&[Shelter, Shelter]);
-        let sighting = bed.create(0, serde_json::json!({"name": "Ana Ruiz"}));
+        let sighting = bed.create(0, json!({"name": "Ana Ruiz", "text": noise(1, 3000)}));
         bed.restart(0, true);
-        bed.meet_until(1, 0, |devices| devices[1].log.heads().has(sighting));
-        assert!(bed.read(1, sighting).is_some());
+        (bed.unreachable, bed.listing) = (vec![1], vec![1]);
+        bed.gather();
+        bed.wait(Millis::seconds(30));
+        assert!(holds(&bed.devices[1], &[sighting]));
     }
 
     #[test]
-    fn a_full_device_refuses_every_link_that_it_has_not_dialled() {
+    fn a_full_device_refuses_every_link_but_a_handover() {
         let mut bed = Testbed::new(&[Shelter, Truck]);
         bed.restart(0, true);
-        let bonds = [Bond::Camp, Bond::Far, Bond::Aside, Bond::Handover];
+        let bonds = [Bond::Camp, Bond::Far, Bond::Aside, Bond::Thin];
         assert!(bonds.into_iter().all(|bond| !bed.devices[0].duty.welcomes(
             bed.devices[0].is_read_only,
             bond,
