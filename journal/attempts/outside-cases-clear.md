@@ -5,4 +5,4 @@ Four outside cases have a control that imports harmless text, and expects its pe
 
 `open-death-in-other-words`, `open-death-typed-into-an-export` and `desk-csv-takes-the-wrong-column` then hold.
 `desk-pfif-update-makes-the-found-missing` is still reported as broken. Its trigger imports a new description, and expects the kiosk to give her place without anybody clearing it.
-That contradicts the rule for unread text, so the case needs another trigger, such as a corrected age.
+That contradicts the rule for unread text, so the case needs another trigger, such as a corrected age. With that trigger it held in one run, which is not in the patch.
