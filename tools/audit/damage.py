@@ -28,7 +28,7 @@ class Parity(Scene):
             name = dict(self.named)[self.random.choice(records[-30:-10])]
             with person.device.opened_up() as store:
                 size = page_size(store)
-                page = store.index(name.encode()) // size * size
+                page = person.device.in_clear().index(name.encode()) // size * size
                 store[page : page + size] = self.random.choice([bytes, self.random.randbytes])(size)
             self.wait_to_answer(person)
             which = "lone, full" if person is bo else "lone"

@@ -137,10 +137,14 @@ class Device:
         self.note("bit flipped" if harmless else "lost its disk")
         self.start()
 
+    def in_clear(self):
+        """Its store's bytes, each where its ciphertext is."""
+        return subprocess.run([*self.floodline, "verify", "--in-clear"], check=True, capture_output=True).stdout
+
     def damage_disk(self, text=None):
         """In the middle, or where the text is."""
         with self.opened_up() as store:
-            at = store.index(text.encode()) if text else len(store) // 2
+            at = self.in_clear().index(text.encode()) if text else len(store) // 2
             store[at : at + 30] = b"mud" * 10
 
     def throttle(self, rate):

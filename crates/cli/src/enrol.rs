@@ -9,8 +9,9 @@ use bytesize::ByteSize;
 use clap::Args;
 use floodline_api::DeviceId;
 use floodline_fleet::{Applicant, Certificate, DistrictMap, Enrolment, Fleet, Role, is_good_name};
-use floodline_node::stamped::{self, FileError};
+use floodline_node::stamped::FileError;
 use floodline_node::{Config, Folder, random};
+use floodline_node::{read_fleet, write_fleet};
 use floodline_sheets::{Answers, Column, Heading, Need, Row, Sheet, Usage, comparable, normalise};
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -302,8 +303,8 @@ fn tell_earlier_shelters(out: &Path, fleet: &Fleet) {
             let is_known = |member: &Certificate| fleet.members.get(&member.claims.device) == Some(member);
             known.members.len() < fleet.members.len() && known.members.values().all(is_known)
         };
-        if stamped::read(&path, "fleet").is_ok_and(is_behind)
-            && let Err(error) = stamped::write(&path, "fleet", fleet)
+        if read_fleet(&path, Some(&fleet.password)).is_ok_and(|known| known.is_some_and(is_behind))
+            && let Err(error) = write_fleet(&path, fleet)
         {
             eprintln!("Warning: {error}. {} will hear of the new shelter by radio.", shelter.claims.name);
         }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use floodline_fleet::{Authority, Fleet, SignedMap, is_good_name};
 use floodline_node::stamped::{self, FileError};
-use floodline_node::{Folder, random, wall_clock};
+use floodline_node::{Folder, random, read_fleet, wall_clock};
 use floodline_platform::{create_private_file, file_id, open_folder_lock, sync_folder};
 use serde_json::json;
 
@@ -156,8 +156,8 @@ fn create(name: &str, key: &KeyFile, output: Output) -> Result<()> {
 fn catch_up(from: PathBuf, key: &KeyFile, output: Output) -> Result<()> {
     let (mut authority, _lock) = key.load()?;
     let path = if from.is_dir() { from.join("fleet") } else { from };
-    let later: Fleet = stamped::read(&path, "fleet")?;
-    ensure!(later.root == authority.fleet.root, "{} is of another fleet than this key", path.display());
+    let later = read_fleet(&path, Some(&authority.fleet.password))?.filter(|later| later.root == authority.fleet.root);
+    let later = later.with_context(|| format!("{} is of another fleet than this key", path.display()))?;
     let learnt = authority.catch_up(&later) as u64;
     let known = authority.fleet.map.as_ref().map_or(0, |map| map.version);
     match Folder::read_map(path.parent().unwrap_or(&path)) {

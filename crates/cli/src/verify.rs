@@ -18,11 +18,17 @@ pub struct Verify {
     // Use it when `verify` reports damage. See journal/mending-in-place.md.
     #[arg(long)]
     repair: bool,
+    /// For tests that damage a chosen row: write store.db in clear to standard output, with each page in its place
+    #[arg(long, hide = true, conflicts_with = "repair")]
+    in_clear: bool,
 }
 
 impl Verify {
     pub fn run(self, data: &Path, output: Output) -> Result<()> {
         let folder = Folder::open(data)?;
+        if self.in_clear {
+            return Ok(folder.write_store_in_clear(&mut std::io::stdout().lock())?);
+        }
         crate::desk::load_wording(data)?;
         let check_other_files = || -> Result<()> {
             if self.repair {

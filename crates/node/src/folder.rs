@@ -6,22 +6,19 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use floodline_fleet::{Certificate, Delegation, Enrolment, Fleet, SecretKey, SignedMap};
+use floodline_fleet::{Delegation, Enrolment, SignedMap};
 use floodline_platform::{create_private_folder, make_private, open_or_create, sync_folder};
 use floodline_store::{OpenError, Rescued, Settings, Store, Unreadable};
+use floodline_vault::{FolderKey, Vault};
 use serde::{Deserialize, Serialize};
 
+use crate::key_files::{FLEET, KEY, KeyFile, SPARE_KEY, create_vault, read_fleet, save_vault, seal_fleet, write_fleet};
 use crate::recovery::StoreFolder;
 use crate::stamped::{self, FileError};
 use crate::{Config, config};
 
-/// The same on every device that was enrolled at the same time.
-const FLEET: &str = "fleet";
-/// The district map that those devices started with, if the fleet had one. A later map is in the store.
+/// The district map that the device started with, if the fleet had one. A later map is in the store.
 const MAP: &str = "districts";
-const KEY: &str = "device.key";
-/// A second copy, since there is none elsewhere, and without its key a device cannot hand on what it has written.
-const SPARE_KEY: &str = "spare.key";
 const CONFIG: &str = "floodline.toml";
 const DELEGATION: &str = "delegation";
 const TOKEN: &str = "token";
@@ -52,6 +49,11 @@ pub enum FolderError {
 pub struct Addresses {
     pub api: Option<SocketAddr>,
     pub links: Option<SocketAddr>,
+}
+
+/// The key with which a device's store is encrypted.
+pub fn store_key(enrolment: &Enrolment) -> floodline_store::Key {
+    floodline_store::Key(FolderKey::of(enrolment).for_store())
 }
 
 #[derive(Clone, Debug)]
@@ -112,7 +114,7 @@ impl Folder {
     ) -> Result<Self, FolderError> {
         Self::prepare(&path)?;
         if sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(FLEET), path.join(FLEET)).is_err()) {
-            stamped::write(&path.join(FLEET), "fleet", &*enrolment.fleet)?;
+            write_fleet(&path.join(FLEET), &enrolment.fleet)?;
         }
         if let Some(map) = &enrolment.fleet.map
             && sibling.is_none_or(|sibling| fs::hard_link(sibling.0.join(MAP), path.join(MAP)).is_err())
@@ -124,7 +126,7 @@ impl Folder {
         }
         Self(path.clone()).ensure_token()?;
         // Last, because it is what makes the folder a device's.
-        stamped::write(&path.join(KEY), "device key", &(&enrolment.certificate, &enrolment.secret))?;
+        create_vault(&path, &Vault::unprotected(enrolment))?;
         Ok(Self(path))
     }
 
@@ -133,8 +135,15 @@ impl Folder {
     }
 
     pub fn enrolment(&self) -> Result<Enrolment, FolderError> {
-        let mut fleet: Fleet = stamped::read(&self.0.join(FLEET), "fleet")?;
-        let (certificate, secret) = self.either_key()?;
+        let mismatched = || FolderError::Mismatched(self.0.clone());
+        let (certificate, secret, password) = match KeyFile::read_either(&self.0)? {
+            KeyFile::Clear(key) => (key.0, key.1, None),
+            KeyFile::Vault(vault) => {
+                let contents = vault.own_key().and_then(|key| vault.open(key)).ok_or_else(mismatched)?;
+                (contents.certificate, contents.secret, Some(contents.fleet_password))
+            }
+        };
+        let mut fleet = read_fleet(&self.0.join(FLEET), password.as_ref())?.ok_or_else(mismatched)?;
         if !certificate.is_issued_by(&fleet.root) {
             return Err(FolderError::Mismatched(self.0.clone()));
         }
@@ -152,29 +161,21 @@ impl Folder {
 
     /// Unlike `enrolment`, it does not read the whole fleet's certificates.
     pub fn role(&self) -> Result<floodline_fleet::Role, FolderError> {
-        Ok(self.either_key()?.0.claims.role)
+        Ok(match KeyFile::read_either(&self.0)? {
+            KeyFile::Clear(key) => key.0.claims.role,
+            KeyFile::Vault(vault) => vault.label.role,
+        })
     }
 
-    fn either_key(&self) -> Result<(Certificate, SecretKey), FileError> {
-        match self.key(KEY) {
-            Err(error @ (FileError::Damaged { .. } | FileError::Io { .. })) => self.key(SPARE_KEY).map_err(|_| error),
-            key => key,
-        }
-    }
-
-    fn key(&self, name: &str) -> Result<(Certificate, SecretKey), FileError> {
-        stamped::read(&self.0.join(name), "device key")
-    }
-
-    /// Writes whichever copy of the device's key is missing, damaged or unreadable.
+    /// Writes whichever copy of the device's key is missing, damaged or unreadable, and seals the files that an earlier
+    /// release left in clear. The fleet file is last, since only a sealed key has its password.
     pub fn keep_key_twice(&self, enrolment: &Enrolment) {
-        for name in [KEY, SPARE_KEY] {
-            if !self.key(name).is_ok_and(|(certificate, _)| certificate == enrolment.certificate)
-                && let Err(error) =
-                    stamped::write(&self.0.join(name), "device key", &(&enrolment.certificate, &enrolment.secret))
-            {
-                tracing::warn!(%error, "there is only one sound copy of the device's key");
-            }
+        let vault = KeyFile::read_either(&self.0).map(|file| match file {
+            KeyFile::Clear(_) => Vault::unprotected(enrolment),
+            KeyFile::Vault(vault) => vault,
+        });
+        if let Err(error) = vault.and_then(|vault| save_vault(&self.0, &vault)).and_then(|()| seal_fleet(&self.0)) {
+            tracing::warn!(%error, "there may be only one sound copy of the device's key");
         }
     }
 
@@ -280,6 +281,11 @@ impl Folder {
         Ok(Store::open(&self.0, self.store_folder()?.settings)?)
     }
 
+    /// The store's `store.db` in clear, with each page in its place, for tools and tests that look inside it.
+    pub fn write_store_in_clear(&self, out: &mut impl Write) -> Result<(), FolderError> {
+        Ok(floodline_store::write_in_clear(&self.0, store_key(&self.enrolment()?), out)?)
+    }
+
     /// Checks the files that the device needs, and changes nothing. Returns how many rows its store has.
     pub fn verify(&self) -> Result<u64, FolderError> {
         self.delegation()?;
@@ -288,7 +294,8 @@ impl Folder {
 
     /// The first damaged file among those that a device can start without: either copy of its key, and the district map.
     pub fn check_optional_files(&self) -> Result<(), FileError> {
-        let errors = [self.key(KEY).err(), self.key(SPARE_KEY).err(), Self::read_map(&self.0).err()];
+        let errors =
+            [KeyFile::read(&self.0, KEY).err(), KeyFile::read(&self.0, SPARE_KEY).err(), Self::read_map(&self.0).err()];
         errors.into_iter().flatten().find(|error| matches!(error, FileError::Damaged { .. })).map_or(Ok(()), Err)
     }
 
@@ -300,7 +307,8 @@ impl Folder {
 
     fn store_folder(&self) -> Result<StoreFolder, FolderError> {
         let enrolment = self.enrolment()?;
-        let settings = Settings::capped(self.config()?.capacity_for(enrolment.certificate.claims.role));
+        let cap = self.config()?.capacity_for(enrolment.certificate.claims.role);
+        let settings = Settings::capped(cap, store_key(&enrolment));
         Ok(StoreFolder { path: self.0.clone(), settings, enrolment })
     }
 }

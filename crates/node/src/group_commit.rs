@@ -106,14 +106,17 @@ impl Disk for GroupedDisk {
 
 #[cfg(test)]
 mod tests {
-    use floodline_store::{Settings, Syncing};
+    use floodline_store::{Key, Settings, Syncing};
 
     use super::*;
 
     /// Writes a row with a commit that may be put off, does `then`, and says whether the row outlives a crash.
     fn survives(bytes: usize, then: impl FnOnce(&GroupCommit, &mut dyn Disk)) -> bool {
         let (folder, group) = (tempfile::tempdir().unwrap(), GroupCommit::default());
-        let open = || Store::open(folder.path(), Settings { cap: 1 << 24, syncing: Syncing::Simulated }).unwrap();
+        let open = || {
+            Store::open(folder.path(), Settings { cap: 1 << 24, syncing: Syncing::Simulated, key: Key([1; 32]) })
+                .unwrap()
+        };
         let mut disk = group.over(open());
         disk.put(Table::State, b"row", &vec![1; bytes]);
         group.putting_off(|| disk.commit()).unwrap();

@@ -19,6 +19,7 @@ mod group_commit;
 mod handle;
 mod http;
 mod joining;
+mod key_files;
 mod known_devices;
 mod last_heard;
 mod node;
@@ -37,10 +38,11 @@ pub use floodline_replica::{
     WIRE_VERSION, unload_in_rounds,
 };
 pub use floodline_store::Syncing;
-pub use folder::{Addresses, Folder, FolderError};
+pub use folder::{Addresses, Folder, FolderError, store_key};
 pub use handle::{Event, Handle, Unavailable};
 pub use http::{bearer_token, openapi};
 pub use joining::{Code, Invitation, InviteError, JoinError, OpenInvitation, join, rejoin};
+pub use key_files::{read_fleet, write_fleet};
 pub use known_devices::{DeviceFilter, KnownDevice};
 pub use node::{Node, Setup, StartError};
 pub use surroundings::{Bell, Surroundings};

@@ -106,7 +106,8 @@ impl Setup {
     pub fn start(mut self) -> Result<Node, StartError> {
         let (folder, config) = (&self.folder, &self.config);
         let enrolment = folder.enrolment()?;
-        let settings = Settings { cap: config.capacity_for(enrolment.certificate.claims.role), syncing: self.syncing };
+        let cap = config.capacity_for(enrolment.certificate.claims.role);
+        let settings = Settings { cap, syncing: self.syncing, key: crate::store_key(&enrolment) };
         let store_folder = StoreFolder { path: folder.path().to_owned(), settings, enrolment: enrolment.clone() };
         folder.keep_room_for_addresses();
         let opened = match store_folder.open() {

@@ -118,8 +118,16 @@ impl StoreFolder {
         Ok(rescued)
     }
 
+    /// A store that an earlier release left in clear is encrypted first, once it is known to be this device's.
     fn open_as_it_is(&self) -> Result<Store, OpenError> {
-        self.claim(Store::open(&self.path, self.settings)?)
+        let open = || self.claim(Store::open(&self.path, self.settings)?);
+        let store = open()?;
+        if store.is_encrypted() {
+            return Ok(store);
+        }
+        tracing::info!("the store is being encrypted");
+        store.encrypt(self.settings)?;
+        open()
     }
 
     /// Another fleet's store would take writes that no peer accepts.
@@ -154,7 +162,6 @@ mod tests {
 
     use super::*;
 
-    const SETTINGS: Settings = Settings { cap: 64_000_000, syncing: Syncing::Simulated };
     const PAGE_BYTES: usize = 1024;
     const BLOCK_BYTES: usize = 4096;
 
@@ -166,7 +173,8 @@ mod tests {
         let camp = (role == Role::Shelter).then(|| "north".into());
         let applicant = Applicant { name: role.name().into(), role, camp, seed: [1; 32] };
         let enrolment = Authority::found("valley", Default::default(), [2; 32]).enrol([applicant]).remove(0);
-        StoreFolder { path: folder.to_owned(), settings: SETTINGS, enrolment }
+        let settings = Settings { cap: 64_000_000, syncing: Syncing::Simulated, key: crate::store_key(&enrolment) };
+        StoreFolder { path: folder.to_owned(), settings, enrolment }
     }
 
     fn outbox(folder: &Path) -> Vec<Vec<u8>> {

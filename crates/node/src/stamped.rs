@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const VERSION: &str = "1";
+const FIRST_VERSION: u32 = 1;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
@@ -35,7 +35,11 @@ pub fn write(path: &Path, kind: &'static str, value: &impl Serialize) -> Result<
 
 /// The contents of such a file.
 pub fn encode(kind: &'static str, value: &impl Serialize) -> Vec<u8> {
-    let heading = format!("floodline {kind} {VERSION}\n").into_bytes();
+    encode_version(kind, FIRST_VERSION, value)
+}
+
+pub fn encode_version(kind: &'static str, version: u32, value: &impl Serialize) -> Vec<u8> {
+    let heading = format!("floodline {kind} {version}\n").into_bytes();
     let mut bytes = postcard::to_extend(value, heading).expect("values always encode");
     bytes.extend(blake3::hash(&bytes).as_bytes());
     bytes
@@ -47,11 +51,20 @@ pub fn read<T: DeserializeOwned>(path: &Path, kind: &'static str) -> Result<T, F
 
 /// `path` is where the bytes came from.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8], path: &Path, kind: &'static str) -> Result<T, FileError> {
+    decode_version(bytes, path, kind, FIRST_VERSION)
+}
+
+pub fn decode_version<T: DeserializeOwned>(
+    bytes: &[u8],
+    path: &Path,
+    kind: &'static str,
+    version: u32,
+) -> Result<T, FileError> {
     let damaged = || FileError::Damaged { path: path.to_owned(), kind };
     let (summed, _) =
         bytes.split_last_chunk().filter(|(summed, sum)| blake3::hash(summed) == **sum).ok_or_else(damaged)?;
     let versioned = summed.strip_prefix(format!("floodline {kind} ").as_bytes()).ok_or_else(damaged)?;
-    let value = versioned.strip_prefix(format!("{VERSION}\n").as_bytes());
+    let value = versioned.strip_prefix(format!("{version}\n").as_bytes());
     postcard::from_bytes(value.ok_or(FileError::UnknownVersion { path: path.to_owned() })?).map_err(|_| damaged())
 }
 

@@ -22,7 +22,9 @@ mod threads;
 pub use boot_clock::boot_clock;
 pub use deadline::DeadlineTimer;
 pub use interfaces::{Interface, interfaces, send_to};
-pub use system::files::{file_id, open_file_id, open_folder_lock, read_at, read_exact_at, sync_folder, write_all_at};
+pub use system::files::{
+    file_id, link_count, open_file_id, open_folder_lock, read_at, read_exact_at, sync_folder, write_all_at,
+};
 pub use system::pinned::PinnedFolder;
 pub use system::private::{
     create_private_file, create_private_folder, give_to_owner_of, make_private, private_file_options,

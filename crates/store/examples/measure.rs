@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use floodline_disk::{Disk, Table};
-use floodline_store::{Settings, Store, erase};
+use floodline_store::{Key, Settings, Store, erase};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
+const KEY: Key = Key([1; 32]);
 const RECORDS: u64 = 2_000_000;
 
 fn time(what: &str, rounds: usize, mut work: impl FnMut()) {
@@ -29,7 +30,7 @@ fn time(what: &str, rounds: usize, mut work: impl FnMut()) {
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let folder = PathBuf::from(std::env::args().nth(1).ok_or("name an empty folder")?);
-    let settings = Settings::capped(32_000_000_000);
+    let settings = Settings::capped(32_000_000_000, KEY);
     let (mut store, mut dice) = (Store::open(&folder, settings)?, ChaCha8Rng::seed_from_u64(1));
     let mut next = 0..RECORDS;
     time("append 20,000 rows of 200 B", 100, || {
@@ -60,7 +61,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     time("open", 1, || drop(Store::open(&folder, settings)));
 
     erase(&folder)?;
-    let mut handheld = Store::open(&folder, Settings::capped(64_000_000))?;
+    let mut handheld = Store::open(&folder, Settings::capped(64_000_000, KEY))?;
     time("save a row of 2 KB on a handheld", 10_000, || {
         handheld.put(Table::Outbox, &key(), &[1; 2000]);
         handheld.commit().expect("there is room");

@@ -1,19 +1,24 @@
-//! The files under SQLite. Every byte that it writes passes through here, which is what makes the cap hard.
+//! The files under SQLite. Every byte that it writes passes through here, which is what makes the cap hard
+//! and leaves no row in clear.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
+use crate::cipher::Cipher;
 use crate::drive::{Drive, DriveFile, lock};
 use crate::folder::Names;
-use crate::log::{Commits, FRAME_HEADER_BYTES, HEAD_BYTES, Head};
+use crate::log::{Commits, FRAME_HEADER_BYTES, HEAD_BYTES, HEADER_BYTES, Head};
 use crate::pages::{page_is_summed_or_blank, summed};
 use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Stripes};
+
+const JOURNAL_HEADER_BYTES: usize = 512;
 
 /// The files of one database, and the rules that they share.
 pub struct Files {
     pub drive: Drive,
     pub names: Names,
+    pub cipher: Cipher,
     page_size: usize,
     ledger: Mutex<Ledger>,
     /// The parity of the database's pages, synced or not.
@@ -44,11 +49,12 @@ struct Ledger {
 }
 
 impl Files {
-    pub fn new(drive: Drive, names: Names, budget: u64, page_size: u64) -> Arc<Self> {
+    pub fn new(drive: Drive, names: Names, budget: u64, page_size: u64, cipher: Cipher) -> Arc<Self> {
         let ledger = Mutex::new(Ledger { budget, ..Ledger::default() });
         Arc::new_cyclic(|itself| Self {
             drive,
             names,
+            cipher,
             page_size: page_size as usize,
             ledger,
             stripes: Mutex::default(),
@@ -163,9 +169,16 @@ impl OpenFile {
 
     /// Fills with zeros what lies past the end, and says whether all of `buffer` lay before it.
     pub fn read(&mut self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
-        self.file.read(buffer, self.start() + offset)?;
-        if self.is_page(buffer) && !page_is_summed_or_blank(buffer, offset) {
-            return Err(io::ErrorKind::InvalidData.into());
+        if buffer.len() == self.files.page_size {
+            self.file.read(buffer, self.start() + offset)?;
+            if self.is_page(buffer) && !page_is_summed_or_blank(buffer, offset) {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            self.files.cipher.decrypt(buffer, self.purpose, offset);
+        } else if self.purpose == Purpose::Log && offset >= HEADER_BYTES as u64 {
+            self.read_frames(buffer, offset)?;
+        } else {
+            self.file.read(buffer, self.start() + offset)?;
         }
         if let Some((at, sum)) = self.frame_sum(buffer, offset)
             && *self.frame_sums.entry(at).or_insert(sum) != sum
@@ -173,6 +186,34 @@ impl OpenFile {
             return Err(io::ErrorKind::InvalidData.into());
         }
         Ok(offset + buffer.len() as u64 <= self.length())
+    }
+
+    /// Reads any part of the log's frames, such as one frame or one checksum.
+    fn read_frames(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let frame_bytes = FRAME_HEADER_BYTES + self.files.page_size;
+        let before = ((offset - HEADER_BYTES as u64) % frame_bytes as u64) as usize;
+        let (start, mut frames) =
+            (offset - before as u64, vec![0; (before + buffer.len()).next_multiple_of(frame_bytes)]);
+        self.file.read(&mut frames, self.start() + start)?;
+        let placed = frames.chunks_mut(frame_bytes).zip((start..).step_by(frame_bytes));
+        placed.for_each(|(frame, at)| self.files.cipher.decrypt_frame(frame, at));
+        buffer.copy_from_slice(&frames[before..][..buffer.len()]);
+        Ok(())
+    }
+
+    /// SQLite writes whole pages, and besides those only headers and numbers. Anything else could be part of a row.
+    fn encrypted(&self, bytes: &[u8], offset: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = bytes.to_vec();
+        match (self.purpose, bytes.len()) {
+            (_, length) if length == self.files.page_size => {
+                self.files.cipher.encrypt(&mut bytes, self.purpose, offset)
+            }
+            (Purpose::Log, FRAME_HEADER_BYTES) => self.files.cipher.mask_frame_header(&mut bytes, offset),
+            (Purpose::Log, HEADER_BYTES) if offset == 0 => {}
+            (Purpose::Journal, ..=JOURNAL_HEADER_BYTES) => {}
+            _ => return Err(io::ErrorKind::InvalidData.into()),
+        }
+        Ok(bytes)
     }
 
     /// If `bytes` are a page of the log, with or without its frame's header: the page's offset and checksum.
@@ -183,12 +224,12 @@ impl OpenFile {
     }
 
     pub fn write(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let end = offset + bytes.len() as u64;
+        let (end, encrypted) = (offset + bytes.len() as u64, self.encrypted(bytes, offset)?);
         if self.start() + end > self.file.length() {
             self.files.grow(self.purpose, self.start() + end)?;
         }
         if !self.is_page(bytes) {
-            self.file.write(bytes, self.start() + offset)?;
+            self.file.write(&encrypted, self.start() + offset)?;
             self.head.iter_mut().for_each(|head| head.note_write(offset..end));
             self.frame_sums.extend(self.frame_sum(bytes, offset));
             return Ok(());
@@ -197,7 +238,7 @@ impl OpenFile {
             self.prepare_to_fold()?;
             self.has_unsynced_pages = true;
         }
-        let (page, mut stripes) = (summed(bytes, offset), self.files.stripes());
+        let (page, mut stripes) = (summed(&encrypted, offset), self.files.stripes());
         let Some(stripes) = &mut *stripes else { return self.file.write(&page, offset) };
         let mut old = vec![0; page.len()];
         self.file.read(&mut old, offset)?;
@@ -220,7 +261,7 @@ impl OpenFile {
     fn prepare_to_fold(&mut self) -> io::Result<()> {
         let Some(mut unlogged) = self.parity() else { return Ok(()) };
         let log = self.files.drive.find(&self.files.names.log())?;
-        let logged = Commits::of(log.as_ref(), self.files.page_size)?.offsets();
+        let logged = Commits::of(log.as_ref(), self.files.page_size, &self.files.cipher)?.offsets();
         if logged.is_empty() {
             return Ok(());
         }

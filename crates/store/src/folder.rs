@@ -42,7 +42,7 @@ impl Names {
     }
 
     pub fn remove_all_but_the_database(self, drive: &Drive) -> io::Result<()> {
-        let endings = ["db-wal", "db-journal", "mark"];
+        let endings = ["db-wal", "db-journal", "mark", crate::conversion::NOTES];
         endings.into_iter().try_for_each(|ending| drive.remove(&self.with(ending)))?;
         drive.sync()
     }

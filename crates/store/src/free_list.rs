@@ -6,6 +6,8 @@
 use std::collections::BTreeSet;
 use std::io;
 
+use crate::cipher::Cipher;
+use crate::files::Purpose;
 use crate::pages::page_is_summed;
 use crate::repair::btree::Page;
 
@@ -39,11 +41,17 @@ impl FreeList {
     }
 
     /// As `walk`, for a database whose log has been folded into its file.
-    pub fn read(page_size: usize, read: impl Fn(&mut [u8], u64) -> io::Result<()>) -> io::Result<Option<Self>> {
+    pub fn read(
+        page_size: usize,
+        cipher: &Cipher,
+        read: impl Fn(&mut [u8], u64) -> io::Result<()>,
+    ) -> io::Result<Option<Self>> {
         Self::walk(|number| {
             let (mut bytes, offset) = (vec![0; page_size], u64::from(number) * page_size as u64);
             read(&mut bytes, offset)?;
-            Ok(Page { is_sound: page_is_summed(&bytes, offset), bytes })
+            let is_sound = page_is_summed(&bytes, offset);
+            cipher.decrypt(&mut bytes, Purpose::Database, offset);
+            Ok(Page { bytes, is_sound })
         })
     }
 

@@ -1,6 +1,6 @@
 //! A device's disk: [`floodline_disk::Disk`] on SQLite.
 //!
-//! What it adds to SQLite is a hard cap on the whole folder at every moment, and the detection of damage.
+//! What it adds to SQLite is a hard cap on the whole folder at every moment, encryption, and the detection of damage.
 //! What it assumes of the drive is that a sync is honoured, and that a write disturbs no bytes outside its range.
 //!
 //! | file | subject |
@@ -10,6 +10,8 @@
 //! | `plan` | How the cap is shared out |
 //! | `folder` | The files' names, and the lock |
 //! | `vfs`, `files` | What lies under SQLite: the cap, and the checks on all that it reads |
+//! | `cipher`, `xts` | Encryption of pages |
+//! | `conversion` | Encrypting a store that an earlier release left in clear |
 //! | `drive`, `held` | The files themselves: real, with the lab's power cuts, or read-only |
 //! | `system` | The calls to the operating system, each of which `sweep` fails in turn |
 //! | `pages` | Page checksums, and undoing a flipped bit |
@@ -29,6 +31,8 @@
 //! - Nothing is acknowledged on top of bytes that may not be on the drive, and nothing gets a fresh checksum
 //!   without having passed its old one.
 
+mod cipher;
+mod conversion;
 mod displaced;
 mod drive;
 mod engine;
@@ -49,10 +53,13 @@ mod stripes;
 mod sweep;
 mod system;
 mod vfs;
+mod xts;
 
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
+pub use cipher::Key;
+pub use conversion::write_in_clear;
 pub use displaced::OpenFiles;
 use floodline_disk::DiskError;
 pub use folder::{Lock, erase, exists, has_space, lock};
@@ -79,11 +86,12 @@ pub struct Settings {
     /// The most that all files in the folder may ever add up to, in bytes, whoever made them.
     pub cap: u64,
     pub syncing: Syncing,
+    pub key: Key,
 }
 
 impl Settings {
-    pub fn capped(cap: u64) -> Self {
-        Self { cap, syncing: Syncing::Real }
+    pub fn capped(cap: u64, key: Key) -> Self {
+        Self { cap, syncing: Syncing::Real, key }
     }
 }
 

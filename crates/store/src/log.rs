@@ -9,6 +9,7 @@ use std::io;
 use std::ops::Range;
 
 use crate::Unreadable;
+use crate::cipher::Cipher;
 use crate::drive::DriveFile;
 use crate::pages::{BLOCK_BYTES, PAGE_SUM_BYTES, STRIDE_BYTES, page_is_summed, page_sum, summed};
 use crate::stripes::{FINGERPRINT_BYTES, fingerprint, xor};
@@ -19,7 +20,7 @@ const SLOTS: [u64; 2] = [0, HEAD_BYTES / 2];
 const BLOCK: usize = BLOCK_BYTES as usize;
 const SLOT_BYTES: usize = size_of::<u64>() + BLOCK + FINGERPRINT_BYTES + PAGE_SUM_BYTES;
 /// SQLite's format: a header, and then frames that are each a header and a page.
-const HEADER_BYTES: usize = 32;
+pub const HEADER_BYTES: usize = 32;
 pub const FRAME_HEADER_BYTES: usize = 24;
 
 /// Of the log's first `length` bytes.
@@ -207,6 +208,8 @@ pub struct Commits {
     pub dropped: Vec<(u32, u64)>,
     /// How many of those end a commit.
     dropped_commits: usize,
+    /// Whether the log was written with the cipher that it was read with, if any copy of the first page says.
+    has_own_stamp: Option<bool>,
 }
 
 impl Commits {
@@ -214,12 +217,16 @@ impl Commits {
         self.pages.keys().copied().collect()
     }
 
+    pub fn has_another_key(&self) -> bool {
+        self.has_own_stamp == Some(false)
+    }
+
     /// A power cut can spoil only the commit that was being synced.
     pub fn is_damaged(&self) -> bool {
         self.dropped_commits > 1
     }
 
-    pub fn of(log: Option<&DriveFile>, page_size: usize) -> io::Result<Self> {
+    pub fn of(log: Option<&DriveFile>, page_size: usize, cipher: &Cipher) -> io::Result<Self> {
         let (mut commits, mut header) = (Self::default(), [0; HEADER_BYTES]);
         let Some(log) = log else { return Ok(commits) };
         log.read(&mut header, HEAD_BYTES)?;
@@ -233,8 +240,10 @@ impl Commits {
         for start in (HEAD_BYTES + HEADER_BYTES as u64..log.length()).step_by(frames.len()) {
             log.read(&mut frames, start)?;
             for (frame, at) in
-                frames.chunks(frame_bytes).zip((start + FRAME_HEADER_BYTES as u64..).step_by(frame_bytes))
+                frames.chunks_mut(frame_bytes).zip((start + FRAME_HEADER_BYTES as u64..).step_by(frame_bytes))
             {
+                let has_own_stamp = cipher.has_stamped(&frame[FRAME_HEADER_BYTES..]);
+                cipher.decrypt_frame(frame, at - HEAD_BYTES - FRAME_HEADER_BYTES as u64);
                 // The last frame of a commit has the database's length.
                 let (number, ends_commit, page) = (word(frame, 0), word(frame, 1) > 0, &frame[FRAME_HEADER_BYTES..]);
                 let before = std::mem::replace(&mut sum, [word(frame, 4), word(frame, 5)]);
@@ -243,6 +252,7 @@ impl Commits {
                     is_broken = true;
                     continue;
                 }
+                commits.has_own_stamp = commits.has_own_stamp.max(has_own_stamp);
                 is_broken |= checksum(checksum(before, &frame[..8], is_big_endian), page, is_big_endian) != sum;
                 if is_broken {
                     commits.dropped.push((number - 1, at));

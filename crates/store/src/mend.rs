@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
+use crate::conversion::cipher_of;
 use crate::drive::{Drive, DriveFile};
 use crate::engine::{check_format, page_size_of};
 use crate::folder::{LIVE, Names, lock};
 use crate::log::{self, Commits};
 use crate::pages::{BLOCK_BYTES, each_page, page_is_summed, page_is_summed_or_blank, summed, unflip};
 use crate::plan::Plan;
-use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Survey};
+use crate::stripes::{AREA, STRIPED_PAGE_BYTES, Survey, is_parity};
 use crate::{OpenError, Settings};
 
 /// What to do about a block that the drive cannot read, and that parity cannot rebuild.
@@ -52,9 +53,10 @@ pub fn mend_locked(
     let Some(database) = drive.find(&names.database())? else { return Ok(0) };
     check_format(&database)?;
     let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(settings.cap)) as usize;
+    let cipher = cipher_of(&drive, names, page_size as u64, settings.key, unreadable)?;
     let log = drive.find(&names.log())?;
     log.iter().try_for_each(|log| log::mend(log, unreadable))?;
-    let logged = Commits::of(log.as_ref(), page_size)?.offsets();
+    let logged = Commits::of(log.as_ref(), page_size, &cipher)?.offsets();
 
     let mended = mended_pages(&database, page_size, &logged)?;
     let length = database.length().max(mended.last_key_value().map_or(0, |(offset, _)| offset + page_size as u64));
@@ -78,8 +80,7 @@ pub fn mend_locked(
 fn mended_pages(database: &DriveFile, page_size: usize, logged: &BTreeSet<u64>) -> io::Result<BTreeMap<u64, Vec<u8>>> {
     let (mut mended, mut unmended) = (BTreeMap::new(), BTreeSet::new());
     each_page(database, page_size, |page, offset| {
-        let is_parity = page_size == STRIPED_PAGE_BYTES && AREA.contains(&offset);
-        let is_sound = if is_parity { page_is_summed } else { page_is_summed_or_blank };
+        let is_sound = if is_parity(page_size, offset) { page_is_summed } else { page_is_summed_or_blank };
         if !is_sound(page, offset) {
             unflip(page, offset);
             if is_sound(page, offset) {

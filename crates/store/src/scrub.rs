@@ -8,6 +8,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::Duration;
 use std::{io, thread};
 
+use crate::cipher::Cipher;
 use crate::free_list::FreeList;
 
 /// Together, 4 MB a second: a valley's shelter in a quarter of an hour, unnoticed.
@@ -22,9 +23,11 @@ pub struct Scrub {
 }
 
 impl Scrub {
-    pub fn start(database: File, page_size: usize) -> io::Result<Self> {
+    pub fn start(database: File, page_size: usize, cipher: Cipher) -> io::Result<Self> {
         let ((report, suspects), (alive, stopped)) = (sync_channel(1), sync_channel(0));
-        thread::Builder::new().name("scrub".into()).spawn(move || scrub(&database, page_size, &report, &stopped))?;
+        thread::Builder::new()
+            .name("scrub".into())
+            .spawn(move || scrub(&database, page_size, &cipher, &report, &stopped))?;
         Ok(Self { suspects, _alive: alive })
     }
 
@@ -34,7 +37,7 @@ impl Scrub {
     }
 }
 
-fn scrub(database: &File, page_size: usize, report: &SyncSender<u64>, stopped: &Receiver<()>) {
+fn scrub(database: &File, page_size: usize, cipher: &Cipher, report: &SyncSender<u64>, stopped: &Receiver<()>) {
     let (mut stride, mut offset, mut pause) = (vec![0; STRIDE_BYTES], 0, BETWEEN_STRIDES);
     let mut free = FreeList::default();
     while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
@@ -45,7 +48,7 @@ fn scrub(database: &File, page_size: usize, report: &SyncSender<u64>, stopped: &
                 let placed = pages.clone().zip((offset..).step_by(page_size));
                 if placed.clone().any(|(page, at)| !free.is_sound(page, at)) {
                     let read = |page: &mut [u8], at| floodline_platform::read_exact_at(database, page, at);
-                    free = FreeList::read(page_size, read).ok().flatten().unwrap_or_default();
+                    free = FreeList::read(page_size, cipher, read).ok().flatten().unwrap_or_default();
                 }
                 placed.filter(|(page, at)| !free.is_sound(page, *at)).map(|(_, at)| at).collect()
             }

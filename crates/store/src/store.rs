@@ -16,7 +16,7 @@ use crate::mark::{Mark, Progress};
 use crate::plan::Plan;
 use crate::scrub::Scrub;
 use crate::system::entries_beside;
-use crate::{OpenError, Settings, repair};
+use crate::{Key, OpenError, Settings, conversion, repair};
 
 /// The store's own rows. Every other key starts with its table's number.
 pub const OWNER_KEY: [u8; 1] = [0xfd];
@@ -110,7 +110,7 @@ impl Store {
         let plan =
             Plan::new(settings.cap, entries_beside(drive.folder(), LIVE.0)?, drive.length_of(&LIVE.database())?)?;
         let engines = if drive.is_read_only() { Plan::unbounded(settings.cap, plan.page_size()) } else { plan };
-        let mut store = Self::open_named(drive, LIVE, engines)?;
+        let mut store = Self::open_named(drive, LIVE, engines, settings.key)?;
         store.plan = plan;
         if !plan.checks_at_start() && !store.drive.is_read_only() {
             store.scrub = Some(store.engine.start_scrub()?);
@@ -118,7 +118,7 @@ impl Store {
         Ok(store)
     }
 
-    pub(crate) fn open_named(drive: Drive, names: Names, plan: Plan) -> Result<Self, OpenError> {
+    pub(crate) fn open_named(drive: Drive, names: Names, plan: Plan, key: Key) -> Result<Self, OpenError> {
         if drive.find(&names.database())?.is_none() {
             if drive.length_of(&names.log())? > 0 {
                 return Err(OpenError::Missing(drive.folder().to_owned()));
@@ -130,7 +130,7 @@ impl Store {
         if drive.length_of(&names.database())? < marked.database_length {
             return Err(DiskError::Damaged("the database has been cut short".into()).into());
         }
-        let engine = Engine::open(&drive, names, plan)?;
+        let engine = Engine::open(&drive, names, plan, key)?;
         // Before the log is folded and gone.
         let tally = engine.get_pending(&TALLY_KEY)?.map_or_else(|| engine.get(&TALLY_KEY), |row| Ok(Some(row)))?;
         let tally = Tally::decode(&tally.unwrap_or_default());
@@ -160,6 +160,24 @@ impl Store {
             undecodable: None,
             _lock: None,
         })
+    }
+
+    /// Only a store that an earlier release made can be in clear.
+    pub fn is_encrypted(&self) -> bool {
+        self.engine.cipher().is_whole()
+    }
+
+    /// Commits and closes a store that is in clear, and encrypts it. If that is interrupted, the next opening finishes it.
+    pub fn encrypt(mut self, settings: Settings) -> Result<(), OpenError> {
+        assert!(!self.is_encrypted() && !self.drive.is_read_only());
+        // Damage is best dealt with while the parity is still that of the pages.
+        let checked = self.engine.check_pages(0..u64::MAX);
+        self.note(checked);
+        let drive = Drive::writable(self.drive.folder(), settings.syncing);
+        let (page_size, plan, _lock) = (self.engine.page_size(), self.plan, self._lock.take());
+        self.close()?;
+        let room = plan.files_limit().saturating_sub(drive.length_of(&LIVE.database())?);
+        conversion::encrypt(&drive, page_size, settings.key, room.min(2 * plan.log_limit()))
     }
 
     /// Refuses a store that has another owner. One that has none is this owner's from the next commit on.

@@ -42,6 +42,11 @@ pub fn fingerprint(sum: &[u8]) -> [u8; FINGERPRINT_BYTES] {
     *blake3::hash(sum).as_bytes().first_chunk().expect("a hash is longer")
 }
 
+/// Whether the page at `offset` is one of those that hold the parity.
+pub fn is_parity(page_size: usize, offset: u64) -> bool {
+    page_size == STRIPED_PAGE_BYTES && AREA.contains(&offset)
+}
+
 fn stripe_of(offset: u64) -> Range<usize> {
     let start = offset as usize / STRIPED_PAGE_BYTES % STRIPES * STRIPE_BYTES;
     start..start + STRIPE_BYTES

@@ -10,12 +10,12 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use floodline_disk::{Disk, Table};
-use floodline_store::{OpenError, Settings, Store, Syncing, erase, mend};
+use floodline_store::{Key, OpenError, Settings, Store, Syncing, erase, mend};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 
 /// Each write reaches the file as it is made, so a kill can fall between any two. The log is folded every few commits.
-const SETTINGS: Settings = Settings { cap: 2_000_000, syncing: Syncing::Real };
+const SETTINGS: Settings = Settings { cap: 2_000_000, syncing: Syncing::Real, key: Key([1; 32]) };
 const ROWS: u64 = 1200;
 const BLOCK: u64 = 4096;
 const FOLDER: &str = "FLOODLINE_TEST_BATTERED_FOLDER";

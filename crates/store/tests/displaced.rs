@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use floodline_disk::{Disk, DiskError, Table};
-use floodline_store::{OpenError, Settings, Store};
+use floodline_store::{Key, OpenError, Settings, Store};
 use tempfile::{TempDir, tempdir};
 
 const FILES: [&str; 3] = ["store.db", "store.db-wal", "store.mark"];
@@ -28,7 +28,7 @@ struct Site {
 
 impl Site {
     fn new(cap: u64) -> (Self, Store) {
-        let site = Self { home: tempdir().unwrap(), settings: Settings::capped(cap) };
+        let site = Self { home: tempdir().unwrap(), settings: Settings::capped(cap, Key([1; 32])) };
         fs::create_dir(site.path("live")).unwrap();
         let mut store = site.open();
         write(&mut store, 0).unwrap();

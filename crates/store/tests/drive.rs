@@ -5,10 +5,10 @@ use std::path::Path;
 use std::process::Command;
 
 use floodline_disk::{Disk, DiskError, Table};
-use floodline_store::{Settings, Store, Syncing};
+use floodline_store::{Key, Settings, Store, Syncing};
 
 const FOLDER: &str = "FLOODLINE_TEST_FOLDER";
-const SETTINGS: Settings = Settings { cap: 64_000_000, syncing: Syncing::Real };
+const SETTINGS: Settings = Settings { cap: 64_000_000, syncing: Syncing::Real, key: Key([1; 32]) };
 
 /// Leaves a note of how many rows were acknowledged.
 fn write_until_refused(folder: &Path) {

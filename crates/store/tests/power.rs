@@ -6,10 +6,10 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use floodline_disk::{Disk, Table};
-use floodline_store::{Settings, Store, Syncing};
+use floodline_store::{Key, Settings, Store, Syncing};
 
 const CAP: u64 = 1_000_000;
-const SETTINGS: Settings = Settings { cap: CAP, syncing: Syncing::Simulated };
+const SETTINGS: Settings = Settings { cap: CAP, syncing: Syncing::Simulated, key: Key([1; 32]) };
 const ROWS: u64 = 2600;
 const FOLDER: &str = "FLOODLINE_TEST_WRITER_FOLDER";
 

@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use floodline_disk::{Damage, Disk, DiskError, KEYLESS, MemoryDisk, Table};
-use floodline_store::{OpenError, Settings, Store, Syncing, mend, repair};
+use floodline_store::{Key, OpenError, Settings, Store, Syncing, mend, repair, write_in_clear};
 use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
 use tempfile::{TempDir, tempdir};
 
+const KEY: Key = Key([1; 32]);
 const MB: u64 = 1_000_000;
 const TABLES: [Table; 3] = [Table::Outbox, Table::Segments, Table::Desk];
 
@@ -48,7 +49,14 @@ impl Dice {
 
 /// The tests that are not about syncing skip the wait for the drive.
 fn settings(cap: u64) -> Settings {
-    Settings { cap, syncing: Syncing::Simulated }
+    Settings { cap, syncing: Syncing::Simulated, key: KEY }
+}
+
+/// The database, with each byte where its ciphertext is.
+fn in_clear(folder: &Path) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write_in_clear(folder, KEY, &mut bytes).unwrap();
+    bytes
 }
 
 fn rows(disk: &dyn Disk) -> Rows {
@@ -95,7 +103,8 @@ fn behaves_as_the_disk_in_memory_does_across_power_cuts() {
     for (seed, cap, syncing) in
         [(1, 64 * MB, Syncing::Simulated), (2, 1000 * MB, Syncing::Simulated), (3, 64 * MB, Syncing::Real)]
     {
-        let (mut dice, mut folder, settings) = (Dice::new(seed), tempdir().unwrap(), Settings { cap, syncing });
+        let (mut dice, mut folder, settings) =
+            (Dice::new(seed), tempdir().unwrap(), Settings { cap, syncing, key: KEY });
         let (mut store, mut model) = (Store::open(folder.path(), settings).unwrap(), MemoryDisk::new(cap));
         for _ in 0..6000 {
             let (table, key) = dice.place(200);
@@ -294,7 +303,7 @@ fn a_bit_that_flips_while_the_store_is_open_is_never_returned() {
     let mut store = Store::open(folder.path(), settings(1000 * MB)).unwrap();
     let ((table, key), value) = before.iter().find(|(_, value)| value.len() > 2000).unwrap();
     alter(&folder.path().join("store.db"), |bytes| {
-        let at = bytes.windows(16).position(|window| window == &value[100..116]).unwrap();
+        let at = in_clear(folder.path()).windows(16).position(|window| window == &value[100..116]).unwrap();
         bytes[at] ^= 4;
     });
     assert_eq!(store.get(*table, key), None);
@@ -319,7 +328,7 @@ fn a_lost_page_costs_only_its_own_rows_and_the_repair_of_a_full_store_stays_insi
     let (folder, before) = filled(8 * MB, 0.95);
     let key = &before.keys().nth(before.len() / 2).unwrap().1;
     alter(&folder.path().join("store.db"), |bytes| {
-        let page = bytes.windows(8).position(|window| window == key).unwrap() / 1024 * 1024;
+        let page = in_clear(folder.path()).windows(8).position(|window| window == key).unwrap() / 1024 * 1024;
         bytes[page..page + 1024].fill(0xaa);
     });
     assert!(is_damaged(folder.path(), 8 * MB));
@@ -624,7 +633,7 @@ fn a_lost_block_costs_only_the_rows_that_are_in_it_even_if_it_is_a_root() {
         before.remove(&(table, key));
     }
     store.close().unwrap();
-    let sound = fs::read(original.path().join("store.db")).unwrap();
+    let sound = in_clear(original.path());
     for blocks in [0..1, 1..2, 2..3, 0..5] {
         let (folder, bytes) = (copy(original.path()), blocks.start * 4096..blocks.end * 4096);
         alter(&folder.path().join("store.db"), |file| file[bytes.clone()].fill(0xaa));

@@ -296,9 +296,9 @@ fn a_user_with_no_home_keeps_a_session() {
 #[test]
 fn a_coordinator_in_the_wrong_time_zone_makes_no_clock_suspect() {
     let mut site = Site::with(&["north,shelter,North"]);
-    let mut fleet: Fleet = stamped::read(&site.path("devices/north/fleet"), "fleet").unwrap();
+    let mut fleet = Fleet::clone(&site.folder("north").enrolment().unwrap().fleet);
     fleet.founded.0 += 8 * 3600;
-    stamped::write(&site.path("devices/north/fleet"), "fleet", &fleet).unwrap();
+    floodline_node::write_fleet(&site.path("devices/north/fleet"), &fleet).unwrap();
     site.serve("north");
     let record = site.sighting("north", "Ana Ruiz");
     assert!(site.json("north", &format!("read {record}"))["age"]["clock_suspect"] == false);

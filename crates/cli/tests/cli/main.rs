@@ -18,6 +18,7 @@ mod rulings;
 mod running;
 mod same_answers;
 mod searching;
+mod secrets;
 mod site;
 mod store;
 mod stranded;

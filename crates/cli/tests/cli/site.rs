@@ -142,6 +142,17 @@ impl Site {
         fs::read_to_string(self.path(&format!("{device}.log"))).unwrap()
     }
 
+    /// Writes over the ciphertext of `text`, wherever the store of a stopped device has it.
+    pub fn spoil_text(&self, device: &str, text: &str) {
+        let (path, mut clear) = (self.path(&format!("devices/{device}/store.db")), Vec::new());
+        self.folder(device).write_store_in_clear(&mut clear).unwrap();
+        let mut bytes = std::fs::read(&path).unwrap();
+        for (at, _) in clear.windows(text.len()).enumerate().filter(|(_, window)| *window == text.as_bytes()) {
+            bytes[at..][..text.len()].fill(b'#');
+        }
+        std::fs::write(path, bytes).unwrap();
+    }
+
     pub fn folder(&self, device: &str) -> Folder {
         Folder::open(self.path(&format!("devices/{device}"))).unwrap()
     }

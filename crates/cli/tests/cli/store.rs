@@ -300,12 +300,7 @@ fn a_device_that_has_no_room_for_its_repair_can_be_told_to_carry_on() {
     site.write("it", "sighting 'Lost Forever'");
     site.write("it", &format!("supply hand-out {rice} 30"));
     site.signal("it", "TERM");
-    let path = site.path("devices/it/store.db");
-    let mut bytes = fs::read(&path).unwrap();
-    while let Some(at) = bytes.windows(12).position(|window| window == b"Lost Forever") {
-        bytes[at..][..12].fill(b'#');
-    }
-    fs::write(path, bytes).unwrap();
+    site.spoil_text("it", "Lost Forever");
 
     serve_limited(&mut site, "it", "12");
     site.refuses("it", &format!("read {rice} --new-session"), "catching up");
@@ -326,12 +321,7 @@ fn a_shelter_that_has_no_room_for_its_repair_shows_the_records_that_its_camp_say
     until("the desk shows the edit", || read(&site, &edited).is_ok_and(|shown| shown.contains("LostForever")));
     until("the phone keeps it", || site.json("phone", "status")["entries"] == 3);
     site.signal("desk", "TERM");
-    let path = site.path("devices/desk/store.db");
-    let mut bytes = fs::read(&path).unwrap();
-    while let Some(at) = bytes.windows(11).position(|window| window == b"LostForever") {
-        bytes[at..][..11].fill(b'#');
-    }
-    fs::write(path, bytes).unwrap();
+    site.spoil_text("desk", "LostForever");
 
     serve_limited(&mut site, "desk", "12");
     until("the spared record is shown", || read(&site, &spared).is_ok_and(|shown| shown.contains("Bo Chen")));
@@ -346,12 +336,7 @@ fn after_a_lost_write() -> (Site, String) {
     site.write("it", "sighting 'Lost Forever'");
     site.write("it", &format!("supply hand-out {rice} 30"));
     site.signal("it", "TERM");
-    let path = site.path("devices/it/store.db");
-    let mut bytes = fs::read(&path).unwrap();
-    while let Some(at) = bytes.windows(12).position(|window| window == b"Lost Forever") {
-        bytes[at..][..12].fill(b'#');
-    }
-    fs::write(path, bytes).unwrap();
+    site.spoil_text("it", "Lost Forever");
 
     site.serve("it");
     site.refuses("it", &format!("read {rice}"), "catching up");

@@ -17,10 +17,8 @@ fn damage(site: &Site, device: &str, text: &str) {
     let path = site.path(&format!("devices/{device}/store.db"));
     let mut bytes = fs::read(&path).unwrap();
     bytes[STRIPES].fill(b'#');
-    while let Some(at) = bytes.windows(text.len()).position(|window| window == text.as_bytes()) {
-        bytes[at..][..text.len()].fill(b'#');
-    }
     fs::write(path, bytes).unwrap();
+    site.spoil_text(device, text);
 }
 
 /// Each line that `--write-again` prints.

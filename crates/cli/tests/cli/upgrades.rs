@@ -76,6 +76,9 @@ impl Upgraded {
 fn check_folders(format: u32) {
     let mut fleet = Upgraded::from(format);
     for device in ["desk", "phone"] {
+        let secrets =
+            crate::secrets::Secrets::of(&fleet.site, device, &["Ruiz", "Haddad", "Church hall", "Tomas Berg"]);
+        assert!(["device.key", "fleet", "store.db"].iter().all(|name| secrets.found().contains(&name.to_string())));
         fleet.site.shows(device, "verify", &["Sound"]);
         // The second start finds the migrations done.
         for signal in ["KILL", "TERM"] {
@@ -83,6 +86,7 @@ fn check_folders(format: u32) {
             fleet.assert_shows(device, device);
             assert!(!fleet.site.log(device).contains("repaired"));
             fleet.site.signal(device, signal);
+            secrets.assert_hidden();
         }
     }
 

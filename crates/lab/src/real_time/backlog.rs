@@ -119,8 +119,9 @@ impl Backlog {
         let (_, truck) = best_informed.ok_or(LabError::setup("the scenario has no vehicle"))?;
         for &device in [laptop, truck].iter().chain(&phones) {
             let (index, path) = (device.0 as usize - 1, folder.join(device.to_string()));
-            Folder::create(&path, &host.members.lock()[index], specs[index].capacity_bytes).map_err(LabError::setup)?;
-            let mut store = open_store(&path, specs[index].capacity_bytes)?;
+            let enrolment = host.members.lock()[index].clone();
+            Folder::create(&path, &enrolment, specs[index].capacity_bytes).map_err(LabError::setup)?;
+            let mut store = open_store(&path, specs[index].capacity_bytes, &enrolment)?;
             valley.inspect(device, &mut |disk| copy_rows(disk, &mut store))?;
             store.close().map_err(LabError::in_file(&path))?;
         }

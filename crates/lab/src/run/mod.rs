@@ -5,10 +5,11 @@ pub(crate) mod files;
 mod process;
 mod program;
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
+use floodline_fleet::Enrolment;
 use floodline_fleet::Role;
 use floodline_node::Folder;
 use floodline_store::{Store, Syncing};
@@ -73,7 +74,7 @@ impl Processes {
         let cap = shelters.map(|spec| spec.capacity_bytes).max();
         let model = Folder::create(self.site.scratch.path().join("model"), first, 0).map_err(setup)?;
         if let Some(cap) = cap {
-            let mut store = open_store(model.path(), cap)?;
+            let mut store = open_store(model.path(), cap, first)?;
             founding.staging.fill_common(Role::Shelter, &mut store);
             store.close().map_err(setup)?;
         }
@@ -84,9 +85,14 @@ impl Processes {
             let path = self.folder(enrolment.certificate.claims.device);
             let folder = model.create_sibling(&path, enrolment, spec.capacity_bytes).map_err(setup)?;
             if spec.role == Role::Shelter {
-                files::copy_store(model.path(), &path).map_err(setup)?;
+                // Each store has a key of its own.
+                let mut copy = io::BufWriter::new(fs::File::create(path.join("store.db")).map_err(setup)?);
+                model.write_store_in_clear(&mut copy).map_err(setup)?;
+                copy.into_inner().map_err(setup)?;
+                let settings = store_settings(spec.capacity_bytes, enrolment);
+                Store::open(&path, settings).and_then(|store| store.encrypt(settings)).map_err(setup)?;
             }
-            let mut store = open_store(&path, spec.capacity_bytes)?;
+            let mut store = open_store(&path, spec.capacity_bytes, enrolment)?;
             founding.staging.fill(enrolment, &mut store);
             store.close().map_err(setup)?;
             Ok(folder)
@@ -107,8 +113,12 @@ pub(crate) fn memory_bytes(child: &std::process::Child, figure: &str) -> u64 {
     kibibytes.and_then(|it| it.parse::<u64>().ok()).unwrap_or(0) * 1024
 }
 
-pub(crate) fn open_store(folder: &Path, cap: u64) -> Result<Store, LabError> {
-    Store::open(folder, floodline_store::Settings { cap, syncing: Syncing::Simulated }).map_err(setup)
+fn store_settings(cap: u64, enrolment: &Enrolment) -> floodline_store::Settings {
+    floodline_store::Settings { cap, syncing: Syncing::Simulated, key: floodline_node::store_key(enrolment) }
+}
+
+pub(crate) fn open_store(folder: &Path, cap: u64, enrolment: &Enrolment) -> Result<Store, LabError> {
+    Store::open(folder, store_settings(cap, enrolment)).map_err(setup)
 }
 
 impl Host for Processes {

@@ -14,7 +14,7 @@ use floodline_disk::{Disk, DiskError, Table};
 use floodline_node::Folder;
 use floodline_node::driven::{Order, Report, Tether};
 use floodline_replica::{Now, Policy, Ticket};
-use floodline_store::{OpenError, Store, Syncing};
+use floodline_store::{OpenError, Store};
 
 use super::api::Api;
 use super::{Site, files};
@@ -123,7 +123,7 @@ impl Process {
     fn open_copy(&self, copy: &std::path::Path) -> Result<Store, Box<dyn std::error::Error>> {
         files::copy_store(self.folder.path(), copy)?;
         // The copy has twice the room, so that a repair never has to give up a row.
-        let settings = floodline_store::Settings { cap: self.cap.saturating_mul(2), syncing: Syncing::Simulated };
+        let settings = super::store_settings(self.cap.saturating_mul(2), &self.folder.enrolment()?);
         match Store::open(copy, settings) {
             Err(OpenError::Disk(DiskError::Damaged(_))) => {
                 floodline_store::repair(copy, settings, &Table::ALL, |_, _| {})?;

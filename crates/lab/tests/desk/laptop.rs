@@ -149,6 +149,11 @@ impl Laptop {
         laptop
     }
 
+    pub fn store_settings(&self) -> floodline_store::Settings {
+        let key = floodline_node::store_key(&Folder::open(self.folder()).unwrap().enrolment().unwrap());
+        floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated, key }
+    }
+
     pub fn folder(&self) -> PathBuf {
         self.scratch.path().join("devices").join(self.name)
     }
@@ -212,7 +217,7 @@ impl Laptop {
 
     /// Does to the stopped laptop's store what a repair does when damage cannot be mended.
     pub fn salvage(&self) {
-        let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
+        let settings = self.store_settings();
         let me = Folder::open(self.folder()).unwrap().enrolment().unwrap().certificate.claims;
         let tables = floodline_replica::tables_to_salvage(me.role);
         // As if nothing were known of what the damage took.

@@ -227,7 +227,7 @@ fn a_laptop_that_withholds_earlier_records_after_a_repair_does_not_rule_out_a_ch
     until("the laptop has shown it", || laptop.hits("Lost Forever") > 0);
     phone.kill();
     laptop.kill();
-    let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
+    let settings = laptop.store_settings();
     let mut store = floodline_store::Store::open(&laptop.folder(), settings).unwrap();
     let mut newest = Vec::new();
     store.scan(Table::Loose, &[], &mut |key, _| {

@@ -730,7 +730,7 @@ fn a_standing_search_on_a_lone_phone_sends_out_every_name_of_its_report() {
     is_offered(&phone, "Stadium");
 
     phone.kill();
-    let settings = floodline_store::Settings { cap: 1 << 30, syncing: floodline_store::Syncing::Simulated };
+    let settings = phone.store_settings();
     let store = floodline_store::Store::open(&phone.folder(), settings).unwrap();
     let asks = String::from_utf8_lossy(&store.get(Table::State, b"wishes").unwrap()).into_owned();
     assert!(asks.contains("Helen Brandt") && asks.contains("Nelly Osterhaus"), "{asks:?}");

@@ -40,6 +40,11 @@ pub fn open_file_id(file: &File) -> io::Result<FileId> {
     file.metadata().map(id_of)
 }
 
+/// How many names an open file has.
+pub fn link_count(file: &File) -> io::Result<u64> {
+    file.metadata().map(|metadata| metadata.nlink())
+}
+
 pub(super) fn id_of(metadata: Metadata) -> FileId {
     FileId { volume: metadata.dev(), index: metadata.ino() }
 }

@@ -71,10 +71,19 @@ pub fn file_id(path: &Path) -> io::Result<FileId> {
     open_file_id(&File::options().access_mode(0).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(path)?)
 }
 
-pub fn open_file_id(file: &File) -> io::Result<FileId> {
+fn information(file: &File) -> io::Result<BY_HANDLE_FILE_INFORMATION> {
     let mut about = BY_HANDLE_FILE_INFORMATION::default();
     // SAFETY: the handle is open, and `about` has the type that the call fills.
     check(unsafe { GetFileInformationByHandle(file.as_raw_handle(), &mut about) })?;
+    Ok(about)
+}
+
+pub fn link_count(file: &File) -> io::Result<u64> {
+    information(file).map(|about| about.nNumberOfLinks.into())
+}
+
+pub fn open_file_id(file: &File) -> io::Result<FileId> {
+    let about = information(file)?;
     let index = u64::from(about.nFileIndexHigh) << 32 | u64::from(about.nFileIndexLow);
     Ok(FileId { volume: about.dwVolumeSerialNumber.into(), index })
 }

@@ -13,6 +13,8 @@ use rusqlite::config::DbConfig;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, ffi};
 
+use crate::cipher::{Cipher, Key};
+use crate::conversion::cipher_of;
 use crate::drive::{Drive, DriveFile};
 use crate::files::Files;
 use crate::folder::Names;
@@ -108,11 +110,17 @@ fn word(first_page: &[u8], number: usize) -> u32 {
 }
 
 /// A database's first page, if it has one and that is sound. Its length is the page size.
-fn first_page(database: &DriveFile) -> io::Result<Option<Vec<u8>>> {
+pub fn first_page(database: &DriveFile) -> io::Result<Option<Vec<u8>>> {
     let mut block = vec![0; PAGE_SIZES[1] as usize];
     database.read_around_lost_blocks(&mut block, 0)?;
     let mut pages = PAGE_SIZES.into_iter().map(|size| &block[..size as usize]);
     Ok(pages.find(|page| page[16..18] == (page.len() as u16).to_be_bytes() && page_is_summed(page, 0)).map(Vec::from))
+}
+
+/// Makes a first page one of the last format, which earlier programs refuse.
+pub fn raise_format(first_page: &mut [u8]) -> &mut [u8] {
+    first_page.as_chunks_mut().0[FORMAT_WORD] = FORMAT.to_be_bytes();
+    first_page
 }
 
 /// The size at which the first sound page passes its checksum. The capacity may have changed since the store was made.
@@ -161,7 +169,7 @@ fn survey(database: &DriveFile, logged: &BTreeSet<u64>) -> Result<Stripes, DiskE
 
 impl Engine {
     /// Makes the database if there is none. The log is recovered, and not yet folded.
-    pub fn open(drive: &Drive, names: Names, plan: Plan) -> Result<Self, OpenError> {
+    pub fn open(drive: &Drive, names: Names, plan: Plan, key: Key) -> Result<Self, OpenError> {
         let database = drive.open(&names.database())?;
         check_format(&database)?;
         let page_size = page_size_of(&database)?.unwrap_or(plan.page_size());
@@ -174,9 +182,10 @@ impl Engine {
             // SQLite removes the journal of an empty database, which must then stay empty through a power cut.
             database.sync()?;
         }
+        let cipher = cipher_of(drive, names, page_size, key, Unreadable::Keep)?;
         log.iter().try_for_each(|log| log::mend(log, Unreadable::Keep))?;
-        let logged = Commits::of(log.as_ref(), page_size as usize)?;
-        if !belongs(&logged, &database)? {
+        let logged = Commits::of(log.as_ref(), page_size as usize, &cipher)?;
+        if logged.has_another_key() || !belongs(&logged, &database)? {
             return Err(OpenError::ForeignLog(drive.folder().to_owned()));
         }
         if logged.is_damaged() {
@@ -185,7 +194,7 @@ impl Engine {
         // Damage must be found before anything is written, or the parity that could mend it may be spoilt.
         let surveys = is_striped(page_size) && !logged.pages.is_empty();
         let actual = surveys.then(|| survey(&database, &logged.offsets())).transpose()?;
-        let engine = Self::connect(drive, names, plan, page_size)?;
+        let engine = Self::connect(drive, names, plan, page_size, cipher)?;
         actual.into_iter().for_each(|actual| engine.vfs.files().restripe(actual));
         match engine.number("PRAGMA user_version")? as u32 {
             0 if engine.number("PRAGMA page_count")? <= 1 => engine.create()?,
@@ -207,17 +216,17 @@ impl Engine {
     }
 
     /// Has SQLite undo an interrupted commit from its journal, which it does before it meets any damage.
-    pub fn roll_back(drive: &Drive, names: Names, page_size: u64) -> Result<(), DiskError> {
-        let engine = Self::connect(drive, names, Plan::unbounded(0, page_size), page_size);
+    pub fn roll_back(drive: &Drive, names: Names, page_size: u64, cipher: Cipher) -> Result<(), DiskError> {
+        let engine = Self::connect(drive, names, Plan::unbounded(0, page_size), page_size, cipher);
         match engine.and_then(|engine| engine.number("PRAGMA user_version")) {
             Ok(_) | Err(DiskError::Damaged(_)) => Ok(()),
             Err(error) => Err(error),
         }
     }
 
-    fn connect(drive: &Drive, names: Names, plan: Plan, page_size: u64) -> Result<Self, DiskError> {
+    fn connect(drive: &Drive, names: Names, plan: Plan, page_size: u64, cipher: Cipher) -> Result<Self, DiskError> {
         let database = drive.open(&names.database()).map_err(drive_error)?;
-        let vfs = Vfs::register(Files::new(drive.clone(), names, plan.files_limit(), page_size));
+        let vfs = Vfs::register(Files::new(drive.clone(), names, plan.files_limit(), page_size, cipher));
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection =
             Connection::open_with_flags_and_vfs(names.database(), flags, vfs.name()).map_err(disk_error)?;
@@ -355,6 +364,14 @@ impl Engine {
         }
     }
 
+    pub fn cipher(&self) -> &Cipher {
+        &self.vfs.files().cipher
+    }
+
+    pub fn page_size(&self) -> u64 {
+        self.page_size
+    }
+
     /// The bytes of the pages that are in use.
     pub fn used(&self) -> Result<u64, DiskError> {
         Ok(self.length()?.saturating_sub(self.number("PRAGMA freelist_count")? * self.page_size))
@@ -370,7 +387,8 @@ impl Engine {
         // A power cut may have torn a page that the log is about to replace.
         self.fold(Folding::Emptying)?;
         let (size, end) = (self.page_size as usize, offsets.end.min(self.database.length()));
-        let free = FreeList::read(size, |page, offset| self.database.read(page, offset)).map_err(drive_error)?;
+        let free = FreeList::read(size, self.cipher(), |page, offset| self.database.read(page, offset))
+            .map_err(drive_error)?;
         let free = free.ok_or_else(|| DiskError::Damaged("the list of free pages is not as it was written".into()))?;
         let mut stride = vec![0; STRIDE_BYTES as usize];
         for start in (offsets.start..end).step_by(stride.len()) {
@@ -399,7 +417,7 @@ impl Engine {
     pub fn start_scrub(&self) -> Result<Scrub, DiskError> {
         let files = self.vfs.files();
         let file = File::open(files.drive.folder().join(files.names.database()));
-        file.and_then(|file| Scrub::start(file, self.page_size as usize)).map_err(drive_error)
+        file.and_then(|file| Scrub::start(file, self.page_size as usize, self.cipher().clone())).map_err(drive_error)
     }
 
     /// Leaves the whole database in its one file, once it is dropped.

@@ -30,7 +30,7 @@ impl Repair<'_> {
         let database = self.read_only_drive().open(&REPAIRED.database())?;
         let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(self.settings.cap));
         let layout = Layout { page_size, length: database.length(), ..Layout::default() };
-        Rescue::open(self.folder, REPAIRED, &layout, &tables)
+        Rescue::open(self.folder, REPAIRED, &layout, &tables, self.settings.key)
     }
 
     /// Gives `take` the intact rows of the fresh store, and returns how the repair should go on from just those.
@@ -70,7 +70,12 @@ impl Repair<'_> {
         mend_locked(self.folder, REPAIRED, self.settings, Unreadable::Keep)?;
         let (drive, database) = (self.drive(), self.read_only_drive().open(&REPAIRED.database())?);
         let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(self.settings.cap));
-        let opened = Store::open_named(self.read_only_drive(), REPAIRED, Plan::unbounded(self.settings.cap, page_size));
+        let opened = Store::open_named(
+            self.read_only_drive(),
+            REPAIRED,
+            Plan::unbounded(self.settings.cap, page_size),
+            self.settings.key,
+        );
         match opened.and_then(|fresh| Ok(fresh.verify()?)) {
             Err(OpenError::Disk(DiskError::Damaged(_))) => {}
             verified => return verified.map(drop),
@@ -78,7 +83,7 @@ impl Repair<'_> {
 
         let beside = bytes_beside(self.folder, RESCUED.0)?;
         let plan = Plan::for_repair(self.settings.cap, beside, page_size).ok_or(DiskError::Full)?;
-        let mut copy = Store::open_named(self.drive(), RESCUED, plan)?;
+        let mut copy = Store::open_named(self.drive(), RESCUED, plan, self.settings.key)?;
         let progress = Self::read_fresh(&mut self.open_rescue_of_fresh()?, &mut |rows| {
             rows.into_iter().for_each(|row| copy.set(row.key, row.value));
             Ok(copy.commit().and_then(|()| copy.fold())?)

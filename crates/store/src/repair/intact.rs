@@ -123,7 +123,7 @@ pub fn read_intact_rows(
     }
     let done = progress.as_ref().map(|progress| progress.cursor.clone()).unwrap_or_default();
     if let Some((remains, gaps)) = repair.remains(|_| Ok(done))? {
-        let mut rescue = Rescue::open(folder, LIVE, &remains.layout, &repair.tables)?;
+        let mut rescue = Rescue::open(folder, LIVE, &remains.layout, &repair.tables, settings.key)?;
         let started = progress.take().map_or_else(|| Progress::starting(&mut rescue, gaps), Ok)?;
         let progress = progress.insert(started);
         progress.take_up(&remains.work);

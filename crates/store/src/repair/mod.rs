@@ -180,21 +180,22 @@ impl<'a> Repair<'a> {
         let page_size = page_size_of(&database)?.unwrap_or(Plan::page_size_for(self.settings.cap));
         if Remains::exist(&drive)? {
             let layout = find_layout(&database, page_size, self.settings.cap)?;
-            let work = Rescue::open(self.folder, LIVE, &layout, &self.tables)?.survey_again(&done(page_size)?)?;
+            let work = Rescue::open(self.folder, LIVE, &layout, &self.tables, self.settings.key)?
+                .survey_again(&done(page_size)?)?;
             return Ok(Some((Remains { layout, work }, 0)));
         }
         let layout = Layout { page_size, length: database.length(), ..Layout::default() };
-        let (work, gaps) = Rescue::open(self.folder, LIVE, &layout, &self.tables)?.survey()?;
+        let (work, gaps) = Rescue::open(self.folder, LIVE, &layout, &self.tables, self.settings.key)?.survey()?;
         Ok(Some((Remains { layout, work }, gaps)))
     }
 
     fn open_fresh(&self, page_size: u64, kept_back: u64) -> Result<Store, OpenError> {
         let beside = bytes_beside(self.folder, REPAIRED.0)? + kept_back;
         let plan = Plan::for_repair(self.settings.cap, beside, page_size).ok_or(DiskError::Full)?;
-        match Store::open_named(self.drive(), REPAIRED, plan) {
+        match Store::open_named(self.drive(), REPAIRED, plan, self.settings.key) {
             Err(OpenError::Disk(DiskError::Damaged(_))) => {
                 mend_locked(self.folder, REPAIRED, self.settings, Unreadable::Keep)?;
-                Store::open_named(self.drive(), REPAIRED, plan)
+                Store::open_named(self.drive(), REPAIRED, plan, self.settings.key)
             }
             opened => opened,
         }
@@ -216,7 +217,7 @@ impl<'a> Repair<'a> {
     fn copy(&self, remains: &Remains, gaps: u64) -> Result<(), OpenError> {
         remains.keep_room(&self.drive())?;
         let mut fresh = self.open_fresh(remains.layout.page_size, remains.room())?;
-        let mut rescue = Rescue::open(self.folder, LIVE, &remains.layout, &self.tables)?;
+        let mut rescue = Rescue::open(self.folder, LIVE, &remains.layout, &self.tables, self.settings.key)?;
         let mut progress = Progress::of(&fresh)?.map_or_else(|| Progress::starting(&mut rescue, gaps), Ok)?;
         progress.take_up(&remains.work);
         loop {
@@ -237,7 +238,7 @@ impl<'a> Repair<'a> {
     /// Rehearses the rest of the rescue, and gives up the pages that it does not need. Returns whether there were any.
     fn make_room(&self, remains: &mut Remains) -> Result<bool, OpenError> {
         let mut cursor = self.synced_cursor(remains.layout.page_size)?;
-        let mut rescue = Rescue::open(self.folder, LIVE, &remains.layout, &self.tables)?;
+        let mut rescue = Rescue::open(self.folder, LIVE, &remains.layout, &self.tables, self.settings.key)?;
         // The fresh store may have yet to note the answer, so the pages that give it must stay.
         rescue.may_find_old_rows()?;
         while rescue.step(&remains.work, &mut cursor, remains.step_bytes())?.is_some() {}
@@ -251,7 +252,7 @@ impl<'a> Repair<'a> {
         drive.find(&REPAIRED.log())?.iter().try_for_each(|log| log::mend(log, Unreadable::Keep))?;
         drive.find(&REPAIRED.with("db-journal"))?.iter().try_for_each(DriveFile::sync)?;
         let plan = Plan::unbounded(self.settings.cap, page_size);
-        let fresh = Store::open_named(self.read_only_drive(), REPAIRED, plan)?;
+        let fresh = Store::open_named(self.read_only_drive(), REPAIRED, plan, self.settings.key)?;
         Ok(Progress::of(&fresh)?.unwrap_or_default().cursor)
     }
 }

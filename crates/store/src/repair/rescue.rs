@@ -10,11 +10,14 @@ use std::path::Path;
 use floodline_disk::{KEYLESS, Table};
 
 use super::btree::{Cell, Column, Page, Tree, columns, is_long_value};
+use crate::cipher::{Cipher, Key};
+use crate::conversion::cipher_of;
 use crate::drive::{Drive, DriveFile, Layout};
 use crate::engine::{Engine, row_sum};
+use crate::files::Purpose;
 use crate::folder::Names;
 use crate::free_list::FreeList;
-use crate::log::{self, Commits};
+use crate::log::{self, Commits, HEAD_BYTES};
 use crate::mark::Mark;
 use crate::pages::{page_is_summed, unflip};
 use crate::store::{TALLY_KEY, Tally};
@@ -79,6 +82,7 @@ pub struct Cursor {
 
 pub struct Rescue {
     names: Names,
+    cipher: Cipher,
     database: DriveFile,
     log: Option<DriveFile>,
     /// Where the log has its pages, by their offsets in the database.
@@ -106,23 +110,25 @@ fn long_ids(page: &Page) -> impl Iterator<Item = i64> {
 }
 
 impl Rescue {
-    pub fn open(folder: &Path, names: Names, layout: &Layout, tables: &[u8]) -> Result<Self, OpenError> {
+    pub fn open(folder: &Path, names: Names, layout: &Layout, tables: &[u8], key: Key) -> Result<Self, OpenError> {
         let (drive, page_size) = (Drive::read_only(folder), layout.page_size);
         let database = drive.open(&names.database())?;
         database.follow(layout.clone());
+        let cipher = cipher_of(&drive, names, page_size, key, Unreadable::Keep)?;
         if drive.length_of(&names.with("db-journal"))? > 0 {
-            Engine::roll_back(&drive, names, page_size)?;
+            Engine::roll_back(&drive, names, page_size, cipher.clone())?;
         }
         let used = database.pages_read();
         let log = drive.find(&names.log())?;
         log.iter().try_for_each(|log| log::mend(log, Unreadable::Keep))?;
-        let found = Commits::of(log.as_ref(), page_size as usize)?;
+        let found = Commits::of(log.as_ref(), page_size as usize, &cipher)?;
         let commits = if found.is_damaged() { u64::MAX } else { Mark::open(&drive, names)?.read()?.commits };
         let (logged, dropped) = (found.pages, found.dropped);
         let length = database.length().max(logged.last_key_value().map_or(0, |(offset, _)| offset + 1));
         let page_count = length.div_ceil(page_size) as u32;
         let mut rescue = Self {
             names,
+            cipher,
             database,
             log,
             logged,
@@ -178,7 +184,7 @@ impl Rescue {
     fn page(&self, number: u32) -> io::Result<Page> {
         let mut bytes = vec![0; self.page_size as usize];
         if let Some(log) = self.log.as_ref().filter(|_| self.dropped_pages().contains(&number)) {
-            log.read(&mut bytes, self.dropped[(number - FIRST_DROPPED) as usize].1)?;
+            self.read_logged(log, &mut bytes, self.dropped[(number - FIRST_DROPPED) as usize].1)?;
             return Ok(Page { bytes, is_sound: false });
         }
         self.database.read(&mut bytes, u64::from(number) * self.page_size)?;
@@ -189,12 +195,18 @@ impl Rescue {
     fn page_from(&self, mut bytes: Vec<u8>, number: u32) -> io::Result<Page> {
         let offset = u64::from(number) * self.page_size;
         if let Some((log, &at)) = self.log.as_ref().zip(self.logged.get(&offset)) {
-            return log.read(&mut bytes, at).map(|()| Page { bytes, is_sound: true });
+            return self.read_logged(log, &mut bytes, at).map(|()| Page { bytes, is_sound: true });
         }
         if !page_is_summed(&bytes, offset) {
             unflip(&mut bytes, offset);
         }
-        Ok(Page { is_sound: page_is_summed(&bytes, offset), bytes })
+        let is_sound = page_is_summed(&bytes, offset);
+        self.cipher.decrypt(&mut bytes, Purpose::Database, offset);
+        Ok(Page { bytes, is_sound })
+    }
+
+    fn read_logged(&self, log: &DriveFile, page: &mut [u8], at: u64) -> io::Result<()> {
+        log.read(page, at).map(|()| self.cipher.decrypt(page, Purpose::Log, at - HEAD_BYTES))
     }
 
     fn use_page(&mut self, number: u32) -> io::Result<Page> {

@@ -2,6 +2,7 @@
 //!
 //! It fails once or for good, with EIO or ENOSPC. The process then goes on, or is killed, or loses its power.
 
+mod encrypting;
 pub mod faults;
 
 use std::collections::BTreeMap;
@@ -13,11 +14,14 @@ use floodline_disk::{Damage, Disk, DiskError, Table};
 use tempfile::{TempDir, tempdir};
 
 use self::faults::{Fault, Kind, Watch};
-use crate::{IntactRows, OpenError, Settings, Store, Syncing, Unreadable, read_intact_rows, recover};
+use crate::{
+    IntactRows, Key, OpenError, Settings, Store, Syncing, Unreadable, read_intact_rows, recover, write_in_clear,
+};
 
 /// Its log is folded every few commits, and it has parity.
 const SMALL: u64 = 330_000;
 const LARGE: u64 = 300_000_000;
+const KEY: Key = Key([1; 32]);
 const NEVER: u64 = u64::MAX;
 const THREADS: usize = 4;
 
@@ -25,20 +29,24 @@ type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 type Files = BTreeMap<std::ffi::OsString, Vec<u8>>;
 
 fn settings(cap: u64) -> Settings {
-    Settings { cap, syncing: Syncing::Real }
+    Settings { cap, syncing: Syncing::Real, key: KEY }
 }
 
 /// As a device does, but a large store's damage is met at once. A repair leaves a row that says so.
 fn start(folder: &Path, cap: u64) -> Result<Store, OpenError> {
     let check = |store: Store| Ok(if cap == LARGE { store.verify().map(|_| store)? } else { store });
-    match Store::open(folder, settings(cap)).and_then(check) {
+    let open = || match Store::open(folder, settings(cap))? {
+        store if store.is_encrypted() => Ok(store),
+        store => store.encrypt(settings(cap)).and_then(|()| Store::open(folder, settings(cap))),
+    };
+    match open().and_then(check) {
         Err(OpenError::Disk(DiskError::Damaged(_) | DiskError::Failed(_))) => {}
         opened => return opened,
     }
     recover(folder, settings(cap), Unreadable::Keep, &[Table::Outbox], |disk, _| {
         disk.put(Table::State, b"rebuilt", b"")
     })?;
-    Store::open(folder, settings(cap))
+    open()
 }
 
 fn rows(store: &impl Disk) -> Rows {
@@ -73,7 +81,7 @@ fn batch(first: u16, count: u16, length: usize) -> Rows {
 fn prepared(cap: u64, batches: &[Rows], is_closed: bool) -> Files {
     let folder = tempdir().unwrap();
     for (number, rows) in batches.iter().enumerate() {
-        let mut store = Store::open(folder.path(), Settings { cap, syncing: Syncing::Simulated }).unwrap();
+        let mut store = Store::open(folder.path(), Settings { cap, syncing: Syncing::Simulated, key: KEY }).unwrap();
         rows.iter().for_each(|(key, value)| store.put(Table::Outbox, key, value));
         store.commit().unwrap();
         if number + 1 == batches.len() && !is_closed {
@@ -81,6 +89,13 @@ fn prepared(cap: u64, batches: &[Rows], is_closed: bool) -> Files {
         }
     }
     files_of(folder.path())
+}
+
+/// One of the databases, with each byte where its ciphertext is.
+fn in_clear(files: &Files, name: &str) -> Vec<u8> {
+    let (folder, mut bytes) = (folder_with(&[("store.db".into(), files[OsStr::new(name)].clone())].into()), Vec::new());
+    write_in_clear(folder.path(), KEY, &mut bytes).unwrap();
+    bytes
 }
 
 fn spoil(files: &mut Files, name: &str, bytes: std::ops::Range<usize>) {
@@ -222,8 +237,7 @@ fn mending_a_block_of_the_database_or_of_the_log() {
 fn repairing(cap: u64, earlier: &[Rows]) {
     let mut files = prepared(cap, earlier, false);
     let (lost, value) = earlier[0].iter().nth(2).unwrap();
-    let database = &files[OsStr::new("store.db")];
-    let at = database.windows(400).rposition(|window| window == &value[..400]).unwrap();
+    let at = in_clear(&files, "store.db").windows(400).rposition(|window| window == &value[..400]).unwrap();
     spoil(&mut files, "store.db", at + 100..at + 110);
     if cap == SMALL {
         spoil(&mut files, "store.db", 8 << 10..24 << 10);
@@ -444,7 +458,7 @@ fn a_store_that_awaits_its_repair_is_read_in_little_memory() {
 /// Takes the fresh store's parity, and part of its first value.
 fn damage_fresh(files: &mut Files, rows: &mut Rows) {
     let (_, value) = rows.pop_first().unwrap();
-    let at = files[OsStr::new(FRESH)].windows(400).rposition(|window| window == &value[..400]).unwrap();
+    let at = in_clear(files, FRESH).windows(400).rposition(|window| window == &value[..400]).unwrap();
     spoil(files, FRESH, at + 100..at + 110);
     spoil(files, FRESH, 8 << 10..24 << 10);
 }
