@@ -716,7 +716,7 @@ fn verify_passes_a_page_of_zeros_only_if_it_is_a_free_leaf() {
         store.delete(Table::Desk, b"freed");
         let before = rows(&store);
         store.close().unwrap();
-        let sound = fs::read(folder.path().join("store.db")).unwrap();
+        let sound = in_clear(folder.path());
         let word = |at: usize| u32::from_be_bytes(*sound[at..].first_chunk().unwrap()) as usize;
         let trunk = (word(32) - 1) * size;
         let leaves: Vec<_> = (0..word(trunk + 4)).map(|leaf| word(trunk + 8 + 4 * leaf) - 1).collect();
