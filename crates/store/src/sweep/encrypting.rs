@@ -51,7 +51,7 @@ fn no_file_has_a_key_or_a_value_in_clear_during_a_commit() {
             let _ = store.commit();
         }
         let left = files_of(folder.path());
-        assert_eq!(with_marker(&left), [OsStr::new(""); 0], "killed at call {call}");
+        assert!(with_marker(&left).is_empty(), "killed at call {call}");
         has_had_a_journal |= left.get(OsStr::new("store.db-journal")).is_some_and(|journal| journal.len() > 2048);
         if !watch.has_failed() {
             break;
