@@ -6,7 +6,7 @@ Status: open
 
 **Cause.** A phone is sent merged records, which nobody has signed.
 
-**Why hiding has no fix.** Take a phone whose only neighbour is its hub. In one run the hub has had an update and hides it, and in another the update has yet to arrive. The hub can send the same bytes in both, so the phone cannot tell them apart.
+**Why hiding is [a limit of the model](../../docs/threat-model.md#limits-of-the-model).** Take a phone whose only neighbour is its hub. In one run the hub has had an update and hides it, and in another the update has yet to arrive. The hub can send the same bytes in both, so the phone cannot tell them apart.
 It would have to refuse both, and so every read in a camp with one log.
 
 **Why inventing is still open.** No fix has been built. A phone could check a value only against its writer's signed update. A small hub keeps records long after it has let their updates go, so it could no longer serve them.

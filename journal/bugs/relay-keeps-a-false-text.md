@@ -8,6 +8,8 @@ Status: open, partly fixed
 
 **Fix.** A relay checks a fetched body against the summary in its log. One whose log lacks the summary still takes it on trust, and pushed bodies were not changed.
 
+**Attempts.** [Sending a writer's proof with every text](../attempts/proofs-for-relayed-texts.md) closes the rest. It was left out, since under half as many short texts then crossed a thin link in the time allowed.
+
 **Cost.** A relay looks up one summary for each fetched body. That was not measured.
 
 **Test.** `a_relay_with_the_summary_keeps_no_false_text` in `crates/replica/src/bodies/sent_body.rs`. `known_bug_a_relay_without_the_summary_keeps_no_false_text` there is expected to fail.
