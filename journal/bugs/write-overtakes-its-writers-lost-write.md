@@ -8,6 +8,6 @@ Status: open, tried
 
 **Effect.** Nothing more is lost, and the other camps show the edit once it reaches them.
 
-**Attempts.** One of [two attempts](../attempts/order-after-heavy-damage.md) gives the right order, but its cost in held-back writes has not been measured.
+**Attempts.** [Depending on those writes too](../attempts/order-after-heavy-damage.md) gives the right order. But a device cannot tell a lost write that its peer received from one that the peer never did, and in the second case one loss then hides all its later writes until a person acts. Hostile world 895 breaks four clauses that way, so the rule was not kept.
 
 **Test.** `known_bug_a_repaired_laptops_write_depends_on_its_own_lost_write_that_had_not_settled` in `crates/replica/src/repair/limit_tests.rs` is expected to fail. It first checks the same history with the edit intact.

@@ -40,6 +40,7 @@ mod stock;
 mod tally;
 mod tray;
 mod unread;
+mod unscreened;
 mod visit;
 mod watches;
 
@@ -58,6 +59,7 @@ pub use privacy::Caution;
 pub use seen::Seen;
 pub use state::Admission;
 pub use unread::{Cleared, Clearing, Unread, Waiting};
+pub use unscreened::EARLIER;
 pub use words::{BadWording, ENGLISH, translate};
 
 use crate::state::Desk;
