@@ -389,7 +389,9 @@ impl Transit {
             self.put(&mut *cx.disk, key, bytes, cx.now);
             self.set_retention(key, retention);
         }
-        self.rows.contains_key(&key) || self.put_in_memory(span, bytes, retention, cx.now)
+        // A restart would drop a pinned copy in memory. Only a border, which news has no other way round, is worth that.
+        let may_be_in_memory = retention != Retention::Pinned || elsewhere.membership.is_divided();
+        self.rows.contains_key(&key) || (may_be_in_memory && self.put_in_memory(span, bytes, retention, cx.now))
     }
 
     /// The next segment in transit for a peer that `has` those positions.
