@@ -1,7 +1,7 @@
 # Bugs
 
 Each file here says how a bug showed, its cause, its fix and its test. [Bugs from before commit `0d8df1a`](../bugs.md) are in one table.
-934 are fixed and 49 are open. A fix has been tried for 26 of the open ones, which are marked "tried" or "partly fixed".
+933 are fixed and 51 are open. A fix has been tried for 29 of the open ones, which are marked "tried" or "partly fixed".
 
 ## Open
 
@@ -12,13 +12,14 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A change to a draft that 0.2.0 accepted is not called late](change-after-an-old-acceptance-is-not-late.md)
 - [The check of 44 real devices counted a text that had died with its writer](chaos-counts-a-text-that-died.md) (traced, and not a fault of the program in that run)
 - [Heavy damage can make a lone handheld hide its intact writes](damaged-state-hides-own-writes.md) (tried)
+- [A false claim can make a phone's copy of a busy record differ](false-claim-without-advice.md) (tried)
 - [A modified program can make a write lasting with a false place](false-place-makes-a-write-lasting.md) (partly fixed)
 - [A fetch can bring a subject that is larger than its stated limit](fetch-passes-its-stated-limit.md)
 - [The fleet's password and root key cannot be changed](fleet-password-cannot-be-changed.md)
 - [A record from another district is proved by its writers only in part](foreign-record-is-proved-only-in-part.md)
 - [With a forger in the camp, a write can be late to reach three disks](forger-delays-a-write.md)
 - [In a full camp, a new write gets too few copies while spare ones have the room](full-camp-makes-too-few-copies.md) (partly fixed)
-- [A shelter on a full drive hands nothing to a peer that it cannot dial](full-drive-gives-nothing-to-a-peer-behind-nat.md)
+- [A shelter on a full drive hands nothing to a laptop behind NAT that is not a hub](full-drive-gives-nothing-to-a-peer-behind-nat.md) (partly fixed)
 - [A full phone that only drives reach goes on showing an older version](full-phone-stays-stale-when-only-drives-come.md) (partly fixed)
 - [A repaired device on a full drive cannot catch up with its camp](full-repaired-device-cannot-catch-up.md) (tried)
 - [A full truck refuses very small writes before they come to a sixteenth of its disk](full-truck-refuses-small-writes-early.md) (tried)
@@ -43,7 +44,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [A relay keeps a forger's text](relay-keeps-a-false-text.md) (partly fixed)
 - [A repaired device refuses an edit that sets an age](repaired-device-refuses-an-age.md) (tried)
 - [A repaired device withholds every earlier record for one lost update](repaired-device-withholds-every-record.md) (tried)
-- [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md) (partly fixed)
+- [A small phone that restarts on every trip never carries a segment that is larger than its room](restart-loses-what-is-carried-in-memory.md) (tried)
 - [The same edits filled a phone hub at every pass, so others never crossed](same-edits-fill-a-hub-at-every-pass.md) (tried)
 - [A stream of editions can be used again after two lost disks](stream-is-used-again-after-two-lost-disks.md) (tried)
 - [Texts never left a camp that only a walker serves](texts-never-leave-with-a-walker.md) (partly fixed)
@@ -53,6 +54,7 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [Vectors grow with every restart of a hub](vectors-grow-with-restarts.md) (tried)
 - [A write stays on a truck once damage has taken its signature and the segment before it](whole-write-stays-on-a-damaged-truck.md) (partly fixed)
 - [A search costs more the wider the roster that it hits](wide-roster-slows-its-searches.md)
+- [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md) (tried)
 - [Writes behind an update that is gone everywhere stay on the vehicle that has them](writes-behind-a-lost-update-stay-put.md) (partly fixed)
 
 ## Limits of the model
@@ -995,7 +997,6 @@ Each file here says how a bug showed, its cause, its fix and its test. [Bugs fro
 - [After heavy damage, a new session's write does not depend on what the device had shown](write-after-a-repair-forgets-what-was-shown.md)
 - [A repaired phone's writes are held back for an update that is gone, even after it carries on](write-after-a-repair-waits-for-what-is-gone.md)
 - [A phone lost its copy of its own text when the write reached the hub by a vehicle](write-overtakes-its-watch.md)
-- [A repaired device's new write can be shown before its own lost write](write-overtakes-its-writers-lost-write.md)
 - [A phone's earlier write stayed on one disk though it had company](write-stays-on-one-disk-in-company.md)
 - [A write could travel without its writer's certificate](write-travels-without-its-certificate.md)
 - [Writes that are whole on three disks stay saved](writes-on-three-disks-stay-saved.md)

@@ -1,16 +1,16 @@
 # A small phone that restarts on every trip never carries a segment that is larger than its room
 
-Status: open, partly fixed
+Status: open, tried
 
 **How it showed.** A review of [the rules for small phones at a border](../small-devices-at-borders.md) found it. No run has shown it.
 
 **Cause.** Such a segment is carried only in memory. Its source keeps its own copy, so nothing is lost, but the segment does not cross.
 
-**Fix.** A full phone used to lend transit only 3% of its disk, though up to 27% was idle. It now lends enough for the largest segment, 128 KB, as long as 8% stays free. That copy gives way to anything else, so it must be one that is custodied elsewhere.
+**Tried.** A full phone lends transit only 3% of its disk, though up to 27% is idle. We let it lend enough for the largest segment, 128 KB, as long as 8% stayed free. That broke the story `wiped-laptops-writes-stay-saved` with 2 of 6 seeds: a keeper held a spare segment of 21 KB, and refused the summaries that a mark needed. Eviction trims copies in transit only down to their allowance, so a larger allowance needs that changed first.
 
-What is left is a limit of a finite disk. A phone that lacks the room, or whose 3% for pinned copies is too small for a segment that is not yet custodied, can carry it only in memory.
+In a fleet of one district, only a custodied segment is carried in memory. Harsh world 62 showed that a restart otherwise drops a copy that the promise on eviction covers. A border phone can still do that.
+
+A phone that lacks the room, or whose 3% for pinned copies is too small for a segment that is not yet custodied, can carry it only in memory.
 A segment is signed whole, so it cannot be cut into parts as a bundle is. Each carrier would have to track byte offsets for peers that it has never met, and we did not build that.
 
-**Cost.** While it carries such a segment, a small phone has that much less room for its index.
-
-**Test.** `a_small_full_phone_has_idle_room_for_the_largest_segment`. What is left is in `known_bug_a_segment_that_is_larger_than_the_disks_room_outlasts_a_restart`.
+**Test.** `known_bug_a_segment_that_is_larger_than_the_disks_room_outlasts_a_restart`.

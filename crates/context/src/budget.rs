@@ -170,9 +170,7 @@ impl Budget {
         let spares = self.share(if self.is_handheld { FULL_BELOW } else { Use::Notice.leaves() });
         let beyond = |kept: u64| (self.free + self.pinned).saturating_sub(kept + self.promised + self.owed);
         let least = self.share(TRANSIT.0).min(beyond(self.share(Use::Refresh.leaves())));
-        // A segment cannot be cut, and one that is only in memory is lost at a restart.
-        let one_segment = LARGEST_SEGMENT_BYTES.min(beyond(self.share(Use::Notice.leaves())));
-        let total = beyond(spares).max(one_segment).clamp(least, self.share(TRANSIT.1));
+        let total = beyond(spares).clamp(least, self.share(TRANSIT.1));
         TransitRoom { total, pinned: beyond(self.share(Use::Summaries.leaves() - TRANSIT.0)).clamp(least, total) }
     }
 
@@ -391,14 +389,6 @@ mod tests {
             assert!(!is_taken || after.for_transit().pinned >= 200_000);
             assert!(budget.for_transit().total <= budget.free);
         }
-    }
-
-    #[test]
-    fn a_small_full_phone_has_idle_room_for_the_largest_segment() {
-        let phone = Budget { capacity: 1_000_000, free: 220_000, ..Budget::default() }.on_a_handheld();
-        assert_eq!(phone.room(Room::Tight), Room::Full);
-        assert_eq!(phone.for_transit(), TransitRoom { total: LARGEST_SEGMENT_BYTES, pinned: 30_000 });
-        assert_eq!(Budget { free: 90_000, ..phone }.for_transit().total, 30_000);
     }
 
     #[test]
