@@ -750,3 +750,80 @@ The author of the integration made these changes, and nobody else has reviewed t
 - `WORLDS_WITH_AN_ERASED_PAST` has only 895. World 1228 must now keep every promise.
 - `a_camp_whose_laptop_is_lost_in_its_busiest_hour_is_still_heard_from` demands that every probe which was written is found. Its old count of "never" meant just that, and now includes refused probes.
 - `a_status_that_is_put_back_still_follows_the_news_that_it_corrected` answers the new question about a reunion.
+
+## A twenty-third review: the changes since `818a355c`
+
+This review is model-made. A model that wrote none of these changes read their diffs, up to `917c78de`. It covers the four edits that followed the twenty-second review too.
+The judge in `crates/check/src/judging`, `tools/promise-check`, and the code that draws the hostile worlds are unchanged. No story has lost a line.
+
+### Weaker, at least in part
+
+| change | verdict | to make it good |
+| --- | --- | --- |
+| `a_page_that_has_only_one_of_two_renamed_twins_from_an_earlier_release_leaves_it_out` must pass, but waits until the twin has gone | **Slightly WEAKER** than its expected failure, which asked the first page. The product can still show both copies just after a start, and the bug's file says so | Keep the first page from listing the copy, or list what is left as a known issue |
+| `a_full_shelter_hands_its_writes_to_a_shelter_that_it_cannot_dial` must pass, with other steps | Stricter in that the whole text must arrive. **WEAKER** in that the taker is now a hub that lists the shelter. A taker that is no hub still gets nothing. That is a known issue, and it no longer has an expected failure | Add an expected failure for a taker that is no hub |
+| The outside cases that find text in `store.db`, once that is encrypted | **WEAKER,** with no edit at all. `lose_block_with` finds nothing and silently spoils the last block, so four cases hold without their trigger. The others that look inside the store end in an error | [A patch](attempts/outside-cases-encrypted.md) has them look in the decrypted pages. The reviewer wrote it, and nobody has reviewed it |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The expected failure `a_device_keeps_its_order_in_worlds_where_damage_erases_its_past` has gone, with `WORLDS_WITH_AN_ERASED_PAST` | STRICTER. All 2,000 worlds must keep every clause, as before `615c29d8`, and world 895 has a test of its own. The step before, which left only 895 in the list, was stricter too. World 1228 passes by a change of timing, and not by a fix |
+| `a_camp_whose_laptop_is_lost_in_its_busiest_hour_is_still_heard_from` compares the finds with `limit.count` | AS STRICT. `limit` has one entry for each probe that was written and each far shelter, so the equality holds only if each was found. It also demands that there is one |
+| `a_status_that_is_put_back_still_follows_the_news_that_it_corrected` answers `met` | STRICTER. The question must be asked, and every later assertion is the same |
+| `second_copies_leave_only_room_for_shorter_ones_and_for_own_writes`, as mended | AS STRICT, for the intended limits. It demands the room after each fill, and `hub_can_spare_room` on both sides of its limit |
+| `a_round_that_only_swaps_pieces_gains_nothing`, as mended | AS STRICT. The count falls back from 6 to 4 again |
+| `a_row_that_is_left_out_still_protects_its_person` and `a_refusal_in_person_finders_csv_marks_its_person`, as mended | AS STRICT. They clear the imported text first, so only a mark can hide the person |
+| `a_column_that_may_refuse_disclosure_or_tell_of_a_death_is_used_or_asked_about`, as mended | STRICTER. Each column has its own outcome |
+| `a_mark_hides_no_stranger_with_a_like_name`, `a_stranger_with_any_number_of_addresses_leaves_a_place_for_a_visitor`, `bundles_that_no_peer_ever_accepts_make_way_for_others` and `one_shelter_cannot_revoke_every_device` start with `limit_` | AS STRICT. Only their names changed, and each must still fail with the same message |
+| `a_full_device_refuses_every_link_that_it_has_not_dialled` became `a_full_device_refuses_every_link_but_a_handover` | It follows an intended change, and adds thin links. Another test still demands that a full device takes no news and no notice in a handover |
+| `a_salvaged_segment_is_taken_back_with_less_free_room_than_its_size`, `a_camp_of_phones_that_a_stale_key_has_numbered_again_is_listed_once` and `two_copies_of_the_key_give_two_new_camps_different_numbers` must pass | STRICTER. They have the steps and assertions of their expected failures |
+| The tests of the store, the command line and `tools/audit` find their text in the decrypted pages, and spoil the ciphertext at that place | AS STRICT. The same bytes of the file are hit. The cipher spreads the damage to a whole 16-byte block |
+| `check_folders` scans each upgraded folder for names and keys | STRICTER. It first demands that the scan finds them in the old folder |
+| `a_guests_twin_does_not_outlive_a_correction_or_a_check_out` counts the names on each roster's page | It follows an intended change, that twins are one roster, and is as exact |
+| `the_public_learns_nothing_and_can_write_only_what_the_forms_ask` allows a field `same/KEY` | AS STRICT. The list of fields is still exact, and the suffix must be a key and not a record's id |
+| [The outside cases' controls get `--clear`](attempts/outside-cases-clear.md) | AS STRICT. No trigger, limit or verdict changed, and the triggers still run with the default settings |
+| Tests and helpers that follow new signatures | AS STRICT |
+
+### The limits of the model
+
+The question for each row of [that table](../docs/known-issues.md#limits-of-the-model) was whether two histories give a device the same bytes, whatever the program had done before.
+
+| row | verdict |
+| --- | --- |
+| A write behind a lost segment, whose list of dependencies is lost too | **Not a limit, and moved back to the bugs.** The list is missing because the program sends it after the bodies, and the bug's file says that sending it first would close the gap. That is a trade-off |
+| A kiosk on an older copy of its disk | A limit for an image of the whole disk. A counter outside the folder would reveal a folder that was put back |
+| A past that no peer remembers | A limit, for others' updates. The story `truncated-phone-writes-without-its-past` does not show it, since a known rule makes that pass. It belongs to [a listed bug](bugs/write-overtakes-its-writers-lost-write.md) |
+| A shelter that nobody has heard of, and a wiped phone's receipt | Limits |
+| A phone that keeps an update which no log has | A limit, given finite disks. Only a phone that kept the whole signed log could avoid it |
+| Edits in turn that are shown as a dispute | A limit. Stored edits of earlier releases do not say what their writers had read, and neither does a partial `seen` |
+| The six rows in [the threat model](../docs/threat-model.md#limits-of-the-model) | Limits of the chosen authority and of finite room. A rule that two shelters must agree on a revocation would lift the first, at the cost of a lone shelter's power to revoke |
+
+## A twenty-fourth review: cores take the place of editions
+
+This review is model-made, by reading. No story changed, the judge is unchanged, and each seed draws the same world as before. The judge treats a core as it treated an edition: as no copy.
+
+### Weaker, at least in part
+
+| change | verdict | to make it good |
+| --- | --- | --- |
+| The expected failure `a_ruling_undoes_what_a_publisher_and_its_witness_have_forged` has gone | **WEAKER.** Its bug is still open. The new tests demand only that the forgery is flagged | Keep an expected failure for cores |
+| `scripts/planted-bugs` has 6 bugs about cores, where it had 12 about editions | **WEAKER.** Both that the `Version` clause had to catch have gone, though a segment that replaces its core is a new way to apply an update twice | Plant one there |
+| The model plays 4,000 worlds in place of 20,000, and switches off 8 rules in place of 16 | **WEAKER.** It no longer models caches that replay updates, or receipts that never come. Its checks for `UpdatesAreAppliedOnce` and `OnlyWholeSegmentsArePledged` only restate the switch | Play 20,000, and say what is not modelled |
+| `a_witness_refuses_a_draft_that_leaves_out_an_updates_past` became `a_hub_cannot_have_a_write_shown_abroad_before_its_past` | **WEAKER.** It has no control, so it passes if the core is refused for any reason | Demand that the write is shown once its past has come |
+| `an_edition_and_a_segment_in_transit_are_each_pinned_until_they_have_custody` became a test of a core | **Slightly WEAKER.** A core that simply vanished would pass | Demand the exact bytes, as before |
+
+### Replaced by a test as strict, or stricter
+
+| the test that has gone | its replacement | verdict |
+| --- | --- | --- |
+| `a_segment_that_no_edition_covers_leaves_its_district_in_the_end`, `the_standby_at_which_the_border_carriers_call_becomes_the_publisher`, `a_standby_takes_over_from_a_silent_publisher_and_stops_when_it_is_back`, `a_standby_takes_over_at_once_from_a_publisher_that_is_declared_lost` and `a_border_carrier_that_shares_its_tag_still_takes_the_news_across` | `news_leaves_at_once_from_any_camp_that_a_border_carrier_calls_at` | STRICTER. The news must cross on the first trip, with no town involved. The old tests allowed hours or days |
+| `a_truck_that_is_sent_to_another_district_brings_the_segments_that_nobody_has_published` | `a_truck_that_strays_into_another_district_brings_the_news_at_once` | STRICTER |
+| `a_lone_phone_gives_its_writes_to_a_vehicle_of_any_district` | `a_lone_phone_gives_its_writes_and_their_past_to_a_vehicle_of_any_district` | STRICTER. The write must be shown on the vehicle, and be there whole |
+| `a_publisher_alone_cannot_forge_an_update` | `one_device_alone_cannot_forge_an_update` and `two_devices_of_one_camp_do_not_make_a_core` | STRICTER about one thief. The design is weaker against two, since neither need be a publisher, and the threat model says so |
+| `a_publisher_cannot_hide_an_edition_behind_another_with_the_same_place`, `a_publisher_cannot_hide_an_edition_behind_a_segment_of_its_own` and `two_witnesses_with_one_tag_do_not_sign_rival_drafts`, and the expected failures `a_witness_that_has_lost_its_disk_signs_no_rival_draft` and `two_witnesses_with_one_tag_that_have_not_heard_of_each_other_do_not_sign_rival_drafts` | `a_hub_cannot_hide_a_write_from_other_districts_behind_a_second_history` and `nor_can_it_if_both_histories_end_at_the_same_position` | AS STRICT as P86 asks. Hiding used to be refused, with two gaps. It is now detected and undone with no ruling, so the hidden write is late and not lost |
+| The expected failure `a_publisher_and_a_witness_that_have_lost_their_disks_begin_a_new_stream` | `a_hub_and_a_carrier_that_have_lost_their_disks_hide_no_news` | STRICTER. It must pass |
+| `a_handheld_that_has_dropped_its_log_takes_an_edition_whole_and_remembers_its_cut` | `a_handheld_that_has_dropped_its_log_remembers_the_cores_that_it_had` | AS STRICT |
+| `the_home_district_rebuilds_an_edition_from_its_header` | `a_core_that_comes_home_first_gives_way_to_its_segment_and_counts_once` | The mechanism has gone. The new test holds the case that takes its place |
+| `a_level_follows_the_road_and_does_not_flap_at_a_threshold` and `devices_that_one_key_enrols_later_have_different_witness_tags` | None | Their code has gone, and neither held a promise |
+| `a_border_carrier_may_drop_editions_without_receipts_and_a_home_truck_may_not_drop_segments`, `a_camp_that_a_map_moves_exports_the_texts_that_it_had_published`, `a_carried_write_that_an_edition_shows_is_placed_again_only_if_its_camp_stays_silent`, `a_drive_gives_the_texts_of_segments_for_which_an_edition_stood`, `a_handover_gives_the_segments_for_which_an_edition_stood`, `a_hub_from_another_district_serves_members_that_have_its_old_segments_only_as_editions`, `a_record_from_an_edition_has_no_digest_and_opens_by_its_writers_proof`, `a_repaired_shelter_takes_its_editions_back`, `a_restored_laptop_waits_for_the_editions_that_its_camp_has_had`, `a_wiped_laptop_catches_up_from_the_editions_of_what_it_had_pledged`, `an_edition_of_bulky_summaries_is_no_larger_than_a_full_segment`, `another_districts_edition_goes_ahead_of_older_segments`, `editions_keep_their_ordering_rules`, `real_devices_take_in_every_edition_across_restarts_and_the_shelter_finds_the_names` and `with_districts_its_sighting_crosses_the_border_in_an_edition_and_is_opened_there` | The same tests, renamed for cores | AS STRICT, for cores. Stored editions, which stay valid, now have three tests, and none of them repairs or wipes a device |
